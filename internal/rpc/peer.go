@@ -1,0 +1,50 @@
+package rpc
+
+import (
+	"context"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
+
+// Role is a level of privilege. Each role includes the lower ones.
+type Role uint8
+
+// The roles, from lowest to highest.
+const (
+	RoleUser Role = iota
+	RoleAdmin
+	RoleServer
+)
+
+var roleNames = []string{"user", "admin", "server"}
+
+func (r Role) String() string { return roleNames[r] }
+
+// ParseRole is the inverse of Role.String.
+func ParseRole(name string) (Role, error) {
+	index := slices.Index(roleNames, name)
+	if index < 0 {
+		return 0, errcode.InvalidArgument.Errorf("role %q is not one of %v", name, roleNames)
+	}
+	return Role(index), nil
+}
+
+// Peer is the identity of a caller. With TLS, Name is its certificate's common name and Role the organizational unit.
+type Peer struct {
+	Name string
+	Role Role
+}
+
+type peerKey struct{}
+
+// WithPeer attaches the caller's identity to the context of a request.
+func WithPeer(ctx context.Context, peer Peer) context.Context {
+	return context.WithValue(ctx, peerKey{}, peer)
+}
+
+// GetPeer returns the identity that WithPeer attached, or a nameless user.
+func GetPeer(ctx context.Context) Peer {
+	peer, _ := ctx.Value(peerKey{}).(Peer)
+	return peer
+}
