@@ -1,0 +1,55 @@
+package state
+
+import (
+	"context"
+	"sync"
+)
+
+// Log orders commands and applies them to a Machine.
+type Log interface {
+	// Propose returns the result that Machine.Apply returned for command.
+	Propose(ctx context.Context, command []byte) (any, error)
+	// ReadBarrier returns once the machine has applied every command that was committed before the call.
+	ReadBarrier(ctx context.Context) error
+}
+
+// Database is a Machine together with the Log that feeds it.
+type Database struct {
+	machine *Machine
+	log     Log
+}
+
+// NewDatabase joins machine and log.
+func NewDatabase(machine *Machine, log Log) *Database { return &Database{machine, log} }
+
+// Read calls read with a linearizable snapshot.
+func (d *Database) Read(ctx context.Context, read func(Reader) error) error {
+	if err := d.log.ReadBarrier(ctx); err != nil {
+		return err
+	}
+	return d.ReadLocal(read)
+}
+
+// ReadLocal calls read with a snapshot of this replica, which may be stale.
+func (d *Database) ReadLocal(read func(Reader) error) error {
+	snapshot := d.machine.db.NewSnapshot()
+	defer snapshot.Close()
+	return read(snapshotReader{snapshot})
+}
+
+// NewLocalLog returns an unreplicated Log that applies each command at once. It prepares the state of a new replica.
+func NewLocalLog(machine *Machine) Log { return &localLog{machine: machine} }
+
+type localLog struct {
+	mutex   sync.Mutex
+	machine *Machine
+}
+
+func (l *localLog) Propose(_ context.Context, command []byte) (any, error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	index, _ := l.machine.GetApplied()
+	return l.machine.Apply(index+1, [][]byte{command}, nil)[0], nil
+}
+
+func (l *localLog) ReadBarrier(context.Context) error { return nil }

@@ -1,0 +1,126 @@
+package state
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const stagedFileSize = 128 << 20
+
+// keySpaceEnd is above every key.
+var keySpaceEnd = []byte{0xff}
+
+// OpenSnapshot returns the current state as a stream, which the caller must close.
+func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.ReadCloser) {
+	snapshot := m.db.NewSnapshot()
+	index, metadata = decodeHeader(getValue(snapshot, headerKey))
+	reader, writer := io.Pipe()
+	stream := snapshotStream{reader, make(chan error, 1)}
+	go func() {
+		_, err := writeSnapshot(writer, scanValues(snapshot, nil, nil))
+		writer.CloseWithError(err)
+		stream.released <- snapshot.Close()
+		close(stream.released)
+	}()
+	return index, metadata, stream
+}
+
+type snapshotStream struct {
+	*io.PipeReader
+	released chan error
+}
+
+func (s snapshotStream) Close() error {
+	err := s.PipeReader.Close()
+	return errors.Join(err, <-s.released)
+}
+
+// ComputeHash returns a digest of the whole state. Replicas at the same index have the same digest.
+func (m *Machine) ComputeHash() (index uint64, digest []byte) {
+	snapshot := m.db.NewSnapshot()
+	defer snapshot.Close()
+	digest, err := writeSnapshot(io.Discard, scanValues(snapshot, nil, nil))
+	checkStorage(err)
+	return snapshotReader{snapshot}.Revision(), digest
+}
+
+// StageSnapshot verifies a stream from OpenSnapshot and stores it beside the state, replacing any staged before.
+func (m *Machine) StageSnapshot(content io.Reader) error {
+	fileSystem := m.dbOptions.FS
+	stager := snapshotStager{machine: m, directory: fileSystem.PathJoin(m.directory, "staged")}
+	m.stagedFiles = nil
+	if err := errors.Join(fileSystem.RemoveAll(stager.directory), fileSystem.MkdirAll(stager.directory, 0o700)); err != nil {
+		return err
+	}
+	if err := errors.Join(readSnapshot(content, stager.addRow), stager.finishFile(keySpaceEnd)); err != nil {
+		return errors.Join(err, fileSystem.RemoveAll(stager.directory))
+	}
+	m.stagedFiles = stager.paths
+	return nil
+}
+
+// InstallSnapshot atomically and durably replaces the state with the staged snapshot.
+//
+// The staged files delete the old rows with range tombstones. Pebble's excise would be cheaper, but it also removes
+// the rows from open snapshots, and a GC root scan on one would then find no versions.
+func (m *Machine) InstallSnapshot() error {
+	if len(m.stagedFiles) == 0 {
+		return errors.New("install catalog snapshot: none is staged")
+	}
+	paths := m.stagedFiles
+	m.stagedFiles = nil
+	m.tx.cache.reset()
+	return m.db.Ingest(context.Background(), paths)
+}
+
+// snapshotStager writes rows to sstables whose range tombstones together cover the key space.
+type snapshotStager struct {
+	machine   *Machine
+	directory string
+	paths     []string
+	writer    *sstable.Writer
+	firstKey  []byte
+	fileSize  int
+}
+
+func (s *snapshotStager) addRow(key, value []byte) error {
+	if s.writer == nil || s.fileSize >= stagedFileSize {
+		if err := s.startFile(key); err != nil {
+			return err
+		}
+	}
+	s.fileSize += len(key) + len(value)
+	return s.writer.Set(key, value)
+}
+
+func (s *snapshotStager) startFile(firstKey []byte) error {
+	if err := s.finishFile(firstKey); err != nil {
+		return err
+	}
+	options := s.machine.dbOptions
+	path := options.FS.PathJoin(s.directory, fmt.Sprintf("%06d.sst", len(s.paths)))
+	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writerOptions := options.MakeWriterOptions(0, s.machine.db.TableFormat())
+	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
+	s.paths, s.firstKey, s.fileSize = append(s.paths, path), bytes.Clone(firstKey), 0
+	return nil
+}
+
+func (s *snapshotStager) finishFile(endKey []byte) error {
+	writer := s.writer
+	if writer == nil {
+		return nil
+	}
+	s.writer = nil
+	return errors.Join(writer.DeleteRange(s.firstKey, endKey), writer.Close())
+}

@@ -1,0 +1,101 @@
+package state
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"iter"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
+
+// A snapshot stream is snapshotMagic, the format version, the rows in key order, an empty row, and the SHA-256 of all
+// preceding bytes. A row is the lengths of its key and value as big-endian uint32, then the key and the value.
+const (
+	snapshotMagic    = "cowstore state\n"
+	rowHeaderSize    = 8
+	maximumRowSize   = 256 << 20
+	streamBufferSize = 64 << 10
+)
+
+func writeSnapshot(output io.Writer, rows iter.Seq2[[]byte, []byte]) (checksum []byte, err error) {
+	hash := sha256.New()
+	buffered := bufio.NewWriterSize(io.MultiWriter(hash, output), streamBufferSize)
+	record := append([]byte(snapshotMagic), FormatVersion)
+	for key, value := range rows {
+		record = appendRow(record, key, value)
+		if _, err := buffered.Write(record); err != nil {
+			return nil, err
+		}
+		record = record[:0]
+	}
+	if _, err := buffered.Write(appendRow(record, nil, nil)); err != nil {
+		return nil, err
+	}
+	if err := buffered.Flush(); err != nil {
+		return nil, err
+	}
+	checksum = hash.Sum(nil)
+	_, err = output.Write(checksum)
+	return checksum, err
+}
+
+func appendRow(output, key, value []byte) []byte {
+	output = binary.BigEndian.AppendUint32(output, uint32(len(key)))
+	output = binary.BigEndian.AppendUint32(output, uint32(len(value)))
+	return append(append(output, key...), value...)
+}
+
+// readSnapshot passes each row to visit. The rows are trustworthy only if it returns nil.
+func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
+	hash := sha256.New()
+	hashed := io.TeeReader(bufio.NewReaderSize(input, streamBufferSize), hash)
+	var field []byte
+	readField := func(length int) error {
+		field = slices.Grow(field[:0], length)[:length]
+		if _, err := io.ReadFull(hashed, field); err != nil {
+			return fmt.Errorf("catalog snapshot is incomplete: %w", err)
+		}
+		return nil
+	}
+
+	if err := readField(len(snapshotMagic) + 1); err != nil {
+		return err
+	}
+	if !bytes.HasPrefix(field, []byte(snapshotMagic)) {
+		return errcode.Corrupt.Errorf("input starts with %q and is not a catalog snapshot", field)
+	}
+	if version := field[len(snapshotMagic)]; version != FormatVersion {
+		return newVersionError("catalog snapshot", version)
+	}
+	for {
+		if err := readField(rowHeaderSize); err != nil {
+			return err
+		}
+		keyLength, valueLength := int(binary.BigEndian.Uint32(field)), int(binary.BigEndian.Uint32(field[4:]))
+		if keyLength == 0 {
+			break
+		}
+		if keyLength+valueLength > maximumRowSize {
+			return errcode.Corrupt.Errorf("catalog snapshot has a row of %d bytes, the limit is %d", keyLength+valueLength, maximumRowSize)
+		}
+		if err := readField(keyLength + valueLength); err != nil {
+			return err
+		}
+		if err := visit(field[:keyLength], field[keyLength:]); err != nil {
+			return err
+		}
+	}
+	checksum := hash.Sum(nil)
+	if err := readField(len(checksum)); err != nil {
+		return err
+	}
+	if !bytes.Equal(field, checksum) {
+		return errcode.Corrupt.Errorf("catalog snapshot has checksum=%x, expected %x", checksum, field)
+	}
+	return nil
+}

@@ -1,0 +1,131 @@
+package state
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+)
+
+// Key is a sequence of big-endian numbers, optionally followed by one text. Keys sort by their components.
+type Key []byte
+
+// NewKey returns the key with the given components.
+func NewKey(numbers ...uint64) Key {
+	key := make(Key, 0, 8*len(numbers))
+	for _, number := range numbers {
+		key = binary.BigEndian.AppendUint64(key, number)
+	}
+	return key
+}
+
+// AppendText returns a copy of k with text as its last component.
+func (k Key) AppendText(text string) Key { return append(slices.Clip(k), text...) }
+
+// Uint64 returns the numeric component at index.
+func (k Key) Uint64(index int) uint64 { return binary.BigEndian.Uint64(k[8*index:]) }
+
+// Text returns the text that follows numberCount numeric components.
+func (k Key) Text(numberCount int) string { return string(k[8*numberCount:]) }
+
+// findPrefixEnd returns the lowest key above every key that starts with k, or nil if there is none.
+func (k Key) findPrefixEnd() Key {
+	for index, value := range slices.Backward(k) {
+		if value != 0xff {
+			return append(slices.Clone(k[:index]), value+1)
+		}
+	}
+	return nil
+}
+
+// Table is an ordered map from keys to protobuf messages.
+type Table[Row any] struct{ prefix byte }
+
+// NewTable declares a table. Its prefix, from 1 to 254, is part of the stored format.
+func NewTable[Row any](prefix byte) Table[Row] { return Table[Row]{prefix} }
+
+func (t Table[Row]) encodeKey(key Key) []byte {
+	return append(append(make([]byte, 0, 1+len(key)), t.prefix), key...)
+}
+
+// Get returns a copy of the row, or nil if it is absent.
+func (t Table[Row]) Get(reader Reader, key Key) *Row {
+	value, ok := reader.get(t.encodeKey(key))
+	if !ok {
+		return nil
+	}
+	return decodeStored[Row](value)
+}
+
+// Has reports whether the row exists.
+func (t Table[Row]) Has(reader Reader, key Key) bool {
+	_, ok := reader.get(t.encodeKey(key))
+	return ok
+}
+
+// Put inserts or replaces a row.
+func (t Table[Row]) Put(tx *Tx, key Key, value *Row) {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(any(value).(proto.Message))
+	checkStorage(err)
+	tx.write(t.encodeKey(key), row{encoded, true})
+}
+
+// Delete removes a row if it exists.
+func (t Table[Row]) Delete(tx *Tx, key Key) { tx.write(t.encodeKey(key), row{}) }
+
+// Scan yields copies of the rows with lower <= key < upper in ascending order. A nil bound is unbounded. The loop
+// body may write; the scan sees the writes that are ahead of its position.
+func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
+	return func(yield func(Key, *Row) bool) {
+		start, end := t.encodeKey(lower), []byte{t.prefix + 1}
+		if upper != nil {
+			end = t.encodeKey(upper)
+		}
+		if bytes.Compare(start, end) >= 0 {
+			return
+		}
+		for key, value := range reader.scan(start, end) {
+			if !yield(slices.Clone(key[1:]), decodeStored[Row](value)) {
+				return
+			}
+		}
+	}
+}
+
+// ScanPrefix yields the rows whose keys start with prefix.
+func (t Table[Row]) ScanPrefix(reader Reader, prefix Key) iter.Seq2[Key, *Row] {
+	return t.Scan(reader, prefix, prefix.findPrefixEnd())
+}
+
+func decodeStored[Message any](encoded []byte) *Message {
+	message := new(Message)
+	checkStorage(proto.Unmarshal(encoded, any(message).(proto.Message)))
+	return message
+}
+
+// Counter is a stored number that starts at 0.
+type Counter struct{ key []byte }
+
+// NewCounter declares a counter. Counters and tables share one space of prefixes.
+func NewCounter(prefix byte) Counter { return Counter{[]byte{prefix}} }
+
+// Get returns the value.
+func (c Counter) Get(reader Reader) uint64 {
+	encoded, _ := reader.get(c.key)
+	value, _ := binary.Uvarint(encoded)
+	return value
+}
+
+// Set replaces the value.
+func (c Counter) Set(tx *Tx, value uint64) {
+	tx.write(c.key, row{binary.AppendUvarint(nil, value), true})
+}
+
+// Increment adds 1 and returns the new value.
+func (c Counter) Increment(tx *Tx) uint64 {
+	value := c.Get(tx) + 1
+	c.Set(tx, value)
+	return value
+}
