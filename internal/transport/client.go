@@ -1,0 +1,122 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+)
+
+const (
+	defaultMaxConnections = 128
+	idleTimeout           = 30 * time.Second
+)
+
+// ClientOptions configure a Client.
+type ClientOptions struct {
+	// TLS is nil in an insecure cluster.
+	TLS *tls.Config
+	// Identity is what an insecure server is told.
+	Identity  rpc.Peer
+	ClusterID string
+	// MaxConnections bounds the open connections, except that none is closed while a call uses it. 0 selects 128.
+	MaxConnections int
+}
+
+// Client is an rpc.Caller that keeps one connection to each address in use.
+type Client struct {
+	options ClientOptions
+	// lifetime ends when the client is closed.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	mutex       sync.Mutex
+	connections map[string]*pooledConnection
+}
+
+// pooledConnection adds the fields that Client.mutex guards.
+type pooledConnection struct {
+	*connection
+	userCount int
+	lastUse   time.Time
+}
+
+// NewClient returns a Client without connections.
+func NewClient(options ClientOptions) *Client {
+	options.TLS = prepareTLS(options.TLS)
+	if options.MaxConnections == 0 {
+		options.MaxConnections = defaultMaxConnections
+	}
+	client := &Client{options: options, connections: map[string]*pooledConnection{}}
+	client.lifetime, client.cancel = context.WithCancel(context.Background())
+	go client.closeIdleConnections()
+	return client
+}
+
+// Close closes every connection and fails the calls in flight.
+func (c *Client) Close() { c.cancel() }
+
+// Call implements rpc.Caller.
+func (c *Client) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+	if size := sumLengths(payload); size > rpc.MaxPayloadSize {
+		return rpc.Message{}, errcode.LimitExceeded.Errorf("%s payload has %d bytes, the limit is %d", method.Name, size, rpc.MaxPayloadSize)
+	}
+	pooled := c.acquireConnection(address)
+	defer c.releaseConnection(pooled)
+	return pooled.call(ctx, method, body, payload)
+}
+
+func (c *Client) acquireConnection(address string) *pooledConnection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pooled := c.connections[address]
+	if pooled == nil || pooled.lifetime.Err() != nil {
+		pooled = &pooledConnection{connection: startConnection(c.lifetime, address, c.options)}
+		c.connections[address] = pooled
+	}
+	pooled.userCount++
+	return pooled
+}
+
+func (c *Client) releaseConnection(released *pooledConnection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	released.userCount--
+	released.lastUse = time.Now()
+	if len(c.connections) <= c.options.MaxConnections || released.userCount > 0 {
+		return
+	}
+	oldest := released
+	for _, pooled := range c.connections {
+		if pooled.userCount == 0 && pooled.lastUse.Before(oldest.lastUse) {
+			oldest = pooled
+		}
+	}
+	c.removeConnection(oldest)
+}
+
+func (c *Client) removeConnection(pooled *pooledConnection) {
+	pooled.fail(nil)
+	delete(c.connections, pooled.address)
+}
+
+func (c *Client) closeIdleConnections() {
+	ticks := time.Tick(idleTimeout / 6)
+	for {
+		select {
+		case <-c.lifetime.Done():
+			return
+		case <-ticks:
+		}
+		c.mutex.Lock()
+		for _, pooled := range c.connections {
+			if pooled.userCount == 0 && time.Since(pooled.lastUse) >= idleTimeout {
+				c.removeConnection(pooled)
+			}
+		}
+		c.mutex.Unlock()
+	}
+}

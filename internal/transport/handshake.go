@@ -1,0 +1,109 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"net"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+)
+
+// ProtocolVersion covers the frames, the method IDs and the meaning of every message.
+const ProtocolVersion = 1
+
+const (
+	handshakeTimeout = 10 * time.Second
+	maximumHelloSize = 4 << 10
+)
+
+// sendHello performs the client's side of the handshake. A refusal that retrying cannot change has its own error code;
+// every other failure is errcode.Unreachable.
+func (s *stream) sendHello(ctx context.Context, options ClientOptions) error {
+	defer context.AfterFunc(ctx, s.close)()
+	body, err := proto.Marshal(&protocol.Hello{
+		ProtocolVersion: ProtocolVersion,
+		ClusterId:       options.ClusterID,
+		Name:            options.Identity.Name,
+		Role:            options.Identity.Role.String(),
+	})
+	if err == nil && s.secure != nil {
+		err = s.secure.Handshake()
+	}
+	if err == nil {
+		err = s.sendFrame(ctx, frameHeader{kind: kindHello}, body, nil)
+	}
+	var reply response
+	if err == nil {
+		_, reply, err = s.readResponse()
+	}
+	switch {
+	case isCredentialError(err):
+		return errcode.PermissionDenied.Errorf("TLS handshake with %s: %w; check that the credentials in the "+
+			"configuration file belong to this cluster and have not expired", s.socket.RemoteAddr(), err)
+	case err != nil:
+		return errcode.Unreachable.Errorf("handshake with %s (tls=%t): %s", s.socket.RemoteAddr(), s.secure != nil, err.Error())
+	}
+	return reply.failure
+}
+
+func isCredentialError(err error) bool {
+	if _, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return true
+	}
+	// crypto/tls reports the peer's alerts with this Op.
+	alert, ok := errors.AsType[*net.OpError](err)
+	return ok && alert.Op == "remote error" || errors.Is(err, errcode.PermissionDenied)
+}
+
+// acceptHello performs the server's side of the handshake and returns the client's identity.
+func (s *stream) acceptHello(ctx context.Context, clusterID string) (rpc.Peer, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, s.close)()
+	header, err := readFrameHeader(s.reader)
+	if err != nil {
+		return rpc.Peer{}, err
+	}
+	if size := header.bodyLength + header.payloadLength; header.kind != kindHello || size > maximumHelloSize {
+		return rpc.Peer{}, errcode.Corrupt.Errorf("first frame has kind=%d size=%d, expected a hello", header.kind, size)
+	}
+	message, err := readFrameContent(s.reader, header)
+	if err != nil {
+		return rpc.Peer{}, err
+	}
+	peer, err := s.identifyPeer(message.Body, clusterID)
+	return peer, errors.Join(err, s.sendResponse(ctx, 0, rpc.Message{}, err))
+}
+
+func (s *stream) identifyPeer(body []byte, clusterID string) (rpc.Peer, error) {
+	var hello protocol.Hello
+	if err := proto.Unmarshal(body, &hello); err != nil {
+		return rpc.Peer{}, errcode.InvalidArgument.Errorf("decode hello: %w", err)
+	}
+	if hello.ProtocolVersion != ProtocolVersion {
+		return rpc.Peer{}, errcode.UnsupportedVersion.Errorf("the client uses protocol version %d, and the node at %s "+
+			"supports version %d: upgrade the older one", hello.ProtocolVersion, s.socket.LocalAddr(), ProtocolVersion)
+	}
+	if hello.ClusterId != clusterID {
+		return rpc.Peer{}, errcode.PermissionDenied.Errorf("the node at %s has cluster_id=%q, and the configuration file "+
+			"has cluster_id=%q", s.socket.LocalAddr(), clusterID, hello.ClusterId)
+	}
+	name, roleName := hello.Name, hello.Role
+	if s.secure != nil {
+		certificates := s.secure.ConnectionState().PeerCertificates
+		if len(certificates) == 0 {
+			return rpc.Peer{}, errcode.PermissionDenied.Errorf("the client presented no certificate")
+		}
+		subject := certificates[0].Subject
+		name, roleName = subject.CommonName, strings.Join(subject.OrganizationalUnit, ",")
+	}
+	role, err := rpc.ParseRole(roleName)
+	return rpc.Peer{Name: name, Role: role}, err
+}

@@ -1,0 +1,90 @@
+package transport
+
+import (
+	"net"
+	"sync"
+
+	"github.com/timbrel-animation/cowstore/internal/buffer"
+)
+
+const (
+	maximumBatchSize = 256 << 10
+	// recordHeadroom exceeds the TLS overhead of maximumBatchSize bytes.
+	recordHeadroom = 1 << 10
+)
+
+// recordBatcher lies between crypto/tls and the socket. On its own, crypto/tls makes one system call for each record
+// of 16 KiB. The batcher moves many records in each call, through pooled buffers that an idle connection does not hold.
+type recordBatcher struct {
+	net.Conn
+
+	// input holds the ciphertext that was read ahead.
+	input *buffer.Buffer
+	// moreExpected is set when the last read filled its destination.
+	moreExpected bool
+
+	// writeMutex is needed because crypto/tls also writes alerts and key updates from the reading goroutine.
+	writeMutex sync.Mutex
+	// output is set between beginBatch and endBatch.
+	output *buffer.Buffer
+}
+
+func (r *recordBatcher) Read(destination []byte) (int, error) {
+	if r.input == nil {
+		if !r.moreExpected {
+			return r.readSocket(destination)
+		}
+		input := buffer.Get(maximumBatchSize)
+		count, err := r.readSocket(input.Bytes)
+		if err != nil {
+			return 0, err
+		}
+		r.input, input.Bytes = input, input.Bytes[:count]
+	}
+	count := copy(destination, r.input.Bytes)
+	if r.input.Bytes = r.input.Bytes[count:]; len(r.input.Bytes) == 0 {
+		r.input.Release()
+		r.input = nil
+	}
+	return count, nil
+}
+
+func (r *recordBatcher) readSocket(destination []byte) (int, error) {
+	count, err := r.Conn.Read(destination)
+	r.moreExpected = count == len(destination)
+	return count, err
+}
+
+func (r *recordBatcher) Write(record []byte) (int, error) {
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	if r.output == nil {
+		return r.Conn.Write(record)
+	}
+	if len(r.output.Bytes)+len(record) <= cap(r.output.Bytes) {
+		r.output.Bytes = append(r.output.Bytes, record...)
+		return len(record), nil
+	}
+	parts := net.Buffers{r.output.Bytes, record}
+	r.output.Bytes = r.output.Bytes[:0]
+	if _, err := parts.WriteTo(r.Conn); err != nil {
+		return 0, err
+	}
+	return len(record), nil
+}
+
+func (r *recordBatcher) beginBatch(plaintextSize int) {
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	r.output = buffer.Get(min(plaintextSize+recordHeadroom, maximumBatchSize))
+	r.output.Bytes = r.output.Bytes[:0]
+}
+
+func (r *recordBatcher) endBatch() error {
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	_, err := r.Conn.Write(r.output.Bytes)
+	r.output.Release()
+	r.output = nil
+	return err
+}
