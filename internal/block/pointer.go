@@ -75,13 +75,18 @@ func (p Pointer) Append(output []byte) []byte {
 func ReadPointer(input []byte) Pointer {
 	return Pointer{
 		Digest: Digest(input[24:PointerSize]),
-		ID: ID{
-			Transaction: TransactionID(binary.LittleEndian.Uint64(input)),
-			Sequence:    binary.LittleEndian.Uint32(input[8:]),
-			Partition:   PartitionID(binary.LittleEndian.Uint32(input[12:])),
-		},
+		ID:     ReadID(input),
 		Length: binary.LittleEndian.Uint32(input[16:]),
 		CRC:    binary.LittleEndian.Uint32(input[20:]),
+	}
+}
+
+// ReadID decodes only the ID of the pointer at the start of input.
+func ReadID(input []byte) ID {
+	return ID{
+		Transaction: TransactionID(binary.LittleEndian.Uint64(input)),
+		Sequence:    binary.LittleEndian.Uint32(input[8:]),
+		Partition:   PartitionID(binary.LittleEndian.Uint32(input[12:])),
 	}
 }
 
