@@ -15,6 +15,8 @@ var (
 	GetBlock = rpc.NewMethod[GetBlockRequest, Empty](2, "GetBlock", rpc.RoleUser)
 	// CheckBlock verifies the stored content against its CRC without returning it. A damaged copy is queued for repair.
 	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser)
+	// Ping does nothing. Clients use it to learn that a server is responsive again.
+	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser)
 )
 
 // Methods of the catalog leader.

@@ -1,0 +1,131 @@
+package blockio
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+const (
+	// A store is avoided for minPenalty after one failure, and 4 times as long after each further one.
+	minPenalty = 100 * time.Millisecond
+	maxPenalty = 30 * time.Second
+
+	probeInterval       = time.Second
+	minProbeTimeout     = 10 * time.Millisecond
+	defaultProbeTimeout = time.Second
+)
+
+// operation separates the health of gets and puts: a store with a full or slow disk may still read well.
+type operation uint8
+
+const (
+	getOperation operation = iota
+	putOperation
+)
+
+type penaltyKey struct {
+	store     uint64
+	operation operation
+}
+
+type penalty struct {
+	failureCount int
+	endsAt       time.Duration
+}
+
+// suspect is a server that has not answered since one of its requests failed or was slow.
+type suspect struct {
+	probeTimeout   time.Duration
+	nextProbeAt    time.Duration
+	hasFailedProbe bool
+}
+
+// healthTable records which replicas to avoid. It is only a preference: an avoided replica is used if no other is left.
+//
+// A server that is down, paused or behind a slow network stays avoided until it answers a background ping, so no
+// request waits for it a second time. A ping says nothing about a disk, so a store also serves a growing penalty.
+type healthTable struct {
+	lifetime  context.Context
+	scheduler sched.Scheduler
+	caller    rpc.Caller
+
+	mutex     sync.Mutex
+	penalties map[penaltyKey]penalty
+	suspects  map[string]*suspect
+}
+
+func newHealthTable(lifetime context.Context, scheduler sched.Scheduler, caller rpc.Caller) *healthTable {
+	return &healthTable{
+		lifetime: lifetime, scheduler: scheduler, caller: caller,
+		penalties: map[penaltyKey]penalty{}, suspects: map[string]*suspect{},
+	}
+}
+
+func (h *healthTable) isAvoided(replica *protocol.Replica, operation operation) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if server, ok := h.suspects[replica.Address]; ok {
+		h.probeIfDue(replica.Address, server)
+		return true
+	}
+	current, ok := h.penalties[penaltyKey{replica.Store, operation}]
+	return ok && h.scheduler.Now() < current.endsAt
+}
+
+// isUnresponsive reports whether the replica's server failed its last probe.
+func (h *healthTable) isUnresponsive(replica *protocol.Replica) bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	server, ok := h.suspects[replica.Address]
+	return ok && server.hasFailedProbe
+}
+
+func (h *healthTable) recordSuccess(replica *protocol.Replica, operation operation) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	delete(h.penalties, penaltyKey{replica.Store, operation})
+	delete(h.suspects, replica.Address)
+}
+
+// recordFailure avoids the replica until its penalty has ended and its server has answered a ping within probeTimeout.
+func (h *healthTable) recordFailure(replica *protocol.Replica, operation operation, probeTimeout time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	key, now := penaltyKey{replica.Store, operation}, h.scheduler.Now()
+	// Concurrent requests that fail together count once.
+	if previous := h.penalties[key]; now >= previous.endsAt {
+		h.penalties[key] = penalty{previous.failureCount + 1, now + growDelay(minPenalty, 2*previous.failureCount, maxPenalty)}
+	}
+	if _, ok := h.suspects[replica.Address]; !ok {
+		server := &suspect{probeTimeout: max(probeTimeout, minProbeTimeout)}
+		h.suspects[replica.Address] = server
+		h.probeIfDue(replica.Address, server)
+	}
+}
+
+// probeIfDue requires the mutex.
+func (h *healthTable) probeIfDue(address string, server *suspect) {
+	now := h.scheduler.Now()
+	if now < server.nextProbeAt {
+		return
+	}
+	server.nextProbeAt = now + server.probeTimeout + probeInterval
+	h.scheduler.Go(func() {
+		ctx, cancel := h.scheduler.WithTimeout(h.lifetime, server.probeTimeout)
+		defer cancel()
+		_, err := protocol.Ping.Call(ctx, h.caller, address, &protocol.Empty{})
+		h.mutex.Lock()
+		defer h.mutex.Unlock()
+		if code := errcode.Classify(err); code == errcode.Unreachable || code == errcode.NoResponse {
+			server.hasFailedProbe = true
+		} else {
+			delete(h.suspects, address)
+		}
+	})
+}

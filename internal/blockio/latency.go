@@ -1,0 +1,67 @@
+package blockio
+
+import (
+	"math/bits"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	windowLength = 64
+	// The percentile is recomputed once in this many samples.
+	recomputeInterval = 8
+	// Until a size class has samples, a request is expected to take initialLatency plus its size at 100 MB/s.
+	initialLatency        = 20 * time.Millisecond
+	initialLatencyPerByte = 10 * time.Nanosecond
+)
+
+// latencyTracker estimates the 95th percentile of recent requests of similar size. The zero value is ready to use.
+type latencyTracker struct {
+	mutex   sync.Mutex
+	windows [8]*latencyWindow
+}
+
+type latencyWindow struct {
+	samples     [windowLength]time.Duration
+	sampleCount int
+	p95         time.Duration
+}
+
+// findSizeClass puts sizes below 32 KiB in class 0. Each further class is 4 times as large, with the usual block sizes
+// in its middle.
+func (t *latencyTracker) findSizeClass(size int) int {
+	return min(bits.Len(uint(size>>14))/2, len(t.windows)-1)
+}
+
+func (t *latencyTracker) addSample(size int, latency time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	class := t.findSizeClass(size)
+	if t.windows[class] == nil {
+		t.windows[class] = new(latencyWindow)
+	}
+	window := t.windows[class]
+	window.samples[window.sampleCount%windowLength] = latency
+	window.sampleCount++
+	if window.sampleCount < recomputeInterval || window.sampleCount%recomputeInterval == 0 {
+		samples := window.samples
+		sorted := samples[:min(window.sampleCount, windowLength)]
+		slices.Sort(sorted)
+		window.p95 = sorted[min(len(sorted)*95/100+1, len(sorted)-1)]
+	}
+}
+
+func (t *latencyTracker) estimateP95(size int) time.Duration {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	initial := initialLatency + time.Duration(size)*initialLatencyPerByte
+	switch window := t.windows[t.findSizeClass(size)]; {
+	case window == nil:
+		return initial
+	case window.sampleCount < recomputeInterval:
+		return max(initial, window.p95)
+	default:
+		return window.p95
+	}
+}

@@ -1,0 +1,167 @@
+package blockio
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+// A member is a straggler once it has taken longer than all of: minStragglerDelay, peerFactor times the slowest member
+// that has answered, and historyFactor times the 95th percentile of recent puts. On a saturated cluster the last two
+// grow with the queues. journal/put-failover.md has the measurements.
+const (
+	minStragglerDelay = 20 * time.Millisecond
+	peerFactor        = 3
+	historyFactor     = 2
+	// With no rewrite budget left, the delay is this many times as long.
+	exhaustedBudgetFactor = 8
+
+	// A client may rewrite rewriteBurst batches because of stragglers, and then one in putsPerRewrite.
+	rewriteBurst   = 4
+	putsPerRewrite = 50
+)
+
+// rewriteBudget is a token bucket that bounds the load that rewrites can add. The zero value is full.
+type rewriteBudget struct {
+	mutex sync.Mutex
+	// deficit is the number of successful puts that refill the bucket.
+	deficit int
+}
+
+func (b *rewriteBudget) recordSuccess() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.deficit = max(0, b.deficit-1)
+}
+
+func (b *rewriteBudget) takeToken() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.deficit > (rewriteBurst-1)*putsPerRewrite {
+		return false
+	}
+	b.deficit += putsPerRewrite
+	return true
+}
+
+type memberResult struct {
+	index int
+	err   error
+}
+
+// replication sends one batch to the members of its partition in parallel.
+type replication struct {
+	batch     *Batch
+	failover  *failover
+	scheduler sched.Scheduler
+	startedAt time.Duration
+	// Each request sends its result, then one element to arrived.
+	results chan memberResult
+	arrived chan struct{}
+
+	hasAnswered [block.ReplicaCount]bool
+	answerCount int
+}
+
+// replicateBatch returns no failures only if every member has made the batch durable. All of its requests have ended
+// when it returns.
+func replicateBatch(ctx context.Context, batch *Batch, state *failover) []putFailure {
+	client := state.client
+	r := &replication{
+		batch: batch, failover: state, scheduler: client.scheduler, startedAt: client.scheduler.Now(),
+		results: make(chan memberResult, block.ReplicaCount), arrived: make(chan struct{}, block.ReplicaCount),
+	}
+	ctx, cancel := client.scheduler.WithTimeout(ctx, client.computeRequestTimeout(state.deadline))
+	r.sendRequests(ctx)
+	failures := r.collectResults()
+	cancel()
+	for r.answerCount < block.ReplicaCount {
+		r.receiveResult(sched.NoTimeout)
+	}
+	if len(failures) == 0 {
+		client.putLatency.addSample(batch.size, r.getElapsed())
+	}
+	return failures
+}
+
+func (r *replication) sendRequests(ctx context.Context) {
+	route, upload, headers := r.batch.route, r.batch.upload, r.batch.encodeHeaders()
+	for index, member := range route.Members {
+		r.scheduler.Go(func() {
+			request := &protocol.PutBlocksRequest{
+				Store: member.Store, Partition: route.Partition, Generation: route.Generation,
+				LeaseToken: upload.leaseToken, Blocks: headers,
+			}
+			_, _, err := protocol.PutBlocks.CallWithPayload(ctx, upload.client.caller, member.Address, request, r.batch.payload)
+			r.results <- memberResult{index, err}
+			r.arrived <- struct{}{}
+		})
+	}
+}
+
+func (r *replication) collectResults() []putFailure {
+	for r.answerCount < block.ReplicaCount {
+		result, stragglers := r.waitForMember()
+		if stragglers != nil {
+			r.failover.stragglerCount++
+			return stragglers
+		}
+		if result.err != nil {
+			return []putFailure{{r.batch.route, r.batch.route.Members[result.index], result.err, defaultProbeTimeout}}
+		}
+	}
+	return nil
+}
+
+// waitForMember returns the next result, or the remaining members if another partition is likely to be faster.
+func (r *replication) waitForMember() (memberResult, []putFailure) {
+	// Before the first answer, the client's own link may be what is slow.
+	if r.answerCount > 0 {
+		client := r.failover.client
+		delay := max(minStragglerDelay, peerFactor*r.getElapsed(), historyFactor*client.putLatency.estimateP95(r.batch.size))
+		// The delay doubles with each rewrite, so a put completes even if every partition has a slow member.
+		delay = growDelay(delay, r.failover.stragglerCount, client.timeout)
+		for _, limit := range []time.Duration{delay, exhaustedBudgetFactor * delay} {
+			if result, ok := r.receiveResult(max(0, limit-r.getElapsed())); ok {
+				return result, nil
+			}
+			stragglers := r.listStragglers(delay)
+			if hasUsableRoute(client.writable.getSnapshot().routes, slices.Concat(r.failover.failures, stragglers)) &&
+				(limit > delay || client.health.isUnresponsive(stragglers[0].member) || client.rewrites.takeToken()) {
+				return memberResult{}, stragglers
+			}
+		}
+	}
+	result, _ := r.receiveResult(sched.NoTimeout)
+	return result, nil
+}
+
+// receiveResult ignores cancellation, which reaches it as the requests' results.
+func (r *replication) receiveResult(timeout time.Duration) (memberResult, bool) {
+	if !r.scheduler.Wait(context.Background(), r.arrived, timeout) {
+		return memberResult{}, false
+	}
+	result := <-r.results
+	r.hasAnswered[result.index] = true
+	r.answerCount++
+	return result, true
+}
+
+func (r *replication) listStragglers(delay time.Duration) []putFailure {
+	var stragglers []putFailure
+	for index, member := range r.batch.route.Members {
+		if !r.hasAnswered[index] {
+			err := errcode.NoResponse.Errorf("no response after %s", r.getElapsed())
+			stragglers = append(stragglers, putFailure{r.batch.route, member, err, min(delay/2, defaultProbeTimeout)})
+		}
+	}
+	return stragglers
+}
+
+func (r *replication) getElapsed() time.Duration { return r.scheduler.Now() - r.startedAt }

@@ -1,0 +1,134 @@
+package blockio
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+// maxCachedRoutes bounds the route cache to about 16 MiB on a cluster of any size.
+const maxCachedRoutes = 32 << 10
+
+type cachedRoute struct {
+	route    *protocol.Route
+	cachedAt time.Duration
+}
+
+// routeRequest is one GetRoutes call. err is set before done is closed.
+type routeRequest struct {
+	partitions []uint32
+	done       chan struct{}
+	err        error
+}
+
+// routeCache maps partitions to servers. It has one request in flight: the misses that occur meanwhile form the next.
+type routeCache struct {
+	lifetime  context.Context
+	scheduler sched.Scheduler
+	catalog   *catalogclient.Client
+
+	mutex      sync.Mutex
+	routes     *weightedCache[block.PartitionID, cachedRoute]
+	pending    map[block.PartitionID]*routeRequest
+	next       *routeRequest
+	isFetching bool
+}
+
+func newRouteCache(lifetime context.Context, scheduler sched.Scheduler, catalog *catalogclient.Client) *routeCache {
+	return &routeCache{
+		lifetime:  lifetime,
+		scheduler: scheduler,
+		catalog:   catalog,
+		routes:    newWeightedCache[block.PartitionID, cachedRoute](maxCachedRoutes, nil),
+		pending:   map[block.PartitionID]*routeRequest{},
+	}
+}
+
+// addRoutes keeps the newest generation of each partition.
+func (r *routeCache) addRoutes(routes ...*protocol.Route) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, route := range routes {
+		partition := block.PartitionID(route.Partition)
+		if cached, ok := r.routes.get(partition); !ok || route.Generation > cached.route.Generation {
+			// The route's age is unknown, so it counts as stale.
+			r.routes.add(partition, cachedRoute{route, -routeRefreshInterval}, 1)
+		}
+	}
+}
+
+// getRoute waits for the catalog only if the partition is not cached, so known partitions stay readable without it.
+func (r *routeCache) getRoute(ctx context.Context, partition block.PartitionID) (cachedRoute, error) {
+	if cached, ok := r.findRoute(partition); ok {
+		return cached, nil
+	}
+	request := r.startRefresh(partition)
+	if !r.scheduler.Wait(ctx, request.done, sched.NoTimeout) {
+		return cachedRoute{}, ctx.Err()
+	}
+	if cached, ok := r.findRoute(partition); ok {
+		return cached, nil
+	}
+	if request.err != nil {
+		return cachedRoute{}, fmt.Errorf("get route of partition %d: %w", partition, request.err)
+	}
+	return cachedRoute{}, errcode.Corrupt.Errorf("partition %d is not in the cluster map", partition)
+}
+
+func (r *routeCache) findRoute(partition block.PartitionID) (cachedRoute, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.routes.get(partition)
+}
+
+// startRefresh returns the request that will update the partition's route.
+func (r *routeCache) startRefresh(partition block.PartitionID) *routeRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if request, ok := r.pending[partition]; ok {
+		return request
+	}
+	if r.next == nil {
+		r.next = &routeRequest{done: make(chan struct{})}
+	}
+	r.next.partitions = append(r.next.partitions, uint32(partition))
+	r.pending[partition] = r.next
+	if !r.isFetching {
+		r.isFetching = true
+		r.scheduler.Go(r.fetchRoutes)
+	}
+	return r.next
+}
+
+func (r *routeCache) fetchRoutes() {
+	for request := r.takeRequest(); request != nil; request = r.takeRequest() {
+		sentAt := r.scheduler.Now()
+		response, err := catalogclient.Call(r.lifetime, r.catalog, protocol.GetRoutes,
+			&protocol.GetRoutesRequest{Partitions: request.partitions})
+		r.mutex.Lock()
+		for _, route := range response.GetRoutes() {
+			r.routes.add(block.PartitionID(route.Partition), cachedRoute{route, sentAt}, 1)
+		}
+		for _, partition := range request.partitions {
+			delete(r.pending, block.PartitionID(partition))
+		}
+		r.mutex.Unlock()
+		request.err = err
+		close(request.done)
+	}
+}
+
+func (r *routeCache) takeRequest() *routeRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request := r.next
+	r.next, r.isFetching = nil, request != nil
+	return request
+}
