@@ -1,0 +1,57 @@
+package shardresult
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/gc/gcpb"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+)
+
+// runOverhead is an upper bound of a run's encoded size without its keys.
+const runOverhead = 24
+
+// Encoder produces the chunks of one result. It buffers nothing between calls, and is unusable after an error.
+type Encoder struct {
+	Shard   *protocol.ShardID
+	Attempt uint64
+	// MaxChunkSize bounds the runs of a chunk, in bytes. A chunk exceeds it by at most one key and the trailer.
+	MaxChunkSize int
+	// Send receives each encoded chunk, in order.
+	Send func(ctx context.Context, chunk []byte) error
+
+	totals totals
+}
+
+// WriteKeys sends keys, which are in strictly ascending order. Keys of different calls may overlap. A non-nil coverage
+// completes the result.
+func (e *Encoder) WriteKeys(ctx context.Context, keys []block.Key, coverage *Coverage) error {
+	for len(keys) > 0 || coverage != nil {
+		chunk := &gcpb.Chunk{Shard: e.Shard, Attempt: e.Attempt, Index: e.totals.chunkCount}
+		for size := 0; len(keys) > 0 && size < e.MaxChunkSize; {
+			run := encodeRun(keys, e.MaxChunkSize-size)
+			chunk.Runs = append(chunk.Runs, run)
+			keys = keys[run.KeyCount:]
+			size += runOverhead + len(run.Keys)
+		}
+		e.totals.addChunk(chunk)
+		if len(keys) == 0 && coverage != nil {
+			chunk.Trailer = &gcpb.Trailer{
+				KeyCount:            e.totals.keyCount,
+				Checksum:            e.totals.checksum,
+				PartitionDeltas:     encodeDeltas(coverage.Partitions),
+				MarkedFamilyDeltas:  encodeDeltas(coverage.Marked),
+				SkippedFamilyDeltas: encodeDeltas(coverage.Skipped),
+			}
+			coverage = nil
+		}
+		encoded, err := encodeChunk(chunk)
+		if err != nil {
+			return err
+		}
+		if err := e.Send(ctx, encoded); err != nil {
+			return err
+		}
+	}
+	return nil
+}
