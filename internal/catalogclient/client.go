@@ -28,6 +28,7 @@ type Client struct {
 // with its retries.
 func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeout time.Duration) *Client {
 	leader := &leaderTracker{scheduler: scheduler, caller: caller, addresses: addresses, address: addresses[0]}
+	leader.lastResponse = scheduler.Now()
 	return &Client{scheduler: scheduler, caller: caller, timeout: timeout, leader: leader}
 }
 

@@ -105,3 +105,15 @@ func (g *Group) waitUntilBelow(limit int) {
 		g.scheduler.Wait(context.Background(), g.finished, NoTimeout)
 	}
 }
+
+// RunAll runs tasks concurrently and waits for all of them.
+func RunAll(ctx context.Context, scheduler Scheduler, tasks ...func(context.Context)) {
+	group := NewGroup(scheduler, 0)
+	for _, task := range tasks {
+		group.Go(func() error {
+			task(ctx)
+			return nil
+		})
+	}
+	_ = group.Wait()
+}

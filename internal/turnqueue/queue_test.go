@@ -1,0 +1,57 @@
+package turnqueue
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/rpc/rpctest"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+func TestTurnsAreFIFOAndEndByCommitReleaseOrTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue, network, mux := New(sched.System), rpctest.NewNetwork(), &rpc.Mux{}
+		queue.RegisterHandlers(mux, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) { return nil, nil })
+		network.Attach("catalog", mux)
+		callQueue := func(user string, transaction uint64, release bool) {
+			request := &protocol.WaitForTurnRequest{Path: "/hot", Transaction: transaction, Release: release}
+			_, err := protocol.WaitForTurn.Call(t.Context(), network.NewCaller(rpc.Peer{Name: user}), "catalog", request)
+			assert.NoError(t, err)
+		}
+		commitPath := func(path string, transaction uint64) {
+			queue.GateCommit(rpc.WithPeer(t.Context(), rpc.Peer{Name: "artist"}), &protocol.CommitRequest{
+				Attempt:    &protocol.Attempt{Transaction: transaction},
+				Operations: []*protocol.Operation{{Path: path}},
+			})()
+		}
+		granted := make(chan uint64, 4)
+		requireGranted := func(transaction uint64) {
+			synctest.Wait()
+			require.Len(t, granted, 1)
+			require.Equal(t, transaction, <-granted)
+		}
+		for transaction := range uint64(3) {
+			go func() { callQueue("artist", transaction, false); granted <- transaction }()
+			synctest.Wait()
+		}
+		go func() { commitPath("/hot", 3); granted <- 3 }()
+
+		commitPath("/other", 9)
+		callQueue("another user", 0, true)
+		requireGranted(0)
+		commitPath("/hot", 0)
+		requireGranted(1)
+		callQueue("artist", 1, true)
+		requireGranted(2)
+		time.Sleep(turnTimeout)
+		requireGranted(3)
+		require.Empty(t, queue.tickets)
+	})
+}
