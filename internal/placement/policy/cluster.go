@@ -1,0 +1,142 @@
+// Package policy decides where partitions are placed. Its functions are pure: they read a Cluster and a random source,
+// and return decisions. They affect balance and repair time only; the commands and sync keep the data safe.
+package policy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+)
+
+// Liveness is what the leader knows about a block server.
+type Liveness uint8
+
+// The values of Liveness.
+const (
+	Up Liveness = iota
+	// Unknown means that the leader has not been listening for long enough to expect a heartbeat.
+	Unknown
+	Down
+)
+
+// Cluster is the cluster map together with the latest heartbeats.
+type Cluster struct {
+	Stores     []*Store
+	Partitions []Partition
+	// RepairDelay is the repair_delay setting.
+	RepairDelay time.Duration
+	// MinFreeBytes is the free space below which a store is full.
+	MinFreeBytes int64
+	// IsGrowing means that a store has just been added, so that more are likely to follow.
+	IsGrowing bool
+}
+
+// Store is one disk.
+type Store struct {
+	// Index is the store's position in Cluster.Stores.
+	Index         int
+	ID            block.StoreID
+	Machine, Rack string
+	Liveness      Liveness
+	Downtime      time.Duration
+	IsDraining    bool
+	// UsedBytes and FreeBytes are 0 before the first heartbeat.
+	UsedBytes, FreeBytes int64
+}
+
+// Member is a member of a partition.
+type Member struct {
+	Store       *Store
+	AcceptsPuts bool
+	// IsCurrent means that the member has a row for every acknowledged block, so that MissingCount is meaningful.
+	IsCurrent bool
+	// IsComplete means that the member has synced in this generation and copied every block that has a source.
+	IsComplete   bool
+	MissingCount int64
+}
+
+// FormerMember is a store that may hold a copy of a partition of which it is not a member.
+type FormerMember struct {
+	Store *Store
+	// Substitute is the member that replaced the store while it was down, or 0.
+	Substitute block.StoreID
+	// IsComplete means that the store has every block that its successor lacks.
+	IsComplete bool
+	IsReleased bool
+}
+
+// Partition is one entry of the cluster map.
+type Partition struct {
+	ID            block.PartitionID
+	Members       []Member
+	FormerMembers []FormerMember
+	ExcludedRack  string
+	// BlockCount and Bytes are those of the largest replica.
+	BlockCount, Bytes int64
+}
+
+func (f FormerMember) isReadable() bool { return f.Store.Liveness == Up && !f.IsReleased }
+
+func (m Member) isUp() bool { return m.Store.Liveness == Up }
+
+func (m Member) isSettled() bool { return m.isUp() && m.IsComplete }
+
+// isSettled reports whether the partition has three complete members and no move in progress.
+func (p *Partition) isSettled() bool {
+	return countFunc(p.Members, Member.isSettled) == block.ReplicaCount &&
+		!slices.ContainsFunc(p.FormerMembers, FormerMember.isReadable)
+}
+
+// IsMoving reports whether a former member provides the third copy while its successor is being filled.
+func (p *Partition) IsMoving() bool {
+	return slices.ContainsFunc(p.FormerMembers, func(former FormerMember) bool {
+		return former.IsComplete && former.isReadable()
+	})
+}
+
+// CountUnderReplicatedBlocks returns an upper bound of the blocks that have fewer than three copies on stores that are
+// up. A member that is absent, down or not current counts as having no block.
+func (p *Partition) CountUnderReplicatedBlocks() int64 {
+	if countFunc(p.Members, Member.isUp) < block.ReplicaCount {
+		return p.BlockCount
+	}
+	members := p.Members
+	if p.IsMoving() {
+		members = members[:len(members)-1]
+	}
+	var missingCount int64
+	for _, member := range members {
+		if !member.IsCurrent {
+			return p.BlockCount
+		}
+		missingCount += member.MissingCount
+	}
+	return min(missingCount, p.BlockCount)
+}
+
+// listOtherStores returns the stores of the members other than excluded, which may be nil.
+func (p *Partition) listOtherStores(excluded *Store) []*Store {
+	stores := make([]*Store, 0, block.ReplicaCount)
+	for _, member := range p.Members {
+		if member.Store != excluded {
+			stores = append(stores, member.Store)
+		}
+	}
+	return stores
+}
+
+func (p *Partition) hasStore(store *Store) bool {
+	return slices.ContainsFunc(p.Members, func(member Member) bool { return member.Store == store }) ||
+		slices.ContainsFunc(p.FormerMembers, func(former FormerMember) bool { return former.Store == store })
+}
+
+func countFunc[Element any](elements []Element, matches func(Element) bool) int {
+	count := 0
+	for _, element := range elements {
+		if matches(element) {
+			count++
+		}
+	}
+	return count
+}

@@ -1,0 +1,99 @@
+package policy
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	// maxMovesPerStore bounds the planned moves from one store, and the rebalancing moves to one store, at a time.
+	maxMovesPerStore = 4
+	// maxSourcesPerDestination bounds the search for a partition that fits a destination.
+	maxSourcesPerDestination = 32
+	// Two stores are balanced if their loads differ by less than relativeTolerance of the higher, or by maxTolerance.
+	relativeTolerance = 0.1
+	maxTolerance      = 0.03
+	// maxGapFraction is the share of the difference in load that one move may add to the destination. It is below 1 so
+	// that the reverse move is never an improvement.
+	maxGapFraction = 0.8
+)
+
+// planMoves plans the replacements that are not urgent. They touch only settled partitions, so a move never begins
+// while a partition has fewer than three copies.
+func (p *planner) planMoves() {
+	for index := range p.Partitions {
+		if partition := &p.Partitions[index]; partition.isSettled() {
+			p.planEviction(partition)
+		}
+	}
+	p.planRebalancing()
+}
+
+func (p *planner) canSend(store *Store) bool {
+	return p.allocations[store.Index].outgoingCount < maxMovesPerStore
+}
+
+// planEviction moves a member that is draining, or that is in a worse rack than it could be.
+func (p *planner) planEviction(partition *Partition) {
+	for _, member := range partition.Members {
+		old := member.Store
+		if p.isReplaced[partition.ID] || !p.canSend(old) {
+			continue
+		}
+		others := partition.listOtherStores(old)
+		if old.IsDraining {
+			p.replace(partition, old, p.chooseDestination(partition, others), Drain)
+		} else if penalty := p.getRackPenalty(partition, others, old.Rack); penalty > 0 && penalty > p.getLowestRackPenalty(partition, others) {
+			destination := p.chooseDestination(partition, others)
+			if destination != nil && p.getRackPenalty(partition, others, destination.Rack) < penalty {
+				p.replace(partition, old, destination, RackSpread)
+			}
+		}
+	}
+}
+
+// planRebalancing pairs the emptiest stores with the fullest. Each sends or receives at most one partition per plan.
+func (p *planner) planRebalancing() {
+	compareLoads := func(a, b *Store) int {
+		return cmp.Or(cmp.Compare(p.getLoad(a), p.getLoad(b)), cmp.Compare(a.Index, b.Index))
+	}
+	sources := slices.DeleteFunc(slices.Clone(p.Stores), func(store *Store) bool {
+		return store.Liveness != Up || store.IsDraining || !p.canSend(store)
+	})
+	slices.SortFunc(sources, compareLoads)
+	for _, destination := range slices.SortedFunc(slices.Values(p.destinations), compareLoads) {
+		if p.allocations[destination.Index].incomingCount >= maxMovesPerStore {
+			continue
+		}
+		for index := len(sources) - 1; index >= max(0, len(sources)-maxSourcesPerDestination); index-- {
+			source := sources[index]
+			gap := p.getLoad(source) - p.getLoad(destination)
+			if gap <= min(maxTolerance, relativeTolerance*p.getLoad(source)) {
+				break
+			}
+			if partition := p.choosePartition(source, destination, maxGapFraction*gap); partition != nil {
+				p.replace(partition, source, destination, Rebalance)
+				sources = slices.Delete(sources, index, index+1)
+				break
+			}
+		}
+	}
+}
+
+// choosePartition returns a random partition of source that adds at most maxLoad to destination, or nil.
+func (p *planner) choosePartition(source, destination *Store, maxLoad float64) *Partition {
+	partitions := p.allocations[source.Index].partitions
+	maxWeight, offset := maxLoad*destination.getCapacity(), p.random.IntN(max(len(partitions), 1))
+	for index := range partitions {
+		partition := partitions[(offset+index)%len(partitions)]
+		if p.getWeight(partition) > maxWeight || p.isReplaced[partition.ID] || !partition.isSettled() {
+			continue
+		}
+		others := partition.listOtherStores(source)
+		if p.canReceive(destination, partition, others) &&
+			p.getRackPenalty(partition, others, destination.Rack) <= p.getRackPenalty(partition, others, source.Rack) {
+			return partition
+		}
+	}
+	return nil
+}

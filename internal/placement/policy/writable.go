@@ -1,0 +1,114 @@
+package policy
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
+
+const (
+	maxSampleSize = 256
+	// samplesPerPartition lets a small cluster express weights by repetition.
+	samplesPerPartition = 4
+)
+
+// Writable is the set of partitions that accept uploads, weighted by free space. It is immutable.
+type Writable struct {
+	Partitions        []block.PartitionID
+	cumulativeWeights []float64
+}
+
+// FindWritable returns the writable partitions. If there is none, it returns errcode.NoSpace or errcode.Unavailable.
+// A store of Unknown liveness counts as writable, so that a change of leader interrupts no upload.
+func FindWritable(cluster *Cluster) (Writable, error) {
+	shares := computeFreeShares(cluster)
+	var writable Writable
+	var totalWeight float64
+	for index := range cluster.Partitions {
+		partition := &cluster.Partitions[index]
+		if weight := computeWriteWeight(partition, shares); weight > 0 {
+			totalWeight += weight
+			writable.Partitions = append(writable.Partitions, partition.ID)
+			writable.cumulativeWeights = append(writable.cumulativeWeights, totalWeight)
+		}
+	}
+	if len(writable.Partitions) == 0 {
+		return writable, explainUnwritable(cluster)
+	}
+	return writable, nil
+}
+
+// computeFreeShares returns each store's free bytes per partition, or 0 if it takes no upload.
+func computeFreeShares(cluster *Cluster) []float64 {
+	partitionCounts := make([]int, len(cluster.Stores))
+	for index := range cluster.Partitions {
+		for _, member := range cluster.Partitions[index].Members {
+			partitionCounts[member.Store.Index]++
+		}
+	}
+	shares := make([]float64, len(cluster.Stores))
+	highestShare := 1.0
+	for index, store := range cluster.Stores {
+		if store.Liveness == Up && store.FreeBytes >= cluster.MinFreeBytes {
+			shares[index] = float64(store.FreeBytes) / float64(max(partitionCounts[index], 1))
+			highestShare = max(highestShare, shares[index])
+		}
+	}
+	for index, store := range cluster.Stores {
+		if store.Liveness == Unknown {
+			shares[index] = highestShare
+		}
+	}
+	return shares
+}
+
+func computeWriteWeight(partition *Partition, shares []float64) float64 {
+	if len(partition.Members) < block.ReplicaCount {
+		return 0
+	}
+	weight := math.MaxFloat64
+	for _, member := range partition.Members {
+		if member.isUp() && !member.AcceptsPuts {
+			return 0
+		}
+		weight = min(weight, shares[member.Store.Index])
+	}
+	return weight
+}
+
+func explainUnwritable(cluster *Cluster) error {
+	upMachines, fullCount := map[string]bool{}, 0
+	for _, store := range cluster.Stores {
+		if store.Liveness == Up {
+			upMachines[store.Machine] = true
+			if store.FreeBytes < cluster.MinFreeBytes {
+				fullCount++
+			}
+		}
+	}
+	switch {
+	case fullCount > 0:
+		return errcode.NoSpace.Errorf("no space: %d of %d stores are full: delete files or add block servers",
+			fullCount, len(cluster.Stores))
+	case len(upMachines) < block.ReplicaCount:
+		return errcode.Unavailable.Errorf("uploads need block servers on %d machines, and %d are up: start or add block servers",
+			block.ReplicaCount, len(upMachines))
+	}
+	return errcode.Unavailable.Errorf("no partition has %d members that are up and have read the cluster map yet", block.ReplicaCount)
+}
+
+// Sample returns up to 256 indexes of Partitions, each repeated in proportion to its weight. Evenly spaced points with
+// one random offset cover a small cluster more evenly than independent draws.
+func (w Writable) Sample(source rand.Source) []int {
+	indexes := make([]int, min(maxSampleSize, samplesPerPartition*len(w.Partitions)))
+	offset := rand.New(source).Float64()
+	last := len(w.Partitions) - 1
+	for position := range indexes {
+		point := (float64(position) + offset) / float64(len(indexes)) * w.cumulativeWeights[last]
+		indexes[position], _ = slices.BinarySearch(w.cumulativeWeights[:last], point)
+	}
+	return indexes
+}

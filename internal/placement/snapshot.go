@@ -1,0 +1,75 @@
+package placement
+
+import (
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/placement/policy"
+)
+
+// buildSnapshot converts the map and the heartbeats to the input of package policy. It requires the mutex, and its
+// result does not. Cluster.Partitions is parallel to clusterMap.partitions.
+func (s *Service) buildSnapshot() *policy.Cluster {
+	now := s.options.Scheduler.Now()
+	cluster := &policy.Cluster{
+		Partitions:  make([]policy.Partition, len(s.clusterMap.partitions)),
+		RepairDelay: s.settings.RepairDelay, MinFreeBytes: int64(s.settings.BlockSize), IsGrowing: now < s.growthDeadline,
+	}
+	for _, server := range s.clusterMap.servers {
+		liveness, downtime := s.detector.getLiveness(server, now)
+		for _, store := range server.stores {
+			store.index = len(cluster.Stores)
+			cluster.Stores = append(cluster.Stores, &policy.Store{
+				Index: store.index, ID: block.StoreID(store.id),
+				Machine: server.row.Registration.Machine, Rack: server.row.Registration.Rack,
+				Liveness: liveness, Downtime: downtime, IsDraining: !isActive(server.row),
+				UsedBytes: store.usage.GetUsedBytes(), FreeBytes: store.usage.GetFreeBytes(),
+			})
+		}
+	}
+	members := make([][block.ReplicaCount]policy.Member, len(cluster.Partitions))
+	for index, partition := range s.clusterMap.partitions {
+		cluster.Partitions[index] = partition.buildSnapshot(cluster.Stores, members[index][:0])
+	}
+	return cluster
+}
+
+// buildSnapshot appends the members to memberBuffer.
+func (p *partitionEntry) buildSnapshot(stores []*policy.Store, memberBuffer []policy.Member) policy.Partition {
+	snapshot := policy.Partition{ID: block.PartitionID(p.row.Id), Members: memberBuffer, ExcludedRack: p.row.ExcludedRack}
+	for _, member := range p.members {
+		report := member.report
+		snapshot.Members = append(snapshot.Members, policy.Member{
+			Store:        stores[member.store.index],
+			AcceptsPuts:  report.GetWritableGeneration() == p.row.Generation,
+			IsCurrent:    p.isCurrent(member),
+			IsComplete:   p.isComplete(member),
+			MissingCount: report.GetMissingCount(),
+		})
+		snapshot.BlockCount = max(snapshot.BlockCount, report.GetBlockCount()+report.GetMissingCount())
+		snapshot.Bytes = max(snapshot.Bytes, report.GetLiveBytes())
+	}
+	for index, former := range p.formerMembers {
+		row := p.row.FormerMembers[index]
+		snapshot.FormerMembers = append(snapshot.FormerMembers, policy.FormerMember{
+			Store: stores[former.store.index], Substitute: block.StoreID(row.Substitute),
+			IsComplete: row.IsComplete && former.report.GetMissingCount() == 0, IsReleased: isReleased(row),
+		})
+		snapshot.BlockCount = max(snapshot.BlockCount, former.report.GetBlockCount())
+		snapshot.Bytes = max(snapshot.Bytes, former.report.GetLiveBytes())
+	}
+	return snapshot
+}
+
+// isCurrent reports whether member has a row for every acknowledged block. By R5, that holds for the first members of a
+// partition until a sync round starts, and a planned move does not change it for the members that stay.
+func (p *partitionEntry) isCurrent(member *replicaEntry) bool {
+	result := member.report.GetSync()
+	return result.GetSyncRound() == p.row.SyncRound && (result != nil || p.row.Generation == 1)
+}
+
+// isComplete reports whether member has finished a sync that began at the current generation and sync round, and lacks
+// only blocks that no peer has.
+func (p *partitionEntry) isComplete(member *replicaEntry) bool {
+	report := member.report
+	return report.GetSync().GetGeneration() == p.row.Generation && p.isCurrent(member) &&
+		report.MissingCount == report.UnavailableCount
+}

@@ -1,0 +1,117 @@
+package placement
+
+import (
+	"context"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/placement/policy"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+// summary is the state of the block servers and of replication.
+type summary struct {
+	// servers omits the removed servers that hold nothing.
+	servers []*protocol.ServerInfo
+	// writeError is why no partition is writable.
+	writeError error
+
+	underReplicatedBlockCount, unavailableBlockCount int64
+	// Partitions that lack a member, that lost every copy, and in which a member has not listed every peer.
+	vacantPartitionCount, unauditedPartitionCount, unsyncedPartitionCount int
+}
+
+// summarize requires the mutex.
+func (s *Service) summarize() summary {
+	cluster := s.buildSnapshot()
+	var result summary
+	_, result.writeError = policy.FindWritable(cluster)
+	serversByStore := make([]*protocol.ServerInfo, len(cluster.Stores))
+	for _, server := range s.clusterMap.servers {
+		info := s.describeServer(server)
+		result.servers = append(result.servers, info)
+		for _, store := range server.stores {
+			serversByStore[store.index] = info
+		}
+	}
+	for index, partition := range s.clusterMap.partitions {
+		result.addPartition(partition, &cluster.Partitions[index], serversByStore)
+	}
+	result.servers = slices.DeleteFunc(result.servers, func(info *protocol.ServerInfo) bool {
+		return info.State == protocol.ServerState_SERVER_STATE_REMOVED && info.MemberCount+info.FormerMemberCount == 0
+	})
+	return result
+}
+
+func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
+	info := &protocol.ServerInfo{Registration: server.row.Registration, State: server.row.State}
+	if info.Up = s.detector.isUp(server, s.options.Scheduler.Now()); info.Up {
+		info.StoreErrors = server.contact.storeErrors
+		info.Current = len(info.StoreErrors) == 0
+	}
+	for _, store := range server.stores {
+		info.CapacityBytes += store.usage.GetCapacityBytes()
+		info.UsedBytes += store.usage.GetUsedBytes()
+	}
+	return info
+}
+
+func (s *summary) addPartition(partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo) {
+	var unavailableCount int64
+	var isUnaudited, isUnsynced bool
+	for index, member := range partition.members {
+		server := serversByStore[member.store.index]
+		server.MemberCount++
+		isMoveDestination := index == len(partition.members)-1 && snapshot.IsMoving()
+		if !isMoveDestination && (!snapshot.Members[index].IsCurrent || snapshot.Members[index].MissingCount > 0) {
+			server.Current = false
+		}
+		unavailableCount = max(unavailableCount, member.report.GetUnavailableCount())
+		isUnaudited = isUnaudited || member.report.GetIsUnaudited()
+		isUnsynced = isUnsynced || member.report.GetSync().GetHasSkippedPeers()
+	}
+	for _, former := range partition.formerMembers {
+		serversByStore[former.store.index].FormerMemberCount++
+	}
+	s.underReplicatedBlockCount += snapshot.CountUnderReplicatedBlocks()
+	s.unavailableBlockCount += unavailableCount
+	incrementIf(&s.vacantPartitionCount, len(partition.members) < block.ReplicaCount)
+	incrementIf(&s.unauditedPartitionCount, isUnaudited)
+	incrementIf(&s.unsyncedPartitionCount, isUnsynced)
+}
+
+func incrementIf(counter *int, condition bool) {
+	if condition {
+		*counter++
+	}
+}
+
+// ReportStatus adds the block servers, the state of replication and alerts to status. It clears status.Healthy unless
+// every block server is up and current and every block has three copies, and never sets it.
+func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStatus) {
+	defer s.lockMap(reader)()
+	result := s.summarize()
+	isHealthy := len(s.clusterMap.partitions) > 0 && result.underReplicatedBlockCount == 0 &&
+		result.vacantPartitionCount+result.unauditedPartitionCount+result.unsyncedPartitionCount == 0
+	for _, server := range result.servers {
+		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
+			Name: server.Registration.Name, Role: "block-server", Address: server.Registration.Address,
+			Up: server.Up, Current: server.Current,
+		})
+		status.UsedBytes += uint64(server.UsedBytes)
+		status.CapacityBytes += uint64(server.CapacityBytes)
+		isHealthy = isHealthy && server.Current
+	}
+	status.Healthy = status.Healthy && isHealthy
+	status.UnderReplicatedBlocks = uint64(result.underReplicatedBlockCount)
+	status.Alerts = append(status.Alerts, result.listAlerts(s.settings)...)
+}
+
+func (s *Service) handleListServers(ctx context.Context, _ *protocol.Empty) (*protocol.ListServersResponse, error) {
+	response := &protocol.ListServersResponse{}
+	return response, s.readMap(ctx, func(state.Reader) error {
+		response.Servers = s.summarize().servers
+		return nil
+	})
+}
