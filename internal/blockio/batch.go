@@ -40,8 +40,14 @@ type Block struct {
 // NewBlock hashes content, which is not empty and must not change until its put has returned.
 func NewBlock(content []byte) Block { return Block{content, block.NewPointer(block.ID{}, content)} }
 
-// Digest returns the digest of the content.
-func (b Block) Digest() block.Digest { return b.pointer.Digest }
+// IsEmpty reports whether b is the zero Block, which stands for a hole.
+func (b Block) IsEmpty() bool { return len(b.content) == 0 }
+
+// Matches reports whether pointer has the length, CRC and digest of b.
+func (b Block) Matches(pointer block.Pointer) bool {
+	pointer.ID = block.ID{}
+	return pointer == b.pointer
+}
 
 // Batch is the set of blocks that one try of a put sends to one partition.
 type Batch struct {
