@@ -1,0 +1,85 @@
+package core
+
+import (
+	"math"
+	"time"
+)
+
+// maxCheckpointCount bounds the log at 8 times Config.MaxLogSize while a follower catches up from an image.
+const maxCheckpointCount = 16
+
+// truncation bounds the log. A checkpoint is an index up to which the state machine is durable; there is one for each
+// half of Config.MaxLogSize. The log begins at the checkpoint before the last, so a follower can lag by that half.
+type truncation struct {
+	// checkpoints is ascending, and holds those to which the log has not been truncated.
+	checkpoints []uint64
+	// appliedSize is the size of the entries that were applied since the last checkpoint.
+	appliedSize int
+	isRunning   bool
+	// isLowOnSpace is true if the last task failed for lack of space.
+	isLowOnSpace bool
+}
+
+// maintainLog starts a checkpoint or the recycling of segments, if one is due.
+func (n *Node) maintainLog() {
+	t, baseIndex := &n.truncation, n.storage.getBaseIndex()
+	switch {
+	case t.isRunning || n.raft == nil:
+	case t.appliedSize >= n.config.MaxLogSize/2:
+		index, size := n.storage.applied.index, t.appliedSize
+		n.submitMaintenance("sync the state machine", n.config.Machine.Sync, func() {
+			t.checkpoints, t.appliedSize = append(t.checkpoints, index), t.appliedSize-size
+			n.truncateLog()
+			n.recycleSegments(n.storage.getBaseIndex())
+		})
+	case n.config.Log.NeedsMaintenance(baseIndex):
+		n.recycleSegments(baseIndex)
+	}
+}
+
+func (n *Node) recycleSegments(baseIndex uint64) {
+	n.submitMaintenance("recycle log segments", func() error { return n.config.Log.Maintain(baseIndex) }, func() {})
+}
+
+func (n *Node) submitMaintenance(operation string, run func() error, onSuccess func()) {
+	t := &n.truncation
+	t.isRunning = true
+	n.env.Submit(MaintenanceQueue, Task{Run: run, Complete: func(err error, _ time.Duration) {
+		t.isRunning, t.isLowOnSpace = false, isOutOfSpace(err)
+		if err == nil {
+			onSuccess()
+		} else if !t.isLowOnSpace {
+			n.recordFailure(operation, err)
+		}
+	}})
+}
+
+func (n *Node) truncateLog() {
+	t, retainedIndex := &n.truncation, n.findRetainedIndex()
+	for len(t.checkpoints) > maxCheckpointCount || len(t.checkpoints) > 1 && t.checkpoints[0] <= retainedIndex {
+		if index := t.checkpoints[0]; index > n.storage.getBaseIndex() {
+			assertNoError(n.storage.Compact(index))
+		}
+		t.checkpoints = t.checkpoints[1:]
+	}
+}
+
+// findRetainedIndex returns the lowest log end of the followers that are catching up from an image. Without their
+// entries, a transfer that outlasts one truncation would be followed by another transfer, indefinitely.
+func (n *Node) findRetainedIndex() uint64 {
+	retainedIndex := uint64(math.MaxUint64)
+	if !n.isLeader() {
+		return retainedIndex
+	}
+	progress := n.raft.Status().Progress
+	for _, p := range n.peers {
+		index := max(p.imageIndex, progress[p.raftID].Match)
+		if progress[p.raftID].Match >= max(p.imageIndex, n.monitor.getEarlierCommit()) || index < n.storage.getBaseIndex() {
+			p.imageIndex = 0
+		}
+		if p.imageIndex != 0 && n.env.Now() < p.upDeadline {
+			retainedIndex = min(retainedIndex, index)
+		}
+	}
+	return retainedIndex
+}

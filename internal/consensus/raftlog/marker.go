@@ -1,0 +1,82 @@
+package raftlog
+
+import (
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Owner identifies one replica of one cluster.
+type Owner [16]byte
+
+// NewOwner derives the Owner of a replica.
+func NewOwner(clusterID, replicaName string) Owner {
+	digest := sha256.Sum256([]byte(clusterID + "\x00" + replicaName))
+	return Owner(digest[:len(Owner{})])
+}
+
+// marker is the content of the restart marker (R14). It is outside the data directory and disappears on reboot, so a
+// marker that exists describes the last fsync on which this replica may have acted.
+type marker struct {
+	Version uint32
+	// Incarnation is 0 in a marker that accepts no disk.
+	Incarnation uint64
+	Sequence    uint64
+	// NextIncarnation is nonzero while the first fsync of an ordinary start is in progress.
+	NextIncarnation uint64
+}
+
+func (m marker) acceptsDisk(incarnation, sequence uint64) bool {
+	return incarnation != 0 && (incarnation == m.NextIncarnation || incarnation == m.Incarnation && sequence >= m.Sequence)
+}
+
+func (o Options) getMarkerPath() string {
+	return o.FS.PathJoin(o.MarkerDirectory, fmt.Sprintf("%x.marker", o.Owner))
+}
+
+// RemoveMarker deletes the restart marker of a stopped replica, as a reboot would.
+func RemoveMarker(options Options) error {
+	if err := options.FS.Remove(options.getMarkerPath()); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return nil
+}
+
+// openMarker opens or creates the marker file, and compares it with the replayed log.
+func (l *Log) openMarker() (Freshness, error) {
+	err := l.options.FS.MkdirAll(l.options.MarkerDirectory, directoryMode)
+	if err != nil {
+		return 0, err
+	}
+	if l.markerFile, err = l.options.FS.OpenReadWrite(l.options.getMarkerPath(), vfs.WriteCategoryUnspecified); err != nil {
+		return 0, err
+	}
+	content, err := readContent(l.markerFile)
+	var stored marker
+	switch {
+	case err != nil:
+		return 0, err
+	case !decodeCheckedStruct(content, &stored):
+		return Unverified, nil
+	case stored.Version != formatVersion:
+		return 0, newVersionError(l.options.getMarkerPath(), stored.Version)
+	case stored.acceptsDisk(l.incarnation, l.sequence):
+		return Current, nil
+	}
+	return Stale, nil
+}
+
+func (l *Log) writeMarker(content marker) error {
+	content.Version = formatVersion
+	_, err := l.markerFile.WriteAt(appendChecksum(appendStruct(nil, &content), 0), 0)
+	return err
+}
+
+// Invalidate makes the marker reject every disk until the next Write.
+func (l *Log) Invalidate() error {
+	l.isCurrent = false
+	return l.writeMarker(marker{})
+}

@@ -1,0 +1,138 @@
+// Package consensus replicates the catalog's state machine with Raft.
+//
+// Package core holds the protocol logic, and package raftlog the durable log. This package runs them: one goroutine
+// feeds the core, one executes each of its task queues, and one sends to each peer.
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/consensus/core"
+	"github.com/timbrel-animation/cowstore/internal/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+)
+
+const (
+	maxMessageSize = 256 << 10
+	rejoinTimeout  = 3 * time.Second
+)
+
+// Replica is one member of the catalog's Raft group. It is safe for concurrent use.
+type Replica struct {
+	name string
+	log  *raftlog.Log
+	// inputs are executed in order by Run.
+	inputs      *queue[func()]
+	environment *environment
+	images      *imageServer
+	logHandler  asyncHandler
+
+	mutex      sync.Mutex // guards the fields below
+	node       *core.Node
+	leadership leadership
+}
+
+// Open loads a replica, which Run then starts. With an empty directory, it copies the catalog from options.Peers.
+func Open(options Options) (*Replica, error) {
+	options = options.applyDefaults()
+	log, contents, err := raftlog.Open(options.buildLogOptions())
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		name: options.Name, log: log, inputs: newQueue[func()](), images: newImageServer(),
+		logHandler: newAsyncHandler(options.Logger.Handler()), leadership: newLeadership(0),
+	}
+	r.environment = newEnvironment(options.Caller, r.inputs, func(address string) { r.node.ReportUnreachable(address) })
+	r.node, err = core.NewNode(core.Config{
+		Name: options.Name, Address: options.Address, Peers: options.Peers,
+		Environment: r.environment, Log: log, Machine: options.Machine,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: slog.New(r.logHandler),
+		MaxLogSize: options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
+	}, contents)
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return r, nil
+}
+
+// Run runs the replica until ctx ends, when it returns nil, or until its storage fails. It must be called once. After
+// it returns, the log is closed and the state machine is no longer in use.
+func (r *Replica) Run(ctx context.Context) error {
+	go r.logHandler.writeRecords()
+	r.environment.start()
+	err := r.processInputs(ctx)
+
+	r.mutex.Lock()
+	r.node.Stop()
+	r.setLeadership(stoppedTerm)
+	r.mutex.Unlock()
+	r.environment.stop()
+	r.inputs.close()
+	// The remaining inputs hold requests that must be refused, and snapshots that must be closed.
+	r.mutex.Lock()
+	r.inputs.consume(func(input func()) { input() })
+	r.node.Stop()
+	r.mutex.Unlock()
+	r.images.close()
+	r.logHandler.close()
+	return errors.Join(err, r.log.Close())
+}
+
+func (r *Replica) processInputs(ctx context.Context) error {
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	tick := func() { r.node.Tick(readCPUTime()) }
+	var inputs []func()
+	for {
+		if err := r.executeInputs(inputs); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.inputs.ready:
+			inputs = r.inputs.takeAll(inputs)
+		case <-ticker.C:
+			// The tick comes last, so that no timeout expires while the message that resets it is in the queue.
+			inputs = append(r.inputs.takeAll(inputs), tick)
+		}
+	}
+}
+
+func (r *Replica) executeInputs(inputs []func()) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, input := range inputs {
+		input()
+	}
+	err := r.node.Flush()
+	r.setLeadership(r.node.GetServingTerm())
+	return err
+}
+
+func readCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// ReportStatus adds the leader's name, the catalog nodes and their alerts. It needs no leader and performs no I/O.
+func (r *Replica) ReportStatus(status *protocol.ClusterStatus) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.node.ReportStatus(status)
+}
+
+// Statistics returns the replica's gauges and counters.
+func (r *Replica) Statistics() Statistics {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.Statistics()
+}
