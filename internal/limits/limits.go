@@ -22,7 +22,7 @@ const (
 	// MaxCommitSize bounds an encoded commit request.
 	MaxCommitSize = 8 << 20
 	// MaxImplicitEntriesPerCommit bounds the entries that a commit touches without naming them: the parent directories
-	// that it creates, and the deleted entries that a restore searches or merges into an existing directory.
+	// that it creates, and the deleted entries that a restore merges into an existing directory.
 	MaxImplicitEntriesPerCommit = 32_768
 
 	MaxPinsPerLease = 32_768

@@ -1,0 +1,108 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResult, error) {
+	request := command.Request
+	return decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions, func() *protocol.CommitResult {
+		return executeCommit(tx, command.Caller, request, nil)
+	})
+}
+
+// executeCommit executes all of request's operations or none. Its roots may also use blocks of patchTransactions.
+func executeCommit(tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, patchTransactions []uint64) *protocol.CommitResult {
+	transactions := slices.Concat([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions, patchTransactions)
+	slices.Sort(transactions)
+	editor := &editor{tx: tx, caller: caller, transactions: transactions}
+	files := make([]*protocol.FileInfo, 0, len(request.Operations))
+	err := tx.Try(func() error {
+		for _, operation := range request.Operations {
+			file, err := editor.executeOperation(operation)
+			if err != nil {
+				return err
+			}
+			files = append(files, file)
+		}
+		return nil
+	})
+	if err != nil {
+		// The current entry is read after the rollback: a version that an earlier operation wrote no longer exists.
+		refusal := newPathRefusal(tx, request.Operations[len(files)].Path, err)
+		refusal.FailedOperation = uint32(len(files))
+		return refusal
+	}
+	return &protocol.CommitResult{Files: files}
+}
+
+// newPathRefusal is newRefusal that adds the current entry at path to a conflict.
+func newPathRefusal(reader state.Reader, path string, cause error) *protocol.CommitResult {
+	refusal := newRefusal(cause)
+	if errcode.Classify(cause) != errcode.Conflict {
+		return refusal
+	}
+	if current, err := resolvePath(reader, path); err == nil && current.file != nil {
+		refusal.Current = summarizeFile(current.String(), current.file)
+	}
+	return refusal
+}
+
+// applyCommitPatches decides the combiner's attempt, then gives each patch its refusal or the commit's result.
+func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalogpb.CommitPatchesResponse, error) {
+	response := &catalogpb.CommitPatchesResponse{}
+	// A resent command returns the cached result and must not close any patch.
+	var isNewCommit bool
+	if request := command.Request; request != nil {
+		var err error
+		response.Result, err = decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions, func() *protocol.CommitResult {
+			result := executeFoldedCommit(tx, command)
+			isNewCommit = result.Refusal == nil
+			return result
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, patch := range command.Patches {
+		var outcome Outcome
+		switch {
+		case patch.Refusal != nil:
+			outcome.Result, outcome.Err = decideAttempt(tx, patch.User, patch.Attempt, nil, func() *protocol.CommitResult { return patch.Refusal })
+		case isNewCommit:
+			// Unconditional: the patch has committed even if closing an earlier one has just ended its lease.
+			owner := loadLease(tx, block.TransactionID(patch.Attempt.Transaction).Lease())
+			owner.closeTransactions(patch.Attempt.Transaction)
+			owner.cacheResult(tx, patch.Attempt, response.Result)
+			outcome.Result = response.Result
+		default:
+			outcome = GetOutcome(tx, patch.User, patch.Attempt)
+		}
+		response.Outcomes = append(response.Outcomes, &catalogpb.PatchOutcome{Result: outcome.Result, Error: protocol.EncodeError(outcome.Err)})
+	}
+	return response, nil
+}
+
+// executeFoldedCommit executes the combiner's write if every folded patch is undecided: the blocks of a closed
+// transaction may be freed (R6), and a patch that was refused must never take effect (R7).
+func executeFoldedCommit(tx *state.Tx, command *catalogpb.CommitPatches) *protocol.CommitResult {
+	// The version's author is the user of the last folded patch.
+	author := &catalogpb.Caller{User: command.Caller.User, Admin: command.Caller.Admin, Time: command.Caller.Time}
+	var transactions []uint64
+	for _, patch := range command.Patches {
+		if patch.Refusal != nil {
+			continue
+		}
+		if !GetOutcome(tx, patch.User, patch.Attempt).isUndecided() {
+			return newRefusal(errcode.Aborted.Errorf("folded transaction %d is closed or has a result", patch.Attempt.GetTransaction()))
+		}
+		author.User, transactions = patch.User, append(transactions, patch.Attempt.Transaction)
+	}
+	return executeCommit(tx, author, command.Request, transactions)
+}

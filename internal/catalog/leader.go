@@ -1,0 +1,91 @@
+package catalog
+
+import (
+	"context"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+// RunLeader advances the epoch and runs the due tasks until ctx ends. It is called while this replica is the leader.
+func (s *Service) RunLeader(ctx context.Context) {
+	scheduler := s.options.Scheduler
+	epochAdvanced := sched.NewSignal()
+	// Tasks have their own goroutine, so that a long purge delays no epoch.
+	group := sched.NewGroup(scheduler, 0)
+	group.Go(func() error {
+		for scheduler.Wait(ctx, epochAdvanced, sched.NoTimeout) {
+			s.logFailure(ctx, "run catalog tasks", s.runDueTasks(ctx))
+		}
+		return nil
+	})
+	for ctx.Err() == nil {
+		// The epoch is read before the wait, so it has lasted a whole interval when the proposal ends it (R3).
+		var epoch uint64
+		var interval time.Duration
+		s.readLocal(func(reader state.Reader) { epoch, interval = GetEpoch(reader), GetSettings(reader).EpochInterval })
+		if sched.Sleep(ctx, scheduler, interval) == nil {
+			s.logFailure(ctx, "advance epoch", s.advanceEpoch(ctx, epoch))
+			epochAdvanced.Notify()
+		}
+	}
+	_ = group.Wait() // The task returns no error.
+}
+
+// advanceEpoch proposes the end of fromEpoch, with the results of a scan of the leases and directory clones.
+func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
+	command := &catalogpb.AdvanceEpoch{FromEpoch: fromEpoch, MinimumObservedEpoch: fromEpoch}
+	s.readLocal(func(reader state.Reader) {
+		var leaseCount uint64
+		for key, row := range liveLeases.Scan(reader, nil, nil) {
+			leaseCount++
+			command.MinimumObservedEpoch = min(command.MinimumObservedEpoch, row.ObservedEpoch)
+			if row.ExpiryEpoch <= fromEpoch && len(command.ExpiringLeases) < batchRowCount {
+				command.ExpiringLeases = append(command.ExpiringLeases, key.Uint64(0))
+			}
+		}
+		s.counters.liveLeases.Store(leaseCount)
+		for key, row := range directoryClones.Scan(reader, nil, nil) {
+			command.MinimumObservedEpoch = min(command.MinimumObservedEpoch, row.ObservedEpoch)
+			if _, isRunning := s.cloneRuns.Load(newCloneKey(row.User, row.Attempt)); !isRunning && len(command.OrphanedClones) < batchRowCount {
+				command.OrphanedClones = append(command.OrphanedClones, key.Uint64(0))
+			}
+		}
+	})
+	_, err := advanceEpochCommand.Propose(ctx, s.options.Database, command)
+	return err
+}
+
+// runDueTasks proposes one batch at a time until no task is due. Commits interleave with the batches.
+func (s *Service) runDueTasks(ctx context.Context) error {
+	var hasMore bool
+	s.readLocal(func(reader state.Reader) { hasMore = hasDueTasks(reader) })
+	for hasMore && ctx.Err() == nil {
+		response, err := runTasksCommand.Propose(ctx, s.options.Database, &protocol.Empty{})
+		if err != nil {
+			return err
+		}
+		s.counters.taskRows.Add(response.RowCount)
+		hasMore = response.HasMore
+	}
+	return nil
+}
+
+// readLocal reads this replica's state, which may be stale.
+func (s *Service) readLocal(read func(state.Reader)) {
+	// ReadLocal returns only its callback's error.
+	_ = s.options.Database.ReadLocal(func(reader state.Reader) error {
+		read(reader)
+		return nil
+	})
+}
+
+// logFailure reports a step that the next epoch repeats.
+func (s *Service) logFailure(ctx context.Context, step string, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("catalog leader step failed", "step", step, "error", err)
+	}
+}

@@ -1,0 +1,97 @@
+package catalog
+
+import (
+	"context"
+	"encoding/binary"
+	"strings"
+
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+const (
+	pageEntryCount = 4096
+	// pageTextSize bounds the bytes of a page's paths and symlink targets, which keeps it below the message size limit.
+	pageTextSize = 2 << 20
+)
+
+// Lookup returns the current version of a path, or one of its retained versions.
+func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.LookupResponse, error) {
+		path, err := resolvePath(reader, request.Path)
+		if err != nil {
+			return nil, err
+		}
+		file, err := findVersion(reader, path, request.Version)
+		if err != nil {
+			return nil, err
+		}
+		file.Path = path.String()
+		return &protocol.LookupResponse{File: file}, nil
+	})
+}
+
+// ListDirectory returns one page of a directory, sorted by name. The page token is the next name.
+func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
+	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.ListResponse, error) {
+		directory, err := resolveDirectory(reader, request.Path)
+		if err != nil {
+			return nil, err
+		}
+		prefix := strings.TrimSuffix(directory.String(), "/") + "/"
+		var page listPage
+		for name, file := range scanDirectory(reader, directory.file.Inode, string(request.PageToken)) {
+			if !page.addFile(prefix+name, file) {
+				return &protocol.ListResponse{Files: page.files, NextPageToken: []byte(name)}, nil
+			}
+		}
+		return &protocol.ListResponse{Files: page.files}, nil
+	})
+}
+
+// ListHistory returns one page of a path's current and retained versions, newest first. The page token is the next
+// version; if that has been retired meanwhile, so have the older ones, and the page is empty.
+func (s *Service) ListHistory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
+	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.ListResponse, error) {
+		path, err := resolvePath(reader, request.Path)
+		if err != nil {
+			return nil, err
+		}
+		firstVersion, _ := binary.Uvarint(request.PageToken)
+		var page listPage
+		for _, file := range scanHistory(reader, path, firstVersion) {
+			if !page.addFile(path.String(), file) {
+				return &protocol.ListResponse{Files: page.files, NextPageToken: binary.AppendUvarint(nil, file.Version)}, nil
+			}
+		}
+		if len(page.files) == 0 && firstVersion == 0 {
+			return nil, newVersionNotFoundError(path, 0)
+		}
+		return &protocol.ListResponse{Files: page.files}, nil
+	})
+}
+
+type listPage struct {
+	files    []*protocol.FileInfo
+	textSize int
+}
+
+// addFile returns false, without adding file, if the page is full.
+func (p *listPage) addFile(path string, file *protocol.FileInfo) bool {
+	if len(p.files) >= pageEntryCount || p.textSize >= pageTextSize {
+		return false
+	}
+	p.files = append(p.files, summarizeFile(path, file))
+	p.textSize += len(path) + len(file.SymlinkTarget)
+	return true
+}
+
+// readSnapshot returns the result of read on a linearizable snapshot.
+func readSnapshot[Response any](ctx context.Context, s *Service, read func(state.Reader) (*Response, error)) (*Response, error) {
+	var response *Response
+	err := s.options.Database.Read(ctx, func(reader state.Reader) (err error) {
+		response, err = read(reader)
+		return err
+	})
+	return response, err
+}
