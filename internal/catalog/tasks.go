@@ -73,7 +73,7 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 		return deleteRange(b, entries, task, end, func(file *protocol.FileInfo) { purgeInode(b.tx, position, file) })
 	case catalogpb.Task_RELEASE_PINS:
 		heldPins := pins.Get(b.tx, state.NewKey(subject)).GetVersions()
-		releasedCount := min(len(heldPins), batchRowCount)
+		releasedCount := min(len(heldPins), batchRowCount-b.rowCount)
 		replacePins(b.tx, block.LeaseID(subject), heldPins[releasedCount:])
 		b.rowCount += releasedCount
 		return releasedCount == len(heldPins)
