@@ -1,0 +1,168 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"path/filepath"
+)
+
+// TokenKeySize is the length of Node.TokenKey in bytes.
+const TokenKeySize = 32
+
+// Node holds the keys that catalog replicas and block servers share.
+type Node struct {
+	// Address is the HOST:PORT at which others reach the node.
+	Address string `toml:"address"`
+	// ListenAddress defaults to Address.
+	ListenAddress  string `toml:"listen_address,omitempty"`
+	MetricsAddress string `toml:"metrics_address,omitempty"`
+	// TokenKey signs lease tokens. All nodes of a cluster hold the same key, and no user does.
+	TokenKey Secret `toml:"token_key" json:"-"`
+	Client
+}
+
+// Validate implements Document.
+func (n Node) Validate() error {
+	if len(n.TokenKey) != TokenKeySize {
+		return fmt.Errorf("token_key has %d bytes, expected %d", len(n.TokenKey), TokenKeySize)
+	}
+	return cmp.Or(
+		ValidateAddress("address", n.Address),
+		validateOptionalAddress("listen_address", n.ListenAddress),
+		validateOptionalAddress("metrics_address", n.MetricsAddress),
+		n.Client.Validate(),
+	)
+}
+
+// load reads document, which embeds n, and returns the absolute directory of the file.
+func (n *Node) load(path string, document Document) (string, error) {
+	if err := Load(path, document); err != nil {
+		return "", err
+	}
+	n.ListenAddress = cmp.Or(n.ListenAddress, n.Address)
+	return filepath.Abs(filepath.Dir(path))
+}
+
+// Catalog configures a catalog replica.
+type Catalog struct {
+	DataDirectory string `toml:"data_directory"`
+	// MarkerDirectory holds the restart marker (R14). It must be on tmpfs.
+	MarkerDirectory string `toml:"marker_directory"`
+	Node
+	// Members are the replicas that existed when the file was issued, including this one.
+	Members []Member `toml:"members"`
+}
+
+// Member identifies a catalog replica.
+type Member struct {
+	Name    string `toml:"name"`
+	Address string `toml:"address"`
+}
+
+// LoadCatalog reads a catalog replica's configuration. Relative directories start at the file's directory.
+func LoadCatalog(path string) (Catalog, error) {
+	var catalog Catalog
+	base, err := catalog.load(path, &catalog)
+	if err != nil {
+		return Catalog{}, err
+	}
+	catalog.DataDirectory = resolvePath(base, catalog.DataDirectory)
+	catalog.MarkerDirectory = resolvePath(base, catalog.MarkerDirectory)
+	// A marker inside the data directory would be restored together with an old disk, and declare it current.
+	if relative, _ := filepath.Rel(catalog.DataDirectory, catalog.MarkerDirectory); filepath.IsLocal(relative) {
+		return Catalog{}, fmt.Errorf("configuration %s: marker_directory=%q must be on tmpfs, outside data_directory",
+			path, catalog.MarkerDirectory)
+	}
+	return catalog, nil
+}
+
+// Validate implements Document.
+func (c Catalog) Validate() error {
+	switch {
+	case c.DataDirectory == "":
+		return newMissingKeyError("data_directory")
+	case c.MarkerDirectory == "":
+		return newMissingKeyError("marker_directory")
+	}
+	return cmp.Or(ValidateMembers(c.Members), c.Node.Validate())
+}
+
+// ValidateMembers checks that members is not empty and that its names and addresses are distinct.
+func ValidateMembers(members []Member) error {
+	if len(members) == 0 {
+		return newMissingKeyError("members")
+	}
+	for index, member := range members {
+		if err := cmp.Or(ValidateName(member.Name), ValidateAddress("address", member.Address)); err != nil {
+			return err
+		}
+		for _, earlier := range members[:index] {
+			if earlier.Name == member.Name || earlier.Address == member.Address {
+				return fmt.Errorf("catalog replicas %s=%s and %s=%s must differ in name and address",
+					earlier.Name, earlier.Address, member.Name, member.Address)
+			}
+		}
+	}
+	return nil
+}
+
+// BlockServer configures a block server.
+type BlockServer struct {
+	// Machine and Rack are failure domains. The copies of a block are on distinct machines.
+	Machine string `toml:"machine"`
+	Rack    string `toml:"rack,omitempty"`
+	// CacheSize of 0 selects the default.
+	CacheSize Size `toml:"cache_size,omitzero"`
+	Node
+	Stores []Store `toml:"stores"`
+}
+
+// Store configures one disk of a block server.
+type Store struct {
+	Directory string `toml:"directory"`
+	// Capacity limits the allocated bytes. With 0, only the file system does.
+	Capacity Size `toml:"capacity,omitzero"`
+}
+
+// LoadBlockServer reads a block server's configuration. Relative directories start at the file's directory.
+func LoadBlockServer(path string) (BlockServer, error) {
+	var server BlockServer
+	base, err := server.load(path, &server)
+	if err != nil {
+		return BlockServer{}, err
+	}
+	for index, store := range server.Stores {
+		server.Stores[index].Directory = resolvePath(base, store.Directory)
+	}
+	return server, nil
+}
+
+// Validate implements Document.
+func (s BlockServer) Validate() error {
+	switch {
+	case s.Machine == "":
+		return newMissingKeyError("machine")
+	case len(s.Stores) == 0:
+		return errors.New("no store is configured; add one [[stores]] table for each disk")
+	}
+	seen := map[string]bool{}
+	for _, store := range s.Stores {
+		if store.Directory == "" {
+			return newMissingKeyError("stores.directory")
+		}
+		directory := filepath.Clean(store.Directory)
+		if seen[directory] {
+			return fmt.Errorf("stores.directory=%q is listed twice", store.Directory)
+		}
+		seen[directory] = true
+	}
+	return s.Node.Validate()
+}
+
+func resolvePath(base, path string) string {
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(base, path)
+}
