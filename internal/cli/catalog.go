@@ -1,0 +1,7 @@
+package cli
+
+import "github.com/spf13/cobra"
+
+func newCatalogCommand(app *application) *cobra.Command {
+	return newGroupCommand("catalog", "Run and manage catalog replicas")
+}

@@ -1,0 +1,93 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
+
+// Exit codes are part of the interface that scripts depend on.
+const (
+	exitSuccess        = 0
+	exitFailure        = 1
+	exitUsage          = 2
+	exitNotFound       = 3
+	exitConflict       = 4
+	exitRefused        = 5
+	exitOutcomeUnknown = 6
+)
+
+// failure is how a class of errors is reported.
+type failure struct {
+	exitCode int
+	remedy   string
+}
+
+const statusRemedy = "Run `cowstore status` to see which nodes are down, then try again."
+
+var failures = map[errcode.Code]failure{
+	errcode.NotFound:           {exitNotFound, "`cowstore ls` lists paths, `cowstore history PATH` versions, and `cowstore status` nodes."},
+	errcode.Conflict:           {exitConflict, "Nothing changed. Check the current state, then try again."},
+	errcode.PermissionDenied:   {exitRefused, "Check that the configuration file belongs to this cluster, or ask an administrator for access."},
+	errcode.NotLeader:          {exitRefused, statusRemedy},
+	errcode.NoQuorum:           {exitRefused, statusRemedy},
+	errcode.Unreachable:        {exitRefused, statusRemedy},
+	errcode.NoResponse:         {exitRefused, statusRemedy},
+	errcode.Unavailable:        {exitRefused, statusRemedy},
+	errcode.StaleRoute:         {exitRefused, statusRemedy},
+	errcode.Overloaded:         {exitRefused, "Try again later, or with a longer --timeout."},
+	errcode.LeaseExpired:       {exitRefused, "Run the command again."},
+	errcode.Aborted:            {exitRefused, "The transaction did not commit and never will. Run the original command again."},
+	errcode.NoSpace:            {exitRefused, "Delete files and wait for garbage collection (`cowstore gc status`), or add a block server."},
+	errcode.QuotaExceeded:      {exitRefused, "Delete files, or ask an administrator to run `cowstore quota set`."},
+	errcode.OutcomeUnknown:     {exitOutcomeUnknown, "The change may still take effect. Check for it once `cowstore status` shows a leader."},
+	errcode.LimitExceeded:      {exitUsage, "Reduce the request to within the limit."},
+	errcode.Corrupt:            {exitFailure, "Run `cowstore verify --data` to find the damaged files."},
+	errcode.UnsupportedVersion: {exitFailure, "Use a cowstore release that supports this version (`cowstore version`)."},
+	errcode.NotDirectory:       {exitFailure, "Check the path and its parents with `cowstore stat`."},
+	errcode.IsDirectory:        {exitFailure, "Name a file, or add -r to work on a whole directory."},
+	errcode.NotEmpty:           {exitFailure, "`cowstore rm -r` removes a directory with its content."},
+}
+
+func newUsageError(format string, arguments ...any) error {
+	return errcode.InvalidArgument.Errorf(format, arguments...)
+}
+
+// reportError prints what failed and what to do next, and returns the exit code.
+func (a *application) reportError(ctx context.Context, command *cobra.Command, err error) int {
+	if pathError, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(pathError, syscall.EPIPE) {
+		// The reader of the output, such as head, has all that it needs.
+		return exitFailure
+	}
+	result := classifyFailure(ctx, command, err)
+	fmt.Fprintf(a.stderr, "%s: %s\n", command.CommandPath(), escapeText(err.Error()))
+	if result.remedy != "" {
+		fmt.Fprintln(a.stderr, result.remedy)
+	}
+	return result.exitCode
+}
+
+func classifyFailure(ctx context.Context, command *cobra.Command, err error) failure {
+	code := errcode.Classify(err)
+	_, isLocal := errors.AsType[*fs.PathError](err)
+	result, isKnown := failures[code]
+	switch {
+	case ctx.Err() != nil && code != errcode.OutcomeUnknown:
+		return failure{exitFailure, "The command was interrupted. Run it again to finish."}
+	case code == errcode.InvalidArgument:
+		return failure{exitUsage, fmt.Sprintf("Run `%s --help` for usage.", command.CommandPath())}
+	case code == errcode.Conflict && command.Flag("force") != nil:
+		return failure{exitConflict, "Check the current state, then try again or add --force."}
+	case isKnown:
+		return result
+	case isLocal:
+		return failure{exitFailure, "Check the local path, its permissions and the free space on its disk."}
+	}
+	return failure{exitCode: exitFailure}
+}

@@ -1,0 +1,139 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/units"
+)
+
+// These limits keep the status of 1,200 nodes on one screen. --json prints everything.
+const (
+	maxListedNodes         = 5
+	maxListedAlertsPerName = 2
+)
+
+// statusReport is the JSON form of protocol.ClusterStatus, whose own tags would omit zero values.
+type statusReport struct {
+	Healthy               bool              `json:"healthy"`
+	Leader                string            `json:"leader"`
+	UnderReplicatedBlocks uint64            `json:"under_replicated_blocks"`
+	UsedBytes             uint64            `json:"used_bytes"`
+	CapacityBytes         uint64            `json:"capacity_bytes"`
+	Alerts                []*protocol.Alert `json:"alerts"`
+	Nodes                 []nodeReport      `json:"nodes"`
+}
+
+type nodeReport struct {
+	Name    string `json:"name"`
+	Role    string `json:"role"`
+	Address string `json:"address"`
+	Up      bool   `json:"up"`
+	Current bool   `json:"current"`
+}
+
+func newStatusCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "status",
+		Short: "Show the cluster's health, and how to fix what is wrong",
+		Long:  "Show the cluster's health, and how to fix what is wrong.\nThe exit code is 0 if any catalog replica answered, also when the cluster is unhealthy.",
+		Args:  cobra.NoArgs,
+		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, _ []string) error {
+			status, err := cluster.GetStatus(ctx)
+			if status == nil {
+				return err
+			}
+			return cmp.Or(app.printTable(newStatusReport(status), formatStatus(status)), err)
+		}),
+	}
+}
+
+func newStatusReport(status *protocol.ClusterStatus) statusReport {
+	report := statusReport{
+		Healthy:               status.Healthy,
+		Leader:                status.Leader,
+		UnderReplicatedBlocks: status.UnderReplicatedBlocks,
+		UsedBytes:             status.UsedBytes,
+		CapacityBytes:         status.CapacityBytes,
+		Alerts:                append([]*protocol.Alert{}, status.Alerts...),
+		Nodes:                 []nodeReport{},
+	}
+	for _, node := range status.Nodes {
+		report.Nodes = append(report.Nodes, nodeReport{node.Name, node.Role, node.Address, node.Up, node.Current})
+	}
+	return report
+}
+
+func formatStatus(status *protocol.ClusterStatus) [][]string {
+	health := "healthy"
+	if !status.Healthy {
+		health = "UNHEALTHY"
+	}
+	rows := [][]string{{"Cluster:", health}, {"Leader:", cmp.Or(status.Leader, "none")}}
+	rows = append(rows, formatNodes("Catalog replicas:", "catalog", status.Nodes)...)
+	// Only a leader hears from the block servers.
+	if status.Leader != "" {
+		rows = append(rows, formatNodes("Block servers:", "block-server", status.Nodes)...)
+		rows = append(rows,
+			[]string{"Space:", fmt.Sprintf("%s of %s used", units.FormatSize(int64(status.UsedBytes)), units.FormatSize(int64(status.CapacityBytes)))},
+			[]string{"Under-replicated:", fmt.Sprintf("%d blocks", status.UnderReplicatedBlocks)})
+	}
+	return append(rows, formatAlerts(status.Alerts)...)
+}
+
+func formatNodes(label, role string, nodes []*protocol.NodeStatus) [][]string {
+	var down, behind []string
+	nodeCount := 0
+	for _, node := range nodes {
+		if node.Role != role {
+			continue
+		}
+		nodeCount++
+		if name := cmp.Or(node.Name, node.Address); !node.Up {
+			down = append(down, name)
+		} else if !node.Current {
+			behind = append(behind, name)
+		}
+	}
+	rows := [][]string{{label, fmt.Sprintf("%d of %d up", nodeCount-len(down), nodeCount)}}
+	if len(down) > 0 {
+		rows = append(rows, []string{"  down:", formatNames(down)})
+	}
+	if len(behind) > 0 {
+		rows = append(rows, []string{"  not current:", formatNames(behind)})
+	}
+	return rows
+}
+
+func formatNames(names []string) string {
+	if len(names) <= maxListedNodes {
+		return strings.Join(names, ", ")
+	}
+	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNodes], ", "), len(names)-maxListedNodes)
+}
+
+func formatAlerts(alerts []*protocol.Alert) [][]string {
+	var rows [][]string
+	countByName := map[string]int{}
+	omittedCount := 0
+	for _, alert := range alerts {
+		if countByName[alert.Name]++; countByName[alert.Name] > maxListedAlertsPerName {
+			omittedCount++
+			continue
+		}
+		rows = append(rows, []string{"Alert:", alert.Message})
+		if alert.Remedy != "" {
+			rows = append(rows, []string{"  remedy:", alert.Remedy})
+		}
+	}
+	if omittedCount > 0 {
+		rows = append(rows, []string{"Alert:", fmt.Sprintf("%d more of these kinds; `cowstore status --json` lists all", omittedCount)})
+	}
+	return rows
+}

@@ -1,0 +1,24 @@
+package cli
+
+import (
+	"runtime"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+func newVersionCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version of this program",
+		Args:  cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			version := "unknown"
+			if build, ok := debug.ReadBuildInfo(); ok {
+				version = build.Main.Version
+			}
+			return app.printMessage(map[string]string{"version": version, "go_version": runtime.Version()},
+				"cowstore %s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		},
+	}
+}
