@@ -55,7 +55,7 @@ func (s *Session) computeRenewalDelay() time.Duration {
 
 func (s *Session) waitBeforeRetry() {
 	s.mutex.Lock()
-	delay := s.settings.LeaseTTL / retriesPerTTL
+	delay := s.getLeaseTTL() / retriesPerTTL
 	s.mutex.Unlock()
 	s.options.Scheduler.Wait(s.ctx, nil, delay)
 }
@@ -179,7 +179,7 @@ func (s *Session) adoptGrant(held *lease, grant *protocol.LeaseGrant, sentAt tim
 	held.epoch = max(held.epoch, grant.GetEpoch())
 	s.settings = settings.Decode(grant.GetSettings())
 	s.options.SetWritable(grant.GetWritable())
-	held.renewalDeadline = sentAt + s.settings.LeaseTTL/renewalsPerTTL
+	held.renewalDeadline = sentAt + s.getLeaseTTL()/renewalsPerTTL
 	held.confirmedAt = readClocks(s.options.Scheduler)
 	held.isSuspect = false
 }

@@ -146,7 +146,12 @@ func (s *Session) getCurrentLease() *lease {
 func (s *Session) mayHaveExpired(held *lease) bool {
 	now := readClocks(s.options.Scheduler)
 	age := max(now.monotonic-held.confirmedAt.monotonic, now.wall.Sub(held.confirmedAt.wall))
-	return held.isSuspect || age > s.settings.LeaseTTL
+	return held.isSuspect || age > s.getLeaseTTL()
+}
+
+// getLeaseTTL rounds the setting up to whole epochs, as the catalog does. The caller holds the mutex.
+func (s *Session) getLeaseTTL() time.Duration {
+	return time.Duration(s.settings.CountEpochs(s.settings.LeaseTTL)) * s.settings.EpochInterval
 }
 
 func (s *Session) selectLeases(matches func(*lease) bool) []*lease {

@@ -1,0 +1,85 @@
+package cowstore
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/blockio"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/content"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/session"
+)
+
+// Client is a connection to one cluster. It is safe for concurrent use, and shares nothing with other Clients.
+type Client struct {
+	options clientOptions
+	// connection is nil if WithRuntime supplied the network.
+	connection *connection.Connection
+	catalog    *catalogclient.Client
+	blocks     *blockio.Client
+	content    *content.Client
+	session    *session.Session
+}
+
+// Dial returns a Client for the cluster that config describes. The Client connects on first use, and outlives ctx.
+func Dial(ctx context.Context, config Config, options ...Option) (*Client, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	if len(config.Catalogs) == 0 {
+		return nil, errcode.InvalidArgument.Errorf("Config.Catalogs lists no catalog address")
+	}
+	parsed, err := parseClientOptions(options)
+	if err != nil {
+		return nil, err
+	}
+	c := &Client{options: parsed}
+	caller := parsed.caller
+	if caller == nil {
+		if c.connection, err = connection.Open(config.encode(), parsed.timeout); err != nil {
+			return nil, err
+		}
+		caller = c.connection.Caller
+	}
+	c.catalog = catalogclient.New(parsed.scheduler, caller, config.Catalogs, parsed.timeout)
+	c.blocks = blockio.New(blockio.Options{
+		Scheduler: parsed.scheduler, Caller: caller, Catalog: c.catalog, CacheSize: parsed.cacheSize, Timeout: parsed.timeout,
+	})
+	c.content = content.NewClient(parsed.scheduler, c.blocks)
+	c.session = session.New(session.Options{
+		Scheduler: parsed.scheduler, Catalog: c.catalog, Logger: parsed.logger, Timeout: parsed.timeout,
+		SetWritable: c.blocks.SetWritable,
+	})
+	return c, nil
+}
+
+// Close releases the client's lease and closes its connections. Transactions that are still open are aborted. If the
+// catalog cannot be reached, the lease expires by itself and Close still succeeds.
+func (c *Client) Close() error {
+	c.blocks.Close()
+	c.session.Close()
+	if c.connection != nil {
+		c.connection.Close()
+	}
+	return nil
+}
+
+// GetBlockSize returns the block size of new files. An existing file and its clones keep the one that it began with.
+func (c *Client) GetBlockSize(ctx context.Context) (int, error) {
+	settings, err := c.session.GetSettings(ctx)
+	return settings.BlockSize, err
+}
+
+// Statistics counts a Client's traffic with the block servers.
+type Statistics struct {
+	// UploadedBytes counts each block once, not once for each replica.
+	UploadedBytes   uint64
+	DownloadedBytes uint64
+}
+
+// Statistics returns the totals since Dial.
+func (c *Client) Statistics() Statistics {
+	counters := c.blocks.Statistics()
+	return Statistics{UploadedBytes: counters.UploadedBytes, DownloadedBytes: counters.DownloadedBytes}
+}

@@ -1,0 +1,98 @@
+package cowstore
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+const (
+	configVariable   = "COWSTORE_CONFIG"
+	defaultTimeout   = 30 * time.Second
+	defaultCacheSize = 64 << 20
+)
+
+// Config locates a cluster and identifies a user.
+type Config struct {
+	// Catalogs are the host:port addresses of the catalog replicas.
+	Catalogs  []string
+	ClusterID string
+	// CA, Certificate and Key are the PEM-encoded credentials for mutual TLS.
+	CA, Certificate, Key string
+	// Insecure selects a cluster that runs without TLS, where Name and Role state the user's identity.
+	Insecure   bool
+	Name, Role string
+}
+
+// LoadConfig reads a user's TOML configuration file. An empty path selects the file that COWSTORE_CONFIG names.
+func LoadConfig(path string) (Config, error) {
+	path = cmp.Or(path, os.Getenv(configVariable))
+	if path == "" {
+		return Config{}, errcode.InvalidArgument.Errorf("no configuration file: pass its path or set %s", configVariable)
+	}
+	file, err := config.LoadClient(path)
+	if err != nil {
+		return Config{}, err
+	}
+	return Config{
+		Catalogs: file.Catalogs, ClusterID: file.ClusterID, CA: file.CA, Certificate: file.Certificate, Key: file.Key,
+		Insecure: file.Insecure, Name: file.Name, Role: file.Role,
+	}, nil
+}
+
+func (c Config) encode() config.Client {
+	return config.Client{Catalogs: c.Catalogs, Credentials: config.Credentials{
+		ClusterID: c.ClusterID, CA: c.CA, Certificate: c.Certificate, Key: c.Key,
+		Insecure: c.Insecure, Name: c.Name, Role: c.Role,
+	}}
+}
+
+// Option configures a Client.
+type Option func(*clientOptions)
+
+type clientOptions struct {
+	timeout   time.Duration
+	cacheSize int64
+	logger    *slog.Logger
+	scheduler sched.Scheduler
+	caller    rpc.Caller
+}
+
+// WithTimeout bounds each request with its retries, not a whole transfer. The default is 30 seconds.
+func WithTimeout(timeout time.Duration) Option {
+	return func(o *clientOptions) { o.timeout = timeout }
+}
+
+// WithCacheSize sets the size in bytes of the cache of file data. The default is 64 MiB, and 0 disables it.
+func WithCacheSize(size int64) Option {
+	return func(o *clientOptions) { o.cacheSize = size }
+}
+
+// WithLogger reports background failures, such as a failed lease renewal. By default they are not logged.
+func WithLogger(logger *slog.Logger) Option {
+	return func(o *clientOptions) { o.logger = logger }
+}
+
+// WithRuntime replaces the clock, the goroutines and the network. It exists for this module's simulation and tests.
+func WithRuntime(scheduler sched.Scheduler, caller rpc.Caller) Option {
+	return func(o *clientOptions) { o.scheduler, o.caller = scheduler, caller }
+}
+
+func parseClientOptions(options []Option) (clientOptions, error) {
+	parsed := clientOptions{timeout: defaultTimeout, cacheSize: defaultCacheSize, scheduler: sched.System}
+	for _, option := range options {
+		option(&parsed)
+	}
+	parsed.logger = cmp.Or(parsed.logger, slog.New(slog.DiscardHandler))
+	if parsed.timeout <= 0 || parsed.cacheSize < 0 {
+		return parsed, errcode.InvalidArgument.Errorf(
+			"timeout=%s must be positive and cache size=%d must not be negative", parsed.timeout, parsed.cacheSize)
+	}
+	return parsed, nil
+}

@@ -1,0 +1,75 @@
+package cowstore
+
+import (
+	"fmt"
+	"io/fs"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
+
+// Classes of errors, for errors.Is. The library also returns errors that match fs.ErrNotExist, fs.ErrPermission,
+// fs.ErrInvalid and fs.ErrClosed. Only ErrOutcomeUnknown leaves open whether a commit took effect.
+var (
+	// ErrConflict means that a precondition failed. The error is a *ConflictError.
+	ErrConflict error = errcode.Conflict
+	// ErrOutcomeUnknown means that the commit may have taken effect. The error is an *OutcomeUnknownError.
+	ErrOutcomeUnknown error = errcode.OutcomeUnknown
+	// ErrAborted means that the transaction was closed without committing.
+	ErrAborted error = errcode.Aborted
+	// ErrNoQuorum means that no catalog leader answered within the timeout.
+	ErrNoQuorum error = errcode.NoQuorum
+	// ErrLeaseExpired means that the client was out of contact for longer than the lease_ttl setting, so that the blocks
+	// of this Transaction or Reader are no longer protected. The Client itself remains usable.
+	ErrLeaseExpired error = errcode.LeaseExpired
+	// ErrUnavailable means that the block servers did not answer within the timeout.
+	ErrUnavailable error = errcode.Unavailable
+	// ErrOverloaded means that the catalog refused the request for lack of capacity until the timeout.
+	ErrOverloaded error = errcode.Overloaded
+	// ErrCorrupt means that no replica has an intact copy of a block.
+	ErrCorrupt error = errcode.Corrupt
+	// ErrNoSpace means that the cluster is full.
+	ErrNoSpace error = errcode.NoSpace
+	// ErrQuotaExceeded means that the commit would exceed a directory's quota.
+	ErrQuotaExceeded error = errcode.QuotaExceeded
+	// ErrLimitExceeded means that the request exceeds a fixed limit, which the message states.
+	ErrLimitExceeded error = errcode.LimitExceeded
+	// ErrIsDirectory means that the operation needs a file and the path is a directory.
+	ErrIsDirectory error = errcode.IsDirectory
+	// ErrNotDirectory means that the operation needs a directory and the path, or one of its parents, is not one.
+	ErrNotDirectory error = errcode.NotDirectory
+	// ErrNotEmpty means that a directory to remove or replace has entries.
+	ErrNotEmpty error = errcode.NotEmpty
+)
+
+var (
+	errReaderClosed      = errcode.InvalidArgument.Errorf("reader: %w", fs.ErrClosed)
+	errTransactionClosed = errcode.InvalidArgument.Errorf("the transaction has finished or is committing: %w", fs.ErrClosed)
+	errFileDiscarded     = errcode.InvalidArgument.Errorf("the file was discarded: %w", fs.ErrClosed)
+)
+
+// ConflictError reports a failed precondition. It matches ErrConflict.
+type ConflictError struct {
+	Path string
+	// Current is the entry that the path had instead, or nil if it had none.
+	Current *FileInfo
+	// Message says which precondition failed.
+	Message string
+}
+
+func (e *ConflictError) Error() string { return e.Message }
+
+func (e *ConflictError) Unwrap() error { return ErrConflict }
+
+// OutcomeUnknownError reports a commit that may have taken effect. It matches ErrOutcomeUnknown and no other class.
+type OutcomeUnknownError struct {
+	// Transaction is the argument for Client.Resolve.
+	Transaction TransactionID
+	// Message says why no answer arrived.
+	Message string
+}
+
+func (e *OutcomeUnknownError) Error() string {
+	return fmt.Sprintf("the outcome of transaction %d is unknown: %s", e.Transaction, e.Message)
+}
+
+func (e *OutcomeUnknownError) Unwrap() error { return ErrOutcomeUnknown }

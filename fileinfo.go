@@ -1,0 +1,116 @@
+package cowstore
+
+import (
+	"io/fs"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+)
+
+// Version identifies one state of a file. It is unique in the cluster and grows with each commit. As an argument, 0
+// selects the current version.
+type Version uint64
+
+// FileType is the kind of a directory entry.
+type FileType string
+
+// The kinds of directory entries.
+const (
+	TypeFile      FileType = "file"
+	TypeDirectory FileType = "directory"
+	TypeSymlink   FileType = "symlink"
+)
+
+// FileInfo describes a directory entry at one version.
+type FileInfo struct {
+	Path    string   `json:"path"`
+	Type    FileType `json:"type"`
+	Version Version  `json:"version"`
+	Size    int64    `json:"size"`
+	// Inode identifies the entry across versions and renames.
+	Inode uint64 `json:"inode"`
+	// Mode holds the permission, setuid, setgid and sticky bits. The store records them and does not enforce them.
+	Mode         fs.FileMode `json:"mode"`
+	ModifiedTime time.Time   `json:"modified_time"`
+	// Owner created the entry, and Author this version of it.
+	Owner         string `json:"owner"`
+	Author        string `json:"author"`
+	SymlinkTarget string `json:"symlink_target,omitempty"`
+	// BlockSize is the unit in which a file is uploaded, shared and merged.
+	BlockSize int `json:"block_size,omitempty"`
+	// ExtendedAttributes is filled by Stat and Open, and not in listings or commit results.
+	ExtendedAttributes map[string][]byte `json:"extended_attributes,omitempty"`
+}
+
+// specialModeBits pairs the bits that io/fs and the stored POSIX mode encode differently.
+var specialModeBits = [...]struct {
+	mode  fs.FileMode
+	posix uint32
+}{{fs.ModeSetuid, 0o4000}, {fs.ModeSetgid, 0o2000}, {fs.ModeSticky, 0o1000}}
+
+func encodeMode(mode fs.FileMode) uint32 {
+	posix := uint32(mode.Perm())
+	for _, bit := range specialModeBits {
+		if mode&bit.mode != 0 {
+			posix |= bit.posix
+		}
+	}
+	return posix
+}
+
+func decodeMode(posix uint32) fs.FileMode {
+	mode := fs.FileMode(posix).Perm()
+	for _, bit := range specialModeBits {
+		if posix&bit.posix != 0 {
+			mode |= bit.mode
+		}
+	}
+	return mode
+}
+
+func decodeFileType(fileType protocol.FileType) FileType {
+	switch fileType {
+	case protocol.FileType_FILE_TYPE_DIRECTORY:
+		return TypeDirectory
+	case protocol.FileType_FILE_TYPE_SYMLINK:
+		return TypeSymlink
+	default:
+		return TypeFile
+	}
+}
+
+func decodeFileInfo(file *protocol.FileInfo) FileInfo {
+	info := FileInfo{
+		Path:          file.GetPath(),
+		Type:          decodeFileType(file.GetType()),
+		Version:       Version(file.GetVersion()),
+		Size:          int64(file.GetRoot().GetSize()),
+		Inode:         file.GetInode(),
+		Mode:          decodeMode(file.GetMode()),
+		ModifiedTime:  time.Unix(0, file.GetModifiedTime()),
+		Owner:         file.GetOwner(),
+		Author:        file.GetAuthor(),
+		SymlinkTarget: file.GetSymlinkTarget(),
+		BlockSize:     int(file.GetRoot().GetBlockSize()),
+	}
+	if attributes := file.GetExtendedAttributes(); len(attributes) > 0 {
+		info.ExtendedAttributes = make(map[string][]byte, len(attributes))
+		for _, attribute := range attributes {
+			info.ExtendedAttributes[attribute.Name] = append([]byte{}, attribute.Value...)
+		}
+	}
+	return info
+}
+
+// checkRegularFile returns an error unless file has content.
+func checkRegularFile(file *protocol.FileInfo) error {
+	switch file.GetType() {
+	case protocol.FileType_FILE_TYPE_DIRECTORY:
+		return errcode.IsDirectory.Errorf("%q is a directory", file.Path)
+	case protocol.FileType_FILE_TYPE_SYMLINK:
+		return errcode.InvalidArgument.Errorf("%q is a symbolic link to %q", file.Path, file.SymlinkTarget)
+	default:
+		return nil
+	}
+}

@@ -1,0 +1,75 @@
+package cowstore
+
+import (
+	"context"
+	"iter"
+
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/pathname"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/session"
+)
+
+// Stat describes the entry at path. It sees every commit acknowledged before the call.
+func (c *Client) Stat(ctx context.Context, path string) (FileInfo, error) {
+	return c.StatVersion(ctx, path, 0)
+}
+
+// StatVersion describes a current or retained version of path, which may have been deleted.
+func (c *Client) StatVersion(ctx context.Context, path string, version Version) (FileInfo, error) {
+	response, err := c.lookUp(ctx, path, version)
+	if err != nil {
+		return FileInfo{}, err
+	}
+	return decodeFileInfo(response.File), nil
+}
+
+// ReadDir iterates over the entries of a directory, sorted by name. It fetches them in pages, so an entry that is added
+// or removed during the iteration may or may not appear. An error ends the iteration.
+func (c *Client) ReadDir(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
+	return c.listPages(ctx, protocol.ListDirectory, path)
+}
+
+// History iterates over the current and retained versions of a file, newest first. The file may have been deleted.
+func (c *Client) History(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
+	return c.listPages(ctx, protocol.ListHistory, path)
+}
+
+func (c *Client) listPages(
+	ctx context.Context, method rpc.Method[protocol.ListRequest, protocol.ListResponse], path string,
+) iter.Seq2[FileInfo, error] {
+	return func(yield func(FileInfo, error) bool) {
+		path, err := pathname.Clean(path)
+		if err != nil {
+			yield(FileInfo{}, err)
+			return
+		}
+		request := &protocol.ListRequest{Path: path}
+		for hasMore := true; hasMore; hasMore = len(request.PageToken) > 0 {
+			page, err := catalogclient.Call(ctx, c.catalog, method, request)
+			if err != nil {
+				yield(FileInfo{}, err)
+				return
+			}
+			for _, file := range page.Files {
+				if !yield(decodeFileInfo(file), nil) {
+					return
+				}
+			}
+			request.PageToken = page.NextPageToken
+		}
+	}
+}
+
+func (c *Client) lookUp(ctx context.Context, path string, version Version) (*protocol.LookupResponse, error) {
+	path, err := pathname.Clean(path)
+	if err != nil {
+		return nil, err
+	}
+	return catalogclient.Call(ctx, c.catalog, protocol.Lookup, &protocol.LookupRequest{Path: path, Version: uint64(version)})
+}
+
+func (c *Client) pinVersion(ctx context.Context, path string, version Version) (*session.Pin, error) {
+	return c.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) { return c.lookUp(ctx, path, version) })
+}

@@ -1,0 +1,173 @@
+package cowstore
+
+import (
+	"context"
+	"io"
+	"iter"
+	"sync/atomic"
+
+	"github.com/timbrel-animation/cowstore/internal/content"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/session"
+)
+
+// Range is a run of bytes in a file.
+type Range struct {
+	Offset int64 `json:"offset"`
+	Length int64 `json:"length"`
+}
+
+// Digest is the cryptographic hash of one block, without its trailing zeros. A hole has the zero Digest.
+type Digest [16]byte
+
+// ComputeDigest returns the Digest that Reader.ReadDigest reports for a block with this content.
+func ComputeDigest(blockContent []byte) Digest { return Digest(content.ComputeDigest(blockContent)) }
+
+// Reader reads one version of a file. The version stays readable until Close, even if the file is replaced or deleted.
+//
+// Read, Seek and WriteTo share an offset and must not run concurrently. The other methods are safe for concurrent use.
+type Reader struct {
+	ctx      context.Context
+	client   *Client
+	pin      *session.Pin
+	content  *content.Reader
+	offset   int64
+	isClosed atomic.Bool
+}
+
+// Open opens the current version of a file. ctx also governs the Reader's reads.
+func (c *Client) Open(ctx context.Context, path string) (*Reader, error) {
+	return c.OpenVersion(ctx, path, 0)
+}
+
+// OpenVersion opens a current or retained version of path, which may have been deleted.
+func (c *Client) OpenVersion(ctx context.Context, path string, version Version) (*Reader, error) {
+	pin, err := c.pinVersion(ctx, path, version)
+	if err != nil {
+		return nil, err
+	}
+	return c.newReader(ctx, pin)
+}
+
+// newReader takes ownership of pin.
+func (c *Client) newReader(ctx context.Context, pin *session.Pin) (*Reader, error) {
+	reader := &Reader{ctx: ctx, client: c, pin: pin}
+	err := checkRegularFile(pin.File)
+	if err == nil {
+		reader.content, err = c.content.NewReader(pin.File.Root)
+	}
+	if err != nil {
+		pin.Release()
+		return nil, err
+	}
+	return reader, nil
+}
+
+// Info describes the open version.
+func (r *Reader) Info() FileInfo { return decodeFileInfo(r.pin.File) }
+
+// Size returns the length of the open version in bytes.
+func (r *Reader) Size() int64 { return r.content.Size() }
+
+// ReadAt implements io.ReaderAt. Sequential calls trigger read-ahead.
+func (r *Reader) ReadAt(p []byte, offset int64) (int, error) {
+	return readVersion(r, func() (int, error) { return r.content.ReadAt(r.ctx, p, offset) })
+}
+
+// Read implements io.Reader.
+func (r *Reader) Read(p []byte) (int, error) {
+	count, err := r.ReadAt(p, r.offset)
+	r.offset += int64(count)
+	if err == io.EOF && (count > 0 || len(p) == 0) {
+		return count, nil
+	}
+	return count, err
+}
+
+// Seek implements io.Seeker.
+func (r *Reader) Seek(offset int64, whence int) (int64, error) {
+	return moveOffset(&r.offset, offset, whence, r.Size())
+}
+
+// WriteTo implements io.WriterTo. It fetches blocks in parallel.
+func (r *Reader) WriteTo(w io.Writer) (int64, error) {
+	count, err := r.WriteRangeTo(w, r.offset, r.Size())
+	r.offset += count
+	return count, err
+}
+
+// WriteRangeTo writes length bytes from offset to w, or fewer if the file ends first. It fetches blocks in parallel.
+func (r *Reader) WriteRangeTo(w io.Writer, offset, length int64) (int64, error) {
+	return readVersion(r, func() (int64, error) { return r.content.WriteRange(r.ctx, w, offset, length) })
+}
+
+// ListExtents returns the ranges that are not holes, in order. It reads no file data.
+func (r *Reader) ListExtents() ([]Range, error) {
+	return readVersion(r, func() ([]Range, error) { return collectRanges(r.content.Extents(r.ctx, 0)) })
+}
+
+// ReadDigest returns the digest of the block at offset blockIndex * Info().BlockSize. It reads no file data.
+func (r *Reader) ReadDigest(blockIndex int64) (Digest, error) {
+	if blockIndex < 0 {
+		return Digest{}, errcode.InvalidArgument.Errorf("blockIndex=%d is negative", blockIndex)
+	}
+	return readVersion(r, func() (Digest, error) {
+		digest, err := r.content.GetDigest(r.ctx, uint64(blockIndex))
+		return Digest(digest), err
+	})
+}
+
+// Diff returns the ranges in which two versions differ, in order and rounded to whole blocks. It returns none if their
+// content is identical. The versions may belong to unrelated files.
+func (r *Reader) Diff(other *Reader) ([]Range, error) {
+	return readVersion(other, func() ([]Range, error) {
+		return readVersion(r, func() ([]Range, error) { return collectRanges(r.content.Diff(r.ctx, other.content)) })
+	})
+}
+
+// Close releases the version. It makes no round trip and is idempotent.
+func (r *Reader) Close() error {
+	if !r.isClosed.Swap(true) {
+		r.content.Close()
+		r.pin.Release()
+	}
+	return nil
+}
+
+// readVersion runs read unless r is closed, and tells a collected version from a damaged one.
+func readVersion[T any](r *Reader, read func() (T, error)) (result T, err error) {
+	if r.isClosed.Load() {
+		return result, errReaderClosed
+	}
+	result, err = read()
+	return result, r.pin.ExplainError(r.ctx, err)
+}
+
+func collectRanges(extents iter.Seq2[content.Extent, error]) ([]Range, error) {
+	var ranges []Range
+	for extent, err := range extents {
+		if err != nil {
+			return nil, err
+		}
+		ranges = append(ranges, Range(extent))
+	}
+	return ranges, nil
+}
+
+// moveOffset applies io.Seeker's arguments to *current, in a file of the given size.
+func moveOffset(current *int64, offset int64, whence int, size int64) (int64, error) {
+	switch whence {
+	case io.SeekStart:
+	case io.SeekCurrent:
+		offset += *current
+	case io.SeekEnd:
+		offset += size
+	default:
+		return 0, errcode.InvalidArgument.Errorf("seek: whence=%d is invalid", whence)
+	}
+	if offset < 0 {
+		return 0, errcode.InvalidArgument.Errorf("seek: resulting offset=%d is negative", offset)
+	}
+	*current = offset
+	return offset, nil
+}

@@ -1,0 +1,126 @@
+package cowstore
+
+import (
+	"context"
+	"sync"
+
+	"github.com/timbrel-animation/cowstore/internal/blockio"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/limits"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/session"
+)
+
+// TransactionID identifies a transaction in the cluster.
+type TransactionID uint64
+
+// Transaction collects operations that Commit applies in order, all or none. Nothing is visible before then, not even
+// to the transaction's own Edit, Replace and Clone, which read the committed state.
+//
+// A Transaction is safe for concurrent use. It holds back garbage collection of its blocks until it finishes, so defer
+// Abort after Begin, or use Client.Update.
+type Transaction struct {
+	ctx    context.Context
+	client *Client
+	upload *blockio.Upload
+
+	mutex sync.Mutex
+	state transactionState
+	// Commit reads lease and operations without the mutex: they change only in stateOpen.
+	lease      *session.Transaction
+	operations []operation
+}
+
+type transactionState uint8
+
+const (
+	stateOpen transactionState = iota
+	stateCommitting
+	// stateAborting means that Abort was called during Commit, and takes effect if that commit is refused.
+	stateAborting
+	stateFinished
+)
+
+// operation has exactly one field set.
+type operation struct {
+	file    *File
+	encoded *protocol.Operation
+}
+
+// Begin starts a transaction, normally without a round trip. ctx also governs the reads and writes of its Files.
+func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
+	leased, err := c.session.Begin(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &Transaction{ctx: ctx, client: c, lease: leased, upload: c.blocks.NewUpload(leased.ID, leased.LeaseToken)}, nil
+}
+
+// Update runs build in a new transaction and commits it. It aborts the transaction if either fails.
+func (c *Client) Update(ctx context.Context, build func(*Transaction) error) (CommitResult, error) {
+	transaction, err := c.Begin(ctx)
+	if err != nil {
+		return CommitResult{}, err
+	}
+	defer transaction.Abort()
+	if err := build(transaction); err != nil {
+		return CommitResult{}, err
+	}
+	return transaction.Commit(ctx)
+}
+
+// ID returns the transaction's ID. A program that records it before Commit can learn the outcome after a crash, from
+// Client.Resolve.
+func (t *Transaction) ID() TransactionID { return TransactionID(t.lease.ID) }
+
+// Abort discards the transaction, without a round trip. It does not undo or interrupt a commit, and has no effect on a
+// transaction that has finished.
+func (t *Transaction) Abort() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch t.state {
+	case stateOpen:
+		t.finish()
+	case stateCommitting:
+		t.state = stateAborting
+	}
+}
+
+// finish releases everything that the transaction holds. The caller holds the mutex.
+func (t *Transaction) finish() {
+	t.state = stateFinished
+	for _, file := range t.listFiles() {
+		file.releaseResources()
+	}
+	t.lease.Abandon()
+}
+
+func (t *Transaction) listFiles() []*File {
+	var files []*File
+	for _, operation := range t.operations {
+		if operation.file != nil {
+			files = append(files, operation.file)
+		}
+	}
+	return files
+}
+
+// modify runs change with the mutex held, provided that the transaction is open.
+func (t *Transaction) modify(change func() error) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.state != stateOpen {
+		return errTransactionClosed
+	}
+	return change()
+}
+
+func (t *Transaction) addOperation(added operation) error {
+	return t.modify(func() error {
+		if len(t.operations) == limits.MaxOperationsPerCommit {
+			return errcode.LimitExceeded.Errorf("a transaction has at most %d operations", limits.MaxOperationsPerCommit)
+		}
+		t.operations = append(t.operations, added)
+		return nil
+	})
+}
