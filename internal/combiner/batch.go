@@ -1,0 +1,220 @@
+package combiner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/content"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/session"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+// batch is one attempt to decide some patches of a file with one log entry.
+type batch struct {
+	*leader
+	path string
+	// current is the version that the patches are folded onto, or nil if the path does not exist.
+	current *session.Pin
+	// folded and refused are the patches of the log entry.
+	folded, refused []*patch
+	// transaction owns the tree nodes of root.
+	transaction *session.Transaction
+	root        *protocol.Root
+}
+
+// processBatch answers the patches that it can decide, and returns the others.
+func (l *leader) processBatch(path string, patches []*patch) []*patch {
+	endTurn := l.options.GateCommit(l.ctx, &protocol.CommitRequest{Operations: []*protocol.Operation{{Path: path}}})
+	defer endTurn()
+	b := &batch{leader: l, path: path}
+	defer b.releaseResources()
+	if err := b.prepareEntry(patches); err != nil {
+		// Nothing was proposed, so the clients may resend, to whichever replica leads by then.
+		failPatches(patches, errcode.Unavailable.Errorf("combine patches for %q: %s", path, err.Error()))
+	} else if len(b.folded)+len(b.refused) > 0 {
+		b.proposeEntry()
+	}
+	return slices.DeleteFunc(patches, (*patch).isAnswered)
+}
+
+// prepareEntry sorts patches into folded and refused, and uploads the new tree nodes.
+func (b *batch) prepareEntry(patches []*patch) (err error) {
+	b.current, err = b.session.OpenVersion(b.ctx, func() (*protocol.LookupResponse, error) {
+		return b.options.Catalog.Lookup(b.ctx, &protocol.LookupRequest{Path: b.path})
+	})
+	if err != nil && !errors.Is(err, errcode.NotFound) {
+		return err
+	}
+	undecided, bases := b.readCatalog(patches)
+	if fold := b.foldPatches(undecided, bases); len(b.folded) > 0 {
+		if err := b.uploadNodes(fold); err != nil {
+			return err
+		}
+	}
+	// A refusal that the end of the term caused must not be logged.
+	return b.ctx.Err()
+}
+
+// readCatalog answers the patches that already have an outcome, or whose sender does not own their transaction. It
+// returns the others with the roots of their base versions, which are nil if purged.
+func (b *batch) readCatalog(patches []*patch) (undecided []*patch, bases []*protocol.Root) {
+	_ = b.options.Database.ReadLocal(func(reader state.Reader) error {
+		for _, next := range patches {
+			if next.setOutcome(catalog.GetOutcome(reader, next.user, next.request.Attempt)); !next.isAnswered() {
+				undecided = append(undecided, next)
+				bases = append(bases, catalog.GetVersionRoot(reader, next.request.BaseVersion))
+			}
+		}
+		return nil
+	})
+	return undecided, bases
+}
+
+// foldPatches tests each patch against the tree folded so far.
+func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) *content.Fold {
+	fold, err := b.startFold(patches)
+	if err != nil {
+		b.refusePatches(err, patches...)
+		return nil
+	}
+	for index, next := range patches {
+		if next.refusal != nil {
+			b.refused = append(b.refused, next)
+			continue
+		}
+		switch err := b.applyPatch(fold, next.request, bases[index]); {
+		case err == nil:
+			b.folded = append(b.folded, next)
+		case errors.Is(err, errcode.Conflict) && len(b.folded) > 0:
+			// The cause may be a folded patch that never commits. This one leads the next batch, where it is tested
+			// against committed content only.
+		default:
+			b.refusePatches(err, next)
+		}
+	}
+	return fold
+}
+
+func (b *batch) startFold(patches []*patch) (*content.Fold, error) {
+	if b.current == nil || b.current.File.Root == nil {
+		return nil, errcode.Conflict.Errorf("%q is no longer a file", b.path)
+	}
+	fold, err := b.content.NewFold(b.current.File.Root)
+	if err != nil {
+		return nil, err
+	}
+	requests := make([]*protocol.MergeRequest, len(patches))
+	for index, next := range patches {
+		requests[index] = next.request
+	}
+	fold.Prefetch(b.ctx, requests)
+	return fold, nil
+}
+
+func (b *batch) applyPatch(fold *content.Fold, request *protocol.MergeRequest, base *protocol.Root) error {
+	if base == nil {
+		return errcode.Conflict.Errorf("base version %d of the patch for %q no longer exists", request.BaseVersion, b.path)
+	}
+	if err := fold.Apply(b.ctx, base, request); err != nil {
+		return fmt.Errorf("merge into %q: %w", b.path, err)
+	}
+	return nil
+}
+
+// refusePatches adds the refusal of patches to the log entry.
+func (b *batch) refusePatches(cause error, patches ...*patch) {
+	refusal := &protocol.CommitResult{Refusal: protocol.EncodeError(cause)}
+	if errors.Is(cause, errcode.Conflict) && b.current != nil {
+		// The refusal is stored once per patch, so it omits the bulk of the entry.
+		refusal.Current = proto.CloneOf(b.current.File)
+		refusal.Current.ExtendedAttributes = nil
+	}
+	for _, refused := range patches {
+		refused.refusal = refusal
+	}
+	b.refused = append(b.refused, patches...)
+}
+
+func (b *batch) uploadNodes(fold *content.Fold) (err error) {
+	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
+		return err
+	}
+	b.root, err = fold.Flush(b.ctx, b.blocks.NewUpload(b.transaction.ID, b.transaction.LeaseToken))
+	if err == nil || isCombinerFailure(err) {
+		return err
+	}
+	b.refusePatches(fmt.Errorf("upload tree nodes of %q: %w", b.path, err), b.folded...)
+	b.folded = nil
+	return nil
+}
+
+// proposeEntry logs the refusals and commits the folded patches. If that commit is refused, they stay undecided.
+func (b *batch) proposeEntry() {
+	patches := slices.Concat(b.refused, b.folded)
+	encoded := make([]catalog.Patch, len(patches))
+	for index, next := range patches {
+		encoded[index] = catalog.Patch{Attempt: next.request.Attempt, User: next.user, Refusal: next.refusal}
+	}
+	result, outcomes, err := b.commitPatches(encoded)
+	if err != nil {
+		// The error's class says whether the entry may be in the log.
+		failPatches(patches, err)
+		return
+	}
+	if cause := result.GetRefusal().Decode(); cause != nil && !isCombinerFailure(cause) {
+		// Folding again would fail the same way, so the next batch logs this refusal.
+		b.refusePatches(cause, b.folded...)
+	}
+	b.batchCount.Add(1)
+	for index, next := range patches {
+		if outcomes[index].Result != nil {
+			b.patchCount.Add(1)
+		}
+		next.setOutcome(outcomes[index])
+	}
+}
+
+func (b *batch) commitPatches(patches []catalog.Patch) (result *protocol.CommitResult, outcomes []catalog.Outcome, err error) {
+	if len(b.folded) == 0 {
+		return b.options.Catalog.CommitPatches(b.ctx, nil, patches)
+	}
+	version := b.current.File.Version
+	result, err = b.transaction.SubmitAttempt(func(commit *protocol.CommitRequest) (result *protocol.CommitResult, err error) {
+		commit.Operations = []*protocol.Operation{{
+			Path:         b.path,
+			Precondition: &protocol.Precondition{Version: version},
+			Kind:         &protocol.Operation_Write{Write: &protocol.WriteFile{Root: b.root, BaseVersion: version}},
+		}}
+		result, outcomes, err = b.options.Catalog.CommitPatches(b.ctx, commit, patches)
+		return result, err
+	})
+	return result, outcomes, err
+}
+
+func (b *batch) releaseResources() {
+	b.current.Release()
+	if b.transaction != nil {
+		b.transaction.Abandon()
+	}
+}
+
+// isCombinerFailure reports whether err concerns the combiner's own attempt and not the patches: a strict commit won
+// the race, a folded patch was decided meanwhile, or the combiner's lease expired.
+func isCombinerFailure(err error) bool {
+	code := errcode.Classify(err)
+	return code == errcode.Conflict || code == errcode.Aborted || code == errcode.LeaseExpired
+}
+
+func failPatches(patches []*patch, err error) {
+	for _, failed := range patches {
+		if !failed.isAnswered() {
+			failed.setOutcome(catalog.Outcome{Err: err})
+		}
+	}
+}
