@@ -1,0 +1,229 @@
+package combiner_test
+
+import (
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/clienttest"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+)
+
+const blockSize = clienttest.BlockSize
+
+var (
+	original = clienttest.GenerateBlocks(0, 64)
+	patchA   = clienttest.GenerateBlocks(1, 1)
+	patchB   = clienttest.GenerateBlocks(2, 1)
+)
+
+// runCombiner calls test with a client of a new cluster in which "/a" holds original.
+func runCombiner(t *testing.T, test func(*testing.T, *clienttest.Cluster, *clienttest.Client)) {
+	clienttest.RunWithFile(t, "/a", original, test)
+}
+
+// startMerge returns once the merge has finished or is blocked.
+func startMerge(t *testing.T, client *clienttest.Client, path string, blockIndex int, content []byte) (cowstore.TransactionID, func() error) {
+	transaction, _ := client.BeginEdit(path, blockIndex, content, cowstore.Merge())
+	wait := clienttest.StartCommits(t, transaction)
+	synctest.Wait()
+	return transaction.ID(), func() error { return wait()[0] }
+}
+
+// stepUploads makes the combiner's uploads wait. Each call of step lets one through.
+func stepUploads(t *testing.T, cluster *clienttest.Cluster) (step func()) {
+	permits := make(chan struct{})
+	cluster.CombinerLink.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+		<-permits
+		return deliver()
+	})
+	t.Cleanup(func() { close(permits) })
+	return func() {
+		for range block.ReplicaCount {
+			permits <- struct{}{}
+		}
+		synctest.Wait()
+	}
+}
+
+func TestQueuedPatchesShareOneLogEntry(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
+		expected := clienttest.GenerateBlocks(9, 64)
+		waits := make([]func() error, 64)
+		for index := range waits {
+			_, waits[index] = startMerge(t, client, "/a", index, expected[index*blockSize:][:blockSize])
+		}
+		release()
+		for _, wait := range waits {
+			require.NoError(t, wait())
+		}
+		require.EqualValues(t, 2, cluster.Combiner.Statistics().BatchCount)
+		client.RequireContent("/a", expected)
+	})
+}
+
+func TestFilesAreCombinedInParallelWithOneBatchEach(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		client.PutFile("/b", original)
+		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
+		_, waitForFirst := startMerge(t, client, "/a", 0, patchA)
+		_, waitForSecond := startMerge(t, client, "/a", 1, patchA)
+		_, waitForOtherFile := startMerge(t, client, "/b", 0, patchA)
+		require.Equal(t, 2*block.ReplicaCount, cluster.CombinerLink.TakeCallCounts()["PutBlocks"])
+		release()
+		require.NoError(t, errors.Join(waitForFirst(), waitForSecond(), waitForOtherFile()))
+	})
+}
+
+func TestBatchThatLosesToAStrictCommitIsFoldedAgain(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
+		_, wait := startMerge(t, client, "/a", 0, patchA)
+		client.CommitEdit("/a", 1, patchB)
+		release()
+		require.NoError(t, wait())
+		client.RequireContent("/a", patchA, patchB, original[2*blockSize:])
+	})
+}
+
+func TestPatchClosedAfterFoldingIsLeftOutAndCausesNoConflict(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		step := stepUploads(t, cluster)
+		_, waitForFirst := startMerge(t, client, "/a", 0, patchA)
+		closed, waitForClosed := startMerge(t, client, "/a", 1, patchA)
+		_, waitForOverlapping := startMerge(t, client, "/a", 1, patchB)
+		_, waitForDisjoint := startMerge(t, client, "/a", 2, patchB)
+		step()
+		_, err := client.Resolve(t.Context(), closed)
+		require.ErrorIs(t, err, cowstore.ErrAborted)
+		cluster.CollectGarbage(t)
+		step()
+		step()
+
+		require.ErrorIs(t, waitForClosed(), cowstore.ErrAborted)
+		require.NoError(t, errors.Join(waitForFirst(), waitForOverlapping(), waitForDisjoint()))
+		client.RequireContent("/a", patchA, patchB, patchB, original[3*blockSize:])
+	})
+}
+
+func TestDuplicateOfARefusedPatchNeverCommits(t *testing.T) {
+	runCombiner(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		transaction, _ := client.BeginEdit("/a", 0, patchA, cowstore.Merge())
+		winner := client.CommitEdit("/a", 0, patchB)
+		var duplicate clienttest.Deliver
+		client.Link.InterceptNext(protocol.Merge.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			duplicate = deliver
+			return deliver()
+		})
+		_, err := transaction.Commit(t.Context())
+		conflict, ok := errors.AsType[*cowstore.ConflictError](err)
+		require.True(t, ok, "error: %v", err)
+		require.Equal(t, &winner, conflict.Current)
+
+		// With the base's pointers back in place, only the logged refusal stops the duplicate.
+		client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Restore("/a") })
+		_, err = duplicate()
+		require.NoError(t, err)
+		client.RequireContent("/a", original)
+	})
+}
+
+func TestConcurrentDuplicatesGetTheSameResult(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
+		_, waitForFirst := startMerge(t, client, "/a", 0, patchA)
+		var duplicateResponse rpc.Message
+		client.Link.InterceptNext(protocol.Merge.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			go func() { duplicateResponse, _ = deliver() }()
+			return deliver()
+		})
+		_, wait := startMerge(t, client, "/a", 1, patchB)
+		release()
+		require.NoError(t, errors.Join(waitForFirst(), wait()))
+		synctest.Wait()
+
+		var result protocol.CommitResult
+		require.NoError(t, proto.Unmarshal(duplicateResponse.Body, &result))
+		require.EqualValues(t, client.MustOpen("/a").Info().Version, result.Files[0].Version)
+		require.EqualValues(t, 2, cluster.Combiner.Statistics().PatchCount)
+	})
+}
+
+func TestPatchesSurviveAChangeOfLeader(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
+		_, waitForFolded := startMerge(t, client, "/a", 0, patchA)
+		_, waitForQueued := startMerge(t, client, "/a", 1, patchB)
+		cluster.RestartCombiner()
+		release()
+		require.NoError(t, errors.Join(waitForFolded(), waitForQueued()))
+
+		time.Sleep(2 * clienttest.LeaseTTL)
+		require.Equal(t, 64+1, cluster.CollectGarbage(t), "the data blocks and one node remain")
+		client.RequireContent("/a", patchA, patchB, original[2*blockSize:])
+	})
+}
+
+func TestCombinerReplacesItsExpiredLease(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		client.CommitEdit("/a", 0, patchA, cowstore.Merge())
+		release := cluster.CombinerLink.HoldRequests(protocol.RenewLease.Descriptor)
+		time.Sleep(2 * clienttest.LeaseTTL)
+		release()
+		client.CommitEdit("/a", 1, patchB, cowstore.Merge())
+		client.RequireContent("/a", patchA, patchB, original[2*blockSize:])
+	})
+}
+
+func TestFailedNodeUploadIsARefusal(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		cluster.CombinerLink.SetInterceptor(protocol.PutBlocks.Descriptor, clienttest.RefuseRequest)
+		_, wait := startMerge(t, client, "/a", 0, patchA)
+		require.ErrorIs(t, wait(), cowstore.ErrUnavailable)
+		client.RequireContent("/a", original)
+	})
+}
+
+func TestMalformedPatchesAreRefused(t *testing.T) {
+	foreignBlock := block.NewPointer(block.ID{Transaction: 1, Partition: 1}, patchA).Encode()
+	for name, test := range map[string]struct {
+		user     string
+		request  *protocol.MergeRequest
+		expected errcode.Code
+	}{
+		"another user's transaction":  {"other", &protocol.MergeRequest{}, errcode.PermissionDenied},
+		"another transaction's block": {clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Pointer: foreignBlock}}}, errcode.InvalidArgument},
+		"foreign block as unchanged":  {clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Previous: foreignBlock, Pointer: foreignBlock}}}, errcode.Conflict},
+		"truncated pointer":           {clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Pointer: []byte{1}}}}, errcode.InvalidArgument},
+		"index past the size":         {clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Index: 1 << 60}}}, errcode.InvalidArgument},
+		"size past the limit":         {clienttest.User, &protocol.MergeRequest{Size: 1 << 63}, errcode.InvalidArgument},
+		"unknown base":                {clienttest.User, &protocol.MergeRequest{BaseVersion: 1 << 40}, errcode.Conflict},
+		"relative path":               {clienttest.User, &protocol.MergeRequest{Path: "a"}, errcode.InvalidArgument},
+		"directory":                   {clienttest.User, &protocol.MergeRequest{Path: "/"}, errcode.Conflict},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+				before := client.MustOpen("/a").Info()
+				request := &protocol.MergeRequest{
+					Attempt: &protocol.Attempt{Transaction: uint64(client.MustBegin().ID())},
+					Path:    "/a", BaseVersion: uint64(before.Version), Size: uint64(before.Size), MinimumSize: uint64(before.Size),
+				}
+				proto.Merge(request, test.request)
+				catalog := cluster.NewCatalogClient(cluster.NewLink(test.user), time.Minute)
+				result, err := catalogclient.CallMutation(t.Context(), catalog, protocol.Merge, request)
+				require.ErrorIs(t, errors.Join(err, result.GetRefusal().Decode()), test.expected)
+				require.Equal(t, before, client.MustOpen("/a").Info())
+			})
+		})
+	}
+}
