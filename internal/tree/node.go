@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"bytes"
 	"encoding/binary"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
@@ -46,6 +47,9 @@ func DecodeNode(encoded []byte) (Node, error) {
 
 // Bytes returns the encoded node, which must not be modified.
 func (n Node) Bytes() []byte { return n.encoded }
+
+// Clone returns a Node that shares no memory with n.
+func (n Node) Clone() Node { return Node{bytes.Clone(n.encoded)} }
 
 // Level returns the distance to the data blocks: the pointers of a level 1 node address data.
 func (n Node) Level() int { return int(n.encoded[1]) }

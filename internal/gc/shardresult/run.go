@@ -7,7 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/gc/gcpb"
-	"github.com/timbrel-animation/cowstore/internal/gc/merge"
+	"github.com/timbrel-animation/cowstore/internal/sorted"
 )
 
 // encodeRun encodes a non-empty prefix of keys: those of the first partition, up to about sizeLimit bytes.
@@ -76,13 +76,13 @@ func (d *runDecoder) readKey() (block.Key, bool) {
 func MergeRuns(runs []*gcpb.Run) iter.Seq2[block.Key, error] {
 	return func(yield func(block.Key, error) bool) {
 		decoders := make([]runDecoder, len(runs))
-		sources := make([]merge.Source[block.Key], len(runs))
+		sources := make([]sorted.Source[block.Key], len(runs))
 		for index, run := range runs {
 			decoders[index] = runDecoder{input: run.Keys, remainingCount: run.KeyCount}
 			decoders[index].previous.Partition = block.PartitionID(run.Partition)
 			sources[index] = decoders[index].readKey
 		}
-		for key := range merge.Union(sources, block.Key.Compare) {
+		for key := range sorted.Union(sources, block.Key.Compare) {
 			if !yield(key, nil) {
 				return
 			}
