@@ -1,0 +1,156 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"iter"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/gc/gcpb"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sorted"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+const (
+	scanPageSize = 8192
+	// maxShardReferences ends a shard of large files before it reaches its limit of versions.
+	maxShardReferences = 32 << 20
+	// maxVersionReferences caps one version's estimate, so that huge sparse files cannot inflate the plan.
+	maxVersionReferences = maxShardReferences / 256
+)
+
+// indexEntry is a row of the (family, version) index, or the start of a marked family.
+type indexEntry struct {
+	key catalog.VersionKey
+	// root is nil unless the entry is a root at the cycle's revision (R8).
+	root *protocol.Root
+}
+
+// isFamilyStart relies on version IDs being positive. The entry falls into exactly one shard, so a marked family is
+// reported even if it has no version left.
+func (e indexEntry) isFamilyStart() bool { return e.key.Version == 0 }
+
+func encodeVersionKey(key catalog.VersionKey) *protocol.VersionKey {
+	return &protocol.VersionKey{Family: uint64(key.Family), Version: key.Version}
+}
+
+func decodeVersionKey(key *protocol.VersionKey) catalog.VersionKey {
+	return catalog.VersionKey{Family: block.FamilyID(key.GetFamily()), Version: key.GetVersion()}
+}
+
+func isBefore(left, right catalog.VersionKey) bool {
+	return left.Family < right.Family || left.Family == right.Family && left.Version < right.Version
+}
+
+// scanMarkedFamilies yields the families that are dirty in cycles S+1 to N. Those rows are frozen, so every scan of
+// one cycle sees the same set.
+func scanMarkedFamilies(reader state.Reader, cycle *gcpb.Cycle, from block.FamilyID) iter.Seq[block.FamilyID] {
+	return func(yield func(block.FamilyID) bool) {
+		var sources []sorted.Source[block.FamilyID]
+		for number := cycle.SinceCycle + 1; number <= cycle.Id.Number; number++ {
+			next, stop := iter.Pull(catalog.ScanDirty(reader, number, from))
+			defer stop()
+			sources = append(sources, next)
+		}
+		sorted.Union(sources, cmp.Compare)(yield)
+	}
+}
+
+// scanEntries yields the entries of the cycle's marked families, starting at from. A full pass marks every family with
+// a version and yields no family starts, because its sweep tests every block.
+func scanEntries(reader state.Reader, cycle *gcpb.Cycle, from catalog.VersionKey) iter.Seq[indexEntry] {
+	makeEntry := func(version catalog.VersionRoot) indexEntry {
+		if !version.IsRootAt(cycle.Revision) {
+			return indexEntry{key: version.VersionKey}
+		}
+		return indexEntry{key: version.VersionKey, root: version.Root}
+	}
+	if cycle.SinceCycle == 0 {
+		return func(yield func(indexEntry) bool) {
+			for version := range catalog.ScanVersions(reader, from) {
+				if !yield(makeEntry(version)) {
+					return
+				}
+			}
+		}
+	}
+	return func(yield func(indexEntry) bool) {
+		for family := range scanMarkedFamilies(reader, cycle, from.Family) {
+			start := catalog.VersionKey{Family: family}
+			if isBefore(start, from) {
+				start = from
+			} else if !yield(indexEntry{key: start}) {
+				return
+			}
+			for version := range catalog.ScanVersions(reader, start) {
+				if version.Family != family {
+					break
+				}
+				if !yield(makeEntry(version)) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findShardBoundaries splits the cycle's entries into shards. The boundaries only balance the work: the shards tile
+// the whole key space wherever they fall.
+func findShardBoundaries(ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions int) ([]*protocol.VersionKey, error) {
+	var (
+		boundaries                []*protocol.VersionKey
+		versionCount, familyCount int
+		referenceCount            uint64
+		estimatedFamily           block.FamilyID
+	)
+	for entry := range scanEntries(reader, cycle, catalog.VersionKey{}) {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
+		if max(versionCount, familyCount) >= maxVersions || referenceCount >= maxShardReferences {
+			boundaries = append(boundaries, encodeVersionKey(entry.key))
+			versionCount, familyCount, referenceCount = 0, 0, 0
+		}
+		if entry.isFamilyStart() {
+			familyCount++
+		}
+		if entry.root == nil {
+			continue
+		}
+		versionCount++
+		// Later versions of a family share most of its blocks, so only the first is estimated.
+		if entry.key.Family != estimatedFamily {
+			estimatedFamily = entry.key.Family
+			referenceCount += min(entry.root.Size/uint64(max(entry.root.BlockSize, 1)), maxVersionReferences)
+		}
+	}
+	return boundaries, nil
+}
+
+// scanShard returns one page of roots. The check that the cycle is marking and the scan use one snapshot, in which
+// the rows purged after the cycle's revision therefore still exist (R8).
+func scanShard(reader state.Reader, request *protocol.ScanShardRequest) (*protocol.ScanShardResponse, error) {
+	cycle, shard, err := getUnfinishedShard(reader, request.Shard)
+	if err != nil {
+		return nil, err
+	}
+	page := &protocol.ScanShardResponse{}
+	entryCount := 0
+	for entry := range scanEntries(reader, cycle, decodeVersionKey(cmp.Or(request.From, shard.Start))) {
+		if shard.End != nil && !isBefore(entry.key, decodeVersionKey(shard.End)) {
+			break
+		}
+		if entryCount++; entryCount > scanPageSize {
+			page.Next = encodeVersionKey(entry.key)
+			break
+		}
+		if entry.isFamilyStart() {
+			page.MarkedFamilies = append(page.MarkedFamilies, uint64(entry.key.Family))
+		} else if entry.root != nil {
+			page.Roots = append(page.Roots, &protocol.VersionRoot{Version: entry.key.Version, Root: entry.root})
+		}
+	}
+	return page, nil
+}
