@@ -46,6 +46,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.Lookup, s.Lookup)
 	rpc.Handle(mux, protocol.ListDirectory, s.ListDirectory)
 	rpc.Handle(mux, protocol.ListHistory, s.ListHistory)
+	rpc.Handle(mux, protocol.ListVersions, s.ListVersions)
 	rpc.Handle(mux, protocol.Commit, s.Commit)
 	rpc.Handle(mux, protocol.CloneDirectory, s.CloneDirectory)
 	rpc.Handle(mux, protocol.ResolveTransaction, s.ResolveTransaction)

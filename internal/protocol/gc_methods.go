@@ -13,6 +13,9 @@ var (
 	// GetSweepPlan returns errcode.NotFound for a cycle that can never be swept, and errcode.Conflict for one that
 	// cannot be swept yet.
 	GetSweepPlan = rpc.NewMethod[GetSweepPlanRequest, SweepPlan](95, "GetSweepPlan", rpc.RoleServer)
+	// ListVersions pages through the current and retained versions of all files at or below a path, deleted ones
+	// included, for `cowstore verify`.
+	ListVersions = rpc.NewMethod[ListRequest, ListResponse](96, "ListVersions", rpc.RoleAdmin)
 )
 
 // Garbage collection methods of a block server.

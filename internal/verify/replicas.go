@@ -1,0 +1,122 @@
+package verify
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/breaker"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/tree"
+)
+
+// replicaChecker asks specific replicas about a block. A client's read would hide a damaged copy behind an intact one.
+type replicaChecker struct {
+	options Options
+	servers *breaker.Breaker
+	// routes maps block.PartitionID to *protocol.Route.
+	routes sync.Map
+}
+
+// replicaCall sends request to the server at address.
+type replicaCall func(ctx context.Context, address string, request *protocol.GetBlockRequest) error
+
+// checkBlock has the servers compare their stored copies with the pointer, which transfers no content. A server
+// queues a damaged copy for repair.
+func (c *replicaChecker) checkBlock(ctx context.Context, family block.FamilyID, pointer block.Pointer) Damage {
+	isReadable, err := c.askReplicas(ctx, family, pointer, c.options.CheckData,
+		func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
+			_, err := protocol.CheckBlock.Call(ctx, c.options.Caller, address, request)
+			return err
+		})
+	switch {
+	case !isReadable:
+		return newUnreadable(err)
+	case err != nil:
+		return Damage{DegradedBlockCount: 1, Reason: err.Error()}
+	}
+	return Damage{}
+}
+
+// LoadNode implements tree.Loader.
+func (c *replicaChecker) LoadNode(ctx context.Context, family block.FamilyID, pointer block.Pointer) (tree.Node, error) {
+	var content []byte
+	_, err := c.askReplicas(ctx, family, pointer, false, func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
+		_, payload, err := protocol.GetBlock.CallWithPayload(ctx, c.options.Caller, address, request, nil)
+		if err != nil {
+			return err
+		}
+		if payload != nil {
+			content = payload.Bytes
+		}
+		return pointer.Verify(content)
+	})
+	if err != nil {
+		return tree.Node{}, err
+	}
+	return tree.DecodeNode(content)
+}
+
+// askReplicas reports whether call succeeded on some replica. It returns an error if none did or, with requireAll, if
+// it failed on a member. Only a failure under a fresh route counts, because repair may have moved the partition.
+func (c *replicaChecker) askReplicas(
+	ctx context.Context, family block.FamilyID, pointer block.Pointer, requireAll bool, call replicaCall,
+) (isReadable bool, err error) {
+	askReplica := func(replica *protocol.Replica) error {
+		request := &protocol.GetBlockRequest{Store: replica.Store, Family: uint64(family), Pointer: pointer.Encode()}
+		err := c.servers.CallServer(ctx, replica.Address, func(ctx context.Context) error { return call(ctx, replica.Address, request) })
+		if err != nil {
+			return fmt.Errorf("block %s on %s: %w", pointer.ID, replica.Address, err)
+		}
+		return nil
+	}
+	if cached, ok := c.routes.Load(pointer.ID.Partition); ok {
+		if _, err := askRoute(cached.(*protocol.Route), requireAll, askReplica); err == nil {
+			return true, nil
+		}
+	}
+	route, err := c.refreshRoute(ctx, pointer.ID.Partition)
+	if err != nil {
+		return false, err
+	}
+	return askRoute(route, requireAll, askReplica)
+}
+
+func askRoute(route *protocol.Route, requireAll bool, askReplica func(*protocol.Replica) error) (isReadable bool, err error) {
+	if len(route.Members) < block.ReplicaCount {
+		err = fmt.Errorf("partition %d has %d of its %d members", route.Partition, len(route.Members), block.ReplicaCount)
+	}
+	for index, replica := range slices.Concat(route.Members, route.FormerMembers) {
+		if isReadable && index >= len(route.Members) {
+			break
+		}
+		switch replicaError := askReplica(replica); {
+		case replicaError == nil && !requireAll:
+			return true, nil
+		case replicaError == nil:
+			isReadable = true
+		case err == nil:
+			err = replicaError
+		}
+	}
+	return isReadable, err
+}
+
+func (c *replicaChecker) refreshRoute(ctx context.Context, partition block.PartitionID) (*protocol.Route, error) {
+	request := &protocol.GetRoutesRequest{Partitions: []uint32{uint32(partition)}}
+	response, err := catalogclient.Call(ctx, c.options.Catalog, protocol.GetRoutes, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, route := range response.Routes {
+		if block.PartitionID(route.Partition) == partition {
+			c.routes.Store(partition, route)
+			return route, nil
+		}
+	}
+	return nil, errcode.Corrupt.Errorf("partition %d is not in the cluster map", partition)
+}
