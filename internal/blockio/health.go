@@ -99,11 +99,11 @@ func (h *healthTable) recordFailure(replica *protocol.Replica, operation operati
 	defer h.mutex.Unlock()
 	key, now := penaltyKey{replica.Store, operation}, h.scheduler.Now()
 	// Concurrent requests that fail together count once.
-	if previous := h.penalties[key]; now >= previous.endsAt {
+	if previous, ok := h.penalties[key]; !ok || now >= previous.endsAt {
 		h.penalties[key] = penalty{previous.failureCount + 1, now + growDelay(minPenalty, 2*previous.failureCount, maxPenalty)}
 	}
 	if _, ok := h.suspects[replica.Address]; !ok {
-		server := &suspect{probeTimeout: max(probeTimeout, minProbeTimeout)}
+		server := &suspect{probeTimeout: max(probeTimeout, minProbeTimeout), nextProbeAt: now}
 		h.suspects[replica.Address] = server
 		h.probeIfDue(replica.Address, server)
 	}

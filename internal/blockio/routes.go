@@ -59,7 +59,7 @@ func (r *routeCache) addRoutes(routes ...*protocol.Route) {
 		partition := block.PartitionID(route.Partition)
 		if cached, ok := r.routes.get(partition); !ok || route.Generation > cached.route.Generation {
 			// The route's age is unknown, so it counts as stale.
-			r.routes.add(partition, cachedRoute{route, -routeRefreshInterval}, 1)
+			r.routes.add(partition, cachedRoute{route, r.scheduler.Now() - routeRefreshInterval}, 1)
 		}
 	}
 }
