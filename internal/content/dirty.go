@@ -44,9 +44,9 @@ func (b *dirtyBlock) read(p []byte, offset int) {
 	clear(p[copy(p, b.storage.Bytes[min(offset, b.length):b.length]):])
 }
 
-// isFinished reports whether the block's last byte has been written, after which a sequential writer will not return.
+// isFinished reports whether every byte of the block has been written.
 func (b *dirtyBlock) isFinished(blockSize int) bool {
-	return b.length == blockSize
+	return b.length == blockSize && b.written[0].Length == int64(blockSize)
 }
 
 // fillGaps copies the given ranges from the block's previous content.

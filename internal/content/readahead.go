@@ -29,7 +29,7 @@ type readAheadPool struct {
 	windows list.List
 }
 
-// window is the blocks that one stream holds. The pool's mutex guards it.
+// window is the blocks that one sequence of reads holds. The pool's mutex guards it.
 type window struct {
 	blocks  []heldBlock
 	size    int
@@ -57,7 +57,7 @@ func (p *readAheadPool) holdBlock(w *window, family block.FamilyID, index uint64
 	if w.element != nil {
 		p.windows.MoveToBack(w.element)
 	}
-	for p.size+size > p.capacity || (w.size > 0 && w.size+size > p.capacity/p.windows.Len()) {
+	for !p.hasRoom(w, size) {
 		if !p.evictIdleWindow(w.usedAt) {
 			return false
 		}
@@ -69,6 +69,14 @@ func (p *readAheadPool) holdBlock(w *window, family block.FamilyID, index uint64
 	w.size += size
 	p.size += size
 	return true
+}
+
+// hasRoom keeps the last third of the pool for windows that are within an equal share of it.
+func (p *readAheadPool) hasRoom(w *window, size int) bool {
+	if w.size > 0 && w.size+size > p.capacity/p.windows.Len() {
+		return p.size+size <= p.capacity*2/3
+	}
+	return p.size+size <= p.capacity
 }
 
 func (p *readAheadPool) evictIdleWindow(now time.Duration) bool {
@@ -86,6 +94,8 @@ func (p *readAheadPool) trimWindow(w *window, first, end uint64) {
 	defer p.mutex.Unlock()
 	p.releaseBlocks(w, func(index uint64) bool { return index < first || index >= end })
 }
+
+func (p *readAheadPool) releaseWindow(w *window) { p.trimWindow(w, 0, 0) }
 
 // releaseBlocks requires the mutex.
 func (p *readAheadPool) releaseBlocks(w *window, isReleased func(index uint64) bool) {

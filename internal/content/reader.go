@@ -15,7 +15,7 @@ import (
 // safe for concurrent use.
 type Reader struct {
 	tree   tree.Tree
-	stream stream
+	stream *stream
 }
 
 // NewReader validates root. It does no I/O.
@@ -24,7 +24,7 @@ func (c *Client) NewReader(root *protocol.Root) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{tree: version, stream: stream{client: c, geometry: version.Root, lookup: version.Lookup}}, nil
+	return &Reader{tree: version, stream: c.newStream(version.Root, version.Lookup)}, nil
 }
 
 // Size returns the file size.
@@ -36,7 +36,7 @@ func (r *Reader) ReadAt(ctx context.Context, p []byte, offset int64) (int, error
 	if len(p) == 0 {
 		return 0, endError
 	}
-	if err := r.stream.readFull(ctx, p, offset, r.stream.predictEnd(offset, offset+int64(len(p)))); err != nil {
+	if err := r.stream.readFull(ctx, p, offset); err != nil {
 		return 0, err
 	}
 	return len(p), endError
@@ -48,7 +48,7 @@ func (r *Reader) WriteRange(ctx context.Context, w io.Writer, offset, length int
 		return 0, errcode.InvalidArgument.Errorf("read offset=%d and length=%d must not be negative", offset, length)
 	}
 	extent := Extent{offset, min(length, r.Size()-offset)}
-	err = r.stream.readRange(ctx, extent, extent.End(), func(chunk []byte) error {
+	err = r.stream.readRange(ctx, extent, func(chunk []byte) error {
 		count, err := w.Write(chunk)
 		written += int64(count)
 		if err == nil && count < len(chunk) {
@@ -78,4 +78,4 @@ func (r *Reader) GetDigest(ctx context.Context, blockIndex uint64) (block.Digest
 }
 
 // Close releases the blocks that were read ahead.
-func (r *Reader) Close() { r.stream.releaseWindow() }
+func (r *Reader) Close() { r.stream.runs.releaseRuns() }

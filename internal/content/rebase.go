@@ -55,7 +55,9 @@ func (w *Writer) replayExtent(ctx context.Context, target *Writer, extent Extent
 		if err != nil {
 			return err
 		}
-		if !w.isTransferable(pointer, target) {
+		// The block that the truncation cut is dirty in target, which would zero the tail of a pointer set under it.
+		isCut := geometry.GetOffset(index) < w.truncatedSize && w.truncatedSize < geometry.GetOffset(index+1)
+		if isCut || !w.isTransferable(pointer, target) {
 			continue
 		}
 		if err := w.copyExtent(ctx, target, newExtent(offset, geometry.GetOffset(index))); err != nil {
@@ -79,7 +81,7 @@ func (w *Writer) isTransferable(pointer block.Pointer, target *Writer) bool {
 
 func (w *Writer) copyExtent(ctx context.Context, target *Writer, extent Extent) error {
 	offset := extent.Offset
-	return w.stream.readRange(ctx, extent, extent.End(), func(chunk []byte) error {
+	return w.stream.readRange(ctx, extent, func(chunk []byte) error {
 		count, err := target.WriteAt(ctx, chunk, offset)
 		offset += int64(count)
 		return err

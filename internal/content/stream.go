@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"math"
-	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -15,11 +14,6 @@ const (
 	// A stream loads at most this far ahead.
 	maxWindowBlocks = 64
 	maxWindowSize   = 32 << 20
-	// minSequentialReads is how many reads must each start where the previous one ended before read-ahead begins.
-	minSequentialReads = 2
-	// reorderTolerance is how many read lengths from the expected offset a read may start without ending a sequential
-	// run. The kernel sends the concurrent reads of a mount in no fixed order.
-	reorderTolerance = 8
 )
 
 // stream reads byte ranges of a file, loading its blocks in parallel. It is safe for concurrent use.
@@ -28,12 +22,11 @@ type stream struct {
 	// geometry supplies the family and the block size.
 	geometry tree.Root
 	lookup   func(ctx context.Context, index uint64) (block.Pointer, error)
-	window   window
+	runs     runTable
+}
 
-	mutex sync.Mutex
-	// The current sequential run covers [runStart, runEnd).
-	runStart, runEnd int64
-	sequentialCount  int
+func (c *Client) newStream(geometry tree.Root, lookup func(context.Context, uint64) (block.Pointer, error)) *stream {
+	return &stream{client: c, geometry: geometry, lookup: lookup, runs: runTable{pool: c.readAhead}}
 }
 
 // clipRead returns the part of p that a file of the given size fills from offset, with the error of io.ReaderAt.
@@ -47,39 +40,31 @@ func clipRead(p []byte, offset, size int64) ([]byte, error) {
 	return p, nil
 }
 
-// predictEnd records a read of [start, end), and returns the offset up to which loading ahead is likely to be useful.
-// The distance equals the length of the sequential run, so at most half of what is loaded can be wasted.
-func (s *stream) predictEnd(start, end int64) int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	switch distance := max(start-s.runEnd, s.runEnd-start); {
-	case distance == 0:
-		s.sequentialCount++
-	case distance > reorderTolerance*(end-start) || s.sequentialCount < minSequentialReads:
-		s.runStart, s.runEnd, s.sequentialCount = start, end, 0
-	}
-	s.runEnd = max(s.runEnd, end)
-	if s.sequentialCount < minSequentialReads {
-		return end
-	}
-	return 2*s.runEnd - s.runStart
-}
-
-// readFull fills p from offset, and leaves blocks up to predictedEnd loading.
-func (s *stream) readFull(ctx context.Context, p []byte, offset, predictedEnd int64) error {
-	return s.readRange(ctx, Extent{offset, int64(len(p))}, predictedEnd, func(chunk []byte) error {
+// readFull fills p from offset. If the read continues earlier ones, it leaves the following blocks loading.
+func (s *stream) readFull(ctx context.Context, p []byte, offset int64) error {
+	extent := Extent{offset, int64(len(p))}
+	current, predictedEnd := s.runs.beginRead(extent)
+	defer s.runs.endRead(current)
+	return s.readBlocks(ctx, &current.window, extent, predictedEnd, func(chunk []byte) error {
 		p = p[copy(p, chunk):]
 		return nil
 	})
 }
 
 // readRange passes the bytes of extent to consume, in order. A chunk is read-only and valid until consume returns.
-func (s *stream) readRange(ctx context.Context, extent Extent, predictedEnd int64, consume func(chunk []byte) error) error {
+func (s *stream) readRange(ctx context.Context, extent Extent, consume func(chunk []byte) error) error {
+	var held window
+	defer s.client.readAhead.releaseWindow(&held)
+	return s.readBlocks(ctx, &held, extent, extent.End(), consume)
+}
+
+// readBlocks slides held over the blocks of extent, extending it as far as predictedEnd.
+func (s *stream) readBlocks(ctx context.Context, held *window, extent Extent, predictedEnd int64, consume func([]byte) error) error {
 	pool, blockSize := s.client.readAhead, s.geometry.BlockSize
 	windowLength := uint64(min(maxWindowBlocks, maxWindowSize/blockSize))
 	var reorderLength uint64
 	if predictedEnd > extent.End() {
-		reorderLength = min(s.geometry.CountBlocks(reorderTolerance*extent.Length), windowLength/4)
+		reorderLength = min(s.geometry.CountBlocks(computeReorderDistance(extent)), 2*maxWindowBlocks)
 	}
 	var prefetched uint64
 	for offset := extent.Offset; offset < extent.End(); {
@@ -90,11 +75,11 @@ func (s *stream) readRange(ctx context.Context, extent Extent, predictedEnd int6
 			return err
 		}
 		windowEnd := min(index+1+windowLength, s.geometry.CountBlocks(predictedEnd))
-		pool.trimWindow(&s.window, index-min(index, reorderLength), windowEnd+reorderLength)
+		pool.trimWindow(held, index-min(index, reorderLength), windowEnd+reorderLength)
 		// A block that is read in part stays loaded for the next read. One that precedes others starts to load first.
 		if end < blockSize || windowEnd > index+1 {
-			pool.holdBlock(&s.window, s.geometry.Family, index, pointer)
-			prefetched = s.prefetchBlocks(ctx, max(prefetched, index+1), windowEnd)
+			pool.holdBlock(held, s.geometry.Family, index, pointer)
+			prefetched = s.prefetchBlocks(ctx, held, max(prefetched, index+1), windowEnd)
 		}
 		err = s.client.readBlock(ctx, s.geometry, pointer, func(content []byte) error {
 			return consumePadded(content, start, end, consume)
@@ -109,13 +94,13 @@ func (s *stream) readRange(ctx context.Context, extent Extent, predictedEnd int6
 
 // prefetchBlocks starts to load the blocks [index, end), and returns the first index that it did not start. A lookup
 // error ends prefetching for the current read, and is left for the read of that block to report.
-func (s *stream) prefetchBlocks(ctx context.Context, index, end uint64) uint64 {
-	for index = s.client.readAhead.skipHeldBlocks(&s.window, index); index < end; index++ {
+func (s *stream) prefetchBlocks(ctx context.Context, held *window, index, end uint64) uint64 {
+	for index = s.client.readAhead.skipHeldBlocks(held, index); index < end; index++ {
 		pointer, err := s.lookup(ctx, index)
 		if err != nil {
 			return math.MaxUint64
 		}
-		if !s.client.readAhead.holdBlock(&s.window, s.geometry.Family, index, pointer) {
+		if !s.client.readAhead.holdBlock(held, s.geometry.Family, index, pointer) {
 			break
 		}
 	}
@@ -159,5 +144,3 @@ func (c *Client) readBlock(ctx context.Context, geometry tree.Root, pointer bloc
 	}
 	return use(content)
 }
-
-func (s *stream) releaseWindow() { s.client.readAhead.trimWindow(&s.window, 0, 0) }

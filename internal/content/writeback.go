@@ -3,10 +3,12 @@ package content
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/blockio"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
@@ -82,7 +84,7 @@ func (b *writeBuffer) storeBlocks(ctx context.Context, sealed []*dirtyBlock, put
 // prepareBlock completes and hashes a sealed block. If the block needs no upload, because it is a hole or has the content
 // that the base or the draft has at its index, prepareBlock records that pointer and returns an empty newBlock.
 func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newBlock, error) {
-	original, err := b.base.Lookup(ctx, dirty.index)
+	original, err := b.findReusablePointer(ctx, dirty.index)
 	if err != nil {
 		return newBlock{}, err
 	}
@@ -110,6 +112,18 @@ func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newB
 		}
 	}
 	return newBlock{dirty.index, content}, nil
+}
+
+// findReusablePointer returns the base's pointer at index. Once a node of the base is known to be lost it returns
+// holes, so that a damaged file can be overwritten.
+func (b *writeBuffer) findReusablePointer(ctx context.Context, index uint64) (block.Pointer, error) {
+	if !b.isBaseDamaged.Load() {
+		if pointer, err := b.base.Lookup(ctx, index); !errors.Is(err, errcode.Corrupt) {
+			return pointer, err
+		}
+		b.isBaseDamaged.Store(true)
+	}
+	return block.Pointer{}, nil
 }
 
 // putBlocks uploads data blocks as one batch, without nodes.

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/blockio"
@@ -41,11 +42,12 @@ type writeBuffer struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// progress is notified when sealed blocks leave or err is set.
-	progress sched.Signal
+	progress      sched.Signal
+	isBaseDamaged atomic.Bool
 
 	mutex  sync.Mutex
 	blocks map[uint64]*dirtyBlock
-	// finished lists the unsealed blocks that have been written to their end.
+	// finished lists the unsealed blocks that have been written in full.
 	finished []*dirtyBlock
 	// queue lists the sealed blocks that no worker has taken.
 	queue                    []*dirtyBlock

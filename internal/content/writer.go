@@ -32,7 +32,7 @@ var errWriterClosed = errcode.InvalidArgument.Errorf("write: %w", fs.ErrClosed)
 // Uploads run in the background. Once one has failed, every later call returns its error.
 type Writer struct {
 	buffer *writeBuffer
-	stream stream
+	stream *stream
 
 	size       atomic.Int64
 	isModified atomic.Bool
@@ -55,7 +55,7 @@ func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root) (*Writer
 	blocks := newWriteBuffer(c, upload, version)
 	writer := &Writer{
 		buffer:        blocks,
-		stream:        stream{client: c, geometry: version.Root, lookup: blocks.draft.lookupPointer},
+		stream:        c.newStream(version.Root, blocks.draft.lookupPointer),
 		lock:          sched.NewSemaphore(c.scheduler, 1),
 		truncatedSize: notTruncated,
 	}
@@ -72,7 +72,7 @@ func (w *Writer) IsModified() bool { return w.isModified.Load() }
 // Close cancels uploads and frees the buffers, without waiting. It may be called more than once.
 func (w *Writer) Close() {
 	w.buffer.finishBlocks(nil, errWriterClosed)
-	w.stream.releaseWindow()
+	w.stream.runs.releaseRuns()
 }
 
 // acquireLock takes the lock unless it returns an error.
@@ -173,9 +173,8 @@ func (w *Writer) ReadAt(ctx context.Context, p []byte, offset int64) (int, error
 	if err != nil {
 		return 0, err
 	}
-	predictedEnd := w.stream.predictEnd(offset, offset+int64(len(p)))
 	for _, gap := range gaps {
-		if err := w.stream.readFull(ctx, p[gap.Offset-offset:][:gap.Length], gap.Offset, predictedEnd); err != nil {
+		if err := w.stream.readFull(ctx, p[gap.Offset-offset:][:gap.Length], gap.Offset); err != nil {
 			return 0, err
 		}
 	}

@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"context"
+	"errors"
 	"math"
 	"sort"
 
@@ -43,7 +44,7 @@ func (t Tree) Apply(ctx context.Context, edit Edit, store func(Node) block.Point
 	}
 	top := t.getTop()
 	for top.level > result.Height() {
-		children, err := t.loadBranch(ctx, top, top.level)
+		children, err := e.loadBranch(ctx, top, top.level, 0)
 		if err != nil {
 			return Root{}, err
 		}
@@ -82,7 +83,7 @@ func (e *editor) rewriteSubtree(ctx context.Context, old subtree, level int, sta
 	case old.level == level && start+e.base.computeSpan(level) <= e.keepCount:
 		return old.pointer, nil
 	}
-	children, err := e.base.loadBranch(ctx, old, level)
+	children, err := e.loadBranch(ctx, old, level, start)
 	if err != nil {
 		return block.Pointer{}, err
 	}
@@ -98,6 +99,15 @@ func (e *editor) rewriteSubtree(ctx context.Context, old subtree, level int, sta
 	default:
 		return e.store(node), nil
 	}
+}
+
+// loadBranch accepts the loss of a node that the edit removes. It is loaded only in case the changes recreate it.
+func (e *editor) loadBranch(ctx context.Context, old subtree, level int, start uint64) (branch, error) {
+	children, err := e.base.loadBranch(ctx, old, level)
+	if start >= e.keepCount && errors.Is(err, errcode.Corrupt) {
+		return branch{level: level}, nil
+	}
+	return children, err
 }
 
 // rewriteChildren copies the slots that the truncation leaves whole, and descends only into those with changes and the

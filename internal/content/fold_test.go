@@ -1,0 +1,104 @@
+package content
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+)
+
+func (h *harness) createPatch(base *protocol.Root, mutations ...mutation) *protocol.MergeRequest {
+	writer := h.openWriter(base)
+	for _, m := range mutations {
+		if m.content == nil {
+			require.NoError(h.t, writer.Truncate(ctx, int64(m.offset)))
+		}
+		h.writeAt(writer, m.content, int64(m.offset))
+	}
+	return h.closeWithPatch(writer)
+}
+
+// Both patches have the same base. The first is either in the same fold or already committed.
+func TestFoldDetectsConflicts(t *testing.T) {
+	const size = 8 * testBlockSize
+	h := newHarness(t, defaultMemoryLimits)
+	content := h.generateBytes(size)
+	clear(content[6*testBlockSize : 7*testBlockSize])
+	base := h.createFile(content)
+	writeBlock := func(index int) mutation { return mutation{index*testBlockSize + 100, []byte{2}} }
+	cutAndExtend := func(offset int) []mutation { return []mutation{{offset: offset}, {offset: size}} }
+	for _, test := range []struct {
+		name          string
+		first, second []mutation
+		expected      error
+	}{
+		{"distinct blocks", []mutation{writeBlock(1)}, []mutation{writeBlock(2)}, nil},
+		{"write then append", []mutation{writeBlock(1)}, []mutation{writeBlock(40)}, nil},
+		{"write before a truncation point", []mutation{writeBlock(1)}, []mutation{{offset: 2 * testBlockSize}}, nil},
+		{"same block", []mutation{writeBlock(1)}, []mutation{{testBlockSize, []byte{4}}}, errcode.Conflict},
+		{"write of the old content", []mutation{writeBlock(0)}, []mutation{{0, content[:testBlockSize]}}, errcode.Conflict},
+		{"append then write", []mutation{writeBlock(8)}, []mutation{writeBlock(1)}, errcode.Conflict},
+		{"truncation of a written block", []mutation{writeBlock(5)}, []mutation{{offset: testBlockSize}}, errcode.Conflict},
+		{"truncation of a filled hole", []mutation{writeBlock(6)}, []mutation{{offset: testBlockSize}}, errcode.Conflict},
+		{"truncation within a filled hole", []mutation{writeBlock(6)}, []mutation{{offset: 6*testBlockSize + 1}}, errcode.Conflict},
+		{"write of a removed block", cutAndExtend(4 * testBlockSize), []mutation{writeBlock(5)}, errcode.Conflict},
+		{"two truncations", cutAndExtend(7 * testBlockSize), cutAndExtend(testBlockSize), errcode.Conflict},
+	} {
+		pending, err := h.NewFold(base)
+		require.NoError(t, err)
+		flushed, err := h.NewFold(base)
+		require.NoError(t, err)
+		first, second := h.createPatch(base, test.first...), h.createPatch(base, test.second...)
+		require.NoError(t, pending.Apply(ctx, base, first))
+		require.NoError(t, flushed.Apply(ctx, base, first))
+		_, err = flushed.Flush(ctx, h.beginUpload())
+		require.NoError(t, err)
+
+		expected := applyMutations(content, test.first...)
+		if test.expected == nil {
+			expected = applyMutations(expected, test.second...)
+		}
+		for _, fold := range []*Fold{pending, flushed} {
+			require.ErrorIs(t, fold.Apply(ctx, base, second), test.expected, test.name)
+			root, err := fold.Flush(ctx, h.beginUpload())
+			require.NoError(t, err)
+			h.requireContent(expected, root)
+		}
+	}
+}
+
+func TestFoldRefusesPatchOfAnotherFamily(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
+	base := h.createFile(nil)
+	fold, err := h.NewFold(h.createFile(nil))
+	require.NoError(t, err)
+	require.ErrorIs(t, fold.Apply(ctx, base, h.createPatch(base, mutation{0, []byte{1}})), errcode.Conflict)
+}
+
+func TestFoldRefusesMalformedPatch(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
+	base := h.createFile(h.generateBytes(4 * testBlockSize))
+	valid := h.createPatch(base, mutation{0, h.generateBytes(2 * testBlockSize)})
+	fold, err := h.NewFold(base)
+	require.NoError(t, err)
+	for name, damagePatch := range map[string]func(*protocol.MergeRequest){
+		"foreign block":       func(p *protocol.MergeRequest) { p.Attempt.Transaction++ },
+		"no attempt":          func(p *protocol.MergeRequest) { p.Attempt = nil },
+		"unsorted":            func(p *protocol.MergeRequest) { slices.Reverse(p.Changes) },
+		"index past the end":  func(p *protocol.MergeRequest) { p.Changes[1].Index = 4 },
+		"block past the end":  func(p *protocol.MergeRequest) { p.Size, p.MinimumSize = testBlockSize+1, testBlockSize+1 },
+		"short pointer":       func(p *protocol.MergeRequest) { p.Changes[0].Pointer = []byte{1} },
+		"size over the limit": func(p *protocol.MergeRequest) { p.Size = 1 << 63 },
+		"minimum above size":  func(p *protocol.MergeRequest) { p.MinimumSize++ },
+		"cut block missing":   func(p *protocol.MergeRequest) { p.MinimumSize-- },
+	} {
+		patch := proto.CloneOf(valid)
+		damagePatch(patch)
+		require.ErrorIs(t, fold.Apply(ctx, base, patch), errcode.InvalidArgument, name)
+	}
+	require.NoError(t, fold.Apply(ctx, base, valid))
+}
