@@ -53,6 +53,8 @@ func newRootCommand(app *application) *cobra.Command {
 	addCommandSection(root, "File commands:")
 	addCommandSection(root, "Cluster commands:",
 		newStatusCommand(app),
+		newVerifyCommand(app),
+		newGCCommand(app),
 		newConfigCommand(app),
 		newCatalogCommand(app),
 	)
