@@ -68,6 +68,14 @@ func (n Node) Pointer(slot int) block.Pointer {
 // ID returns Pointer(slot).ID without decoding the rest. slot must be below Len.
 func (n Node) ID(slot int) block.ID { return block.ReadID(n.encoded[getSlotOffset(slot):]) }
 
+// HasSamePointer reports whether n.Pointer(slot) equals other.Pointer(slot), without decoding them.
+func (n Node) HasSamePointer(other Node, slot int) bool {
+	if slot >= n.Len() || slot >= other.Len() {
+		return n.Pointer(slot) == other.Pointer(slot)
+	}
+	return bytes.Equal(n.getField(slot), other.getField(slot))
+}
+
 func (n Node) getField(slot int) []byte { return n.encoded[getSlotOffset(slot):][:block.PointerSize] }
 
 func getSlotOffset(slot int) int { return headerSize + slot*block.PointerSize }

@@ -120,14 +120,18 @@ func (c *cache) summarizeNode(node tree.Node, at position) *summary {
 
 // findChanges returns false if node differs from base in too many slots.
 func findChanges(base, node tree.Node) ([]change, bool) {
-	var changes []change
+	slots := make([]int, 0, tree.DefaultFanout/maxChangeDivisor)
 	for slot := range max(base.Len(), node.Len()) {
-		if pointer := node.Pointer(slot); pointer != base.Pointer(slot) {
-			if len(changes) >= node.Len()/maxChangeDivisor {
+		if !node.HasSamePointer(base, slot) {
+			if len(slots) >= node.Len()/maxChangeDivisor {
 				return nil, false
 			}
-			changes = append(changes, change{slot, pointer})
+			slots = append(slots, slot)
 		}
+	}
+	changes := make([]change, len(slots))
+	for index, slot := range slots {
+		changes[index] = change{slot, node.Pointer(slot)}
 	}
 	return changes, true
 }

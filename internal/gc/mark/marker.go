@@ -91,7 +91,7 @@ type Pass struct {
 	lastFamily block.FamilyID
 	// unfetched is a stack, so its size grows with the height of the trees and not with their width.
 	unfetched []pendingNode
-	keys      []block.Key
+	live      keyBuffer
 	// nodeCount counts the visits since the last call of LimitRate.
 	nodeCount int
 	damages   map[block.FamilyID]*damage
@@ -145,12 +145,7 @@ func (p *Pass) MarkRoots(ctx context.Context, roots []*protocol.VersionRoot) err
 
 // TakeKeys returns the live keys that were not sent yet, in strictly ascending order. The slice is valid until the
 // next call of MarkRoots.
-func (p *Pass) TakeKeys() []block.Key {
-	slices.SortFunc(p.keys, block.Key.Compare)
-	keys := slices.Compact(p.keys)
-	p.keys = p.keys[:0]
-	return keys
-}
+func (p *Pass) TakeKeys() []block.Key { return p.live.takeSorted() }
 
 // visitPointer marks a block, and either descends into it from the cache or queues it for fetching.
 func (p *Pass) visitPointer(node pendingNode) {
@@ -160,7 +155,7 @@ func (p *Pass) visitPointer(node pendingNode) {
 	if node.level > 0 && !p.visitNode(node) {
 		return
 	}
-	p.keys = append(p.keys, block.Key{Family: node.family, ID: node.pointer.ID})
+	p.live.keys = append(p.live.keys, block.Key{Family: node.family, ID: node.pointer.ID})
 }
 
 // visitNode returns false if the node was already visited.
@@ -245,7 +240,7 @@ func decodeNode(content Content, level int) (tree.Node, error) {
 }
 
 func (p *Pass) sendFullBuffer(ctx context.Context) error {
-	if len(p.keys) < p.marker.maxBufferedKeys {
+	if len(p.live.keys) < p.marker.maxBufferedKeys {
 		return nil
 	}
 	return p.environment.SendKeys(ctx, p.TakeKeys())
