@@ -1,0 +1,177 @@
+package segment
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+const (
+	nameFormat     = "%016x.segment"
+	maxOpenReaders = 1024
+)
+
+// HolePuncher is a vfs.File without a file descriptor that can deallocate an extent, which then reads as zeros.
+type HolePuncher interface {
+	PunchHole(offset, length int64) error
+}
+
+// Directory is the directory of a store's segment files. It is safe for concurrent use.
+type Directory struct {
+	fs   vfs.FS
+	path string
+
+	mutex   sync.Mutex
+	readers map[ID]*sharedFile
+}
+
+// sharedFile is closed when neither the cache nor a read references it.
+type sharedFile struct {
+	file           vfs.File
+	referenceCount int
+}
+
+func (f *sharedFile) release() {
+	if f.referenceCount--; f.referenceCount == 0 {
+		f.file.Close()
+	}
+}
+
+// NewDirectory returns the Directory at path, which must exist.
+func NewDirectory(fileSystem vfs.FS, path string) *Directory {
+	return &Directory{fs: fileSystem, path: path, readers: map[ID]*sharedFile{}}
+}
+
+// SyncDirectory makes the entries of the directory at path durable.
+func SyncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (d *Directory) getPath(id ID) string { return d.fs.PathJoin(d.path, fmt.Sprintf(nameFormat, id)) }
+
+// List returns the IDs of the segment files in ascending order.
+func (d *Directory) List() ([]ID, error) {
+	names, err := d.fs.List(d.path)
+	var ids []ID
+	for _, name := range names {
+		var id ID
+		if _, err := fmt.Sscanf(name, nameFormat, &id); err == nil && name == fmt.Sprintf(nameFormat, id) {
+			ids = append(ids, id)
+		}
+	}
+	slices.Sort(ids)
+	return ids, err
+}
+
+// Sync makes a segment that an earlier process wrote durable, with its directory entry, and returns its length.
+func (d *Directory) Sync(id ID) (int64, error) {
+	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return 0, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), errors.Join(file.SyncData(), SyncDirectory(d.fs, d.path))
+}
+
+// Read calls read with the segment's file, which comes from a bounded cache of open files.
+func (d *Directory) Read(id ID, read func(io.ReaderAt) error) error {
+	shared, err := d.acquireReader(id)
+	if err != nil {
+		return err
+	}
+	defer func() {
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
+		shared.release()
+	}()
+	return read(shared.file)
+}
+
+func (d *Directory) acquireReader(id ID) (*sharedFile, error) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	shared := d.readers[id]
+	if shared == nil {
+		file, err := d.fs.Open(d.getPath(id), vfs.RandomReadsOption)
+		if err != nil {
+			return nil, err
+		}
+		d.trimReaders(maxOpenReaders - 1)
+		shared = &sharedFile{file: file, referenceCount: 1}
+		d.readers[id] = shared
+	}
+	shared.referenceCount++
+	return shared, nil
+}
+
+// trimReaders evicts arbitrary files until at most limit are cached.
+func (d *Directory) trimReaders(limit int) {
+	for id := range d.readers {
+		if len(d.readers) <= limit {
+			return
+		}
+		d.evictReader(id)
+	}
+}
+
+func (d *Directory) evictReader(id ID) {
+	if shared := d.readers[id]; shared != nil {
+		delete(d.readers, id)
+		shared.release()
+	}
+}
+
+// PunchHoles deallocates extents of a segment. It returns errors.ErrUnsupported if the file system cannot.
+func (d *Directory) PunchHoles(id ID, holes []Extent) error {
+	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, hole := range holes {
+		if puncher, ok := file.(HolePuncher); ok {
+			err = puncher.PunchHole(hole.Start, hole.Length())
+		} else {
+			err = punchHole(file.Fd(), hole)
+		}
+		if err != nil {
+			return fmt.Errorf("punch hole at offset=%d length=%d in %s: %w", hole.Start, hole.Length(), d.getPath(id), err)
+		}
+	}
+	return nil
+}
+
+// Remove unlinks a segment if it exists. The removal is not durable.
+func (d *Directory) Remove(id ID) error {
+	// The last close frees the file's blocks, which is slow. Holding a descriptor keeps that close outside the mutex.
+	if file, err := d.fs.Open(d.getPath(id)); err == nil {
+		defer file.Close()
+	}
+	if err := d.fs.Remove(d.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.evictReader(id)
+	return nil
+}
+
+// Close closes the cached files.
+func (d *Directory) Close() {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.trimReaders(0)
+}

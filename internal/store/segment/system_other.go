@@ -1,0 +1,9 @@
+//go:build !linux
+
+package segment
+
+import "errors"
+
+func requestDirectIO(uintptr) {}
+
+func punchHole(uintptr, Extent) error { return errors.ErrUnsupported }
