@@ -1,0 +1,140 @@
+package store
+
+import (
+	"crypto/subtle"
+	"errors"
+	"io"
+	"io/fs"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/buffer"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/store/index"
+	"github.com/timbrel-animation/cowstore/internal/store/record"
+)
+
+// Get returns the verified content of a block in a Buffer that the caller owns.
+//
+// It returns errcode.PermissionDenied unless pointer has the block's digest. A damaged copy becomes a missing row and
+// returns errcode.Corrupt. Only a synced replica returns errcode.NotFound; any other lack of the block is
+// errcode.Unavailable, or errcode.StaleRoute if the store has no replica of the partition.
+func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (content *buffer.Buffer, err error) {
+	err = s.runOperation(func() error {
+		_, content, err = s.readBlock(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
+		return err
+	})
+	return content, err
+}
+
+// CheckBlock is Get without the content.
+func (s *Store) CheckBlock(family block.FamilyID, pointer block.Pointer) error {
+	content, err := s.Get(family, pointer)
+	content.Release()
+	return err
+}
+
+// ReadBlock is Get for a peer, which knows only the key of a block that it is missing. It must not serve clients.
+func (s *Store) ReadBlock(key block.Key) (pointer block.Pointer, content *buffer.Buffer, err error) {
+	err = s.runOperation(func() error {
+		pointer, content, err = s.readBlock(key, nil)
+		return err
+	})
+	return pointer, content, err
+}
+
+// readBlock reads the block with key, provided that it has the digest capability if that is not nil. It holds no lock,
+// so the record may be deallocated during the read. The row has then changed, and the read starts again.
+func (s *Store) readBlock(key block.Key, capability *block.Digest) (block.Pointer, *buffer.Buffer, error) {
+	for {
+		row, err := s.findPresentRow(key, capability)
+		if err != nil {
+			return block.Pointer{}, nil, err
+		}
+		content, readErr := s.readRecord(key, row)
+		if !errors.Is(readErr, errcode.Corrupt) {
+			return row.Pointer, content, readErr
+		}
+		if isMarked, err := s.markMissing(key, row); err != nil {
+			return block.Pointer{}, nil, err
+		} else if isMarked {
+			s.options.Logger.Warn("block is damaged", "error", readErr)
+			return block.Pointer{}, nil, readErr
+		}
+	}
+}
+
+func (s *Store) findPresentRow(key block.Key, capability *block.Digest) (index.Row, error) {
+	row, err := s.index.GetRow(key)
+	switch {
+	case err != nil:
+	case row.Status == index.Absent:
+		err = s.newAbsentBlockError(key)
+	case row.Status == index.Missing:
+		err = errcode.Unavailable.Errorf("block %s awaits repair on store %016x", key, uint64(s.ID()))
+	case capability != nil && subtle.ConstantTimeCompare(capability[:], row.Pointer.Digest[:]) != 1:
+		err = errcode.PermissionDenied.Errorf("the request does not have the digest of block %s", key)
+	}
+	return row, err
+}
+
+func (s *Store) newAbsentBlockError(key block.Key) error {
+	switch replica, exists := s.GetReplica(key.Partition); {
+	case !exists:
+		return s.newNoReplicaError(errcode.StaleRoute, key.Partition)
+	case !replica.IsSynced:
+		return errcode.Unavailable.Errorf("store %016x lacks block %s and has not synced its partition", uint64(s.ID()), key)
+	}
+	return errcode.NotFound.Errorf("store %016x has no block %s", uint64(s.ID()), key)
+}
+
+// readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record is lost, and
+// another error if only this attempt failed, for example for lack of file descriptors.
+func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error) {
+	content := buffer.Get(record.HeaderSize + int(row.Pointer.Length))
+	isOpened := false
+	err := s.files.Read(row.Segment, func(file io.ReaderAt) error {
+		isOpened = true
+		if _, err := file.ReadAt(content.Bytes, row.Offset); err != nil {
+			return err
+		}
+		// A rebuild of the index would lose a record with a damaged header.
+		if _, ok := record.DecodeHeader(content.Bytes, s.getPosition(row.Segment, row.Offset)); !ok {
+			return errors.New("invalid record header")
+		}
+		return row.Pointer.Verify(content.Bytes[record.HeaderSize:])
+	})
+	if err != nil {
+		content.Release()
+		if isOpened || errors.Is(err, fs.ErrNotExist) {
+			err = errcode.Corrupt.Errorf("block %s is damaged on store %016x at segment=%d offset=%d: %s",
+				key, uint64(s.ID()), row.Segment, row.Offset, err.Error())
+		}
+		return nil, err
+	}
+	content.Bytes = content.Bytes[record.HeaderSize:]
+	s.counters.readBlocks.Add(1)
+	s.counters.readBytes.Add(int64(len(content.Bytes)))
+	return content, nil
+}
+
+// markMissing turns the row of key into a missing row if it still equals damaged. The row keeps its pointer, for R1.
+func (s *Store) markMissing(key block.Key, damaged index.Row) (isMarked bool, err error) {
+	err = s.applyEdit(func(e *edit) {
+		// A failed lookup takes the store offline, which applyEdit reports.
+		if row, _ := s.index.GetRow(key); row == damaged {
+			e.replaceRow(key, row, index.Row{Status: index.Missing, Pointer: row.Pointer})
+			s.counters.corruptBlocks.Add(1)
+			isMarked = true
+		}
+	})
+	return isMarked, err
+}
+
+// isBlockGone reports whether an error of readBlock only says that the store does not hold the block, or no longer.
+func (s *Store) isBlockGone(err error) bool {
+	switch errcode.Classify(err) {
+	case errcode.Corrupt, errcode.NotFound, errcode.Unavailable, errcode.StaleRoute:
+		return s.index.Err() == nil
+	}
+	return false
+}
