@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/session"
 )
 
 // flushConcurrency bounds the files of one commit that upload their last blocks at once.
@@ -50,16 +52,47 @@ func isRetryable(err error) bool {
 	}
 }
 
-// commitOperations makes attempts until one ends in anything but a conflict that rebasing can overcome.
 func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error) {
-	if len(t.operations) == 0 {
+	mergeIndex := slices.IndexFunc(t.operations, func(o operation) bool { return o.hasOption(kindMerge) })
+	switch {
+	case len(t.operations) == 0:
 		return CommitResult{}, nil
+	case mergeIndex < 0:
+		return t.commitStrict(ctx)
+	case len(t.operations) == 1:
+		return t.commitMerge(ctx, t.operations[0].file)
+	default:
+		return CommitResult{}, errcode.InvalidArgument.Errorf(
+			"%q uses Merge, so it must be the only operation of its transaction", t.operations[mergeIndex].getPath())
 	}
+}
+
+// commitMerge first tries a strict commit if that is likely to win, because it uploads the data and the tree in one
+// round and costs the catalog leader no tree work.
+func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult, error) {
+	if file.base.IsUncontended {
+		if result, err := t.commitStrict(ctx); !errors.Is(err, ErrConflict) {
+			return result, err
+		}
+	}
+	patch, err := file.writer.FlushPatch(ctx)
+	if err != nil {
+		return CommitResult{}, file.describeFlushError(ctx, err)
+	}
+	result, err := t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
+		patch.Attempt, patch.Path, patch.BaseVersion = request.Attempt, file.options.path, file.base.File.Version
+		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Merge, patch)
+	})
+	return decodeOutcome(t.ID(), file.options.path, result, err)
+}
+
+// commitStrict makes attempts until one ends in anything but a conflict that rebasing can overcome.
+func (t *Transaction) commitStrict(ctx context.Context) (CommitResult, error) {
 	for mayRebase := true; ; {
-		result, err := t.submitAttempt(ctx)
+		result, err := t.submitOperations(ctx)
 		failed := t.operations[min(int(result.GetFailedOperation()), len(t.operations)-1)]
 		decoded, err := decodeOutcome(t.ID(), failed.getPath(), result, err)
-		if !mayRebase || !errors.Is(err, ErrConflict) || failed.file == nil || !failed.file.options.has(kindRebase) {
+		if !mayRebase || !errors.Is(err, ErrConflict) || !failed.hasOption(kindRebase) {
 			return decoded, err
 		}
 		// If the edit cannot be rebased, one more attempt reports the newest conflict and ends this writer's turn.
@@ -69,42 +102,45 @@ func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error
 	}
 }
 
-func (o operation) getPath() string {
-	if o.file != nil {
-		return o.file.options.path
-	}
-	return o.encoded.Path
-}
-
-// sendFunc completes a request that has only its attempt and transactions, and sends it.
-type sendFunc func(*protocol.CommitRequest) (*protocol.CommitResult, error)
-
-func (t *Transaction) submitAttempt(ctx context.Context) (*protocol.CommitResult, error) {
-	prepare := t.prepareCommit
-	if file := t.operations[0].file; len(t.operations) == 1 && file != nil && file.options.has(kindMerge) {
-		prepare = file.prepareMerge
-	}
-	send, err := prepare(ctx)
+func (t *Transaction) submitOperations(ctx context.Context) (*protocol.CommitResult, error) {
+	encoded, err := t.flushOperations(ctx)
 	if err != nil {
 		return nil, err
 	}
+	return t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
+		request.Operations = encoded
+		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Commit, request)
+	})
+}
+
+// submitAttempt serves KeepOpen while the attempt still counts as in flight, which protects the new versions even if
+// they have already been superseded.
+func (t *Transaction) submitAttempt(send session.SendFunc) (*protocol.CommitResult, error) {
 	return t.lease.SubmitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		result, err := send(request)
-		t.openCommittedVersions(result.GetFiles())
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		for index, version := range result.GetFiles() {
+			if operation := t.operations[index]; operation.hasOption(kindKeepOpen) {
+				// The catalog has validated the root, so newReader accepts it.
+				operation.file.committed, _ = t.client.newReader(t.ctx, t.client.session.PinVersion(version))
+			}
+		}
 		return result, err
 	})
 }
 
-// prepareCommit makes the content of every file durable.
-func (t *Transaction) prepareCommit(ctx context.Context) (sendFunc, error) {
-	encoded := make([]*protocol.Operation, len(t.operations))
+// flushOperations makes the content of every file durable, and encodes the operations.
+func (t *Transaction) flushOperations(ctx context.Context) (encoded []*protocol.Operation, err error) {
+	encoded = make([]*protocol.Operation, len(t.operations))
 	group := sched.NewGroup(t.client.options.scheduler, flushConcurrency)
-	var err error
 	for index, operation := range t.operations {
+		if group.Err() != nil {
+			break
+		}
 		switch {
 		case operation.file == nil:
 			encoded[index] = operation.encoded
-		case group.Err() != nil:
 		case index == len(t.operations)-1:
 			// The common commit of one file starts no goroutine.
 			encoded[index], err = operation.file.flushOperation(ctx)
@@ -115,16 +151,10 @@ func (t *Transaction) prepareCommit(ctx context.Context) (sendFunc, error) {
 			})
 		}
 	}
-	return func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
-		request.Operations = encoded
-		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Commit, request)
-	}, cmp.Or(group.Wait(), err)
+	return encoded, cmp.Or(group.Wait(), err)
 }
 
 func (f *File) flushOperation(ctx context.Context) (*protocol.Operation, error) {
-	if f.options.has(kindMerge) {
-		return nil, errcode.InvalidArgument.Errorf("%q uses Merge, so it must be the only operation of its transaction", f.options.path)
-	}
 	root, err := f.writer.Flush(ctx)
 	if err != nil {
 		return nil, f.describeFlushError(ctx, err)
@@ -142,31 +172,6 @@ func (f *File) flushOperation(ctx context.Context) (*protocol.Operation, error) 
 	return encoded, nil
 }
 
-// prepareMerge makes the file's data blocks durable. The combiner builds the tree.
-func (f *File) prepareMerge(ctx context.Context) (sendFunc, error) {
-	patch, err := f.writer.FlushPatch(ctx)
-	if err != nil {
-		return nil, f.describeFlushError(ctx, err)
-	}
-	return func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
-		patch.Attempt, patch.Path, patch.BaseVersion = request.Attempt, f.options.path, f.base.File.Version
-		return catalogclient.CallMutation(ctx, f.transaction.client.catalog, protocol.Merge, patch)
-	}, nil
-}
-
 func (f *File) describeFlushError(ctx context.Context, err error) error {
 	return fmt.Errorf("upload %q: %w", f.options.path, f.base.ExplainError(ctx, err))
-}
-
-// openCommittedVersions serves KeepOpen. It runs while the commit still counts as in flight, which protects the new
-// versions even if they have already been superseded.
-func (t *Transaction) openCommittedVersions(committed []*protocol.FileInfo) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for index, version := range committed {
-		if file := t.operations[index].file; file != nil && file.options.has(kindKeepOpen) {
-			// The catalog has validated the root, so newReader accepts it.
-			file.committed, _ = t.client.newReader(t.ctx, t.client.session.PinVersion(version))
-		}
-	}
 }

@@ -47,6 +47,15 @@ type operation struct {
 	encoded *protocol.Operation
 }
 
+func (o operation) getPath() string {
+	if o.file != nil {
+		return o.file.options.path
+	}
+	return o.encoded.Path
+}
+
+func (o operation) hasOption(kind optionKind) bool { return o.file != nil && o.file.options.has(kind) }
+
 // Begin starts a transaction, normally without a round trip. ctx also governs the reads and writes of its Files.
 func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 	leased, err := c.session.Begin(ctx)

@@ -27,7 +27,8 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 			return nil, err
 		}
 		file.Path = path.String()
-		return &protocol.LookupResponse{File: file}, nil
+		isContended := s.options.IsContended != nil && s.options.IsContended(file.Path)
+		return &protocol.LookupResponse{File: file, Contended: isContended}, nil
 	})
 }
 

@@ -27,7 +27,7 @@ import (
 // The settings of every Cluster. Retention is 0, so that only leases protect a superseded version.
 const (
 	BlockSize     = 4 << 10
-	EpochInterval = 10 * time.Second
+	EpochInterval = time.Minute
 	LeaseTTL      = 15 * time.Minute
 )
 
@@ -69,6 +69,7 @@ func NewCluster() *Cluster {
 	service := catalog.NewService(catalog.Options{
 		Scheduler: c.Scheduler, Database: c.Database, Logger: logger, TokenKey: leasetoken.Key("test key"),
 		GetWritablePartitions: c.Blocks.GetWritablePartitions, GateCommit: turns.GateCommit,
+		IsContended: func(path string) bool { return c.Combiner.IsContended(path) },
 	})
 	identity := rpc.Peer{Name: catalogAddress, Role: rpc.RoleServer}
 	c.CombinerLink = c.newLink(identity)

@@ -118,6 +118,9 @@ func (b *batch) startFold(patches []*patch) (*content.Fold, error) {
 }
 
 func (b *batch) applyPatch(fold *content.Fold, request *protocol.MergeRequest, base *protocol.Root) error {
+	if request.BaseVersion != b.current.File.Version || len(b.folded) > 0 {
+		b.contention.addPath(b.path)
+	}
 	if base == nil {
 		return errcode.Conflict.Errorf("base version %d of the patch for %q no longer exists", request.BaseVersion, b.path)
 	}

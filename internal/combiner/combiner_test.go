@@ -31,9 +31,20 @@ func runCombiner(t *testing.T, test func(*testing.T, *clienttest.Cluster, *clien
 	clienttest.RunWithFile(t, "/a", original, test)
 }
 
+// beginMerge takes its base from a Reader, so that the commit goes straight to the combiner.
+func beginMerge(t *testing.T, client *clienttest.Client, path string, blockIndex int, content []byte) *cowstore.Transaction {
+	reader, transaction := client.MustOpen(path), client.MustBegin()
+	defer reader.Close()
+	file, err := transaction.CloneReader(reader, path, cowstore.Merge())
+	require.NoError(t, err)
+	_, err = file.WriteAt(content, int64(blockIndex)*blockSize)
+	require.NoError(t, err)
+	return transaction
+}
+
 // startMerge returns once the merge has finished or is blocked.
 func startMerge(t *testing.T, client *clienttest.Client, path string, blockIndex int, content []byte) (cowstore.TransactionID, func() error) {
-	transaction, _ := client.BeginEdit(path, blockIndex, content, cowstore.Merge())
+	transaction := beginMerge(t, client, path, blockIndex, content)
 	wait := clienttest.StartCommits(t, transaction)
 	synctest.Wait()
 	return transaction.ID(), func() error { return wait()[0] }
@@ -176,12 +187,57 @@ func TestPatchesSurviveAChangeOfLeader(t *testing.T) {
 
 func TestCombinerReplacesItsExpiredLease(t *testing.T) {
 	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
-		client.CommitEdit("/a", 0, patchA, cowstore.Merge())
+		_, wait := startMerge(t, client, "/a", 0, patchA)
+		require.NoError(t, wait())
 		release := cluster.CombinerLink.HoldRequests(protocol.RenewLease.Descriptor)
 		time.Sleep(2 * clienttest.LeaseTTL)
 		release()
-		client.CommitEdit("/a", 1, patchB, cowstore.Merge())
+		_, wait = startMerge(t, client, "/a", 1, patchB)
+		require.NoError(t, wait())
 		client.RequireContent("/a", patchA, patchB, original[2*blockSize:])
+	})
+}
+
+func TestMergesUseTheCombinerOnlyUnderContention(t *testing.T) {
+	runCombiner(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		requireRequests := func(transaction *cowstore.Transaction, commitCount, mergeCount int) {
+			client.Link.TakeCallCounts()
+			_, err := transaction.Commit(t.Context())
+			require.NoError(t, err)
+			counts := client.Link.TakeCallCounts()
+			require.Equal(t, []int{commitCount, mergeCount}, []int{counts["Commit"], counts["Merge"]})
+		}
+		beginEdit := func(blockIndex int) *cowstore.Transaction {
+			transaction, _ := client.BeginEdit("/a", blockIndex, patchA, cowstore.Merge())
+			return transaction
+		}
+		winner, loser := beginEdit(0), beginEdit(1)
+		requireRequests(winner, 1, 0)
+		requireRequests(loser, 1, 1)
+		requireRequests(beginEdit(2), 0, 1)
+		time.Sleep(time.Minute)
+		requireRequests(beginEdit(3), 1, 0)
+		client.RequireContent("/a", patchA, patchA, patchA, patchA, original[4*blockSize:])
+	})
+}
+
+// Each upload of the strict writer outlasts several merges, so without its turn it would lose every attempt.
+func TestMergesDoNotStarveAStrictWriter(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		slow := cluster.Dial(t)
+		slow.Link.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			time.Sleep(5 * time.Millisecond)
+			return deliver()
+		})
+		transaction, _ := slow.BeginEdit("/a", 0, patchA, cowstore.Rebase())
+		waitForStrict := clienttest.StartCommits(t, transaction)
+		for blockIndex := 1; blockIndex < 64; blockIndex++ {
+			_, wait := startMerge(t, client, "/a", blockIndex, patchB)
+			require.NoError(t, wait())
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, waitForStrict()[0])
+		require.LessOrEqual(t, slow.Link.TakeCallCounts()["Commit"], 3)
 	})
 }
 

@@ -305,8 +305,10 @@ func (x *LookupRequest) GetVersion() uint64 {
 }
 
 type LookupResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	// A hint that merges on this path have lately raced with other commits, so that a strict commit would probably lose.
+	Contended     bool `protobuf:"varint,2,opt,name=contended,proto3" json:"contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +348,13 @@ func (x *LookupResponse) GetFile() *FileInfo {
 		return x.File
 	}
 	return nil
+}
+
+func (x *LookupResponse) GetContended() bool {
+	if x != nil {
+		return x.Contended
+	}
+	return false
 }
 
 // ListRequest asks for one page of a directory (sorted by name) or of a file's history (newest first).
@@ -539,9 +548,10 @@ const file_internal_protocol_files_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"=\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"8\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"V\n" +
 	"\x0eLookupResponse\x12&\n" +
-	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\"@\n" +
+	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12\x1c\n" +
+	"\tcontended\x18\x02 \x01(\bR\tcontended\"@\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +

@@ -17,6 +17,8 @@ type pinnedVersion struct{ referenceCount int }
 type Pin struct {
 	// File describes the pinned version. It is immutable.
 	File *protocol.FileInfo
+	// IsUncontended reports that a lookup returned the version, and that the catalog saw no competing writers.
+	IsUncontended bool
 
 	session *Session
 	// shared is nil after Release. Session.mutex guards it.
@@ -46,6 +48,7 @@ func (s *Session) OpenVersion(ctx context.Context, lookup func() (*protocol.Look
 				"version %d of %q cannot be pinned: the limit is %d open versions for each client",
 				pin.File.GetVersion(), pin.File.GetPath(), limits.MaxPinsPerLease)
 		}
+		pin.IsUncontended = !response.Contended
 		return pin, nil
 	}
 }

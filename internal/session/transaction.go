@@ -56,14 +56,15 @@ func (t *Transaction) AllocateFamily() (block.FamilyID, error) {
 	return block.FamilyID(id), nil
 }
 
-// SubmitAttempt calls send with the transaction's next attempt, as a request without operations, and records the
-// outcome (R7). send returns errcode.OutcomeUnknown if the attempt may still take effect; any other error is a refusal.
-// The committed versions are protected until send returns, so send may pin them.
+// SendFunc completes and sends a request that has only its attempt and transactions. It returns errcode.OutcomeUnknown if
+// the attempt may still take effect; any other error is a refusal.
+type SendFunc func(*protocol.CommitRequest) (*protocol.CommitResult, error)
+
+// SubmitAttempt calls send with the transaction's next attempt, and records the outcome (R7). The committed versions are
+// protected until send returns, so send may pin them.
 //
 // After a refusal the transaction stays open. After an unknown outcome the session resolves it in the background.
-func (t *Transaction) SubmitAttempt(
-	send func(*protocol.CommitRequest) (*protocol.CommitResult, error),
-) (*protocol.CommitResult, error) {
+func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, error) {
 	t.attemptCount++
 	t.session.mutex.Lock()
 	inFlight := t.lease.startCall()
