@@ -13,10 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 )
 
-const (
-	bootstrapTerm = 1
-	maxNameLength = 255
-)
+const maxNameLength = 255
 
 // Member is one catalog replica.
 type Member struct{ Name, Address string }
@@ -60,17 +57,7 @@ func Bootstrap(options Options, members []Member) error {
 	if contents.State != (raftlog.State{}) {
 		return errcode.Conflict.Errorf("%s already holds a Raft log", options.Directory)
 	}
-	options.Machine.Apply(membership.Index, [][]byte{nil}, consensuspb.EncodeMetadata(bootstrapTerm, membership))
-	if err := options.Machine.Sync(); err != nil {
-		return err
-	}
-	state := raftlog.State{
-		Incarnation: rand.Uint64() | 1, RaftID: self.RaftId, AssignedIndex: membership.Index, Term: bootstrapTerm, Commit: membership.Index,
-	}
-	if err := log.Maintain(0); err != nil {
-		return err
-	}
-	return log.Write(raftlog.Batch{State: state, ResetIndex: membership.Index + 1})
+	return core.InitializeStorage(log, options.Machine, membership, self, rand.Uint64()|1)
 }
 
 func buildMembership(index uint64, members []Member) (*consensuspb.Membership, error) {

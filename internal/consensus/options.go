@@ -57,7 +57,7 @@ func (o Options) applyDefaults() Options {
 func (o Options) buildLogOptions() raftlog.Options {
 	o = o.applyDefaults()
 	return raftlog.Options{
-		FS: o.FS, Directory: o.Directory, MarkerDirectory: o.MarkerDirectory,
+		FS: o.FS, Directory: o.Directory, MarkerFS: o.FS, MarkerDirectory: o.MarkerDirectory,
 		Owner: raftlog.NewOwner(o.ClusterID, o.Name), SegmentSize: o.MaxLogSize / segmentsPerLog,
 	}
 }

@@ -15,6 +15,8 @@ type applier struct {
 	// baseIndex is the index from which Raft took its whole configuration: at its start, or from a snapshot.
 	baseIndex uint64
 	taskCount int
+	// backlogSize is the growth of the unapplied entries, in bytes, since the state machine last reached the commit index.
+	backlogSize int
 	// progressTime is when the running task began.
 	progressTime time.Duration
 }
@@ -58,7 +60,11 @@ func (n *Node) completeApply(message *raftpb.Message, membership *consensuspb.Me
 	n.applier.taskCount--
 	n.applier.progressTime = n.env.Now()
 	n.storage.applied, n.storage.membership = getPosition(entries[len(entries)-1]), membership
-	n.truncation.appliedSize += measureEntries(entries)
+	size := measureEntries(entries)
+	n.truncation.appliedSize += size
+	if n.applier.backlogSize -= size; n.storage.applied.index >= n.state.Commit {
+		n.applier.backlogSize = 0
+	}
 	if n.raft == nil {
 		return
 	}

@@ -61,7 +61,8 @@ func (n *Node) tickMonitor(cpuTime time.Duration) {
 		n.finishPeriod(now)
 		n.replaceSlowLeader()
 	}
-	if isPeriodOver || n.tickCount%pingTicks == 0 {
+	// The pings of the first tick complete the handshakes before the first campaign.
+	if isPeriodOver || n.tickCount%pingTicks == 1 {
 		for _, member := range n.getNewestMembership().GetMembers() {
 			if !n.isSelf(member) {
 				n.sendPing(n.getPeer(member.Address))

@@ -112,6 +112,7 @@ func NewNode(config Config, contents raftlog.Contents) (*Node, error) {
 	default:
 		n.beginIncarnation(&write{})
 	}
+	n.monitor.report = n.describeState()
 	return n, nil
 }
 

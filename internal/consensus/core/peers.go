@@ -119,8 +119,7 @@ func (n *Node) admitEnvelope(p *peer, header *consensuspb.Header) bool {
 
 func (n *Node) handleRaftMessage(p *peer, message *raftpb.Message) {
 	kind := message.GetType()
-	isBacklogged := len(n.writer.queued) > maxQueuedWrites && !n.isLeader()
-	if n.raft == nil || message.GetTo() != n.state.RaftID || isBacklogged && kind != raftpb.MsgHeartbeat {
+	if n.raft == nil || message.GetTo() != n.state.RaftID || !n.hasCapacityFor(kind) {
 		return
 	}
 	p.raftID, p.contactDeadline = message.GetFrom(), n.env.Now()+contactTimeout
@@ -132,6 +131,15 @@ func (n *Node) handleRaftMessage(p *peer, message *raftpb.Message) {
 		n.election.hasHeardLeader = true
 	}
 	_ = n.raft.Step(message) // It fails only for a response from a replica that is no longer a member.
+}
+
+// hasCapacityFor bounds the memory of a follower whose log or state machine cannot keep up. Raft retransmits.
+func (n *Node) hasCapacityFor(kind raftpb.MessageType) bool {
+	if n.isLeader() || kind == raftpb.MsgHeartbeat {
+		return true
+	}
+	hasApplyBacklog := n.applier.taskCount > 0 && n.applier.backlogSize > n.config.MaxLogSize
+	return len(n.writer.queued) <= maxQueuedWrites && (kind != raftpb.MsgApp || !hasApplyBacklog)
 }
 
 // ReportUnreachable tells the Node that an envelope to address could not be sent.

@@ -14,9 +14,6 @@ const (
 	MaxCommandSize = 16 << 20
 	// maxPendingSize bounds the memory of the proposals that have no result yet.
 	maxPendingSize = 64 << 20
-	// maxUncommittedBatches keeps one batch in an fsync and one on its way there. More would not commit sooner, and
-	// each costs messages and system calls.
-	maxUncommittedBatches = 2
 	// proposalExpiryTicks is how long a former leader waits for its appended proposals to be applied. After a leadership
 	// transfer most are, which spares their clients an unknown outcome.
 	proposalExpiryTicks = 5
@@ -39,8 +36,6 @@ type proposalQueue struct {
 	// appended is ordered by index, and all of it has one term.
 	appended    []appendedProposal
 	pendingSize int
-	// batchEnds holds the last index of each batch that is not committed.
-	batchEnds []uint64
 	// membershipIndex is the index of the last membership change that this leader proposed.
 	membershipIndex uint64
 	expiryTick      uint64
@@ -77,8 +72,8 @@ func (n *Node) flushProposals() {
 		q.waiting = nil
 		return
 	}
-	q.batchEnds = slices.DeleteFunc(q.batchEnds, func(index uint64) bool { return index <= n.state.Commit })
-	if len(q.batchEnds) < maxUncommittedBatches && n.canAppend() {
+	// No entry is applied before the leader's next fsync, so smaller batches would only add messages and system calls.
+	if !n.writer.hasChanges() && n.canAppend() {
 		n.appendProposals(nil, q.waiting)
 		q.waiting = slices.Delete(q.waiting, 0, len(q.waiting))
 	}
@@ -99,7 +94,6 @@ func (n *Node) appendProposals(entryType *raftpb.EntryType, proposals []Proposal
 		n.lastIndex++
 		q.appended = append(q.appended, appendedProposal{proposal, position{n.state.Term, n.lastIndex}})
 	}
-	q.batchEnds = append(q.batchEnds, n.lastIndex)
 	assertNoError(n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(n.state.RaftID), Entries: entries}))
 }
 
@@ -128,5 +122,5 @@ func (n *Node) abandonProposals() {
 		q.complete(proposal.Proposal, nil, errcode.OutcomeUnknown.Errorf(
 			"catalog replica %s stopped leading after it appended the command at index=%d", n.config.Name, proposal.position.index))
 	}
-	q.appended, q.batchEnds, q.membershipIndex = nil, nil, 0
+	q.appended, q.membershipIndex = nil, 0
 }

@@ -93,7 +93,7 @@ func (n *Node) evaluateRound() {
 	switch {
 	case r.isFinishing || n.isFetching || n.writer.hasChanges() || n.applier.taskCount > 0:
 	case raftID == 0 || assignedIndex > r.membership.GetIndex():
-		// The replicas that must reply are not known yet.
+		r.startTime = n.env.Now() // The replicas that must reply are not known yet, so none of them is late.
 	case raftID == n.unusedRaftID:
 		n.statistics.RejoinCount++
 		n.finishRecovery(&write{})

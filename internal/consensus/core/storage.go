@@ -39,6 +39,22 @@ type storage struct {
 	needsReset bool
 }
 
+// InitializeStorage prepares an empty log for self, a founding member. membership.Index must follow the index that
+// machine has applied. The log begins after it, so a replica that joins later always starts from a snapshot.
+func InitializeStorage(
+	log *raftlog.Log, machine StateMachine, membership *consensuspb.Membership, self *consensuspb.Member, incarnation uint64,
+) error {
+	state := raftlog.State{Incarnation: incarnation, RaftID: self.RaftId, AssignedIndex: self.AssignedIndex, Term: 1, Commit: membership.Index}
+	machine.Apply(membership.Index, [][]byte{nil}, consensuspb.EncodeMetadata(state.Term, membership))
+	if err := machine.Sync(); err != nil {
+		return err
+	}
+	if err := log.Maintain(0); err != nil {
+		return err
+	}
+	return log.Write(raftlog.Batch{State: state, ResetIndex: membership.Index + 1})
+}
+
 // loadStorage reconciles the log with the state machine. isComplete is false if entries between them are missing.
 func loadStorage(contents raftlog.Contents, machine StateMachine) (s *storage, isComplete bool, err error) {
 	appliedIndex, encoded := machine.GetApplied()

@@ -12,7 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/consensus/raftlog"
 )
 
-// maxQueuedWrites bounds the memory of a replica whose disk has stalled. Beyond it, it accepts only heartbeats.
+// maxQueuedWrites bounds the memory of a replica whose disk has stalled.
 const maxQueuedWrites = 4096
 
 // write is one step of the ordered log pipeline. Without mustSync, it only waits for the writes before it.
@@ -162,6 +162,7 @@ func (n *Node) recordBatch(first *write, batch raftlog.Batch) {
 		s.resetEntries(*first.base)
 	}
 	s.appendEntries(batch.Entries)
+	n.applier.backlogSize += measureEntries(batch.Entries)
 	if batch.State.Term != s.state.Term || batch.State.Vote != s.state.Vote {
 		n.observeDurableVote(batch.State.Vote, n.env.Now()-n.writer.startTime)
 	}

@@ -20,6 +20,7 @@ const directoryMode = 0o700
 type Options struct {
 	FS              vfs.FS
 	Directory       string
+	MarkerFS        vfs.FS
 	MarkerDirectory string
 	Owner           Owner
 	// SegmentSize is the allocated size of a segment. A larger record gets a segment of its own.
@@ -59,8 +60,10 @@ type Log struct {
 	isRenamePending bool
 	buffer          []byte
 
-	// These describe the last record.
+	// These describe the last durable record.
 	incarnation, sequence, nextIndex uint64
+	// writtenSequence also counts the records of a segment whose name is not durable.
+	writtenSequence uint64
 	// isCurrent is true while the marker accepts this log.
 	isCurrent bool
 
@@ -81,7 +84,7 @@ func (l *Log) Write(batch Batch) error {
 			return err
 		}
 	}
-	header := recordHeader{Sequence: l.sequence + 1, State: batch.State, FirstIndex: l.nextIndex}
+	header := recordHeader{Sequence: max(l.sequence, l.writtenSequence) + 1, State: batch.State, FirstIndex: l.nextIndex}
 	if batch.ResetIndex != 0 {
 		header.FirstIndex, header.IsReset = batch.ResetIndex, true
 	} else if len(batch.Entries) > 0 {
@@ -90,12 +93,9 @@ func (l *Log) Write(batch Batch) error {
 	if err := l.writeRecord(header, batch.Entries); err != nil {
 		return err
 	}
-	l.sequence = header.Sequence
-	if l.isRenamePending {
-		if err := l.directory.Sync(); err != nil {
-			return err
-		}
-		l.isRenamePending = false
+	l.writtenSequence = header.Sequence
+	if err := l.syncSegmentName(); err != nil {
+		return err
 	}
 	l.trackRecord(header, len(batch.Entries))
 	l.isCurrent = true

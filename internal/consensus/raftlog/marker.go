@@ -34,12 +34,12 @@ func (m marker) acceptsDisk(incarnation, sequence uint64) bool {
 }
 
 func (o Options) getMarkerPath() string {
-	return o.FS.PathJoin(o.MarkerDirectory, fmt.Sprintf("%x.marker", o.Owner))
+	return o.MarkerFS.PathJoin(o.MarkerDirectory, fmt.Sprintf("%x.marker", o.Owner))
 }
 
 // RemoveMarker deletes the restart marker of a stopped replica, as a reboot would.
 func RemoveMarker(options Options) error {
-	if err := options.FS.Remove(options.getMarkerPath()); !errors.Is(err, fs.ErrNotExist) {
+	if err := options.MarkerFS.Remove(options.getMarkerPath()); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
@@ -47,11 +47,11 @@ func RemoveMarker(options Options) error {
 
 // openMarker opens or creates the marker file, and compares it with the replayed log.
 func (l *Log) openMarker() (Freshness, error) {
-	err := l.options.FS.MkdirAll(l.options.MarkerDirectory, directoryMode)
+	err := l.options.MarkerFS.MkdirAll(l.options.MarkerDirectory, directoryMode)
 	if err != nil {
 		return 0, err
 	}
-	if l.markerFile, err = l.options.FS.OpenReadWrite(l.options.getMarkerPath(), vfs.WriteCategoryUnspecified); err != nil {
+	if l.markerFile, err = l.options.MarkerFS.OpenReadWrite(l.options.getMarkerPath(), vfs.WriteCategoryUnspecified); err != nil {
 		return 0, err
 	}
 	content, err := readContent(l.markerFile)

@@ -32,6 +32,10 @@ func (l *Log) getPath(number uint64, extension string) string {
 
 // beginSegment writes a record to a spare file and renames it, so a segment always has a header and one record.
 func (l *Log) beginSegment(header recordHeader, entries []*raftpb.Entry) error {
+	// While the active segment's name is not durable, a crash could keep only the new one and leave a gap in the sequence.
+	if err := l.syncSegmentName(); err != nil {
+		return err
+	}
 	number := l.allocateNumber()
 	header.Salt = header.State.Incarnation + number
 	content := appendStruct(nil, &segmentHeader{segmentMagic, formatVersion, l.options.Owner, header.Salt})
@@ -48,6 +52,14 @@ func (l *Log) beginSegment(header recordHeader, entries []*raftpb.Entry) error {
 	defer l.mutex.Unlock()
 	l.segments = append(l.segments, segment{number: number})
 	return nil
+}
+
+func (l *Log) syncSegmentName() (err error) {
+	if l.isRenamePending {
+		err = l.directory.Sync()
+	}
+	l.isRenamePending = err != nil
+	return err
 }
 
 // writeAndRename overwrites the start of a file, creating it if necessary. It removes the file after an error.
