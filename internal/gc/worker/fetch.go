@@ -1,0 +1,159 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/breaker"
+	"github.com/timbrel-animation/cowstore/internal/buffer"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/gc/mark"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/store"
+)
+
+// maxNodesPerCall keeps a ReadNodes call to a hard disk well within its timeout.
+const maxNodesPerCall = 64
+
+// fetcher reads the tree nodes of one shard, with one request for the nodes that a server holds.
+type fetcher struct {
+	worker  *Worker
+	servers *breaker.Breaker
+}
+
+// nodeRead is one try to read a node from one replica.
+type nodeRead struct {
+	reference mark.Reference
+	store     uint64
+	result    *mark.Content
+}
+
+// FetchNodes reports a node as unreadable only after every holder in the current map has failed to supply it.
+func (f *fetcher) FetchNodes(ctx context.Context, references []mark.Reference) ([]mark.Content, error) {
+	noReplica := mark.Content{Err: errcode.NotFound.Errorf("its partition has no replica")}
+	contents := slices.Repeat([]mark.Content{noReplica}, len(references))
+	f.tryHolders(ctx, references, contents)
+	if slices.ContainsFunc(contents, func(content mark.Content) bool { return content.Err != nil }) {
+		if err := f.worker.updateRoutes(ctx); err != nil {
+			return nil, err
+		}
+		f.tryHolders(ctx, references, contents)
+	}
+	f.worker.fetchedNodeCount.Add(uint64(len(references)))
+	return contents, ctx.Err()
+}
+
+// tryHolders asks, in each round, the next holder of every node that still has an error.
+func (f *fetcher) tryHolders(ctx context.Context, references []mark.Reference, contents []mark.Content) {
+	for round := 0; ctx.Err() == nil; round++ {
+		reads := map[string][]nodeRead{}
+		for index, reference := range references {
+			if contents[index].Err == nil {
+				continue
+			}
+			if holder := f.chooseHolder(reference.Pointer.ID, round); holder != nil {
+				reads[holder.Address] = append(reads[holder.Address], nodeRead{reference, holder.Store, &contents[index]})
+			}
+		}
+		if len(reads) == 0 {
+			return
+		}
+		group := sched.NewGroup(f.worker.options.Scheduler, maxConcurrentCalls)
+		for _, address := range slices.Sorted(maps.Keys(reads)) {
+			for batch := range slices.Chunk(reads[address], maxNodesPerCall) {
+				group.Go(func() error {
+					f.readBatch(ctx, address, batch)
+					return nil
+				})
+			}
+		}
+		_ = group.Wait() // Each read holds its own error.
+	}
+}
+
+// chooseHolder spreads the first round over the replicas. It returns nil once every holder has had its round.
+func (f *fetcher) chooseHolder(id block.ID, round int) *protocol.Replica {
+	holders := f.worker.routes.holders[id.Partition]
+	if round >= len(holders) {
+		return nil
+	}
+	first := int(uint64(id.Transaction) % uint64(len(holders)))
+	return holders[(first+round)%len(holders)]
+}
+
+func (f *fetcher) readBatch(ctx context.Context, address string, reads []nodeRead) {
+	request := &protocol.ReadNodesRequest{}
+	for _, read := range reads {
+		request.Nodes = append(request.Nodes, &protocol.GetBlockRequest{
+			Store: read.store, Family: uint64(read.reference.Family), Pointer: read.reference.Pointer.Encode(),
+		})
+	}
+	var nodeErrors map[uint32]*protocol.Error
+	var remaining []byte
+	callError := f.servers.CallServer(ctx, address, func(ctx context.Context) error {
+		response, payload, err := protocol.ReadNodes.CallWithPayload(ctx, f.worker.options.Caller, address, request, nil)
+		if nodeErrors = response.GetErrors(); payload != nil {
+			remaining = payload.Bytes
+		}
+		return err
+	})
+	for index, read := range reads {
+		if err := cmp.Or(callError, nodeErrors[uint32(index)].Decode()); err != nil {
+			read.result.Err = err
+			continue
+		}
+		content := remaining[:min(int(read.reference.Pointer.Length), len(remaining))]
+		remaining = remaining[len(content):]
+		*read.result = mark.Content{Bytes: content, Err: read.reference.Pointer.Verify(content)}
+	}
+}
+
+func (w *Worker) handleReadNodes(
+	_ context.Context, request *protocol.ReadNodesRequest, _ []byte,
+) (*protocol.ReadNodesResponse, *buffer.Buffer, error) {
+	pointers := make([]block.Pointer, len(request.Nodes))
+	totalLength := 0
+	for index, node := range request.Nodes {
+		pointer, err := block.DecodePointer(node.Pointer)
+		if err != nil {
+			return nil, nil, err
+		}
+		pointers[index] = pointer
+		totalLength += int(pointer.Length)
+	}
+	if totalLength > rpc.MaxPayloadSize {
+		return nil, nil, errcode.LimitExceeded.Errorf("nodes have %d bytes, the limit is %d", totalLength, rpc.MaxPayloadSize)
+	}
+	response := &protocol.ReadNodesResponse{Errors: map[uint32]*protocol.Error{}}
+	payload := buffer.Get(totalLength)
+	payload.Bytes = payload.Bytes[:0]
+	for index, node := range request.Nodes {
+		if err := w.appendNode(payload, block.StoreID(node.Store), block.FamilyID(node.Family), pointers[index]); err != nil {
+			response.Errors[uint32(index)] = protocol.EncodeError(err)
+		}
+	}
+	return response, payload, nil
+}
+
+func (w *Worker) appendNode(payload *buffer.Buffer, storeID block.StoreID, family block.FamilyID, pointer block.Pointer) error {
+	index := slices.IndexFunc(w.options.Stores, func(disk *store.Store) bool { return disk.ID() == storeID })
+	if index < 0 {
+		return errcode.StaleRoute.Errorf("%s has no store=%016x", w.options.Address, uint64(storeID))
+	}
+	content, err := w.options.Stores[index].Get(family, pointer)
+	if err != nil {
+		return err
+	}
+	defer content.Release()
+	// A pointer with a false length would shift the rest of the payload, and make other families' nodes unreadable.
+	if len(content.Bytes) != int(pointer.Length) {
+		return pointer.Verify(content.Bytes)
+	}
+	payload.Bytes = append(payload.Bytes, content.Bytes...)
+	return nil
+}

@@ -1,0 +1,138 @@
+package worker
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/frontier"
+	"github.com/timbrel-animation/cowstore/internal/gc/spool"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/store"
+)
+
+// localReplica is a partition replica on one of this server's stores.
+type localReplica struct {
+	store      *store.Store
+	partition  block.PartitionID
+	sweptCycle uint64
+	// seenRevision is the highest catalog revision that the store had seen when the replica was listed.
+	seenRevision uint64
+}
+
+// listReplicas omits offline stores, which must not hold back S.
+func (w *Worker) listReplicas() []localReplica {
+	var replicas []localReplica
+	for _, disk := range w.options.Stores {
+		if disk.Err() != nil {
+			continue
+		}
+		revision := disk.GetRevision()
+		for _, replica := range disk.ListReplicas() {
+			replicas = append(replicas, localReplica{disk, replica.Partition, replica.SweepState.Cycle, revision})
+		}
+	}
+	return replicas
+}
+
+type sweepResult struct {
+	blockCount, byteCount uint64
+	// omittedReplicaCount counts the replicas that have to wait for a later cycle, and firstFailure says why.
+	omittedReplicaCount int
+	firstFailure        error
+}
+
+// cycleSweep is the input of R10 for one cycle.
+type cycleSweep struct {
+	plan            store.SweepPlan
+	catalogRevision uint64
+	live            *spool.LiveSet
+}
+
+// sweepCycle sweeps every replica that is behind cycle. An error means that trying the same cycle again may succeed.
+func (w *Worker) sweepCycle(ctx context.Context, cycle uint64) (sweepResult, error) {
+	// The replicas are listed before the plan is requested, because heartbeats keep raising the stores' revisions.
+	replicas := slices.DeleteFunc(w.listReplicas(), func(replica localReplica) bool { return replica.sweptCycle >= cycle })
+	if len(replicas) == 0 {
+		return sweepResult{}, nil
+	}
+	var sweep *cycleSweep
+	plan, err := catalogclient.Call(ctx, w.options.Catalog, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: cycle})
+	if err == nil {
+		sweep, err = w.prepareSweep(plan)
+	} else if !errors.Is(err, errcode.NotFound) {
+		return sweepResult{}, err
+	}
+	if err != nil {
+		return sweepResult{omittedReplicaCount: len(replicas), firstFailure: err}, nil
+	}
+	slices.SortStableFunc(replicas, func(left, right localReplica) int { return cmp.Compare(left.partition, right.partition) })
+	result, err := w.sweepReplicas(ctx, sweep, replicas)
+	for _, disk := range w.options.Stores {
+		if disk.Err() == nil {
+			result.firstFailure = cmp.Or(result.firstFailure, disk.Flush())
+		}
+	}
+	return result, err
+}
+
+func (w *Worker) prepareSweep(plan *protocol.SweepPlan) (*cycleSweep, error) {
+	closed, closedError := frontier.Decode(plan.Closed)
+	sinceClosed, sinceError := frontier.Decode(plan.SinceClosed)
+	skipped := appendFamilies(nil, plan.SkippedFamilies...)
+	live, liveError := w.spool.OpenLiveSet(plan.Cycle, plan.ShardCount, skipped)
+	if err := errors.Join(closedError, sinceError, liveError); err != nil {
+		return nil, err
+	}
+	return &cycleSweep{catalogRevision: plan.CatalogRevision, live: live, plan: store.SweepPlan{
+		Cycle: plan.Cycle.GetNumber(), SinceCycle: plan.SinceCycle, Closed: closed, SinceClosed: sinceClosed,
+		Marked: live.Marked, Skipped: skipped, DryRun: plan.DryRun,
+	}}, nil
+}
+
+func (w *Worker) sweepReplicas(ctx context.Context, sweep *cycleSweep, replicas []localReplica) (sweepResult, error) {
+	var result sweepResult
+	for _, replica := range replicas {
+		if !sweep.plan.DryRun && w.directive.Load().Paused {
+			return result, errcode.Conflict.Errorf("garbage collection is paused")
+		}
+		err := w.runBackgroundStep(ctx, replica.store, func() error {
+			freed, err := sweep.sweepReplica(replica)
+			if err != nil {
+				result.omittedReplicaCount++
+				result.firstFailure = cmp.Or(result.firstFailure, err)
+				return nil
+			}
+			result.blockCount += uint64(freed.FreedCount)
+			result.byteCount += uint64(freed.FreedBytes)
+			if !sweep.plan.DryRun {
+				w.sweptReplicaCount.Add(1)
+				w.freedBlockCount.Add(uint64(freed.FreedCount))
+				w.freedBytes.Add(uint64(freed.FreedBytes))
+			}
+			return nil
+		})
+		if err != nil {
+			return result, err
+		}
+	}
+	return result, nil
+}
+
+func (s *cycleSweep) sweepReplica(replica localReplica) (store.SweepResult, error) {
+	if s.catalogRevision < replica.seenRevision {
+		// A catalog that was rolled back does not know the newest versions, and would free their blocks.
+		return store.SweepResult{}, errcode.Conflict.Errorf("the catalog is at revision=%d, and the store has seen revision=%d",
+			s.catalogRevision, replica.seenRevision)
+	}
+	keys, err := s.live.ReadKeys(replica.partition)
+	if err != nil {
+		return store.SweepResult{}, err
+	}
+	replica.store.RecordRevision(s.catalogRevision)
+	return replica.store.Sweep(replica.partition, s.plan, keys)
+}
