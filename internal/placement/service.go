@@ -64,7 +64,10 @@ type Service struct {
 
 // NewService returns a Service. It reads nothing until it is first used.
 func NewService(options Options) *Service {
-	return &Service{options: options, changed: sched.NewSignal(), clusterMap: newClusterMap(), sessions: map[string]*session{}}
+	return &Service{
+		options: options, changed: sched.NewSignal(), clusterMap: newClusterMap(), sessions: map[string]*session{},
+		growthDeadline: options.Scheduler.Now(),
+	}
 }
 
 // RegisterHandlers adds the service's methods to mux.

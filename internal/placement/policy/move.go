@@ -12,7 +12,7 @@ const (
 	maxSourcesPerDestination = 32
 	// Two stores are balanced if their loads differ by less than relativeTolerance of the higher, or by maxTolerance.
 	relativeTolerance = 0.1
-	maxTolerance      = 0.03
+	maxTolerance      = 0.035
 	// maxGapFraction is the share of the difference in load that one move may add to the destination. It is below 1 so
 	// that the reverse move is never an improvement.
 	maxGapFraction = 0.8
