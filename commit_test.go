@@ -122,6 +122,14 @@ func TestRebaseOntoAnotherFamilyUploadsItsBlocksAgain(t *testing.T) {
 	})
 }
 
+func TestRebaseStopsAtAConflictWithinTheTransaction(t *testing.T) {
+	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		transaction, _ := client.BeginEdit("/a", 0, patchA)
+		require.NoError(t, getError(transaction.Edit(t.Context(), "/a", cowstore.Rebase())))
+		require.ErrorIs(t, getError(transaction.Commit(t.Context())), cowstore.ErrConflict)
+	})
+}
+
 func TestConcurrentChangesThatPreventMergeAndRebase(t *testing.T) {
 	races := map[string]func(*cowstore.File, *clienttest.Client) error{
 		"the file grew": func(_ *cowstore.File, other *clienttest.Client) error {

@@ -177,7 +177,11 @@ func (f *File) useWriter(write func(*content.Writer) error) error {
 	if err := write(writer); err != nil {
 		return base.ExplainError(f.transaction.ctx, err)
 	}
-	return f.modify(func() {})
+	var wasRebased bool
+	if err := f.modify(func() { wasRebased = f.writer != writer }); err != nil || !wasRebased {
+		return err
+	}
+	return errTransactionClosed
 }
 
 func (f *File) releaseResources() {

@@ -27,6 +27,10 @@ func (f *File) rebase(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	defer current.Release()
+	if current.File.Version == f.base.File.Version {
+		// The conflict is with an earlier operation of this transaction, and would recur.
+		return false, nil
+	}
 	if conflicts, err := f.conflictsWith(ctx, current.File.Root); conflicts || err != nil {
 		return false, err
 	}
