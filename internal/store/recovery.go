@@ -157,13 +157,15 @@ func (s *Store) replaySegment(id segment.ID) error {
 // It is a lost record if a later one was written when the gap was already durable. Otherwise it is a torn write.
 func (s *Store) scanTail(state *segmentState, fileLength int64) (records []record.Record, hasLostRecord bool, err error) {
 	err = s.files.Read(state.id, func(file io.ReaderAt) error {
-		intactEnd := state.Length
+		firstGap := state.Length
 		for found, err := range record.Scan(file, s.getPosition(state.id, state.Length), fileLength) {
 			if err != nil {
 				return err
 			}
-			hasLostRecord = hasLostRecord || found.DurableLength > intactEnd
-			intactEnd = found.Offset + found.Size()
+			hasLostRecord = hasLostRecord || found.DurableLength > firstGap
+			if found.Offset == firstGap {
+				firstGap += found.Size()
+			}
 			found.Data = nil
 			records = append(records, found)
 		}

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/pebblelog"
 )
 
 // EstimatedRowSize is the disk space to allow for each row, obsolete versions included.
@@ -72,7 +73,7 @@ func Open(options Options) (*Index, error) {
 func (x *Index) buildPebbleOptions() *pebble.Options {
 	options := &pebble.Options{
 		FS:                  x.guard,
-		Logger:              pebbleLogger{x.guard.options.Logger},
+		Logger:              pebblelog.New(x.guard.options.Logger),
 		FormatMajorVersion:  pebble.FormatTableFormatV6,
 		DisableWAL:          true,
 		CacheSize:           cacheSize,
@@ -82,7 +83,9 @@ func (x *Index) buildPebbleOptions() *pebble.Options {
 		MemTableStopWritesThreshold: math.MaxInt16,
 		L0StopWritesThreshold:       math.MaxInt16,
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { _ = x.reportCorruption(info.Details) },
+			// Pebble repeats a background error at every retry, and a flush returns the same error to its caller.
+			BackgroundError: func(err error) { x.guard.options.Logger.Debug("index background error", "error", err) },
+			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = x.reportCorruption(info.Details) },
 		},
 	}
 	options.Experimental.FileCacheShards = 1
@@ -136,15 +139,3 @@ func (x *Index) Shrink(rowCount int64) error {
 
 // Close closes the index without flushing it.
 func (x *Index) Close() error { return x.db.Close() }
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (pebbleLogger) Infof(string, ...any) {}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	// Pebble repeats a background error at every retry. The caller of Flush gets the same error.
-	l.logger.Debug("index error", "error", fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf is reached only by a violated invariant, because guardedFS hides the I/O errors that Pebble treats as fatal.
-func (pebbleLogger) Fatalf(format string, arguments ...any) { panic(fmt.Sprintf(format, arguments...)) }
