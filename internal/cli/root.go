@@ -56,6 +56,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newVerifyCommand(app),
 		newGCCommand(app),
 		newConfigCommand(app),
+		newServerCommand(app),
 		newCatalogCommand(app),
 	)
 	root.AddCommand(newVersionCommand(app))

@@ -169,6 +169,15 @@ func (m *clusterMap) clearReports(server *serverEntry) {
 	}
 }
 
+// listRoutes returns every route, indexed by partition ID minus 1.
+func (m *clusterMap) listRoutes() []*protocol.Route {
+	routes := make([]*protocol.Route, len(m.partitions))
+	for index, partition := range m.partitions {
+		routes[index] = partition.route
+	}
+	return routes
+}
+
 func (p *partitionEntry) buildRoute() *protocol.Route {
 	locateReplica := func(replica *replicaEntry) *protocol.Replica {
 		return &protocol.Replica{Store: replica.store.id, Address: replica.store.server.row.Registration.Address}

@@ -15,11 +15,11 @@ import (
 
 const (
 	// maxBatchSize bounds the partitions of one log entry, so that it does not delay commits.
-	maxBatchSize = 512
-	// Between passes the controller sleeps for minPassGap, and for passGapFactor times the duration of the last one.
-	// That bounds its share of a core, and of the mutex, at any cluster size.
+	maxBatchSize  = 512
 	minPassGap    = 10 * time.Millisecond
-	passGapFactor = 4
+	scanGapFactor = 4
+	// maxScanGap keeps a stall of the process during a scan from being multiplied by scanGapFactor.
+	maxScanGap = 750 * time.Millisecond
 	// downtimeRecordCount is how many times an outage is recorded in the log before it reaches repair_delay.
 	downtimeRecordCount = 64
 )
@@ -39,16 +39,9 @@ func (s *Service) RunLeader(ctx context.Context) {
 	defer s.endTerm()
 	scheduler := s.options.Scheduler
 	for ctx.Err() == nil {
-		var proposals []proposal
-		var gap, interval time.Duration
-		err := s.readLocalMap(func(reader state.Reader) error {
-			start := scheduler.Now()
-			proposals = s.planPass(reader)
-			gap, interval = max(minPassGap, passGapFactor*(scheduler.Now()-start)), s.detector.interval
-			// A pause of the process must not be multiplied.
-			gap = min(gap, s.detector.getTimeout()/2)
-			return nil
-		})
+		start := scheduler.Now()
+		proposals, err := s.planPass()
+		gap := max(minPassGap, computeScanGap(scheduler.Now()-start))
 		for index := 0; index < len(proposals) && err == nil; index++ {
 			if err = proposals[index](ctx, s.options.Database); err == nil {
 				s.recordProgress()
@@ -58,8 +51,23 @@ func (s *Service) RunLeader(ctx context.Context) {
 			s.options.Logger.Warn("cluster map update failed", "error", err)
 		}
 		scheduler.Wait(ctx, nil, gap)
-		scheduler.Wait(ctx, s.changed, max(interval-gap, 0))
+		scheduler.Wait(ctx, s.changed, max(s.getNextPassTime(start)-scheduler.Now(), 0))
 	}
+}
+
+// computeScanGap returns the pause after a scan of the whole map, which bounds the scans' share of a core and of the mutex.
+func computeScanGap(scanDuration time.Duration) time.Duration {
+	return min(scanGapFactor*scanDuration, maxScanGap)
+}
+
+func (s *Service) getNextPassTime(previousStart time.Duration) time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next := previousStart + s.detector.interval
+	if s.growthDeadline > previousStart {
+		return min(next, s.growthDeadline)
+	}
+	return next
 }
 
 // recordProgress notes that a proposal was committed, which shows that this leader is not stalled.
@@ -75,6 +83,7 @@ func (s *Service) endTerm() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.detector.isLeading, s.detector.downServers = false, nil
+	s.summary = nil
 	clear(s.sessions)
 	for _, server := range s.clusterMap.servers {
 		s.clusterMap.clearReports(server)
@@ -82,16 +91,47 @@ func (s *Service) endTerm() {
 	s.writable.Store(nil)
 }
 
-// planPass publishes the writable partitions and returns the commands to propose. It requires the mutex.
-func (s *Service) planPass(reader state.Reader) []proposal {
-	now := s.options.Scheduler.Now()
-	s.detector.recordActivity(s.clusterMap.servers, now)
-	s.detector.updateDownServers(s.clusterMap.servers, now)
-	cluster := s.buildSnapshot()
-	s.publishWritable(cluster)
-	plan := policy.ComputePlan(cluster, s.options.Scheduler)
-	return slices.Concat(
-		s.planPartitionUpdates(cluster, plan.Replacements), s.planCreations(reader, plan.Creations), s.planServerUpdates(now))
+// planPass publishes the writable partitions and returns the commands to propose. The policy runs without the mutex.
+func (s *Service) planPass() (proposals []proposal, err error) {
+	err = s.options.Database.ReadLocal(func(reader state.Reader) error {
+		unlock := s.lockMap(reader)
+		now := s.options.Scheduler.Now()
+		s.detector.recordActivity(s.clusterMap.servers, now)
+		s.detector.updateDownServers(s.clusterMap.servers, now)
+		cluster, routes := s.buildSnapshot(), s.clusterMap.listRoutes()
+		formerMemberUpdates, serverUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores), s.planServerUpdates(now)
+		unlock()
+
+		s.writable.Store(findWritableRoutes(cluster, routes))
+		plan := policy.ComputePlan(cluster, s.options.Scheduler)
+		s.recordPlan(plan, formerMemberUpdates)
+		// Replacements go first: of two updates of one partition, only the first takes effect.
+		for batch := range slices.Chunk(append(encodeReplacements(plan.Replacements), formerMemberUpdates...), maxBatchSize) {
+			proposals = append(proposals, newProposal(updatePartitionsCommand, &placementpb.UpdatePartitions{Updates: batch}))
+		}
+		proposals = slices.Concat(proposals, s.encodeCreations(reader, len(cluster.Partitions), plan.Creations), serverUpdates)
+		return nil
+	})
+	return proposals, err
+}
+
+func (s *Service) recordPlan(plan policy.Plan, formerMemberUpdates []*placementpb.PartitionUpdate) {
+	if len(plan.Replacements)+len(plan.Creations) > 0 {
+		reasonCounts := map[policy.Reason]int{}
+		for _, replacement := range plan.Replacements {
+			reasonCounts[replacement.Reason]++
+		}
+		s.options.Logger.Info("changing the cluster map", "new_partition_count", len(plan.Creations), "replacement_counts", reasonCounts)
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.statistics.CreatedPartitionCount += uint64(len(plan.Creations))
+	s.statistics.ReplacementCount += uint64(len(plan.Replacements))
+	for _, update := range formerMemberUpdates {
+		if update.GetRelease() != nil {
+			s.statistics.ReleaseCount++
+		}
+	}
 }
 
 // planServerUpdates records outages, and declares the stores of a removed server lost once it is down.
@@ -115,48 +155,28 @@ func (s *Service) planServerUpdates(now time.Duration) []proposal {
 	return proposals
 }
 
-// planPartitionUpdates puts replacements first: of two updates of one partition, only the first takes effect.
-func (s *Service) planPartitionUpdates(cluster *policy.Cluster, replacements []policy.Replacement) []proposal {
+func encodeReplacements(replacements []policy.Replacement) []*placementpb.PartitionUpdate {
 	var updates []*placementpb.PartitionUpdate
-	reasonCounts := map[policy.Reason]int{}
 	for _, replacement := range replacements {
-		update := s.clusterMap.getPartition(uint32(replacement.Partition)).newUpdate()
-		update.Kind = &placementpb.PartitionUpdate_Replace_{Replace: &placementpb.PartitionUpdate_Replace{
-			OldStore: uint64(replacement.Old), NewStore: uint64(replacement.New),
-			IsPlanned: replacement.Reason.IsPlanned(), IsRevocable: replacement.Reason == policy.MemberDown,
-		}}
-		updates = append(updates, update)
-		reasonCounts[replacement.Reason]++
-		s.statistics.ReplacementCount++
+		updates = append(updates, &placementpb.PartitionUpdate{
+			Partition: uint32(replacement.Partition), ExpectedVersion: replacement.Version,
+			Kind: &placementpb.PartitionUpdate_Replace_{Replace: &placementpb.PartitionUpdate_Replace{
+				OldStore: uint64(replacement.Old), NewStore: uint64(replacement.New),
+				IsPlanned: replacement.Reason.IsPlanned(), IsRevocable: replacement.Reason == policy.MemberDown,
+			}},
+		})
 	}
-	if len(replacements) > 0 {
-		s.options.Logger.Info("replacing partition members", "reason_counts", reasonCounts)
-	}
-	for _, partition := range s.clusterMap.partitions {
-		if update := partition.planFormerMemberUpdate(cluster.Stores); update != nil {
-			updates = append(updates, update)
-			if update.GetRelease() != nil {
-				s.statistics.ReleaseCount++
-			}
-		}
-	}
-	var proposals []proposal
-	for batch := range slices.Chunk(updates, maxBatchSize) {
-		proposals = append(proposals, newProposal(updatePartitionsCommand, &placementpb.UpdatePartitions{Updates: batch}))
-	}
-	return proposals
+	return updates
 }
 
-func (s *Service) planCreations(reader state.Reader, creations []policy.Creation) []proposal {
+// encodeCreations returns the commands that add creations to a map of partitionCount partitions.
+func (s *Service) encodeCreations(reader state.Reader, partitionCount int, creations []policy.Creation) []proposal {
 	if len(creations) == 0 {
 		return nil
 	}
-	s.options.Logger.Info("creating partitions", "partition_count", len(creations))
-	s.statistics.CreatedPartitionCount += uint64(len(creations))
 	sweepState := s.options.GetReleasedSweepState(reader)
 	initialState := &protocol.InitialSweepState{Encoded: sweepState.Encode()}
 	var proposals []proposal
-	partitionCount := len(s.clusterMap.partitions)
 	for batch := range slices.Chunk(creations, maxBatchSize) {
 		command := &placementpb.CreatePartitions{
 			ExpectedPartitionCount: uint64(partitionCount), InitialCycle: sweepState.Cycle, InitialSweepState: initialState,

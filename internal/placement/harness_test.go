@@ -45,7 +45,8 @@ func newHarness(t testing.TB, serverCount, storesPerServer int) *harness {
 		h.requests = append(h.requests, newHeartbeat(index, storesPerServer))
 	}
 	h.sendHeartbeats()
-	h.now += growthPeriod
+	h.now += computeGrowthPeriod(serverCount)
+	h.sendHeartbeats()
 	h.runPass()
 	h.sendHeartbeats()
 	require.True(t, h.getStatus().Healthy)
@@ -82,11 +83,9 @@ func (h *harness) sendHeartbeats() {
 	}
 }
 
-func (h *harness) planProposals() (proposals []proposal) {
-	require.NoError(h.t, h.readLocalMap(func(reader state.Reader) error {
-		proposals = h.planPass(reader)
-		return nil
-	}))
+func (h *harness) planProposals() []proposal {
+	proposals, err := h.planPass()
+	require.NoError(h.t, err)
 	return proposals
 }
 

@@ -13,8 +13,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
-// growthPeriod is how long after a new store the controller expects further ones.
-const growthPeriod = time.Second
+// computeGrowthPeriod returns how long after a new store the controller expects further ones.
+func computeGrowthPeriod(serverCount int) time.Duration {
+	return max(500*time.Millisecond, time.Duration(serverCount)*20*time.Millisecond)
+}
 
 // session orders the heartbeats that carry one server name. A process opens it by returning a single-use token, so a
 // delayed heartbeat of an earlier process can neither register nor report.
@@ -86,7 +88,7 @@ func (s *Service) prepareRegistration(server *serverEntry, registration *protoco
 		command.ExpectedVersion = server.row.Version
 	}
 	if server == nil || len(registration.Stores) > len(server.stores) {
-		s.growthDeadline = now + growthPeriod
+		s.growthDeadline = now + computeGrowthPeriod(len(s.clusterMap.servers))
 	}
 	return command, nil
 }

@@ -9,6 +9,16 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
 
+func (m *clusterMap) planFormerMemberUpdates(stores []*policy.Store) []*placementpb.PartitionUpdate {
+	var updates []*placementpb.PartitionUpdate
+	for _, partition := range m.partitions {
+		if update := partition.planFormerMemberUpdate(stores); update != nil {
+			updates = append(updates, update)
+		}
+	}
+	return updates
+}
+
 // planFormerMemberUpdate returns the next step of R13 for a copy outside the members, or nil: an unlisted copy becomes a
 // former member, is released, and leaves the map once it is dropped. stores is the latest snapshot's.
 func (p *partitionEntry) planFormerMemberUpdate(stores []*policy.Store) *placementpb.PartitionUpdate {

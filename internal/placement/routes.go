@@ -19,45 +19,45 @@ const (
 // writableRoutes is an immutable result of policy.FindWritable.
 type writableRoutes struct {
 	policy.Writable
-	// routes is parallel to Partitions.
+	// routes is the result of clusterMap.listRoutes.
 	routes []*protocol.Route
 	err    error
 }
 
-// publishWritable requires the mutex, held since cluster was built.
-func (s *Service) publishWritable(cluster *policy.Cluster) *writableRoutes {
-	writable := &writableRoutes{}
-	writable.Writable, writable.err = policy.FindWritable(cluster)
-	writable.routes = make([]*protocol.Route, len(writable.Partitions))
-	for index, id := range writable.Partitions {
-		writable.routes[index] = s.clusterMap.getPartition(uint32(id)).route
+func findWritableRoutes(cluster *policy.Cluster, routes []*protocol.Route) *writableRoutes {
+	writable, err := policy.FindWritable(cluster)
+	return &writableRoutes{Writable: writable, routes: routes, err: err}
+}
+
+// loadWritableRoutes computes the routes if the controller has not yet, because a new leader renews leases at once.
+func (s *Service) loadWritableRoutes() *writableRoutes {
+	writable := s.writable.Load()
+	if writable != nil {
+		return writable
 	}
-	s.writable.Store(writable)
+	if err := s.readLocalMap(func(state.Reader) error {
+		if writable = s.writable.Load(); writable == nil {
+			writable = findWritableRoutes(s.buildSnapshot(), s.clusterMap.listRoutes())
+			s.writable.CompareAndSwap(nil, writable)
+		}
+		return nil
+	}); err != nil {
+		return &writableRoutes{err: err}
+	}
 	return writable
 }
 
 // GetWritablePartitions returns a sample of the partitions that accept uploads, weighted by free space. The caller must
 // not modify the routes.
 func (s *Service) GetWritablePartitions() *protocol.WritablePartitions {
-	writable := s.writable.Load()
-	if writable == nil {
-		// A new leader renews leases before its controller has run.
-		if err := s.readLocalMap(func(state.Reader) error {
-			if writable = s.writable.Load(); writable == nil {
-				writable = s.publishWritable(s.buildSnapshot())
-			}
-			return nil
-		}); err != nil {
-			writable = &writableRoutes{err: err}
-		}
-	}
+	writable := s.loadWritableRoutes()
 	if writable.err != nil {
 		return &protocol.WritablePartitions{Error: protocol.EncodeError(writable.err)}
 	}
-	indexes := writable.Sample(s.options.Scheduler)
-	routes := make([]*protocol.Route, len(indexes))
-	for position, index := range indexes {
-		routes[position] = writable.routes[index]
+	partitions := writable.Sample(s.options.Scheduler)
+	routes := make([]*protocol.Route, len(partitions))
+	for index, id := range partitions {
+		routes[index] = writable.routes[id-1]
 	}
 	return &protocol.WritablePartitions{Routes: routes}
 }
@@ -75,17 +75,14 @@ func (s *Service) handleGetRoutes(ctx context.Context, request *protocol.GetRout
 	}
 	response := &protocol.GetRoutesResponse{}
 	return response, s.readMap(ctx, func(state.Reader) error {
-		partitions := s.clusterMap.partitions
-		if len(partitions) > smallMapSize {
-			partitions = nil
-			for _, id := range request.Partitions {
-				if partition := s.clusterMap.getPartition(id); partition != nil {
-					partitions = append(partitions, partition)
-				}
-			}
+		if len(s.clusterMap.partitions) <= smallMapSize {
+			response.Routes = s.clusterMap.listRoutes()
+			return nil
 		}
-		for _, partition := range partitions {
-			response.Routes = append(response.Routes, partition.route)
+		for _, id := range request.Partitions {
+			if partition := s.clusterMap.getPartition(id); partition != nil {
+				response.Routes = append(response.Routes, partition.route)
+			}
 		}
 		return nil
 	})

@@ -59,7 +59,9 @@ type Service struct {
 	sessions   map[string]*session
 	// growthDeadline is the time until which further new stores are expected.
 	growthDeadline time.Duration
-	statistics     Statistics
+	// summary is nil or the latest result of computeSummary.
+	summary    *summary
+	statistics Statistics
 }
 
 // NewService returns a Service. It reads nothing until it is first used.

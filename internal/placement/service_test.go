@@ -127,6 +127,8 @@ func TestR13RestartVoidsAReleaseInFlightOrRecorded(t *testing.T) {
 
 func BenchmarkLeaderOf1200Machines(b *testing.B) {
 	h := newHarness(b, 1200, 12)
+	h.planProposals()
+	require.Len(b, h.GetWritablePartitions().Routes, 256)
 	encodedRequests := make([][]byte, len(h.requests))
 	for index, request := range h.requests {
 		for _, store := range request.Registration.Stores[:2] {
@@ -154,6 +156,11 @@ func BenchmarkLeaderOf1200Machines(b *testing.B) {
 	b.Run("ControllerPass", func(b *testing.B) {
 		for b.Loop() {
 			h.planProposals()
+		}
+	})
+	b.Run("Snapshot", func(b *testing.B) {
+		for b.Loop() {
+			h.buildSnapshot()
 		}
 	})
 	b.Run("Status", func(b *testing.B) {

@@ -34,7 +34,7 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 
 // buildSnapshot appends the members to memberBuffer.
 func (p *partitionEntry) buildSnapshot(stores []*policy.Store, memberBuffer []policy.Member) policy.Partition {
-	snapshot := policy.Partition{ID: block.PartitionID(p.row.Id), Members: memberBuffer, ExcludedRack: p.row.ExcludedRack}
+	snapshot := policy.Partition{ID: block.PartitionID(p.row.Id), Version: p.row.Version, Members: memberBuffer, ExcludedRack: p.row.ExcludedRack}
 	for _, member := range p.members {
 		report := member.report
 		snapshot.Members = append(snapshot.Members, policy.Member{

@@ -3,6 +3,7 @@ package placement
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/placement/policy"
@@ -12,6 +13,11 @@ import (
 
 // summary is the state of the block servers and of replication.
 type summary struct {
+	// The summary may be reused at mapVersion until expiry.
+	mapVersion uint64
+	expiry     time.Duration
+
+	isBootstrapping bool
 	// servers omits the removed servers that hold nothing.
 	servers []*protocol.ServerInfo
 	// writeError is why no partition is writable.
@@ -22,10 +28,19 @@ type summary struct {
 	vacantPartitionCount, unauditedPartitionCount, unsyncedPartitionCount int
 }
 
-// summarize requires the mutex.
-func (s *Service) summarize() summary {
+// getSummary requires the mutex. It reuses a recent result, so that status requests cannot starve heartbeats.
+func (s *Service) getSummary() *summary {
+	if start := s.options.Scheduler.Now(); s.summary == nil || s.summary.mapVersion != s.clusterMap.version || start >= s.summary.expiry {
+		s.summary = s.computeSummary()
+		end := s.options.Scheduler.Now()
+		s.summary.expiry = end + computeScanGap(end-start)
+	}
+	return s.summary
+}
+
+func (s *Service) computeSummary() *summary {
 	cluster := s.buildSnapshot()
-	var result summary
+	result := &summary{mapVersion: s.clusterMap.version, isBootstrapping: cluster.IsBootstrapping()}
 	_, result.writeError = policy.FindWritable(cluster)
 	serversByStore := make([]*protocol.ServerInfo, len(cluster.Stores))
 	for _, server := range s.clusterMap.servers {
@@ -91,8 +106,8 @@ func incrementIf(counter *int, condition bool) {
 // every block server is up and current and every block has three copies, and never sets it.
 func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStatus) {
 	defer s.lockMap(reader)()
-	result := s.summarize()
-	isHealthy := len(s.clusterMap.partitions) > 0 && result.underReplicatedBlockCount == 0 &&
+	result := s.getSummary()
+	isHealthy := !result.isBootstrapping && result.underReplicatedBlockCount == 0 &&
 		result.vacantPartitionCount+result.unauditedPartitionCount+result.unsyncedPartitionCount == 0
 	for _, server := range result.servers {
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
@@ -111,7 +126,7 @@ func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStat
 func (s *Service) handleListServers(ctx context.Context, _ *protocol.Empty) (*protocol.ListServersResponse, error) {
 	response := &protocol.ListServersResponse{}
 	return response, s.readMap(ctx, func(state.Reader) error {
-		response.Servers = s.summarize().servers
+		response.Servers = s.getSummary().servers
 		return nil
 	})
 }

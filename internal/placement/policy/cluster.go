@@ -68,7 +68,9 @@ type FormerMember struct {
 
 // Partition is one entry of the cluster map.
 type Partition struct {
-	ID            block.PartitionID
+	ID block.PartitionID
+	// Version is the map version of the entry.
+	Version       uint64
 	Members       []Member
 	FormerMembers []FormerMember
 	ExcludedRack  string

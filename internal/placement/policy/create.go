@@ -22,6 +22,11 @@ func countPartitions(storeCount, replicasPerStore int) int {
 	return (storeCount*replicasPerStore + block.ReplicaCount - 1) / block.ReplicaCount
 }
 
+// IsBootstrapping reports whether most of a new cluster's partitions are yet to be created.
+func (c *Cluster) IsBootstrapping() bool {
+	return len(c.Partitions) == 0 || c.IsGrowing && len(c.Partitions) <= countPartitions(len(c.Stores), growingReplicasPerStore)
+}
+
 func (p *planner) planCreations() {
 	existingCount, storeCount := len(p.Partitions), len(p.destinations)
 	switch {

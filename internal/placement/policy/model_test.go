@@ -110,10 +110,10 @@ func (m *model) upload(percent int) {
 		require.NoError(m.t, err)
 		sampleCount := 1 + len(m.Partitions)/maxSampleSize
 		for range sampleCount {
-			indexes := writable.Sample(m.random)
-			byteCount := int64(capacity / 100 / block.ReplicaCount / float64(sampleCount*len(indexes)))
-			for _, index := range indexes {
-				partition := &m.Partitions[writable.Partitions[index]-1]
+			sample := writable.Sample(m.random)
+			byteCount := int64(capacity / 100 / block.ReplicaCount / float64(sampleCount*len(sample)))
+			for _, id := range sample {
+				partition := &m.Partitions[id-1]
 				partition.Bytes += byteCount
 				for _, member := range partition.Members {
 					addBytes(member.Store, byteCount)
@@ -145,7 +145,7 @@ func (m *model) countReplicasByStore() []int {
 // lifecycle is what happens to a cluster that registers rack by rack, fills to 80%, and gains one machine.
 type lifecycle struct {
 	minReplicaCount, maxReplicaCount, startupMoveCount int
-	spreadWithoutMoves, spread, spreadAfterGrowth      float64
+	spread, spreadAfterGrowth                          float64
 	// movedShare is the bytes moved for the added machine, over its share of all bytes.
 	movedShare float64
 }
@@ -165,7 +165,6 @@ func runLifecycle(t testing.TB, machineCount int) (*model, lifecycle) {
 	counts := m.countReplicasByStore()
 	result := lifecycle{minReplicaCount: slices.Min(counts), maxReplicaCount: slices.Max(counts), startupMoveCount: m.moveCount}
 	m.upload(80)
-	result.spreadWithoutMoves = m.getFillSpread()
 	m.converge()
 	result.spread, m.movedBytes = m.getFillSpread(), 0
 	m.addMachine(0, disksPerMachine, diskCapacity)

@@ -37,6 +37,8 @@ func (r Reason) IsPlanned() bool { return r == Drain || r == RackSpread || r == 
 // Replacement changes one member of a partition.
 type Replacement struct {
 	Partition block.PartitionID
+	// Version is that of the entry on which the decision rests.
+	Version uint64
 	// Old is 0 if New fills a vacancy.
 	Old, New block.StoreID
 	Reason   Reason
@@ -147,7 +149,7 @@ func (p *planner) replace(partition *Partition, old, destination *Store, reason 
 	if destination == nil {
 		return
 	}
-	replacement := Replacement{Partition: partition.ID, New: destination.ID, Reason: reason}
+	replacement := Replacement{Partition: partition.ID, Version: partition.Version, New: destination.ID, Reason: reason}
 	if old != nil {
 		replacement.Old = old.ID
 		p.allocations[old.Index].weight -= p.getWeight(partition)

@@ -17,7 +17,7 @@ const (
 
 // Writable is the set of partitions that accept uploads, weighted by free space. It is immutable.
 type Writable struct {
-	Partitions        []block.PartitionID
+	partitions        []block.PartitionID
 	cumulativeWeights []float64
 }
 
@@ -31,11 +31,11 @@ func FindWritable(cluster *Cluster) (Writable, error) {
 		partition := &cluster.Partitions[index]
 		if weight := computeWriteWeight(partition, shares); weight > 0 {
 			totalWeight += weight
-			writable.Partitions = append(writable.Partitions, partition.ID)
+			writable.partitions = append(writable.partitions, partition.ID)
 			writable.cumulativeWeights = append(writable.cumulativeWeights, totalWeight)
 		}
 	}
-	if len(writable.Partitions) == 0 {
+	if len(writable.partitions) == 0 {
 		return writable, explainUnwritable(cluster)
 	}
 	return writable, nil
@@ -90,25 +90,26 @@ func explainUnwritable(cluster *Cluster) error {
 		}
 	}
 	switch {
-	case fullCount > 0:
-		return errcode.NoSpace.Errorf("no space: %d of %d stores are full: delete files or add block servers",
-			fullCount, len(cluster.Stores))
 	case len(upMachines) < block.ReplicaCount:
 		return errcode.Unavailable.Errorf("uploads need block servers on %d machines, and %d are up: start or add block servers",
 			block.ReplicaCount, len(upMachines))
+	case fullCount > 0:
+		return errcode.NoSpace.Errorf("no space: %d of %d stores are full: delete files or add block servers",
+			fullCount, len(cluster.Stores))
 	}
 	return errcode.Unavailable.Errorf("no partition has %d members that are up and have read the cluster map yet", block.ReplicaCount)
 }
 
-// Sample returns up to 256 indexes of Partitions, each repeated in proportion to its weight. Evenly spaced points with
+// Sample returns up to 256 partitions, each repeated in proportion to its weight. Evenly spaced points with
 // one random offset cover a small cluster more evenly than independent draws.
-func (w Writable) Sample(source rand.Source) []int {
-	indexes := make([]int, min(maxSampleSize, samplesPerPartition*len(w.Partitions)))
+func (w Writable) Sample(source rand.Source) []block.PartitionID {
+	sample := make([]block.PartitionID, min(maxSampleSize, samplesPerPartition*len(w.partitions)))
 	offset := rand.New(source).Float64()
-	last := len(w.Partitions) - 1
-	for position := range indexes {
-		point := (float64(position) + offset) / float64(len(indexes)) * w.cumulativeWeights[last]
-		indexes[position], _ = slices.BinarySearch(w.cumulativeWeights[:last], point)
+	last := len(w.partitions) - 1
+	for position := range sample {
+		point := (float64(position) + offset) / float64(len(sample)) * w.cumulativeWeights[last]
+		index, _ := slices.BinarySearch(w.cumulativeWeights[:last], point)
+		sample[position] = w.partitions[index]
 	}
-	return indexes
+	return sample
 }

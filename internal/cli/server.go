@@ -1,0 +1,179 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/units"
+)
+
+const (
+	drainPollInterval     = 500 * time.Millisecond
+	drainProgressInterval = 10 * time.Second
+	noWaitUsage           = "return at once; the data moves in the background"
+)
+
+type serverReport struct {
+	Name               string   `json:"name"`
+	Address            string   `json:"address"`
+	Machine            string   `json:"machine"`
+	Rack               string   `json:"rack"`
+	State              string   `json:"state"`
+	Up                 bool     `json:"up"`
+	Current            bool     `json:"current"`
+	StoreCount         int      `json:"store_count"`
+	StoreErrors        []string `json:"store_errors"`
+	ReplicaCount       int64    `json:"replica_count"`
+	FormerReplicaCount int64    `json:"former_replica_count"`
+	UsedBytes          int64    `json:"used_bytes"`
+	CapacityBytes      int64    `json:"capacity_bytes"`
+}
+
+func newServerCommand(app *application) *cobra.Command {
+	return newGroupCommand("server", "List, drain and remove block servers",
+		newServerListCommand(app), newServerDrainCommand(app), newServerRemoveCommand(app))
+}
+
+func newServerListCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "ls",
+		Short: "List the block servers",
+		Args:  cobra.NoArgs,
+		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, _ []string) error {
+			servers, err := listServers(ctx, cluster)
+			if err != nil {
+				return err
+			}
+			rows := [][]string{{"NAME", "ADDRESS", "MACHINE", "RACK", "STATE", "HEALTH", "STORES", "REPLICAS", "FORMER", "USED", "CAPACITY"}}
+			for _, server := range servers {
+				rows = append(rows, []string{
+					server.Name, server.Address, server.Machine, server.Rack, server.State, server.describeHealth(),
+					strconv.Itoa(server.StoreCount), fmt.Sprint(server.ReplicaCount), fmt.Sprint(server.FormerReplicaCount),
+					units.FormatSize(server.UsedBytes), units.FormatSize(server.CapacityBytes),
+				})
+			}
+			return app.printTable(servers, rows)
+		}),
+	}
+}
+
+func newServerDrainCommand(app *application) *cobra.Command {
+	var cancel, noWait bool
+	command := &cobra.Command{
+		Use:   "drain NAME",
+		Short: "Move a block server's data to the other servers",
+		Long:  "Move a block server's data to the other servers, and wait until it has none.\nInterrupting the command does not stop the move.",
+		Args:  cobra.ExactArgs(1),
+		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+			if cancel {
+				return app.setServerState(ctx, cluster, arguments[0], protocol.ServerState_SERVER_STATE_ACTIVE, false)
+			}
+			return app.setServerState(ctx, cluster, arguments[0], protocol.ServerState_SERVER_STATE_DRAINING, !noWait)
+		}),
+	}
+	command.Flags().BoolVar(&cancel, "cancel", false, "make a draining or removed server active again")
+	command.Flags().BoolVar(&noWait, "no-wait", false, noWaitUsage)
+	return command
+}
+
+func newServerRemoveCommand(app *application) *cobra.Command {
+	var noWait bool
+	command := &cobra.Command{
+		Use:   "remove NAME",
+		Short: "Take a block server out of the cluster",
+		Long: "Take a block server out of the cluster. A running server is drained first.\n" +
+			"The disks of a server that is down are declared lost, so their blocks are copied from the other replicas at once.",
+		Args: cobra.ExactArgs(1),
+		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+			return app.setServerState(ctx, cluster, arguments[0], protocol.ServerState_SERVER_STATE_REMOVED, !noWait)
+		}),
+	}
+	command.Flags().BoolVar(&noWait, "no-wait", false, noWaitUsage)
+	return command
+}
+
+func (a *application) setServerState(
+	ctx context.Context, cluster *connection.Connection, name string, state protocol.ServerState, shouldWait bool,
+) error {
+	_, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{Name: name, State: state})
+	if err != nil {
+		return err
+	}
+	result := map[string]string{"name": name, "state": formatServerState(state)}
+	if !shouldWait {
+		return a.printMessage(result, "%s is %s", name, formatServerState(state))
+	}
+	if err := a.waitUntilDrained(ctx, cluster, name); err != nil {
+		return err
+	}
+	return a.printMessage(result, "%s has no partition left; keep its disks until `cowstore status` shows no under-replicated block", name)
+}
+
+func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.Connection, name string) error {
+	for elapsed := time.Duration(0); ; elapsed += drainPollInterval {
+		servers, err := listServers(ctx, cluster)
+		if err != nil {
+			return err
+		}
+		index := slices.IndexFunc(servers, func(server serverReport) bool { return server.Name == name })
+		if index < 0 {
+			return nil
+		}
+		remainingCount := servers[index].ReplicaCount
+		// Only a running server can drop the copies that have been replaced.
+		if servers[index].Up {
+			remainingCount += servers[index].FormerReplicaCount
+		}
+		if remainingCount == 0 {
+			return nil
+		}
+		if elapsed%drainProgressInterval == 0 {
+			fmt.Fprintf(a.stderr, "%d partitions to move; each needs free space elsewhere and its other two servers up\n", remainingCount)
+		}
+		if err := sched.Sleep(ctx, sched.System, drainPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func listServers(ctx context.Context, cluster *connection.Connection) ([]serverReport, error) {
+	response, err := catalogclient.Call(ctx, cluster.Catalog, protocol.ListServers, &protocol.Empty{})
+	reports := []serverReport{}
+	for _, server := range response.GetServers() {
+		registration := server.Registration
+		reports = append(reports, serverReport{
+			Name: registration.Name, Address: registration.Address, Machine: registration.Machine, Rack: registration.Rack,
+			State: formatServerState(server.State), Up: server.Up, Current: server.Current,
+			StoreCount: len(registration.Stores), StoreErrors: append([]string{}, server.StoreErrors...),
+			ReplicaCount: server.MemberCount, FormerReplicaCount: server.FormerMemberCount,
+			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes,
+		})
+	}
+	return reports, err
+}
+
+func formatServerState(state protocol.ServerState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "SERVER_STATE_"))
+}
+
+func (s serverReport) describeHealth() string {
+	switch {
+	case !s.Up:
+		return "down"
+	case len(s.StoreErrors) > 0:
+		return "store failed"
+	case !s.Current:
+		return "catching up"
+	}
+	return "current"
+}
