@@ -37,7 +37,7 @@ func (r *Replica) RegisterHandlers(mux *rpc.Mux) {
 func (r *Replica) listReplicas(context.Context, *protocol.Empty) (*protocol.CatalogReplicaList, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return &protocol.CatalogReplicaList{Replicas: r.node.ListReplicas()}, nil
+	return r.node.ListReplicas(), nil
 }
 
 func (r *Replica) addReplica(ctx context.Context, request *protocol.CatalogReplicaRequest) (*protocol.Empty, error) {

@@ -108,10 +108,13 @@ func (x *CatalogReplica) GetAppliedIndex() uint64 {
 }
 
 type CatalogReplicaList struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*CatalogReplica      `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*CatalogReplica      `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// The log index of the membership that replicas describes.
+	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
+	IsFromLeader    bool   `protobuf:"varint,3,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CatalogReplicaList) Reset() {
@@ -149,6 +152,20 @@ func (x *CatalogReplicaList) GetReplicas() []*CatalogReplica {
 		return x.Replicas
 	}
 	return nil
+}
+
+func (x *CatalogReplicaList) GetMembershipIndex() uint64 {
+	if x != nil {
+		return x.MembershipIndex
+	}
+	return 0
+}
+
+func (x *CatalogReplicaList) GetIsFromLeader() bool {
+	if x != nil {
+		return x.IsFromLeader
+	}
+	return false
 }
 
 type CatalogReplicaRequest struct {
@@ -215,9 +232,11 @@ const file_internal_protocol_consensus_proto_rawDesc = "" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12#\n" +
-	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\"J\n" +
+	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\"\x9b\x01\n" +
 	"\x12CatalogReplicaList\x124\n" +
-	"\breplicas\x18\x01 \x03(\v2\x18.cowstore.CatalogReplicaR\breplicas\"E\n" +
+	"\breplicas\x18\x01 \x03(\v2\x18.cowstore.CatalogReplicaR\breplicas\x12)\n" +
+	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12$\n" +
+	"\x0eis_from_leader\x18\x03 \x01(\bR\fisFromLeader\"E\n" +
 	"\x15CatalogReplicaRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddressB9Z7github.com/timbrel-animation/cowstore/internal/protocolb\x06proto3"

@@ -59,7 +59,7 @@ func (n *Node) isCurrent(member *consensuspb.Member, health *consensuspb.Health)
 }
 
 // ListReplicas describes the members as this replica sees them.
-func (n *Node) ListReplicas() []*protocol.CatalogReplica {
+func (n *Node) ListReplicas() *protocol.CatalogReplicaList {
 	var replicas []*protocol.CatalogReplica
 	for _, member := range n.getNewestMembership().GetMembers() {
 		health, role := n.getHealth(member.Address), "follower"
@@ -76,7 +76,7 @@ func (n *Node) ListReplicas() []*protocol.CatalogReplica {
 			Up: health != nil, Current: n.isCurrent(member, health), AppliedIndex: health.GetAppliedIndex(),
 		})
 	}
-	return replicas
+	return &protocol.CatalogReplicaList{Replicas: replicas, MembershipIndex: n.getNewestMembership().GetIndex(), IsFromLeader: n.GetServingTerm() != 0}
 }
 
 // ReportStatus adds the leader's name, the catalog nodes and their alerts to status.
@@ -91,7 +91,7 @@ func (n *Node) ReportStatus(status *protocol.ClusterStatus) {
 	} else if n.recovery == nil && n.election.leaderID == raft.None {
 		addAlert("catalog_no_leader", "start or reconnect a majority of the catalog replicas", "catalog replica %s has no leader", n.config.Name)
 	}
-	replicas := n.ListReplicas()
+	replicas := n.ListReplicas().Replicas
 	for _, replica := range replicas {
 		name, health := replica.Name, n.getHealth(replica.Address)
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{Name: name, Role: "catalog", Address: replica.Address, Up: replica.Up, Current: replica.Current})
