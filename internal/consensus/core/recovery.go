@@ -1,6 +1,7 @@
 package core
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/consensus/consensuspb"
@@ -55,7 +56,10 @@ func (n *Node) beginRound() {
 func (n *Node) sendRecoveryPolls() {
 	r := n.recovery
 	poll := &consensuspb.Poll{Nonce: r.nonce}
-	if raftID, _ := n.getNewestIdentity(); n.env.Now()-r.startTime >= n.config.RejoinTimeout && raftID != n.unusedRaftID {
+	// Only a round that a leader has answered, and that is still incomplete, asks. Otherwise the return of the silent
+	// replica would both complete the round and replace the ID.
+	isOverdue := n.env.Now()-r.startTime >= n.config.RejoinTimeout && n.findReplyingLeader(0) != ""
+	if raftID, _ := n.getNewestIdentity(); isOverdue && raftID != n.unusedRaftID {
 		poll.OldRaftId, poll.NewRaftId = raftID, n.unusedRaftID
 	}
 	n.sendPolls(r.membership, poll)
@@ -93,7 +97,7 @@ func (n *Node) evaluateRound() {
 	switch {
 	case r.isFinishing || n.isFetching || n.writer.hasChanges() || n.applier.taskCount > 0:
 	case raftID == 0 || assignedIndex > r.membership.GetIndex():
-		r.startTime = n.env.Now() // The replicas that must reply are not known yet, so none of them is late.
+		// The replicas that must reply are not known yet.
 	case raftID == n.unusedRaftID:
 		n.statistics.RejoinCount++
 		n.finishRecovery(&write{})
@@ -173,12 +177,20 @@ func (n *Node) summarizeReplies() (term uint64, end position, source string) {
 		}
 	}
 	// The leader has the highest log too, and retains the entries that follow an image that it has served.
-	for _, p := range n.peers {
-		if reply := n.recovery.replies[p.address]; source != "" && reply.GetIsLeader() && reply.Term == term {
-			source = p.address
-		}
+	if source != "" {
+		source = cmp.Or(n.findReplyingLeader(term), source)
 	}
 	return term, end, source
+}
+
+// findReplyingLeader returns the address of a replica that answered this round as leader of minTerm or later, or "".
+func (n *Node) findReplyingLeader(minTerm uint64) string {
+	for _, p := range n.peers {
+		if reply := n.recovery.replies[p.address]; reply.GetIsLeader() && reply.Term >= minTerm {
+			return p.address
+		}
+	}
+	return ""
 }
 
 // finishPoll records a vote for this replica, because an earlier process may have voted for another one in term.

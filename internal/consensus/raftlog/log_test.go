@@ -103,10 +103,11 @@ func TestScenario10LogSurvivesAFailureAtEveryOperation(t *testing.T) {
 				batch, attempted = acknowledged.drawBatch(random, (run+1)<<32)
 				err := log.Write(batch)
 				for err != nil && remainingCount >= 0 {
+					_ = log.Maintain(acknowledged.truncatedIndex)
 					err = log.Write(batch)
 				}
 				if err == nil {
-					count := random.IntN(len(attempted.entries)/2 + 1)
+					count := random.IntN(2) * random.IntN(len(attempted.entries)+1)
 					attempted.truncatedIndex, attempted.entries = attempted.truncatedIndex+uint64(count), attempted.entries[count:]
 					acknowledged = attempted
 					_ = log.Maintain(acknowledged.truncatedIndex) // The next Open shows whether a failure did harm.

@@ -160,7 +160,7 @@ func (l *Log) recycleOldestSegment(number uint64) error {
 	l.mutex.Lock()
 	l.segments = l.segments[1:]
 	l.mutex.Unlock()
-	// Without this sync, a crash could leave new records under the old segment's name.
+	// Without this sync, a crash could leave the reused file under its old name too, and it would be recycled again.
 	if err := l.directory.Sync(); err != nil || l.countSpares() >= maxSpareCount {
 		return errors.Join(err, l.options.FS.Remove(sparePath))
 	}

@@ -126,8 +126,8 @@ func (p *process) drawSchedulingDelay() time.Duration {
 
 func (p *process) runTask(queue core.Queue) {
 	w, q := p.replica.world, &p.queues[queue]
-	if w.now < p.replica.stallEnd {
-		p.post(min(p.replica.stallEnd-w.now, core.TickInterval), func() { p.runTask(queue) })
+	if w.now < p.replica.stallEnd || queue == core.ApplyQueue && p.replica.isApplyStalled {
+		p.post(core.TickInterval, func() { p.runTask(queue) })
 		return
 	}
 	task, elapsed := q.tasks[0], w.now-q.startTime

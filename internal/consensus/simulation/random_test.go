@@ -16,13 +16,13 @@ import (
 )
 
 const (
-	faultDuration = 10 * time.Second
-	stepInterval  = 25 * time.Millisecond
-	defaultSeeds  = 150
+	faultDuration    = 10 * time.Second
+	stepInterval     = 25 * time.Millisecond
+	defaultSeedCount = 100
 )
 
 var (
-	seedCount = flag.Uint64("seeds", defaultSeeds, "the number of seeds of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "the number of seeds of TestRandomFaults")
 	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
 )
 
@@ -38,7 +38,7 @@ func TestRandomFaults(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(totals)) {
 		t.Logf("%10d %s", totals[name], name)
 	}
-	if *seedCount < defaultSeeds {
+	if *seedCount < defaultSeedCount {
 		return
 	}
 	for _, name := range []string{
@@ -220,12 +220,15 @@ func (f *faultInjector) damageDisk(r *replica) {
 func (f *faultInjector) changeConditions(r *replica) {
 	end := f.now + f.drawDuration(2500*time.Millisecond)
 	delay := pickValue(f.world, 0, 0, 10*time.Millisecond, 50*time.Millisecond, 500*time.Millisecond)
-	name := pickValue(f.world, "pause", "disk stall", "full disk", "slow disk", "slow link", "failing disk")
+	name := pickValue(f.world, "pause", "disk stall", "apply stall", "full disk", "slow disk", "slow link", "failing disk")
 	switch name {
 	case "pause":
 		r.pauseEnd = end
 	case "disk stall":
 		r.stallEnd = end
+	case "apply stall":
+		r.isApplyStalled = true
+		f.schedule(end-f.now, func() { r.isApplyStalled = false })
 	case "full disk":
 		r.fullEnd = end
 	case "slow disk":

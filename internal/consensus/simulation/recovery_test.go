@@ -164,31 +164,94 @@ func TestOnlyOneVoterAtATimeIsRemovedToRejoin(t *testing.T) {
 // A rejoin request arrives after its sender has recovered under its old Raft ID.
 func TestRunningReplicaNoticesThatItsRaftIDWasReplaced(t *testing.T) {
 	w, a, b, c := startThree(t)
-	w.blockPackets(func(p packet) bool { return p.Header.GetPoll() != nil })
+	isRejoinRequest := func(p packet) bool { return p.to == a && p.Header.GetPoll().GetNewRaftId() != 0 }
+	w.blockPackets(func(p packet) bool { return isRejoinRequest(p) || p.isWithin(b, c) })
 	b.reboot()
 	b.start()
 	w.runFor(4 * time.Second)
-	delayed := w.blockPackets(nil)
-	b.restart()
+	delayed := w.blockPackets(isRejoinRequest)
 	w.requireProgress(a, b, c)
-	// Fencing drops the requests of the earlier process.
-	w.deliverPackets(delayed)
-	w.runFor(time.Second)
-	require.EqualValues(t, 1, w.history.membership.Index)
-
-	w.template.RejoinTimeout = 0
-	w.network.observe = func(p packet) { delayed = append(delayed, p) }
-	w.blockPolls(nil)
-	w.runFor(3 * time.Second)
-	b.reboot()
-	b.start()
-	b.waitForRecovery()
-	w.network = network{}
-	w.requireProgress(a, b, c)
-	require.NotSame(t, b, w.findLeader())
+	require.Zero(t, b.getStatistics().RejoinCount)
+	w.blockPackets(nil)
 	w.deliverPackets(delayed)
 	w.runUntil(livenessTimeout, "b takes the new ID", func() bool { return b.getStatistics().RejoinCount == 1 })
 	w.requireProgress(a, b, c)
+}
+
+// The leader has counted b's acknowledgement of an entry, and commits it once its own write completes.
+func TestPollReplyWaitsForPendingWrites(t *testing.T) {
+	w, a, b, _ := startThree(t)
+	w.connectOnly(a, b)
+	a.stallEnd = w.now + 600*time.Millisecond
+	proposal := w.propose(a, nil)
+	w.runFor(10 * time.Millisecond)
+	w.blockPolls(nil)
+	b.restartErased()
+	b.waitForRecovery()
+	w.runUntil(time.Second, "a acknowledges", proposal.isAcknowledged)
+	require.GreaterOrEqual(t, b.getStatistics().DurableIndex, proposal.index)
+}
+
+// startWithSpares starts three members, of which the first leads, and replicas that are not members.
+func startWithSpares(t *testing.T, spareCount int) *world {
+	w := newWorld(t, 1, 3, spareCount)
+	limitLogSize(&w.template)
+	for _, r := range w.replicas {
+		r.start()
+	}
+	w.requireProgress(w.replicas[:3]...)
+	return w
+}
+
+func (w *world) addMember(r *replica) {
+	w.findLeader().callNode(func(node *core.Node) {
+		node.AddMember(r.name, r.name, func(err error) { require.NoError(w.t, err) })
+	})
+}
+
+// The state machines of a and c revert to a membership without d and e, which hold an entry together with b.
+func TestRecoveryPollsMembersWhoseAdditionIsNotApplied(t *testing.T) {
+	w := startWithSpares(t, 2)
+	a, b, c, d, e := w.replicas[0], w.replicas[1], w.replicas[2], w.replicas[3], w.replicas[4]
+	for _, added := range []*replica{d, e} {
+		w.addMember(added)
+		w.requireProgress(a, b, c, added)
+	}
+	w.connectOnly(a, b, c)
+	for _, r := range []*replica{a, c} {
+		r.machine.states = r.machine.states[:1]
+		r.reboot()
+		r.start()
+	}
+	b.restartErased()
+	w.runFor(5 * time.Second)
+	require.True(t, b.getStatistics().IsRecovering)
+	w.blockPackets(nil)
+	w.requireProgress(w.replicas...)
+}
+
+// Replica c finishes applying "add learner d" after Raft has restored a snapshot in which d votes. If that change
+// reached Raft, c would take two of the four voters for a quorum.
+func TestMembershipChangeDoesNotOverrideALaterSnapshot(t *testing.T) {
+	w := startWithSpares(t, 1)
+	a, b, c, d := w.replicas[0], w.replicas[1], w.replicas[2], w.replicas[3]
+	c.isApplyStalled = true
+	w.connectOnly(a, b, c)
+	w.addMember(d)
+	w.runFor(200 * time.Millisecond)
+	w.connectOnly(a, b, d)
+	w.requireProgress(a, b, d)
+	load := w.startLoad()
+	w.runFor(time.Second)
+	load.isStopped = true
+	w.runFor(100 * time.Millisecond)
+	w.connectOnly(a, c, d)
+	w.runFor(time.Second)
+	c.isApplyStalled = false
+	w.blockPackets(func(p packet) bool { return !p.isWithin(b, c) || p.from == b && p.hasType(raftpb.MsgPreVote) })
+	w.runFor(5 * time.Second)
+	require.EqualValues(t, 1, c.getStatistics().SnapshotCount)
+	require.EqualValues(t, 1, w.counts["election"])
 }
 
 func TestTrustedDiskCopiesTheHighestLogThatAnswers(t *testing.T) {

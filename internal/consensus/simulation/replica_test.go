@@ -40,6 +40,7 @@ type conditions struct {
 	syncDelay, sendDelay time.Duration
 	// These are the times at which the faults end.
 	pauseEnd, stallEnd, fullEnd time.Duration
+	isApplyStalled              bool
 	// operationsUntilFailure, if positive, counts down to the disk operation from which all fail with EIO.
 	operationsUntilFailure int
 	// cpuShare is the CPU time that the process reports for each unit of virtual time.

@@ -17,6 +17,7 @@ type closedLoopLoad struct {
 	world       *world
 	target      *process
 	commitCount int
+	isStopped   bool
 }
 
 func (w *world) startLoad() *closedLoopLoad {
@@ -36,7 +37,7 @@ func (l *closedLoopLoad) followLeader() {
 }
 
 func (l *closedLoopLoad) runClient(target *process) {
-	if target != l.target || target != target.replica.process {
+	if l.isStopped || target != l.target || target != target.replica.process {
 		return
 	}
 	l.world.propose(target.replica, func(proposal *request) {
@@ -168,6 +169,15 @@ func TestScenario17SlowFollowerCostsNothing(t *testing.T) {
 	w.requireProgress(a, b, c)
 	require.Positive(t, c.getStatistics().SnapshotCount)
 	require.EqualValues(t, 1, w.counts["election"])
+}
+
+func TestFollowerWithStalledStateMachineBoundsItsLog(t *testing.T) {
+	w, a, b, c := startThree(t, limitLogSize)
+	c.isApplyStalled = true
+	commitCount := w.startLoad().countCommits(5 * time.Second)
+	require.Less(t, float64(c.getStatistics().LogEntryCount), commitCount/10)
+	c.isApplyStalled = false
+	w.requireProgress(a, b, c)
 }
 
 func TestSnapshotThatOutlastsTruncationsIsNotRepeated(t *testing.T) {
