@@ -45,19 +45,11 @@ func Call[Request, Response any](
 func CallMutation[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	response, _, err := CallTrackedMutation(ctx, client, method, request)
-	return response, err
-}
-
-// CallTrackedMutation is CallMutation that also reports whether a try without a result may have been appended.
-func CallTrackedMutation[Request, Response any](
-	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
-) (response *Response, ambiguous bool, err error) {
-	response, ambiguous, err = callLeader(ctx, client, method, request)
+	response, ambiguous, err := callLeader(ctx, client, method, request)
 	if err != nil && ambiguous {
-		err = errcode.OutcomeUnknown.Errorf("the request may have taken effect: %s", err.Error())
+		return nil, errcode.OutcomeUnknown.Errorf("the request may have taken effect: %s", err.Error())
 	}
-	return response, ambiguous, err
+	return response, err
 }
 
 func callLeader[Request, Response any](

@@ -465,11 +465,9 @@ func (x *ListResponse) GetNextPageToken() []byte {
 
 // WaitForTurnRequest queues the loser of a strict commit behind earlier losers on the same path.
 type WaitForTurnRequest struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Path        string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Transaction uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	// Ends the transaction's turn without a commit, instead of waiting for one. The response is empty.
-	Release       bool `protobuf:"varint,3,opt,name=release,proto3" json:"release,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Transaction   uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -518,13 +516,6 @@ func (x *WaitForTurnRequest) GetTransaction() uint64 {
 	return 0
 }
 
-func (x *WaitForTurnRequest) GetRelease() bool {
-	if x != nil {
-		return x.Release
-	}
-	return false
-}
-
 var File_internal_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_files_proto_rawDesc = "" +
@@ -558,11 +549,10 @@ const file_internal_protocol_files_proto_rawDesc = "" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"d\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"J\n" +
 	"\x12WaitForTurnRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12\x18\n" +
-	"\arelease\x18\x03 \x01(\bR\arelease*N\n" +
+	"\vtransaction\x18\x02 \x01(\x04R\vtransaction*N\n" +
 	"\bFileType\x12\x12\n" +
 	"\x0eFILE_TYPE_FILE\x10\x00\x12\x17\n" +
 	"\x13FILE_TYPE_DIRECTORY\x10\x01\x12\x15\n" +

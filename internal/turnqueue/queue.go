@@ -51,14 +51,7 @@ func New(scheduler sched.Scheduler) *Queue {
 // RegisterHandlers serves protocol.WaitForTurn.
 func (q *Queue) RegisterHandlers(mux *rpc.Mux, lookup LookupFunc) {
 	rpc.Handle(mux, protocol.WaitForTurn, func(ctx context.Context, request *protocol.WaitForTurnRequest) (*protocol.LookupResponse, error) {
-		caller := writer{rpc.GetPeer(ctx).Name, request.Transaction}
-		if request.Release {
-			if holder := q.getHolder(request.Path); holder != nil && holder.writer == caller {
-				q.releaseTicket(holder)
-			}
-			return nil, nil
-		}
-		turn, err := q.acquireTurn(ctx, request.Path, caller)
+		turn, err := q.acquireTurn(ctx, request.Path, writer{rpc.GetPeer(ctx).Name, request.Transaction})
 		if err != nil {
 			return nil, err
 		}

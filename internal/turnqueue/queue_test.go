@@ -15,14 +15,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
-func TestTurnsAreFIFOAndEndByCommitReleaseOrTimeout(t *testing.T) {
+func TestTurnsAreFIFOAndEndByCommitOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue, network, mux := New(sched.System), rpctest.NewNetwork(), &rpc.Mux{}
 		queue.RegisterHandlers(mux, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) { return nil, nil })
 		network.Attach("catalog", mux)
-		callQueue := func(user string, transaction uint64, release bool) {
-			request := &protocol.WaitForTurnRequest{Path: "/hot", Transaction: transaction, Release: release}
-			_, err := protocol.WaitForTurn.Call(t.Context(), network.NewCaller(rpc.Peer{Name: user}), "catalog", request)
+		waitForTurn := func(transaction uint64) {
+			request := &protocol.WaitForTurnRequest{Path: "/hot", Transaction: transaction}
+			_, err := protocol.WaitForTurn.Call(t.Context(), network.NewCaller(rpc.Peer{Name: "artist"}), "catalog", request)
 			assert.NoError(t, err)
 		}
 		commitPath := func(path string, transaction uint64) {
@@ -38,17 +38,16 @@ func TestTurnsAreFIFOAndEndByCommitReleaseOrTimeout(t *testing.T) {
 			require.Equal(t, transaction, <-granted)
 		}
 		for transaction := range uint64(3) {
-			go func() { callQueue("artist", transaction, false); granted <- transaction }()
+			go func() { waitForTurn(transaction); granted <- transaction }()
 			synctest.Wait()
 		}
 		go func() { commitPath("/hot", 3); granted <- 3 }()
 
 		commitPath("/other", 9)
-		callQueue("another user", 0, true)
 		requireGranted(0)
 		commitPath("/hot", 0)
 		requireGranted(1)
-		callQueue("artist", 1, true)
+		commitPath("/hot", 1)
 		requireGranted(2)
 		time.Sleep(turnTimeout)
 		requireGranted(3)

@@ -1,0 +1,102 @@
+package blockserver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/buffer"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/store"
+)
+
+func (s *Server) putBlocks(ctx context.Context, request *protocol.PutBlocksRequest, payload []byte) (*protocol.Empty, *buffer.Buffer, error) {
+	target, err := s.findStore(request.Store)
+	if err != nil {
+		return nil, nil, err
+	}
+	blocks, err := splitPayload(request.Blocks, payload)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := s.checkOwnership(rpc.GetPeer(ctx), blocks, request.LeaseToken); err != nil {
+		return nil, nil, err
+	}
+	err = target.Put(block.PartitionID(request.Partition), request.Generation, blocks)
+	if errors.Is(err, errcode.StaleRoute) || errors.Is(err, errcode.Unavailable) {
+		s.Repair.RequestMapUpdate()
+	}
+	return nil, nil, err
+}
+
+func splitPayload(headers []*protocol.BlockHeader, payload []byte) ([]store.Block, error) {
+	blocks := make([]store.Block, len(headers))
+	end := 0
+	for index, header := range headers {
+		pointer, err := decodeBlockPointer(header.Pointer)
+		if err != nil {
+			return nil, err
+		}
+		start := end
+		if end += int(pointer.Length); end <= len(payload) {
+			blocks[index] = store.Block{Family: block.FamilyID(header.Family), Pointer: pointer, Data: payload[start:end]}
+		}
+	}
+	if end != len(payload) {
+		return nil, errcode.InvalidArgument.Errorf("payload has %d bytes, and its block headers describe %d", len(payload), end)
+	}
+	return blocks, nil
+}
+
+// checkOwnership verifies that every block belongs to a transaction of the caller.
+func (s *Server) checkOwnership(caller rpc.Peer, blocks []store.Block, token []byte) error {
+	var verified block.LeaseID
+	for index, uploaded := range blocks {
+		if lease := uploaded.Pointer.ID.Transaction.Lease(); index == 0 || lease != verified {
+			if err := s.tokenKey.Verify(caller.Name, lease, token); err != nil {
+				return err
+			}
+			verified = lease
+		}
+	}
+	return nil
+}
+
+func (s *Server) getBlock(_ context.Context, request *protocol.GetBlockRequest, _ []byte) (*protocol.Empty, *buffer.Buffer, error) {
+	source, err := s.findStore(request.Store)
+	if err != nil {
+		return nil, nil, err
+	}
+	pointer, err := decodeBlockPointer(request.Pointer)
+	if err != nil {
+		return nil, nil, err
+	}
+	content, err := source.Get(block.FamilyID(request.Family), pointer)
+	if errors.Is(err, errcode.Corrupt) {
+		s.Repair.RequestRepair(source.ID(), pointer.ID.Partition)
+	}
+	return nil, content, err
+}
+
+func (s *Server) checkBlock(ctx context.Context, request *protocol.GetBlockRequest) (*protocol.Empty, error) {
+	_, content, err := s.getBlock(ctx, request, nil)
+	content.Release()
+	return nil, err
+}
+
+func (s *Server) findStore(id uint64) (*store.Store, error) {
+	found, ok := s.stores[block.StoreID(id)]
+	if !ok {
+		return nil, errcode.StaleRoute.Errorf("this server has no store with id=%016x", id)
+	}
+	return found, nil
+}
+
+func decodeBlockPointer(field []byte) (block.Pointer, error) {
+	if len(field) == 0 {
+		return block.Pointer{}, errcode.InvalidArgument.Errorf("the request has an empty block pointer")
+	}
+	return block.DecodePointer(field)
+}

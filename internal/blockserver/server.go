@@ -1,0 +1,96 @@
+// Package blockserver serves clients' puts and gets from a set of stores, and assembles the repair and garbage
+// collection services on them. Like package catalogserver, it runs both in a process and in the simulation.
+package blockserver
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/gc/worker"
+	"github.com/timbrel-animation/cowstore/internal/leasetoken"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/repair"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/store"
+)
+
+// Options are the inputs of a Server.
+type Options struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	// Caller and Catalog have a server's identity.
+	Caller   rpc.Caller
+	Catalog  *catalogclient.Client
+	TokenKey leasetoken.Key
+	Stores   []*store.Store
+
+	Name, Address, Machine, Rack string
+
+	// SpoolDirectory, on SpoolFS, receives the results of marking.
+	SpoolFS        vfs.FS
+	SpoolDirectory string
+	// MaxBufferedKeys and MaxChunkSize override the defaults of marking if nonzero.
+	MaxBufferedKeys, MaxChunkSize int
+}
+
+// Server holds the services of one block server.
+type Server struct {
+	Repair    *repair.Service
+	Collector *worker.Worker
+
+	scheduler sched.Scheduler
+	tokenKey  leasetoken.Key
+	stores    map[block.StoreID]*store.Store
+}
+
+// New creates the services.
+func New(options Options) *Server {
+	server := &Server{scheduler: options.Scheduler, tokenKey: options.TokenKey, stores: map[block.StoreID]*store.Store{}}
+	for _, disk := range options.Stores {
+		server.stores[disk.ID()] = disk
+	}
+	server.Repair = repair.NewService(repair.Options{
+		Scheduler: options.Scheduler,
+		Logger:    options.Logger,
+		Caller:    options.Caller,
+		Catalog:   options.Catalog,
+		Stores:    options.Stores,
+		Name:      options.Name,
+		Address:   options.Address,
+		Machine:   options.Machine,
+		Rack:      options.Rack,
+	})
+	server.Collector = worker.New(worker.Options{
+		Scheduler:       options.Scheduler,
+		Logger:          options.Logger,
+		Caller:          options.Caller,
+		Catalog:         options.Catalog,
+		Stores:          options.Stores,
+		Address:         options.Address,
+		FS:              options.SpoolFS,
+		SpoolDirectory:  options.SpoolDirectory,
+		MaxBufferedKeys: options.MaxBufferedKeys,
+		MaxChunkSize:    options.MaxChunkSize,
+	})
+	return server
+}
+
+// RegisterHandlers adds every method of a block server.
+func (s *Server) RegisterHandlers(mux *rpc.Mux) {
+	rpc.HandleWithPayload(mux, protocol.PutBlocks, s.putBlocks)
+	rpc.HandleWithPayload(mux, protocol.GetBlock, s.getBlock)
+	rpc.Handle(mux, protocol.CheckBlock, s.checkBlock)
+	rpc.Handle(mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
+	s.Repair.RegisterHandlers(mux)
+	s.Collector.RegisterHandlers(mux)
+}
+
+// Run sends heartbeats, repairs, marks and sweeps until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	sched.RunAll(ctx, s.scheduler, s.Repair.Run, s.Collector.Run)
+}

@@ -1,0 +1,130 @@
+// Package catalogserver assembles the services of one catalog replica on a replicated log. It does no I/O of its own,
+// so the same assembly runs in a process (package node) and in the simulation.
+package catalogserver
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/combiner"
+	"github.com/timbrel-animation/cowstore/internal/gc/coordinator"
+	"github.com/timbrel-animation/cowstore/internal/leasetoken"
+	"github.com/timbrel-animation/cowstore/internal/placement"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/turnqueue"
+)
+
+// Log is the consensus layer, as implemented by consensus.Replica.
+type Log interface {
+	state.Log
+	// WaitForLeadership returns a context that ends when this replica stops leading.
+	WaitForLeadership(ctx context.Context) (context.Context, error)
+	// ReportStatus adds the leader, the catalog replicas and their alerts.
+	ReportStatus(*protocol.ClusterStatus)
+}
+
+// Options are the inputs of a Server.
+type Options struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	// Machine has been passed to RegisterCommands.
+	Machine *state.Machine
+	Log     Log
+	// Caller and Catalog make their calls as Identity, which has the server role.
+	Identity rpc.Peer
+	Caller   rpc.Caller
+	Catalog  *catalogclient.Client
+	TokenKey leasetoken.Key
+	// PollInterval and MaxShardVersions override the defaults of placement and garbage collection if nonzero.
+	PollInterval     time.Duration
+	MaxShardVersions int
+}
+
+// Server holds the services of one replica.
+type Server struct {
+	Database  *state.Database
+	Catalog   *catalog.Service
+	Placement *placement.Service
+	Collector *coordinator.Service
+	Combiner  *combiner.Service
+
+	scheduler sched.Scheduler
+	log       Log
+	turns     *turnqueue.Queue
+}
+
+// RegisterCommands registers every kind of log entry. It precedes the first Apply.
+func RegisterCommands(machine *state.Machine) {
+	catalog.RegisterCommands(machine)
+	coordinator.RegisterCommands(machine)
+	placement.RegisterCommands(machine)
+}
+
+// New connects the services to each other.
+func New(options Options) *Server {
+	scheduler, logger := options.Scheduler, options.Logger
+	database := state.NewDatabase(options.Machine, options.Log)
+	server := &Server{Database: database, scheduler: scheduler, log: options.Log, turns: turnqueue.New(scheduler)}
+	server.Placement = placement.NewService(placement.Options{
+		Scheduler:             scheduler,
+		Database:              database,
+		Logger:                logger,
+		GetSettings:           catalog.GetSettings,
+		GetReleasedSweepState: coordinator.GetReleasedSweepState,
+		PollInterval:          options.PollInterval,
+	})
+	server.Catalog = catalog.NewService(catalog.Options{
+		Scheduler:             scheduler,
+		Database:              database,
+		Logger:                logger,
+		TokenKey:              options.TokenKey,
+		GetWritablePartitions: server.Placement.GetWritablePartitions,
+		GateCommit:            server.turns.GateCommit,
+	})
+	server.Collector = coordinator.NewService(coordinator.Options{
+		Scheduler:        scheduler,
+		Database:         database,
+		Logger:           logger,
+		MaxShardVersions: options.MaxShardVersions,
+	})
+	server.Combiner = combiner.NewService(combiner.Options{
+		Scheduler:     scheduler,
+		Logger:        logger,
+		Catalog:       server.Catalog,
+		CatalogClient: options.Catalog,
+		Database:      database,
+		Identity:      options.Identity,
+		GateCommit:    server.turns.GateCommit,
+		Caller:        options.Caller,
+	})
+	return server
+}
+
+// RegisterHandlers adds every catalog method except those of the consensus layer.
+func (s *Server) RegisterHandlers(mux *rpc.Mux) {
+	s.Catalog.RegisterHandlers(mux)
+	s.Placement.RegisterHandlers(mux)
+	s.Collector.RegisterHandlers(mux)
+	s.Combiner.RegisterHandlers(mux)
+	s.turns.RegisterHandlers(mux, s.Catalog.Lookup)
+	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
+	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
+}
+
+// Run performs the leader's duties whenever this replica leads, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	duties := []func(context.Context){s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader}
+	for {
+		term, err := s.log.WaitForLeadership(ctx)
+		if err != nil {
+			return
+		}
+		sched.RunAll(term, s.scheduler, duties...)
+	}
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/leasetoken"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/store"
+)
+
+// RunBlockServer runs a block server until ctx ends.
+func RunBlockServer(ctx context.Context, node config.BlockServer) error {
+	caller, err := newCaller(node.Node)
+	if err != nil {
+		return err
+	}
+	defer caller.Close()
+	options := blockserver.Options{
+		Scheduler: sched.System,
+		Logger:    slog.Default(),
+		Caller:    caller,
+		Catalog:   catalogclient.New(sched.System, caller, node.Catalogs, catalogTimeout),
+		TokenKey:  leasetoken.Key(node.TokenKey),
+		Name:      node.Name,
+		Address:   node.Address,
+		Machine:   node.Machine,
+		Rack:      node.Rack,
+		SpoolFS:   vfs.Default,
+	}
+	for _, disk := range node.Stores {
+		opened, err := openStore(node.ClusterID, disk)
+		if errors.Is(err, syscall.EIO) {
+			// One failed disk must not take the machine's other disks out of service.
+			slog.Error("store is unreadable and stays offline", "directory", disk.Directory, "error", err)
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		defer opened.Close()
+		options.Stores = append(options.Stores, opened)
+		options.SpoolDirectory = filepath.Join(disk.Directory, "spool")
+	}
+	if len(options.Stores) == 0 {
+		return fmt.Errorf("none of the %d configured stores is readable: replace the disks", len(node.Stores))
+	}
+
+	server := blockserver.New(options)
+	var mux rpc.Mux
+	server.RegisterHandlers(&mux)
+	return serveNode(ctx, node.Node, &mux, newInfallibleTask(server.Run))
+}
+
+func openStore(clusterID string, disk config.Store) (*store.Store, error) {
+	return store.Open(store.Options{
+		FS:        vfs.Default,
+		Directory: disk.Directory,
+		ClusterID: clusterID,
+		Capacity:  int64(disk.Capacity),
+		Random:    sched.System,
+		Logger:    slog.Default().With("store_directory", disk.Directory),
+	})
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/catalogserver"
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/consensus"
+	"github.com/timbrel-animation/cowstore/internal/leasetoken"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/settings"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+// InitializeCatalog writes the first state of one replica of a new cluster.
+func InitializeCatalog(node config.Catalog, initial settings.Settings) error {
+	machine, err := openMachine(node)
+	if err != nil {
+		return err
+	}
+	defer machine.Close()
+	if err := catalog.Initialize(context.Background(), state.NewDatabase(machine, state.NewLocalLog(machine)), initial); err != nil {
+		return err
+	}
+	var members []consensus.Member
+	for _, member := range node.Members {
+		members = append(members, consensus.Member(member))
+	}
+	return consensus.Bootstrap(newConsensusOptions(node, machine, nil), members)
+}
+
+// RunCatalog runs a catalog replica until ctx ends or the replica fails.
+func RunCatalog(ctx context.Context, node config.Catalog) error {
+	machine, err := openMachine(node)
+	if err != nil {
+		return err
+	}
+	defer machine.Close()
+	// Consensus has its own connections, so that its messages never wait behind another request.
+	consensusCaller, err := newCaller(node.Node)
+	if err != nil {
+		return err
+	}
+	defer consensusCaller.Close()
+	caller, err := newCaller(node.Node)
+	if err != nil {
+		return err
+	}
+	defer caller.Close()
+	replica, err := consensus.Open(newConsensusOptions(node, machine, consensusCaller))
+	if err != nil {
+		return err
+	}
+
+	server := catalogserver.New(catalogserver.Options{
+		Scheduler: sched.System,
+		Logger:    slog.Default(),
+		Machine:   machine,
+		Log:       replica,
+		Identity:  node.Peer(),
+		Caller:    caller,
+		Catalog:   catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout),
+		TokenKey:  leasetoken.Key(node.TokenKey),
+	})
+	var mux rpc.Mux
+	replica.RegisterHandlers(&mux)
+	server.RegisterHandlers(&mux)
+	return serveNode(ctx, node.Node, &mux, replica.Run, newInfallibleTask(server.Run))
+}
+
+func openMachine(node config.Catalog) (*state.Machine, error) {
+	machine, err := state.Open(state.Options{
+		FS:        vfs.Default,
+		Directory: filepath.Join(node.DataDirectory, "state"),
+		Logger:    slog.Default(),
+	})
+	if err == nil {
+		catalogserver.RegisterCommands(machine)
+	}
+	return machine, err
+}
+
+func newConsensusOptions(node config.Catalog, machine *state.Machine, caller rpc.Caller) consensus.Options {
+	return consensus.Options{
+		Directory:       filepath.Join(node.DataDirectory, "raft"),
+		MarkerDirectory: node.MarkerDirectory,
+		ClusterID:       node.ClusterID,
+		Name:            node.Name,
+		Address:         node.Address,
+		Peers:           node.Catalogs,
+		Machine:         machine,
+		Caller:          caller,
+		Logger:          slog.Default(),
+	}
+}

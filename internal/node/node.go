@@ -1,0 +1,86 @@
+// Package node runs a catalog replica or a block server on real sockets, disks and clocks.
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/transport"
+)
+
+const (
+	// catalogTimeout bounds a node's own requests to the catalog, with their retries.
+	catalogTimeout = 30 * time.Second
+	// maxOutgoingConnections lets the combiner and a mark worker stay connected to every block server.
+	maxOutgoingConnections = 4096
+	httpHeaderTimeout      = 10 * time.Second
+)
+
+func newCaller(node config.Node) (*transport.Client, error) {
+	tlsConfig, err := node.ClientTLS()
+	if err != nil {
+		return nil, err
+	}
+	return transport.NewClient(transport.ClientOptions{
+		TLS:            tlsConfig,
+		Identity:       node.Peer(),
+		ClusterID:      node.ClusterID,
+		MaxConnections: maxOutgoingConnections,
+	}), nil
+}
+
+// serveNode serves mux and the HTTP endpoints and runs tasks, until ctx ends or any of them fails.
+func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...func(context.Context) error) error {
+	tlsConfig, err := node.ServerTLS()
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", node.ListenAddress)
+	if err != nil {
+		return fmt.Errorf("listen_address=%s: %w", node.ListenAddress, err)
+	}
+	server := transport.NewServer(mux, transport.ServerOptions{TLS: tlsConfig, ClusterID: node.ClusterID, Logger: slog.Default()})
+	slog.Info("node started", "name", node.Name, "address", node.Address)
+
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return server.Serve(ctx, listener) })
+	if node.MetricsAddress != "" {
+		group.Go(func() error { return serveHTTP(ctx, node.MetricsAddress) })
+	}
+	for _, task := range tasks {
+		group.Go(func() error { return task(ctx) })
+	}
+	return group.Wait()
+}
+
+func serveHTTP(ctx context.Context, address string) error {
+	mux := http.NewServeMux()
+	mux.Handle("/metrics", promhttp.Handler())
+	mux.HandleFunc("/debug/pprof/", pprof.Index)
+	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: httpHeaderTimeout}
+	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
+	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
+		return fmt.Errorf("metrics_address=%s: %w", address, err)
+	}
+	return nil
+}
+
+func newInfallibleTask(run func(context.Context)) func(context.Context) error {
+	return func(ctx context.Context) error {
+		run(ctx)
+		return nil
+	}
+}
