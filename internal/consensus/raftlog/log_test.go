@@ -197,6 +197,28 @@ func TestScenario14RestartAndTruncationNeedNoFreeSpace(t *testing.T) {
 	}
 }
 
+func TestSegmentIsNotRecycledBeforeItsSuccessorIsDurable(t *testing.T) {
+	options, disk := newTestOptions()
+	log, _ := openLog(t, options)
+	writeEntries(t, log, 1, 2)
+	// Maintain runs between a Write's rename and its directory sync, and the power fails after the next rename.
+	require.NoError(t, log.beginSegment(recordHeader{Sequence: 3, State: State{Incarnation: 7, Term: 1}, FirstIndex: 3}, nil))
+	hasRenamed := false
+	disk.Fault = func(operation logtest.Operation) error {
+		if hasRenamed {
+			return syscall.EIO
+		}
+		hasRenamed = operation == logtest.Rename
+		return nil
+	}
+	require.ErrorIs(t, log.Maintain(2), syscall.EIO)
+	for seed := range uint64(100) {
+		options.FS = disk.Crash(rand.New(rand.NewPCG(seed, 0)))
+		_, contents := openLog(t, options)
+		require.Equal(t, Current, contents.Freshness, "seed=%d", seed)
+	}
+}
+
 func TestUnknownVersionIsRefusedByName(t *testing.T) {
 	options, disk := newTestOptions()
 	file, err := disk.OpenReadWrite(fmt.Sprintf("%016x.log", 1), vfs.WriteCategoryUnspecified)

@@ -239,7 +239,7 @@ func TestMembershipChangeDoesNotOverrideALaterSnapshot(t *testing.T) {
 	w.connectOnly(a, b, c)
 	w.addMember(d)
 	w.runFor(200 * time.Millisecond)
-	w.connectOnly(a, b, d)
+	w.blockPackets(func(p packet) bool { return p.to == c && p.Message != nil })
 	w.requireProgress(a, b, d)
 	load := w.startLoad()
 	w.runFor(time.Second)
