@@ -63,7 +63,7 @@ type Client struct {
 	nodes    *nodeCache
 
 	getLatency, putLatency latencyTracker
-	rewrites               rewriteBudget
+	hedges, rewrites       retryBudget
 
 	getCount, hedgeCount, downloadedBytes, putCount, rewriteCount, uploadedBytes atomic.Uint64
 }
@@ -82,6 +82,8 @@ func New(options Options) *Client {
 		health:    newHealthTable(lifetime, options.Scheduler, options.Caller),
 		loads:     newLoadTable(options.CacheSize),
 		nodes:     newNodeCache(cmp.Or(options.NodeCacheSize, defaultNodeCacheSize)),
+		hedges:    retryBudget{successesPerToken: getsPerHedge},
+		rewrites:  retryBudget{successesPerToken: putsPerRewrite},
 	}
 }
 

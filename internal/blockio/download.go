@@ -79,6 +79,9 @@ func (d *download) hedgeIfDue() time.Duration {
 	if !d.isSent || d.workerCount >= len(d.sources) {
 		return max(delay, (now-d.startedAt)/2)
 	}
+	if remaining := d.lastSentAt + exhaustedBudgetFactor*delay - now; remaining > 0 && !d.client.hedges.takeToken() {
+		return remaining
+	}
 	d.lastSentAt = now
 	d.client.hedgeCount.Add(1)
 	d.startWorker()
@@ -216,6 +219,7 @@ func (d *download) requestBlock(replica *protocol.Replica) (*buffer.Buffer, erro
 func (d *download) recordSuccess(winner *source) {
 	client, now := d.client, d.client.scheduler.Now()
 	client.getCount.Add(1)
+	client.hedges.recordSuccess()
 	client.downloadedBytes.Add(uint64(d.key.pointer.Length))
 	client.health.recordSuccess(winner.replica, getOperation)
 	d.mutex.Lock()

@@ -3,7 +3,6 @@ package blockio
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
@@ -19,36 +18,7 @@ const (
 	minStragglerDelay = 20 * time.Millisecond
 	peerFactor        = 3
 	historyFactor     = 2
-	// With no rewrite budget left, the delay is this many times as long.
-	exhaustedBudgetFactor = 8
-
-	// A client may rewrite rewriteBurst batches because of stragglers, and then one in putsPerRewrite.
-	rewriteBurst   = 4
-	putsPerRewrite = 50
 )
-
-// rewriteBudget is a token bucket that bounds the load that rewrites can add. The zero value is full.
-type rewriteBudget struct {
-	mutex sync.Mutex
-	// deficit is the number of successful puts that refill the bucket.
-	deficit int
-}
-
-func (b *rewriteBudget) recordSuccess() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.deficit = max(0, b.deficit-1)
-}
-
-func (b *rewriteBudget) takeToken() bool {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.deficit > (rewriteBurst-1)*putsPerRewrite {
-		return false
-	}
-	b.deficit += putsPerRewrite
-	return true
-}
 
 type memberResult struct {
 	index int

@@ -92,6 +92,21 @@ func TestRebaseKeepsWholeBlocksOnlyInTheSameFamily(t *testing.T) {
 	require.Greater(t, measureRebase(otherFamily), 8*testBlockSize)
 }
 
+// The loser rewrites a block with the base's content, so its tree has the base's pointer there. The winner replaces that
+// block, which is collected with the old base.
+func TestRebaseKeepsNoPointerOfTheOldBase(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
+	content := h.generateBytes(2 * testBlockSize)
+	base := h.createFile(content)
+	loser := h.openWriter(base)
+	h.writeAt(loser, content[:testBlockSize], 0)
+	winner := h.patchFile(base, h.generateBytes(testBlockSize), 0)
+	rebased, err := loser.Rebase(ctx, winner)
+	require.NoError(t, err)
+	h.collectGarbage(winner, rebased.buffer.upload.Transaction())
+	h.requireContent(content, h.flush(rebased))
+}
+
 func TestSparseTerabyteFile(t *testing.T) {
 	const size = 1 << 40
 	h := newHarness(t, defaultMemoryLimits)
