@@ -56,6 +56,7 @@ type partitionEntry struct {
 	// unlisted are the other replicas that may have a copy.
 	unlisted []*replicaEntry
 	route    *protocol.Route
+	facts    memberFacts
 }
 
 func newClusterMap() *clusterMap {
@@ -124,7 +125,7 @@ func (m *clusterMap) setPartition(row *placementpb.Partition) {
 		replicas = append(replicas, m.storesByID[store].getReplica(row.Id))
 	}
 	partition.row, partition.members, partition.formerMembers = row, replicas[:len(row.Members)], replicas[len(row.Members):]
-	partition.route = partition.buildRoute()
+	partition.route, partition.facts.isValid = partition.buildRoute(), false
 	for _, replica := range slices.Concat(oldReplicas, replicas) {
 		replica.version = row.Version
 		replica.store.assignmentVersion = max(replica.store.assignmentVersion, row.Version)
@@ -154,6 +155,7 @@ func (m *clusterMap) setReport(store *storeEntry, partitionID uint32, report *pr
 	replica := store.getReplica(partitionID)
 	replica.report = report
 	if partition := m.getPartition(partitionID); partition != nil {
+		partition.facts.isValid = false
 		partition.trackUnlisted(replica)
 	}
 }

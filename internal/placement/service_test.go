@@ -131,12 +131,12 @@ func BenchmarkLeaderOf1200Machines(b *testing.B) {
 	require.Len(b, h.GetWritablePartitions().Routes, 256)
 	encodedRequests := make([][]byte, len(h.requests))
 	for index, request := range h.requests {
-		for _, store := range request.Registration.Stores[:2] {
+		for _, store := range request.Registration.Stores[:1] {
 			for _, replica := range h.clusterMap.storesByID[store.Id].replicas {
 				request.Reports = append(request.Reports, replica.report)
 			}
 		}
-		request.Reports = request.Reports[:48]
+		request.Reports = request.Reports[:16]
 		encodedRequests[index], _ = proto.Marshal(request)
 	}
 	b.Run("Heartbeat", func(b *testing.B) {
@@ -153,13 +153,21 @@ func BenchmarkLeaderOf1200Machines(b *testing.B) {
 			require.NoError(b, err)
 		}
 	})
+	// One round of heartbeats changes a report of every eighth partition.
+	invalidateFacts := func() {
+		for index := 0; index < len(h.clusterMap.partitions); index += 8 {
+			h.clusterMap.partitions[index].facts.isValid = false
+		}
+	}
 	b.Run("ControllerPass", func(b *testing.B) {
 		for b.Loop() {
+			invalidateFacts()
 			h.planProposals()
 		}
 	})
 	b.Run("Snapshot", func(b *testing.B) {
 		for b.Loop() {
+			invalidateFacts()
 			h.buildSnapshot()
 		}
 	})

@@ -32,20 +32,50 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 	return cluster
 }
 
+// memberFacts is what a partition's row and its members' reports imply. It is cached inline, because following the
+// pointers to 460,000 reports would dominate every scan of a large map.
+type memberFacts struct {
+	isValid bool
+	// partition has neither list, and members have no Store: those refer to one snapshot.
+	partition                    policy.Partition
+	members                      [block.ReplicaCount]policy.Member
+	stores                       [block.ReplicaCount]*storeEntry
+	unavailableCount             int64
+	isUnaudited, hasSkippedPeers bool
+}
+
+func (p *partitionEntry) getFacts() *memberFacts {
+	facts := &p.facts
+	if facts.isValid {
+		return facts
+	}
+	*facts = memberFacts{
+		isValid:   true,
+		partition: policy.Partition{ID: block.PartitionID(p.row.Id), Version: p.row.Version, ExcludedRack: p.row.ExcludedRack},
+	}
+	for index, member := range p.members {
+		report := member.report
+		facts.stores[index] = member.store
+		facts.members[index] = policy.Member{
+			AcceptsPuts: report.GetWritableGeneration() == p.row.Generation,
+			IsCurrent:   p.isCurrent(member), IsComplete: p.isComplete(member), MissingCount: report.GetMissingCount(),
+		}
+		facts.partition.BlockCount = max(facts.partition.BlockCount, report.GetBlockCount()+report.GetMissingCount())
+		facts.partition.Bytes = max(facts.partition.Bytes, report.GetLiveBytes())
+		facts.unavailableCount = max(facts.unavailableCount, report.GetUnavailableCount())
+		facts.isUnaudited = facts.isUnaudited || report.GetIsUnaudited()
+		facts.hasSkippedPeers = facts.hasSkippedPeers || report.GetSync().GetHasSkippedPeers()
+	}
+	return facts
+}
+
 // buildSnapshot appends the members to memberBuffer.
 func (p *partitionEntry) buildSnapshot(stores []*policy.Store, memberBuffer []policy.Member) policy.Partition {
-	snapshot := policy.Partition{ID: block.PartitionID(p.row.Id), Version: p.row.Version, Members: memberBuffer, ExcludedRack: p.row.ExcludedRack}
-	for _, member := range p.members {
-		report := member.report
-		snapshot.Members = append(snapshot.Members, policy.Member{
-			Store:        stores[member.store.index],
-			AcceptsPuts:  report.GetWritableGeneration() == p.row.Generation,
-			IsCurrent:    p.isCurrent(member),
-			IsComplete:   p.isComplete(member),
-			MissingCount: report.GetMissingCount(),
-		})
-		snapshot.BlockCount = max(snapshot.BlockCount, report.GetBlockCount()+report.GetMissingCount())
-		snapshot.Bytes = max(snapshot.Bytes, report.GetLiveBytes())
+	facts := p.getFacts()
+	snapshot := facts.partition
+	snapshot.Members = append(memberBuffer, facts.members[:len(p.members)]...)
+	for index := range snapshot.Members {
+		snapshot.Members[index].Store = stores[facts.stores[index].index]
 	}
 	for index, former := range p.formerMembers {
 		row := p.row.FormerMembers[index]

@@ -73,27 +73,23 @@ func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
 }
 
 func (s *summary) addPartition(partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo) {
-	var unavailableCount int64
-	var isUnaudited, isUnsynced bool
-	for index, member := range partition.members {
-		server := serversByStore[member.store.index]
+	facts := partition.getFacts()
+	for index, member := range snapshot.Members {
+		server := serversByStore[member.Store.Index]
 		server.MemberCount++
-		isMoveDestination := index == len(partition.members)-1 && snapshot.IsMoving()
-		if !isMoveDestination && (!snapshot.Members[index].IsCurrent || snapshot.Members[index].MissingCount > 0) {
+		isMoveDestination := index == len(snapshot.Members)-1 && snapshot.IsMoving()
+		if !isMoveDestination && (!member.IsCurrent || member.MissingCount > 0) {
 			server.Current = false
 		}
-		unavailableCount = max(unavailableCount, member.report.GetUnavailableCount())
-		isUnaudited = isUnaudited || member.report.GetIsUnaudited()
-		isUnsynced = isUnsynced || member.report.GetSync().GetHasSkippedPeers()
 	}
 	for _, former := range partition.formerMembers {
 		serversByStore[former.store.index].FormerMemberCount++
 	}
 	s.underReplicatedBlockCount += snapshot.CountUnderReplicatedBlocks()
-	s.unavailableBlockCount += unavailableCount
+	s.unavailableBlockCount += facts.unavailableCount
 	incrementIf(&s.vacantPartitionCount, len(partition.members) < block.ReplicaCount)
-	incrementIf(&s.unauditedPartitionCount, isUnaudited)
-	incrementIf(&s.unsyncedPartitionCount, isUnsynced)
+	incrementIf(&s.unauditedPartitionCount, facts.isUnaudited)
+	incrementIf(&s.unsyncedPartitionCount, facts.hasSkippedPeers)
 }
 
 func incrementIf(counter *int, condition bool) {

@@ -74,6 +74,7 @@ type server struct {
 
 // runCluster calls test with a healthy and balanced cluster.
 func runCluster(t *testing.T, serverCount int, test func(*testing.T, *cluster)) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t)
 		for range serverCount {

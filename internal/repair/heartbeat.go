@@ -21,7 +21,7 @@ const (
 	minHeartbeatGap = 20 * time.Millisecond
 	// maxSizeReportCount bounds the reports per heartbeat that changed only in size. Under load all of them do, and the
 	// leader of 1,200 servers would receive 900,000 a second.
-	maxSizeReportCount = 48
+	maxSizeReportCount = 16
 )
 
 // heartbeatLoop is the state of the goroutine that exchanges reports for assignments with the catalog leader.
