@@ -77,10 +77,7 @@ func (l *Link) HoldRequests(method *rpc.Descriptor) (release func()) {
 		<-released
 		return deliver()
 	})
-	return func() {
-		l.SetInterceptor(method, nil)
-		close(released)
-	}
+	return func() { close(released) }
 }
 
 // TakeCallCounts returns the number of requests of each method since the previous call.

@@ -50,22 +50,6 @@ func startMerge(t *testing.T, client *clienttest.Client, path string, blockIndex
 	return transaction.ID(), func() error { return wait()[0] }
 }
 
-// stepUploads makes the combiner's uploads wait. Each call of step lets one through.
-func stepUploads(t *testing.T, cluster *clienttest.Cluster) (step func()) {
-	permits := make(chan struct{})
-	cluster.CombinerLink.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
-		<-permits
-		return deliver()
-	})
-	t.Cleanup(func() { close(permits) })
-	return func() {
-		for range block.ReplicaCount {
-			permits <- struct{}{}
-		}
-		synctest.Wait()
-	}
-}
-
 func TestQueuedPatchesShareOneLogEntry(t *testing.T) {
 	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
 		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
@@ -109,17 +93,18 @@ func TestBatchThatLosesToAStrictCommitIsFoldedAgain(t *testing.T) {
 
 func TestPatchClosedAfterFoldingIsLeftOutAndCausesNoConflict(t *testing.T) {
 	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
-		step := stepUploads(t, cluster)
+		releaseFirstBatch := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
 		_, waitForFirst := startMerge(t, client, "/a", 0, patchA)
 		closed, waitForClosed := startMerge(t, client, "/a", 1, patchA)
 		_, waitForOverlapping := startMerge(t, client, "/a", 1, patchB)
 		_, waitForDisjoint := startMerge(t, client, "/a", 2, patchB)
-		step()
+		releaseSecondBatch := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
+		releaseFirstBatch()
+		synctest.Wait()
 		_, err := client.Resolve(t.Context(), closed)
 		require.ErrorIs(t, err, cowstore.ErrAborted)
 		cluster.CollectGarbage(t)
-		step()
-		step()
+		releaseSecondBatch()
 
 		require.ErrorIs(t, waitForClosed(), cowstore.ErrAborted)
 		require.NoError(t, errors.Join(waitForFirst(), waitForOverlapping(), waitForDisjoint()))
