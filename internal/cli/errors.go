@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 )
 
@@ -77,7 +78,10 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 	code := errcode.Classify(err)
 	_, isLocal := errors.AsType[*fs.PathError](err)
 	result, isKnown := failures[code]
+	unknown, isResolvable := errors.AsType[*cowstore.OutcomeUnknownError](err)
 	switch {
+	case isResolvable:
+		return failure{exitOutcomeUnknown, fmt.Sprintf("The commit may still take effect. To settle it, run: cowstore resolve %d", unknown.Transaction)}
 	case ctx.Err() != nil && code != errcode.OutcomeUnknown:
 		return failure{exitFailure, "The command was interrupted. Run it again to finish."}
 	case code == errcode.InvalidArgument:

@@ -50,7 +50,22 @@ func newRootCommand(app *application) *cobra.Command {
 	flags.BoolVar(&app.jsonOutput, "json", false, "print one JSON value")
 	flags.Var((*durationFlag)(&app.timeout), "timeout", "limit for each request with its retries")
 
-	addCommandSection(root, "File commands:")
+	addCommandSection(root, "File commands:",
+		newPutCommand(app),
+		newGetCommand(app),
+		newCloneCommand(app),
+		newPatchCommand(app),
+		newStatCommand(app),
+		newListCommand(app),
+		newMkdirCommand(app),
+		newMoveCommand(app),
+		newRemoveCommand(app),
+		newHistoryCommand(app),
+		newRestoreCommand(app),
+		newDiffCommand(app),
+		newUsageCommand(app),
+		newResolveCommand(app),
+	)
 	addCommandSection(root, "Cluster commands:",
 		newStatusCommand(app),
 		newVerifyCommand(app),

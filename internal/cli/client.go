@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"context"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/units"
+)
+
+// streamArgument stands for stdin or stdout in place of a local path.
+const streamArgument = "-"
+
+// withClient adapts a command that uses the client library.
+func (a *application) withClient(run func(context.Context, *cowstore.Client, []string) error) runFunc {
+	return func(command *cobra.Command, arguments []string) error {
+		// A command reads each block at most once, so a data cache would only use memory.
+		client, err := a.dialClient(command.Context(), cowstore.WithCacheSize(0))
+		if err != nil {
+			return err
+		}
+		// If the lease cannot be released, it expires. That does not change the command's outcome.
+		defer client.Close()
+		return run(command.Context(), client, arguments)
+	}
+}
+
+func (a *application) dialClient(ctx context.Context, options ...cowstore.Option) (*cowstore.Client, error) {
+	path, err := a.getConfigPath()
+	if err != nil {
+		return nil, err
+	}
+	configuration, err := cowstore.LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	return cowstore.Dial(ctx, configuration, append(options, cowstore.WithTimeout(a.timeout))...)
+}
+
+// commitFile commits the one operation that stage adds, and prints the entry that it wrote.
+func (a *application) commitFile(ctx context.Context, client *cowstore.Client, stage func(*cowstore.Transaction) error) error {
+	result, err := client.Update(ctx, stage)
+	if err != nil {
+		return err
+	}
+	return a.printFile(result.Files[0])
+}
+
+func (a *application) printFile(info cowstore.FileInfo) error {
+	description := string(info.Type)
+	if info.Type == cowstore.TypeFile {
+		description = units.FormatSize(info.Size)
+	}
+	return a.printMessage(info, "%s: version %d, %s", info.Path, info.Version, description)
+}
+
+// openStdin returns a reader of stdin whose blocked reads return when ctx ends.
+func (a *application) openStdin(ctx context.Context) io.ReadCloser {
+	reader, writer := io.Pipe()
+	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
+	go func() {
+		_, err := io.Copy(writer, a.stdin)
+		writer.CloseWithError(err)
+	}()
+	return reader
+}

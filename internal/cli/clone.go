@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+type cloneOptions struct {
+	preconditionFlags
+	recursive bool
+	version   cowstore.Version
+}
+
+func newCloneCommand(app *application) *cobra.Command {
+	var options cloneOptions
+	command := &cobra.Command{
+		Use:   "clone SOURCE PATH",
+		Short: "Copy a file or a directory without copying its data",
+		Long: `Copy a file or a directory without copying its data.
+With -r, PATH must be absent and becomes a copy of the directory as it was at one moment.`,
+		Args: cobra.ExactArgs(2),
+		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
+			source, path := arguments[0], arguments[1]
+			if options.recursive {
+				if info, err := client.StatVersion(ctx, source, options.version); err != nil {
+					return err
+				} else if info.Type == cowstore.TypeDirectory {
+					return app.cloneDirectory(ctx, client, source, path, options)
+				}
+			}
+			return app.commitFile(ctx, client, func(transaction *cowstore.Transaction) error {
+				return transaction.Copy(source, path, options.buildOption(), cowstore.SourceVersion(options.version))
+			})
+		}),
+	}
+	options.register(command)
+	registerRecursiveFlag(command, &options.recursive, "clone a directory tree")
+	command.Flags().Var((*versionFlag)(&options.version), "version", "clone this version of SOURCE instead of the current one")
+	return command
+}
+
+func (a *application) cloneDirectory(ctx context.Context, client *cowstore.Client, source, path string, options cloneOptions) error {
+	if options != (cloneOptions{recursive: true}) {
+		return newUsageError("%q is a directory, and --version, --if-version and --force apply only to files", source)
+	}
+	info, err := client.CloneDirectory(ctx, source, path)
+	if err != nil {
+		return err
+	}
+	return a.printFile(info)
+}

@@ -1,0 +1,72 @@
+package cli
+
+import (
+	"context"
+	"math"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/transfer"
+)
+
+type getOptions struct {
+	recursive bool
+	version   cowstore.Version
+	selection cowstore.Range
+}
+
+func newGetCommand(app *application) *cobra.Command {
+	var options getOptions
+	command := &cobra.Command{
+		Use:   "get PATH LOCAL",
+		Short: "Download a file or a directory, or write a file to stdout (-)",
+		Long: `Download a file or a directory, or write a file to stdout (-).
+A file appears under its final name only once it is complete.
+With -r, LOCAL is the copy itself, and running the command again skips identical files.`,
+		Example: "  cowstore get /show/shot/scene.usd scene.usd\n  cowstore get /show/shot/scene.usd - --length 4KiB",
+		Args:    cobra.ExactArgs(2),
+		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
+			path, local := arguments[0], arguments[1]
+			switch {
+			case local == "":
+				return newUsageError("LOCAL is empty")
+			case local == streamArgument && (options.recursive || app.jsonOutput):
+				return newUsageError("stdout (-) cannot be the destination with -r or --json")
+			case !options.recursive:
+				return app.getFile(ctx, client, path, local, options)
+			}
+			return app.transferTree(client, func(copier *transfer.Copier) (transfer.Summary, error) {
+				return copier.GetTree(ctx, path, local)
+			})
+		}),
+	}
+	registerRecursiveFlag(command, &options.recursive, "download a directory tree")
+	command.Flags().Var((*versionFlag)(&options.version), "version", "read this version instead of the current one")
+	command.Flags().Var((*sizeFlag)(&options.selection.Offset), "offset", "start at this byte")
+	command.Flags().Var((*sizeFlag)(&options.selection.Length), "length", "read at most this many bytes (default: to the end)")
+	options.selection.Length = math.MaxInt64
+	for _, name := range []string{"version", "offset", "length"} {
+		command.MarkFlagsMutuallyExclusive("recursive", name)
+	}
+	return command
+}
+
+func (a *application) getFile(ctx context.Context, client *cowstore.Client, path, local string, options getOptions) error {
+	reader, err := client.OpenVersion(ctx, path, options.version)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	copier, stopProgress := a.startTransfer(client)
+	if local == streamArgument {
+		defer stopProgress()
+		return copier.GetStream(reader, options.selection, a.stdout)
+	}
+	err = copier.GetFile(reader, options.selection, local)
+	stopProgress()
+	if err != nil {
+		return err
+	}
+	return a.printFile(reader.Info())
+}

@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/transfer"
+)
+
+func newPutCommand(app *application) *cobra.Command {
+	var precondition preconditionFlags
+	var recursive bool
+	command := &cobra.Command{
+		Use:   "put LOCAL PATH",
+		Short: "Upload a file, a directory or stdin (-)",
+		Long: `Upload a file, a directory or stdin (-).
+PATH must be absent unless --if-version or --force is given; then only the blocks that differ are uploaded.
+With -r, PATH is the copy itself, and running the command again skips identical files.`,
+		Example: "  cowstore put scene.usd /show/shot/scene.usd\n  cowstore put -r ./shot /show/shot",
+		Args:    cobra.ExactArgs(2),
+		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
+			local, path := arguments[0], arguments[1]
+			if !recursive {
+				return app.putFile(ctx, client, local, path, precondition.buildOption())
+			}
+			if local == streamArgument {
+				return newUsageError("-r cannot read a directory from stdin")
+			}
+			return app.transferTree(client, func(copier *transfer.Copier) (transfer.Summary, error) {
+				return copier.PutTree(ctx, local, path, precondition.force)
+			})
+		}),
+	}
+	precondition.register(command)
+	registerRecursiveFlag(command, &recursive, "upload a directory tree")
+	command.MarkFlagsMutuallyExclusive("recursive", "if-version")
+	return command
+}
+
+func (a *application) putFile(ctx context.Context, client *cowstore.Client, local, path string, precondition cowstore.OperationOption) (err error) {
+	if strings.HasSuffix(path, "/") {
+		return newUsageError("PATH %q ends with /; name the file itself", path)
+	}
+	var info cowstore.FileInfo
+	copier, stopProgress := a.startTransfer(client)
+	if local == streamArgument {
+		info, err = copier.PutStream(ctx, a.openStdin(ctx), path, precondition)
+	} else {
+		info, err = copier.PutFile(ctx, local, path, precondition)
+	}
+	stopProgress()
+	if err != nil {
+		return err
+	}
+	return a.printFile(info)
+}
