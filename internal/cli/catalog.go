@@ -3,5 +3,7 @@ package cli
 import "github.com/spf13/cobra"
 
 func newCatalogCommand(app *application) *cobra.Command {
-	return newGroupCommand("catalog", "Run and manage catalog replicas")
+	return newGroupCommand("catalog", "Run and manage catalog replicas",
+		newCatalogRunCommand(app),
+	)
 }

@@ -67,6 +67,10 @@ func newRootCommand(app *application) *cobra.Command {
 		newResolveCommand(app),
 	)
 	addCommandSection(root, "Cluster commands:",
+		newDemoCommand(app),
+		newDevCommand(app),
+		newInitCommand(app),
+		newBlockServerCommand(app),
 		newStatusCommand(app),
 		newVerifyCommand(app),
 		newGCCommand(app),

@@ -1,0 +1,142 @@
+package cli
+
+import (
+	"cmp"
+	"errors"
+	"net"
+	"path/filepath"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/provision"
+	"github.com/timbrel-animation/cowstore/internal/units"
+)
+
+// registerDirectoryFlag adds the required --dir to a command and its subcommands.
+func registerDirectoryFlag(command *cobra.Command, directory *string) {
+	command.PersistentFlags().Func("dir", "the cluster's `DIRECTORY` (required)", func(text string) (err error) {
+		if text == "" {
+			return errors.New("the directory name is empty")
+		}
+		*directory, err = filepath.Abs(text)
+		return err
+	})
+	_ = command.MarkPersistentFlagRequired("dir")
+}
+
+// registerCreationFlags adds the flags that `init` and `dev up` share.
+func registerCreationFlags(command *cobra.Command, assignments *[]string, insecure *bool) {
+	command.Flags().StringArrayVar(assignments, "set", nil, "an initial setting, as `NAME=VALUE` (repeatable)")
+	command.Flags().BoolVar(insecure, "insecure", false, "turn off TLS and authentication for the whole cluster")
+}
+
+func newInitCommand(app *application) *cobra.Command {
+	var directory string
+	var options provision.ClusterOptions
+	command := &cobra.Command{
+		Use:   "init --dir DIRECTORY --catalog NAME=HOST:PORT...",
+		Short: "Create a cluster for real machines, or the configuration of a new node",
+		Long: `Create a cluster for real machines in DIRECTORY:
+
+  authority.toml  the CA key, needed only to add nodes and users; keep it off the servers
+  admin.toml      the administrator's configuration
+  NAME/           for each catalog replica, its node.toml and its bootstrapped data directory
+
+Move each NAME/ to its machine and run ` + "`cowstore catalog run --config NAME/node.toml`" + ` there.
+Then add block servers with ` + "`cowstore init block-server`.",
+		Example: "  cowstore init --dir studio --catalog c1=10.0.0.1:7400 --catalog c2=10.0.0.2:7400 --catalog c3=10.0.0.3:7400",
+		Args:    cobra.NoArgs,
+		RunE:    func(*cobra.Command, []string) error { return app.createCluster(directory, options) },
+	}
+	registerDirectoryFlag(command, &directory)
+	registerCreationFlags(command, &options.Settings, &options.Insecure)
+	command.Flags().Func("catalog", "a catalog replica, as `NAME=HOST:PORT` (repeatable; use 3 or 5)", func(text string) error {
+		name, address, isValid := strings.Cut(text, "=")
+		if !isValid {
+			return errors.New("expected NAME=HOST:PORT")
+		}
+		options.Catalogs = append(options.Catalogs, provision.NodeOptions{Name: name, Address: address})
+		return nil
+	})
+	_ = command.MarkFlagRequired("catalog")
+	command.AddCommand(newInitBlockServerCommand(app, &directory), newInitCatalogCommand(app, &directory))
+	return command
+}
+
+func (a *application) createCluster(directory string, options provision.ClusterOptions) error {
+	authority, err := provision.CreateCluster(directory, options)
+	if err != nil {
+		return err
+	}
+	// The replicas will run on other machines, where this one's restart markers are of no use.
+	if err := authority.RemoveMarkers(); err != nil {
+		return err
+	}
+	adminPath := filepath.Join(directory, provision.AdminFileName)
+	nodePaths := map[string]string{}
+	rows := [][]string{{"Cluster ID:", authority.ClusterID}, {"Administrator:", adminPath}}
+	for _, member := range authority.Members {
+		nodePaths[member.Name] = provision.GetNodeConfigPath(directory, member.Name)
+		rows = append(rows, []string{"Catalog replica:", nodePaths[member.Name]})
+	}
+	return a.printTable(map[string]any{"cluster_id": authority.ClusterID, "admin_config": adminPath, "node_configs": nodePaths}, rows)
+}
+
+func newInitCatalogCommand(app *application, directory *string) *cobra.Command {
+	command := newInitNodeCommand(app, directory, (*provision.Authority).AddCatalog)
+	command.Use = "catalog NAME --address HOST:PORT"
+	command.Short = "Write the configuration of a catalog replica that `cowstore catalog add` then adds"
+	return command
+}
+
+func newInitBlockServerCommand(app *application, directory *string) *cobra.Command {
+	var server config.BlockServer
+	command := newInitNodeCommand(app, directory, func(authority *provision.Authority, options provision.NodeOptions) error {
+		// Servers on one host share a failure domain by default, so that a block's copies never share a machine.
+		host, _, _ := net.SplitHostPort(options.Address)
+		server.Machine = cmp.Or(server.Machine, host, options.Name)
+		return authority.AddBlockServer(options, server)
+	})
+	command.Use = "block-server NAME --address HOST:PORT --store DIRECTORY..."
+	command.Short = "Write the configuration of a block server, which joins the cluster when it starts"
+	command.Example = "  cowstore init block-server b1 --dir studio --address 10.0.1.1:7410 --rack r1 --store /srv/disk1 --store /srv/disk2"
+	flags := command.Flags()
+	flags.StringVar(&server.Machine, "machine", "", "`NAME` of the machine (default: the host of --address)")
+	flags.StringVar(&server.Rack, "rack", "", "`NAME` of the rack")
+	flags.Var((*sizeFlag)(&server.CacheSize), "cache-size", "memory for caches")
+	flags.Func("store", "one disk, as `DIRECTORY[=CAPACITY]` on the server (repeatable)", func(text string) error {
+		storeDirectory, capacityText, _ := strings.Cut(text, "=")
+		capacity, err := units.ParseSize(cmp.Or(capacityText, "0"))
+		server.Stores = append(server.Stores, config.Store{Directory: storeDirectory, Capacity: config.Size(capacity)})
+		return err
+	})
+	_ = command.MarkFlagRequired("store")
+	return command
+}
+
+func newInitNodeCommand(app *application, directory *string, addNode func(*provision.Authority, provision.NodeOptions) error) *cobra.Command {
+	var options provision.NodeOptions
+	command := &cobra.Command{
+		Args: cobra.ExactArgs(1),
+		RunE: func(_ *cobra.Command, arguments []string) error {
+			options.Name = arguments[0]
+			authority, err := provision.Open(*directory)
+			if err != nil {
+				return err
+			}
+			if err := addNode(authority, options); err != nil {
+				return err
+			}
+			path := provision.GetNodeConfigPath(*directory, options.Name)
+			return app.printMessage(map[string]string{"name": options.Name, "config": path}, "%s", path)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.Address, "address", "", "`HOST:PORT` at which clients and other nodes reach it (required)")
+	flags.StringVar(&options.ListenAddress, "listen-address", "", "`[HOST]:PORT` to listen on (default: --address)")
+	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "`HOST:PORT` of the HTTP endpoint for metrics")
+	_ = command.MarkFlagRequired("address")
+	return command
+}

@@ -1,0 +1,77 @@
+package devcluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"syscall"
+
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+// OpenConnection returns a connection with the administrator's identity.
+func (c *Cluster) OpenConnection() (*connection.Connection, error) {
+	configuration, err := config.LoadClient(c.AdminConfigPath())
+	if err != nil {
+		return nil, err
+	}
+	return connection.Open(configuration, requestTimeout)
+}
+
+// GetStatus returns the cluster's status, as connection.Connection.GetStatus does.
+func (c *Cluster) GetStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
+	admin, err := c.OpenConnection()
+	if err != nil {
+		return nil, err
+	}
+	defer admin.Close()
+	return admin.GetStatus(ctx)
+}
+
+// WaitForStatus returns the first status that satisfies condition, or an error when ctx ends.
+func (c *Cluster) WaitForStatus(ctx context.Context, condition func(*protocol.ClusterStatus) bool) (*protocol.ClusterStatus, error) {
+	var lastStatus *protocol.ClusterStatus
+	for {
+		status, err := c.GetStatus(ctx)
+		if err == nil && condition(status) {
+			return status, nil
+		}
+		if status != nil {
+			lastStatus = status
+		}
+		if err := sched.Sleep(ctx, sched.System, statusPollInterval); err != nil {
+			return nil, fmt.Errorf("wait for the cluster, whose last status was {%v}: %w", lastStatus, err)
+		}
+	}
+}
+
+// MeasureStores returns the bytes that the file system has allocated to the block servers' data directories.
+func (c *Cluster) MeasureStores() (int64, error) {
+	nodes, err := c.ListNodes()
+	if err != nil {
+		return 0, err
+	}
+	var allocatedBytes int64
+	addFile := func(_ string, info fs.FileInfo, err error) error {
+		if err == nil {
+			allocatedBytes += info.Sys().(*syscall.Stat_t).Blocks * 512
+		} else if errors.Is(err, fs.ErrNotExist) {
+			// A running server deletes files during the walk.
+			return nil
+		}
+		return err
+	}
+	for _, node := range nodes {
+		if node.Role == RoleBlockServer {
+			if err := filepath.Walk(node.DataDirectory, addFile); err != nil {
+				return 0, err
+			}
+		}
+	}
+	return allocatedBytes, nil
+}

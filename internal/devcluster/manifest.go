@@ -1,0 +1,89 @@
+package devcluster
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"path/filepath"
+
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/provision"
+)
+
+const manifestFileName = "dev.toml"
+
+// Nodes listen below Linux's range of ephemeral ports, so that no outgoing connection takes a stopped node's port.
+const (
+	firstPort       = 10000
+	endPort         = 32768
+	maxPortAttempts = 1000
+)
+
+// manifest is the content of dev.toml.
+type manifest struct {
+	FormatVersion int `toml:"format_version"`
+	Options
+	Nodes []Node `toml:"nodes"`
+}
+
+func loadManifest(directory string) (*manifest, error) {
+	content := new(manifest)
+	return content, config.Load(filepath.Join(directory, manifestFileName), content)
+}
+
+func (m *manifest) save(directory string) error {
+	return config.Save(filepath.Join(directory, manifestFileName), m)
+}
+
+// Validate implements config.Document.
+func (m *manifest) Validate() error { return m.validate() }
+
+// allocateNode appends a node with the next name of its role and two free ports.
+func (m *manifest) allocateNode(role string) (provision.NodeOptions, error) {
+	number := 1
+	assigned := map[string]bool{}
+	for _, node := range m.Nodes {
+		assigned[node.Address], assigned[node.MetricsAddress] = true, true
+		if node.Role == role {
+			number++
+		}
+	}
+	node := Node{Name: fmt.Sprintf("%s-%d", role, number), Role: role}
+	for _, address := range []*string{&node.Address, &node.MetricsAddress} {
+		var err error
+		if *address, err = findFreeAddress(assigned); err != nil {
+			return provision.NodeOptions{}, err
+		}
+		assigned[*address] = true
+	}
+	m.Nodes = append(m.Nodes, node)
+	return provision.NodeOptions{Name: node.Name, Address: node.Address, MetricsAddress: node.MetricsAddress}, nil
+}
+
+// addBlockServer appends a block server that is its own failure domain, writes its configuration and returns its name.
+func (m *manifest) addBlockServer(authority *provision.Authority) (string, error) {
+	options, err := m.allocateNode(RoleBlockServer)
+	if err != nil {
+		return "", err
+	}
+	return options.Name, authority.AddBlockServer(options, config.BlockServer{
+		Machine: options.Name,
+		Stores:  []config.Store{{Directory: provision.DataDirectoryName, Capacity: config.Size(m.Capacity)}},
+	})
+}
+
+func findFreeAddress(assigned map[string]bool) (string, error) {
+	var lastErr error
+	for range maxPortAttempts {
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(endPort-firstPort))
+		if assigned[address] {
+			continue
+		}
+		listener, err := net.Listen("tcp", address)
+		if err == nil {
+			return address, listener.Close()
+		}
+		lastErr = err
+	}
+	return "", fmt.Errorf("find a free loopback port from %d to %d: %w", firstPort, endPort-1, lastErr)
+}

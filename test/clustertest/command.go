@@ -1,0 +1,79 @@
+// Package clustertest runs the cowstore binary and clusters of real processes for tests.
+package clustertest
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// Timeout bounds a command or a wait. It is long, so that only a hang reaches it on a loaded machine.
+const Timeout = 3 * time.Minute
+
+// Executable is the path of the binary that Main built.
+var Executable string
+
+// Main builds the cowstore binary, runs the tests and removes the binary. Call it from TestMain.
+func Main(m *testing.M) {
+	exitCode, err := buildAndRun(m)
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	os.Exit(exitCode)
+}
+
+func buildAndRun(m *testing.M) (exitCode int, err error) {
+	directory, err := os.MkdirTemp("", "cowstore-test-")
+	if err != nil {
+		return 1, err
+	}
+	defer os.RemoveAll(directory)
+	Executable = filepath.Join(directory, "cowstore")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", Executable, "github.com/timbrel-animation/cowstore/cmd/cowstore")
+	build.Env = append(os.Environ(), "CGO_ENABLED=0")
+	if output, err := build.CombinedOutput(); err != nil {
+		return 1, fmt.Errorf("build cowstore: %w\n%s", err, output)
+	}
+	return m.Run(), nil
+}
+
+// Result is the outcome of one command.
+type Result struct {
+	ExitCode       int
+	Stdout, Stderr string
+}
+
+// NewCommand returns a cowstore command that has no configuration, and is killed at Timeout or at the end of the test.
+func NewCommand(t testing.TB, arguments ...string) *exec.Cmd {
+	ctx, cancel := context.WithTimeout(context.Background(), Timeout)
+	t.Cleanup(cancel)
+	command := exec.CommandContext(ctx, Executable, arguments...)
+	command.Env = append(os.Environ(), "COWSTORE_CONFIG=")
+	return command
+}
+
+// RunCommand runs command to its end. A nonzero exit code does not fail the test.
+func RunCommand(t testing.TB, command *exec.Cmd) Result {
+	t.Helper()
+	var stdout, stderr strings.Builder
+	command.Stdout, command.Stderr = &stdout, &stderr
+	if err := command.Run(); err != nil {
+		require.ErrorAs(t, err, new(*exec.ExitError))
+	}
+	return Result{command.ProcessState.ExitCode(), stdout.String(), stderr.String()}
+}
+
+// RequireExitCode runs command, and fails the test unless it exits with expected.
+func RequireExitCode(t testing.TB, expected int, command *exec.Cmd) Result {
+	t.Helper()
+	result := RunCommand(t, command)
+	require.Equal(t, expected, result.ExitCode, "cowstore %q\n%s", command.Args[1:], result.Stderr)
+	return result
+}
