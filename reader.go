@@ -2,6 +2,7 @@ package cowstore
 
 import (
 	"context"
+	"errors"
 	"io"
 	"iter"
 	"sync/atomic"
@@ -78,7 +79,7 @@ func (r *Reader) ReadAt(p []byte, offset int64) (int, error) {
 func (r *Reader) Read(p []byte) (int, error) {
 	count, err := r.ReadAt(p, r.offset)
 	r.offset += int64(count)
-	if err == io.EOF && (count > 0 || len(p) == 0) {
+	if errors.Is(err, io.EOF) && (count > 0 || len(p) == 0) {
 		return count, nil
 	}
 	return count, err

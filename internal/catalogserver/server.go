@@ -86,6 +86,7 @@ func New(options Options) *Server {
 		TokenKey:              options.TokenKey,
 		GetWritablePartitions: server.Placement.GetWritablePartitions,
 		GateCommit:            server.turns.GateCommit,
+		IsContended:           func(path string) bool { return server.Combiner.IsContended(path) },
 	})
 	server.Collector = coordinator.NewService(coordinator.Options{
 		Scheduler:        scheduler,
