@@ -1,4 +1,6 @@
 export CGO_ENABLED := 0
+# Property tests draw the same cases in every run. RAPID_SEED=0 draws new ones.
+export RAPID_SEED ?= 1
 TOOL := go tool -modfile=tools/go.mod
 
 .PHONY: build test lint generate
