@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/zeebo/blake3"
+	"lukechampine.com/blake3"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -87,7 +87,7 @@ func (s *Store) ListRows(partition block.PartitionID, filter RowFilter, after bl
 // ComputeDigest hashes the keys of the rows, missing or not, that the returned replica's sweep state covers. Puts do
 // not change it, so replicas that agree have equal digests at equal swept cycles.
 func (s *Store) ComputeDigest(partition block.PartitionID) (replica Replica, digest block.Digest, err error) {
-	hasher := blake3.New()
+	hasher := blake3.New(32, nil)
 	err = s.runOperation(func() error {
 		return s.readSnapshot(partition, func(snapshot Replica, cursor *index.Cursor) {
 			replica = snapshot
