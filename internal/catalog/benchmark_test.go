@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -9,29 +10,64 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
-// The benchmarks run the service and the state machine on disk, without consensus, one command per Pebble batch.
+// newBenchmarkClient runs the service and the state machine on disk, without consensus.
 func newBenchmarkClient(b *testing.B) *client {
 	b.ReportAllocs()
 	return openFixture(b, state.Options{FS: vfs.Default, Directory: b.TempDir()}).newClient("alice")
 }
 
-// BenchmarkCommit patches random files among 10,000 in strict mode.
+// BenchmarkCommit patches 10,000 files in strict mode, in random order, and purges the superseded versions with an epoch
+// every 3,200 commits. Its metrics are the state machine's time, which bounds the catalog's commit rate.
 func BenchmarkCommit(b *testing.B) {
-	alice := newBenchmarkClient(b)
-	alice.createFiles("/show/shot", 10_000)
-	files := alice.listPages(alice.ListDirectory, "/show/shot")
-	for b.Loop() {
-		index := rand.N(len(files))
-		result, err := alice.Commit(alice.ctx, alice.newCommit(newPatch(files[index].Path, files[index], 1)))
-		if err != nil {
-			b.Fatal(err)
-		}
-		files[index] = result.Files[0]
+	for _, batchSize := range []int{1, 64} {
+		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
+			alice := newBenchmarkClient(b)
+			alice.createFiles("/show/shot", 10_000)
+			files := alice.listPages(alice.ListDirectory, "/show/shot")
+			rand.Shuffle(len(files), func(i, j int) { files[i], files[j] = files[j], files[i] })
+			var commands [][]byte
+			var receivedTransactions []uint64
+			var commitTime, backgroundTime time.Duration
+			version := query(alice.fixture, lastID.Get)
+			for commitCount := 1; b.Loop(); commitCount++ {
+				file := files[commitCount%len(files)]
+				request := alice.newCommit(newPatch(file.Path, file, 1))
+				command, err := commitCommand.Encode(&catalogpb.Commit{Caller: alice.newCaller(alice.ctx), Request: request})
+				require.NoError(b, err)
+				commands, receivedTransactions = append(commands, command), append(receivedTransactions, request.Attempt.Transaction)
+				version++
+				file.Version = version
+				if len(commands) == batchSize {
+					commitTime += measureDuration(func() {
+						index, _ := alice.machine.GetApplied()
+						alice.machine.Apply(index+1, commands, nil)
+					})
+					commands = nil
+				}
+				if commitCount%3200 == 0 {
+					require.Equal(b, version, alice.lookupFile(file.Path, 0).Version)
+					backgroundTime += measureDuration(func() {
+						alice.advanceEpochs(1)
+						alice.renewLease(&protocol.RenewLeaseRequest{ReceivedTransactions: receivedTransactions})
+					})
+					receivedTransactions = nil
+				}
+			}
+			b.ReportMetric(float64(commitTime)/float64(b.N), "commit-ns/op")
+			b.ReportMetric(float64(backgroundTime)/float64(b.N), "background-ns/op")
+		})
 	}
+}
+
+func measureDuration(run func()) time.Duration {
+	start := time.Now()
+	run()
+	return time.Since(start)
 }
 
 func BenchmarkLookup(b *testing.B) {
@@ -87,11 +123,11 @@ func BenchmarkPurgeDirectory(b *testing.B) {
 	require.NoError(b, alice.advanceEpoch(alice.ctx, query(alice.fixture, GetEpoch)))
 	b.ResetTimer()
 	var milliseconds []float64
-	for hasMore := true; hasMore; {
-		start := time.Now()
-		response, err := runTasksCommand.Propose(alice.ctx, alice.options.Database, &protocol.Empty{})
-		require.NoError(b, err)
-		milliseconds, hasMore = append(milliseconds, time.Since(start).Seconds()*1000), response.HasMore
+	for query(alice.fixture, hasDueTasks) {
+		milliseconds = append(milliseconds, 1000*measureDuration(func() {
+			_, err := runTasksCommand.Propose(alice.ctx, alice.options.Database, &protocol.Empty{})
+			require.NoError(b, err)
+		}).Seconds())
 	}
 	b.StopTimer()
 	alice.requireEmptyNamespace()

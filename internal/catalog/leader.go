@@ -59,17 +59,29 @@ func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
 	return err
 }
 
-// runDueTasks proposes one batch at a time until no task is due. Commits interleave with the batches.
+// runDueTasks proposes rounds of batches until no task is due. A round has one batch, plus one for each batchRowCount
+// commits of the previous round: purging outpaces any number of writers, and under light load a commit waits for at
+// most one batch.
 func (s *Service) runDueTasks(ctx context.Context) error {
-	var hasMore bool
-	s.readLocal(func(reader state.Reader) { hasMore = hasDueTasks(reader) })
-	for hasMore && ctx.Err() == nil {
-		response, err := runTasksCommand.Propose(ctx, s.options.Database, &protocol.Empty{})
-		if err != nil {
+	for batchCount := uint64(1); ctx.Err() == nil; {
+		var isDue bool
+		s.readLocal(func(reader state.Reader) { isDue = hasDueTasks(reader) })
+		if !isDue {
+			break
+		}
+		previousCommitCount := s.counters.commits.Load()
+		group := sched.NewGroup(s.options.Scheduler, 0)
+		for range batchCount {
+			group.Go(func() error {
+				response, err := runTasksCommand.Propose(ctx, s.options.Database, &protocol.Empty{})
+				s.counters.taskRows.Add(response.GetRowCount())
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
 			return err
 		}
-		s.counters.taskRows.Add(response.RowCount)
-		hasMore = response.HasMore
+		batchCount = 1 + (s.counters.commits.Load()-previousCommitCount)/batchRowCount
 	}
 	return nil
 }

@@ -80,11 +80,12 @@ func (l *lease) hasClosed(transactions ...uint64) bool {
 // closeTransactions never fails, because its callers have already committed. A lease whose set outgrows the limit ends
 // instead, since every commit rewrites the set.
 func (l *lease) closeTransactions(transactions ...uint64) {
-	closed := decodeClosedSet(l.Lease)
+	ranges := slices.Clip(decodeClosedSet(l.Lease).Ranges())
 	for _, transaction := range transactions {
-		closed.Add(block.TransactionID(transaction), block.TransactionID(transaction)+1)
+		ranges = append(ranges, frontier.Range{First: block.TransactionID(transaction), End: block.TransactionID(transaction) + 1})
 		l.HighestUsedTransaction = max(l.HighestUsedTransaction, transaction)
 	}
+	closed := frontier.NewSet(ranges...)
 	l.Closed = closed.Encode()
 	if err := limits.Check("number of open transactions", len(closed.Ranges())-1, limits.MaxOpenTransactionsPerLease); err != nil {
 		l.EndReason = err.Error()
@@ -125,7 +126,7 @@ func countLeaseEpochs(reader state.Reader) uint64 {
 
 func applyOpenLease(tx *state.Tx, caller *catalogpb.Caller) (*protocol.LeaseGrant, error) {
 	opened := &lease{
-		Lease: &catalogpb.Lease{User: caller.User, ObservedEpoch: GetEpoch(tx), Closed: new(frontier.Set).Encode()},
+		Lease: &catalogpb.Lease{User: caller.User, ObservedEpoch: GetEpoch(tx)},
 		id:    block.LeaseID(lastLease.Increment(tx)),
 	}
 	opened.extend(tx)
@@ -154,19 +155,16 @@ func expireLease(tx *state.Tx, id block.LeaseID) {
 // GetFrontier returns the closed transactions: all those of issued leases, except the open ones of live leases.
 // It scans the live leases.
 func GetFrontier(reader state.Reader) frontier.Set {
-	var closed frontier.Set
+	var ranges []frontier.Range
 	next, _ := block.LeaseID(1).Transactions()
 	for key, row := range liveLeases.Scan(reader, nil, nil) {
 		first, end := block.LeaseID(key.Uint64(0)).Transactions()
-		closed.Add(next, first)
-		for _, closedRange := range decodeClosedSet(row).Ranges() {
-			closed.Add(closedRange.First, closedRange.End)
-		}
+		ranges = append(ranges, frontier.Range{First: next, End: first})
+		ranges = append(ranges, decodeClosedSet(row).Ranges()...)
 		next = end
 	}
 	_, end := block.LeaseID(lastLease.Get(reader)).Transactions()
-	closed.Add(next, end)
-	return closed
+	return frontier.NewSet(append(ranges, frontier.Range{First: next, End: end})...)
 }
 
 // isTransactionClosed reports whether GetFrontier contains transaction.
@@ -177,10 +175,10 @@ func isTransactionClosed(reader state.Reader, transaction block.TransactionID) b
 	return isLeaseIssued(reader, transaction.Lease())
 }
 
-func decodeClosedSet(row *catalogpb.Lease) *frontier.Set {
+func decodeClosedSet(row *catalogpb.Lease) frontier.Set {
 	closed, err := frontier.Decode(row.Closed)
 	if err != nil {
 		panic(fmt.Sprintf("decode the closed transactions of a lease of user %q: %v", row.User, err))
 	}
-	return &closed
+	return closed
 }

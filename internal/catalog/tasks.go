@@ -42,7 +42,7 @@ func applyRunTasks(tx *state.Tx, _ *protocol.Empty) (*catalogpb.RunTasksResponse
 	for _, q := range listQueues(tx) {
 		q.drain(tx, q.limit, batch.runTask)
 	}
-	return &catalogpb.RunTasksResponse{RowCount: uint64(batch.rowCount), HasMore: batch.isFull() || hasDueTasks(tx)}, nil
+	return &catalogpb.RunTasksResponse{RowCount: uint64(batch.rowCount)}, nil
 }
 
 // taskBatch is the work of one RunTasks command.

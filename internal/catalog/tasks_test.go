@@ -105,13 +105,12 @@ func TestLargeDeleteAndExpiryRunInBoundedBatches(t *testing.T) {
 	}
 	require.Len(t, listAlerts(), 1)
 
-	for hasMore := true; hasMore; {
+	for query(f, hasDueTasks) {
 		versionCount := countRows(f, versions)
 		response, err := runTasksCommand.Propose(t.Context(), f.options.Database, &protocol.Empty{})
 		require.NoError(t, err)
 		require.LessOrEqual(t, versionCount-countRows(f, versions), batchRowCount)
 		require.LessOrEqual(t, int(response.RowCount), batchRowCount)
-		hasMore = response.HasMore
 	}
 	f.requireEmptyNamespace()
 	require.Empty(t, listAlerts())

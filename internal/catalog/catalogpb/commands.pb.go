@@ -944,7 +944,6 @@ func (x *AdvanceEpoch) GetOrphanedClones() []uint64 {
 type RunTasksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RowCount      uint64                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
-	HasMore       bool                   `protobuf:"varint,2,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -984,13 +983,6 @@ func (x *RunTasksResponse) GetRowCount() uint64 {
 		return x.RowCount
 	}
 	return 0
-}
-
-func (x *RunTasksResponse) GetHasMore() bool {
-	if x != nil {
-		return x.HasMore
-	}
-	return false
 }
 
 var File_internal_catalog_catalogpb_commands_proto protoreflect.FileDescriptor
@@ -1056,10 +1048,9 @@ const file_internal_catalog_catalogpb_commands_proto_rawDesc = "" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x124\n" +
 	"\x16minimum_observed_epoch\x18\x02 \x01(\x04R\x14minimumObservedEpoch\x12'\n" +
 	"\x0fexpiring_leases\x18\x03 \x03(\x04R\x0eexpiringLeases\x12'\n" +
-	"\x0forphaned_clones\x18\x04 \x03(\x04R\x0eorphanedClones\"J\n" +
+	"\x0forphaned_clones\x18\x04 \x03(\x04R\x0eorphanedClones\"/\n" +
 	"\x10RunTasksResponse\x12\x1b\n" +
-	"\trow_count\x18\x01 \x01(\x04R\browCount\x12\x19\n" +
-	"\bhas_more\x18\x02 \x01(\bR\ahasMoreBBZ@github.com/timbrel-animation/cowstore/internal/catalog/catalogpbb\x06proto3"
+	"\trow_count\x18\x01 \x01(\x04R\browCountBBZ@github.com/timbrel-animation/cowstore/internal/catalog/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_catalogpb_commands_proto_rawDescOnce sync.Once
