@@ -5,5 +5,9 @@ import "github.com/spf13/cobra"
 func newCatalogCommand(app *application) *cobra.Command {
 	return newGroupCommand("catalog", "Run and manage catalog replicas",
 		newCatalogRunCommand(app),
+		newCatalogListCommand(app),
+		newCatalogAddCommand(app),
+		newCatalogRemoveCommand(app),
+		newCatalogTrustDiskCommand(app),
 	)
 }
