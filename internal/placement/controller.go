@@ -44,7 +44,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 		gap := max(minPassGap, computeScanGap(scheduler.Now()-start))
 		for index := 0; index < len(proposals) && err == nil; index++ {
 			if err = proposals[index](ctx, s.options.Database); err == nil {
-				s.recordProgress()
+				s.changed.Notify()
 			}
 		}
 		if err != nil && ctx.Err() == nil {
@@ -68,14 +68,6 @@ func (s *Service) getNextPassTime(previousStart time.Duration) time.Duration {
 		return min(next, s.growthDeadline)
 	}
 	return next
-}
-
-// recordProgress notes that a proposal was committed, which shows that this leader is not stalled.
-func (s *Service) recordProgress() {
-	s.changed.Notify()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.detector.recordActivity(s.clusterMap.servers, s.options.Scheduler.Now())
 }
 
 // endTerm discards everything that heartbeats reported, which would be stale in a later term.

@@ -119,6 +119,9 @@ func (s *storeEntry) isRegistered() bool { return slices.Contains(s.server.store
 func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerHeartbeatRequest) {
 	s.statistics.HeartbeatCount++
 	now := s.options.Scheduler.Now()
+	if s.detector.isLeading {
+		s.detector.recordActivity(s.clusterMap.servers, now)
+	}
 	wasUp := s.detector.isUp(server, now)
 	if request.MapVersion == 0 {
 		s.clusterMap.clearReports(server)

@@ -36,7 +36,7 @@ func (d *failureDetector) getTimeout() time.Duration {
 	return missedHeartbeatLimit * max(d.interval, maxDefaultHeartbeatInterval)
 }
 
-// recordActivity notes that the controller runs. At the start of a term, and after a stall, it starts listening anew.
+// recordActivity notes that this leader is running. At the start of a term, and after a stall, it starts listening anew.
 func (d *failureDetector) recordActivity(servers []*serverEntry, now time.Duration) {
 	wasListening := d.isLeading && now-d.activityTime <= d.getTimeout()
 	d.activityTime = now
