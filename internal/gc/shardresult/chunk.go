@@ -60,21 +60,22 @@ type totals struct {
 // addChunk includes the chunk's identity in the checksum, so chunks of different attempts never form a result.
 func (t *totals) addChunk(chunk *gcpb.Chunk) {
 	cycle := chunk.Shard.GetCycle()
-	t.addNumbers(cycle.GetNumber(), cycle.GetNonce(), uint64(chunk.Shard.GetIndex()), chunk.Attempt, uint64(chunk.Index))
+	numbers := make([]byte, 0, 8*(5+2*len(chunk.Runs)))
+	numbers = appendNumbers(numbers, cycle.GetNumber(), cycle.GetNonce(), uint64(chunk.Shard.GetIndex()), chunk.Attempt, uint64(chunk.Index))
 	for _, run := range chunk.Runs {
-		t.addNumbers(uint64(run.Partition), uint64(run.KeyCount))
+		numbers = appendNumbers(numbers, uint64(run.Partition), uint64(run.KeyCount))
 		t.checksum = block.ExtendCRC(t.checksum, run.Keys)
 		t.keyCount += uint64(run.KeyCount)
 	}
+	t.checksum = block.ExtendCRC(t.checksum, numbers)
 	t.chunkCount++
 }
 
-func (t *totals) addNumbers(numbers ...uint64) {
-	encoded := make([]byte, 0, 8*len(numbers))
+func appendNumbers(output []byte, numbers ...uint64) []byte {
 	for _, number := range numbers {
-		encoded = binary.LittleEndian.AppendUint64(encoded, number)
+		output = binary.LittleEndian.AppendUint64(output, number)
 	}
-	t.checksum = block.ExtendCRC(t.checksum, encoded)
+	return output
 }
 
 // Verifier checks the chunks of one result, in order. The zero value expects the first chunk.

@@ -8,8 +8,11 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
 
-// runOverhead is an upper bound of a run's encoded size without its keys.
-const runOverhead = 24
+// Upper bounds of the encoded size of a run without its keys, and of one key.
+const (
+	runOverhead = 24
+	maxKeySize  = 25
+)
 
 // Encoder produces the chunks of one result. It buffers nothing between calls, and is unusable after an error.
 type Encoder struct {
@@ -28,10 +31,12 @@ type Encoder struct {
 func (e *Encoder) WriteKeys(ctx context.Context, keys []block.Key, coverage *Coverage) error {
 	for len(keys) > 0 || coverage != nil {
 		chunk := &gcpb.Chunk{Shard: e.Shard, Attempt: e.Attempt, Index: e.totals.chunkCount}
+		// With many partitions a run has only a few keys, so the runs of a chunk share one allocation.
+		unused := make([]byte, 0, min(e.MaxChunkSize+maxKeySize, len(keys)*maxKeySize))
 		for size := 0; len(keys) > 0 && size < e.MaxChunkSize; {
-			run := encodeRun(keys, e.MaxChunkSize-size)
+			run := encodeRun(unused, keys, e.MaxChunkSize-size)
 			chunk.Runs = append(chunk.Runs, run)
-			keys = keys[run.KeyCount:]
+			keys, unused = keys[run.KeyCount:], run.Keys[len(run.Keys):]
 			size += runOverhead + len(run.Keys)
 		}
 		e.totals.addChunk(chunk)

@@ -10,9 +10,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sorted"
 )
 
-// encodeRun encodes a non-empty prefix of keys: those of the first partition, up to about sizeLimit bytes.
-func encodeRun(keys []block.Key, sizeLimit int) *gcpb.Run {
-	run := &gcpb.Run{Partition: uint32(keys[0].Partition)}
+// encodeRun encodes a non-empty prefix of keys: those of the first partition, up to about sizeLimit bytes. It
+// appends to the empty slice output.
+func encodeRun(output []byte, keys []block.Key, sizeLimit int) *gcpb.Run {
+	run := &gcpb.Run{Partition: uint32(keys[0].Partition), Keys: output}
 	var previous block.Key
 	for _, key := range keys {
 		if key.Partition != keys[0].Partition || len(run.Keys) >= sizeLimit {
