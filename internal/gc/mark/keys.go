@@ -27,7 +27,7 @@ func (b *keyBuffer) takeSorted() []block.Key {
 	return keys
 }
 
-// sortByPartition is a radix sort. One comparison sort of all keys takes most of a mark's time (journal/gc-marking.md).
+// sortByPartition is a radix sort, which leaves only short runs to the comparison sort (journal/gc-marking.md).
 func (b *keyBuffer) sortByPartition() {
 	const digitMask = 1<<radixBits - 1
 	var usedBits block.PartitionID

@@ -34,10 +34,10 @@ func (s *sweeper) getReport() (dryRun *protocol.DryRunResult, failure string) {
 func (s *sweeper) followDirective(ctx context.Context) (hasProgress bool) {
 	directive := s.worker.directive.Load()
 	var err error
-	if dryRun, _ := s.getReport(); directive.DryRunCycle > dryRun.GetCycle() {
+	if dryRun, _ := s.getReport(); directive.DryRunCycle != dryRun.GetCycle() {
 		hasProgress, err = true, s.evaluateDryRun(ctx, directive.DryRunCycle)
 	}
-	if directive.ReleasedCycle > s.handledCycle && !directive.Paused {
+	if directive.ReleasedCycle != s.handledCycle && !directive.Paused {
 		hasProgress, err = true, errors.Join(err, s.sweepReleasedCycles(ctx, directive.ReleasedCycle))
 	}
 	if err != nil && ctx.Err() == nil {
