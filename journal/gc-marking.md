@@ -1,0 +1,51 @@
+# Marking families of many clones, and a billion references
+
+## Problem
+
+Two loads pull in different directions. The benchmark runs a cycle every 2 s over tens of thousands of versions in two
+families. A clone with 4 patched blocks has about 5 nodes of its own, 45 KB in all, so 30,000 versions are 1.3 GB of
+nodes and 35 million slots, nearly all of them duplicates. A full pass at the target size has billions of distinct
+references, and must reach 2 million a second per core in bounded memory.
+
+## Options
+
+| option | verdict |
+| --- | --- |
+| Fetch every node in every cycle | Not built: 1.3 GB and 150,000 reads every 2 s, by the arithmetic above |
+| The client's cache of whole nodes | Not built: it needs the same 1.3 GB, and a smaller LRU cache never hits when every cycle scans in one order |
+| Cache a node as its differences from another node at the same position | Chosen: 323 bytes per node by the cache's own accounting, so 48 MiB holds about 30,000 such clones |
+
+The differences also remove the duplicates before the sort. Each base remembers the slots that no live node has shared
+yet in this pass; after the first few clones there are none, and a leaf costs one step for each changed slot. The
+danger is a base that is itself dead, which must not be marked whole. A property test compares the result with a plain
+walk while versions are patched and deleted between cycles.
+
+Nodes are fetched 512 at a time, up to 64 in one request, with a method of the collector's own. The client's read path
+sends one request per block and retries for 30 s, which would make a cycle wait for a lost node.
+
+A shard's keys need not fit in memory. The worker sorts and sends them a million at a time, and the receiver merges the
+runs during the sweep. So a worker writes nothing to its own disk, and there is no external sort.
+
+## Measurements
+
+One core of an 8-core AMD EPYC VM shared with other work, with nodes served from memory. The load varied a lot, so
+only large differences mean anything. Each row adds to the one above.
+
+| change | distinct files, million references/s | 10,000 clones, first cycle | later cycles |
+| --- | --- | --- | --- |
+| one comparison sort; slots decoded before comparing | 1.7 | 0.91, 1.03 s | 0.11, 0.12 s |
+| radix sort by partition; slots compared as bytes | 1.9, 2.3 | 0.68 s | 0.13 s |
+| the runs of a chunk share one allocation | 2.5, 3.5, 3.9 | 0.52, 0.58, 1.02 s | 0.10, 0.11, 0.21 s |
+
+The two changes of the second row were timed together. Distinct files compare no slots, so their gain is the sort's.
+
+Wrong guess: that the sort was nearly all of the time for distinct files. It was replaced without a profile, and gained
+little. The profile taken afterwards had 56% of the mark in the encoder and 13% in the sort: with 150,000 partitions a
+run has about 7 keys, and each run grew a slice of its own.
+
+## Not measured
+
+A mark of a billion references, and marking from hard disks. The largest run was 4.2 million references per pass.
+
+A dirty family is always marked whole. When one family has more versions than the cache holds, the rest are fetched
+again in every cycle.
