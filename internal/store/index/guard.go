@@ -17,7 +17,7 @@ import (
 const (
 	retryDelay = 20 * time.Millisecond
 	// metadataRetryCount lets a metadata write outlast a compaction that fills the disk, fails and removes its output.
-	metadataRetryCount = 10
+	metadataRetryCount = 5
 )
 
 // IsNoSpace reports whether err says that the file system or the user's quota is full.

@@ -25,6 +25,8 @@ type HolePuncher interface {
 type Directory struct {
 	fs   vfs.FS
 	path string
+	// staging is the buffer of the current Writer. It is not pooled, because groups come in too many sizes.
+	staging []byte
 
 	mutex   sync.Mutex
 	readers map[ID]*sharedFile

@@ -4,12 +4,10 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/timbrel-animation/cowstore/internal/buffer"
 )
 
 // maxWriteSize bounds the staging buffer. It lets a 4 MiB block and its tree nodes go out in one write.
-const maxWriteSize = 5<<20 - PageSize
+const maxWriteSize = 4<<20 + 128<<10
 
 // Writer appends whole pages to a new segment. No page is written twice, so a torn write cannot damage earlier ones.
 type Writer struct {
@@ -18,7 +16,7 @@ type Writer struct {
 	isEntryDurable bool
 }
 
-// Create creates an empty segment.
+// Create creates an empty segment. Only one Writer of a Directory may be in use at a time.
 func (d *Directory) Create(id ID) (*Writer, error) {
 	file, err := d.fs.Create(d.getPath(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -34,10 +32,7 @@ func (w *Writer) Append(parts [][]byte) error {
 	for _, part := range parts {
 		length += int64(len(part))
 	}
-	stagingSize := int(min(RoundUp(length), maxWriteSize))
-	pooled := buffer.Get(stagingSize + PageSize)
-	defer pooled.Release()
-	staging, filled := alignToPage(pooled.Bytes)[:stagingSize], 0
+	staging, filled := w.directory.getStagingBuffer(length), 0
 	for _, part := range parts {
 		for len(part) > 0 {
 			if filled == len(staging) {
@@ -56,9 +51,15 @@ func (w *Writer) Append(parts [][]byte) error {
 	return err
 }
 
-// alignToPage drops the bytes before the first page-aligned address of memory, as direct I/O requires.
-func alignToPage(memory []byte) []byte {
-	return memory[-uintptr(unsafe.Pointer(unsafe.SliceData(memory)))%PageSize:]
+// getStagingBuffer returns whole pages at a page-aligned address, as direct I/O requires. They hold length bytes, or
+// maxWriteSize if that is less.
+func (d *Directory) getStagingBuffer(length int64) []byte {
+	if int64(len(d.staging)) < min(length, maxWriteSize) {
+		size := min(RoundUp(2*length), maxWriteSize)
+		memory := make([]byte, size+PageSize)
+		d.staging = memory[-uintptr(unsafe.Pointer(unsafe.SliceData(memory)))%PageSize:][:size]
+	}
+	return d.staging
 }
 
 // Sync makes everything that was appended durable.
