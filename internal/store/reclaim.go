@@ -33,7 +33,10 @@ func (s *Store) Reclaim() (hasMore bool, err error) {
 			return err
 		}
 		if state := s.findWastefulSegment(); state != nil {
-			return s.compactSegment(state)
+			// Without room for the copies, the waste stays until a later sweep frees some.
+			if err := s.compactSegment(state); !errors.Is(err, errcode.NoSpace) {
+				return err
+			}
 		}
 		hasMore = false
 		s.restoreBallast()
