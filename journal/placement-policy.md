@@ -1,0 +1,52 @@
+# Placement policy
+
+**Problem.** With 1,200 machines of 12 disks, stores must fill within 5% of each other, an added machine must receive about its
+share, and the result must not depend on the order in which servers register. A cluster of six must be usable in about a second.
+
+## One measure of load
+
+Balancing by used bytes has two faults: it is zero in a new cluster, and it lags behind a move until the source has reclaimed the
+space. Balancing by partition count ignores size. The policy uses the sum of a store's partition sizes, each increased by a
+constant (together 10% of capacity), over its capacity. A move changes this at once, and an empty cluster balances by count.
+The two simpler measures were rejected by argument and not built.
+
+## Tolerance
+
+`BenchmarkLifecycleOf1200Machines` runs the production policy on generated metadata: machines register rack by rack over 120
+controller passes, the cluster is filled to 80% and rebalanced, and one machine is added.
+
+| tolerance | fullest minus emptiest store | bytes moved, over the new machine's share |
+| --- | --- | --- |
+| 3% (first guess) | 3.4% | 1.19 |
+| 3.5% (chosen) | 3.7% | 1.00 |
+| 4% | 4.1% | 0.99 |
+
+A partition is then about 2.8% of a store's load. The likely cause of the excess at 3% is that a store that gave one away became
+a destination itself. Weighting uploads by free space is not enough alone: before rebalancing the spread was 13%, part of which
+is sampling noise, because the model makes only about 80 uploads per partition.
+
+## When partitions are created
+
+Creating 32 replicas per store as servers register would put the first partitions on the first three machines and the next on
+the next three, so that a lost machine would be repaired from two others. Instead, only 8 per store exist until registration has
+been quiet for 20 ms per server (at least 500 ms). In the benchmark, stores end with 30 to 33 replicas after 4,854 moves of empty
+partitions, 1% of 460,800 replicas. Later, partitions are added only when the mean falls below 24, so an added machine receives
+existing data and no empty partitions.
+
+A new cluster is not healthy until all its partitions exist, because a client keeps its sample until the next renewal. With
+3 catalog replicas and 6 block servers on an 8-core VM shared with other work, `dev up` took 1.24 s and ended healthy (one run).
+
+## Cost on the leader
+
+`BenchmarkLeaderOf1200Machines` (153,600 partitions; the same VM at a load average of 10, so the times are high and noisy;
+without Raft and the network):
+
+| work | time | rate | share of a core, computed |
+| --- | --- | --- | --- |
+| heartbeat with 16 reports | 40 µs | 2,400/s | 10% |
+| sample and encode 256 routes | 0.5 ms | 33/s, if 10,000 leases renew every 5 min | 2% |
+| controller pass | 430 to 460 ms elapsed, 240 ms of CPU | followed by a 750 ms pause | 20 to 40% |
+
+Reporting every replica in every heartbeat would be 900,000 reports a second, so reports are deltas. The first controller held
+the mutex for the whole pass, which blocked heartbeats. Now only the snapshot is built under it. That took 337 ms while it followed
+pointers to every report, and takes 97 ms with the result cached in each partition's entry. The pass still scans the whole map.
