@@ -41,7 +41,7 @@ func (m *manifest) Validate() error { return m.validate() }
 // allocateNode appends a node with the next name of its role and two free ports.
 func (m *manifest) allocateNode(role string) (provision.NodeOptions, error) {
 	number := 1
-	assigned := map[string]bool{}
+	assigned := AddressSet{}
 	for _, node := range m.Nodes {
 		assigned[node.Address], assigned[node.MetricsAddress] = true, true
 		if node.Role == role {
@@ -51,10 +51,9 @@ func (m *manifest) allocateNode(role string) (provision.NodeOptions, error) {
 	node := Node{Name: fmt.Sprintf("%s-%d", role, number), Role: role}
 	for _, address := range []*string{&node.Address, &node.MetricsAddress} {
 		var err error
-		if *address, err = findFreeAddress(assigned); err != nil {
+		if *address, err = assigned.AllocateAddress(); err != nil {
 			return provision.NodeOptions{}, err
 		}
-		assigned[*address] = true
 	}
 	m.Nodes = append(m.Nodes, node)
 	return provision.NodeOptions{Name: node.Name, Address: node.Address, MetricsAddress: node.MetricsAddress}, nil
@@ -72,15 +71,20 @@ func (m *manifest) addBlockServer(authority *provision.Authority) (string, error
 	})
 }
 
-func findFreeAddress(assigned map[string]bool) (string, error) {
+// AddressSet holds the addresses that are assigned to nodes, whether or not those are listening.
+type AddressSet map[string]bool
+
+// AllocateAddress adds a free loopback address to the set and returns it.
+func (s AddressSet) AllocateAddress() (string, error) {
 	var lastErr error
 	for range maxPortAttempts {
 		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(endPort-firstPort))
-		if assigned[address] {
+		if s[address] {
 			continue
 		}
 		listener, err := net.Listen("tcp", address)
 		if err == nil {
+			s[address] = true
 			return address, listener.Close()
 		}
 		lastErr = err
