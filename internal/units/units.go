@@ -2,6 +2,7 @@
 package units
 
 import (
+	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -36,5 +37,10 @@ func ParseDuration(text string) (time.Duration, error) {
 	return duration, nil
 }
 
-// FormatDuration is the inverse of ParseDuration.
-func FormatDuration(duration time.Duration) string { return str2duration.String(duration) }
+// FormatDuration is the inverse of ParseDuration. It writes whole weeks in days, as users set them.
+func FormatDuration(duration time.Duration) string {
+	if day := 24 * time.Hour; duration > 0 && duration%day == 0 {
+		return fmt.Sprintf("%dd", duration/day)
+	}
+	return str2duration.String(duration)
+}
