@@ -33,7 +33,7 @@ type failure struct {
 const statusRemedy = "Run `cowstore status` to see which nodes are down, then try again."
 
 var failures = map[errcode.Code]failure{
-	errcode.NotFound:           {exitNotFound, "`cowstore ls` lists paths, `cowstore history PATH` versions, and `cowstore status` nodes."},
+	errcode.NotFound:           {exitNotFound, "Check the argument: `cowstore ls` lists paths, and `cowstore history PATH` lists versions."},
 	errcode.Conflict:           {exitConflict, "Nothing changed. Check the current state, then try again."},
 	errcode.PermissionDenied:   {exitRefused, "Check that the configuration file belongs to this cluster, or ask an administrator for access."},
 	errcode.NotLeader:          {exitRefused, statusRemedy},
@@ -79,6 +79,7 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 	_, isLocal := errors.AsType[*fs.PathError](err)
 	result, isKnown := failures[code]
 	unknown, isResolvable := errors.AsType[*cowstore.OutcomeUnknownError](err)
+	conflict, _ := errors.AsType[*cowstore.ConflictError](err)
 	switch {
 	case isResolvable:
 		return failure{exitOutcomeUnknown, fmt.Sprintf("The commit may still take effect. To settle it, run: cowstore resolve %d", unknown.Transaction)}
@@ -86,6 +87,8 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 		return failure{exitFailure, "The command was interrupted. Run it again to finish."}
 	case code == errcode.InvalidArgument:
 		return failure{exitUsage, fmt.Sprintf("Run `%s --help` for usage.", command.CommandPath())}
+	case conflict != nil && conflict.Current != nil && conflict.Current.Type == cowstore.TypeDirectory:
+		return failure{exitConflict, "That path is a directory. A destination is the new name itself, not its parent."}
 	case code == errcode.Conflict && command.Flag("force") != nil:
 		return failure{exitConflict, "Check the current state, then try again or add --force."}
 	case isKnown:

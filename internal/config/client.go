@@ -2,6 +2,7 @@ package config
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -39,8 +40,11 @@ func (c Client) Validate() error {
 			return err
 		}
 	}
-	_, err := rpc.ParseRole(c.Role)
-	return err
+	if _, err := rpc.ParseRole(c.Role); err != nil {
+		// The class is dropped, because an invalid file is not an invalid argument of the caller.
+		return errors.New(err.Error())
+	}
+	return nil
 }
 
 // Credentials identify a user or a node to one cluster.

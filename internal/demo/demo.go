@@ -38,6 +38,7 @@ func Run(ctx context.Context, executable string, output io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
+	cluster.ExitWithParent = true
 	defer func() { err = errors.Join(err, cluster.Down(context.WithoutCancel(ctx))) }()
 	configuration, err := cowstore.LoadConfig(cluster.AdminConfigPath())
 	if err != nil {

@@ -57,6 +57,8 @@ func (o Options) validate() error {
 type Cluster struct {
 	// Options are those that the cluster was created with.
 	Options Options
+	// ExitWithParent makes the kernel kill the nodes that this process starts when it exits, for any reason.
+	ExitWithParent bool
 
 	directory  string
 	executable string

@@ -119,6 +119,11 @@ func (c *Cluster) startNode(ctx context.Context, node Node) error {
 	}
 	command := exec.Command(c.executable, node.Role, "run", "--config", provision.GetNodeConfigPath(c.directory, node.Name))
 	command.Stdout, command.Stderr = log, log
+	// In its own session, the node gets no signal from the caller's terminal.
+	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	if c.ExitWithParent {
+		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
+	}
 	return node.pidFile.startProcess(command)
 }
 

@@ -22,7 +22,7 @@ const exitPollInterval = 5 * time.Millisecond
 // together with the process's sockets. So neither a zombie nor another process with the same PID counts as running.
 type pidFile string
 
-// startProcess starts command in its own session, where it outlives the caller and its terminal.
+// startProcess starts command and records its PID.
 func (f pidFile) startProcess(command *exec.Cmd) error {
 	// The file gets its final name only once it holds the PID.
 	file, err := os.Create(string(f) + ".new")
@@ -34,7 +34,6 @@ func (f pidFile) startProcess(command *exec.Cmd) error {
 		return fmt.Errorf("lock %s: %w", file.Name(), err)
 	}
 	command.ExtraFiles = []*os.File{file}
-	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -30,6 +30,10 @@ func (c *Copier) planUpload(ctx context.Context, localRoot, root string, force b
 	if err := c.listLocalTree(ctx, plan, localRoot, root, existing); err != nil {
 		return nil, err
 	}
+	if len(plan.directories) > 0 && plan.directories[0].existing != nil {
+		// An existing destination, such as a show's directory, must not become accessible to more or fewer users.
+		plan.directories[0].info.Mode = plan.directories[0].existing.Mode
+	}
 	return plan, c.forEachFile(ctx, plan.files, func(file *entry) (err error) {
 		if file.existing == nil {
 			return nil

@@ -55,6 +55,7 @@ func Open(t testing.TB, directory string) *Cluster {
 	t.Helper()
 	opened, err := devcluster.Open(directory, Executable)
 	require.NoError(t, err)
+	opened.ExitWithParent = true
 	cluster := &Cluster{opened}
 	t.Cleanup(func() {
 		if t.Failed() {
