@@ -77,6 +77,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newConfigCommand(app),
 		newServerCommand(app),
 		newCatalogCommand(app),
+		newBenchCommand(app),
 	)
 	root.AddCommand(newVersionCommand(app))
 	return root

@@ -1,0 +1,70 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/bench"
+	"github.com/timbrel-animation/cowstore/internal/load"
+	"github.com/timbrel-animation/cowstore/internal/units"
+)
+
+func newBenchCommand(app *application) *cobra.Command {
+	options := bench.Options{
+		Options:       load.Options{Duration: 10 * time.Second},
+		OnLoadStarted: func() { fmt.Fprintln(app.stderr, "load started") },
+		Dial: func(ctx context.Context) (*cowstore.Client, error) {
+			return app.dialClient(ctx, cowstore.WithCacheSize(0))
+		},
+	}
+	command := &cobra.Command{
+		Use:       "bench WORKLOAD",
+		Short:     "Measure a workload: " + strings.Join(bench.ListWorkloads(), ", "),
+		Args:      cobra.ExactArgs(1),
+		ValidArgs: bench.ListWorkloads(),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			options.Workload = arguments[0]
+			report, err := bench.Run(command.Context(), options)
+			if report.DurationSeconds > 0 {
+				err = errors.Join(err, printBenchReport(app, report))
+			}
+			if report.MismatchCount > 0 {
+				return fmt.Errorf("%d reads returned a wrong answer: run `cowstore verify --data`", report.MismatchCount)
+			}
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.Var((*durationFlag)(&options.Duration), "duration", "length of the timed part")
+	flags.Float64Var(&options.Rate, "rate", 0, "open loop: publishes per second plus reads in proportion, or reads per second for read and get")
+	flags.IntVar(&options.Concurrency, "concurrency", 64, "closed loop: operations in flight")
+	flags.IntVar(&options.ClientCount, "clients", 16, "independent clients that share the operations")
+	flags.IntVar(&options.FileCount, "files", 0, "number of files (default: 1000 for studio, 1 for hot-file, otherwise 16)")
+	flags.Var((*sizeFlag)(&options.FileSize), "file-size", "size of each file (default: 2GiB for studio, otherwise 64MiB)")
+	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the access pattern")
+	flags.BoolVar(&options.Strict, "strict", false, "hot-file: compare-and-swap with retries instead of merge mode")
+	command.MarkFlagsMutuallyExclusive("rate", "concurrency")
+	return command
+}
+
+func printBenchReport(app *application, report load.Report) error {
+	const rateFormat = "%.1f/s, p50 %.2f ms, p99 %.2f ms"
+	rows := [][]string{
+		{"publishes", fmt.Sprintf(rateFormat, report.PublishesPerSecond, report.PublishP50Milliseconds, report.PublishP99Milliseconds)},
+		{"reads", fmt.Sprintf(rateFormat, report.ReadsPerSecond, report.ReadP50Milliseconds, report.ReadP99Milliseconds)},
+		{"data", units.FormatSize(int64(report.BytesPerSecond)) + "/s"},
+		{"longest commit gap", fmt.Sprintf("%.0f ms", report.MaxGapMilliseconds)},
+		{"errors", fmt.Sprint(report.ErrorCount)},
+		{"wrong answers", fmt.Sprint(report.MismatchCount)},
+	}
+	for _, sample := range report.ErrorSamples {
+		rows = append(rows, []string{"failure", sample})
+	}
+	return app.printTable(report, rows)
+}
