@@ -52,3 +52,12 @@ Each change was applied to the code, and the test beside it failed.
 | Mark only dirty families in a full pass | `TestFullPassKeepsFamiliesThatAreNotDirty` |
 | Treat the trimmed frontier of `S` as empty | `TestSinceCycleFollowsTheOldestReplicaWithinTheTable` |
 | Leave the level out of the visited set's key | `TestMalformedTreeHidesNoBlock` |
+
+## On real processes
+
+3 catalog replicas and 6 block servers on an overloaded 8-core VM, with 64 KiB blocks and 2 s for `retention`,
+`grace_period` and `cycle_interval`. After a 12 s `studio` run at 214 publishes/s had deleted its files, each server's
+directory went from about 345 MiB to 4.1 MiB, its idle size, by the next reading 18 s later. Stopping the leader and the
+marking server together changed neither counter. That server missed two cycles and then caught up.
+
+The cost of collection at thousands of publishes/s was not measured.
