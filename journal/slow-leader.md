@@ -1,0 +1,41 @@
+# Replacing a slow leader, but not a busy one
+
+## Problem
+
+The library applies no entry before it is on the leader's own disk, and a slow leader still sends heartbeats. Adding
+10 ms to its fsync must move leadership within 2 s. On a saturated machine the same delays are normal, the leader is the
+busiest replica, and an election would only move the load.
+
+## Options
+
+We rejected these by reasoning, without building them:
+
+- **An absolute threshold, or "durable index behind commit index".** On a shared disk the leader's fsync is often the
+  last of the three, and no fixed latency separates 10 ms of delay from saturation.
+- **Followers vote on the leader's mean response time.** A busy leader's run queue inflates it, and would inflate its
+  successor's too.
+
+Instead each replica measures itself, and the leader compares. Each statistic is chosen to ignore load: the median write,
+the minimum round trip, and only the part of a late tick in which the process used no CPU. Five consecutive periods of
+200 ms filter bursts and leave about 0.8 s for the transfer. The factors and margins are first estimates that passed the
+runs below; we have not searched for better ones.
+
+## Results
+
+In the simulation, with 3 and 5 replicas, throughput is above 90% again 2 s after the leader gets 10, 50 or 500 ms more
+per fsync, 10 or 100 ms more per send, or 30% of its CPU time. With each of these on all three replicas there is no
+election in 30 s.
+
+On an 8-core VM shared with other work, one run each unless noted:
+
+| case | result |
+| --- | --- |
+| 3 replicas and 6 block servers; 1,024 cloning clients for 20 s, then 256 publishing for 15 s; load average 50 | no election |
+| leader stopped for 70 ms of every 100 ms, 64 cloning clients | transfer after 1.0 s, which took 9 ms; no failed request |
+| leader paused / killed, same load | longest gap between commits 511 ms / 489 ms; no failed request |
+| 10 ms, 50 ms or 3 s added to the leader's log writes, one process, mean of two | new leader after 1.14, 1.17 and 1.22 s |
+
+## Limits
+
+A leader that uses a whole core or more counts as busy even if its machine is slower than the others. A link with low
+bandwidth shows only if it also raises the minimum round trip. Link delay was tested only in the simulation.
