@@ -61,6 +61,3 @@ func (o Options) buildLogOptions() raftlog.Options {
 		Owner: raftlog.NewOwner(o.ClusterID, o.Name), SegmentSize: o.MaxLogSize / segmentsPerLog,
 	}
 }
-
-// RemoveMarker deletes the restart marker of a stopped replica. It uses FS, MarkerDirectory, ClusterID and Name.
-func RemoveMarker(options Options) error { return raftlog.RemoveMarker(options.buildLogOptions()) }

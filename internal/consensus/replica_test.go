@@ -112,7 +112,7 @@ func TestSingleReplicaStartsAfterReboot(t *testing.T) {
 	g := startGroup(t, rpctest.NewNetwork(), 1, 1<<20)
 	expected, only := g.commitValues(5, 10), g.replicas[0]
 	only.stop()
-	require.NoError(t, consensus.RemoveMarker(only.options))
+	require.NoError(t, os.RemoveAll(only.options.MarkerDirectory))
 	g.startReplica(only)
 	g.requireValues(expected)
 }
@@ -190,7 +190,7 @@ func TestOperatorVouchesForDisksAfterRebootWithoutOneReplica(t *testing.T) {
 	expected := g.commitValues(3, 10)
 	for _, r := range g.replicas {
 		r.stop()
-		require.NoError(t, consensus.RemoveMarker(r.options))
+		require.NoError(t, os.RemoveAll(r.options.MarkerDirectory))
 	}
 	g.startReplica(g.replicas[0])
 	g.startReplica(g.replicas[1])

@@ -176,7 +176,7 @@ func TestMarkerRejectsOldAndEmptyDisks(t *testing.T) {
 	require.Equal(t, Stale, getFreshness(disk))
 	require.NoError(t, recovered.Invalidate())
 	require.Equal(t, Stale, getFreshness(recovered.options.FS.(*logtest.Disk)))
-	require.NoError(t, RemoveMarker(options))
+	require.NoError(t, options.MarkerFS.Remove(options.getMarkerPath()))
 	require.Equal(t, Unverified, getFreshness(disk))
 }
 

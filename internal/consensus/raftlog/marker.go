@@ -2,9 +2,7 @@ package raftlog
 
 import (
 	"crypto/sha256"
-	"errors"
 	"fmt"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -35,14 +33,6 @@ func (m marker) acceptsDisk(incarnation, sequence uint64) bool {
 
 func (o Options) getMarkerPath() string {
 	return o.MarkerFS.PathJoin(o.MarkerDirectory, fmt.Sprintf("%x.marker", o.Owner))
-}
-
-// RemoveMarker deletes the restart marker of a stopped replica, as a reboot would.
-func RemoveMarker(options Options) error {
-	if err := options.MarkerFS.Remove(options.getMarkerPath()); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
 }
 
 // openMarker opens or creates the marker file, and compares it with the replayed log.
