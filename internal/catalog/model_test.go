@@ -131,7 +131,7 @@ func (m *model) putNode(target string, node *modelNode, force bool) errcode.Code
 	case m.removeNode(target, false) != 0:
 		return errcode.NotEmpty
 	}
-	m.putNode(path.Dir(target), newModelNode(directoryType, 0), false)
+	_ = m.putNode(path.Dir(target), newModelNode(directoryType, 0), false) // Refused if the parent exists.
 	parent := m.findNode(path.Dir(target))
 	if !parent.hasType(directoryType) {
 		return errcode.NotDirectory
