@@ -19,11 +19,6 @@ func MarkDirty(tx *state.Tx, family block.FamilyID) {
 	dirtyQueue.push(tx, GetNextCycle(tx), uint64(family), &catalogpb.Task{})
 }
 
-// IsDirty reports whether family is dirty in a cycle that has not been trimmed.
-func IsDirty(reader state.Reader, cycle uint64, family block.FamilyID) bool {
-	return dirtyQueue.tasks.Has(reader, state.NewKey(cycle, uint64(family)))
-}
-
 // ScanDirty yields the dirty families of a cycle that has not been trimmed, in ascending order, starting at from.
 func ScanDirty(reader state.Reader, cycle uint64, from block.FamilyID) iter.Seq[block.FamilyID] {
 	return func(yield func(block.FamilyID) bool) {
