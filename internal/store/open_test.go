@@ -27,7 +27,15 @@ func requireRefusedUntouched(t *testing.T, options store.Options, code errcode.C
 }
 
 func TestOpenRefusesDirectoryInUse(t *testing.T) {
-	requireRefusedUntouched(t, newFixture(t).options, errcode.Conflict, "in use")
+	f := newFixture(t)
+	_, err := store.Open(f.options)
+	require.ErrorIs(t, err, errcode.Conflict)
+	// An open store writes in the background, so only its lock stays for the check that nothing is written.
+	require.NoError(t, f.Close())
+	lock, err := f.options.FS.Lock("/data/store/LOCK")
+	require.NoError(t, err)
+	defer lock.Close()
+	requireRefusedUntouched(t, f.options, errcode.Conflict, "in use")
 }
 
 func TestOpenRefusesAnotherCluster(t *testing.T) {
