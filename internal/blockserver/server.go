@@ -86,8 +86,17 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, protocol.GetBlock, s.getBlock)
 	rpc.Handle(mux, protocol.CheckBlock, s.checkBlock)
 	rpc.Handle(mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
+	rpc.Handle(mux, protocol.GetSeenRevision, s.getSeenRevision)
 	s.Repair.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
+}
+
+func (s *Server) getSeenRevision(context.Context, *protocol.Empty) (*protocol.Revision, error) {
+	seen := &protocol.Revision{}
+	for _, disk := range s.stores {
+		seen.Revision = max(seen.Revision, disk.GetRevision())
+	}
+	return seen, nil
 }
 
 // Run sends heartbeats, repairs, marks and sweeps until ctx ends.

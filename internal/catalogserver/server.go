@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/combiner"
@@ -17,6 +18,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/statecheck"
 	"github.com/timbrel-animation/cowstore/internal/turnqueue"
 )
 
@@ -33,6 +35,7 @@ type Log interface {
 type Options struct {
 	Scheduler sched.Scheduler
 	Logger    *slog.Logger
+	ClusterID string
 	// Machine has been passed to RegisterCommands.
 	Machine *state.Machine
 	Log     Log
@@ -48,11 +51,13 @@ type Options struct {
 
 // Server holds the services of one replica.
 type Server struct {
-	Database  *state.Database
-	Catalog   *catalog.Service
-	Placement *placement.Service
-	Collector *coordinator.Service
-	Combiner  *combiner.Service
+	Database   *state.Database
+	Catalog    *catalog.Service
+	Placement  *placement.Service
+	Collector  *coordinator.Service
+	Combiner   *combiner.Service
+	Backups    *backup.Service
+	StateCheck *statecheck.Service
 
 	scheduler sched.Scheduler
 	log       Log
@@ -64,6 +69,8 @@ func RegisterCommands(machine *state.Machine) {
 	catalog.RegisterCommands(machine)
 	coordinator.RegisterCommands(machine)
 	placement.RegisterCommands(machine)
+	backup.RegisterCommands(machine)
+	statecheck.RegisterCommands(machine)
 }
 
 // New connects the services to each other.
@@ -88,11 +95,23 @@ func New(options Options) *Server {
 		GateCommit:            server.turns.GateCommit,
 		IsContended:           func(path string) bool { return server.Combiner.IsContended(path) },
 	})
+	server.Backups = backup.NewService(backup.Options{Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID})
+	server.StateCheck = statecheck.NewService(statecheck.Options{
+		Scheduler:      scheduler,
+		Logger:         logger,
+		Machine:        options.Machine,
+		Database:       database,
+		Caller:         options.Caller,
+		Name:           options.Identity.Name,
+		ReportReplicas: options.Log.ReportStatus,
+		GetSettings:    catalog.GetSettings,
+	})
 	server.Collector = coordinator.NewService(coordinator.Options{
 		Scheduler:        scheduler,
 		Database:         database,
 		Logger:           logger,
 		MaxShardVersions: options.MaxShardVersions,
+		ConfirmInput:     server.StateCheck.ConfirmGCInput,
 	})
 	server.Combiner = combiner.NewService(combiner.Options{
 		Scheduler:     scheduler,
@@ -113,6 +132,8 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Placement.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
 	s.Combiner.RegisterHandlers(mux)
+	s.Backups.RegisterHandlers(mux)
+	s.StateCheck.RegisterHandlers(mux)
 	s.turns.RegisterHandlers(mux, s.Catalog.Lookup)
 	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
@@ -120,7 +141,9 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 
 // Run performs the leader's duties whenever this replica leads, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	duties := []func(context.Context){s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader}
+	duties := []func(context.Context){
+		s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader, s.Backups.RunLeader, s.StateCheck.RunLeader,
+	}
 	for {
 		term, err := s.log.WaitForLeadership(ctx)
 		if err != nil {

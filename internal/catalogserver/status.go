@@ -12,8 +12,10 @@ func (s *Server) GetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.Cl
 	status := &protocol.ClusterStatus{Healthy: true}
 	err := s.Database.Read(ctx, func(reader state.Reader) error {
 		s.log.ReportStatus(status)
+		s.StateCheck.ReportStatus(status)
 		s.Placement.ReportStatus(reader, status)
 		s.Catalog.ReportStatus(reader, status)
+		s.Backups.ReportStatus(reader, status)
 		s.Collector.ReportStatus(reader, status)
 		return nil
 	})

@@ -9,5 +9,8 @@ func newCatalogCommand(app *application) *cobra.Command {
 		newCatalogAddCommand(app),
 		newCatalogRemoveCommand(app),
 		newCatalogTrustDiskCommand(app),
+		newCatalogBackupCommand(app),
+		newCatalogBackupScheduleCommand(app),
+		newCatalogRestoreCommand(app),
 	)
 }

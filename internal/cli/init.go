@@ -75,13 +75,19 @@ func (a *application) createCluster(directory string, options provision.ClusterO
 		return err
 	}
 	adminPath := filepath.Join(directory, provision.AdminFileName)
-	nodePaths := map[string]string{}
-	rows := [][]string{{"Cluster ID:", authority.ClusterID}, {"Administrator:", adminPath}}
-	for _, member := range authority.Members {
-		nodePaths[member.Name] = provision.GetNodeConfigPath(directory, member.Name)
-		rows = append(rows, []string{"Catalog replica:", nodePaths[member.Name]})
-	}
+	nodePaths, nodeRows := listCatalogConfigs(directory, authority.Members)
+	rows := append([][]string{{"Cluster ID:", authority.ClusterID}, {"Administrator:", adminPath}}, nodeRows...)
 	return a.printTable(map[string]any{"cluster_id": authority.ClusterID, "admin_config": adminPath, "node_configs": nodePaths}, rows)
+}
+
+// listCatalogConfigs returns the paths of the members' configurations, by name and as table rows.
+func listCatalogConfigs(directory string, members []config.Member) (pathByName map[string]string, rows [][]string) {
+	pathByName = map[string]string{}
+	for _, member := range members {
+		pathByName[member.Name] = provision.GetNodeConfigPath(directory, member.Name)
+		rows = append(rows, []string{"Catalog replica:", pathByName[member.Name]})
+	}
+	return pathByName, rows
 }
 
 func newInitCatalogCommand(app *application, directory *string) *cobra.Command {

@@ -31,11 +31,12 @@ type statusReport struct {
 }
 
 type nodeReport struct {
-	Name    string `json:"name"`
-	Role    string `json:"role"`
-	Address string `json:"address"`
-	Up      bool   `json:"up"`
-	Current bool   `json:"current"`
+	Name       string `json:"name"`
+	Role       string `json:"role"`
+	Address    string `json:"address"`
+	Up         bool   `json:"up"`
+	Current    bool   `json:"current"`
+	StateCheck string `json:"state_check,omitempty"`
 }
 
 func newStatusCommand(app *application) *cobra.Command {
@@ -65,7 +66,7 @@ func newStatusReport(status *protocol.ClusterStatus) statusReport {
 		Nodes:                 []nodeReport{},
 	}
 	for _, node := range status.Nodes {
-		report.Nodes = append(report.Nodes, nodeReport{node.Name, node.Role, node.Address, node.Up, node.Current})
+		report.Nodes = append(report.Nodes, nodeReport{node.Name, node.Role, node.Address, node.Up, node.Current, node.StateCheck})
 	}
 	return report
 }

@@ -1,12 +1,15 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/verify"
 )
@@ -28,7 +31,10 @@ func newVerifyCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return app.printVerifyReport(report)
+			if options.Path == "/" {
+				_, err = catalogclient.Call(ctx, cluster.Catalog, protocol.RecordVerification, &protocol.Empty{})
+			}
+			return cmp.Or(app.printVerifyReport(report), err)
 		}),
 	}
 	command.Flags().BoolVar(&options.CheckData, "data", false, "check the content of every replica")

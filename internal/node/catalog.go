@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,14 +21,34 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
+// Names inside a replica's data directory.
+const (
+	stateDirectoryName = "state"
+	logDirectoryName   = "raft"
+)
+
 // InitializeCatalog writes the first state of one replica of a new cluster.
 func InitializeCatalog(node config.Catalog, initial settings.Settings) error {
+	return bootstrapCatalog(node, func(_ *state.Machine, database *state.Database) error {
+		return catalog.Initialize(context.Background(), database, initial)
+	})
+}
+
+// RemoveCatalogData deletes the state and the log of a replica that is not running.
+func RemoveCatalogData(node config.Catalog) error {
+	return errors.Join(
+		os.RemoveAll(filepath.Join(node.DataDirectory, stateDirectoryName)),
+		os.RemoveAll(filepath.Join(node.DataDirectory, logDirectoryName)))
+}
+
+// bootstrapCatalog creates a replica whose log starts after the state that prepare writes.
+func bootstrapCatalog(node config.Catalog, prepare func(*state.Machine, *state.Database) error) error {
 	machine, err := openMachine(node)
 	if err != nil {
 		return err
 	}
 	defer machine.Close()
-	if err := catalog.Initialize(context.Background(), state.NewDatabase(machine, state.NewLocalLog(machine)), initial); err != nil {
+	if err := prepare(machine, state.NewDatabase(machine, state.NewLocalLog(machine))); err != nil {
 		return err
 	}
 	var members []consensus.Member
@@ -62,6 +84,7 @@ func RunCatalog(ctx context.Context, node config.Catalog) error {
 	server := catalogserver.New(catalogserver.Options{
 		Scheduler: sched.System,
 		Logger:    slog.Default(),
+		ClusterID: node.ClusterID,
 		Machine:   machine,
 		Log:       replica,
 		Identity:  node.Peer(),
@@ -78,7 +101,7 @@ func RunCatalog(ctx context.Context, node config.Catalog) error {
 func openMachine(node config.Catalog) (*state.Machine, error) {
 	machine, err := state.Open(state.Options{
 		FS:        vfs.Default,
-		Directory: filepath.Join(node.DataDirectory, "state"),
+		Directory: filepath.Join(node.DataDirectory, stateDirectoryName),
 		Logger:    slog.Default(),
 	})
 	if err == nil {
@@ -89,7 +112,7 @@ func openMachine(node config.Catalog) (*state.Machine, error) {
 
 func newConsensusOptions(node config.Catalog, machine *state.Machine, caller rpc.Caller) consensus.Options {
 	return consensus.Options{
-		Directory:       filepath.Join(node.DataDirectory, "raft"),
+		Directory:       filepath.Join(node.DataDirectory, logDirectoryName),
 		MarkerDirectory: node.MarkerDirectory,
 		ClusterID:       node.ClusterID,
 		Name:            node.Name,

@@ -21,6 +21,8 @@ type clusterMap struct {
 	storesByID map[uint64]*storeEntry
 	// partitions is indexed by partition ID minus 1.
 	partitions []*partitionEntry
+	// unknownCopies has the replicas that report a partition beyond the end of partitions.
+	unknownCopies map[uint32][]*replicaEntry
 }
 
 type serverEntry struct {
@@ -60,7 +62,9 @@ type partitionEntry struct {
 }
 
 func newClusterMap() *clusterMap {
-	return &clusterMap{serversByName: map[string]*serverEntry{}, storesByID: map[uint64]*storeEntry{}}
+	return &clusterMap{
+		serversByName: map[string]*serverEntry{}, storesByID: map[uint64]*storeEntry{}, unknownCopies: map[uint32][]*replicaEntry{},
+	}
 }
 
 // getPartition returns nil if there is no such partition.
@@ -86,7 +90,9 @@ func (m *clusterMap) refresh(reader state.Reader) {
 		}
 	}
 	for count := int(partitionCounter.Get(reader)); len(m.partitions) < count; {
-		m.partitions = append(m.partitions, &partitionEntry{})
+		id := uint32(len(m.partitions) + 1)
+		m.partitions = append(m.partitions, &partitionEntry{unlisted: m.unknownCopies[id]})
+		delete(m.unknownCopies, id)
 	}
 	for _, id := range changedPartitions {
 		m.setPartition(getPartition(reader, id))
@@ -157,6 +163,8 @@ func (m *clusterMap) setReport(store *storeEntry, partitionID uint32, report *pr
 	if partition := m.getPartition(partitionID); partition != nil {
 		partition.facts.isValid = false
 		partition.trackUnlisted(replica)
+	} else {
+		m.trackUnknown(partitionID, replica)
 	}
 }
 

@@ -91,11 +91,13 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		s.detector.recordActivity(s.clusterMap.servers, now)
 		s.detector.updateDownServers(s.clusterMap.servers, now)
 		cluster, routes := s.buildSnapshot(), s.clusterMap.listRoutes()
-		formerMemberUpdates, serverUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores), s.planServerUpdates(now)
+		formerMemberUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores, eraBaseCounter.Get(reader))
+		serverUpdates, adoptions := s.planServerUpdates(now), s.clusterMap.planAdoptions()
 		unlock()
 
 		s.writable.Store(findWritableRoutes(cluster, routes))
 		plan := policy.ComputePlan(cluster, s.options.Scheduler)
+		plan.Creations = chooseCreations(cluster, plan.Creations, adoptions)
 		s.recordPlan(plan, formerMemberUpdates)
 		// Replacements go first: of two updates of one partition, only the first takes effect.
 		for batch := range slices.Chunk(append(encodeReplacements(plan.Replacements), formerMemberUpdates...), maxBatchSize) {
@@ -176,7 +178,9 @@ func (s *Service) encodeCreations(reader state.Reader, partitionCount int, creat
 		for _, creation := range batch {
 			members := &placementpb.CreatePartitions_Members{ExcludedRack: creation.ExcludedRack}
 			for _, store := range creation.Members {
-				members.Stores = append(members.Stores, uint64(store))
+				if store != 0 {
+					members.Stores = append(members.Stores, uint64(store))
+				}
 			}
 			command.Partitions = append(command.Partitions, members)
 		}

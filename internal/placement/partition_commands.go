@@ -28,7 +28,7 @@ func applyCreatePartitions(tx *state.Tx, command *placementpb.CreatePartitions) 
 			return nil, errcode.Conflict.Errorf("one of the stores %x is lost", members.Stores)
 		}
 		putPartition(tx, &placementpb.Partition{
-			Id: uint32(partitionCounter.Increment(tx)), Generation: 1, Members: members.Stores,
+			Id: uint32(partitionCounter.Increment(tx)), Generation: eraBaseCounter.Get(tx) + 1, Members: members.Stores,
 			InitialCycle: command.InitialCycle, ExcludedRack: members.ExcludedRack,
 		}, nil)
 	}

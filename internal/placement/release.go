@@ -9,10 +9,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
 
-func (m *clusterMap) planFormerMemberUpdates(stores []*policy.Store) []*placementpb.PartitionUpdate {
+func (m *clusterMap) planFormerMemberUpdates(stores []*policy.Store, minSweptCycle uint64) []*placementpb.PartitionUpdate {
 	var updates []*placementpb.PartitionUpdate
 	for _, partition := range m.partitions {
-		if update := partition.planFormerMemberUpdate(stores); update != nil {
+		if update := partition.planFormerMemberUpdate(stores, minSweptCycle); update != nil {
 			updates = append(updates, update)
 		}
 	}
@@ -21,7 +21,7 @@ func (m *clusterMap) planFormerMemberUpdates(stores []*policy.Store) []*placemen
 
 // planFormerMemberUpdate returns the next step of R13 for a copy outside the members, or nil: an unlisted copy becomes a
 // former member, is released, and leaves the map once it is dropped. stores is the latest snapshot's.
-func (p *partitionEntry) planFormerMemberUpdate(stores []*policy.Store) *placementpb.PartitionUpdate {
+func (p *partitionEntry) planFormerMemberUpdate(stores []*policy.Store, minSweptCycle uint64) *placementpb.PartitionUpdate {
 	if len(p.unlisted)+len(p.formerMembers) == 0 {
 		return nil
 	}
@@ -44,7 +44,7 @@ func (p *partitionEntry) planFormerMemberUpdate(stores []*policy.Store) *placeme
 				return update
 			}
 		case !slices.ContainsFunc(p.members, isDown):
-			if bootID := former.store.getBootID(); p.isReleaseConfirmed(former.store.id, bootID) {
+			if bootID := former.store.getBootID(); p.isReleaseConfirmed(former.store.id, bootID, minSweptCycle) {
 				update.Kind = &placementpb.PartitionUpdate_Release_{
 					Release: &placementpb.PartitionUpdate_Release{Store: former.store.id, BootId: bootID},
 				}
@@ -66,7 +66,10 @@ func (s *storeEntry) getBootID() uint64 {
 
 // isReleaseConfirmed evaluates R13: in syncs begun at the current generation, all three members have confirmed a
 // listing of this boot of the former member, and one of them has checked its CRCs.
-func (p *partitionEntry) isReleaseConfirmed(formerStore, bootID uint64) bool {
+//
+// A restored catalog may reference blocks that were swept after its backup. They count as dead on a replica until a full pass
+// has added their missing rows, so every listing must be of a replica that has swept minSweptCycle.
+func (p *partitionEntry) isReleaseConfirmed(formerStore, bootID, minSweptCycle uint64) bool {
 	isVerified := false
 	for _, member := range p.members {
 		confirmations := member.report.GetSync().GetConfirmations()
@@ -74,7 +77,7 @@ func (p *partitionEntry) isReleaseConfirmed(formerStore, bootID uint64) bool {
 			return confirmation.FormerStore == formerStore && confirmation.BootId == bootID
 		})
 		// A block that went missing after the confirmation may have its last copy on the former member.
-		if index < 0 || !p.isComplete(member) {
+		if index < 0 || !p.isComplete(member) || confirmations[index].OldestSweptCycle < minSweptCycle {
 			return false
 		}
 		isVerified = isVerified || confirmations[index].IsVerified

@@ -93,7 +93,7 @@ func (p *partitionEntry) buildSnapshot(stores []*policy.Store, memberBuffer []po
 // partition until a sync round starts, and a planned move does not change it for the members that stay.
 func (p *partitionEntry) isCurrent(member *replicaEntry) bool {
 	result := member.report.GetSync()
-	return result.GetSyncRound() == p.row.SyncRound && (result != nil || p.row.Generation == 1)
+	return result.GetSyncRound() == p.row.SyncRound && (result != nil || block.IsFirstGeneration(p.row.Generation))
 }
 
 // isComplete reports whether member has finished a sync that began at the current generation and sync round, and lacks

@@ -225,7 +225,9 @@ type NodeStatus struct {
 	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	Up      bool   `protobuf:"varint,4,opt,name=up,proto3" json:"up,omitempty"`
 	// A catalog replica is a voter that has caught up; a block server has synced every partition.
-	Current       bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	Current bool `protobuf:"varint,5,opt,name=current,proto3" json:"current,omitempty"`
+	// For a catalog replica, how its state compares with the others': "match", "divergent", "disputed" or "unknown".
+	StateCheck    string `protobuf:"bytes,6,opt,name=state_check,json=stateCheck,proto3" json:"state_check,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -293,6 +295,13 @@ func (x *NodeStatus) GetCurrent() bool {
 		return x.Current
 	}
 	return false
+}
+
+func (x *NodeStatus) GetStateCheck() string {
+	if x != nil {
+		return x.StateCheck
+	}
+	return ""
 }
 
 type ClusterStatus struct {
@@ -403,14 +412,16 @@ const file_internal_protocol_cluster_proto_rawDesc = "" +
 	"\x05Alert\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
-	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"x\n" +
+	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"\x99\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x02 \x01(\tR\x04role\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\x18\n" +
-	"\acurrent\x18\x05 \x01(\bR\acurrent\"\x94\x02\n" +
+	"\acurrent\x18\x05 \x01(\bR\acurrent\x12\x1f\n" +
+	"\vstate_check\x18\x06 \x01(\tR\n" +
+	"stateCheck\"\x94\x02\n" +
 	"\rClusterStatus\x12\x18\n" +
 	"\ahealthy\x18\x01 \x01(\bR\ahealthy\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\tR\x06leader\x126\n" +

@@ -279,9 +279,11 @@ type ReleaseConfirmation struct {
 	// The boot ID that the listing carried.
 	BootId uint64 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The member had checked the CRC of all of its blocks in this generation.
-	IsVerified    bool `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsVerified bool `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
+	// The lowest swept cycle of the member and the peers that it listed.
+	OldestSweptCycle uint64 `protobuf:"varint,4,opt,name=oldest_swept_cycle,json=oldestSweptCycle,proto3" json:"oldest_swept_cycle,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReleaseConfirmation) Reset() {
@@ -333,6 +335,13 @@ func (x *ReleaseConfirmation) GetIsVerified() bool {
 		return x.IsVerified
 	}
 	return false
+}
+
+func (x *ReleaseConfirmation) GetOldestSweptCycle() uint64 {
+	if x != nil {
+		return x.OldestSweptCycle
+	}
+	return 0
 }
 
 // SyncResult describes a member's last sync that listed every peer that was up.
@@ -1390,12 +1399,13 @@ const file_internal_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\"r\n" +
+	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\"\xa0\x01\n" +
 	"\x13ReleaseConfirmation\x12!\n" +
 	"\fformer_store\x18\x01 \x01(\x06R\vformerStore\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +
 	"\vis_verified\x18\x03 \x01(\bR\n" +
-	"isVerified\"\xbc\x01\n" +
+	"isVerified\x12,\n" +
+	"\x12oldest_swept_cycle\x18\x04 \x01(\x04R\x10oldestSweptCycle\"\xbc\x01\n" +
 	"\n" +
 	"SyncResult\x12\x1e\n" +
 	"\n" +

@@ -107,11 +107,23 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	}
 	maps.Copy(h.acknowledged, sent)
 	for _, disk := range h.disks {
-		disk.RecordRevision(response.Revision)
+		h.recordRevision(disk, response.Revision)
 	}
 	h.applySettings(response)
 	h.applyMap(ctx, response)
 	return nil
+}
+
+// recordRevision waits for the disk once after each restore of the catalog. The next restore must learn of this era even
+// after a power loss, or it would issue the same IDs again.
+func (h *heartbeatLoop) recordRevision(disk *disk, revision uint64) {
+	isNewEra := block.GetEra(revision) > block.GetEra(disk.GetRevision())
+	disk.RecordRevision(revision)
+	if isNewEra {
+		if err := disk.SyncRevision(); err != nil {
+			h.options.Logger.Warn("the catalog revision was not stored", "revision", revision, "error", err)
+		}
+	}
 }
 
 func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {

@@ -185,12 +185,12 @@ func (r *replica) serveAsMember(ctx context.Context, current target) {
 func (r *replica) isSyncDue() bool {
 	known := r.getProgress()
 	stored, _ := r.disk.GetReplica(r.partition)
-	return r.disk.Err() == nil && (known.isSyncRequested || known.hasUnexplainedMissingRows(&stored))
+	return r.disk.Err() == nil && (known.isSyncRequested || known.isOutdated(&stored))
 }
 
 // createFirstReplica creates the replica of a partition's first member. Later members join through a sync.
 func (r *replica) createFirstReplica(ctx context.Context, current target) error {
-	if _, hasCopy := r.disk.GetReplica(r.partition); hasCopy || current.Generation != 1 {
+	if _, hasCopy := r.disk.GetReplica(r.partition); hasCopy || !block.IsFirstGeneration(current.Generation) {
 		return nil
 	}
 	response, err := catalogclient.Call(ctx, r.service.options.Catalog, protocol.GetInitialSweepState,

@@ -31,6 +31,11 @@ func (p *progress) hasUnexplainedMissingRows(stored *store.Replica) bool {
 		(stored.SweepState.Cycle != p.sweptCycle || stored.MissingCount != p.deadCount+p.unavailableCount)
 }
 
+// isOutdated reports whether stored needs a sync. After a restore, a release waits for confirmations of a newer swept cycle.
+func (p *progress) isOutdated(stored *store.Replica) bool {
+	return p.hasUnexplainedMissingRows(stored) || len(p.sync.GetConfirmations()) > 0 && stored.SweepState.Cycle != p.sweptCycle
+}
+
 // report is the comparable form of a protocol.PartitionReport.
 type report struct {
 	condition
@@ -53,7 +58,7 @@ func (r *replica) pollReport() report {
 	if !hasCopy {
 		return report{}
 	}
-	if stored.IsMember && known.hasUnexplainedMissingRows(&stored) {
+	if stored.IsMember && known.isOutdated(&stored) {
 		r.wakeup.Notify()
 	}
 	result := report{blockCount: stored.BlockCount, liveBytes: stored.LiveBytes}

@@ -109,7 +109,7 @@ func (r *replica) addMissingRows(current target, listings []*listing) error {
 		return nil
 	}
 	r.updateProgress(func(known *progress) {
-		if known.sync.GetSyncRound() == current.SyncRound && !known.sync.GetHasSkippedPeers() && (known.sync != nil || current.Generation == 1) {
+		if known.sync.GetSyncRound() == current.SyncRound && !known.sync.GetHasSkippedPeers() && (known.sync != nil || block.IsFirstGeneration(current.Generation)) {
 			known.inFlightCount = int64(len(keys))
 		}
 	})
@@ -157,6 +157,12 @@ func (r *replica) publishSyncResult(current target, listings []*listing, plan *f
 	result := &protocol.SyncResult{
 		Generation: current.Generation, SyncRound: current.SyncRound, HasSkippedPeers: len(listings) < len(current.Peers),
 	}
+	oldestSweptCycle := r.getProgress().sweptCycle
+	for _, listed := range listings {
+		if listed.hasCopy {
+			oldestSweptCycle = min(oldestSweptCycle, listed.sweepState.Cycle)
+		}
+	}
 	memberCount, hasSyncedMember := 1, false
 	for index, listed := range listings {
 		if listed.peer.IsMember {
@@ -166,6 +172,7 @@ func (r *replica) publishSyncResult(current target, listings []*listing, plan *f
 			// Each block of the former member is now dead or has a local row, and none of those rows is missing.
 			result.Confirmations = append(result.Confirmations, &protocol.ReleaseConfirmation{
 				FormerStore: listed.peer.Store, BootId: listed.bootID, IsVerified: r.verifiedGeneration == current.Generation,
+				OldestSweptCycle: oldestSweptCycle,
 			})
 		}
 	}

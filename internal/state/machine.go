@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -47,6 +48,7 @@ type Machine struct {
 	// tx is reused by every Apply.
 	tx          Tx
 	stagedFiles []string
+	checkpoint  atomic.Pointer[Checkpoint]
 }
 
 // Open opens or creates the state in options.Directory.
@@ -70,7 +72,7 @@ func Open(options Options) (*Machine, error) {
 		dbOptions: dbOptions,
 		directory: options.Directory,
 		handlers:  map[uint8]func(*Tx, []byte) result{},
-		tx:        Tx{db: db, cache: rowCache{generationSize: int(options.CacheSize / 32)}},
+		tx:        Tx{stored: db, cache: rowCache{generationSize: int(options.CacheSize / 32)}},
 	}, nil
 }
 
@@ -99,7 +101,10 @@ func newVersionError(subject string, version byte) error {
 }
 
 // Close releases the machine without syncing it. No read or snapshot may be open.
-func (m *Machine) Close() error { return m.db.Close() }
+func (m *Machine) Close() error {
+	m.checkpoint.Swap(nil).Close()
+	return m.db.Close()
+}
 
 // Apply executes the consecutive log entries that start at firstIndex, in one atomic batch, and returns a result for
 // each. An empty command does nothing. A nil metadata keeps the stored one.
@@ -117,13 +122,25 @@ func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 		}
 		results[offset] = handler(tx, command[1:])
 	}
+	m.commitBatch(firstIndex+uint64(len(commands))-1, metadata)
+	return results
+}
+
+// Rewrite applies change as if it were the log entry at index. It prepares the state of a replica that has no log yet.
+func (m *Machine) Rewrite(index uint64, change func(*Tx)) {
+	m.tx.revision = index
+	change(&m.tx)
+	m.commitBatch(index, nil)
+}
+
+func (m *Machine) commitBatch(lastIndex uint64, metadata []byte) {
+	tx := &m.tx
 	if metadata == nil {
 		_, metadata = decodeHeader(tx.get(headerKey))
 	}
-	header := binary.BigEndian.AppendUint64([]byte{FormatVersion}, firstIndex+uint64(len(commands))-1)
+	header := binary.BigEndian.AppendUint64([]byte{FormatVersion}, lastIndex)
 	tx.write(headerKey, row{append(header, metadata...), true})
-	tx.commit()
-	return results
+	tx.commit(m.db)
 }
 
 // GetApplied returns the index of the last applied entry and the metadata stored with it.

@@ -32,6 +32,12 @@ func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.Read
 	return index, metadata, stream
 }
 
+// WriteSnapshot writes the state that reader sees, in the format that StageSnapshot reads.
+func WriteSnapshot(output io.Writer, reader Reader) error {
+	_, err := writeSnapshot(output, reader.scan(nil, keySpaceEnd))
+	return err
+}
+
 type snapshotStream struct {
 	*io.PipeReader
 	released chan error

@@ -75,6 +75,13 @@ func (t Table[Row]) Put(tx *Tx, key Key, value *Row) {
 // Delete removes a row if it exists.
 func (t Table[Row]) Delete(tx *Tx, key Key) { tx.write(t.encodeKey(key), row{}) }
 
+// DeleteAll removes every row, one at a time.
+func (t Table[Row]) DeleteAll(tx *Tx) {
+	for key := range t.Scan(tx, nil, nil) {
+		t.Delete(tx, key)
+	}
+}
+
 // Scan yields copies of the rows with lower <= key < upper in ascending order. A nil bound is unbounded. The loop
 // body may write; the scan sees the writes that are ahead of its position.
 func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
@@ -124,8 +131,11 @@ func (c Counter) Set(tx *Tx, value uint64) {
 }
 
 // Increment adds 1 and returns the new value.
-func (c Counter) Increment(tx *Tx) uint64 {
-	value := c.Get(tx) + 1
+func (c Counter) Increment(tx *Tx) uint64 { return c.Add(tx, 1) }
+
+// Add adds amount and returns the new value.
+func (c Counter) Add(tx *Tx, amount uint64) uint64 {
+	value := c.Get(tx) + amount
 	c.Set(tx, value)
 	return value
 }

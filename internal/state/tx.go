@@ -15,7 +15,7 @@ type row struct {
 
 // Tx is the view of a command that is being applied. It reads its own writes.
 type Tx struct {
-	db       *pebble.DB
+	stored   pebble.Reader
 	revision uint64
 	// pending holds the writes of the current batch. Pebble's indexed batches cannot roll back.
 	pending btree.Map[string, row]
@@ -62,7 +62,7 @@ func (t *Tx) get(key []byte) ([]byte, bool) {
 		found, ok = t.cache.get(key)
 	}
 	if !ok {
-		found.value, found.exists = getValue(t.db, key)
+		found.value, found.exists = getValue(t.stored, key)
 		t.cache.put(string(key), found)
 	}
 	return found.value, found.exists
@@ -85,7 +85,7 @@ func (t *Tx) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 				}
 			}
 		}
-		for key, value := range scanValues(t.db, lower, upper) {
+		for key, value := range scanValues(t.stored, lower, upper) {
 			if !yieldPendingBelow(string(key)) {
 				return
 			}
@@ -110,8 +110,8 @@ func (t *Tx) findPending(lower string) (key string, found row, ok bool) {
 	return key, found, ok
 }
 
-func (t *Tx) commit() {
-	batch := t.db.NewBatch()
+func (t *Tx) commit(db *pebble.DB) {
+	batch := db.NewBatch()
 	for key, next := range t.pending.Scan {
 		if next.exists {
 			checkStorage(batch.Set([]byte(key), next.value, nil))

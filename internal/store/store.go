@@ -148,8 +148,7 @@ func (s *Store) Close() error {
 	s.isClosed = true
 	var err error
 	if s.index.Err() == nil {
-		// The empty edit stores the newest revision.
-		err = errors.Join(s.applyEdit(func(*edit) {}), s.flushIndex())
+		err = s.storeRevision()
 	}
 	return errors.Join(err, s.releaseResources())
 }
@@ -207,6 +206,14 @@ func (s *Store) RecordRevision(revision uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.header.Revision = max(s.header.Revision, revision)
+}
+
+// SyncRevision makes the recorded revision durable.
+func (s *Store) SyncRevision() error { return s.runMaintenance(s.storeRevision) }
+
+func (s *Store) storeRevision() error {
+	// Every edit, also an empty one, stores the newest revision.
+	return errors.Join(s.applyEdit(func(*edit) {}), s.flushIndex())
 }
 
 // Flush makes all earlier sweeps durable.

@@ -44,7 +44,10 @@ type storage struct {
 func InitializeStorage(
 	log *raftlog.Log, machine StateMachine, membership *consensuspb.Membership, self *consensuspb.Member, incarnation uint64,
 ) error {
-	state := raftlog.State{Incarnation: incarnation, RaftID: self.RaftId, AssignedIndex: self.AssignedIndex, Term: 1, Commit: membership.Index}
+	// A restored state has a far higher index than any term of the group that was lost. Starting at that term keeps a disk of
+	// the lost group, should one reappear, from having the highest log end.
+	term := max(membership.Index-1, 1)
+	state := raftlog.State{Incarnation: incarnation, RaftID: self.RaftId, AssignedIndex: self.AssignedIndex, Term: term, Commit: membership.Index}
 	machine.Apply(membership.Index, [][]byte{nil}, consensuspb.EncodeMetadata(state.Term, membership))
 	if err := machine.Sync(); err != nil {
 		return err

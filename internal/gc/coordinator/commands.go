@@ -11,13 +11,14 @@ import (
 // Every command checks its own preconditions, so a duplicate or a former leader's proposal is harmless. Each returns
 // the updated control row.
 var (
-	beginCycleCommand    = state.NewCommand[gcpb.BeginCycle, gcpb.Control](64, "BeginCycle")
-	planCycleCommand     = state.NewCommand[gcpb.PlanCycle, gcpb.Control](65, "PlanCycle")
-	recordShardCommand   = state.NewCommand[gcpb.RecordShard, gcpb.Control](66, "RecordShard")
-	releaseCyclesCommand = state.NewCommand[protocol.Empty, gcpb.Control](67, "ReleaseCycles")
-	recordFreedCommand   = state.NewCommand[gcpb.RecordFreed, gcpb.Control](68, "RecordFreed")
-	configureCommand     = state.NewCommand[protocol.ConfigureGCRequest, gcpb.Control](69, "ConfigureGC")
-	requestCycleCommand  = state.NewCommand[protocol.RunGCRequest, gcpb.Control](70, "RequestCycle")
+	beginCycleCommand         = state.NewCommand[gcpb.BeginCycle, gcpb.Control](64, "BeginCycle")
+	planCycleCommand          = state.NewCommand[gcpb.PlanCycle, gcpb.Control](65, "PlanCycle")
+	recordShardCommand        = state.NewCommand[gcpb.RecordShard, gcpb.Control](66, "RecordShard")
+	releaseCyclesCommand      = state.NewCommand[protocol.Empty, gcpb.Control](67, "ReleaseCycles")
+	recordFreedCommand        = state.NewCommand[gcpb.RecordFreed, gcpb.Control](68, "RecordFreed")
+	configureCommand          = state.NewCommand[protocol.ConfigureGCRequest, gcpb.Control](69, "ConfigureGC")
+	requestCycleCommand       = state.NewCommand[protocol.RunGCRequest, gcpb.Control](70, "RequestCycle")
+	recordVerificationCommand = state.NewCommand[protocol.Empty, gcpb.Control](71, "RecordVerification")
 )
 
 // RegisterCommands adds the collector's commands to the catalog state machine.
@@ -29,6 +30,7 @@ func RegisterCommands(machine *state.Machine) {
 	registerCommand(machine, recordFreedCommand, recordFreed)
 	registerCommand(machine, configureCommand, applyConfiguration)
 	registerCommand(machine, requestCycleCommand, requestCycle)
+	registerCommand(machine, recordVerificationCommand, recordVerification)
 }
 
 // registerCommand loads the control row before apply and stores it afterwards.
@@ -45,14 +47,17 @@ func registerCommand[Request any](
 	})
 }
 
-func applyConfiguration(_ *state.Tx, control *gcpb.Control, request *protocol.ConfigureGCRequest) error {
+func applyConfiguration(tx *state.Tx, control *gcpb.Control, request *protocol.ConfigureGCRequest) error {
 	if request.MarkRate != nil {
 		control.MarkRate = *request.MarkRate
 	}
 	if request.Paused != nil {
 		control.Paused = *request.Paused
 	}
-	if control.Paused && !control.Request.GetDryRun() {
+	if !control.Paused {
+		return finishRestore(tx)
+	}
+	if !control.Request.GetDryRun() {
 		control.Request = nil
 	}
 	return nil

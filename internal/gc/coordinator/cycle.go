@@ -121,7 +121,8 @@ func recordShard(tx *state.Tx, control *gcpb.Control, request *gcpb.RecordShard)
 	return nil
 }
 
-// listReleasableCycles returns the cycles that have finished marking and whose grace period has passed, oldest first.
+// listReleasableCycles returns the cycles that have finished marking, whose grace period has passed and that wait for no
+// backup, oldest first.
 func listReleasableCycles(reader state.Reader, control *gcpb.Control) []*gcpb.Cycle {
 	if control.Paused {
 		return nil
@@ -129,7 +130,8 @@ func listReleasableCycles(reader state.Reader, control *gcpb.Control) []*gcpb.Cy
 	settings, epoch := catalog.GetSettings(reader), catalog.GetEpoch(reader)
 	pending := listPendingCycles(reader, control)
 	for index, cycle := range pending {
-		if cycle.Id.Number > control.MarkedCycle || !settings.HasElapsed(settings.GracePeriod, cycle.Epoch, epoch) {
+		if cycle.Id.Number > control.MarkedCycle || !settings.HasElapsed(settings.GracePeriod, cycle.Epoch, epoch) ||
+			exceedsReleaseLimit(reader, cycle) {
 			return pending[:index]
 		}
 	}

@@ -132,17 +132,24 @@ func findShardBoundaries(ctx context.Context, reader state.Reader, cycle *gcpb.C
 // scanShard returns one page of roots. The check that the cycle is marking and the scan use one snapshot, in which
 // the rows purged after the cycle's revision therefore still exist (R8).
 func scanShard(reader state.Reader, request *protocol.ScanShardRequest) (*protocol.ScanShardResponse, error) {
-	cycle, shard, err := getUnfinishedShard(reader, request.Shard)
+	return scanShardRange(reader, request, nil, scanPageSize)
+}
+
+// scanShardRange returns the page that ends at pageEnd, or at the shard's end if that is nil, or after maxEntryCount entries.
+func scanShardRange(
+	reader state.Reader, request *protocol.ScanShardRequest, pageEnd *protocol.VersionKey, maxEntryCount int,
+) (*protocol.ScanShardResponse, error) {
+	cycle, shard, err := getUnfinishedShard(reader, request.GetShard())
 	if err != nil {
 		return nil, err
 	}
-	page := &protocol.ScanShardResponse{}
+	page, end := &protocol.ScanShardResponse{Next: pageEnd}, cmp.Or(pageEnd, shard.End)
 	entryCount := 0
 	for entry := range scanEntries(reader, cycle, decodeVersionKey(cmp.Or(request.From, shard.Start))) {
-		if shard.End != nil && !isBefore(entry.key, decodeVersionKey(shard.End)) {
+		if end != nil && !isBefore(entry.key, decodeVersionKey(end)) {
 			break
 		}
-		if entryCount++; entryCount > scanPageSize {
+		if entryCount++; entryCount > maxEntryCount {
 			page.Next = encodeVersionKey(entry.key)
 			break
 		}

@@ -34,6 +34,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// MaxShardVersions bounds the versions of a shard. 0 means 100,000.
 	MaxShardVersions int
+	// ConfirmInput returns nil once another replica has answered HashGCInput with the same hash. It is nil without replication.
+	ConfirmInput func(context.Context, *protocol.GCInput, *protocol.StateHash) error
 }
 
 // Service serves the collector's RPCs on a catalog replica.
@@ -58,12 +60,10 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ConfigureGC, s.handleConfigure)
 	rpc.Handle(mux, protocol.RunGC, s.handleRun)
 	rpc.Handle(mux, protocol.PollGC, s.handlePoll)
-	rpc.Handle(mux, protocol.ScanShard, func(ctx context.Context, request *protocol.ScanShardRequest) (*protocol.ScanShardResponse, error) {
-		return runQuery(ctx, s.options.Database, scanShard, request)
-	})
-	rpc.Handle(mux, protocol.GetSweepPlan, func(ctx context.Context, request *protocol.GetSweepPlanRequest) (*protocol.SweepPlan, error) {
-		return runQuery(ctx, s.options.Database, buildSweepPlan, request)
-	})
+	rpc.Handle(mux, protocol.ScanShard, s.handleScanShard)
+	rpc.Handle(mux, protocol.GetSweepPlan, s.handleGetSweepPlan)
+	rpc.Handle(mux, protocol.HashGCInput, s.handleHashInput)
+	rpc.Handle(mux, protocol.RecordVerification, s.handleRecordVerification)
 }
 
 // runQuery answers request from a linearizable snapshot, so a former leader supplies neither roots nor sweep plans.

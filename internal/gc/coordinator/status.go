@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,7 +84,7 @@ func sumDryRun(reports []*protocol.PollGCRequest, cycle uint64) *protocol.DryRun
 // ReportStatus appends the collector's alerts.
 func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterStatus) {
 	status, settings := s.GetStatus(reader), catalog.GetSettings(reader)
-	cluster.Alerts = append(cluster.Alerts, listSkippedAlerts(reader, status.SkippedFamilyCount)...)
+	cluster.Alerts = slices.Concat(cluster.Alerts, listRestoreAlerts(reader), listSkippedAlerts(reader, status.SkippedFamilyCount))
 
 	age := time.Duration(status.LastCycleAge)
 	if age <= max(3*(settings.CycleInterval+settings.GracePeriod), minStallAge) {

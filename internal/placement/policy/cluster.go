@@ -32,6 +32,11 @@ type Cluster struct {
 	IsGrowing bool
 }
 
+// HasUnknownLiveness reports whether the leader still expects the first heartbeat of a store.
+func (c *Cluster) HasUnknownLiveness() bool {
+	return slices.ContainsFunc(c.Stores, func(store *Store) bool { return store.Liveness == Unknown })
+}
+
 // Store is one disk.
 type Store struct {
 	// Index is the store's position in Cluster.Stores.

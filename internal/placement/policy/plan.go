@@ -46,6 +46,7 @@ type Replacement struct {
 
 // Creation is a new partition.
 type Creation struct {
+	// Members has 0 for a vacancy.
 	Members      [block.ReplicaCount]block.StoreID
 	ExcludedRack string
 }
@@ -58,7 +59,7 @@ type Plan struct {
 
 // ComputePlan returns the changes to make now. Applying it and calling again converges to an empty Plan.
 func ComputePlan(cluster *Cluster, source rand.Source) Plan {
-	if slices.ContainsFunc(cluster.Stores, func(store *Store) bool { return store.Liveness == Unknown }) {
+	if cluster.HasUnknownLiveness() {
 		return Plan{}
 	}
 	p := newPlanner(cluster, source)

@@ -1,0 +1,76 @@
+package backup
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/gc/coordinator"
+	"github.com/timbrel-animation/cowstore/internal/placement"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+// maxConcurrentPolls stays below a client's limit of connections.
+const maxConcurrentPolls = 100
+
+// Survey is what the block servers know about the catalog that was lost.
+type Survey struct {
+	// SeenRevision is the highest revision that a store has seen. It reveals the eras that began after the backup.
+	SeenRevision    uint64
+	ServerCount     int
+	SilentAddresses []string
+}
+
+// SurveyServers polls the block servers at addresses.
+func (c Client) SurveyServers(ctx context.Context, addresses []string) Survey {
+	answers := make([]*protocol.Revision, len(addresses))
+	group := sched.NewGroup(sched.System, maxConcurrentPolls)
+	for index, address := range addresses {
+		group.Go(func() error {
+			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+			defer cancel()
+			answers[index], _ = protocol.GetSeenRevision.Call(ctx, c.Caller, address, &protocol.Empty{})
+			return nil
+		})
+	}
+	_ = group.Wait() // A failed poll leaves its answer nil.
+	survey := Survey{ServerCount: len(addresses), SilentAddresses: []string{}}
+	for index, answer := range answers {
+		survey.SeenRevision = max(survey.SeenRevision, answer.GetRevision())
+		if answer == nil {
+			survey.SilentAddresses = append(survey.SilentAddresses, addresses[index])
+		}
+	}
+	return survey
+}
+
+// CheckMajority returns an error unless more than half of the servers answered.
+func (s Survey) CheckMajority() error {
+	if silentCount := len(s.SilentAddresses); silentCount > 0 && 2*silentCount >= s.ServerCount {
+		return errcode.Unreachable.Errorf("%d of the backup's %d block servers did not answer, among them %s",
+			silentCount, s.ServerCount, s.SilentAddresses[0])
+	}
+	return nil
+}
+
+// BeginEra turns the state that Load installed into the first state of an era after that of seenRevision. It is
+// deterministic, so replicas that get the same backup and seenRevision have the same state.
+func BeginEra(machine *state.Machine, seenRevision uint64) error {
+	revision, _ := machine.GetApplied()
+	era := block.GetEra(max(revision, seenRevision)) + 1
+	if era > block.MaxEra {
+		return errcode.LimitExceeded.Errorf("this would be restore number %d of the cluster, the limit is %d", era, block.MaxEra)
+	}
+	eraCount := era - block.GetEra(revision)
+	machine.Rewrite(revision+eraCount*block.RevisionStride, func(tx *state.Tx) {
+		catalog.SkipEras(tx, eraCount)
+		placement.SkipEras(tx, eraCount)
+		coordinator.ResetAfterRestore(tx)
+		// This makes a scheduled backup of the new era due at once.
+		newestTable.Delete(tx, singletonKey)
+	})
+	return nil
+}

@@ -1,0 +1,132 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/backup"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/units"
+)
+
+const (
+	defaultBackupInterval  = time.Hour
+	defaultBackupKeepCount = 24
+	backupPollInterval     = 200 * time.Millisecond
+)
+
+func newCatalogBackupCommand(app *application) *cobra.Command {
+	return &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Write a backup of the catalog to a local file",
+		Long: "Write a backup of the catalog to FILE, or to stdout if FILE is -.\n" +
+			"Garbage collection does not wait for such a backup. Use `cowstore catalog backup-schedule` for disaster recovery.",
+		Args: cobra.ExactArgs(1),
+		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+			status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetStatus, &protocol.Empty{})
+			if err != nil {
+				return err
+			}
+			leaderIndex := slices.IndexFunc(status.Nodes, func(replica *protocol.NodeStatus) bool { return replica.Name == status.Leader })
+			if leaderIndex < 0 {
+				return errcode.NoQuorum.Errorf("the catalog is electing a leader: run the command again")
+			}
+			path, client := arguments[0], backup.Client{Caller: cluster.Caller, Timeout: app.timeout}
+			download := func(output io.Writer) error { return client.Download(ctx, status.Nodes[leaderIndex].Address, output) }
+			if path == streamArgument {
+				return download(app.stdout)
+			}
+			if err := backup.SaveFile(path, download); err != nil {
+				return err
+			}
+			return app.printMessage(map[string]string{"path": path}, "Wrote %s.", path)
+		}),
+	}
+}
+
+func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
+	schedule := &protocol.BackupSchedule{Interval: int64(defaultBackupInterval)}
+	var disable bool
+	command := &cobra.Command{
+		Use:   "backup-schedule [--directory DIRECTORY | --disable]",
+		Short: "Show or set the schedule of catalog backups",
+		Long: "Show or set the schedule of catalog backups. With --directory, it waits for the first backup.\n" +
+			"The leader writes them, so DIRECTORY should be one network file system that is mounted on every catalog machine.",
+		Args: cobra.NoArgs,
+	}
+	flags := command.Flags()
+	command.RunE = app.withCluster(func(ctx context.Context, cluster *connection.Connection, _ []string) error {
+		isEnabling := schedule.Directory != ""
+		if !isEnabling && slices.ContainsFunc([]string{"directory", "interval", "keep"}, flags.Changed) {
+			return newUsageError("a schedule needs --directory DIRECTORY")
+		}
+		if isEnabling || disable {
+			if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetBackupSchedule, schedule); err != nil {
+				return err
+			}
+		}
+		return app.printBackupStatus(ctx, cluster, isEnabling)
+	})
+	flags.StringVar(&schedule.Directory, "directory", "", "absolute path of an existing `DIRECTORY` on the catalog machines")
+	flags.Var((*durationFlag)(&schedule.Interval), "interval", "longest time between backups")
+	flags.Uint32Var(&schedule.KeepCount, "keep", defaultBackupKeepCount, "`COUNT` of backups to keep")
+	flags.BoolVar(&disable, "disable", false, "stop writing backups")
+	command.MarkFlagsMutuallyExclusive("directory", "disable")
+	return command
+}
+
+func (a *application) printBackupStatus(ctx context.Context, cluster *connection.Connection, waitsForBackup bool) error {
+	for {
+		status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetBackupStatus, &protocol.Empty{})
+		switch {
+		case err != nil:
+			return err
+		case !waitsForBackup || status.Newest != nil || status.Schedule == nil:
+			return a.printTable(newBackupReport(status), formatBackupStatus(status))
+		case status.Failure != "":
+			return fmt.Errorf("the schedule is set, but its first backup failed and will be retried: %s", status.Failure)
+		}
+		if err := sched.Sleep(ctx, sched.System, backupPollInterval); err != nil {
+			return err
+		}
+	}
+}
+
+func newBackupReport(status *protocol.BackupStatus) map[string]any {
+	return map[string]any{
+		"directory":          status.Schedule.GetDirectory(),
+		"interval_seconds":   time.Duration(status.Schedule.GetInterval()).Seconds(),
+		"keep":               status.Schedule.GetKeepCount(),
+		"newest_path":        status.Newest.GetPath(),
+		"newest_age_seconds": time.Duration(status.Age).Seconds(),
+		"failure":            status.Failure,
+	}
+}
+
+func formatBackupStatus(status *protocol.BackupStatus) [][]string {
+	schedule := status.Schedule
+	if schedule == nil {
+		return [][]string{{"Backups:", "not scheduled"}}
+	}
+	rows := [][]string{
+		{"Directory:", schedule.Directory},
+		{"Interval:", units.FormatDuration(time.Duration(schedule.Interval))},
+		{"Keep:", fmt.Sprint(schedule.KeepCount)},
+	}
+	if status.Newest != nil {
+		rows = append(rows, []string{"Newest:", status.Newest.Path}, []string{"Age:", units.FormatDuration(time.Duration(status.Age))})
+	}
+	if status.Failure != "" {
+		rows = append(rows, []string{"Failure:", status.Failure})
+	}
+	return rows
+}

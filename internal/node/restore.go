@@ -1,0 +1,37 @@
+package node
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/timbrel-animation/cowstore/internal/backup"
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/placement"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+// RestoreCatalog fills a replica's empty data directory from the backup at backupPath, and returns the backup's header.
+// getSeenRevision receives the addresses of the backup's block servers, and must return the same for every replica.
+func RestoreCatalog(
+	node config.Catalog, backupPath string, getSeenRevision func(addresses []string) (uint64, error),
+) (header *protocol.BackupHeader, err error) {
+	file, err := os.Open(backupPath)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	err = bootstrapCatalog(node, func(machine *state.Machine, database *state.Database) error {
+		if header, err = backup.Load(machine, file, node.ClusterID); err != nil {
+			return fmt.Errorf("read %s: %w", backupPath, err)
+		}
+		return database.ReadLocal(func(reader state.Reader) error {
+			seenRevision, err := getSeenRevision(placement.ListServerAddresses(reader))
+			if err != nil {
+				return err
+			}
+			return backup.BeginEra(machine, seenRevision)
+		})
+	})
+	return header, err
+}

@@ -1,0 +1,116 @@
+// Package operations_test runs an operator's procedures on clusters of real processes: backup and restore, monitoring,
+// restarts and installation.
+package operations_test
+
+import (
+	"crypto/rand"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
+)
+
+const (
+	exitFailure  = 1
+	exitConflict = 4
+	exitRefused  = 5
+
+	catalogRole     = "catalog"
+	blockServerRole = "block-server"
+	repositoryRoot  = "../.."
+)
+
+func TestMain(m *testing.M) { clustertest.Main(m) }
+
+// fixture is a cluster, and the content that its files must have.
+type fixture struct {
+	*clustertest.Cluster
+	t        *testing.T
+	contents map[string][]byte
+}
+
+func startFixture(t *testing.T, blockServerCount int, settings ...string) *fixture {
+	options := clustertest.NewOptions(settings...)
+	options.BlockServerCount = blockServerCount
+	f := &fixture{clustertest.Start(t, options), t, map[string][]byte{}}
+	f.WaitUntilHealthy(t)
+	return f
+}
+
+// putFile stores random content and returns its version.
+func (f *fixture) putFile(path string, blockCount int) uint64 {
+	content := make([]byte, blockCount*clustertest.BlockSize)
+	rand.Read(content)
+	localPath := filepath.Join(f.t.TempDir(), "content")
+	require.NoError(f.t, os.WriteFile(localPath, content, 0o600))
+	var info struct{ Version uint64 }
+	f.RunJSON(f.t, &info, "put", localPath, path)
+	f.contents[path] = content
+	return info.Version
+}
+
+func (f *fixture) requireContent(path string) {
+	f.t.Helper()
+	require.True(f.t, string(f.contents[path]) == f.MustRun(f.t, "get", path, "-"), "content of %s", path)
+}
+
+func (f *fixture) listNodes(role string) []devcluster.Node {
+	nodes, err := f.ListNodes()
+	require.NoError(f.t, err)
+	return slices.DeleteFunc(nodes, func(listed devcluster.Node) bool { return listed.Role != role })
+}
+
+func (f *fixture) startNodes(nodes ...devcluster.Node) {
+	for _, started := range nodes {
+		require.NoError(f.t, f.StartNode(f.t.Context(), started.Name))
+	}
+}
+
+func (f *fixture) killNodes(nodes ...devcluster.Node) {
+	for _, killed := range nodes {
+		require.NoError(f.t, f.KillNode(f.t.Context(), killed.Name))
+	}
+}
+
+type gcStatus struct {
+	FreedBytes    uint64 `json:"freed_bytes"`
+	Paused        bool   `json:"paused"`
+	ReleasedCycle uint64 `json:"released_cycle"`
+	SweptCycle    uint64 `json:"swept_cycle"`
+}
+
+func (f *fixture) getGCStatus() (status gcStatus) {
+	f.RunJSON(f.t, &status, "gc", "status")
+	return status
+}
+
+func waitUntil(t *testing.T, description string, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(clustertest.Timeout); !condition(); time.Sleep(200 * time.Millisecond) {
+		require.True(t, time.Now().Before(deadline), "timeout waiting until %s", description)
+	}
+}
+
+func hasAlert(name string) func(*protocol.ClusterStatus) bool {
+	return func(status *protocol.ClusterStatus) bool {
+		return slices.ContainsFunc(status.Alerts, func(alert *protocol.Alert) bool { return alert.Name == name })
+	}
+}
+
+func callCatalog[Request, Response any](f *fixture, method rpc.Method[Request, Response], request *Request) *Response {
+	admin, err := f.OpenConnection()
+	require.NoError(f.t, err)
+	defer admin.Close()
+	response, err := catalogclient.Call(f.t.Context(), admin.Catalog, method, request)
+	require.NoError(f.t, err)
+	return response
+}
