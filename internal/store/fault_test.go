@@ -121,11 +121,21 @@ func (s step) requireRecovery(t *testing.T, disk vfs.FS) {
 	f.requireNoLeak()
 }
 
-// copyCrashedDisks returns the disk as four kinds of crash leave it: with only synced data, with torn sectors, with some
-// of the unsynced directory entries and pages, and with all of them.
+// copyCrashedDisks returns the disk as four kinds of crash leave it: with only synced data, with torn sectors and the
+// unsynced unlinks of segments, with some of the unsynced new directory entries and pages, and with all of those.
 func copyCrashedDisks(disk *storetest.Disk, random *rand.Rand) []vfs.FS {
+	const directory = "/data/store/segments/"
+	remaining, _ := disk.List(directory)
+	torn := disk.Crash(random)
+	names, _ := torn.List(directory)
+	for _, name := range names {
+		// The first listing excludes an unlink after the copy, and Stat a creation just before it.
+		if _, err := disk.Stat(directory + name); err != nil && !slices.Contains(remaining, name) {
+			_ = torn.Remove(directory + name)
+		}
+	}
 	return []vfs.FS{
-		disk.Crash(nil), disk.Crash(random),
+		disk.Crash(nil), torn,
 		disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}),
 		disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: random}),
 	}
