@@ -32,6 +32,8 @@ type edit struct {
 	batch           *index.Batch
 	changedReplicas map[*replica]struct{}
 	changedSegments map[*segmentState]struct{}
+	// deadExtents are merged into each segment at the end, because doing so one by one takes quadratic time.
+	deadExtents map[*segmentState][]segment.Extent
 }
 
 // applyEdit calls change with s.mutex held, and commits the edit. The edit is visible on return, and durable after the
@@ -45,12 +47,14 @@ func (s *Store) applyEdit(change func(*edit)) error {
 		batch:           s.index.NewBatch(),
 		changedReplicas: map[*replica]struct{}{},
 		changedSegments: map[*segmentState]struct{}{},
+		deadExtents:     map[*segmentState][]segment.Extent{},
 	}
 	change(&e)
 	for r := range e.changedReplicas {
 		e.batch.SetReplica(r.partition, r.Replica)
 	}
 	for state := range e.changedSegments {
+		state.MarkDead(e.deadExtents[state]...)
 		s.updateAllocatedBytes(state)
 		e.batch.SetSegment(state.id, state.Space)
 	}
@@ -145,7 +149,7 @@ func (e *edit) skipTo(state *segmentState, offset int64) {
 }
 
 func (e *edit) markDead(state *segmentState, extent segment.Extent) {
-	state.MarkDead(extent)
+	e.deadExtents[state] = append(e.deadExtents[state], extent)
 	e.enqueueSegment(state)
 }
 

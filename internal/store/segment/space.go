@@ -60,17 +60,22 @@ func (s *Space) findDead(offset int64) int {
 	return index
 }
 
-// MarkDead adds an extent that overlaps no dead one, and merges it with those that it touches.
-func (s *Space) MarkDead(extent Extent) {
-	merged := DeadExtent{Extent: extent}
-	first := s.findDead(extent.Start)
-	end := first
-	for ; end < len(s.Dead) && s.Dead[end].Start <= extent.End; end++ {
-		merged.Start = min(merged.Start, s.Dead[end].Start)
-		merged.End = max(merged.End, s.Dead[end].End)
-		merged.PunchedBytes += s.Dead[end].PunchedBytes
+// MarkDead adds extents that overlap neither each other nor a dead one, and merges those that touch.
+func (s *Space) MarkDead(extents ...Extent) {
+	for _, extent := range extents {
+		s.Dead = append(s.Dead, DeadExtent{Extent: extent})
 	}
-	s.Dead = slices.Replace(s.Dead, first, end, merged)
+	slices.SortFunc(s.Dead, func(a, b DeadExtent) int { return cmp.Compare(a.Start, b.Start) })
+	merged := s.Dead[:0]
+	for _, dead := range s.Dead {
+		if last := len(merged) - 1; last >= 0 && merged[last].End == dead.Start {
+			merged[last].End = dead.End
+			merged[last].PunchedBytes += dead.PunchedBytes
+		} else {
+			merged = append(merged, dead)
+		}
+	}
+	s.Dead = merged
 }
 
 // ListHolesToPunch returns the whole pages of each dead extent that still has an allocated one.
