@@ -1,0 +1,28 @@
+# Block store: the write path
+
+**Problem.** Six stores share one disk and must take 80 to 90% of its sequential write rate, while leaving the CPU to
+hashing, TLS and reads.
+
+**Design.** Puts that arrive during a write form the next group, and one of their callers writes it with one
+`fdatasync`. There is no writer goroutine and no timer. A group is padded to a page, so no page is rewritten and a torn
+write cannot damage an acknowledged record.
+
+`BenchmarkPut`: six stores in one process, 64 writers, about 1.2 GB a run, on an 8-core VM shared with other work (load
+average about 10). `dd` with direct 4 MiB writes gave 1.1 GB/s just before. A publish is four 64 KiB blocks and three of
+10 KiB. The first two rows alternated; the third ran four minutes later, so its rate is not comparable.
+
+| variant | publish, MB/s | CPU per publish, µs | 4 MiB, MB/s | CPU per block, ms |
+| --- | --- | --- | --- | --- |
+| buffered | 855, 975, 943 | 1,006, 933, 881 | 1,103, 1,141, 1,285 | 14.4, 14.5, 13.0 |
+| direct, pooled staging buffers | 917, 995, 989 | 421, 402, 427 | 1,027, 1,049, 1,075 | 4.3, 3.6, 3.8 |
+| direct, one staging buffer per store | 1,327, 1,138, 1,252 | 233, 240, 230 | not measured | not measured |
+
+Direct I/O was chosen for its CPU cost. Buffered writes were 7 to 20% faster with 4 MiB blocks; that variant is the same
+code without the call of `requestDirectIO`. Reads stay buffered, so the page cache holds popular blocks and coalesces
+concurrent reads: 187,000 cached 64 KiB gets a second, at 40 µs of CPU each. The first read of a new block goes to the disk.
+
+**Wrong guess.** The shared buffer pool looked right for staging. Groups come in so many sizes that it allocated about
+100 KB per put; with one buffer per store it is 18 KB.
+
+**Not tried yet.** Recycled segments; a second group in flight; reusing one index iterator for a group's lookups.
+Filling a store with millions of 1-byte blocks took 20 to 25 µs a row, which has not been profiled.
