@@ -59,6 +59,7 @@ type Server struct {
 	Backups    *backup.Service
 	StateCheck *statecheck.Service
 
+	name      string
 	scheduler sched.Scheduler
 	log       Log
 	turns     *turnqueue.Queue
@@ -77,7 +78,7 @@ func RegisterCommands(machine *state.Machine) {
 func New(options Options) *Server {
 	scheduler, logger := options.Scheduler, options.Logger
 	database := state.NewDatabase(options.Machine, options.Log)
-	server := &Server{Database: database, scheduler: scheduler, log: options.Log, turns: turnqueue.New(scheduler)}
+	server := &Server{Database: database, name: options.Identity.Name, scheduler: scheduler, log: options.Log, turns: turnqueue.New(scheduler)}
 	server.Placement = placement.NewService(placement.Options{
 		Scheduler:             scheduler,
 		Database:              database,

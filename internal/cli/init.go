@@ -32,6 +32,11 @@ func registerCreationFlags(command *cobra.Command, assignments *[]string, insecu
 	command.Flags().BoolVar(insecure, "insecure", false, "turn off TLS and authentication for the whole cluster")
 }
 
+func registerMetricsFlag(command *cobra.Command, address *string) {
+	command.Flags().StringVar(address, "metrics-address", "",
+		"`[HOST]:PORT` for metrics, health and profiles (default: 127.0.0.1, at the node's port plus 2000)")
+}
+
 func newInitCommand(app *application) *cobra.Command {
 	var directory string
 	var options provision.ClusterOptions
@@ -61,6 +66,7 @@ Then add block servers with ` + "`cowstore init block-server`.",
 		return nil
 	})
 	_ = command.MarkFlagRequired("catalog")
+	registerMetricsFlag(command, &options.MetricsAddress)
 	command.AddCommand(newInitBlockServerCommand(app, &directory), newInitCatalogCommand(app, &directory))
 	return command
 }
@@ -142,7 +148,7 @@ func newInitNodeCommand(app *application, directory *string, addNode func(*provi
 	flags := command.Flags()
 	flags.StringVar(&options.Address, "address", "", "`HOST:PORT` at which clients and other nodes reach it (required)")
 	flags.StringVar(&options.ListenAddress, "listen-address", "", "`[HOST]:PORT` to listen on (default: --address)")
-	flags.StringVar(&options.MetricsAddress, "metrics-address", "", "`HOST:PORT` of the HTTP endpoint for metrics")
+	registerMetricsFlag(command, &options.MetricsAddress)
 	_ = command.MarkFlagRequired("address")
 	return command
 }

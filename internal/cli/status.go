@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -15,8 +17,8 @@ import (
 
 // These limits keep the status of 1,200 nodes on one screen. --json prints everything.
 const (
-	maxListedNodes         = 5
-	maxListedAlertsPerName = 2
+	maxListedNodes  = 5
+	maxListedAlerts = 5
 )
 
 // statusReport is the JSON form of protocol.ClusterStatus, whose own tags would omit zero values.
@@ -80,6 +82,7 @@ func formatStatus(status *protocol.ClusterStatus) [][]string {
 	rows = append(rows, formatNodes("Catalog replicas:", "catalog", status.Nodes)...)
 	// Only a leader hears from the block servers.
 	if status.Leader != "" {
+		rows = append(rows, []string{"  state check:", formatStateChecks(status.Nodes)})
 		rows = append(rows, formatNodes("Block servers:", "block-server", status.Nodes)...)
 		rows = append(rows,
 			[]string{"Space:", fmt.Sprintf("%s of %s used", units.FormatSize(int64(status.UsedBytes)), units.FormatSize(int64(status.CapacityBytes)))},
@@ -119,22 +122,44 @@ func formatNames(names []string) string {
 	return fmt.Sprintf("%s and %d more", strings.Join(names[:maxListedNodes], ", "), len(names)-maxListedNodes)
 }
 
-func formatAlerts(alerts []*protocol.Alert) [][]string {
-	var rows [][]string
-	countByName := map[string]int{}
-	omittedCount := 0
-	for _, alert := range alerts {
-		if countByName[alert.Name]++; countByName[alert.Name] > maxListedAlertsPerName {
-			omittedCount++
-			continue
-		}
-		rows = append(rows, []string{"Alert:", alert.Message})
-		if alert.Remedy != "" {
-			rows = append(rows, []string{"  remedy:", alert.Remedy})
+func formatStateChecks(nodes []*protocol.NodeStatus) string {
+	countByResult := map[string]int{}
+	for _, node := range nodes {
+		if node.StateCheck != "" {
+			countByResult[node.StateCheck]++
 		}
 	}
-	if omittedCount > 0 {
-		rows = append(rows, []string{"Alert:", fmt.Sprintf("%d more of these kinds; `cowstore status --json` lists all", omittedCount)})
+	var counts []string
+	for _, result := range slices.Sorted(maps.Keys(countByResult)) {
+		counts = append(counts, fmt.Sprintf("%d %s", countByResult[result], result))
+	}
+	return strings.Join(counts, ", ")
+}
+
+// formatAlerts shows the first alert of each kind.
+func formatAlerts(alerts []*protocol.Alert) [][]string {
+	var firstAlerts []*protocol.Alert
+	countByName := map[string]int{}
+	for _, alert := range alerts {
+		if countByName[alert.Name]++; countByName[alert.Name] == 1 {
+			firstAlerts = append(firstAlerts, alert)
+		}
+	}
+	var rows [][]string
+	var omittedNames []string
+	for index, alert := range firstAlerts {
+		if index >= maxListedAlerts {
+			omittedNames = append(omittedNames, alert.Name)
+			continue
+		}
+		message := alert.Message
+		if count := countByName[alert.Name]; count > 1 {
+			message += fmt.Sprintf(" (and %d more of this kind)", count-1)
+		}
+		rows = append(rows, []string{"Alert:", message}, []string{"  remedy:", cmp.Or(alert.Remedy, "none")})
+	}
+	if len(omittedNames) > 0 {
+		rows = append(rows, []string{"More alerts:", formatNames(omittedNames) + "; `cowstore status --json` lists all"})
 	}
 	return rows
 }

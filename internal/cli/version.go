@@ -2,9 +2,10 @@ package cli
 
 import (
 	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/release"
 )
 
 func newVersionCommand(app *application) *cobra.Command {
@@ -13,10 +14,7 @@ func newVersionCommand(app *application) *cobra.Command {
 		Short: "Print the version of this program",
 		Args:  cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			version := "unknown"
-			if build, ok := debug.ReadBuildInfo(); ok {
-				version = build.Main.Version
-			}
+			version := release.GetVersion()
 			return app.printMessage(map[string]string{"version": version, "go_version": runtime.Version()},
 				"cowstore %s %s %s/%s", version, runtime.Version(), runtime.GOOS, runtime.GOARCH)
 		},

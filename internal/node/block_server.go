@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/leasetoken"
+	"github.com/timbrel-animation/cowstore/internal/metrics"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/store"
@@ -38,8 +39,10 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Rack:      node.Rack,
 		SpoolFS:   vfs.Default,
 	}
+	storesByDirectory := map[string]*store.Store{}
 	for _, disk := range node.Stores {
 		opened, err := openStore(node.ClusterID, disk)
+		storesByDirectory[disk.Directory] = opened
 		if errors.Is(err, syscall.EIO) {
 			// One failed disk must not take the machine's other disks out of service.
 			slog.Error("store is unreadable and stays offline", "directory", disk.Directory, "error", err)
@@ -59,7 +62,8 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	server := blockserver.New(options)
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
-	return serveNode(ctx, node.Node, &mux, newInfallibleTask(server.Run))
+	httpTask := newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metrics.NewBlockServerSource(server, storesByDirectory))
+	return serveNode(ctx, node.Node, &mux, httpTask, newInfallibleTask(server.Run))
 }
 
 func openStore(clusterID string, disk config.Store) (*store.Store, error) {

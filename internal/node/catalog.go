@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/consensus"
 	"github.com/timbrel-animation/cowstore/internal/leasetoken"
+	"github.com/timbrel-animation/cowstore/internal/metrics"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/settings"
@@ -95,7 +96,8 @@ func RunCatalog(ctx context.Context, node config.Catalog) error {
 	var mux rpc.Mux
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
-	return serveNode(ctx, node.Node, &mux, replica.Run, newInfallibleTask(server.Run))
+	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
+	return serveNode(ctx, node.Node, &mux, httpTask, replica.Run, newInfallibleTask(server.Run))
 }
 
 func openMachine(node config.Catalog) (*state.Machine, error) {

@@ -3,15 +3,11 @@ package node
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
-	"net/http"
-	"net/http/pprof"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/timbrel-animation/cowstore/internal/config"
@@ -24,7 +20,6 @@ const (
 	catalogTimeout = 30 * time.Second
 	// maxOutgoingConnections lets the combiner and a mark worker stay connected to every block server.
 	maxOutgoingConnections = 4096
-	httpHeaderTimeout      = 10 * time.Second
 )
 
 func newCaller(node config.Node) (*transport.Client, error) {
@@ -55,27 +50,10 @@ func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...fun
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
-	if node.MetricsAddress != "" {
-		group.Go(func() error { return serveHTTP(ctx, node.MetricsAddress) })
-	}
 	for _, task := range tasks {
 		group.Go(func() error { return task(ctx) })
 	}
 	return group.Wait()
-}
-
-func serveHTTP(ctx context.Context, address string) error {
-	mux := http.NewServeMux()
-	mux.Handle("/metrics", promhttp.Handler())
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
-	server := &http.Server{Addr: address, Handler: mux, ReadHeaderTimeout: httpHeaderTimeout}
-	defer context.AfterFunc(ctx, func() { _ = server.Close() })()
-	if err := server.ListenAndServe(); !errors.Is(err, http.ErrServerClosed) {
-		return fmt.Errorf("metrics_address=%s: %w", address, err)
-	}
-	return nil
 }
 
 func newInfallibleTask(run func(context.Context)) func(context.Context) error {

@@ -1231,7 +1231,9 @@ type GCStatus struct {
 	// Why shards were rerun and servers did not sweep.
 	Failures []string `protobuf:"bytes,10,rep,name=failures,proto3" json:"failures,omitempty"`
 	// The sum over the reachable servers for the newest dry run, once all of them have reported.
-	DryRun        *DryRunResult `protobuf:"bytes,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	DryRun *DryRunResult `protobuf:"bytes,11,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The time since swept_cycle began, in nanoseconds. Whatever was purged before then has been swept.
+	GarbageAge    int64 `protobuf:"varint,12,opt,name=garbage_age,json=garbageAge,proto3" json:"garbage_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,6 +1345,13 @@ func (x *GCStatus) GetDryRun() *DryRunResult {
 	return nil
 }
 
+func (x *GCStatus) GetGarbageAge() int64 {
+	if x != nil {
+		return x.GarbageAge
+	}
+	return 0
+}
+
 var File_internal_protocol_gc_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_gc_proto_rawDesc = "" +
@@ -1439,7 +1448,7 @@ const file_internal_protocol_gc_proto_rawDesc = "" +
 	"\amarking\x18\x04 \x01(\bR\amarking\x12\x1f\n" +
 	"\vshard_count\x18\x05 \x01(\rR\n" +
 	"shardCount\x120\n" +
-	"\x14finished_shard_count\x18\x06 \x01(\rR\x12finishedShardCount\"\xb7\x03\n" +
+	"\x14finished_shard_count\x18\x06 \x01(\rR\x12finishedShardCount\"\xd8\x03\n" +
 	"\bGCStatus\x12)\n" +
 	"\x10completed_cycles\x18\x01 \x01(\x04R\x0fcompletedCycles\x12\x1f\n" +
 	"\vfreed_bytes\x18\x02 \x01(\x04R\n" +
@@ -1454,7 +1463,9 @@ const file_internal_protocol_gc_proto_rawDesc = "" +
 	"\x0epending_cycles\x18\t \x03(\v2\x16.cowstore.PendingCycleR\rpendingCycles\x12\x1a\n" +
 	"\bfailures\x18\n" +
 	" \x03(\tR\bfailures\x12/\n" +
-	"\adry_run\x18\v \x01(\v2\x16.cowstore.DryRunResultR\x06dryRunB9Z7github.com/timbrel-animation/cowstore/internal/protocolb\x06proto3"
+	"\adry_run\x18\v \x01(\v2\x16.cowstore.DryRunResultR\x06dryRun\x12\x1f\n" +
+	"\vgarbage_age\x18\f \x01(\x03R\n" +
+	"garbageAgeB9Z7github.com/timbrel-animation/cowstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_gc_proto_rawDescOnce sync.Once

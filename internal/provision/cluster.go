@@ -1,6 +1,7 @@
 package provision
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -16,6 +17,8 @@ import (
 // ClusterOptions describes a new cluster.
 type ClusterOptions struct {
 	Catalogs []NodeOptions
+	// MetricsAddress applies to the catalog replicas that have none.
+	MetricsAddress string
 	// Settings are NAME=VALUE assignments that override the defaults.
 	Settings []string
 	Insecure bool
@@ -51,6 +54,7 @@ func CreateCluster(directory string, options ClusterOptions) (*Authority, error)
 	}
 	var group errgroup.Group
 	for _, catalog := range options.Catalogs {
+		catalog.MetricsAddress = cmp.Or(catalog.MetricsAddress, options.MetricsAddress)
 		group.Go(func() error { return authority.bootstrapCatalog(catalog, initialSettings) })
 	}
 	if err := group.Wait(); err != nil {

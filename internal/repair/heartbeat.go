@@ -177,6 +177,7 @@ func (h *heartbeatLoop) applySettings(response *protocol.ServerHeartbeatResponse
 	defer h.mutex.Unlock()
 	previous := h.settings
 	h.settings, h.heartbeatInterval = settings.Decode(response.Settings), time.Duration(response.HeartbeatInterval)
+	h.contactDeadline = h.options.Scheduler.Now() + max(maxMissedHeartbeatCount*h.heartbeatInterval, minReadinessTimeout)
 	if h.settings != previous {
 		for _, disk := range h.disks {
 			disk.settingsChanged.Notify()

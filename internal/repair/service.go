@@ -68,6 +68,8 @@ type Service struct {
 	settings          settings.Settings
 	heartbeatInterval time.Duration
 	statistics        Statistics
+	// contactDeadline is when the leader's last answer stops counting for CheckReadiness.
+	contactDeadline time.Duration
 }
 
 // disk is a store and the state of its maintenance.

@@ -5,6 +5,7 @@ package operations_test
 import (
 	"crypto/rand"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -113,4 +114,27 @@ func callCatalog[Request, Response any](f *fixture, method rpc.Method[Request, R
 	response, err := catalogclient.Call(f.t.Context(), admin.Catalog, method, request)
 	require.NoError(f.t, err)
 	return response
+}
+
+// requirePrograms skips the test unless the programs are installed.
+func requirePrograms(t *testing.T, names ...string) {
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			t.Skipf("%s is not installed: `make test` installs it when run as root on Debian", name)
+		}
+	}
+}
+
+// runProgram runs a command that must succeed, and returns its output.
+func runProgram(t *testing.T, command *exec.Cmd) string {
+	t.Helper()
+	output, err := command.CombinedOutput()
+	require.NoError(t, err, "%s\n%s", command, output)
+	return string(output)
+}
+
+func readText(t *testing.T, path string) string {
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	return string(content)
 }

@@ -39,6 +39,7 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.GCStatus {
 	if len(reports) == 0 {
 		status.SweptCycle = 0
 	}
+	status.GarbageAge = int64(getCycleAge(reader, control, status.SweptCycle))
 	for _, cycle := range listPendingCycles(reader, control) {
 		status.PendingCycles = append(status.PendingCycles, describeCycle(cycle, control))
 	}
@@ -51,6 +52,15 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.GCStatus {
 		}
 	}
 	return status
+}
+
+// getCycleAge returns the time since a cycle began. For one that is not in the table, the next one gives a lower bound.
+func getCycleAge(reader state.Reader, control *gcpb.Control, number uint64) time.Duration {
+	beginEpoch := max(control.BeginEpoch, 1)
+	for _, cycle := range cycleTable.Scan(reader, state.NewKey(number), nil) {
+		beginEpoch = min(beginEpoch, cycle.Epoch)
+	}
+	return time.Duration(catalog.GetEpoch(reader)-beginEpoch) * catalog.GetSettings(reader).EpochInterval
 }
 
 func describeCycle(cycle *gcpb.Cycle, control *gcpb.Control) *protocol.PendingCycle {

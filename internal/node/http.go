@@ -1,0 +1,74 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/metrics"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+)
+
+const (
+	httpHeaderTimeout = 10 * time.Second
+	// httpShutdownTimeout lets a scrape finish before the state and the stores that it reads are closed.
+	httpShutdownTimeout = 5 * time.Second
+	// metricsPortOffset gives each node of a machine its own default port.
+	metricsPortOffset = 2000
+)
+
+// newHTTPTask returns the task that serves the node's metrics, health and profiles. mux must have all of its handlers.
+func newHTTPTask(node config.Node, role string, mux *rpc.Mux, checkReadiness func() error, source metrics.Source) func(context.Context) error {
+	handler := metrics.NewHandler(mux, checkReadiness, source, metrics.NewNodeSource(node.Name, role, getCertificateExpiry(node)))
+	return func(ctx context.Context) error {
+		address := cmp.Or(node.MetricsAddress, getDefaultMetricsAddress(node))
+		err := serveHTTP(ctx, address, handler)
+		switch {
+		case err == nil:
+		case node.MetricsAddress != "":
+			return fmt.Errorf("metrics_address=%s: %w", address, err)
+		default:
+			// The operator did not choose this port, so its being in use must not stop the node.
+			slog.Warn("metrics are not served: set metrics_address", "error", err)
+		}
+		return nil
+	}
+}
+
+func getDefaultMetricsAddress(node config.Node) string {
+	_, portText, _ := net.SplitHostPort(node.Address) // The address has been validated.
+	port, _ := strconv.Atoi(portText)
+	return fmt.Sprint("127.0.0.1:", port+metricsPortOffset)
+}
+
+// getCertificateExpiry returns the zero time if the node has no certificate.
+func getCertificateExpiry(node config.Node) time.Time {
+	certificate, err := tls.X509KeyPair([]byte(node.Certificate), []byte(node.Key))
+	if err != nil {
+		return time.Time{}
+	}
+	return certificate.Leaf.NotAfter
+}
+
+func serveHTTP(ctx context.Context, address string, handler http.Handler) error {
+	server := &http.Server{Addr: address, Handler: handler, ReadHeaderTimeout: httpHeaderTimeout}
+	defer server.Close()
+	failure := make(chan error, 1)
+	go func() { failure <- server.ListenAndServe() }()
+	select {
+	case err := <-failure:
+		return err
+	case <-ctx.Done():
+	}
+	shutdownContext, cancel := context.WithTimeout(context.Background(), httpShutdownTimeout)
+	defer cancel()
+	_ = server.Shutdown(shutdownContext) // Close ends the requests that remain, such as a long profile.
+	return nil
+}

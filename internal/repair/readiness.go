@@ -1,0 +1,36 @@
+package repair
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// A server is not ready once maxMissedHeartbeatCount intervals and minReadinessTimeout have passed without an answer. That
+// outlasts an election.
+const (
+	maxMissedHeartbeatCount = 10
+	minReadinessTimeout     = 5 * time.Second
+)
+
+// CheckReadiness returns nil if the server is in contact with the catalog leader, its stores work, and it has synced every
+// partition of which it is a member.
+func (s *Service) CheckReadiness() error {
+	s.mutex.Lock()
+	contactDeadline := s.contactDeadline
+	s.mutex.Unlock()
+	if s.options.Scheduler.Now() >= contactDeadline {
+		return errors.New("no catalog leader answers this server's heartbeats")
+	}
+	for _, disk := range s.disks {
+		if err := disk.Err(); err != nil {
+			return err
+		}
+		for _, stored := range disk.ListReplicas() {
+			if stored.IsMember && !stored.IsSynced {
+				return fmt.Errorf("partition %d has not been synced yet", stored.Partition)
+			}
+		}
+	}
+	return nil
+}
