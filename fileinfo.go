@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/filemode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
 
@@ -43,32 +44,6 @@ type FileInfo struct {
 	ExtendedAttributes map[string][]byte `json:"extended_attributes,omitempty"`
 }
 
-// specialModeBits pairs the bits that io/fs and the stored POSIX mode encode differently.
-var specialModeBits = [...]struct {
-	mode  fs.FileMode
-	posix uint32
-}{{fs.ModeSetuid, 0o4000}, {fs.ModeSetgid, 0o2000}, {fs.ModeSticky, 0o1000}}
-
-func encodeMode(mode fs.FileMode) uint32 {
-	posix := uint32(mode.Perm())
-	for _, bit := range specialModeBits {
-		if mode&bit.mode != 0 {
-			posix |= bit.posix
-		}
-	}
-	return posix
-}
-
-func decodeMode(posix uint32) fs.FileMode {
-	mode := fs.FileMode(posix).Perm()
-	for _, bit := range specialModeBits {
-		if posix&bit.posix != 0 {
-			mode |= bit.mode
-		}
-	}
-	return mode
-}
-
 func decodeFileType(fileType protocol.FileType) FileType {
 	switch fileType {
 	case protocol.FileType_FILE_TYPE_DIRECTORY:
@@ -87,7 +62,7 @@ func decodeFileInfo(file *protocol.FileInfo) FileInfo {
 		Version:       Version(file.GetVersion()),
 		Size:          int64(file.GetRoot().GetSize()),
 		Inode:         file.GetInode(),
-		Mode:          decodeMode(file.GetMode()),
+		Mode:          filemode.Decode(file.GetMode()),
 		ModifiedTime:  time.Unix(0, file.GetModifiedTime()),
 		Owner:         file.GetOwner(),
 		Author:        file.GetAuthor(),

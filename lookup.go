@@ -25,6 +25,13 @@ func (c *Client) StatVersion(ctx context.Context, path string, version Version) 
 	return decodeFileInfo(response.File), nil
 }
 
+// GetLatestVersion returns a Version that no earlier commit exceeds, and that every later one does. Comparing it with a
+// file's version shows, without a clock, whether the file has changed since the call. directory must exist.
+func (c *Client) GetLatestVersion(ctx context.Context, directory string) (Version, error) {
+	response, err := c.lookUp(ctx, directory, 0)
+	return Version(response.GetLatestVersion()), err
+}
+
 // ReadDir iterates over the entries of a directory, sorted by name. It fetches them in pages, so an entry that is added
 // or removed during the iteration may or may not appear. An error ends the iteration.
 func (c *Client) ReadDir(ctx context.Context, path string) iter.Seq2[FileInfo, error] {

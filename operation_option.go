@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/filemode"
 	"github.com/timbrel-animation/cowstore/internal/pathname"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
@@ -77,7 +78,7 @@ func KeepOpen() OperationOption { return OperationOption{name: "KeepOpen", kind:
 
 // WithMode sets the permission, setuid, setgid and sticky bits. It ignores the other bits of mode.
 func WithMode(mode fs.FileMode) OperationOption {
-	return newAttributeOption("WithMode", func(changes *protocol.AttributeChanges) { changes.Mode = new(encodeMode(mode)) })
+	return newAttributeOption("WithMode", func(changes *protocol.AttributeChanges) { changes.Mode = new(filemode.Encode(mode)) })
 }
 
 // WithModifiedTime sets the modification time, which otherwise is the time of the commit.

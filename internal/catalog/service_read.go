@@ -28,7 +28,7 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 		}
 		file.Path = path.String()
 		isContended := s.options.IsContended != nil && s.options.IsContended(file.Path)
-		return &protocol.LookupResponse{File: file, Contended: isContended}, nil
+		return &protocol.LookupResponse{File: file, Contended: isContended, LatestVersion: lastID.Get(reader)}, nil
 	})
 }
 

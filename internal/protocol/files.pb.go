@@ -308,7 +308,9 @@ type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// A hint that merges on this path have lately raced with other commits, so that a strict commit would probably lose.
-	Contended     bool `protobuf:"varint,2,opt,name=contended,proto3" json:"contended,omitempty"`
+	Contended bool `protobuf:"varint,2,opt,name=contended,proto3" json:"contended,omitempty"`
+	// No version in the cluster is higher, and every later commit gets a higher one.
+	LatestVersion uint64 `protobuf:"varint,3,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *LookupResponse) GetContended() bool {
 		return x.Contended
 	}
 	return false
+}
+
+func (x *LookupResponse) GetLatestVersion() uint64 {
+	if x != nil {
+		return x.LatestVersion
+	}
+	return 0
 }
 
 // ListRequest asks for one page of a directory (sorted by name) or of a file's history (newest first).
@@ -539,10 +548,11 @@ const file_internal_protocol_files_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"=\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"V\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"}\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12\x1c\n" +
-	"\tcontended\x18\x02 \x01(\bR\tcontended\"@\n" +
+	"\tcontended\x18\x02 \x01(\bR\tcontended\x12%\n" +
+	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"@\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
