@@ -65,6 +65,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newDiffCommand(app),
 		newUsageCommand(app),
 		newResolveCommand(app),
+		newMountCommand(app),
 	)
 	addCommandSection(root, "Cluster commands:",
 		newDemoCommand(app),

@@ -1,0 +1,208 @@
+package mount
+
+import (
+	"errors"
+	"io"
+	"slices"
+	"syscall"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/limits"
+)
+
+// draft is the uncommitted content of a node, whose mutex guards it.
+//
+// A file can reuse only the blocks of a base that is chosen before its first upload (R2). The draft of an empty file is
+// therefore staged: it stays in memory until there is enough of it to find a similar file.
+type draft struct {
+	fs   *fileSystem
+	node *node
+	size int64
+
+	// file and transaction are nil while the draft is staged.
+	staged      stagingBuffer
+	transaction *cowstore.Transaction
+	file        *cowstore.File
+	// clonedVersion is nonzero while file is an unmodified clone of that version, of which size bytes have been copied.
+	clonedVersion cowstore.Version
+
+	// attributeChanges are committed together with the content.
+	attributeChanges []cowstore.OperationOption
+	interruption     interruption
+}
+
+// newDraft returns a draft with the content of n.
+func (fs *fileSystem) newDraft(n *node) (*draft, error) {
+	blockSize, err := fs.client.GetBlockSize(fs.ctx)
+	d := &draft{fs: fs, node: n, size: n.info.Size, staged: stagingBuffer{budget: fs.stagingBudget, blockSize: blockSize}}
+	if err == nil && d.size > 0 {
+		err = d.beginFile(n.reader)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d, nil
+}
+
+// beginFile replaces the draft's file with a clone of base, or with an empty file if base is nil.
+func (d *draft) beginFile(base *cowstore.Reader) error {
+	transaction, err := d.fs.client.Begin(d.fs.ctx)
+	if err != nil {
+		return err
+	}
+	var file *cowstore.File
+	if path := d.fs.nodes.getPath(d.node); base == nil {
+		file, err = transaction.Create(d.fs.ctx, path, cowstore.KeepOpen())
+	} else {
+		file, err = transaction.CloneReader(base, path, cowstore.KeepOpen())
+	}
+	if err != nil {
+		transaction.Abort()
+		return err
+	}
+	if d.transaction != nil {
+		d.transaction.Abort()
+	}
+	d.transaction, d.file = transaction, file
+	return nil
+}
+
+// prepareFile makes file hold exactly the draft's content.
+func (d *draft) prepareFile() error {
+	switch {
+	case d.file == nil:
+		return d.endStaging()
+	case d.clonedVersion != 0:
+		d.clonedVersion = 0
+		return d.file.Truncate(d.size)
+	}
+	return nil
+}
+
+func (d *draft) endStaging() error {
+	var base *cowstore.Reader
+	if d.size > int64(d.staged.blockSize) && !d.node.isUnlinked {
+		if base = d.fs.findBase(d.node, &d.staged); base != nil {
+			defer base.Close()
+		}
+	}
+	if err := d.beginFile(base); err != nil {
+		return err
+	}
+	defer d.staged.release()
+	err := d.file.Truncate(0)
+	if err == nil {
+		_, err = d.file.WriteAt(d.staged.content, 0)
+	}
+	if err != nil {
+		// The staged bytes are gone, so no later commit may succeed.
+		d.transaction.Abort()
+		return err
+	}
+	return d.file.Truncate(d.size)
+}
+
+// ReadAt implements io.ReaderAt. It changes nothing, so a read lock suffices.
+func (d *draft) ReadAt(p []byte, offset int64) (int, error) {
+	var content io.ReaderAt = &d.staged
+	if d.file != nil {
+		content = d.file
+	}
+	return io.NewSectionReader(content, 0, d.size).ReadAt(p, offset)
+}
+
+func (d *draft) writeAt(p []byte, offset int64) error {
+	end := offset + int64(len(p))
+	if end > limits.MaxFileSize {
+		return syscall.EFBIG
+	}
+	if d.file == nil {
+		if d.size = max(d.size, end); d.staged.tryWrite(p, offset) {
+			return nil
+		}
+	}
+	if err := d.prepareFile(); err != nil {
+		return err
+	}
+	d.size = max(d.size, end)
+	_, err := d.file.WriteAt(p, offset)
+	return err
+}
+
+// zeroRange relies on the library to store a block of zeros as a hole.
+func (d *draft) zeroRange(start, end int64) error {
+	zeros := make([]byte, max(0, min(end-start, maxRequestSize)))
+	for ; start < end; start += maxRequestSize {
+		if err := d.writeAt(zeros[:min(end-start, maxRequestSize)], start); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (d *draft) truncate(size int64) error {
+	if size > limits.MaxFileSize {
+		return syscall.EFBIG
+	}
+	if d.file == nil {
+		d.staged.truncate(size)
+		d.size = size
+		return nil
+	}
+	if err := d.prepareFile(); err != nil {
+		return err
+	}
+	d.size = size
+	return d.file.Truncate(size)
+}
+
+// clonePrefix makes the first size bytes of source the draft's content. The rest of source stays in file, hidden, because
+// a large copy arrives as a series of growing prefixes.
+func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
+	if version := source.Info().Version; d.clonedVersion != version {
+		if err := d.beginFile(source); err != nil {
+			return err
+		}
+		d.clonedVersion = version
+	}
+	d.size = size
+	return nil
+}
+
+// commit publishes the draft at path, which must be at the node's version, and opens the new version.
+func (d *draft) commit(path string) (*cowstore.Reader, error) {
+	if err := d.prepareFile(); err != nil {
+		return nil, err
+	}
+	if err := d.file.SaveAs(path, d.listOptions()...); err != nil {
+		return nil, err
+	}
+	_, err := d.transaction.Commit(d.fs.ctx)
+	if !errors.Is(err, cowstore.ErrOutcomeUnknown) {
+		return d.file.Committed(), err
+	}
+	result, err := d.fs.client.Resolve(d.fs.ctx, d.transaction.ID())
+	if err != nil {
+		return nil, err
+	}
+	return d.fs.client.OpenVersion(d.fs.ctx, path, result.Files[0].Version)
+}
+
+// listOptions returns the precondition and the attributes of the commit.
+func (d *draft) listOptions() []cowstore.OperationOption {
+	info := d.node.info
+	options := []cowstore.OperationOption{cowstore.IfVersion(info.Version), cowstore.WithModifiedTime(info.ModifiedTime)}
+	if info.Version != 0 {
+		return slices.Concat(d.attributeChanges, options)
+	}
+	// A new entry would otherwise inherit the attributes of its base.
+	base, _ := d.file.Base()
+	return append(options, listAttributeChanges(base, info)...)
+}
+
+func (d *draft) close() {
+	d.staged.release()
+	if d.transaction != nil {
+		d.transaction.Abort()
+	}
+}

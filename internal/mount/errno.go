@@ -1,0 +1,65 @@
+package mount
+
+import (
+	"errors"
+	"os"
+	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// errnos maps the library's errors. Any other is EIO.
+var errnos = []struct {
+	class error
+	errno syscall.Errno
+	// isLogged marks the errors whose errno does not tell the user the cause.
+	isLogged bool
+}{
+	// ESTALE would describe a conflict better, but makes the kernel repeat a rename.
+	{cowstore.ErrConflict, syscall.EBUSY, false},
+	{cowstore.ErrIsDirectory, syscall.EISDIR, false},
+	{cowstore.ErrNotDirectory, syscall.ENOTDIR, false},
+	{cowstore.ErrNotEmpty, syscall.ENOTEMPTY, false},
+	{cowstore.ErrNoSpace, syscall.ENOSPC, true},
+	{cowstore.ErrQuotaExceeded, syscall.EDQUOT, true},
+	{cowstore.ErrLimitExceeded, syscall.ENAMETOOLONG, true},
+	{os.ErrNotExist, syscall.ENOENT, false},
+	{os.ErrPermission, syscall.EACCES, true},
+	{os.ErrInvalid, syscall.EINVAL, true},
+}
+
+// convertError returns the status for err, which may be nil.
+func (fs *fileSystem) convertError(err error) fuse.Status {
+	if err == nil {
+		return fuse.OK
+	}
+	if errno, ok := err.(syscall.Errno); ok { //nolint:errorlint // A wrapped errno describes a socket, not the file.
+		return fuse.Status(errno)
+	}
+	errno, isLogged := syscall.EIO, true
+	for _, mapping := range errnos {
+		if errors.Is(err, mapping.class) {
+			errno, isLogged = mapping.errno, mapping.isLogged
+			break
+		}
+	}
+	if isLogged {
+		fs.logger.Error("operation failed", "errno", errno, "error", err)
+	}
+	return fuse.Status(errno)
+}
+
+// replaceError returns errno if err is of class, and otherwise err.
+func replaceError(err, class error, errno syscall.Errno) error {
+	if errors.Is(err, class) {
+		return errno
+	}
+	return err
+}
+
+// isTransient reports whether a commit was refused for a reason that passes, and left its transaction open.
+func isTransient(err error) bool {
+	return errors.Is(err, cowstore.ErrNoQuorum) || errors.Is(err, cowstore.ErrOverloaded)
+}

@@ -1,0 +1,68 @@
+package mount
+
+import (
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+// fileHandle is one open file description, which any number of descriptors, processes and mappings may share.
+type fileHandle struct {
+	node     *node
+	isWriter bool
+
+	// The node's mutex guards the remaining fields, which only writers use.
+	opener opener
+	// isDirty means that the handle has contributed to the node's draft.
+	isDirty bool
+	// writers maps the threads that wrote data to the draft through this handle to their processes.
+	writers map[int]int
+	// writtenBackAt is when the kernel last wrote pages of a shared mapping to the node.
+	writtenBackAt time.Time
+	// mapperID is the process that still had the file mapped when the last descriptor was closed, or 0.
+	mapperID int
+	// wasFlushed means that some descriptor has been closed, and isClosed that all of them have.
+	wasFlushed, isClosed bool
+}
+
+// listWriters returns the IDs of the processes that wrote through the handle.
+func (h *fileHandle) listWriters() []int {
+	return slices.Compact(slices.Sorted(maps.Values(h.writers)))
+}
+
+// handleTable numbers the open handles for the kernel. The zero value is empty.
+type handleTable[Handle any] struct {
+	mutex   sync.Mutex
+	handles map[uint64]*Handle
+	lastID  uint64
+}
+
+func (t *handleTable[Handle]) addHandle(handle *Handle) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.handles == nil {
+		t.handles = map[uint64]*Handle{}
+	}
+	t.lastID++
+	t.handles[t.lastID] = handle
+	return t.lastID
+}
+
+func (t *handleTable[Handle]) getHandle(id uint64) *Handle {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.handles[id]
+}
+
+func (t *handleTable[Handle]) removeHandle(id uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.handles, id)
+}
+
+func (t *handleTable[Handle]) listHandles() []*Handle {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Collect(maps.Values(t.handles))
+}

@@ -1,0 +1,101 @@
+package mount
+
+import (
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// searchTimeout breaks a deadlock: parts of /proc block during an execve, which may be waiting for this very FLUSH.
+const searchTimeout = 5 * time.Second
+
+// opener describes the open of a handle for writing.
+type opener struct {
+	processID int
+	// olderProcesses existed at the open, so they have not inherited the descriptor.
+	olderProcesses processSet
+	// canMap means that the access mode permits a writable shared mapping.
+	canMap bool
+}
+
+// identifyOpener fails for a thread outside the mount's PID namespace, whose death would look like a close.
+func identifyOpener(threadID int, flags uint32) (opener, error) {
+	state, err := inspectThread(threadID)
+	if err != nil {
+		return opener{}, fmt.Errorf("a writer must be visible in the /proc of the mount's process: thread %d: %s", threadID, err.Error())
+	}
+	processes, err := listProcesses()
+	return opener{processID: state.processID, olderProcesses: processes, canMap: flags&syscall.O_ACCMODE == syscall.O_RDWR}, err
+}
+
+// holderSearch looks for a process that can still write to a file through certain handles.
+type holderSearch struct {
+	file    fileIdentity
+	openers []opener
+	// knownIDs are the threads and processes that are known to have used the handles.
+	knownIDs []int
+}
+
+// searchResult is zero if the file has no holder.
+type searchResult struct {
+	// isHeld is also set if the search was inconclusive.
+	isHeld bool
+	// mapperID is the process that holds the file by a mapping alone, or 0.
+	mapperID int
+}
+
+// findHolder scans twice, because a scan is not atomic: it misses a descriptor that moves, by dup or fork and then
+// close, to where it has already looked. That close waits for the node's closeMutex, so the thread cannot evade both.
+func (s holderSearch) findHolder() searchResult {
+	found := make(chan searchResult, 1)
+	go func() {
+		result := s.scanProcesses()
+		if !result.isHeld {
+			result = s.scanProcesses()
+		}
+		found <- result
+	}()
+	select {
+	case result := <-found:
+		return result
+	case <-time.After(searchTimeout):
+		return searchResult{isHeld: true}
+	}
+}
+
+func (s holderSearch) scanProcesses() searchResult {
+	for _, processID := range s.knownIDs {
+		result, err := s.scanProcess(processID)
+		if err != nil {
+			// A live process that cannot be inspected may hold the file.
+			state, err := inspectThread(processID)
+			result.isHeld = err == nil && !state.isExiting
+		}
+		if result.isHeld {
+			return result
+		}
+	}
+	processes, err := listProcesses()
+	for processID, inodeNumber := range processes {
+		if !slices.ContainsFunc(s.openers, func(o opener) bool { return o.olderProcesses[processID] != inodeNumber }) {
+			continue
+		}
+		// An error means that the process has exited or belongs to another user.
+		if result, _ := s.scanProcess(processID); result.isHeld {
+			return result
+		}
+	}
+	return searchResult{isHeld: err != nil}
+}
+
+func (s holderSearch) scanProcess(processID int) (searchResult, error) {
+	isHeld, err := hasWritableDescriptor(processID, s.file)
+	if isHeld || err != nil || !slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap }) {
+		return searchResult{isHeld: isHeld}, err
+	}
+	if isMapped, err := hasWritableMapping(processID, s.file); !isMapped {
+		return searchResult{}, err
+	}
+	return searchResult{isHeld: true, mapperID: processID}, nil
+}

@@ -1,0 +1,137 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// maxRequestSize is the kernel's default limit on one READ or WRITE.
+const maxRequestSize = 1 << 20
+
+// Options configures Serve.
+type Options struct {
+	// Directory is the local mount point, and Root the directory of the store that appears there.
+	Directory, Root string
+	Logger          *slog.Logger
+}
+
+// fileSystem implements the FUSE operations. They ignore interrupts: the client's timeout bounds each of them, and an
+// interrupted commit would have an unknown outcome.
+type fileSystem struct {
+	fuse.RawFileSystem
+	// ctx is never canceled, so that drafts can be saved during the shutdown.
+	ctx    context.Context
+	client *cowstore.Client
+	logger *slog.Logger
+	owner  fuse.Owner
+	// stopping is closed when the shutdown begins.
+	stopping chan struct{}
+	// getDevice returns the st_dev of the mounted files.
+	getDevice func() (uint64, error)
+
+	// pathLock is held for writing to rename a directory, and for reading while a node's path is in use.
+	pathLock      sync.RWMutex
+	nodes         *nodeTable
+	files         handleTable[fileHandle]
+	directories   handleTable[directoryHandle]
+	retries       retryTable
+	stagingBudget *semaphore.Weighted
+	usage         usageCache
+}
+
+// Serve mounts the store and serves it until ctx ends or the directory is unmounted. Writes to files that are still open
+// then are saved under recovery names.
+func Serve(ctx context.Context, client *cowstore.Client, options Options) error {
+	root, err := client.Stat(ctx, options.Root)
+	if err != nil {
+		return err
+	}
+	if root.Type != cowstore.TypeDirectory {
+		return fmt.Errorf("mount root %q: %w", root.Path, cowstore.ErrNotDirectory)
+	}
+	if err := prepareMountPoint(options.Directory); err != nil {
+		return err
+	}
+	fs := newFileSystem(context.WithoutCancel(ctx), client, root, options)
+	server, err := fuse.NewServer(fs, options.Directory, newMountOptions(options.Logger))
+	if err != nil {
+		return fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s", options.Directory, err.Error())
+	}
+	unmounted := make(chan struct{})
+	go func() {
+		defer close(unmounted)
+		server.Serve()
+	}()
+	options.Logger.Info("mounted", "root", root.Path, "directory", options.Directory)
+	select {
+	case <-unmounted:
+	case <-ctx.Done():
+		err = detachMount(options.Directory)
+	}
+	return errors.Join(err, fs.shutDown())
+}
+
+func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, options Options) *fileSystem {
+	return &fileSystem{
+		RawFileSystem: fuse.NewDefaultRawFileSystem(),
+		ctx:           ctx,
+		client:        client,
+		logger:        options.Logger,
+		owner:         *fuse.CurrentOwner(),
+		stopping:      make(chan struct{}),
+		getDevice: sync.OnceValues(func() (uint64, error) {
+			identity, err := identifyFile(options.Directory)
+			return identity.device, err
+		}),
+		nodes:         newNodeTable(root),
+		stagingBudget: semaphore.NewWeighted(stagingBudgetSize),
+	}
+}
+
+// newMountOptions leaves EnableLocks off, so that the kernel keeps the locks of each inode itself.
+func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
+	return &fuse.MountOptions{
+		FsName:        "cowstore",
+		Name:          "cowstore",
+		Options:       []string{"default_permissions", "noatime"},
+		MaxWrite:      maxRequestSize,
+		MaxBackground: 64,
+		Logger:        slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		// A node's content changes only through the kernel, so its cached pages are never stale.
+		ExplicitDataCacheControl: true,
+		// ATOMIC_O_TRUNC makes O_TRUNC a part of OPEN; a separate SETATTR would look like truncate(2), which commits.
+		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each WRITE.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+	}
+}
+
+// prepareMountPoint checks directory, and removes the disconnected mount that a killed process has left there.
+func prepareMountPoint(directory string) error {
+	opened, err := os.OpenFile(directory, unix.O_DIRECTORY, 0)
+	if errors.Is(err, unix.ENOTCONN) {
+		return detachMount(directory)
+	}
+	if err != nil {
+		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
+	}
+	return opened.Close()
+}
+
+// detachMount unmounts directory even if it is in use, which fuse.Server.Unmount cannot.
+func detachMount(directory string) error {
+	if output, err := exec.Command("fusermount3", "-u", "-z", "--", directory).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %q: %w: %s", directory, err, output)
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package mount
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// nodeKind tells the entries of the store from those that present its history (versions.go).
+type nodeKind uint8
+
+const (
+	kindEntry nodeKind = iota
+	kindVersionIndex
+	kindHistory
+	kindVersion
+)
+
+// node is one inode of the kernel.
+type node struct {
+	id uint64
+	// inodeNumber is st_ino, which programs expect not to change while they use a file.
+	inodeNumber uint64
+	kind        nodeKind
+	fileType    cowstore.FileType
+	link        link
+
+	// closeMutex serializes FLUSH requests.
+	closeMutex sync.Mutex
+
+	// mutex guards the remaining fields. It is held for reading during a read, and for writing during a commit.
+	mutex sync.RWMutex
+	// info includes uncommitted changes. info.Version is the precondition of the next commit: 0 for a new file.
+	info cowstore.FileInfo
+	// isFromListing means that info lacks the extended attributes.
+	isFromListing bool
+	// commitCount counts this node's changes to the catalog.
+	commitCount uint64
+	provenance  provenance
+	handles     []*fileHandle
+	// reader has the content of info.Version while the node has handles, and extents caches its data extents.
+	reader  *cowstore.Reader
+	extents []cowstore.Range
+	// draft is nil if the node has no uncommitted changes.
+	draft *draft
+	// isUnlinked means that the file was removed or replaced through this mount, so its writes are never committed.
+	isUnlinked bool
+	// diversion is set once the node's writes can no longer be published under its name.
+	diversion *diversion
+	// failure is set once uncommitted writes have been lost. Every later read, write and close returns it.
+	failure error
+}
+
+// provenance is what this mount knows about the origin of a file.
+type provenance struct {
+	// committedAt is when this mount committed the current version. It is zero for a version from elsewhere.
+	committedAt time.Time
+	openedAt    time.Time
+	// startVersion is the cluster's latest version when this mount created the file, until the file is renamed.
+	startVersion cowstore.Version
+	// collision is the error for a rename of this file, if another machine wrote it over a temporary file of this mount.
+	collision error
+}
+
+func newNode(kind nodeKind, info cowstore.FileInfo) *node {
+	return &node{inodeNumber: info.Inode, kind: kind, fileType: info.Type, info: info}
+}
+
+func (n *node) isDirectory() bool { return n != nil && n.fileType == cowstore.TypeDirectory }
+
+func (n *node) getInfo() cowstore.FileInfo {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.info
+}
+
+func (n *node) getProvenance() provenance {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.provenance
+}
+
+// getCommitCount waits for a commit in progress. It accepts a nil node.
+func (n *node) getCommitCount() uint64 {
+	if n == nil {
+		return 0
+	}
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return n.commitCount
+}
+
+// The remaining methods require the mutex.
+
+// matchesEntry reports whether the node represents entry, which is zero for an absent name.
+func (n *node) matchesEntry(entry cowstore.FileInfo) bool {
+	if n.isDirectory() {
+		return entry.Type == cowstore.TypeDirectory
+	}
+	return n.info.Version == entry.Version
+}
+
+// recordCommit notes that this mount has made version the current one of the node.
+func (n *node) recordCommit(version cowstore.Version) {
+	n.info.Version, n.provenance.committedAt, n.provenance.collision = version, time.Now(), nil
+	n.commitCount++
+}
+
+// hasOnlyReaders reports whether the node has readers that are entitled to an unchanging version.
+func (n *node) hasOnlyReaders() bool {
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return !h.isWriter }) &&
+		!slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWriter && !h.isClosed }) && n.draft == nil
+}
+
+func (n *node) listDirtyHandles() []*fileHandle {
+	return slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool { return !h.isDirty })
+}
+
+// setReader takes ownership of reader, which may be nil.
+func (n *node) setReader(reader *cowstore.Reader) {
+	if n.reader != nil {
+		n.reader.Close()
+	}
+	n.reader, n.extents = reader, nil
+}
+
+func (n *node) dropDraft() {
+	if n.draft != nil {
+		n.draft.close()
+		n.draft = nil
+	}
+	for _, handle := range n.handles {
+		handle.isDirty, handle.writers = false, nil
+	}
+}
+
+// lockNodes locks one node or two, and returns the function that unlocks them. second may be nil or equal to first.
+func lockNodes(first, second *node) (unlock func()) {
+	if second == nil || second == first {
+		first.mutex.Lock()
+		return first.mutex.Unlock
+	}
+	if second.id < first.id {
+		first, second = second, first
+	}
+	first.mutex.Lock()
+	second.mutex.Lock()
+	return func() {
+		second.mutex.Unlock()
+		first.mutex.Unlock()
+	}
+}

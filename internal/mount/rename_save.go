@@ -1,0 +1,111 @@
+package mount
+
+import (
+	"fmt"
+	"regexp"
+	"strings"
+	"time"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// saveTimeout is how long after its last commit a new file counts as the temporary file of a save. A later rename is an
+// ordinary move, which replaces any version of its target.
+const saveTimeout = 10 * time.Minute
+
+var (
+	// fixedTemporaryPattern matches the temporary names that are the same on every machine.
+	fixedTemporaryPattern = regexp.MustCompile(`(?i)(\.(tmp|temp|new|part)|@)$`)
+	// temporaryNamePattern matches the markers that applications give to the temporary file of a save.
+	temporaryNamePattern = regexp.MustCompile(fixedTemporaryPattern.String() + `|tmp`)
+)
+
+// isTemporary reports whether the file may be the temporary file of a save in progress.
+func (p provenance) isTemporary() bool {
+	return p.startVersion != 0 && (p.committedAt.IsZero() || time.Since(p.committedAt) < saveTimeout)
+}
+
+// isSaveConflict reports whether another machine has committed target, which may be nil, since this mount began to save
+// it by creating temporary. It requires the mutexes of both.
+func isSaveConflict(temporary, target *node) bool {
+	return target != nil && target.fileType == cowstore.TypeFile && temporary.provenance.isTemporary() &&
+		target.info.Version > temporary.provenance.startVersion && target.provenance.committedAt.IsZero()
+}
+
+// divertSave moves a temporary file to a conflict name beside target, because an application deletes its temporary file
+// after a failed rename. It returns the conflict. It requires pathLock and the mutexes of both nodes.
+func (fs *fileSystem) divertSave(temporary, target operand) error {
+	n := temporary.node
+	if err := fs.publishBeforeRename(n); err != nil {
+		return err
+	}
+	name := formatDivertedName(target.name, conflictLabel)
+	path := fs.nodes.getChildPath(target.parent, name)
+	_, err := fs.commitOperations(func(transaction *cowstore.Transaction) error {
+		return transaction.Rename(temporary.path, path, cowstore.SourceVersion(temporary.getVersion()))
+	})
+	if err != nil {
+		return err
+	}
+	conflict := fmt.Errorf("%s committed version %d during this save: %w", target.node.info.Author, target.getVersion(), cowstore.ErrConflict)
+	n.diversion = &diversion{name: name, cause: conflict}
+	fs.nodes.detachNode(n)
+	fs.logDiversion(target.path, path, conflict)
+	return conflict
+}
+
+// divertOverwrittenSave examines a node that another machine has outdated. If two machines save through one temporary
+// name, the second can overwrite the file between the first one's close and its rename. The overwritten version is then
+// copied to a conflict name, and the result is the conflict.
+func (fs *fileSystem) divertOverwrittenSave(n *node) error {
+	parent, name := fs.nodes.getLocation(n)
+	targetName, path, version := fixedTemporaryPattern.ReplaceAllString(name, ""), fs.nodes.getPath(n), n.getInfo().Version
+	if targetName == name || version == 0 || !n.getProvenance().isTemporary() {
+		return nil
+	}
+	if newest, err := fs.findNewestVersion(path); err != nil || newest.Version == version {
+		// The file was only removed or renamed.
+		return nil
+	}
+	conflictPath := fs.nodes.getChildPath(parent, formatDivertedName(targetName, conflictLabel))
+	conflict := fmt.Errorf("another machine has overwritten version %d of %q: %w", version, path, cowstore.ErrConflict)
+	_, err := fs.commitOperations(func(transaction *cowstore.Transaction) error {
+		return transaction.Copy(path, conflictPath, cowstore.SourceVersion(version))
+	})
+	if err != nil {
+		fs.logger.Error("no conflict copy was saved", "cause", conflict, "error", err)
+	} else {
+		fs.logDiversion(path, conflictPath, conflict)
+	}
+	return conflict
+}
+
+// checkBackup recognizes the middle step of a save that keeps a backup, as Blender's does: write scene.blend@, rename
+// scene.blend to scene.blend1, rename scene.blend@ to scene.blend. The last step finds no target, so a conflict must be
+// detected here.
+func (fs *fileSystem) checkBackup(source, target operand) (isBackup bool, err error) {
+	if source.node.fileType != cowstore.TypeFile || source.parent != target.parent || !strings.HasPrefix(target.name, source.name) {
+		return false, nil
+	}
+	for name, sibling := range fs.nodes.listChildren(source.parent) {
+		if name == target.name || !isTemporaryNameOf(name, source.name) || !sibling.getProvenance().isTemporary() {
+			continue
+		}
+		current, _ := fs.lookUpChild(source.parent, name)
+		if fs.nodes.releaseNode(current, 1); current != sibling {
+			return true, fmt.Errorf("another machine has replaced the temporary file %q: %w", name, cowstore.ErrConflict)
+		}
+		defer lockNodes(sibling, source.node)()
+		if isSaveConflict(sibling, source.node) {
+			err = fs.divertSave(operand{source.parent, name, fs.nodes.getChildPath(source.parent, name), sibling}, source)
+		}
+		return true, err
+	}
+	return false, nil
+}
+
+// isTemporaryNameOf reports whether name is original with a marker that applications give to temporary files.
+func isTemporaryNameOf(name, original string) bool {
+	prefix, suffix, found := strings.Cut(name, original)
+	return found && temporaryNamePattern.MatchString(prefix+suffix)
+}

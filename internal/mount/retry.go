@@ -1,0 +1,76 @@
+package mount
+
+import (
+	"sync"
+	"time"
+)
+
+// retryTimeout ends the reservation of a thread that did not repeat its open, for example because it was killed.
+const retryTimeout = 5 * time.Second
+
+// retry is an open that was answered with ESTALE. The kernel then looks the path up again and repeats the open, but only
+// once. The handle is therefore opened in advance, and the thread's lookup returns its node even if that has been
+// superseded in between.
+type retry struct {
+	staleNode *node
+	// handle is nil if the name no longer has a regular file.
+	handle *fileHandle
+}
+
+// retryTable holds at most one retry for each thread. The zero value is empty.
+type retryTable struct {
+	mutex    sync.Mutex
+	byThread map[uint32]*retry
+}
+
+// takeRetry removes and returns the thread's retry, or nil. If expected is not nil, it takes no other.
+func (t *retryTable) takeRetry(threadID uint32, expected *retry) *retry {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	pending := t.byThread[threadID]
+	if expected != nil && pending != expected {
+		return nil
+	}
+	delete(t.byThread, threadID)
+	return pending
+}
+
+// swapRetry returns the retry that it replaces. There can be one, because all threads of other PID namespaces have ID 0.
+func (t *retryTable) swapRetry(threadID uint32, pending *retry) *retry {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.byThread == nil {
+		t.byThread = map[uint32]*retry{}
+	}
+	replaced := t.byThread[threadID]
+	t.byThread[threadID] = pending
+	return replaced
+}
+
+func (fs *fileSystem) expectRetry(threadID uint32, pending *retry) {
+	fs.cancelRetry(fs.retries.swapRetry(threadID, pending))
+	time.AfterFunc(retryTimeout, func() { fs.cancelRetry(fs.retries.takeRetry(threadID, pending)) })
+}
+
+// cancelRetry releases the handle of a retry that has left the table. It accepts nil.
+func (fs *fileSystem) cancelRetry(pending *retry) {
+	if pending != nil && pending.handle != nil {
+		fs.releaseAndLog(pending.handle)
+	}
+}
+
+// acquireReservedNode returns, with a reference, the node at name on which the thread has a reserved handle, or nil.
+func (fs *fileSystem) acquireReservedNode(threadID uint32, parent *node, name string) *node {
+	fs.retries.mutex.Lock()
+	defer fs.retries.mutex.Unlock()
+	pending := fs.retries.byThread[threadID]
+	if pending == nil || pending.handle == nil {
+		return nil
+	}
+	reserved := pending.handle.node
+	if reservedParent, reservedName := fs.nodes.getLocation(reserved); reservedParent != parent || reservedName != name {
+		return nil
+	}
+	fs.nodes.addReference(reserved)
+	return reserved
+}

@@ -1,0 +1,93 @@
+package mount
+
+import (
+	"os"
+	"path"
+	"strconv"
+	"strings"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// versionIndexName is a read-only subdirectory of every directory, which listings omit. It has a history for each file:
+// a directory of that file's versions, as in .cowstore-versions/scene.blend/1207.blend.
+const versionIndexName = ".cowstore-versions"
+
+// getChildKind returns the kind of the node at name in parent.
+func getChildKind(parent *node, name string) nodeKind {
+	switch {
+	case parent.kind == kindHistory:
+		return kindVersion
+	case parent.kind == kindVersionIndex:
+		return kindHistory
+	case name == versionIndexName:
+		return kindVersionIndex
+	}
+	return kindEntry
+}
+
+// statVersionEntry describes a child of any kind but kindEntry.
+func (fs *fileSystem) statVersionEntry(parent *node, name string) (cowstore.FileInfo, error) {
+	switch getChildKind(parent, name) {
+	case kindVersionIndex:
+		return describeVersionDirectory(parent.getInfo()), nil
+	case kindHistory:
+		newest, err := fs.findNewestVersion(fs.nodes.getChildPath(parent, name))
+		return describeVersionDirectory(newest), err
+	}
+	reader, info, err := fs.openVersionEntry(parent, name)
+	if err == nil {
+		reader.Close()
+	}
+	return info, err
+}
+
+// findNewestVersion describes the last regular file at filePath. Unlike Stat, it also finds a deleted one.
+func (fs *fileSystem) findNewestVersion(filePath string) (cowstore.FileInfo, error) {
+	for info, err := range fs.client.History(fs.ctx, filePath) {
+		if err != nil || info.Type == cowstore.TypeFile {
+			return info, err
+		}
+	}
+	return cowstore.FileInfo{}, os.ErrNotExist
+}
+
+func (fs *fileSystem) openVersionEntry(history *node, name string) (*cowstore.Reader, cowstore.FileInfo, error) {
+	filePath := fs.nodes.getPath(history)
+	version, err := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(filePath)), 10, 64)
+	if err != nil || version == 0 {
+		return nil, cowstore.FileInfo{}, os.ErrNotExist
+	}
+	reader, err := fs.client.OpenVersion(fs.ctx, filePath, cowstore.Version(version))
+	if err != nil {
+		return nil, cowstore.FileInfo{}, err
+	}
+	return reader, describeVersion(reader.Info()), nil
+}
+
+// presentEntry returns the entry for info in a directory of the given kind, or false if that directory omits it.
+func presentEntry(directoryKind nodeKind, info cowstore.FileInfo) (directoryEntry, bool) {
+	name, isFile := path.Base(info.Path), info.Type == cowstore.TypeFile
+	switch directoryKind {
+	case kindVersionIndex:
+		return directoryEntry{name, describeVersionDirectory(info)}, isFile
+	case kindHistory:
+		return directoryEntry{strconv.FormatUint(uint64(info.Version), 10) + path.Ext(name), describeVersion(info)}, isFile
+	}
+	return directoryEntry{name, info}, name != versionIndexName
+}
+
+// describeVersionDirectory returns zero for a zero subject, which stands for an absent entry.
+func describeVersionDirectory(subject cowstore.FileInfo) cowstore.FileInfo {
+	if subject.Type == "" {
+		return subject
+	}
+	return cowstore.FileInfo{Type: cowstore.TypeDirectory, Mode: 0o755, ModifiedTime: subject.ModifiedTime}
+}
+
+// describeVersion gives a version an inode number of its own, so that cp does not take it for the current file. It keeps
+// the mode, so that a copy is writable; writes to the version fail with EROFS.
+func describeVersion(info cowstore.FileInfo) cowstore.FileInfo {
+	info.Inode = 0
+	return info
+}

@@ -1,0 +1,127 @@
+package mount
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"strings"
+	"syscall"
+	"unicode/utf8"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/limits"
+)
+
+// userNamespace is the only supported namespace. EOPNOTSUPP for the others stops ls from asking for each file's ACL.
+const userNamespace = "user."
+
+// GetXAttr implements fuse.RawFileSystem.
+func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
+	if !strings.HasPrefix(name, userNamespace) {
+		return 0, fuse.ENOTSUP
+	}
+	attributes, err := fs.loadExtendedAttributes(fs.nodes.getNode(header.NodeId))
+	if err != nil {
+		return 0, fs.convertError(err)
+	}
+	value, ok := attributes[name]
+	if !ok {
+		return 0, fuse.ENOATTR
+	}
+	return copyReply(buffer, value)
+}
+
+// ListXAttr implements fuse.RawFileSystem.
+func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
+	attributes, err := fs.loadExtendedAttributes(fs.nodes.getNode(header.NodeId))
+	if err != nil {
+		return 0, fs.convertError(err)
+	}
+	var names []byte
+	for _, name := range slices.Sorted(maps.Keys(attributes)) {
+		if strings.HasPrefix(name, userNamespace) {
+			names = append(append(names, name...), 0)
+		}
+	}
+	return copyReply(buffer, names)
+}
+
+func copyReply(buffer, reply []byte) (uint32, fuse.Status) {
+	if copy(buffer, reply) < len(reply) {
+		return uint32(len(reply)), fuse.ERANGE
+	}
+	return uint32(len(reply)), fuse.OK
+}
+
+// SetXAttr implements fuse.RawFileSystem.
+func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return fs.editExtendedAttributes(in.NodeId, name, cowstore.WithExtendedAttribute(name, value), func(attributes map[string][]byte) error {
+		switch _, exists := attributes[name]; {
+		case exists && in.Flags&unix.XATTR_CREATE != 0:
+			return syscall.EEXIST
+		case !exists && in.Flags&unix.XATTR_REPLACE != 0:
+			return syscall.ENODATA
+		}
+		attributes[name] = bytes.Clone(value)
+		return checkExtendedAttributes(attributes)
+	})
+}
+
+// checkExtendedAttributes anticipates the catalog's checks, whose failure at close would cost the file's content.
+func checkExtendedAttributes(attributes map[string][]byte) error {
+	totalSize := 0
+	for name, value := range attributes {
+		if !utf8.ValidString(name) {
+			return syscall.EINVAL
+		}
+		totalSize += len(name) + len(value)
+	}
+	if totalSize > limits.MaxExtendedAttributesSize {
+		return syscall.ENOSPC
+	}
+	return nil
+}
+
+// RemoveXAttr implements fuse.RawFileSystem.
+func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return fs.editExtendedAttributes(header.NodeId, name, cowstore.WithoutExtendedAttribute(name), func(attributes map[string][]byte) error {
+		if _, exists := attributes[name]; !exists {
+			return syscall.ENODATA
+		}
+		delete(attributes, name)
+		return nil
+	})
+}
+
+// editExtendedAttributes passes edit a copy of the node's attributes, because readers use the map without the mutex.
+func (fs *fileSystem) editExtendedAttributes(id uint64, name string, change cowstore.OperationOption, edit func(map[string][]byte) error) fuse.Status {
+	if !strings.HasPrefix(name, userNamespace) {
+		return fuse.ENOTSUP
+	}
+	n := fs.nodes.getNode(id)
+	if _, err := fs.loadExtendedAttributes(n); err != nil {
+		return fs.convertError(err)
+	}
+	return fs.convertError(fs.changeAttribute(n, change, func(info *cowstore.FileInfo) error {
+		attributes := map[string][]byte{}
+		maps.Copy(attributes, info.ExtendedAttributes)
+		info.ExtendedAttributes = attributes
+		return edit(attributes)
+	}))
+}
+
+// loadExtendedAttributes asks the catalog if n comes from a listing, which omits them.
+func (fs *fileSystem) loadExtendedAttributes(n *node) (map[string][]byte, error) {
+	defer fs.lockPathAndNode(n)()
+	if n.isFromListing {
+		entry, err := fs.client.StatVersion(fs.ctx, fs.nodes.getPath(n), n.info.Version)
+		if err != nil {
+			return nil, err
+		}
+		n.info.ExtendedAttributes, n.isFromListing = entry.ExtendedAttributes, false
+	}
+	return n.info.ExtendedAttributes, nil
+}

@@ -1,0 +1,179 @@
+package mount_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"log"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// TestCommitPoints checks which events publish a file's writes, and which must not.
+func TestCommitPoints(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *mount){
+		"LastClose":                 testLastClose,
+		"Fsync":                     testFsync,
+		"Redirection":               testRedirection,
+		"BackgroundChild":           testBackgroundChild,
+		"KilledWriter":              testKilledWriter,
+		"KilledChild":               testKilledChild,
+		"MappingOutlivesDescriptor": testMappingOutlivesDescriptor,
+		"KilledMount":               testKilledMount,
+		"BusyUnmount":               testBusyUnmount,
+	})
+}
+
+func testLastClose(t *testing.T, m *mount) {
+	m.putContent("a", "old")
+	file := m.beginSave("a", "first ")
+	descriptor, err := unix.FcntlInt(file.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, err)
+	require.NoError(t, file.Close())
+	// The child closes its copy of the descriptor at execve.
+	m.runScript("true")
+	require.Equal(t, "old", m.getContent("a"))
+
+	_, err = unix.Write(descriptor, []byte("second"))
+	require.NoError(t, err)
+	require.NoError(t, unix.Close(descriptor))
+	require.Equal(t, "first second", m.getContent("a"))
+	require.Equal(t, 2, m.countVersions("a"))
+
+	require.NoError(t, m.openFile("a", os.O_RDWR).Close())
+	require.Equal(t, 2, m.countVersions("a"))
+}
+
+func testFsync(t *testing.T, m *mount) {
+	file := m.beginSave("a", "first")
+	_, err := m.statEntry("a")
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.Equal(t, []string{"a"}, m.findNames("*"))
+
+	require.NoError(t, file.Sync())
+	_, err = file.WriteString(" second")
+	require.NoError(t, err)
+	require.Equal(t, "first", m.getContent("a"))
+	require.NoError(t, file.Close())
+	require.Equal(t, "first second", m.getContent("a"))
+}
+
+// bash opens the file in the child, and dash in the parent.
+var shells = []string{"bash", "sh"}
+
+func testRedirection(t *testing.T, m *mount) {
+	for _, shell := range shells {
+		m.runScript(shell + ` -c '/bin/echo 1 > $0; { /bin/echo 2; echo 3; /bin/echo 4; } > $0; sh -c "echo 5; exit 1" >> $0; true'`)
+		require.Equal(t, "2\n3\n4\n5\n", m.getContent(shell))
+		require.Equal(t, 3, m.countVersions(shell))
+		m.runScript(shell + ` -c ': > $0'`)
+		require.Empty(t, m.getContent(shell))
+	}
+}
+
+// The opener exits while a child that has not written yet holds the descriptor.
+func testBackgroundChild(t *testing.T, m *mount) {
+	m.runScript(`mkfifo $LOCAL/gate
+		bash -c 'exec 3> a; echo parent >&3; { read < $LOCAL/gate; echo child >&3; exec 3>&-; } &'
+		echo > $LOCAL/gate`)
+	require.Equal(t, "parent\nchild\n", m.getContent("a"))
+	require.Equal(t, 1, m.countVersions("a"))
+}
+
+func testKilledWriter(t *testing.T, m *mount) {
+	for _, shell := range shells {
+		for index, end := range []string{`kill -KILL \$\$`, `kill -TERM \$\$`, "exit 139"} {
+			name := fmt.Sprint(shell, index)
+			m.putContent(name+".usd", "old")
+			m.runScript(fmt.Sprintf(`%s -c 'sh -c "%s" > $0; sh -c "printf partial; %[2]s" > $0; true' %s.usd`, shell, end, name))
+			require.Equal(t, "old", m.readFile(name+".usd"))
+			require.Equal(t, 1, m.countVersions(name+".usd"))
+			require.Equal(t, "partial", m.getSingleMatch(name+".recovered-*.usd"))
+		}
+	}
+}
+
+// A killed child that only inherited the descriptor does not spoil its parent's save.
+func testKilledChild(t *testing.T, m *mount) {
+	m.runScript(`exec 3> a; sh -c 'kill -KILL $$' || echo 1 >&3; sh -c 'kill -KILL $$' || true`)
+	require.Equal(t, "1\n", m.getSingleMatch("a"))
+}
+
+// mapperVariable names the file that a child process of the test maps.
+const mapperVariable = "COWSTORE_TEST_MAPPED_FILE"
+
+// runMapper maps a file, closes the descriptor between two writes, and exits at the end of stdin.
+func runMapper(path string) {
+	file, err := os.OpenFile(path, os.O_RDWR, 0)
+	if err != nil {
+		log.Fatal(err)
+	}
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 2, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	if err != nil {
+		log.Fatal(err)
+	}
+	mapping[0] = '1'
+	if err := file.Close(); err != nil {
+		log.Fatal(err)
+	}
+	mapping[1] = '2'
+	fmt.Println()
+	_, _ = io.ReadAll(os.Stdin)
+	os.Exit(0)
+}
+
+func startMapper(t *testing.T, m *mount, name string) (*exec.Cmd, io.Closer) {
+	mapper := exec.CommandContext(t.Context(), os.Args[0])
+	mapper.Env, mapper.Stderr = append(os.Environ(), mapperVariable+"="+m.getPath(name)), t.Output()
+	stdin, err := mapper.StdinPipe()
+	require.NoError(t, err)
+	stdout, err := mapper.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, mapper.Start())
+	_, err = bufio.NewReader(stdout).ReadString('\n')
+	require.NoError(t, err)
+	return mapper, stdin
+}
+
+func testMappingOutlivesDescriptor(t *testing.T, m *mount) {
+	m.putContent("a", "old")
+	mapper, _ := startMapper(t, m, "a")
+	require.NoError(t, mapper.Process.Kill())
+	require.Error(t, mapper.Wait())
+	waitUntil(t, func() bool { return len(m.findNames("a.recovered-*")) > 0 })
+	require.Equal(t, "12d", m.getSingleMatch("a.recovered-*"))
+
+	mapper, stdin := startMapper(t, m, "a")
+	require.Equal(t, "old", m.getContent("a"))
+	require.NoError(t, stdin.Close())
+	require.NoError(t, mapper.Wait())
+	waitUntil(t, func() bool { return m.countVersions("a") == 2 })
+	require.Equal(t, "12d", m.getContent("a"))
+}
+
+func testKilledMount(t *testing.T, m *mount) {
+	m.putContent("a", "old")
+	file := m.beginSave("a", strings.Repeat("partial", 1<<20))
+	require.NoError(t, m.process.Process.Kill())
+	require.Error(t, m.process.Wait())
+	require.Error(t, file.Close())
+
+	m.start(m.newCommand())
+	require.Equal(t, "old", m.readFile("a"))
+}
+
+func testBusyUnmount(t *testing.T, m *mount) {
+	m.putContent("a", "old")
+	file := m.beginSave("a", "partial")
+	m.stop()
+	require.Error(t, file.Close())
+
+	m.start(m.newCommand())
+	require.Equal(t, "old", m.readFile("a"))
+	require.Equal(t, "partial", m.getSingleMatch("a.recovered-*"))
+}
