@@ -2,14 +2,22 @@ export CGO_ENABLED := 0
 # Property tests draw the same cases in every run. RAPID_SEED=0 draws new ones.
 export RAPID_SEED ?= 1
 TOOL := go tool -modfile=tools/go.mod
+TEST_PACKAGES := fuse3 fio hdf5-tools rsync sqlite3
 
-.PHONY: build test lint generate
+.PHONY: build test test-programs lint generate
 
 build:
 	go build -o bin/cowstore ./cmd/cowstore
 
-test: lint
+test: lint test-programs
 	go test -timeout 40m ./...
+
+# Installs the Debian programs that test/mount runs. That requires root; the tests of a missing program are skipped.
+test-programs:
+	@which fusermount3 fio h5diff rsync sqlite3 >/dev/null || \
+		{ [ "$$(id -u)" = 0 ] && apt-get update -qq && \
+		  DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(TEST_PACKAGES); } || \
+		echo "Some mount tests will be skipped. To run them, install these packages: $(TEST_PACKAGES)"
 
 lint:
 	$(TOOL) golangci-lint run ./...

@@ -66,7 +66,6 @@ func (fs *fileSystem) resolveChild(parent *node, name string, fetchEntry func() 
 			fs.nodes.releaseNode(known, 1)
 			return nil, err
 		}
-		child := newNode(getChildKind(parent, name), entry)
 		if known != nil {
 			isCurrent, isOutdated := fs.refreshNode(known, parent, name, entry, commitCount)
 			if isCurrent {
@@ -76,12 +75,12 @@ func (fs *fileSystem) resolveChild(parent *node, name string, fetchEntry func() 
 			if !isOutdated {
 				continue
 			}
-			child.provenance.collision = fs.divertOverwrittenSave(known)
+			fs.divertOverwrittenSave(known)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if fs.nodes.insertChild(parent, name, nil, child) {
+		if child := newNode(getChildKind(parent, name), entry); fs.nodes.insertChild(parent, name, nil, child) {
 			return child, nil
 		}
 	}

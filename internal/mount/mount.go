@@ -108,6 +108,8 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 		MaxWrite:      maxRequestSize,
 		MaxBackground: 64,
 		Logger:        slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
+		// Replies come from memory, so a pipe would only add a copy.
+		DisableSplice: true,
 		// A node's content changes only through the kernel, so its cached pages are never stale.
 		ExplicitDataCacheControl: true,
 		// ATOMIC_O_TRUNC makes O_TRUNC a part of OPEN; a separate SETATTR would look like truncate(2), which commits.

@@ -27,6 +27,8 @@ type node struct {
 	fileType    cowstore.FileType
 	link        link
 
+	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
+	overwrites sync.Map
 	// closeMutex serializes FLUSH requests.
 	closeMutex sync.Mutex
 
@@ -60,8 +62,6 @@ type provenance struct {
 	openedAt    time.Time
 	// startVersion is the cluster's latest version when this mount created the file, until the file is renamed.
 	startVersion cowstore.Version
-	// collision is the error for a rename of this file, if another machine wrote it over a temporary file of this mount.
-	collision error
 }
 
 func newNode(kind nodeKind, info cowstore.FileInfo) *node {
@@ -104,7 +104,7 @@ func (n *node) matchesEntry(entry cowstore.FileInfo) bool {
 
 // recordCommit notes that this mount has made version the current one of the node.
 func (n *node) recordCommit(version cowstore.Version) {
-	n.info.Version, n.provenance.committedAt, n.provenance.collision = version, time.Now(), nil
+	n.info.Version, n.provenance.committedAt = version, time.Now()
 	n.commitCount++
 }
 

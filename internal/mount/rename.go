@@ -88,9 +88,8 @@ func (fs *fileSystem) renameEntry(source, target operand, flags uint32) error {
 	if !fs.isAttached(source) || !fs.isAttached(target) {
 		return syscall.ESTALE
 	}
-	if collision := source.node.provenance.collision; collision != nil {
-		source.node.provenance.collision = nil
-		return collision
+	if _, wasOverwritten := source.parent.overwrites.LoadAndDelete(source.getVersion()); wasOverwritten {
+		return errTemporaryReplaced
 	}
 	if source.getVersion() == 0 {
 		err = fs.renameNewFile(source, target)

@@ -1,7 +1,9 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
+	"os"
 	"regexp"
 	"strings"
 	"time"
@@ -12,6 +14,8 @@ import (
 // saveTimeout is how long after its last commit a new file counts as the temporary file of a save. A later rename is an
 // ordinary move, which replaces any version of its target.
 const saveTimeout = 10 * time.Minute
+
+var errTemporaryReplaced = fmt.Errorf("another machine has replaced the temporary file: %w", cowstore.ErrConflict)
 
 var (
 	// fixedTemporaryPattern matches the temporary names that are the same on every machine.
@@ -56,28 +60,33 @@ func (fs *fileSystem) divertSave(temporary, target operand) error {
 
 // divertOverwrittenSave examines a node that another machine has outdated. If two machines save through one temporary
 // name, the second can overwrite the file between the first one's close and its rename. The overwritten version is then
-// copied to a conflict name, and the result is the conflict.
-func (fs *fileSystem) divertOverwrittenSave(n *node) error {
+// copied to a conflict name, and the rename fails.
+func (fs *fileSystem) divertOverwrittenSave(n *node) {
 	parent, name := fs.nodes.getLocation(n)
-	targetName, path, version := fixedTemporaryPattern.ReplaceAllString(name, ""), fs.nodes.getPath(n), n.getInfo().Version
+	targetName, version := fixedTemporaryPattern.ReplaceAllString(name, ""), n.getInfo().Version
 	if targetName == name || version == 0 || !n.getProvenance().isTemporary() {
-		return nil
+		return
 	}
-	if newest, err := fs.findNewestVersion(path); err != nil || newest.Version == version {
-		// The file was only removed or renamed.
-		return nil
+	// The other machine may already have moved the file, and with it the history, to the target.
+	for _, sourceName := range []string{name, targetName} {
+		source := fs.nodes.getChildPath(parent, sourceName)
+		newest, err := fs.findNewestVersion(source)
+		if err != nil || newest.Version == version {
+			continue
+		}
+		if sourceName == name {
+			parent.overwrites.Store(newest.Version, nil)
+		}
+		conflictPath := fs.nodes.getChildPath(parent, formatDivertedName(targetName, conflictLabel))
+		_, err = fs.commitOperations(func(transaction *cowstore.Transaction) error {
+			return transaction.Copy(source, conflictPath, cowstore.SourceVersion(version))
+		})
+		if err == nil {
+			fs.logDiversion(source, conflictPath, errTemporaryReplaced)
+		} else if !errors.Is(err, os.ErrNotExist) {
+			fs.logger.Error("no conflict copy was saved", "path", source, "version", version, "error", err)
+		}
 	}
-	conflictPath := fs.nodes.getChildPath(parent, formatDivertedName(targetName, conflictLabel))
-	conflict := fmt.Errorf("another machine has overwritten version %d of %q: %w", version, path, cowstore.ErrConflict)
-	_, err := fs.commitOperations(func(transaction *cowstore.Transaction) error {
-		return transaction.Copy(path, conflictPath, cowstore.SourceVersion(version))
-	})
-	if err != nil {
-		fs.logger.Error("no conflict copy was saved", "cause", conflict, "error", err)
-	} else {
-		fs.logDiversion(path, conflictPath, conflict)
-	}
-	return conflict
 }
 
 // checkBackup recognizes the middle step of a save that keeps a backup, as Blender's does: write scene.blend@, rename
@@ -93,7 +102,7 @@ func (fs *fileSystem) checkBackup(source, target operand) (isBackup bool, err er
 		}
 		current, _ := fs.lookUpChild(source.parent, name)
 		if fs.nodes.releaseNode(current, 1); current != sibling {
-			return true, fmt.Errorf("another machine has replaced the temporary file %q: %w", name, cowstore.ErrConflict)
+			return true, errTemporaryReplaced
 		}
 		defer lockNodes(sibling, source.node)()
 		if isSaveConflict(sibling, source.node) {
