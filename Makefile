@@ -4,7 +4,7 @@ export RAPID_SEED ?= 1
 TOOL := go tool -modfile=tools/go.mod
 TEST_PACKAGES := fuse3 fio hdf5-tools rsync sqlite3
 
-.PHONY: build test test-programs lint generate
+.PHONY: build release format-archive test test-programs lint generate
 
 build:
 	go build -o bin/cowstore ./cmd/cowstore
@@ -18,6 +18,15 @@ test-programs:
 		{ [ "$$(id -u)" = 0 ] && apt-get update -qq && \
 		  DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(TEST_PACKAGES); } || \
 		echo "Some mount tests will be skipped. To run them, install these packages: $(TEST_PACKAGES)"
+
+# Builds dist/cowstore-linux-GOARCH.tar.gz.
+release:
+	scripts/release.sh dist
+
+# Writes the archive that tests the current stored formats. Once a format is released, its archive never changes.
+FORMAT_ARCHIVE ?= version1
+format-archive:
+	go test ./test/operations -count 1 -run TestStoredFormats -write-archive $(FORMAT_ARCHIVE)
 
 lint:
 	$(TOOL) golangci-lint run ./...

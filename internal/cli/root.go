@@ -81,6 +81,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newBenchCommand(app),
 	)
 	root.AddCommand(newVersionCommand(app))
+	app.registerPathCompletions(root)
 	return root
 }
 

@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -20,6 +22,8 @@ const (
 	maxListedNodes  = 5
 	maxListedAlerts = 5
 )
+
+const healthPollInterval = 250 * time.Millisecond
 
 // statusReport is the JSON form of protocol.ClusterStatus, whose own tags would omit zero values.
 type statusReport struct {
@@ -42,19 +46,35 @@ type nodeReport struct {
 }
 
 func newStatusCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var waitsUntilHealthy bool
+	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's health, and how to fix what is wrong",
 		Long:  "Show the cluster's health, and how to fix what is wrong.\nThe exit code is 0 if any catalog replica answered, also when the cluster is unhealthy.",
 		Args:  cobra.NoArgs,
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, _ []string) error {
-			status, err := cluster.GetStatus(ctx)
+			status, err := app.getStatus(ctx, cluster, waitsUntilHealthy)
 			if status == nil {
 				return err
 			}
 			return cmp.Or(app.printTable(newStatusReport(status), formatStatus(status)), err)
 		}),
 	}
+	command.Flags().BoolVar(&waitsUntilHealthy, "wait", false, "wait until the cluster is healthy, and exit 1 if it is not within --timeout")
+	return command
+}
+
+func (a *application) getStatus(ctx context.Context, cluster *connection.Connection, waitsUntilHealthy bool) (*protocol.ClusterStatus, error) {
+	if !waitsUntilHealthy {
+		return cluster.GetStatus(ctx)
+	}
+	ctx, cancel := context.WithTimeout(ctx, a.timeout)
+	defer cancel()
+	status, err := cluster.WaitForStatus(ctx, healthPollInterval, (*protocol.ClusterStatus).GetHealthy)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("the cluster is not healthy after --timeout=%s", units.FormatDuration(a.timeout))
+	}
+	return status, err
 }
 
 func newStatusReport(status *protocol.ClusterStatus) statusReport {

@@ -1,6 +1,7 @@
 package connection
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
 // statusTimeout outlasts an election, and is short enough for an operator who is diagnosing an outage.
@@ -37,6 +39,26 @@ func (c *Connection) GetStatus(ctx context.Context) (*protocol.ClusterStatus, er
 		return combineAnswers(answers), nil
 	}
 	return combineAnswers(answers), errcode.Unreachable.Errorf("no catalog replica answered at %v", c.Config.Catalogs)
+}
+
+// WaitForStatus returns the first status that satisfies condition, or, when ctx ends, the last status (if any) and ctx's error.
+func (c *Connection) WaitForStatus(
+	ctx context.Context, pollInterval time.Duration, condition func(*protocol.ClusterStatus) bool,
+) (*protocol.ClusterStatus, error) {
+	var lastStatus *protocol.ClusterStatus
+	for {
+		status, err := c.GetStatus(ctx)
+		if err == nil && condition(status) {
+			return status, nil
+		}
+		if status == nil && ctx.Err() == nil {
+			return nil, err
+		}
+		lastStatus = cmp.Or(status, lastStatus)
+		if err := sched.Sleep(ctx, sched.System, pollInterval); err != nil {
+			return lastStatus, err
+		}
+	}
 }
 
 func (c *Connection) pollReplicas(ctx context.Context, timeout time.Duration) []replicaAnswer {

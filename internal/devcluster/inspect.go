@@ -11,7 +11,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/connection"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
 // OpenConnection returns a connection with the administrator's identity.
@@ -35,19 +34,16 @@ func (c *Cluster) GetStatus(ctx context.Context) (*protocol.ClusterStatus, error
 
 // WaitForStatus returns the first status that satisfies condition, or an error when ctx ends.
 func (c *Cluster) WaitForStatus(ctx context.Context, condition func(*protocol.ClusterStatus) bool) (*protocol.ClusterStatus, error) {
-	var lastStatus *protocol.ClusterStatus
-	for {
-		status, err := c.GetStatus(ctx)
-		if err == nil && condition(status) {
-			return status, nil
-		}
-		if status != nil {
-			lastStatus = status
-		}
-		if err := sched.Sleep(ctx, sched.System, statusPollInterval); err != nil {
-			return nil, fmt.Errorf("wait for the cluster, whose last status was {%v}: %w", lastStatus, err)
-		}
+	admin, err := c.OpenConnection()
+	if err != nil {
+		return nil, err
 	}
+	defer admin.Close()
+	status, err := admin.WaitForStatus(ctx, statusPollInterval, condition)
+	if err != nil {
+		return nil, fmt.Errorf("wait for the cluster, whose last status was {%v}: %w", status, err)
+	}
+	return status, nil
 }
 
 // MeasureStores returns the bytes that the file system has allocated to the block servers' data directories.

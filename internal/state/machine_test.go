@@ -10,6 +10,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -186,4 +187,14 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 func TestFindPrefixEnd(t *testing.T) {
 	require.Equal(t, Key{2}, Key{1, 0xff}.findPrefixEnd())
 	require.Nil(t, Key{0xff, 0xff}.findPrefixEnd())
+}
+
+func TestUnknownStateVersionIsRefusedByName(t *testing.T) {
+	options := Options{FS: vfs.NewMem(), Directory: "state"}
+	machine, err := Open(options)
+	require.NoError(t, err)
+	require.NoError(t, errors.Join(machine.db.Set(headerKey, []byte{99}, pebble.NoSync), machine.Sync(), machine.Close()))
+	_, err = Open(options)
+	require.ErrorIs(t, err, errcode.UnsupportedVersion)
+	require.ErrorContains(t, err, "format version 99")
 }
