@@ -25,9 +25,10 @@ type Config struct {
 	ClusterID string
 	// CA, Certificate and Key are the PEM-encoded credentials for mutual TLS.
 	CA, Certificate, Key string
-	// Insecure selects a cluster that runs without TLS, where Name and Role state the user's identity.
-	Insecure   bool
-	Name, Role string
+	// Insecure selects a cluster that runs without TLS, where Name, Role and CredentialID state the user's identity.
+	Insecure     bool
+	Name, Role   string
+	CredentialID uint64
 }
 
 // LoadConfig reads a user's TOML configuration file. An empty path selects the file that COWSTORE_CONFIG names.
@@ -42,14 +43,14 @@ func LoadConfig(path string) (Config, error) {
 	}
 	return Config{
 		Catalogs: file.Catalogs, ClusterID: file.ClusterID, CA: file.CA, Certificate: file.Certificate, Key: file.Key,
-		Insecure: file.Insecure, Name: file.Name, Role: file.Role,
+		Insecure: file.Insecure, Name: file.Name, Role: file.Role, CredentialID: file.CredentialID,
 	}, nil
 }
 
 func (c Config) encode() config.Client {
 	return config.Client{Catalogs: c.Catalogs, Credentials: config.Credentials{
 		ClusterID: c.ClusterID, CA: c.CA, Certificate: c.Certificate, Key: c.Key,
-		Insecure: c.Insecure, Name: c.Name, Role: c.Role,
+		Insecure: c.Insecure, Name: c.Name, Role: c.Role, CredentialID: c.CredentialID,
 	}}
 }
 

@@ -15,6 +15,7 @@ var (
 	setSettingsCommand  = state.NewCommand[protocol.SetSettingsRequest, protocol.Settings](2, "SetSettings")
 	advanceEpochCommand = state.NewCommand[catalogpb.AdvanceEpoch, protocol.Empty](3, "AdvanceEpoch")
 	runTasksCommand     = state.NewCommand[protocol.Empty, catalogpb.RunTasksResponse](4, "RunTasks")
+	setQuotaCommand     = state.NewCommand[protocol.Quota, protocol.Empty](5, "SetQuota")
 
 	openLeaseCommand    = state.NewCommand[catalogpb.Caller, protocol.LeaseGrant](10, "OpenLease")
 	renewLeaseCommand   = state.NewCommand[catalogpb.RenewLease, protocol.RenewLeaseResponse](11, "RenewLease")
@@ -35,6 +36,7 @@ func RegisterCommands(machine *state.Machine) {
 	setSettingsCommand.Register(machine, applySetSettings)
 	advanceEpochCommand.Register(machine, applyAdvanceEpoch)
 	runTasksCommand.Register(machine, applyRunTasks)
+	setQuotaCommand.Register(machine, applySetQuota)
 	openLeaseCommand.Register(machine, applyOpenLease)
 	renewLeaseCommand.Register(machine, applyRenewLease)
 	releaseLeaseCommand.Register(machine, applyReleaseLease)

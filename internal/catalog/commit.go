@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
@@ -13,7 +14,12 @@ import (
 func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResult, error) {
 	request := command.Request
 	return decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions, func() *protocol.CommitResult {
-		return executeCommit(tx, command.Caller, request, nil)
+		result := executeCommit(tx, command.Caller, request, nil)
+		for index, file := range result.Files {
+			action, sourcePath := describeOperation(request.Operations[index])
+			auditChange(tx, command.Caller, action, sourcePath, file)
+		}
+		return result
 	})
 }
 
@@ -21,8 +27,9 @@ func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResul
 func executeCommit(tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, patchTransactions []uint64) *protocol.CommitResult {
 	transactions := slices.Concat([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions, patchTransactions)
 	slices.Sort(transactions)
-	editor := &editor{tx: tx, caller: caller, transactions: transactions}
+	editor := &editor{tx: tx, caller: caller, permissions: loadCallerPermissions(tx, caller), transactions: transactions}
 	files := make([]*protocol.FileInfo, 0, len(request.Operations))
+	affectedQuotas := findAffectedQuotas(tx, request.Operations...)
 	err := tx.Try(func() error {
 		for _, operation := range request.Operations {
 			file, err := editor.executeOperation(operation)
@@ -31,8 +38,11 @@ func executeCommit(tx *state.Tx, caller *catalogpb.Caller, request *protocol.Com
 			}
 			files = append(files, file)
 		}
-		return nil
+		return checkQuotas(tx, affectedQuotas)
 	})
+	if errors.Is(err, errcode.QuotaExceeded) {
+		return newRefusal(err)
+	}
 	if err != nil {
 		// The current entry is read after the rollback: a version that an earlier operation wrote no longer exists.
 		refusal := newPathRefusal(tx, request.Operations[len(files)].Path, err)
@@ -81,6 +91,7 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 			owner.closeTransactions(patch.Attempt.Transaction)
 			owner.cacheResult(tx, patch.Attempt, response.Result)
 			outcome.Result = response.Result
+			auditChange(tx, &catalogpb.Caller{User: patch.User, Time: command.Caller.Time}, "merge", "", response.Result.Files[0])
 		default:
 			outcome = GetOutcome(tx, patch.User, patch.Attempt)
 		}
@@ -92,8 +103,8 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 // executeFoldedCommit executes the combiner's write if every folded patch is undecided: the blocks of a closed
 // transaction may be freed (R6), and a patch that was refused must never take effect (R7).
 func executeFoldedCommit(tx *state.Tx, command *catalogpb.CommitPatches) *protocol.CommitResult {
-	// The version's author is the user of the last folded patch.
-	author := &catalogpb.Caller{User: command.Caller.User, Admin: command.Caller.Admin, Time: command.Caller.Time}
+	// The version's author is the user of the last folded patch. The combiner has called AuthorizeMerge for each.
+	author := &catalogpb.Caller{User: command.Caller.User, Admin: true, Time: command.Caller.Time}
 	var transactions []uint64
 	for _, patch := range command.Patches {
 		if patch.Refusal != nil {

@@ -38,6 +38,7 @@ func applyExtendDirectoryClone(tx *state.Tx, command *catalogpb.ExtendDirectoryC
 		// Build tools compare the times of a tree's files with each other.
 		file.ModifiedTime = entry.Source.ModifiedTime
 		linkEntry(tx, &catalogpb.Location{Parent: entry.Parent, Name: entry.Name}, file)
+		updateUsage(tx, []uint64{file.Inode}, 0, entry.LogicalBytes)
 		response.Inodes[index] = file.Inode
 	}
 	return response, nil
@@ -55,6 +56,7 @@ func applyFinishDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryC
 		}); err != nil {
 			return newPathRefusal(tx, command.Request.Path, err)
 		}
+		auditChange(tx, command.Caller, "clone", cleanPath(command.Request.SourcePath), directory)
 		return &protocol.CommitResult{Files: []*protocol.FileInfo{directory}}
 	})
 	discardDirectoryClone(tx, command.Inode)
@@ -67,10 +69,13 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(checkDirectoryClone(tx, command.Inode), target.checkPrecondition(nil)); err != nil {
+	if err := cmp.Or(
+		authorizeDirectoryClone(tx, command.Caller, command.Request), checkDirectoryClone(tx, command.Inode), target.checkPrecondition(nil),
+	); err != nil {
 		return nil, err
 	}
 	editor := &editor{tx: tx, caller: command.Caller}
+	affectedQuotas := findAffectedQuotas(tx, &protocol.Operation{Path: command.Request.Path})
 	if err := editor.createParents(target); err != nil {
 		return nil, err
 	}
@@ -78,7 +83,8 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 	directory.Inode = command.Inode
 	linkEntry(tx, target.getLocation(), directory)
 	directoryClones.Delete(tx, state.NewKey(command.Inode))
-	return summarizeFile(target.String(), directory), nil
+	updateUsage(tx, append(target.ancestors, directory.Inode), 0, command.LogicalBytes)
+	return summarizeFile(target.String(), directory), checkQuotas(tx, affectedQuotas)
 }
 
 // checkDirectoryClone requires that the detached directory can still be linked.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/limits"
@@ -14,8 +15,9 @@ import (
 
 // editor changes the namespace for one commit. After an error, its user rolls back what it wrote.
 type editor struct {
-	tx     *state.Tx
-	caller *catalogpb.Caller
+	tx          *state.Tx
+	caller      *catalogpb.Caller
+	permissions access.Permissions
 	// transactions are those that the commit closes, sorted.
 	transactions       []uint64
 	implicitEntryCount int

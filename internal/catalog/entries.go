@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/pathname"
@@ -58,9 +59,9 @@ func resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
 	return resolved, nil
 }
 
-// resolveDirectory is resolvePath for a path that must be a directory.
-func resolveDirectory(reader state.Reader, path string) (*resolvedPath, error) {
-	resolved, err := resolvePath(reader, path)
+// resolveDirectory is resolveVisiblePath for a path that must be a directory.
+func resolveDirectory(reader state.Reader, permissions access.Permissions, path string) (*resolvedPath, error) {
+	resolved, err := resolveVisiblePath(reader, permissions, path)
 	switch {
 	case err != nil:
 		return nil, err

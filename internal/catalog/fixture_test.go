@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/access"
+	"github.com/timbrel-animation/cowstore/internal/access/accesstest"
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/leasetoken"
@@ -69,6 +71,7 @@ func openFixture(t testingT, options state.Options, assignments ...string) *fixt
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	RegisterCommands(machine)
+	access.RegisterCommands(machine)
 	log := &interceptingLog{Log: state.NewLocalLog(machine)}
 	database := state.NewDatabase(machine, log)
 	initial, err := settings.New(append([]string{"epoch_interval=1m", "retention=3m", "lease_ttl=20m"}, assignments...))
@@ -119,6 +122,7 @@ func (f *fixture) isClosed(transaction uint64) bool {
 func (f *fixture) requireEmptyNamespace() {
 	f.t.Helper()
 	require.Equal(f.t, 1, countRows(f, entries))
+	require.LessOrEqual(f.t, countRows(f, directoryUsage), 1)
 	require.Zero(f.t, countRows(f, trash))
 	require.Zero(f.t, countRows(f, locations))
 	require.Zero(f.t, countRows(f, versions))
@@ -137,7 +141,9 @@ type client struct {
 }
 
 func (f *fixture) newClient(user string) *client {
-	ctx := rpc.WithPeer(f.t.Context(), rpc.Peer{Name: user})
+	peer, err := accesstest.AddWriter(f.options.Database, user)
+	require.NoError(f.t, err)
+	ctx := rpc.WithPeer(f.t.Context(), peer)
 	grant, err := f.OpenLease(ctx, nil)
 	require.NoError(f.t, err)
 	first, _ := block.LeaseID(grant.Lease).Transactions()

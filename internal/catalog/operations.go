@@ -15,6 +15,10 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	if err != nil {
 		return nil, err
 	}
+	if err := e.authorizeOperation(target, operation); err != nil {
+		return nil, err
+	}
+	oldSize, newSize := getLogicalSize(e.tx, target.file), uint64(0)
 	if err := e.changeTarget(target, operation); err != nil {
 		return nil, err
 	}
@@ -23,7 +27,9 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 			return nil, err
 		}
 		entries.Put(e.tx, target.getEntryKey(), target.file)
+		newSize = getLogicalSize(e.tx, target.file)
 	}
+	updateUsage(e.tx, target.ancestors, oldSize, newSize)
 	return summarizeFile(target.String(), target.file), nil
 }
 
@@ -133,7 +139,9 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 		return nil
 	case slices.Contains(target.ancestors, moved.Inode):
 		return errcode.InvalidArgument.Errorf("cannot move directory %q to %q, which is inside it", source, target)
-	case areFiles(moved, target.file):
+	}
+	updateUsage(e.tx, source.ancestors, getLogicalSize(e.tx, moved), 0)
+	if areFiles(moved, target.file) {
 		// Applications save by renaming a temporary file, so the destination's history continues.
 		e.addVersion(target.file, moved.Root)
 		target.file.Mode, target.file.ModifiedTime, target.file.ExtendedAttributes = moved.Mode, moved.ModifiedTime, moved.ExtendedAttributes

@@ -153,6 +153,13 @@ func (m *namespaceMachine) comparePath(t *rapid.T, target string) {
 			requireEqualMessages(t, file.Root, GetVersionRoot(reader, file.Version))
 			inodePath, _ := findInodePath(reader, file.Inode)
 			require.Equal(t, target, inodePath)
+			if file.Type == directoryType {
+				var expectedUsage uint64
+				for _, child := range scanDirectory(reader, file.Inode, "") {
+					expectedUsage += getLogicalSize(reader, child)
+				}
+				require.Equal(t, expectedUsage, getLogicalSize(reader, file), "usage of %s", target)
+			}
 		})
 	}
 	if node.hasType(directoryType) {

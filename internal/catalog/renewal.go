@@ -29,12 +29,20 @@ func applyRenewLease(tx *state.Tx, command *catalogpb.RenewLease) (*protocol.Ren
 		renewed.Sequence = request.Sequence
 		// Purges have relied on the earlier value, so it never falls.
 		renewed.ObservedEpoch = max(renewed.ObservedEpoch, observedEpoch)
-		replacePins(tx, renewed.id, requestedPins)
+		replacePins(tx, renewed.id, renewed.filterPins(tx, command.Caller, requestedPins))
 		renewed.dropResults(tx, request)
 		renewed.extend(tx)
 	}
 	heldPins := pins.Get(tx, renewed.getKey()).GetVersions()
 	return &protocol.RenewLeaseResponse{Grant: grant, RejectedPins: subtractSorted(requestedPins, heldPins)}, nil
+}
+
+// filterPins omits the new pins on versions that caller may not read. A pin that the lease holds outlasts its grant.
+func (l *lease) filterPins(reader state.Reader, caller *catalogpb.Caller, requestedPins []uint64) []uint64 {
+	permissions := loadCallerPermissions(reader, caller)
+	newPins := subtractSorted(requestedPins, pins.Get(reader, l.getKey()).GetVersions())
+	forbiddenPins := slices.DeleteFunc(newPins, func(version uint64) bool { return !isVersionForbidden(reader, permissions, version) })
+	return subtractSorted(requestedPins, forbiddenPins)
 }
 
 // dropResults closes the abandoned transactions and deletes the results that the client no longer needs.

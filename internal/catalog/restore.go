@@ -27,7 +27,7 @@ func (e *editor) restoreEntry(target *resolvedPath, restore *protocol.Restore) e
 			return e.undeleteEntry(target, entry, source)
 		}
 		// A deleted directory that earlier restores have emptied must not hide an older one.
-		if movedCount, err := e.mergeDirectories(target.String(), source, target.file); err != nil || movedCount > 0 || restore.Version != 0 {
+		if movedCount, err := e.mergeDirectories(target.String(), entry, storedEntry{file: target.file}); err != nil || movedCount > 0 || restore.Version != 0 {
 			return err
 		}
 	}
@@ -53,24 +53,26 @@ func (e *editor) undeleteEntry(target *resolvedPath, entry storedEntry, source *
 
 // mergeDirectories moves the entries of a deleted directory into the one that now has its path, as happens after one
 // of its files was restored or written again. It replaces nothing, and returns the number of entries that it moved.
-func (e *editor) mergeDirectories(directoryPath string, deleted, existing *protocol.FileInfo) (movedCount int, err error) {
-	if deleted.Type != directoryType || existing.Type != directoryType {
+// The ancestors of existing start at the operation's target, because executeOperation updates the usage above it.
+func (e *editor) mergeDirectories(directoryPath string, deleted, existing storedEntry) (movedCount int, err error) {
+	if deleted.file.Type != directoryType || existing.file.Type != directoryType {
 		return 0, errcode.Conflict.Errorf("cannot restore %q, because it was created again: rename or remove it first", directoryPath)
 	}
-	for name, file := range scanDirectory(e.tx, deleted.Inode, "") {
+	for name, file := range scanDirectory(e.tx, deleted.file.Inode, "") {
 		if err := e.countImplicitEntry(); err != nil {
 			return 0, fmt.Errorf("cannot restore into the existing directory %q, rename it first: %w", directoryPath, err)
 		}
-		if counterpart := entries.Get(e.tx, newEntryKey(existing.Inode, name)); counterpart != nil {
-			count, err := e.mergeDirectories(path.Join(directoryPath, name), file, counterpart)
+		entry := storedEntry{file: file, key: newEntryKey(deleted.file.Inode, name), ancestors: deleted.getChildAncestors()}
+		if counterpart := entries.Get(e.tx, newEntryKey(existing.file.Inode, name)); counterpart != nil {
+			count, err := e.mergeDirectories(path.Join(directoryPath, name), entry, storedEntry{file: counterpart, ancestors: existing.getChildAncestors()})
 			if err != nil {
 				return 0, err
 			}
 			movedCount += count
 			continue
 		}
-		entry := storedEntry{file: file, key: newEntryKey(deleted.Inode, name)}
-		entry.moveTo(e.tx, &catalogpb.Location{Parent: existing.Inode, Name: name})
+		entry.moveTo(e.tx, &catalogpb.Location{Parent: existing.file.Inode, Name: name})
+		updateUsage(e.tx, existing.getChildAncestors(), 0, getLogicalSize(e.tx, file))
 		movedCount++
 	}
 	return movedCount, nil

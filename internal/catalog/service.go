@@ -54,11 +54,15 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ResolveTransaction, s.ResolveTransaction)
 	rpc.Handle(mux, protocol.GetSettings, s.GetSettings)
 	rpc.Handle(mux, protocol.SetSettings, s.SetSettings)
+	rpc.Handle(mux, protocol.SetQuota, s.SetQuota)
+	rpc.Handle(mux, protocol.ListQuotas, s.ListQuotas)
 }
 
 func (s *Service) newCaller(ctx context.Context) *catalogpb.Caller {
 	peer := rpc.GetPeer(ctx)
-	return &catalogpb.Caller{User: peer.Name, Admin: peer.Role >= rpc.RoleAdmin, Time: s.options.Scheduler.WallTime().UnixNano()}
+	return &catalogpb.Caller{
+		User: peer.Name, CredentialId: peer.CredentialID, Admin: peer.Role >= rpc.RoleAdmin, Time: s.options.Scheduler.WallTime().UnixNano(),
+	}
 }
 
 // OpenLease grants the caller a new lease.

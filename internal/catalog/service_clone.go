@@ -64,12 +64,12 @@ func (s *Service) runDirectoryClone(
 	finish := &catalogpb.FinishDirectoryClone{Caller: caller, Request: request, Inode: begun.Inode}
 	// The snapshot is taken after the clone's observed epoch is in force, so none of its current versions is purged.
 	err = database.Read(ctx, func(reader state.Reader) error {
-		source, err := findCloneSource(reader, request)
+		source, err := findCloneSource(reader, caller, request)
 		if err != nil {
 			finish.Refusal = newPathRefusal(reader, request.Path, err)
 			return nil
 		}
-		finish.Source = source
+		finish.Source, finish.LogicalBytes = source, getLogicalSize(reader, source)
 		copier := &treeCopier{database: database, batch: &catalogpb.ExtendDirectoryClone{Caller: caller, Inode: begun.Inode}}
 		return copier.copyTree(ctx, reader, source.Inode)
 	})
@@ -82,8 +82,11 @@ func (s *Service) runDirectoryClone(
 }
 
 // findCloneSource also checks the destination, so that a clone which cannot be linked fails before it copies.
-func findCloneSource(reader state.Reader, request *protocol.CloneDirectoryRequest) (*protocol.FileInfo, error) {
-	source, err := resolveDirectory(reader, request.SourcePath)
+func findCloneSource(reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest) (*protocol.FileInfo, error) {
+	if err := authorizeDirectoryClone(reader, caller, request); err != nil {
+		return nil, err
+	}
+	source, err := resolveDirectory(reader, loadCallerPermissions(reader, caller), request.SourcePath)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +115,9 @@ func (c *treeCopier) copyTree(ctx context.Context, reader state.Reader, sourceIn
 		c.pending = c.pending[1:]
 		for name, file := range scanDirectory(reader, directory.source, "") {
 			entry := &catalogpb.ClonedEntry{Parent: directory.destination, Name: name, Source: file}
+			if file.Type == directoryType {
+				entry.LogicalBytes = getLogicalSize(reader, file)
+			}
 			c.batch.Entries, c.batchSize = append(c.batch.Entries, entry), c.batchSize+proto.Size(entry)
 			if len(c.batch.Entries) >= batchRowCount || c.batchSize >= cloneBatchSize {
 				if err := c.flushBatch(ctx); err != nil {

@@ -5,7 +5,9 @@ import (
 	"encoding/binary"
 	"strings"
 
+	"github.com/timbrel-animation/cowstore/internal/access"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
@@ -18,7 +20,12 @@ const (
 // Lookup returns the current version of a path, or one of its retained versions.
 func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.LookupResponse, error) {
-		path, err := resolvePath(reader, request.Path)
+		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
+		path, err := resolveVisiblePath(reader, permissions, request.Path)
+		if err == nil && request.Version != 0 {
+			// A directory that is only visible may have replaced a file.
+			err = permissions.CheckPath(readLevel, path.String())
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -35,14 +42,15 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 // ListDirectory returns one page of a directory, sorted by name. The page token is the next name.
 func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
 	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.ListResponse, error) {
-		directory, err := resolveDirectory(reader, request.Path)
+		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
+		directory, err := resolveDirectory(reader, permissions, request.Path)
 		if err != nil {
 			return nil, err
 		}
 		prefix := strings.TrimSuffix(directory.String(), "/") + "/"
 		var page listPage
 		for name, file := range scanDirectory(reader, directory.file.Inode, string(request.PageToken)) {
-			if !page.addFile(prefix+name, file) {
+			if permissions.IsVisible(prefix+name) && !page.addFile(prefix+name, file) {
 				return &protocol.ListResponse{Files: page.files, NextPageToken: []byte(name)}, nil
 			}
 		}
@@ -56,6 +64,9 @@ func (s *Service) ListHistory(ctx context.Context, request *protocol.ListRequest
 	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.ListResponse, error) {
 		path, err := resolvePath(reader, request.Path)
 		if err != nil {
+			return nil, err
+		}
+		if err := access.LoadPermissions(reader, rpc.GetPeer(ctx)).CheckPath(readLevel, path.String()); err != nil {
 			return nil, err
 		}
 		firstVersion, _ := binary.Uvarint(request.PageToken)

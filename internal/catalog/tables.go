@@ -26,6 +26,9 @@ var (
 	retirements     = state.NewTable[catalogpb.Retirement](11)     // epoch, from minimumObservedEpoch on
 	settingsRows    = state.NewTable[protocol.Settings](12)        // 0
 	queueCursors    = state.NewTable[catalogpb.Cursor](13)         // queue's prefix
+
+	directoryUsage = state.NewTable[catalogpb.Usage](14) // directory inode
+	quotas         = state.NewTable[protocol.Quota](15)  // path
 )
 
 // The queues. Each comment gives the key.
@@ -50,4 +53,6 @@ var (
 	lastFrozenCycle    = state.NewCounter(47)
 	dirtyTrimmedBefore = state.NewCounter(48)
 	markingRevision    = state.NewCounter(49)
+
+	quotaCount = state.NewCounter(50)
 )

@@ -110,6 +110,7 @@ func purgeInode(tx *state.Tx, deletedEpoch uint64, file *protocol.FileInfo) {
 	case fileType:
 		purgeVersion(tx, file.Version)
 	case directoryType:
+		directoryUsage.Delete(tx, state.NewKey(file.Inode))
 		queueDirectoryPurge(tx, deletedEpoch, file.Inode)
 	}
 }

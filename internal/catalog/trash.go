@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
@@ -31,15 +32,24 @@ type storedEntry struct {
 	key  state.Key
 	// inTrash selects key's table. It is false for an entry inside a deleted directory.
 	inTrash bool
+	// ancestors are the directories whose usage includes the entry: those up to the root or to the nearest one in the trash.
+	ancestors []uint64
+}
+
+// getChildAncestors returns the ancestors of the entries in this directory.
+func (e storedEntry) getChildAncestors() []uint64 {
+	return append(slices.Clip(e.ancestors), e.file.Inode)
 }
 
 // moveTo links the entry at location and removes its old row. A purge task for that row then finds nothing.
+// The caller adds the usage at location.
 func (e storedEntry) moveTo(tx *state.Tx, location *catalogpb.Location) {
 	if e.inTrash {
 		trash.Delete(tx, e.key)
 	} else {
 		entries.Delete(tx, e.key)
 	}
+	updateUsage(tx, e.ancestors, getLogicalSize(tx, e.file), 0)
 	linkEntry(tx, location, e.file)
 }
 
@@ -53,6 +63,9 @@ func scanPathInodes(reader state.Reader, names []string) iter.Seq[storedEntry] {
 	return func(yield func(storedEntry) bool) {
 		for parent := range scanPathInodes(reader, names[:last]) {
 			for entry := range scanNameInodes(reader, parent.file.Inode, names[last]) {
+				if !entry.inTrash {
+					entry.ancestors = parent.getChildAncestors()
+				}
 				if !yield(entry) {
 					return
 				}

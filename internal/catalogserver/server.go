@@ -7,12 +7,15 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/access"
+	"github.com/timbrel-animation/cowstore/internal/audit"
 	"github.com/timbrel-animation/cowstore/internal/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/combiner"
 	"github.com/timbrel-animation/cowstore/internal/gc/coordinator"
 	"github.com/timbrel-animation/cowstore/internal/leasetoken"
+	"github.com/timbrel-animation/cowstore/internal/pki"
 	"github.com/timbrel-animation/cowstore/internal/placement"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
@@ -44,6 +47,8 @@ type Options struct {
 	Caller   rpc.Caller
 	Catalog  *catalogclient.Client
 	TokenKey leasetoken.Key
+	// Authority signs certificates. It is zero in an insecure cluster.
+	Authority pki.KeyPair
 	// PollInterval and MaxShardVersions override the defaults of placement and garbage collection if nonzero.
 	PollInterval     time.Duration
 	MaxShardVersions int
@@ -53,6 +58,8 @@ type Options struct {
 type Server struct {
 	Database   *state.Database
 	Catalog    *catalog.Service
+	Access     *access.Service
+	Audit      *audit.Service
 	Placement  *placement.Service
 	Collector  *coordinator.Service
 	Combiner   *combiner.Service
@@ -68,6 +75,8 @@ type Server struct {
 // RegisterCommands registers every kind of log entry. It precedes the first Apply.
 func RegisterCommands(machine *state.Machine) {
 	catalog.RegisterCommands(machine)
+	access.RegisterCommands(machine)
+	audit.RegisterCommands(machine)
 	coordinator.RegisterCommands(machine)
 	placement.RegisterCommands(machine)
 	backup.RegisterCommands(machine)
@@ -78,7 +87,9 @@ func RegisterCommands(machine *state.Machine) {
 func New(options Options) *Server {
 	scheduler, logger := options.Scheduler, options.Logger
 	database := state.NewDatabase(options.Machine, options.Log)
-	server := &Server{Database: database, name: options.Identity.Name, scheduler: scheduler, log: options.Log, turns: turnqueue.New(scheduler)}
+	server := &Server{Database: database, name: options.Identity.Name, scheduler: scheduler, log: options.Log, turns: turnqueue.New(scheduler, catalog.NewWriteAuthorizer(database))}
+	server.Access = access.NewService(database, options.Authority)
+	server.Audit = audit.NewService(scheduler, database)
 	server.Placement = placement.NewService(placement.Options{
 		Scheduler:             scheduler,
 		Database:              database,
@@ -130,6 +141,7 @@ func New(options Options) *Server {
 // RegisterHandlers adds every catalog method except those of the consensus layer.
 func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Catalog.RegisterHandlers(mux)
+	s.Access.RegisterHandlers(mux)
 	s.Placement.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
 	s.Combiner.RegisterHandlers(mux)
@@ -138,6 +150,8 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.turns.RegisterHandlers(mux, s.Catalog.Lookup)
 	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
+	// Last, because it wraps the administrative handlers.
+	s.Audit.RegisterHandlers(mux)
 }
 
 // Run performs the leader's duties whenever this replica leads, until ctx ends.

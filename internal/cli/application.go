@@ -48,14 +48,18 @@ func (a *application) loadConfig() (config.Client, error) {
 	return config.LoadClient(path)
 }
 
+func (a *application) openCluster() (*connection.Connection, error) {
+	configuration, err := a.loadConfig()
+	if err != nil {
+		return nil, err
+	}
+	return connection.Open(configuration, a.timeout)
+}
+
 // withCluster adapts a command that makes administrative RPCs.
 func (a *application) withCluster(run func(context.Context, *connection.Connection, []string) error) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
-		configuration, err := a.loadConfig()
-		if err != nil {
-			return err
-		}
-		cluster, err := connection.Open(configuration, a.timeout)
+		cluster, err := a.openCluster()
 		if err != nil {
 			return err
 		}

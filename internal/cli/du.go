@@ -2,23 +2,29 @@ package cli
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/blockio"
+	"github.com/timbrel-animation/cowstore/internal/diskusage"
+	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/transfer"
 	"github.com/timbrel-animation/cowstore/internal/units"
 )
 
 // usageReport sums the current versions at and below Path.
 type usageReport struct {
-	Path         string `json:"path"`
-	FileCount    int64  `json:"file_count"`
-	LogicalBytes int64  `json:"logical_bytes"`
+	Path          string `json:"path"`
+	FileCount     int64  `json:"file_count"`
+	LogicalBytes  int64  `json:"logical_bytes"`
+	DistinctBytes *int64 `json:"distinct_bytes,omitempty"`
 }
 
 func newUsageCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	var countsDistinctBytes bool
+	command := &cobra.Command{
 		Use:   "du PATH",
 		Short: "Sum the sizes of the files at and below a path",
 		Args:  cobra.ExactArgs(1),
@@ -27,9 +33,30 @@ func newUsageCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return app.printMessage(report, "%s: %s in %d files", report.Path, units.FormatSize(report.LogicalBytes), report.FileCount)
+			message := fmt.Sprintf("%s: %s in %d files", report.Path, units.FormatSize(report.LogicalBytes), report.FileCount)
+			if countsDistinctBytes {
+				size, err := app.measureDistinctBytes(ctx, report.Path)
+				if err != nil {
+					return err
+				}
+				report.DistinctBytes, message = &size, fmt.Sprintf("%s, %s distinct", message, units.FormatSize(size))
+			}
+			return app.printMessage(report, "%s", message)
 		}),
 	}
+	command.Flags().BoolVar(&countsDistinctBytes, "distinct", false, "also sum the stored bytes, counting each shared block once")
+	return command
+}
+
+func (a *application) measureDistinctBytes(ctx context.Context, path string) (int64, error) {
+	cluster, err := a.openCluster()
+	if err != nil {
+		return 0, err
+	}
+	defer cluster.Close()
+	blocks := blockio.New(blockio.Options{Scheduler: sched.System, Caller: cluster.Caller, Catalog: cluster.Catalog, Timeout: a.timeout})
+	defer blocks.Close()
+	return diskusage.MeasureDistinctBytes(ctx, cluster.Catalog, blocks, path)
 }
 
 func measureUsage(ctx context.Context, client *cowstore.Client, path string) (usageReport, error) {

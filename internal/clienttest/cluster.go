@@ -11,6 +11,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/access"
+	"github.com/timbrel-animation/cowstore/internal/access/accesstest"
 	"github.com/timbrel-animation/cowstore/internal/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/catalog"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
@@ -54,6 +56,7 @@ func NewCluster() *Cluster {
 	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state", CacheSize: 16 << 20})
 	panicOnError(err)
 	catalog.RegisterCommands(machine)
+	access.RegisterCommands(machine)
 	c := &Cluster{
 		Scheduler: scheduler{Scheduler: sched.System, origin: time.Now()},
 		Database:  state.NewDatabase(machine, state.NewLocalLog(machine)),
@@ -65,7 +68,7 @@ func NewCluster() *Cluster {
 	initial.BlockSize, initial.EpochInterval, initial.LeaseTTL, initial.Retention = BlockSize, EpochInterval, LeaseTTL, 0
 	panicOnError(catalog.Initialize(context.Background(), c.Database, initial))
 
-	turns := turnqueue.New(c.Scheduler)
+	turns := turnqueue.New(c.Scheduler, catalog.NewWriteAuthorizer(c.Database))
 	service := catalog.NewService(catalog.Options{
 		Scheduler: c.Scheduler, Database: c.Database, Logger: logger, TokenKey: leasetoken.Key("test key"),
 		GetWritablePartitions: c.Blocks.GetWritablePartitions, GateCommit: turns.GateCommit,
@@ -104,8 +107,12 @@ func (c *Cluster) RestartCombiner() {
 	c.stopCombiner = startTask(c.Combiner.RunLeader)
 }
 
-// NewLink returns a network connection for user.
-func (c *Cluster) NewLink(user string) *Link { return c.newLink(rpc.Peer{Name: user}) }
+// NewLink returns a network connection for user, who may write everywhere.
+func (c *Cluster) NewLink(user string) *Link {
+	peer, err := accesstest.AddWriter(c.Database, user)
+	panicOnError(err)
+	return c.newLink(peer)
+}
 
 func (c *Cluster) newLink(peer rpc.Peer) *Link {
 	return &Link{next: c.network.NewCaller(peer), interceptors: map[uint16]Interceptor{}, callCounts: map[string]int{}}

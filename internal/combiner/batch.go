@@ -62,11 +62,16 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 }
 
 // readCatalog answers the patches that already have an outcome, or whose sender does not own their transaction. It
-// returns the others with the roots of their base versions, which are nil if purged.
+// refuses those that lack a grant, and returns the others with the roots of their base versions, which are nil if purged.
 func (b *batch) readCatalog(patches []*patch) (undecided []*patch, bases []*protocol.Root) {
 	_ = b.options.Database.ReadLocal(func(reader state.Reader) error {
 		for _, next := range patches {
-			if next.setOutcome(catalog.GetOutcome(reader, next.user, next.request.Attempt)); !next.isAnswered() {
+			if next.setOutcome(catalog.GetOutcome(reader, next.sender.Name, next.request.Attempt)); next.isAnswered() {
+				continue
+			}
+			if err := catalog.AuthorizeMerge(reader, next.sender, next.request); err != nil {
+				b.refusePatches(err, next)
+			} else {
 				undecided = append(undecided, next)
 				bases = append(bases, catalog.GetVersionRoot(reader, next.request.BaseVersion))
 			}
@@ -86,6 +91,9 @@ func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) *content.F
 	for index, next := range patches {
 		if next.refusal != nil {
 			b.refused = append(b.refused, next)
+			continue
+		}
+		if len(b.folded) > 0 && (next.isIsolated || b.folded[0].isIsolated) {
 			continue
 		}
 		switch err := b.applyPatch(fold, next.request, bases[index]); {
@@ -162,7 +170,7 @@ func (b *batch) proposeEntry() {
 	patches := slices.Concat(b.refused, b.folded)
 	encoded := make([]catalog.Patch, len(patches))
 	for index, next := range patches {
-		encoded[index] = catalog.Patch{Attempt: next.request.Attempt, User: next.user, Refusal: next.refusal}
+		encoded[index] = catalog.Patch{Attempt: next.request.Attempt, User: next.sender.Name, Refusal: next.refusal}
 	}
 	result, outcomes, err := b.commitPatches(encoded)
 	if err != nil {
@@ -170,7 +178,12 @@ func (b *batch) proposeEntry() {
 		failPatches(patches, err)
 		return
 	}
-	if cause := result.GetRefusal().Decode(); cause != nil && !isCombinerFailure(cause) {
+	if cause := result.GetRefusal().Decode(); errors.Is(cause, errcode.QuotaExceeded) && len(b.folded) > 1 {
+		// Only a commit of its own shows which patch does not fit.
+		for _, folded := range b.folded {
+			folded.isIsolated = true
+		}
+	} else if cause != nil && !isCombinerFailure(cause) {
 		// Folding again would fail the same way, so the next batch logs this refusal.
 		b.refusePatches(cause, b.folded...)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
 )
 
 const (
@@ -18,7 +19,9 @@ const (
 // patch is one Merge request. Its file's goroutine owns it until answered is closed.
 type patch struct {
 	request *protocol.MergeRequest
-	user    string
+	sender  rpc.Peer
+	// isIsolated is set after a batch with this patch has exceeded a quota. The patch is then folded with no other.
+	isIsolated bool
 	// refusal is set once the patch is known to fail. It is reported only after the catalog has logged it, because a
 	// duplicate of the request could otherwise still commit (R7).
 	refusal  *protocol.CommitResult

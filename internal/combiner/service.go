@@ -129,7 +129,7 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 			return errcode.Unavailable.Errorf("the combiner has not started yet")
 		})
 	}
-	queued := &patch{request: request, user: rpc.GetPeer(ctx).Name, answered: make(chan struct{})}
+	queued := &patch{request: request, sender: rpc.GetPeer(ctx), answered: make(chan struct{})}
 	wasIdle, err := term.queues.addPatch(path, queued)
 	if err != nil {
 		return nil, err

@@ -54,6 +54,8 @@ type Credentials struct {
 	Insecure bool   `toml:"insecure,omitempty"`
 	Name     string `toml:"name"`
 	Role     string `toml:"role"`
+	// CredentialID is set for a user that `cowstore user add` created.
+	CredentialID uint64 `toml:"credential_id,omitzero"`
 	// CA, Certificate and Key are PEM-encoded.
 	CA          string `toml:"ca,omitempty"`
 	Certificate string `toml:"certificate,omitempty"`
@@ -68,7 +70,7 @@ func (c Credentials) String() string {
 // Peer returns the identity that the credentials claim. An invalid Role gets the lowest privilege.
 func (c Credentials) Peer() rpc.Peer {
 	role, _ := rpc.ParseRole(c.Role)
-	return rpc.Peer{Name: c.Name, Role: role}
+	return rpc.Peer{Name: c.Name, Role: role, CredentialID: c.CredentialID}
 }
 
 // ClientTLS returns the configuration for outgoing connections, or nil if the cluster is insecure.

@@ -20,6 +20,8 @@ type Node struct {
 	// TokenKey signs lease tokens. All nodes of a cluster hold the same key, and no user does.
 	TokenKey Secret `toml:"token_key" json:"-"`
 	Client
+
+	certificateFile *certificateFile
 }
 
 // Validate implements Document.
@@ -40,6 +42,9 @@ func (n *Node) load(path string, document Document) (string, error) {
 	if err := Load(path, document); err != nil {
 		return "", err
 	}
+	if !n.Insecure {
+		n.certificateFile = &certificateFile{path: path}
+	}
 	n.ListenAddress = cmp.Or(n.ListenAddress, n.Address)
 	return filepath.Abs(filepath.Dir(path))
 }
@@ -49,6 +54,8 @@ type Catalog struct {
 	DataDirectory string `toml:"data_directory"`
 	// MarkerDirectory holds the restart marker (R14). It must be on tmpfs.
 	MarkerDirectory string `toml:"marker_directory"`
+	// CAKey signs the certificates of new users, and renewals.
+	CAKey string `toml:"ca_key,omitempty" json:"-"`
 	Node
 	// Members are the replicas that existed when the file was issued, including this one.
 	Members []Member `toml:"members"`

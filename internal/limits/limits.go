@@ -1,7 +1,9 @@
 // Package limits states the bounds on requests. Clients and servers share them, so both refuse the same input.
 package limits
 
-import "github.com/timbrel-animation/cowstore/internal/errcode"
+import (
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
 
 // Limits on names and files. Lengths and sizes are in bytes.
 const (
@@ -30,6 +32,12 @@ const (
 	MaxOpenTransactionsPerLease = 16_384
 	// MaxTransactionsPerRenewal bounds each of a renewal's lists of received and abandoned transactions.
 	MaxTransactionsPerRenewal = 16_384
+)
+
+// Limits on access rules.
+const (
+	MaxGrantsPerUser = 1024
+	MaxQuotas        = 10_000
 )
 
 // Check returns errcode.LimitExceeded if value is above limit. The message calls the value quantity.

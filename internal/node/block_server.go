@@ -15,6 +15,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/leasetoken"
 	"github.com/timbrel-animation/cowstore/internal/metrics"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/revocation"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/store"
@@ -62,8 +64,11 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	server := blockserver.New(options)
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
+	filter := revocation.InstallFilter(&mux, func(ctx context.Context, request *protocol.ListRevocationsRequest) (*protocol.RevocationList, error) {
+		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
+	})
 	httpTask := newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metrics.NewBlockServerSource(server, storesByDirectory))
-	return serveNode(ctx, node.Node, &mux, httpTask, newInfallibleTask(server.Run))
+	return serveNode(ctx, node.Node, &mux, httpTask, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
 }
 
 func openStore(clusterID string, disk config.Store) (*store.Store, error) {

@@ -16,6 +16,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/consensus"
 	"github.com/timbrel-animation/cowstore/internal/leasetoken"
 	"github.com/timbrel-animation/cowstore/internal/metrics"
+	"github.com/timbrel-animation/cowstore/internal/pki"
+	"github.com/timbrel-animation/cowstore/internal/revocation"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/settings"
@@ -92,12 +94,14 @@ func RunCatalog(ctx context.Context, node config.Catalog) error {
 		Caller:    caller,
 		Catalog:   catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout),
 		TokenKey:  leasetoken.Key(node.TokenKey),
+		Authority: pki.KeyPair{Certificate: node.CA, Key: node.CAKey},
 	})
 	var mux rpc.Mux
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
+	filter := revocation.InstallFilter(&mux, server.Access.ListLocalRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
-	return serveNode(ctx, node.Node, &mux, httpTask, replica.Run, newInfallibleTask(server.Run))
+	return serveNode(ctx, node.Node, &mux, httpTask, replica.Run, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
 }
 
 func openMachine(node config.Catalog) (*state.Machine, error) {

@@ -51,3 +51,9 @@ func Clean(path string) (string, error) {
 	}
 	return Join(names), nil
 }
+
+// Contains reports whether path is ancestor or is below it. Both are canonical.
+func Contains(ancestor, path string) bool {
+	remainder, ok := strings.CutPrefix(path, ancestor)
+	return ok && (remainder == "" || remainder[0] == '/' || ancestor == "/")
+}

@@ -5,6 +5,7 @@
 package pki
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
@@ -12,6 +13,8 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/rpc"
@@ -50,7 +53,7 @@ func IssueCertificate(authority KeyPair, peer rpc.Peer) (KeyPair, error) {
 		return KeyPair{}, err
 	}
 	template := &x509.Certificate{
-		Subject:     pkix.Name{CommonName: peer.Name, OrganizationalUnit: []string{peer.Role.String()}},
+		Subject:     encodePeer(peer),
 		NotAfter:    time.Now().Add(certificateLifetime),
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
@@ -60,6 +63,20 @@ func IssueCertificate(authority KeyPair, peer rpc.Peer) (KeyPair, error) {
 		template.DNSNames = []string{serverName}
 	}
 	return createKeyPair(template, &issuer)
+}
+
+func encodePeer(peer rpc.Peer) pkix.Name {
+	return pkix.Name{
+		CommonName: peer.Name, OrganizationalUnit: []string{peer.Role.String()}, SerialNumber: strconv.FormatUint(peer.CredentialID, 10),
+	}
+}
+
+// DecodePeer returns the identity that a verified certificate names.
+func DecodePeer(certificate *x509.Certificate) (rpc.Peer, error) {
+	subject := certificate.Subject
+	role, roleErr := rpc.ParseRole(strings.Join(subject.OrganizationalUnit, ","))
+	credentialID, err := strconv.ParseUint(cmp.Or(subject.SerialNumber, "0"), 10, 64)
+	return rpc.Peer{Name: subject.CommonName, Role: role, CredentialID: credentialID}, cmp.Or(roleErr, err)
 }
 
 // createKeyPair signs template with issuer, or with the new key itself if issuer is nil.

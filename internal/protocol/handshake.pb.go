@@ -29,6 +29,7 @@ type Hello struct {
 	// The claimed identity. A server with TLS ignores it and reads the certificate.
 	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
 	Role          string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
+	CredentialId  uint64 `protobuf:"fixed64,5,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -91,17 +92,25 @@ func (x *Hello) GetRole() string {
 	return ""
 }
 
+func (x *Hello) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
+	}
+	return 0
+}
+
 var File_internal_protocol_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_handshake_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/handshake.proto\x12\bcowstore\"y\n" +
+	"!internal/protocol/handshake.proto\x12\bcowstore\"\x9e\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
-	"\x04role\x18\x04 \x01(\tR\x04roleB9Z7github.com/timbrel-animation/cowstore/internal/protocolb\x06proto3"
+	"\x04role\x18\x04 \x01(\tR\x04role\x12#\n" +
+	"\rcredential_id\x18\x05 \x01(\x06R\fcredentialIdB9Z7github.com/timbrel-animation/cowstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_handshake_proto_rawDescOnce sync.Once

@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/timbrel-animation/cowstore/internal/access"
 	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/pki"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
@@ -98,7 +99,7 @@ func (a *Authority) IssueClient(peer rpc.Peer) (config.Client, error) {
 
 // save writes authority.toml, and an admin.toml that lists the current members.
 func (a *Authority) save() error {
-	admin, err := a.IssueClient(rpc.Peer{Name: "admin", Role: rpc.RoleAdmin})
+	admin, err := a.IssueClient(rpc.Peer{Name: access.InitialAdminName, Role: rpc.RoleAdmin})
 	if err != nil {
 		return err
 	}

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/buffer"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
 )
 
 const (
@@ -27,6 +28,17 @@ type Descriptor struct {
 	Role Role
 	// OneWay methods have no response. A connection's one-way requests are handled in order, and must not block.
 	OneWay bool
+
+	newRequest func() any
+}
+
+// DecodeRequest decodes the body of a call to the method.
+func (d *Descriptor) DecodeRequest(body []byte) (proto.Message, error) {
+	request := d.newRequest().(proto.Message)
+	if err := proto.Unmarshal(body, request); err != nil {
+		return nil, errcode.InvalidArgument.Errorf("decode %s request: %w", d.Name, err)
+	}
+	return request, nil
 }
 
 // Message is an encoded request or response. Its receiver owns Payload, which is nil if there is none.
@@ -48,12 +60,14 @@ type Method[Request, Response any] struct{ *Descriptor }
 
 // NewMethod declares a method. Pointers to Request and Response must implement proto.Message.
 func NewMethod[Request, Response any](id uint16, name string, role Role) Method[Request, Response] {
-	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role}}
+	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role, newRequest: func() any { return new(Request) }}}
 }
 
 // NewOneWayMethod declares a method whose calls return an empty Response as soon as the request is sent.
 func NewOneWayMethod[Request, Response any](id uint16, name string, role Role) Method[Request, Response] {
-	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role, OneWay: true}}
+	method := NewMethod[Request, Response](id, name, role)
+	method.OneWay = true
+	return method
 }
 
 // Call calls a method that has no payloads.

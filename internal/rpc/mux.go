@@ -46,11 +46,11 @@ func HandleWithPayload[Request, Response any](
 		mux.routes = map[uint16]route{}
 	}
 	mux.routes[method.ID] = route{method.Descriptor, func(ctx context.Context, body, payload []byte) (Message, error) {
-		request := new(Request)
-		if err := proto.Unmarshal(body, any(request).(proto.Message)); err != nil {
-			return Message{}, errcode.InvalidArgument.Errorf("decode %s request: %w", method.Name, err)
+		request, err := method.DecodeRequest(body)
+		if err != nil {
+			return Message{}, err
 		}
-		response, responsePayload, err := handler(ctx, request, payload)
+		response, responsePayload, err := handler(ctx, any(request).(*Request), payload)
 		if err != nil {
 			return Message{}, err
 		}

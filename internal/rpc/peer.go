@@ -34,7 +34,12 @@ func ParseRole(name string) (Role, error) {
 type Peer struct {
 	Name string
 	Role Role
+	// CredentialID is the serial number in the certificate's subject. It is 0 for nodes and the initial administrator.
+	CredentialID uint64
 }
+
+// IsRevocable reports whether the identity was issued to a registered user.
+func (p Peer) IsRevocable() bool { return p.CredentialID != 0 }
 
 type peerKey struct{}
 

@@ -5,12 +5,12 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/pki"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 )
@@ -32,6 +32,7 @@ func (s *stream) sendHello(ctx context.Context, options ClientOptions) error {
 		ClusterId:       options.ClusterID,
 		Name:            options.Identity.Name,
 		Role:            options.Identity.Role.String(),
+		CredentialId:    options.Identity.CredentialID,
 	})
 	if err == nil && s.secure != nil {
 		err = s.secure.Handshake()
@@ -95,15 +96,13 @@ func (s *stream) identifyPeer(body []byte, clusterID string) (rpc.Peer, error) {
 		return rpc.Peer{}, errcode.PermissionDenied.Errorf("the node at %s has cluster_id=%q, and the configuration file "+
 			"has cluster_id=%q", s.socket.LocalAddr(), clusterID, hello.ClusterId)
 	}
-	name, roleName := hello.Name, hello.Role
 	if s.secure != nil {
 		certificates := s.secure.ConnectionState().PeerCertificates
 		if len(certificates) == 0 {
 			return rpc.Peer{}, errcode.PermissionDenied.Errorf("the client presented no certificate")
 		}
-		subject := certificates[0].Subject
-		name, roleName = subject.CommonName, strings.Join(subject.OrganizationalUnit, ",")
+		return pki.DecodePeer(certificates[0])
 	}
-	role, err := rpc.ParseRole(roleName)
-	return rpc.Peer{Name: name, Role: role}, err
+	role, err := rpc.ParseRole(hello.Role)
+	return rpc.Peer{Name: hello.Name, Role: role, CredentialID: hello.CredentialId}, err
 }

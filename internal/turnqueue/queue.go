@@ -24,7 +24,8 @@ type LookupFunc func(context.Context, *protocol.LookupRequest) (*protocol.Lookup
 
 // Queue holds one FIFO for each contended path.
 type Queue struct {
-	scheduler sched.Scheduler
+	scheduler      sched.Scheduler
+	authorizeWrite func(ctx context.Context, path string) error
 
 	mutex sync.Mutex
 	// The first ticket of each path has the turn.
@@ -43,9 +44,9 @@ type ticket struct {
 	released sched.Signal
 }
 
-// New returns an empty Queue.
-func New(scheduler sched.Scheduler) *Queue {
-	return &Queue{scheduler: scheduler, tickets: map[string][]*ticket{}}
+// New returns an empty Queue. A caller that authorizeWrite refuses gets no turn, and so delays nobody.
+func New(scheduler sched.Scheduler, authorizeWrite func(ctx context.Context, path string) error) *Queue {
+	return &Queue{scheduler: scheduler, authorizeWrite: authorizeWrite, tickets: map[string][]*ticket{}}
 }
 
 // RegisterHandlers serves protocol.WaitForTurn.
@@ -89,6 +90,9 @@ func (q *Queue) getHolder(path string) *ticket {
 func (q *Queue) acquireTurn(ctx context.Context, path string, caller writer) (*ticket, error) {
 	if holder := q.getHolder(path); holder != nil && holder.writer == caller {
 		return holder, nil
+	}
+	if err := q.authorizeWrite(ctx, path); err != nil {
+		return nil, err
 	}
 	waiting := &ticket{writer: caller, path: path, granted: sched.NewSignal(), released: sched.NewSignal()}
 	q.mutex.Lock()

@@ -17,7 +17,7 @@ import (
 
 func TestTurnsAreFIFOAndEndByCommitOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, network, mux := New(sched.System), rpctest.NewNetwork(), &rpc.Mux{}
+		queue, network, mux := New(sched.System, func(context.Context, string) error { return nil }), rpctest.NewNetwork(), &rpc.Mux{}
 		queue.RegisterHandlers(mux, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) { return nil, nil })
 		network.Attach("catalog", mux)
 		waitForTurn := func(transaction uint64) {

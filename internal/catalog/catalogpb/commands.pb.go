@@ -29,7 +29,8 @@ type Caller struct {
 	User  string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Admin bool   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
 	// The leader's wall clock in Unix nanoseconds, for modification times only.
-	Time          int64 `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
+	Time          int64  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
+	CredentialId  uint64 `protobuf:"fixed64,4,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -81,6 +82,13 @@ func (x *Caller) GetAdmin() bool {
 func (x *Caller) GetTime() int64 {
 	if x != nil {
 		return x.Time
+	}
+	return 0
+}
+
+func (x *Caller) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
 	}
 	return 0
 }
@@ -628,9 +636,11 @@ func (x *BeginDirectoryCloneResponse) GetInode() uint64 {
 type ClonedEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The detached directory, or one that an earlier batch created below it.
-	Parent        uint64             `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Name          string             `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
-	Source        *protocol.FileInfo `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	Parent uint64             `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Name   string             `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	Source *protocol.FileInfo `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	// The usage of a source that is a directory.
+	LogicalBytes  uint64 `protobuf:"varint,4,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +694,13 @@ func (x *ClonedEntry) GetSource() *protocol.FileInfo {
 		return x.Source
 	}
 	return nil
+}
+
+func (x *ClonedEntry) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
 }
 
 type ExtendDirectoryClone struct {
@@ -798,7 +815,9 @@ type FinishDirectoryClone struct {
 	Inode   uint64                          `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
 	Source  *protocol.FileInfo              `protobuf:"bytes,4,opt,name=source,proto3" json:"source,omitempty"`
 	// If set, the attempt is refused with this result and the detached directory is discarded.
-	Refusal       *protocol.CommitResult `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal *protocol.CommitResult `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The usage of source.
+	LogicalBytes  uint64 `protobuf:"varint,6,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -866,6 +885,13 @@ func (x *FinishDirectoryClone) GetRefusal() *protocol.CommitResult {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *FinishDirectoryClone) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
 }
 
 // AdvanceEpoch carries what the leader found in a scan of the leases, which is too long for the state machine.
@@ -989,11 +1015,12 @@ var File_internal_catalog_catalogpb_commands_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_commands_proto_rawDesc = "" +
 	"\n" +
-	")internal/catalog/catalogpb/commands.proto\x12\x10cowstore.catalog\x1a\x1finternal/protocol/commits.proto\x1a\x1einternal/protocol/common.proto\x1a\x1dinternal/protocol/files.proto\x1a\x1einternal/protocol/leases.proto\"F\n" +
+	")internal/catalog/catalogpb/commands.proto\x12\x10cowstore.catalog\x1a\x1finternal/protocol/commits.proto\x1a\x1einternal/protocol/common.proto\x1a\x1dinternal/protocol/files.proto\x1a\x1einternal/protocol/leases.proto\"k\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x10R\x04time\"u\n" +
+	"\x04time\x18\x03 \x01(\x10R\x04time\x12#\n" +
+	"\rcredential_id\x18\x04 \x01(\x06R\fcredentialId\"u\n" +
 	"\n" +
 	"RenewLease\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x125\n" +
@@ -1026,23 +1053,25 @@ const file_internal_catalog_catalogpb_commands_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\v2\x11.cowstore.AttemptR\aattempt\"c\n" +
 	"\x1bBeginDirectoryCloneResponse\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.cowstore.CommitResultR\x06result\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"e\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\x8a\x01\n" +
 	"\vClonedEntry\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
-	"\x06source\x18\x03 \x01(\v2\x12.cowstore.FileInfoR\x06source\"\x97\x01\n" +
+	"\x06source\x18\x03 \x01(\v2\x12.cowstore.FileInfoR\x06source\x12#\n" +
+	"\rlogical_bytes\x18\x04 \x01(\x04R\flogicalBytes\"\x97\x01\n" +
 	"\x14ExtendDirectoryClone\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x127\n" +
 	"\aentries\x18\x03 \x03(\v2\x1d.cowstore.catalog.ClonedEntryR\aentries\"6\n" +
 	"\x1cExtendDirectoryCloneResponse\x12\x16\n" +
-	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"\xf7\x01\n" +
+	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"\x9c\x02\n" +
 	"\x14FinishDirectoryClone\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x129\n" +
 	"\arequest\x18\x02 \x01(\v2\x1f.cowstore.CloneDirectoryRequestR\arequest\x12\x14\n" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12*\n" +
 	"\x06source\x18\x04 \x01(\v2\x12.cowstore.FileInfoR\x06source\x120\n" +
-	"\arefusal\x18\x05 \x01(\v2\x16.cowstore.CommitResultR\arefusal\"\xb5\x01\n" +
+	"\arefusal\x18\x05 \x01(\v2\x16.cowstore.CommitResultR\arefusal\x12#\n" +
+	"\rlogical_bytes\x18\x06 \x01(\x04R\flogicalBytes\"\xb5\x01\n" +
 	"\fAdvanceEpoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x124\n" +

@@ -759,6 +759,51 @@ func (x *Cursor) GetKey() []byte {
 	return nil
 }
 
+// Usage is the sum of the sizes of the current versions below a directory.
+type Usage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LogicalBytes  uint64                 `protobuf:"varint,1,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Usage) Reset() {
+	*x = Usage{}
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Usage) ProtoMessage() {}
+
+func (x *Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Usage.ProtoReflect.Descriptor instead.
+func (*Usage) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Usage) GetLogicalBytes() uint64 {
+	if x != nil {
+		return x.LogicalBytes
+	}
+	return 0
+}
+
 var File_internal_catalog_catalogpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_rows_proto_rawDesc = "" +
@@ -817,7 +862,9 @@ const file_internal_catalog_catalogpb_rows_proto_rawDesc = "" +
 	"\fDELETE_LEASE\x10\x05\x12\x17\n" +
 	"\x13DELETE_VERSION_ROOT\x10\x06\"\x1a\n" +
 	"\x06Cursor\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03keyBBZ@github.com/timbrel-animation/cowstore/internal/catalog/catalogpbb\x06proto3"
+	"\x03key\x18\x01 \x01(\fR\x03key\",\n" +
+	"\x05Usage\x12#\n" +
+	"\rlogical_bytes\x18\x01 \x01(\x04R\flogicalBytesBBZ@github.com/timbrel-animation/cowstore/internal/catalog/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_catalogpb_rows_proto_rawDescOnce sync.Once
@@ -832,7 +879,7 @@ func file_internal_catalog_catalogpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_catalog_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_catalog_catalogpb_rows_proto_goTypes = []any{
 	(Task_Kind)(0),                // 0: cowstore.catalog.Task.Kind
 	(*Location)(nil),              // 1: cowstore.catalog.Location
@@ -846,16 +893,17 @@ var file_internal_catalog_catalogpb_rows_proto_goTypes = []any{
 	(*DirectoryClone)(nil),        // 9: cowstore.catalog.DirectoryClone
 	(*Task)(nil),                  // 10: cowstore.catalog.Task
 	(*Cursor)(nil),                // 11: cowstore.catalog.Cursor
-	(*protocol.FileInfo)(nil),     // 12: cowstore.FileInfo
-	(*protocol.Root)(nil),         // 13: cowstore.Root
-	(*protocol.CommitResult)(nil), // 14: cowstore.CommitResult
-	(*protocol.Attempt)(nil),      // 15: cowstore.Attempt
+	(*Usage)(nil),                 // 12: cowstore.catalog.Usage
+	(*protocol.FileInfo)(nil),     // 13: cowstore.FileInfo
+	(*protocol.Root)(nil),         // 14: cowstore.Root
+	(*protocol.CommitResult)(nil), // 15: cowstore.CommitResult
+	(*protocol.Attempt)(nil),      // 16: cowstore.Attempt
 }
 var file_internal_catalog_catalogpb_rows_proto_depIdxs = []int32{
-	12, // 0: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
-	13, // 1: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
-	14, // 2: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
-	15, // 3: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
+	13, // 0: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
+	14, // 1: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
+	15, // 2: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
+	16, // 3: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
 	0,  // 4: cowstore.catalog.Task.kind:type_name -> cowstore.catalog.Task.Kind
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
@@ -875,7 +923,7 @@ func file_internal_catalog_catalogpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_rows_proto_rawDesc), len(file_internal_catalog_catalogpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

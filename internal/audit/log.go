@@ -1,0 +1,52 @@
+// Package audit records who changed what. The log is a ring buffer in the catalog's replicated state: a record is
+// written by the log entry that it describes, so it needs no I/O of its own and survives a change of leader.
+package audit
+
+import (
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/state"
+)
+
+const (
+	// capacity is the number of records that are kept. It is part of the stored format.
+	capacity = 1 << 22
+	// pageRecordCount keeps a page of records with the longest paths below the message size limit.
+	pageRecordCount = 1024
+)
+
+var (
+	records      = state.NewTable[protocol.AuditRecord](155) // sequence modulo capacity
+	lastSequence = state.NewCounter(156)
+
+	appendCommand = state.NewCommand[protocol.AuditRecord, protocol.Empty](155, "AppendAuditRecord")
+)
+
+// RegisterCommands adds the package's command to machine.
+func RegisterCommands(machine *state.Machine) {
+	appendCommand.Register(machine, func(tx *state.Tx, record *protocol.AuditRecord) (*protocol.Empty, error) {
+		AppendRecord(tx, record)
+		return &protocol.Empty{}, nil
+	})
+}
+
+// AppendRecord gives record the next sequence number and stores it. In a full log it replaces the oldest record.
+func AppendRecord(tx *state.Tx, record *protocol.AuditRecord) {
+	record.Sequence = lastSequence.Increment(tx)
+	records.Put(tx, newRecordKey(record.Sequence), record)
+}
+
+func newRecordKey(sequence uint64) state.Key { return state.NewKey(sequence % capacity) }
+
+func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *protocol.AuditPage {
+	newest := lastSequence.Get(reader)
+	remainingCount := request.NewestCount
+	if request.AfterSequence != nil {
+		remainingCount = newest - min(newest, *request.AfterSequence)
+	}
+	remainingCount = min(remainingCount, newest, capacity)
+	page := &protocol.AuditPage{NewestSequence: newest}
+	for offset := range min(remainingCount, pageRecordCount) {
+		page.Records = append(page.Records, records.Get(reader, newRecordKey(newest-remainingCount+1+offset)))
+	}
+	return page
+}

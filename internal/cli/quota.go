@@ -1,0 +1,59 @@
+package cli
+
+import (
+	"context"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/units"
+)
+
+type quotaReport struct {
+	Path       string `json:"path"`
+	LimitBytes uint64 `json:"limit_bytes"`
+	UsedBytes  uint64 `json:"used_bytes"`
+}
+
+func newQuotaCommand(app *application) *cobra.Command {
+	set := &cobra.Command{
+		Use:   "set PATH SIZE|none",
+		Short: "Limit the logical bytes of the current versions below a path",
+		Args:  cobra.ExactArgs(2),
+		RunE:  app.withCluster(app.setQuota),
+	}
+	list := &cobra.Command{Use: "ls", Short: "List the quotas and their usage", Args: cobra.NoArgs, RunE: app.withCluster(app.listQuotas)}
+	return newGroupCommand("quota", "Set and list directory quotas", set, list)
+}
+
+func (a *application) setQuota(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+	quota, limit := &protocol.Quota{Path: arguments[0]}, arguments[1]
+	if !strings.EqualFold(limit, "none") {
+		size, err := units.ParseSize(limit)
+		if err != nil {
+			return newUsageError("%w", err)
+		}
+		quota.LimitBytes = new(uint64(size))
+	}
+	if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetQuota, quota); err != nil {
+		return err
+	}
+	return a.printMessage(map[string]any{"path": quota.Path, "limit_bytes": quota.LimitBytes}, "%s: quota %s", quota.Path, limit)
+}
+
+func (a *application) listQuotas(ctx context.Context, cluster *connection.Connection, _ []string) error {
+	response, err := catalogclient.Call(ctx, cluster.Catalog, protocol.ListQuotas, &protocol.Empty{})
+	if err != nil {
+		return err
+	}
+	reports := []quotaReport{}
+	rows := [][]string{{"PATH", "USED", "LIMIT"}}
+	for _, quota := range response.Quotas {
+		reports = append(reports, quotaReport{Path: quota.Path, LimitBytes: quota.GetLimitBytes(), UsedBytes: quota.UsedBytes})
+		rows = append(rows, []string{quota.Path, units.FormatSize(int64(quota.UsedBytes)), units.FormatSize(int64(quota.GetLimitBytes()))})
+	}
+	return a.printTable(reports, rows)
+}

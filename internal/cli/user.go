@@ -1,0 +1,110 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/access"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+)
+
+type userReport struct {
+	Name  string `json:"name"`
+	Admin bool   `json:"admin"`
+	// Grants maps a path to its level.
+	Grants map[string]string `json:"grants"`
+}
+
+func newUserCommand(app *application) *cobra.Command {
+	list := &cobra.Command{
+		Use:   "ls",
+		Short: "List the users and their grants",
+		Args:  cobra.NoArgs,
+		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, _ []string) error {
+			response, err := catalogclient.Call(ctx, cluster.Catalog, protocol.ListUsers, &protocol.Empty{})
+			if err != nil {
+				return err
+			}
+			return app.printUsers(response.Users)
+		}),
+	}
+	revoke := &cobra.Command{
+		Use:   "revoke NAME",
+		Short: "Remove a user, and invalidate the user's credentials permanently",
+		Args:  cobra.ExactArgs(1),
+		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+			request := &protocol.RevokeUserRequest{Name: arguments[0]}
+			if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.RevokeUser, request); err != nil {
+				return err
+			}
+			return app.printMessage(map[string]string{"name": request.Name}, "Revoked user %s.", request.Name)
+		}),
+	}
+	return newGroupCommand("user", "Add, list and revoke users", newUserAddCommand(app), list, revoke)
+}
+
+func newUserAddCommand(app *application) *cobra.Command {
+	var outputPath string
+	user := &protocol.User{}
+	command := &cobra.Command{
+		Use:   "add NAME --output FILE",
+		Short: "Create a user without grants, and write the user's configuration file",
+		Args:  cobra.ExactArgs(1),
+		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+			// TOML integers are signed.
+			user.Name, user.CredentialId = arguments[0], 1+rand.Uint64N(math.MaxInt64)
+			// The file is created first, so that an unusable path leaves no user whose key nobody has.
+			placeholder, err := os.OpenFile(outputPath, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
+			if err != nil {
+				return fmt.Errorf("--output must name a new file: %w", err)
+			}
+			if err := cmp.Or(placeholder.Close(), addUser(ctx, cluster, user, outputPath)); err != nil {
+				return errors.Join(err, os.Remove(outputPath))
+			}
+			return app.printMessage(map[string]string{"name": user.Name, "output": outputPath},
+				"Added user %s. %s holds the user's private key.", user.Name, outputPath)
+		}),
+	}
+	command.Flags().StringVar(&outputPath, "output", "", "configuration `FILE` to create")
+	command.Flags().BoolVar(&user.Admin, "admin", false, "allow every path and every administrative command")
+	cobra.CheckErr(command.MarkFlagRequired("output"))
+	return command
+}
+
+func addUser(ctx context.Context, cluster *connection.Connection, user *protocol.User, outputPath string) error {
+	issued, err := catalogclient.Call(ctx, cluster.Catalog, protocol.AddUser, user)
+	if err != nil {
+		return err
+	}
+	client, peer := cluster.Config, access.NewPeer(user)
+	client.Name, client.Role, client.CredentialID = peer.Name, peer.Role.String(), peer.CredentialID
+	client.Certificate, client.Key = issued.Certificate, issued.Key
+	return config.Save(outputPath, client)
+}
+
+func (a *application) printUsers(users []*protocol.User) error {
+	reports := []userReport{}
+	rows := [][]string{{"NAME", "ROLE", "GRANTS"}}
+	for _, user := range users {
+		report := userReport{Name: user.Name, Admin: user.Admin, Grants: map[string]string{}}
+		var grants []string
+		for _, grant := range user.Grants {
+			report.Grants[grant.Path] = access.FormatLevel(grant.Level)
+			grants = append(grants, report.Grants[grant.Path]+" "+grant.Path)
+		}
+		reports = append(reports, report)
+		rows = append(rows, []string{user.Name, access.NewPeer(user).Role.String(), strings.Join(grants, ", ")})
+	}
+	return a.printTable(reports, rows)
+}

@@ -1,0 +1,23 @@
+package protocol
+
+import (
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+)
+
+// Methods of the catalog leader for users, quotas and the audit log.
+var (
+	// AddUser is idempotent for one credential ID.
+	AddUser    = rpc.NewMethod[User, KeyPair](140, "AddUser", rpc.RoleAdmin)
+	ListUsers  = rpc.NewMethod[Empty, UserList](141, "ListUsers", rpc.RoleAdmin)
+	RevokeUser = rpc.NewMethod[RevokeUserRequest, Empty](142, "RevokeUser", rpc.RoleAdmin)
+	SetGrant   = rpc.NewMethod[SetGrantRequest, Empty](143, "SetGrant", rpc.RoleAdmin)
+	// RenewCertificate issues a new key and certificate with the caller's own identity.
+	RenewCertificate = rpc.NewMethod[Empty, KeyPair](144, "RenewCertificate", rpc.RoleUser)
+	ListRevocations  = rpc.NewMethod[ListRevocationsRequest, RevocationList](145, "ListRevocations", rpc.RoleServer)
+
+	SetQuota = rpc.NewMethod[Quota, Empty](150, "SetQuota", rpc.RoleAdmin)
+	// ListQuotas returns the quotas on the paths that the caller may read.
+	ListQuotas = rpc.NewMethod[Empty, QuotaList](151, "ListQuotas", rpc.RoleUser)
+
+	ListAuditRecords = rpc.NewMethod[ListAuditRecordsRequest, AuditPage](155, "ListAuditRecords", rpc.RoleAdmin)
+)
