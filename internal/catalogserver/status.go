@@ -6,13 +6,18 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
 // GetStatus collects the status of the whole cluster. Only the leader answers.
 func (s *Server) GetStatus(ctx context.Context, _ *protocol.Empty) (status *protocol.ClusterStatus, err error) {
 	err = s.Database.Read(ctx, func(reader state.Reader) error {
-		status = s.BuildStatus(reader)
+		if rpc.GetPeer(ctx).Role >= rpc.RoleAdmin {
+			status = s.BuildStatus(reader)
+		} else {
+			status = s.buildUserStatus(reader)
+		}
 		return nil
 	})
 	return status, err
@@ -20,13 +25,19 @@ func (s *Server) GetStatus(ctx context.Context, _ *protocol.Empty) (status *prot
 
 // BuildStatus is GetStatus on a snapshot of the leader's state.
 func (s *Server) BuildStatus(reader state.Reader) *protocol.ClusterStatus {
+	status := s.buildUserStatus(reader)
+	s.Collector.ReportStatus(reader, status)
+	return status
+}
+
+// buildUserStatus omits the alerts of garbage collection, which name damaged files.
+func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	status := &protocol.ClusterStatus{Healthy: true}
 	s.log.ReportStatus(status)
 	s.StateCheck.ReportStatus(status)
 	s.Placement.ReportStatus(reader, status)
 	s.Catalog.ReportStatus(reader, status)
 	s.Backups.ReportStatus(reader, status)
-	s.Collector.ReportStatus(reader, status)
 	for _, node := range status.Nodes {
 		status.Healthy = status.Healthy && node.Up && node.Current
 	}

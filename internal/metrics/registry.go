@@ -5,7 +5,7 @@
 package metrics
 
 import (
-	"time"
+	"crypto/tls"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -58,13 +58,13 @@ func addFlag(scrape Scrape, name, help string, isSet bool) {
 	addGauge(scrape, name, help, value)
 }
 
-// NewNodeSource describes the process. certificateExpiry is zero without TLS.
-func NewNodeSource(name, role string, certificateExpiry time.Time) Source {
+// NewNodeSource describes the process. getCertificate returns nil without TLS.
+func NewNodeSource(name, role string, getCertificate func() *tls.Certificate) Source {
 	return func(scrape Scrape) {
 		identity := scrape.withLabels(prometheus.Labels{"name": name, "role": role, "version": release.GetVersion()})
 		addFlag(identity, "node_info", "The node's name, role and release.", true)
-		if !certificateExpiry.IsZero() {
-			addGauge(scrape, "certificate_expiry_timestamp_seconds", "When the node's certificate expires.", certificateExpiry.Unix())
+		if certificate := getCertificate(); certificate != nil {
+			addGauge(scrape, "certificate_expiry_timestamp_seconds", "When the node's certificate expires.", certificate.Leaf.NotAfter.Unix())
 		}
 	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"fmt"
 	"log/slog"
 	"net"
@@ -26,7 +25,7 @@ const (
 
 // newHTTPTask returns the task that serves the node's metrics, health and profiles. mux must have all of its handlers.
 func newHTTPTask(node config.Node, role string, mux *rpc.Mux, checkReadiness func() error, source metrics.Source) func(context.Context) error {
-	handler := metrics.NewHandler(mux, checkReadiness, source, metrics.NewNodeSource(node.Name, role, getCertificateExpiry(node)))
+	handler := metrics.NewHandler(mux, checkReadiness, source, metrics.NewNodeSource(node.Name, role, node.GetCertificate))
 	return func(ctx context.Context) error {
 		address := cmp.Or(node.MetricsAddress, getDefaultMetricsAddress(node))
 		err := serveHTTP(ctx, address, handler)
@@ -46,15 +45,6 @@ func getDefaultMetricsAddress(node config.Node) string {
 	_, portText, _ := net.SplitHostPort(node.Address) // The address has been validated.
 	port, _ := strconv.Atoi(portText)
 	return fmt.Sprint("127.0.0.1:", port+metricsPortOffset)
-}
-
-// getCertificateExpiry returns the zero time if the node has no certificate.
-func getCertificateExpiry(node config.Node) time.Time {
-	certificate, err := tls.X509KeyPair([]byte(node.Certificate), []byte(node.Key))
-	if err != nil {
-		return time.Time{}
-	}
-	return certificate.Leaf.NotAfter
 }
 
 func serveHTTP(ctx context.Context, address string, handler http.Handler) error {

@@ -1,7 +1,8 @@
 // Package pki issues a cluster's certificates and builds its mutual TLS configurations.
 //
-// A certificate names an identity, not an address: the common name is the node's or user's name, and the
-// organizational unit is its rpc.Role. A node can therefore move to another address with the same certificate.
+// A certificate names an identity, not an address: the common name is the node's or user's name, the
+// organizational unit is its rpc.Role, and the subject's serial number is its credential ID.
+// A node can therefore move to another address with the same certificate.
 package pki
 
 import (

@@ -40,7 +40,7 @@ func TestHandshakeChecksAuthorityAndRole(t *testing.T) {
 	otherAuthority, err := NewAuthority("second")
 	require.NoError(t, err)
 	issue := func(issuer KeyPair, role rpc.Role) KeyPair {
-		pair, err := IssueCertificate(issuer, rpc.Peer{Name: "mira", Role: role})
+		pair, err := IssueCertificate(issuer, rpc.Peer{Name: "mira", Role: role, CredentialID: 7})
 		require.NoError(t, err)
 		return pair
 	}
@@ -49,7 +49,7 @@ func TestHandshakeChecksAuthorityAndRole(t *testing.T) {
 	state, err := runHandshake(t, authority, user, server)
 	require.NoError(t, err)
 	require.EqualValues(t, tls.VersionTLS13, state.Version)
-	require.Equal(t, "CN=mira,OU=user", state.PeerCertificates[0].Subject.String())
+	require.Equal(t, "SERIALNUMBER=7,CN=mira,OU=user", state.PeerCertificates[0].Subject.String())
 
 	_, err = runHandshake(t, authority, server, server)
 	require.NoError(t, err, "servers call each other")
