@@ -268,3 +268,20 @@ func TestMalformedPatchesAreRefused(t *testing.T) {
 		})
 	}
 }
+
+func TestQuotaRefusalSparesTheOtherPatchesOfABatch(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		quota := &protocol.Quota{Path: "/", LimitBytes: new(uint64(len(original)))}
+		_, err := catalogclient.Call(t.Context(), cluster.NewCatalogClient(cluster.CombinerLink, time.Minute), protocol.SetQuota, quota)
+		require.NoError(t, err)
+		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
+		_, waitForFirst := startMerge(t, client, "/a", 0, patchA)
+		_, waitForEarlier := startMerge(t, client, "/a", 1, patchA)
+		_, waitForAppend := startMerge(t, client, "/a", 64, patchA)
+		_, waitForLater := startMerge(t, client, "/a", 2, patchB)
+		release()
+		require.ErrorIs(t, waitForAppend(), errcode.QuotaExceeded)
+		require.NoError(t, errors.Join(waitForFirst(), waitForEarlier(), waitForLater()))
+		client.RequireContent("/a", patchA, patchA, patchB, original[3*blockSize:])
+	})
+}
