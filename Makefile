@@ -2,7 +2,7 @@ export CGO_ENABLED := 0
 # Property tests draw the same cases in every run. RAPID_SEED=0 draws new ones.
 export RAPID_SEED ?= 1
 TOOL := go tool -modfile=tools/go.mod
-TEST_PACKAGES := fuse3 fio hdf5-tools rsync sqlite3
+TEST_PACKAGES := curl git iproute2 prometheus systemd fuse3 fio hdf5-tools rsync sqlite3
 
 .PHONY: build release format-archive test test-programs lint generate
 
@@ -12,12 +12,12 @@ build:
 test: lint test-programs
 	go test -timeout 40m ./...
 
-# Installs the Debian programs that test/mount runs. That requires root; the tests of a missing program are skipped.
+# Installs the Debian programs that the tests run. That requires root; the tests of a missing program are skipped.
 test-programs:
-	@which fusermount3 fio h5diff rsync sqlite3 >/dev/null || \
+	@which curl git ip prometheus promtool systemd-analyze fusermount3 fio h5diff rsync sqlite3 >/dev/null || \
 		{ [ "$$(id -u)" = 0 ] && apt-get update -qq && \
 		  DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(TEST_PACKAGES); } || \
-		echo "Some mount tests will be skipped. To run them, install these packages: $(TEST_PACKAGES)"
+		echo "Some tests will be skipped. To run them, install these packages: $(TEST_PACKAGES)"
 
 # Builds dist/cowstore-linux-GOARCH.tar.gz.
 release:

@@ -60,6 +60,7 @@ func TestReadinessFollowsTheQuorum(t *testing.T) {
 	_, scraped := fetchURL(replicas[0].MetricsAddress, "/metrics")
 	require.Contains(t, scraped, "cowstore_raft_leader 0")
 	require.NotContains(t, scraped, "cowstore_cluster_healthy")
+	require.Contains(t, f.MustFail(t, exitFailure, "status", "--wait", "--timeout", "1s"), "not healthy")
 
 	f.startNodes(replicas[1])
 	waitForReadiness(t, replicas[0], http.StatusOK)

@@ -1,11 +1,13 @@
 package coordinator_test
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
@@ -109,6 +111,26 @@ func TestShardsAndPagesListEveryRootOnce(t *testing.T) {
 			require.IsIncreasing(t, versions)
 		})
 	}
+}
+
+// A follower confirms a page at a later log index, at which the same request would end its page elsewhere.
+func TestHashOfAPageDoesNotDependOnTheLogIndex(t *testing.T) {
+	runWorker(t, gctest.Options{}, func(t *testing.T, worker *testWorker) {
+		first := worker.CreateFile("/first", 0)
+		worker.CloneFile(worker.CreateFile("/second", 0), "/clones", 9000)
+		request := &protocol.ScanShardRequest{Shard: worker.beginCycle()}
+		for pageIndex := range 2 {
+			page := gctest.CallCatalog(worker.Cluster, protocol.ScanShard, request)
+			require.Equal(t, pageIndex == 0, page.Next != nil)
+			worker.CloneFile(first, fmt.Sprint("/later", pageIndex), 10)
+
+			encoded, err := proto.Marshal(page)
+			require.NoError(t, err)
+			input := &protocol.GCInput{Kind: &protocol.GCInput_Roots_{Roots: &protocol.GCInput_Roots{Request: request, End: page.Next}}}
+			require.Equal(t, sha256.Sum256(encoded), [sha256.Size]byte(gctest.CallCatalog(worker.Cluster, protocol.HashGCInput, input).Digest))
+			request.From = page.Next
+		}
+	})
 }
 
 func TestNoCycleBeginsOrIsReleasedWhileOneIsMarking(t *testing.T) {
