@@ -24,3 +24,17 @@ simulation and unit tests replace the `rpc.Caller` only, so encoding, role check
   is closed instead.
 - crypto/tls issues one system call per 16 KiB record. `recordBatcher` groups them in pooled buffers. A `bufio` pair on each
   connection would be simpler, but at 2 x 256 KiB and 10,000 clients it is 5 GB on every server.
+
+## The cost of a connection
+
+A client has at most 128 connections, so with 1,200 servers most of its requests open a new one. `BenchmarkConnect`, CPU time of both
+ends, one run each on a shared 8-core VM:
+
+| handshake | CPU |
+| --- | --- |
+| Go's default (X25519 with ML-KEM), Ed25519 certificates | 1.67 ms |
+| X25519 only | 1.21 ms |
+| X25519 with session resumption | 0.93 ms |
+
+We kept the default. At the target load that is about 0.06 core on each of 1,200 servers. The savings would cost the post-quantum key
+exchange, and a ticket key shared by all servers.

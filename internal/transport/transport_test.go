@@ -236,3 +236,15 @@ func BenchmarkEcho(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkConnect makes each call on a new connection, as a client does that uses more servers than it has connections.
+func BenchmarkConnect(b *testing.B) {
+	server := startServer(b, true)
+	options := ClientOptions{TLS: server.issueTLS(b, artist, pki.NewClientTLS), ClusterID: "test"}
+	for b.Loop() {
+		client := NewClient(options)
+		_, err := echoMethod.Call(b.Context(), client, server.address, nil)
+		require.NoError(b, err)
+		client.Close()
+	}
+}

@@ -1,0 +1,52 @@
+#!/usr/bin/env bash
+# Runs a test cluster on many machines, with several block servers on each. Run "generate" once, copy its directory and
+# the binary to every machine, and run the other commands on each machine with any parallel shell.
+#
+#   fleet.sh generate COWSTORE FLEET_DIRECTORY DATA_DIRECTORY CAPACITY [INIT_FLAG]... <INVENTORY
+#   fleet.sh start COWSTORE FLEET_DIRECTORY DATA_DIRECTORY HOST      starts that host's nodes
+#   fleet.sh signal DATA_DIRECTORY SIGNAL                            signals the nodes that "start" started
+#
+# Each inventory line is "catalog HOST" or "block-server HOST RACK SERVER_COUNT". DATA_DIRECTORY is the same absolute path
+# on every machine, and CAPACITY limits each block server. A machine uses the ports from FIRST_PORT (7400) upwards, and
+# serves each node's metrics on loopback 100 ports higher.
+set -euo pipefail
+first_port=${FIRST_PORT:-7400}
+
+generate_fleet() {
+  local cowstore=$1 fleet=$2 data=$3 capacity=$4 inventory catalogs
+  inventory=$(tr -d '\r')
+  mapfile -t catalogs < <(awk -v port="$first_port" '$1 == "catalog" { print "--catalog=" $2 "-0=" $2 ":" port }' <<<"$inventory")
+  "$cowstore" init --dir "$fleet" "${catalogs[@]}" "${@:5}" >/dev/null
+  awk -v port="$first_port" -v data="$data" -v capacity="$capacity" '$1 == "block-server" {
+    for (i = 1; i <= $4; i++)
+      print $2 "-" i, "--address=" $2 ":" port + i, "--metrics-address=127.0.0.1:" port + 100 + i, "--rack=" $3,
+        "--store=" data "/" $2 "-" i "/data=" capacity
+  }' <<<"$inventory" | xargs -L 1 -P "$(nproc)" "$cowstore" init block-server --dir "$fleet" >/dev/null
+}
+
+start_nodes() {
+  local cowstore=$1 fleet=$2 data=$3 host=$4 node
+  mkdir -p "$data"
+  for source in "$fleet/$host"-*; do
+    [[ ${source##*/} =~ ^"$host"-[0-9]+$ ]] || continue
+    node=$data/${source##*/}
+    [ -e "$node" ] || { cp -a "$source" "$node" && sync -f "$node"; }
+    # The lock is held for as long as the node runs, so that a reused process ID is never signalled.
+    (flock -n 9 && echo $BASHPID >"$node/pid" &&
+      exec nohup "$cowstore" "$([[ $node == *-0 ]] && echo catalog || echo block-server)" run --config "$node/node.toml") \
+      9>"$node/lock" >>"$node/node.log" 2>&1 &
+  done
+}
+
+signal_nodes() {
+  for lock in "$1"/*/lock; do
+    [ ! -e "$lock" ] || flock -n "$lock" true || kill -s "$2" "$(cat "${lock%lock}pid")"
+  done
+}
+
+case ${1:-} in
+  generate) generate_fleet "${@:2}" ;;
+  start) start_nodes "${@:2}" ;;
+  signal) signal_nodes "${@:2}" ;;
+  *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
+esac
