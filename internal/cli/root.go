@@ -85,7 +85,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newCatalogCommand(app),
 		newBenchCommand(app),
 	)
-	root.AddCommand(newVersionCommand(app))
+	root.AddCommand(newVersionCommand(app), newBridgeCommand())
 	app.registerPathCompletions(root)
 	return root
 }

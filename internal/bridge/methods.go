@@ -1,0 +1,177 @@
+package bridge
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"iter"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
+
+// executeRequest decodes encoded into call, and dispatches it by the type of its object.
+func (s *server) executeRequest(ctx context.Context, encoded []byte, call *request) (any, error) {
+	if err := json.Unmarshal(encoded, call); err != nil {
+		return nil, errcode.InvalidArgument.Errorf("invalid argument: %w", err)
+	}
+	if call.Handle == 0 {
+		return s.callClient(ctx, call)
+	}
+	object, _ := s.objects.Load(call.Handle)
+	switch object := object.(type) {
+	case *cowstore.Transaction:
+		return s.callTransaction(ctx, object, call)
+	case *cowstore.File:
+		return callFile(object, call)
+	case *cowstore.Reader:
+		return callReader(object, call)
+	}
+	return nil, errcode.InvalidArgument.Errorf("handle=%d is not open", call.Handle)
+}
+
+func (s *server) callClient(ctx context.Context, call *request) (any, error) {
+	switch call.Method {
+	case "stat":
+		info, err := s.client.StatVersion(ctx, call.Path, call.Version)
+		return encodeFileInfo(info), err
+	case "list_directory":
+		return collectEntries(s.client.ReadDir(ctx, call.Path))
+	case "list_history":
+		return collectEntries(s.client.History(ctx, call.Path))
+	case "clone_directory":
+		info, err := s.client.CloneDirectory(ctx, call.Source, call.Path)
+		return encodeFileInfo(info), err
+	case "resolve":
+		return encodeCommitResult(s.resolveTransaction(ctx, call.Transaction))
+	case "open":
+		reader, err := s.client.OpenVersion(ctx, call.Path, call.Version)
+		if err != nil {
+			return nil, err
+		}
+		s.objects.Store(call.NewHandle, reader)
+		return encodeFileInfo(reader.Info()), nil
+	case "begin":
+		transaction, err := s.client.Begin(ctx)
+		if err != nil {
+			return nil, err
+		}
+		s.objects.Store(call.NewHandle, transaction)
+		return transaction.ID(), nil
+	}
+	return nil, newMethodError(call)
+}
+
+func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Transaction, call *request) (any, error) {
+	storeFile := func(file *cowstore.File, err error) (any, error) {
+		if err != nil {
+			return nil, err
+		}
+		s.objects.Store(call.NewHandle, file)
+		return file.Size(), nil
+	}
+	switch options := call.listOptions(); call.Method {
+	case "create":
+		// Unlike Create, this reports an existing path at once, as Python's mode "x" does.
+		return storeFile(transaction.Replace(ctx, call.Path, append(options, cowstore.IfAbsent())...))
+	case "replace":
+		return storeFile(transaction.Replace(ctx, call.Path, options...))
+	case "edit":
+		return storeFile(transaction.Edit(ctx, call.Path, options...))
+	case "clone":
+		return storeFile(transaction.Clone(ctx, call.Source, call.Path, options...))
+	case "copy":
+		return nil, transaction.Copy(call.Source, call.Path, options...)
+	case "rename":
+		return nil, transaction.Rename(call.Source, call.Path, options...)
+	case "symlink":
+		return nil, transaction.Symlink(call.Source, call.Path, options...)
+	case "mkdir":
+		return nil, transaction.Mkdir(call.Path, options...)
+	case "remove":
+		return nil, transaction.Remove(call.Path, options...)
+	case "restore":
+		return nil, transaction.Restore(call.Path, options...)
+	case "set_attributes":
+		return nil, transaction.SetAttributes(call.Path, options...)
+	case "commit":
+		result, err := transaction.Commit(ctx)
+		if err == nil {
+			s.objects.Store(call.NewHandle, commitRecord{transaction.ID(), result})
+		}
+		return encodeCommitResult(result, err)
+	}
+	return nil, newMethodError(call)
+}
+
+// commitRecord is a result that the parent may not have read, because it was interrupted. The catalog forgets a result
+// once this process has received it.
+type commitRecord struct {
+	transaction cowstore.TransactionID
+	result      cowstore.CommitResult
+}
+
+func (s *server) resolveTransaction(ctx context.Context, transaction cowstore.TransactionID) (cowstore.CommitResult, error) {
+	for _, object := range s.objects.Range {
+		if record, ok := object.(commitRecord); ok && record.transaction == transaction {
+			return record.result, nil
+		}
+	}
+	return s.client.Resolve(ctx, transaction)
+}
+
+func callFile(file *cowstore.File, call *request) (any, error) {
+	switch call.Method {
+	case "write":
+		return transferData(file.WriteAt, call)
+	case "truncate":
+		return nil, file.Truncate(call.Size)
+	case "save_as":
+		return nil, file.SaveAs(call.Path, call.listOptions()...)
+	}
+	return callReader(file, call)
+}
+
+func callReader(reader io.ReaderAt, call *request) (any, error) {
+	if call.Method != "read" {
+		return nil, newMethodError(call)
+	}
+	return transferData(reader.ReadAt, call)
+}
+
+// transferData applies a ReadAt or WriteAt method to the shared memory. The parent knows each file's size and never
+// reads past it, so a short read is an error.
+func transferData(transfer func([]byte, int64) (int, error), call *request) (any, error) {
+	if call.Size < 0 || call.Size > int64(len(call.buffer)) {
+		return nil, errcode.InvalidArgument.Errorf("size=%d is outside buffer_size=%d", call.Size, len(call.buffer))
+	}
+	count, err := transfer(call.buffer[:call.Size], call.Offset)
+	if int64(count) == call.Size && errors.Is(err, io.EOF) && call.Method == "read" {
+		err = nil
+	}
+	return count, err
+}
+
+func collectEntries(entries iter.Seq2[cowstore.FileInfo, error]) (any, error) {
+	encoded := []*fileInfo{}
+	for info, err := range entries {
+		if err != nil {
+			return nil, err
+		}
+		encoded = append(encoded, encodeFileInfo(info))
+	}
+	return encoded, nil
+}
+
+func encodeCommitResult(result cowstore.CommitResult, err error) (any, error) {
+	encoded := make([]*fileInfo, len(result.Files))
+	for index, info := range result.Files {
+		encoded[index] = encodeFileInfo(info)
+	}
+	return encoded, err
+}
+
+func newMethodError(call *request) error {
+	return errcode.InvalidArgument.Errorf("handle=%d has no method %q", call.Handle, call.Method)
+}
