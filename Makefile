@@ -4,20 +4,24 @@ export RAPID_SEED ?= 1
 TOOL := go tool -modfile=tools/go.mod
 TEST_PACKAGES := curl git iproute2 prometheus systemd fuse3 fio hdf5-tools rsync sqlite3
 
-.PHONY: build release format-archive test test-programs lint generate
+.PHONY: build release format-archive wheel test test-programs test-python lint generate
 
 build:
 	go build -o bin/cowstore ./cmd/cowstore
 
-test: lint test-programs
+test: lint test-programs test-python
 	go test -timeout 40m ./...
 
 # Installs the Debian programs that the tests run. That requires root; the tests of a missing program are skipped.
 test-programs:
-	@which curl git ip prometheus promtool systemd-analyze fusermount3 fio h5diff rsync sqlite3 >/dev/null || \
-		{ [ "$$(id -u)" = 0 ] && apt-get update -qq && \
-		  DEBIAN_FRONTEND=noninteractive apt-get install -qq --no-install-recommends $(TEST_PACKAGES); } || \
-		echo "Some tests will be skipped. To run them, install these packages: $(TEST_PACKAGES)"
+	@scripts/install-packages.sh $(TEST_PACKAGES) || echo "The tests that need these packages will be skipped."
+
+test-python: build
+	scripts/test-python.sh
+
+# Builds dist/cowstore-*.whl with the setuptools and wheel that PYTHON already has.
+wheel:
+	$(or $(PYTHON),/usr/bin/python3) -m pip wheel --no-build-isolation --wheel-dir dist .
 
 # Builds dist/cowstore-linux-GOARCH.tar.gz.
 release:

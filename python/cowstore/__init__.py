@@ -1,0 +1,55 @@
+"""The client of cowstore, a distributed store for large files with copy-on-write versions. Start with Client."""
+
+from ._client import Client
+from ._errors import (
+    AbortedError,
+    AlreadyExistsError,
+    BridgeError,
+    ConflictError,
+    CorruptError,
+    Error,
+    InvalidArgumentError,
+    IsDirectoryError,
+    LeaseExpiredError,
+    NoQuorumError,
+    NoSpaceError,
+    NotDirectoryError,
+    NotEmptyError,
+    NotFoundError,
+    OutcomeUnknownError,
+    PermissionDeniedError,
+    QuotaExceededError,
+    RefusedError,
+    UnavailableError,
+)
+from ._files import BinaryReader, BinaryWriter, TextWriter
+from ._info import FileInfo
+from ._transaction import Transaction
+
+__all__ = [
+    "AbortedError",
+    "AlreadyExistsError",
+    "BinaryReader",
+    "BinaryWriter",
+    "BridgeError",
+    "Client",
+    "ConflictError",
+    "CorruptError",
+    "Error",
+    "FileInfo",
+    "InvalidArgumentError",
+    "IsDirectoryError",
+    "LeaseExpiredError",
+    "NoQuorumError",
+    "NoSpaceError",
+    "NotDirectoryError",
+    "NotEmptyError",
+    "NotFoundError",
+    "OutcomeUnknownError",
+    "PermissionDeniedError",
+    "QuotaExceededError",
+    "RefusedError",
+    "TextWriter",
+    "Transaction",
+    "UnavailableError",
+]

@@ -1,0 +1,181 @@
+"""The connection to a cluster."""
+
+import contextlib
+import io
+import os
+from collections.abc import Mapping
+from typing import Any, Literal, overload
+
+from ._bridge import Launcher
+from ._commit import PendingCommit
+from ._errors import BridgeError, NotDirectoryError, NotFoundError, OutcomeUnknownError
+from ._files import BinaryReader, BinaryWriteMode, BinaryWriter, TextWriteMode, TextWriter, parse_mode
+from ._info import FileInfo, StrPath
+from ._operations import Operations
+from ._raw import RawReader
+from ._transaction import Transaction, open_writer
+
+
+class Client(Operations[FileInfo]):
+    """A connection to one cluster. It can be shared by threads, inherited by a forked child, and pickled.
+
+    `config` is the path of the user's TOML file, by default $COWSTORE_CONFIG. `timeout` bounds each request with its
+    retries, in seconds. `cache_size` is the size of the cache of file data, in bytes.
+    """
+
+    def __init__(self, config: StrPath | None = None, *, timeout: float = 30, cache_size: int = 64 << 20) -> None:
+        config = config or os.environ.get("COWSTORE_CONFIG")
+        if not config:
+            raise ValueError("no configuration: pass config or set COWSTORE_CONFIG")
+        if timeout <= 0 or cache_size < 0:
+            raise ValueError(f"timeout={timeout} must be positive and cache_size={cache_size} must not be negative")
+        self._launcher = Launcher(
+            {"config_path": os.path.abspath(config), "timeout_ns": int(timeout * 1e9), "cache_size": int(cache_size)}
+        )
+        self._launcher.get_bridge()  # Reports an invalid configuration at once.
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Abort the open transactions, release the lease and stop the child process."""
+        self._launcher.close()
+
+    @overload
+    def open(self, path: StrPath, mode: Literal["rb"], *, version: int | None = None) -> BinaryReader:
+        ...
+
+    @overload
+    def open(
+        self,
+        path: StrPath,
+        mode: Literal["r", "rt"] = "r",
+        *,
+        version: int | None = None,
+        encoding: str = "utf-8",
+        errors: str | None = None,
+        newline: str | None = None,
+    ) -> io.TextIOWrapper:
+        ...
+
+    @overload
+    def open(
+        self, path: StrPath, mode: BinaryWriteMode, *, if_version: int | None = None, force: bool = False
+    ) -> BinaryWriter:
+        ...
+
+    @overload
+    def open(
+        self,
+        path: StrPath,
+        mode: TextWriteMode,
+        *,
+        if_version: int | None = None,
+        force: bool = False,
+        encoding: str = "utf-8",
+        errors: str | None = None,
+        newline: str | None = None,
+    ) -> TextWriter:
+        ...
+
+    def open(
+        self,
+        path: StrPath,
+        mode: str = "r",
+        *,
+        version: int | None = None,
+        if_version: int | None = None,
+        force: bool = False,
+        encoding: str = "utf-8",
+        errors: str | None = None,
+        newline: str | None = None,
+    ) -> io.IOBase:
+        """Open a file like the built-in open(). A reader sees `version`, by default the current one.
+
+        A writer commits when it is closed. That raises ConflictError if the path has changed since the open, or is not
+        at `if_version`, unless `force` is set.
+        """
+        text_options = (encoding, errors, newline)
+        if parse_mode(mode) == "r":
+            if if_version is not None or force:
+                raise ValueError(f"if_version and force do not apply to mode={mode!r}")
+            reader = BinaryReader(RawReader(self._launcher, path, version))
+            return reader if "b" in mode else io.TextIOWrapper(reader, *text_options)
+        if version is not None:
+            raise ValueError(f"version={version} does not apply to mode={mode!r}; use if_version")
+        pending = PendingCommit(self._launcher.get_bridge())
+        return open_writer(pending, path, mode, text_options, commits_on_close=True, if_version=if_version, force=force)
+
+    def begin(self) -> Transaction:
+        """Start a transaction."""
+        return Transaction(PendingCommit(self._launcher.get_bridge()))
+
+    def patch(
+        self,
+        path: StrPath,
+        writes: Mapping[int, bytes | bytearray | memoryview],
+        *,
+        size: int | None = None,
+        to: StrPath | None = None,
+        if_version: int | None = None,
+        merge: bool = False,
+    ) -> FileInfo:
+        """Write each value of `writes` at its offset, truncate to `size`, and commit.
+
+        With `to`, patch a clone at that path. `if_version` is the precondition on the path that is written. With
+        `merge`, concurrent patches of different blocks all succeed.
+        """
+        if to is not None and merge:
+            raise ValueError(f"merge does not apply to a clone, to={to!r}")
+        with self.begin() as transaction:
+            if to is None:
+                file = transaction.open(path, "r+b", if_version=if_version, merge=merge)
+            else:
+                file = transaction.open_clone(path, to, if_version=if_version)
+            for offset, data in writes.items():
+                file.seek(offset)
+                file.write(data)
+            if size is not None:
+                file.truncate(size)
+        return transaction.committed[0]
+
+    def stat(self, path: StrPath, *, version: int | None = None) -> FileInfo:
+        """Describe `path`, or its retained `version`, without following a symlink."""
+        return FileInfo(**self._call_method("stat", path=path, version=version))
+
+    def exists(self, path: StrPath) -> bool:
+        """Report whether `path` exists. An unreachable cluster raises an exception."""
+        with contextlib.suppress(NotFoundError, NotDirectoryError):
+            self.stat(path)
+            return True
+        return False
+
+    def list_directory(self, path: StrPath) -> list[FileInfo]:
+        """Return the entries of a directory, sorted by name."""
+        return [FileInfo(**entry) for entry in self._call_method("list_directory", path=path)]
+
+    def list_history(self, path: StrPath) -> list[FileInfo]:
+        """Return the current and retained versions of a file, newest first. The file may have been deleted."""
+        return [FileInfo(**entry) for entry in self._call_method("list_history", path=path)]
+
+    def clone_directory(self, source: StrPath, path: StrPath) -> FileInfo:
+        """Make `path`, which must be absent, a copy of the directory `source` as of one instant."""
+        try:
+            return FileInfo(**self._call_method("clone_directory", source=source, path=path))
+        except BridgeError as error:
+            raise OutcomeUnknownError(error.errno, f"{error.strerror}; check whether {path!r} exists") from error
+
+    def resolve(self, transaction_id: int) -> list[FileInfo]:
+        """Settle a commit whose outcome is unknown: return its result, or raise AbortedError if it did not commit."""
+        return [FileInfo(**entry) for entry in self._call_method("resolve", transaction=transaction_id)]
+
+    def _call_method(self, method: str, **arguments: Any) -> Any:
+        return self._launcher.get_bridge().call_method(method, **arguments)
+
+    def _apply_operation(self, method: str, **arguments: Any) -> FileInfo:
+        with self.begin() as transaction:
+            transaction._apply_operation(method, **arguments)
+        return transaction.committed[0]

@@ -1,0 +1,117 @@
+"""Unbuffered streams over a reader or a file in the bridge. The buffered classes serialize calls to them."""
+
+import errno
+import io
+import operator
+import os
+from collections.abc import Iterator
+from typing import Any
+
+from ._bridge import BUFFER_SIZE, Handle, Launcher
+from ._commit import PendingCommit
+from ._errors import InvalidArgumentError
+from ._info import FileInfo, StrPath
+
+
+def _split_buffer(buffer: memoryview, offset: int) -> Iterator[tuple[memoryview, int]]:
+    """Yield the chunks of `buffer` that fit the shared memory, each with its offset in the file."""
+    for start in range(0, len(buffer), BUFFER_SIZE):
+        yield buffer[start : start + BUFFER_SIZE], offset + start
+
+
+class _RawFile(io.RawIOBase):
+    name: str
+    size: int
+    _handle: Handle
+    _offset = 0
+
+    def __del__(self) -> None:
+        """Do nothing: the handle has its own finalizer."""
+
+    def _get_handle(self) -> Handle:
+        return self._handle
+
+    def readable(self) -> bool:
+        return True
+
+    def seekable(self) -> bool:
+        return True
+
+    def seek(self, offset: int, whence: int = os.SEEK_SET) -> int:
+        origin = {os.SEEK_SET: 0, os.SEEK_CUR: self._offset, os.SEEK_END: self.size}.get(whence)
+        if origin is None or origin + offset < 0:
+            raise InvalidArgumentError(errno.EINVAL, f"cannot seek to offset={offset} with whence={whence}")
+        self._offset = origin + offset
+        return self._offset
+
+    def readinto(self, buffer: Any) -> int:
+        output = memoryview(buffer).cast("B")[: max(self.size - self._offset, 0)]
+        for chunk, offset in _split_buffer(output, self._offset):
+            self._get_handle().call_method("read", output=chunk, offset=offset, size=len(chunk))
+        self._offset += len(output)
+        return len(output)
+
+    def readall(self) -> bytes:
+        return self.read(max(self.size - self._offset, 0)) or b""
+
+
+class RawReader(_RawFile):
+    """Reads one version. After a fork or a crash of the bridge, it opens the same version again."""
+
+    mode = "rb"
+
+    def __init__(self, launcher: Launcher, path: StrPath, version: int | None) -> None:
+        self._launcher = launcher
+        self.info = self._open_version(path, version)
+        self.name, self.size = self.info.path, self.info.size
+
+    def _open_version(self, path: StrPath, version: int | None) -> FileInfo:
+        handle = Handle(self._launcher.get_bridge())
+        info = FileInfo(**handle.bridge.call_method("open", new_handle=handle.number, path=path, version=version))
+        self._handle = handle
+        return info
+
+    def _get_handle(self) -> Handle:
+        if not self._handle.bridge.is_open:
+            self._open_version(self.name, self.info.version)
+        return self._handle
+
+    def close(self) -> None:
+        self._handle.release()
+        super().close()
+
+
+class RawWriter(_RawFile):
+    """Writes a file of a transaction. It never commits, and its handle outlives close() for the sake of save_as."""
+
+    mode = "rb+"
+    is_append_only = False
+
+    def __init__(self, pending: PendingCommit, method: str, path: StrPath, **options: Any) -> None:
+        self.pending = pending
+        self.name = os.fspath(path)
+        self._handle = Handle(pending.handle.bridge)
+        self.size = pending.add_operation(method, new_handle=self._handle.number, path=path, **options)
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, buffer: Any) -> int:
+        with self.pending.abort_on_error():
+            data = memoryview(buffer).cast("B")
+            for chunk, offset in _split_buffer(data, self.size if self.is_append_only else self._offset):
+                self._handle.call_method("write", data=chunk, offset=offset, size=len(chunk))
+                self._offset = offset + len(chunk)
+                self.size = max(self.size, self._offset)
+            return len(data)
+
+    def truncate(self, size: int | None = None) -> int:
+        with self.pending.abort_on_error():
+            size = self._offset if size is None else operator.index(size)
+            self._handle.call_method("truncate", size=size)
+            self.size = size
+            return size
+
+    def save_as(self, path: StrPath) -> None:
+        self._handle.call_method("save_as", path=path)
+        self.name = os.fspath(path)
