@@ -161,7 +161,10 @@ func (d *download) startRound(round int) error {
 	return nil
 }
 
-// listSources returns the members in random order, then the former members. A source keeps its state across rounds.
+// listSources returns the members, then the former members. A source keeps its state across rounds.
+//
+// The order of the members is pseudorandom, and the same for every reader of a block. One server then reads the block
+// from its disk and caches it, instead of all three. Hedging and avoidance spread the load if that server is slow.
 func (d *download) listSources(route *protocol.Route) []*source {
 	replicas := append(slices.Clip(route.Members), route.FormerMembers...)
 	sources := make([]*source, len(replicas))
@@ -173,7 +176,9 @@ func (d *download) listSources(route *protocol.Route) []*source {
 			}
 		}
 	}
-	rand.New(d.client.scheduler).Shuffle(len(route.Members), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
+	id := d.key.pointer.ID
+	order := rand.New(rand.NewPCG(uint64(id.Transaction), uint64(id.Sequence)))
+	order.Shuffle(len(route.Members), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	return sources
 }
 
