@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"net"
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/buffer"
@@ -16,7 +15,7 @@ const (
 // recordBatcher lies between crypto/tls and the socket. On its own, crypto/tls makes one system call for each record
 // of 16 KiB. The batcher moves many records in each call, through pooled buffers that an idle connection does not hold.
 type recordBatcher struct {
-	net.Conn
+	*rawSocket
 
 	// input holds the ciphertext that was read ahead.
 	input *buffer.Buffer
@@ -50,7 +49,7 @@ func (r *recordBatcher) Read(destination []byte) (int, error) {
 }
 
 func (r *recordBatcher) readSocket(destination []byte) (int, error) {
-	count, err := r.Conn.Read(destination)
+	count, err := r.rawSocket.Read(destination)
 	r.moreExpected = count == len(destination)
 	return count, err
 }
@@ -65,9 +64,9 @@ func (r *recordBatcher) Write(record []byte) (int, error) {
 		r.output.Bytes = append(r.output.Bytes, record...)
 		return len(record), nil
 	}
-	parts := net.Buffers{r.output.Bytes, record}
+	err := r.writeAll(r.output.Bytes, record)
 	r.output.Bytes = r.output.Bytes[:0]
-	if _, err := parts.WriteTo(r.Conn); err != nil {
+	if err != nil {
 		return 0, err
 	}
 	return len(record), nil
@@ -83,7 +82,7 @@ func (r *recordBatcher) beginBatch(plaintextSize int) {
 func (r *recordBatcher) endBatch() error {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	_, err := r.Conn.Write(r.output.Bytes)
+	err := r.writeAll(r.output.Bytes)
 	r.output.Release()
 	r.output = nil
 	return err

@@ -30,10 +30,9 @@ var errNotSent = errors.New("not sent")
 
 // stream reads and writes the frames of one connection. One goroutine reads; any number write.
 type stream struct {
-	socket net.Conn
+	socket *rawSocket
 	reader *bufio.Reader
-	// writer is secure if that is set, and otherwise socket.
-	writer  io.Writer
+	// secure and records are nil without TLS.
 	secure  *tls.Conn
 	records *recordBatcher
 
@@ -45,14 +44,14 @@ type stream struct {
 
 // newStream wraps socket with startTLS (tls.Client or tls.Server) unless config is nil.
 func newStream(socket net.Conn, config *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *stream {
-	s := &stream{socket: socket, writePermit: make(chan struct{}, 1)}
-	connection := socket
+	s := &stream{socket: newRawSocket(socket), writePermit: make(chan struct{}, 1)}
+	var plaintext io.Reader = s.socket
 	if config != nil {
-		s.records = &recordBatcher{Conn: socket}
+		s.records = &recordBatcher{rawSocket: s.socket}
 		s.secure = startTLS(s.records, config)
-		connection = s.secure
+		plaintext = s.secure
 	}
-	s.reader, s.writer = bufio.NewReaderSize(connection, readBufferSize), connection
+	s.reader = bufio.NewReaderSize(plaintext, readBufferSize)
 	return s
 }
 
@@ -130,12 +129,12 @@ func (s *stream) takeQueuedOrRelease() []byte {
 	return frames
 }
 
-func (s *stream) writeParts(parts net.Buffers) error {
-	if s.records != nil {
+func (s *stream) writeParts(parts net.Buffers) (err error) {
+	if s.secure == nil {
+		err = s.socket.writeAll(parts...)
+	} else {
 		s.records.beginBatch(sumLengths(parts))
-	}
-	_, err := parts.WriteTo(s.writer)
-	if s.records != nil {
+		_, err = parts.WriteTo(s.secure)
 		err = errors.Join(err, s.records.endBatch())
 	}
 	if err != nil {

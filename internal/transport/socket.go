@@ -1,0 +1,94 @@
+package transport
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
+)
+
+// maximumVectorCount is the kernel's IOV_MAX.
+const maximumVectorCount = 1024
+
+// rawSocket reads and writes a TCP connection without announcing the system calls to the Go scheduler.
+//
+// The descriptor is non-blocking, so the calls only copy, and waiting is still left to the network poller. Package net
+// announces them, which wakes the runtime's monitor thread; a copy of 64 KiB then lasts long enough for that thread to
+// hand the processor to a third one. Those context switches cost more than the copy (journal/read-path.md).
+//
+// One goroutine at a time reads, and one writes. The state is in fields, so that a call allocates nothing.
+type rawSocket struct {
+	net.Conn
+	raw           syscall.RawConn
+	input, output transfer
+}
+
+// transfer is one direction of a rawSocket.
+type transfer struct {
+	trap    uintptr
+	vectors []unix.Iovec
+	// callback is the method value of invoke.
+	callback  func(descriptor uintptr) bool
+	byteCount uintptr
+	errno     syscall.Errno
+}
+
+// newRawSocket takes a TCP connection.
+func newRawSocket(connection net.Conn) *rawSocket {
+	// SyscallConn fails only for a nil connection.
+	raw, _ := connection.(*net.TCPConn).SyscallConn()
+	s := &rawSocket{Conn: connection, raw: raw, input: transfer{trap: unix.SYS_READV}, output: transfer{trap: unix.SYS_WRITEV}}
+	s.input.callback, s.output.callback = s.input.invoke, s.output.invoke
+	return s
+}
+
+func (s *rawSocket) Read(destination []byte) (int, error) {
+	count, err := s.input.run(s.raw.Read, [][]byte{destination}, 0)
+	if count == 0 && err == nil && len(destination) > 0 {
+		return 0, io.EOF
+	}
+	return count, err
+}
+
+func (s *rawSocket) writeAll(parts ...[]byte) error {
+	for written, total := 0, sumLengths(parts); written < total; {
+		count, err := s.output.run(s.raw.Write, parts, written)
+		if err != nil {
+			return err
+		}
+		written += count
+	}
+	return nil
+}
+
+// run transfers some of the bytes that follow offset in the concatenation of parts. poll waits until it can.
+func (t *transfer) run(poll func(func(uintptr) bool) error, parts [][]byte, offset int) (int, error) {
+	t.vectors = t.vectors[:0]
+	for _, part := range parts {
+		if offset < len(part) && len(t.vectors) < maximumVectorCount {
+			vector := unix.Iovec{Base: &part[offset]}
+			vector.SetLen(len(part) - offset)
+			t.vectors = append(t.vectors, vector)
+		}
+		offset = max(0, offset-len(part))
+	}
+	defer clear(t.vectors)
+	if err := poll(t.callback); err != nil {
+		return 0, err
+	}
+	if t.errno != 0 {
+		return 0, os.NewSyscallError("socket I/O", t.errno)
+	}
+	return int(t.byteCount), nil
+}
+
+// invoke makes the system call, and returns false if the socket is not ready.
+func (t *transfer) invoke(descriptor uintptr) bool {
+	for t.errno = unix.EINTR; t.errno == unix.EINTR; {
+		t.byteCount, _, t.errno = syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.vectors))), uintptr(len(t.vectors)))
+	}
+	return t.errno != unix.EAGAIN
+}
