@@ -84,6 +84,7 @@ func New(options Options) *Server {
 func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, protocol.PutBlocks, s.putBlocks)
 	rpc.HandleWithPayload(mux, protocol.GetBlock, s.getBlock)
+	mux.AllowInline(protocol.GetBlock.Descriptor)
 	rpc.Handle(mux, protocol.CheckBlock, s.checkBlock)
 	rpc.Handle(mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
 	rpc.Handle(mux, protocol.GetSeenRevision, s.getSeenRevision)

@@ -2,6 +2,7 @@ package metrics
 
 import (
 	"context"
+	"errors"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -31,6 +32,10 @@ func instrumentRequests(registry prometheus.Registerer, mux *rpc.Mux) {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 			start := sched.System.Now()
 			response, err := next(ctx, body, payload)
+			if errors.Is(err, rpc.ErrWouldBlock) {
+				// The request is counted when it is executed again.
+				return response, err
+			}
 			duration.Observe((sched.System.Now() - start).Seconds())
 			if err != nil {
 				failures.WithLabelValues(method.Name, errcode.Classify(err).Error()).Inc()

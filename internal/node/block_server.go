@@ -43,7 +43,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	}
 	storesByDirectory := map[string]*store.Store{}
 	for _, disk := range node.Stores {
-		opened, err := openStore(node.ClusterID, disk)
+		opened, err := openStore(node, disk)
 		storesByDirectory[disk.Directory] = opened
 		if errors.Is(err, syscall.EIO) {
 			// One failed disk must not take the machine's other disks out of service.
@@ -71,11 +71,12 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	return serveNode(ctx, node.Node, &mux, httpTask, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
 }
 
-func openStore(clusterID string, disk config.Store) (*store.Store, error) {
+func openStore(node config.BlockServer, disk config.Store) (*store.Store, error) {
 	return store.Open(store.Options{
 		FS:        vfs.Default,
 		Directory: disk.Directory,
-		ClusterID: clusterID,
+		ClusterID: node.ClusterID,
+		CacheSize: int64(node.CacheSize) / int64(len(node.Stores)),
 		Capacity:  int64(disk.Capacity),
 		Random:    sched.System,
 		Logger:    slog.Default().With("store_directory", disk.Directory),

@@ -19,8 +19,9 @@ type Mux struct {
 }
 
 type route struct {
-	method  *Descriptor
-	handler Handler
+	method       *Descriptor
+	handler      Handler
+	allowsInline bool
 }
 
 // Handle registers the handler of a method that has no payloads.
@@ -45,7 +46,7 @@ func HandleWithPayload[Request, Response any](
 	if mux.routes == nil {
 		mux.routes = map[uint16]route{}
 	}
-	mux.routes[method.ID] = route{method.Descriptor, func(ctx context.Context, body, payload []byte) (Message, error) {
+	mux.routes[method.ID] = route{method: method.Descriptor, handler: func(ctx context.Context, body, payload []byte) (Message, error) {
 		request, err := method.DecodeRequest(body)
 		if err != nil {
 			return Message{}, err
@@ -66,7 +67,8 @@ func HandleWithPayload[Request, Response any](
 // Wrap replaces each registered handler with middleware's result for it.
 func (m *Mux) Wrap(middleware func(method *Descriptor, next Handler) Handler) {
 	for id, existing := range m.routes {
-		m.routes[id] = route{existing.method, middleware(existing.method, existing.handler)}
+		existing.handler = middleware(existing.method, existing.handler)
+		m.routes[id] = existing
 	}
 }
 

@@ -26,6 +26,24 @@ func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (content *buff
 	return content, err
 }
 
+// GetCached is Get for a caller that must not wait for the disk. It returns nil unless the block's row and record are in
+// memory and pass every check; Get then finds the reason.
+func (s *Store) GetCached(family block.FamilyID, pointer block.Pointer) (content *buffer.Buffer) {
+	_ = s.runOperation(func() error {
+		row := s.index.GetCachedRow(block.Key{Family: family, ID: pointer.ID})
+		if row.Status != index.Present || !hasDigest(row, &pointer.Digest) {
+			return nil
+		}
+		content = newRecordBuffer(row)
+		if !s.files.ReadCached(row.Segment, content.Bytes, row.Offset) || s.extractContent(content, row) != nil {
+			content.Release()
+			content = nil
+		}
+		return nil
+	})
+	return content
+}
+
 // CheckBlock is Get without the content.
 func (s *Store) CheckBlock(family block.FamilyID, pointer block.Pointer) error {
 	content, err := s.Get(family, pointer)
@@ -64,17 +82,26 @@ func (s *Store) readBlock(key block.Key, capability *block.Digest) (block.Pointe
 }
 
 func (s *Store) findPresentRow(key block.Key, capability *block.Digest) (index.Row, error) {
-	row, err := s.index.GetRow(key)
+	getRow := s.index.LoadRow
+	if capability == nil {
+		// Repair and scrubbing read each block once, and would only evict the rows that clients use.
+		getRow = s.index.GetRow
+	}
+	row, err := getRow(key)
 	switch {
 	case err != nil:
 	case row.Status == index.Absent:
 		err = s.newAbsentBlockError(key)
 	case row.Status == index.Missing:
 		err = errcode.Unavailable.Errorf("block %s awaits repair on store %016x", key, uint64(s.ID()))
-	case capability != nil && subtle.ConstantTimeCompare(capability[:], row.Pointer.Digest[:]) != 1:
+	case capability != nil && !hasDigest(row, capability):
 		err = errcode.PermissionDenied.Errorf("the request does not have the digest of block %s", key)
 	}
 	return row, err
+}
+
+func hasDigest(row index.Row, digest *block.Digest) bool {
+	return subtle.ConstantTimeCompare(digest[:], row.Pointer.Digest[:]) == 1
 }
 
 func (s *Store) newAbsentBlockError(key block.Key) error {
@@ -90,18 +117,14 @@ func (s *Store) newAbsentBlockError(key block.Key) error {
 // readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record is lost, and
 // another error if only this attempt failed, for example for lack of file descriptors.
 func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error) {
-	content := buffer.Get(record.HeaderSize + int(row.Pointer.Length))
+	content := newRecordBuffer(row)
 	isOpened := false
 	err := s.files.Read(row.Segment, func(file io.ReaderAt) error {
 		isOpened = true
 		if _, err := file.ReadAt(content.Bytes, row.Offset); err != nil {
 			return err
 		}
-		// A rebuild of the index would lose a record with a damaged header.
-		if _, ok := record.DecodeHeader(content.Bytes, s.getPosition(row.Segment, row.Offset)); !ok {
-			return errors.New("invalid record header")
-		}
-		return row.Pointer.Verify(content.Bytes[record.HeaderSize:])
+		return s.extractContent(content, row)
 	})
 	if err != nil {
 		content.Release()
@@ -111,10 +134,26 @@ func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error)
 		}
 		return nil, err
 	}
+	return content, nil
+}
+
+func newRecordBuffer(row index.Row) *buffer.Buffer {
+	return buffer.Get(record.HeaderSize + int(row.Pointer.Length))
+}
+
+// extractContent verifies the record that was read for row, removes its header and counts the read.
+func (s *Store) extractContent(content *buffer.Buffer, row index.Row) error {
+	// A rebuild of the index would lose a record with a damaged header.
+	if _, ok := record.DecodeHeader(content.Bytes, s.getPosition(row.Segment, row.Offset)); !ok {
+		return errors.New("invalid record header")
+	}
 	content.Bytes = content.Bytes[record.HeaderSize:]
+	if err := row.Pointer.Verify(content.Bytes); err != nil {
+		return err
+	}
 	s.counters.readBlocks.Add(1)
 	s.counters.readBytes.Add(int64(len(content.Bytes)))
-	return content, nil
+	return nil
 }
 
 // markMissing turns the row of key into a missing row if it still equals damaged. The row keeps its pointer, for R1.

@@ -57,6 +57,7 @@ func (s *Store) openIndex() (_ index.Metadata, err error) {
 		FS:           s.options.FS,
 		Directory:    s.options.getPath(indexDirectoryName),
 		Logger:       s.options.Logger,
+		CacheSize:    s.options.CacheSize,
 		ReleaseSpace: s.ballast.release,
 	})
 	if err != nil {

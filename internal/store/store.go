@@ -42,6 +42,8 @@ type Options struct {
 	ClusterID string
 	// Capacity limits the allocated bytes. 0 means the size of the file system.
 	Capacity int64
+	// CacheSize is the memory for caching the index. 0 selects 32 MiB. Content is cached by the kernel.
+	CacheSize int64
 	// Random draws the store ID and the boot ID.
 	Random rand.Source
 	// Logger may be nil.

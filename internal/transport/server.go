@@ -87,6 +87,7 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 	ctx, cancel := context.WithCancel(serverContext)
 	defer cancel()
 	client := newStream(socket, s.options.TLS, tls.Server)
+	client.writeTimeout = transferTimeout
 	context.AfterFunc(ctx, client.close)
 	if !s.connections.TryAcquire(1) {
 		return
@@ -131,21 +132,39 @@ func (s *Server) receiveRequest(ctx context.Context, client *stream) (execute fu
 			return nil, err
 		}
 		refusal := errcode.Overloaded.Errorf("the node at %s is overloaded: retry later", client.socket.LocalAddr())
-		return nil, respond(client, header, rpc.Message{}, refusal)
+		respond(client, header, rpc.Message{}, refusal)
+		return nil, nil
 	}
 	request, err := receiveContent(client, header)
 	if err != nil {
 		s.requestMemory.Release(cost)
 		return nil, err
 	}
+	if s.executeInline(ctx, client, header, request) {
+		s.requestMemory.Release(cost)
+		return nil, nil
+	}
 	return func() {
 		defer s.requestMemory.Release(cost)
 		requestContext, cancel := context.WithTimeout(ctx, header.timeout)
 		message, failure := s.dispatch(requestContext, header, request)
 		cancel()
-		// A failed write closes the connection, which ends serveSocket.
-		_ = respond(client, header, message, failure)
+		respond(client, header, message, failure)
 	}, nil
+}
+
+// executeInline reports whether it has answered the request.
+func (s *Server) executeInline(ctx context.Context, client *stream, header frameHeader, request rpc.Message) bool {
+	// Behind another write, the response would hold up the connection's next request for an unknown time.
+	if request.Payload != nil || !s.mux.AllowsInline(header.method) || client.isWriting() {
+		return false
+	}
+	message, failure := s.dispatch(rpc.WithInline(ctx), header, request)
+	if errors.Is(failure, rpc.ErrWouldBlock) {
+		return false
+	}
+	respond(client, header, message, failure)
+	return true
 }
 
 func (s *Server) admitRequest(ctx context.Context, cost int64) bool {
@@ -177,10 +196,9 @@ func receiveContent(client *stream, header frameHeader) (rpc.Message, error) {
 	return request, errors.Join(err, client.socket.SetReadDeadline(time.Time{}))
 }
 
-func respond(client *stream, header frameHeader, message rpc.Message, failure error) error {
-	ctx, cancel := context.WithTimeout(context.Background(), transferTimeout)
-	defer cancel()
-	return client.sendResponse(ctx, header.requestID, message, failure)
+func respond(client *stream, header frameHeader, message rpc.Message, failure error) {
+	// A write that fails or exceeds the stream's writeTimeout closes the connection, which ends serveSocket.
+	_ = client.sendResponse(context.Background(), header.requestID, message, failure)
 }
 
 func (s *Server) runOnWorker(ctx context.Context, task func()) {

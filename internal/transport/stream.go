@@ -35,6 +35,8 @@ type stream struct {
 	// secure and records are nil without TLS.
 	secure  *tls.Conn
 	records *recordBatcher
+	// writeTimeout, if nonzero, bounds each write. It is cheaper than a context with a timeout for each frame.
+	writeTimeout time.Duration
 
 	// writePermit is full while a goroutine writes. It is emptied only with mutex held and nothing queued.
 	writePermit chan struct{}
@@ -77,7 +79,9 @@ func (s *stream) sendFrame(ctx context.Context, header frameHeader, body []byte,
 		return errNotSent
 	}
 	defer s.finishWrite()
-	defer s.abortWriteAfter(ctx)()
+	if ctx.Done() != nil {
+		defer s.abortWriteAfter(ctx)()
+	}
 	return s.writeParts(append(net.Buffers{head}, payload...))
 }
 
@@ -97,10 +101,12 @@ func (s *stream) abortWriteAfter(ctx context.Context) (stop func()) {
 	}
 }
 
+func (s *stream) isWriting() bool { return len(s.writePermit) > 0 }
+
 func (s *stream) queueIfBusy(frame []byte) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.writePermit) == 0 || len(s.queued)+len(frame) > maximumQueuedSize {
+	if !s.isWriting() || len(s.queued)+len(frame) > maximumQueuedSize {
 		return false
 	}
 	s.queued = append(s.queued, frame...)
@@ -130,6 +136,10 @@ func (s *stream) takeQueuedOrRelease() []byte {
 }
 
 func (s *stream) writeParts(parts net.Buffers) (err error) {
+	if s.writeTimeout > 0 {
+		// This fails only on a closed socket, which the write reports.
+		_ = s.socket.SetWriteDeadline(time.Now().Add(s.writeTimeout))
+	}
 	if s.secure == nil {
 		err = s.socket.writeAll(parts...)
 	} else {

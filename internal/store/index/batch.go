@@ -11,9 +11,10 @@ import (
 
 // Batch collects changes that take effect atomically.
 type Batch struct {
-	index      *Index
-	batch      *pebble.Batch
-	key, value []byte
+	index       *Index
+	batch       *pebble.Batch
+	key, value  []byte
+	changedKeys []block.Key
 }
 
 // NewBatch returns an empty Batch, which the caller must commit.
@@ -25,6 +26,7 @@ func (b *Batch) delete(key []byte)     { _ = b.batch.Delete(key, nil) }
 
 // SetRow replaces the row of key. An Absent row deletes it.
 func (b *Batch) SetRow(key block.Key, row Row) {
+	b.changedKeys = append(b.changedKeys, key)
 	b.key = appendRowKey(b.key[:0], key)
 	if row.Status == Absent {
 		b.delete(b.key)
@@ -80,6 +82,7 @@ func (b *Batch) DeleteSegment(id segment.ID) { b.delete(encodeNumberKey(segmentP
 // Commit makes the changes visible, but not durable. Any error is a failure of the index.
 func (b *Batch) Commit() error {
 	defer b.batch.Close()
+	defer b.index.cache.invalidateRows(b.changedKeys)
 	if err := b.batch.Commit(pebble.NoSync); err != nil {
 		return b.index.Fail(err)
 	}

@@ -5,6 +5,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,7 +28,9 @@ const (
 	// corruptionMarker is the file that makes Open refuse an index in which an earlier process found damage.
 	corruptionMarker = "CORRUPT"
 	memTableSize     = 4 << 20
-	cacheSize        = 24 << 20
+	defaultCacheSize = 32 << 20
+	// The row cache gets 1/rowCacheDivisor of the cache size, and Pebble the rest.
+	rowCacheDivisor = 4
 	// compactionSlack is the size below which the index is never compacted only to save space.
 	compactionSlack = 2 << 20
 )
@@ -37,6 +40,8 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
+	// CacheSize is the memory for caching the index. 0 selects 32 MiB.
+	CacheSize int64
 	// ReleaseSpace is called when the file system is full, before the write is retried.
 	ReleaseSpace func()
 }
@@ -45,6 +50,7 @@ type Options struct {
 type Index struct {
 	db    *pebble.DB
 	guard *guardedFS
+	cache *rowCache
 }
 
 // Open opens or creates an index. It returns errcode.Corrupt if the index must be deleted and rebuilt.
@@ -52,9 +58,10 @@ func Open(options Options) (*Index, error) {
 	if _, err := options.FS.Stat(options.FS.PathJoin(options.Directory, corruptionMarker)); err == nil {
 		return nil, errcode.Corrupt.Errorf("index %s was found damaged while in use", options.Directory)
 	}
-	x := &Index{guard: newGuardedFS(options)}
+	cacheSize := cmp.Or(options.CacheSize, defaultCacheSize)
+	x := &Index{guard: newGuardedFS(options), cache: newRowCache(cacheSize / rowCacheDivisor)}
 	var err error
-	x.db, err = pebble.Open(options.Directory, x.buildPebbleOptions())
+	x.db, err = pebble.Open(options.Directory, x.buildPebbleOptions(cacheSize-cacheSize/rowCacheDivisor))
 	if failure := x.Err(); failure != nil {
 		if err == nil {
 			x.db.Close()
@@ -70,7 +77,7 @@ func Open(options Options) (*Index, error) {
 	return nil, errcode.Corrupt.Errorf("open index %s: %w", options.Directory, err)
 }
 
-func (x *Index) buildPebbleOptions() *pebble.Options {
+func (x *Index) buildPebbleOptions(cacheSize int64) *pebble.Options {
 	options := &pebble.Options{
 		FS:                  x.guard,
 		Logger:              pebblelog.New(x.guard.options.Logger),

@@ -28,13 +28,17 @@ type Directory struct {
 	// staging is the buffer of the current Writer. It is not pooled, because groups come in too many sizes.
 	staging []byte
 
-	mutex   sync.Mutex
-	readers map[ID]*sharedFile
+	// openMutex keeps a file from entering the cache after Remove has evicted it. Unlike mutex, it is held while a file
+	// is opened, which may wait for the disk.
+	openMutex sync.Mutex
+	mutex     sync.Mutex
+	readers   map[ID]*sharedFile
 }
 
 // sharedFile is closed when neither the cache nor a read references it.
 type sharedFile struct {
 	file           vfs.File
+	descriptor     uintptr
 	referenceCount int
 }
 
@@ -94,28 +98,54 @@ func (d *Directory) Read(id ID, read func(io.ReaderAt) error) error {
 	if err != nil {
 		return err
 	}
-	defer func() {
-		d.mutex.Lock()
-		defer d.mutex.Unlock()
-		shared.release()
-	}()
+	defer d.releaseReader(shared)
 	return read(shared.file)
 }
 
-func (d *Directory) acquireReader(id ID) (*sharedFile, error) {
+// ReadCached fills destination from a segment if its file is open and the kernel has the bytes in memory.
+func (d *Directory) ReadCached(id ID, destination []byte, offset int64) bool {
+	shared := d.findReader(id)
+	if shared == nil {
+		return false
+	}
+	defer d.releaseReader(shared)
+	return readPageCache(shared.descriptor, destination, offset)
+}
+
+func (d *Directory) releaseReader(shared *sharedFile) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	shared.release()
+}
+
+// findReader returns a new reference to the segment's file, or nil if it is not open.
+func (d *Directory) findReader(id ID) *sharedFile {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	shared := d.readers[id]
-	if shared == nil {
-		file, err := d.fs.Open(d.getPath(id), vfs.RandomReadsOption)
-		if err != nil {
-			return nil, err
-		}
-		d.trimReaders(maxOpenReaders - 1)
-		shared = &sharedFile{file: file, referenceCount: 1}
-		d.readers[id] = shared
+	if shared != nil {
+		shared.referenceCount++
 	}
-	shared.referenceCount++
+	return shared
+}
+
+func (d *Directory) acquireReader(id ID) (*sharedFile, error) {
+	if shared := d.findReader(id); shared != nil {
+		return shared, nil
+	}
+	d.openMutex.Lock()
+	defer d.openMutex.Unlock()
+	file, err := d.fs.Open(d.getPath(id), vfs.RandomReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	// The cache and the caller each hold a reference.
+	shared := &sharedFile{file: file, descriptor: file.Fd(), referenceCount: 2}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.evictReader(id)
+	d.trimReaders(maxOpenReaders - 1)
+	d.readers[id] = shared
 	return shared, nil
 }
 
@@ -165,6 +195,8 @@ func (d *Directory) Remove(id ID) error {
 	if err := d.fs.Remove(d.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	d.openMutex.Lock()
+	defer d.openMutex.Unlock()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.evictReader(id)

@@ -2,6 +2,8 @@ package segment
 
 import (
 	"errors"
+	"syscall"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
@@ -25,4 +27,18 @@ func punchHole(descriptor uintptr, hole Extent) error {
 			return err
 		}
 	}
+}
+
+// readPageCache fills destination if that needs no disk read. Because the call cannot block, it is not announced to the
+// Go scheduler, which would wake another thread.
+func readPageCache(descriptor uintptr, destination []byte, offset int64) bool {
+	if descriptor == vfs.InvalidFd {
+		return false
+	}
+	vector := unix.Iovec{Base: unsafe.SliceData(destination)}
+	vector.SetLen(len(destination))
+	// A 64-bit kernel ignores the argument for the upper half of the offset.
+	count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1,
+		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
+	return errno == 0 && int(count) == len(destination)
 }

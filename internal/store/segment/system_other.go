@@ -7,3 +7,5 @@ import "errors"
 func requestDirectIO(uintptr) {}
 
 func punchHole(uintptr, Extent) error { return errors.ErrUnsupported }
+
+func readPageCache(uintptr, []byte, int64) bool { return false }
