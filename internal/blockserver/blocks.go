@@ -81,6 +81,9 @@ func (s *Server) getBlock(ctx context.Context, request *protocol.GetBlockRequest
 		content, err := getBlockInline(source, family, pointer)
 		return nil, content, err
 	}
+	if err := rpc.ReserveResponse(ctx, int(pointer.Length)); err != nil {
+		return nil, nil, err
+	}
 	content, err := source.Get(family, pointer)
 	if errors.Is(err, errcode.Corrupt) {
 		s.Repair.RequestRepair(source.ID(), pointer.ID.Partition)

@@ -28,3 +28,22 @@ func (m *Mux) AllowInline(method *Descriptor) {
 
 // AllowsInline reports whether AllowInline was called for a method.
 func (m *Mux) AllowsInline(methodID uint16) bool { return m.routes[methodID].allowsInline }
+
+// Reserver sets aside memory for a response payload of size bytes, until the response has been sent.
+type Reserver func(ctx context.Context, size int) error
+
+type reserverKey struct{}
+
+// WithReserver returns a context in which ReserveResponse calls reserve.
+func WithReserver(ctx context.Context, reserve Reserver) context.Context {
+	return context.WithValue(ctx, reserverKey{}, reserve)
+}
+
+// ReserveResponse waits until the transport has memory for a response payload of size bytes. A handler calls it at most
+// once, and returns its error.
+func ReserveResponse(ctx context.Context, size int) error {
+	if reserve, ok := ctx.Value(reserverKey{}).(Reserver); ok {
+		return reserve(ctx, size)
+	}
+	return nil
+}

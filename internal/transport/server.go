@@ -40,10 +40,11 @@ type ServerOptions struct {
 
 // Server executes the requests of many connections.
 type Server struct {
-	mux           *rpc.Mux
-	options       ServerOptions
-	connections   *semaphore.Weighted
-	requestMemory *semaphore.Weighted
+	mux            *rpc.Mux
+	options        ServerOptions
+	connections    *semaphore.Weighted
+	requestMemory  *semaphore.Weighted
+	responseMemory *semaphore.Weighted
 	// idleWorkers hands a request to a goroutine whose stack has already grown.
 	idleWorkers chan func()
 	goroutines  sync.WaitGroup
@@ -53,11 +54,12 @@ type Server struct {
 func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 	options.TLS = prepareTLS(options.TLS)
 	return &Server{
-		mux:           mux,
-		options:       options,
-		connections:   semaphore.NewWeighted(MaxServerConnections),
-		requestMemory: semaphore.NewWeighted(requestMemoryLimit),
-		idleWorkers:   make(chan func()),
+		mux:            mux,
+		options:        options,
+		connections:    semaphore.NewWeighted(MaxServerConnections),
+		requestMemory:  semaphore.NewWeighted(requestMemoryLimit),
+		responseMemory: semaphore.NewWeighted(responseMemoryLimit),
+		idleWorkers:    make(chan func()),
 	}
 }
 
@@ -96,9 +98,10 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 
 	peer, err := client.acceptHello(ctx, s.options.ClusterID)
 	ctx = rpc.WithPeer(ctx, peer)
+	connectionMemory := semaphore.NewWeighted(connectionResponseLimit)
 	for err == nil {
 		var execute func()
-		if execute, err = s.receiveRequest(ctx, client); execute != nil {
+		if execute, err = s.receiveRequest(ctx, client, connectionMemory); execute != nil {
 			s.runOnWorker(serverContext, execute)
 		}
 	}
@@ -108,7 +111,7 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 }
 
 // receiveRequest reads one request. It returns the function that executes it, unless it has already been handled.
-func (s *Server) receiveRequest(ctx context.Context, client *stream) (execute func(), err error) {
+func (s *Server) receiveRequest(ctx context.Context, client *stream, connectionMemory *semaphore.Weighted) (execute func(), err error) {
 	header, err := readFrameHeader(client.reader)
 	if err != nil {
 		return nil, err
@@ -146,8 +149,10 @@ func (s *Server) receiveRequest(ctx context.Context, client *stream) (execute fu
 	}
 	return func() {
 		defer s.requestMemory.Release(cost)
+		reservation := responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory}
+		defer reservation.release()
 		requestContext, cancel := context.WithTimeout(ctx, header.timeout)
-		message, failure := s.dispatch(requestContext, header, request)
+		message, failure := s.dispatch(rpc.WithReserver(requestContext, reservation.reserve), header, request)
 		cancel()
 		respond(client, header, message, failure)
 	}, nil

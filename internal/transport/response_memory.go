@@ -1,0 +1,45 @@
+package transport
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
+
+const (
+	// responseMemoryLimit bounds the response payloads that handlers have reserved.
+	responseMemoryLimit = 96 << 20
+	// connectionResponseLimit is one connection's part of it, so that a few stalled clients cannot hold it all.
+	connectionResponseLimit = 8 << 20
+)
+
+// responseReservation is the memory of one response. It counts against both its connection and the server.
+type responseReservation struct {
+	connectionMemory, serverMemory *semaphore.Weighted
+	connectionBytes, serverBytes   int64
+}
+
+// reserve implements rpc.Reserver.
+func (r *responseReservation) reserve(ctx context.Context, size int) (err error) {
+	r.connectionBytes, err = acquireBytes(ctx, r.connectionMemory, min(size, connectionResponseLimit))
+	if err == nil {
+		r.serverBytes, err = acquireBytes(ctx, r.serverMemory, size)
+	}
+	return err
+}
+
+func (r *responseReservation) release() {
+	if r.connectionBytes > 0 {
+		r.connectionMemory.Release(r.connectionBytes)
+		r.serverMemory.Release(r.serverBytes)
+	}
+}
+
+func acquireBytes(ctx context.Context, memory *semaphore.Weighted, size int) (int64, error) {
+	if memory.Acquire(ctx, int64(size)) != nil {
+		return 0, errcode.Overloaded.Errorf("the node had no memory for a response of %d bytes before the request ended", size)
+	}
+	return int64(size), nil
+}
