@@ -4,6 +4,8 @@
 #
 # Usage: compare.sh COWSTORE PEER_BENCH SECONDS WORKLOAD:BLOCK_BYTES:CONCURRENCY...
 set -euo pipefail
+# shellcheck source=scripts/scaled_settings.sh
+source "$(dirname "$0")/../scripts/scaled_settings.sh"
 cowstore=$1 peer_bench=$2 seconds=$3
 shift 3
 
@@ -13,8 +15,7 @@ touch_memory() { dd if=/dev/zero of=/dev/null bs="${TOUCH_SIZE:-16G}" count=1 if
 run_cowstore() (
   directory=$(mktemp -d)
   trap '"$cowstore" dev down --dir "$directory" >/dev/null; rm -rf "$directory"' EXIT
-  "$cowstore" dev up --dir "$directory" "$@" --set "block_size=$block_size" --set epoch_interval=500ms --set lease_ttl=5s \
-    --set retention=2s --set grace_period=2s --set cycle_interval=2s >/dev/null
+  "$cowstore" dev up --dir "$directory" "$@" --set "block_size=$block_size" "${scaled_settings[@]}" >/dev/null
   "$cowstore" --config "$directory/admin.toml" bench "$workload" --duration "${seconds}s" --concurrency "$concurrency" --json |
     tr -d ' \n'
 )

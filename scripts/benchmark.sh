@@ -14,6 +14,8 @@
 #   JSON_OUTPUT    a file to which the complete result of each workload is appended
 #   TMPDIR         the parent of the cluster's directory, and so the disk that is measured
 set -euo pipefail
+# shellcheck source=scripts/scaled_settings.sh
+source "$(dirname "$0")/scaled_settings.sh"
 
 COWSTORE=$(realpath "${COWSTORE:-bin/cowstore}")
 work_directory=$(mktemp -d)
@@ -23,7 +25,7 @@ trap '"$COWSTORE" dev down --dir "$CLUSTER_DIRECTORY" >/dev/null; rm -rf "$work_
 start_cluster() {
 	# shellcheck disable=SC2086 # CLUSTER_FLAGS holds several words.
 	"$COWSTORE" dev up --dir "$CLUSTER_DIRECTORY" --json --set "block_size=${BLOCK_SIZE:-64KiB}" \
-		--set epoch_interval=500ms --set lease_ttl=5s --set retention=2s --set grace_period=2s --set cycle_interval=2s \
+		"${scaled_settings[@]}" \
 		${CLUSTER_FLAGS:-} >/dev/null
 }
 

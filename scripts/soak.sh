@@ -4,6 +4,8 @@
 #
 # Usage: soak.sh COWSTORE NEW_DIRECTORY BLOCK_SIZE SECONDS [BENCH_FLAG]...
 set -euo pipefail
+# shellcheck source=scripts/scaled_settings.sh
+source "$(dirname "$0")/scaled_settings.sh"
 cowstore=$1 directory=$2 block_size=$3 seconds=$4
 shift 4
 export COWSTORE_CONFIG=$directory/admin.toml
@@ -17,8 +19,7 @@ restart_node() {
   echo "killed and restarted $1"
 }
 
-"$cowstore" dev up --dir "$directory" --set "block_size=$block_size" --set epoch_interval=500ms --set lease_ttl=5s \
-  --set retention=2s --set grace_period=2s --set cycle_interval=2s >/dev/null
+"$cowstore" dev up --dir "$directory" --set "block_size=$block_size" "${scaled_settings[@]}" >/dev/null
 trap '"$cowstore" dev down --dir "$directory" >/dev/null' EXIT
 echo "idle_mib=$(measure_stores)"
 
