@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -82,20 +81,15 @@ func measureTransfers(b *testing.B, cluster *clustertest.Cluster, seconds map[st
 		transfer()
 		seconds[name] += time.Since(start).Seconds()
 	}
-	reclaimFile := func() {
-		require.NoError(b, os.Remove(m.getPath("a")))
-		cluster.WaitUntil(b, func(status *protocol.ClusterStatus) bool { return status.UsedBytes < 200*chunkSize })
-	}
 	measureTransfer("library-write", func() { m.putStream("a", write) })
 	measureTransfer("mount-read", func() { readChunks(b, m.openFile("a", os.O_RDONLY)) })
-	reclaimFile()
-	measureTransfer("mount-write", func() { m.writeStream("a", write) })
+	measureTransfer("mount-write", func() { m.writeStream("b", write) })
 	measureTransfer("library-read", func() {
-		reader, err := m.client.Open(b.Context(), path.Join(m.root, "a"))
+		reader, err := m.client.Open(b.Context(), path.Join(m.root, "b"))
 		require.NoError(b, err)
 		readChunks(b, reader)
 	})
-	reclaimFile()
+	m.runScript("rm a b")
 }
 
 // BenchmarkSave rewrites a file of 500 blocks of 4 MiB, of which 5 have changed.

@@ -26,6 +26,7 @@ func TestCommitPoints(t *testing.T) {
 		"MappingOutlivesDescriptor": testMappingOutlivesDescriptor,
 		"KilledMount":               testKilledMount,
 		"BusyUnmount":               testBusyUnmount,
+		"UnprivilegedUser":          testUnprivilegedUser,
 	})
 }
 

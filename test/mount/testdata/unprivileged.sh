@@ -1,0 +1,26 @@
+# Usage: unprivileged.sh EXECUTABLE CONFIG ROOT, as root in a private mount namespace.
+home=$(mktemp -d)
+mount -t tmpfs tmpfs "$home"
+trap 'cd /; umount -l "$home"; rmdir "$home"' EXIT
+cd "$home"
+install -m 755 "$1" cowstore
+install -m 600 -o 65534 "$2" user.toml
+# A workstation's /dev/fuse has mode 666, which udev sets. Within this namespace, so does that of a machine without udev.
+mknod -m 666 fuse c 10 229
+mount --bind fuse /dev/fuse
+
+setpriv --reuid=65534 --regid=65534 --clear-groups bash -eux -s "$3" <<'END'
+export COWSTORE_CONFIG=user.toml
+mkdir store
+./cowstore mount --root "$1" store &
+trap 'kill $!; wait $!' EXIT
+until test -e store/a; do kill -0 $!; sleep 0.1; done
+
+{ /bin/echo 1; /bin/echo 2; } > store/a
+test "$(./cowstore get "$1/a" -)" = $'1\n2'
+sh -c 'printf partial; kill -KILL $$' > store/a || true
+test "$(cat store/a)" = $'1\n2'
+
+# tee reports the error of close, which shows that the commit is synchronous.
+if { until test -e store/b; do sleep 0.1; done; ./cowstore clone "$1/a" "$1/b"; } | tee store/b; then exit 1; fi
+END
