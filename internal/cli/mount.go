@@ -12,7 +12,7 @@ import (
 
 func newMountCommand(app *application) *cobra.Command {
 	var options mount.Options
-	cacheSize := int64(256 << 20)
+	cacheSize := int64(64 << 20)
 	command := &cobra.Command{
 		Use:   "mount DIRECTORY",
 		Short: "Serve the store as a file system, until SIGINT or SIGTERM",

@@ -18,50 +18,64 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK
 	}
 	n := handle.node
-	n.closeMutex.Lock()
-	defer n.closeMutex.Unlock()
+	n.flushCount.Add(1)
+	closer, _ := inspectThread(int(in.Pid))
+	isProducer := recordFlush(handle, closer)
+	if !isProducer && !closer.isExiting {
+		// A child drops an inherited descriptor, usually in execve, where it blocks any search that inspects it.
+		return fuse.OK
+	}
 	device, err := fs.getDevice()
 	if err != nil {
 		return fs.convertError(err)
 	}
-	closer, _ := inspectThread(int(in.Pid))
-	handles, search := beginFlush(handle, closer)
-	result := searchResult{isHeld: true}
+	n.closeMutex.Lock()
+	defer n.closeMutex.Unlock()
+	search := holderSearch{file: fileIdentity{device, n.inodeNumber}, flushCount: &n.flushCount, waitsForExec: isProducer}
+	handles, result := search.addHandles(handle), searchResult{isHeld: true}
 	if handles != nil {
 		// The search runs without the node's mutex: /proc/PID/maps can wait for a page fault, and that for a READ.
-		search.file, search.knownIDs = fileIdentity{device, n.inodeNumber}, slices.Compact(append(search.knownIDs, int(in.Pid)))
+		search.knownIDs = slices.Compact(append(search.knownIDs, int(in.Pid)))
 		result = search.findHolder()
 	}
 	return fs.convertError(fs.finishFlush(handle, handles, result))
 }
 
-// beginFlush returns the handles that must all be closed for the draft to be complete, with the search for their
-// holders. It returns no handles if one of them is certainly open.
-func beginFlush(flushed *fileHandle, closer threadState) (handles []*fileHandle, search holderSearch) {
+// recordFlush reports whether the closing process has opened the handle or written through it.
+func recordFlush(handle *fileHandle, closer threadState) (isProducer bool) {
+	handle.node.mutex.Lock()
+	defer handle.node.mutex.Unlock()
+	if handle.wasFlushed = true; handle.isDirty && closer.isKilled {
+		handle.recordKill(closer.processID)
+	}
+	return closer.processID == handle.opener.processID || slices.Contains(handle.listWriters(), closer.processID)
+}
+
+// addHandles adds and returns the handles that must all be closed for the draft to be complete. It returns none if one of
+// them is certainly open.
+func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 	n := flushed.node
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	flushed.wasFlushed = true
-	if handles = n.listDirtyHandles(); !flushed.isDirty {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	handles := n.listDirtyHandles()
+	if !flushed.isDirty {
 		handles = append(handles, flushed)
-	} else if closer.isKilled {
-		flushed.recordKill(closer.processID)
 	}
 	for _, handle := range handles {
 		if !handle.wasFlushed {
-			return nil, search
+			return nil
 		}
-		search.openers = append(search.openers, handle.opener)
-		search.knownIDs = slices.Concat(search.knownIDs, []int{handle.opener.processID}, handle.listWriters())
+		s.openers = append(s.openers, handle.opener)
+		s.knownIDs = slices.Concat(s.knownIDs, []int{handle.opener.processID}, handle.listWriters())
 	}
-	return handles, search
+	return handles
 }
 
 func (fs *fileSystem) finishFlush(flushed *fileHandle, handles []*fileHandle, result searchResult) error {
 	n := flushed.node
 	defer fs.lockPathAndNode(n)()
 	if flushed.mapperID = result.mapperID; result.isHeld {
-		return n.failure
+		return n.getPendingError()
 	}
 	for _, handle := range handles {
 		if handle.isClosed = true; handle.isDirty {
@@ -96,6 +110,7 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) (err error) {
 		err = fs.closeDraft(n)
 	}
 	handle.isDirty = false
+	fs.nodes.countHandle(handle, -1)
 	if n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == handle }); len(n.handles) == 0 {
 		n.dropDraft()
 		n.setReader(nil)
@@ -105,10 +120,30 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) (err error) {
 
 // closeDraft commits n's draft if every handle that contributed to it is closed. It requires the locks of commitDraft.
 func (fs *fileSystem) closeDraft(n *node) error {
-	if slices.ContainsFunc(n.listDirtyHandles(), func(h *fileHandle) bool { return !h.isClosed }) {
-		return nil
+	if n.isInterrupted() {
+		// The remaining writers take the draft over: they share its inode and locks, and may repair it.
+		for _, handle := range n.handles {
+			handle.isDirty = handle.isWriter
+		}
 	}
-	if n.draft != nil && n.draft.interruption != notInterrupted {
+	if slices.ContainsFunc(n.listDirtyHandles(), func(h *fileHandle) bool { return !h.isClosed }) {
+		return n.getPendingError()
+	}
+	return fs.finishDraft(n)
+}
+
+// divertInterruptedDraft lets a new save start from the committed version, although other writers keep n open.
+func (fs *fileSystem) divertInterruptedDraft(n *node) {
+	defer fs.lockPathAndNode(n)()
+	if n.isInterrupted() {
+		// The node keeps the error for its writers.
+		_ = fs.finishDraft(n)
+	}
+}
+
+// finishDraft commits n's draft for the last time, under a recovery name if it cannot be published.
+func (fs *fileSystem) finishDraft(n *node) error {
+	if n.isInterrupted() {
 		fs.divertNode(n, recoveryLabel, errWriterKilled)
 	}
 	err := fs.publishDraft(n)

@@ -15,7 +15,7 @@ func (fs *fileSystem) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	handle := fs.files.getHandle(in.Fh)
 	n := handle.node
 	defer fs.lockPathAndNode(n)()
-	if n.draft != nil && n.draft.interruption != notInterrupted && !handle.hasWrittenData(int(in.Pid)) {
+	if n.isInterrupted() && !handle.hasWrittenData(int(in.Pid)) {
 		return fs.convertError(errWriterKilled)
 	}
 	return fs.convertError(fs.publishDraft(n))

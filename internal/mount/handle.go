@@ -11,6 +11,8 @@ import (
 type fileHandle struct {
 	node     *node
 	isWriter bool
+	// isDirect means that writes bypass the page cache, which saves a copy.
+	isDirect bool
 
 	// The node's mutex guards the remaining fields, which only writers use.
 	opener opener

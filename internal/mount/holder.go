@@ -3,12 +3,19 @@ package mount
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
 
-// searchTimeout breaks a deadlock: parts of /proc block during an execve, which may be waiting for this very FLUSH.
-const searchTimeout = 5 * time.Second
+const (
+	// searchTimeout breaks a deadlock: parts of /proc block during an execve, which may be waiting for this very FLUSH.
+	searchTimeout = 5 * time.Second
+	// execTimeout is how long a close waits for a child that holds a close-on-exec copy of the descriptor. Such a child
+	// has usually just been forked by another thread, to run a program.
+	execTimeout    = time.Second
+	rescanInterval = 2 * time.Millisecond
+)
 
 // opener describes the open of a handle for writing.
 type opener struct {
@@ -34,28 +41,24 @@ type holderSearch struct {
 	file    fileIdentity
 	openers []opener
 	// knownIDs are the threads and processes that are known to have used the handles.
-	knownIDs []int
+	knownIDs     []int
+	flushCount   *atomic.Uint64
+	waitsForExec bool
 }
 
 // searchResult is zero if the file has no holder.
 type searchResult struct {
 	// isHeld is also set if the search was inconclusive.
 	isHeld bool
+	// isCloseOnExec means that the holder has inherited a close-on-exec descriptor, and has not used it.
+	isCloseOnExec bool
 	// mapperID is the process that holds the file by a mapping alone, or 0.
 	mapperID int
 }
 
-// findHolder scans twice, because a scan is not atomic: it misses a descriptor that moves, by dup or fork and then
-// close, to where it has already looked. That close waits for the node's closeMutex, so the thread cannot evade both.
-func (s holderSearch) findHolder() searchResult {
+func (s *holderSearch) findHolder() searchResult {
 	found := make(chan searchResult, 1)
-	go func() {
-		result := s.scanProcesses()
-		if !result.isHeld {
-			result = s.scanProcesses()
-		}
-		found <- result
-	}()
+	go func() { found <- s.scanUntilStable() }()
 	select {
 	case result := <-found:
 		return result
@@ -64,7 +67,25 @@ func (s holderSearch) findHolder() searchResult {
 	}
 }
 
-func (s holderSearch) scanProcesses() searchResult {
+// scanUntilStable requires two empty scans during which no FLUSH arrives. A scan is not atomic: it misses a descriptor
+// that moves, by dup or fork and then close, to where it has already looked. That close waits for its FLUSH, so a thread
+// cannot move it again during the second scan without being counted.
+func (s *holderSearch) scanUntilStable() searchResult {
+	for start := time.Now(); time.Since(start) < searchTimeout; time.Sleep(rescanInterval) {
+		flushCount := s.flushCount.Load()
+		result := s.scanProcesses()
+		if !result.isHeld {
+			result = s.scanProcesses()
+		}
+		isExecExpected := result.isCloseOnExec && s.waitsForExec && time.Since(start) < execTimeout
+		if !isExecExpected && (result.isHeld || flushCount == s.flushCount.Load()) {
+			return result
+		}
+	}
+	return searchResult{isHeld: true}
+}
+
+func (s *holderSearch) scanProcesses() searchResult {
 	for _, processID := range s.knownIDs {
 		result, err := s.scanProcess(processID)
 		if err != nil {
@@ -73,6 +94,7 @@ func (s holderSearch) scanProcesses() searchResult {
 			result.isHeld = err == nil && !state.isExiting
 		}
 		if result.isHeld {
+			result.isCloseOnExec = false
 			return result
 		}
 	}
@@ -89,10 +111,10 @@ func (s holderSearch) scanProcesses() searchResult {
 	return searchResult{isHeld: err != nil}
 }
 
-func (s holderSearch) scanProcess(processID int) (searchResult, error) {
-	isHeld, err := hasWritableDescriptor(processID, s.file)
-	if isHeld || err != nil || !slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap }) {
-		return searchResult{isHeld: isHeld}, err
+func (s *holderSearch) scanProcess(processID int) (searchResult, error) {
+	flags, err := findWritableDescriptor(processID, s.file)
+	if flags != 0 || err != nil || !slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap }) {
+		return searchResult{isHeld: flags != 0, isCloseOnExec: flags&syscall.O_CLOEXEC != 0}, err
 	}
 	if isMapped, err := hasWritableMapping(processID, s.file); !isMapped {
 		return searchResult{}, err

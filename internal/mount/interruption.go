@@ -6,7 +6,7 @@ import (
 )
 
 // interruption records that a process was killed while it was producing a draft. A close does not publish such a draft.
-// The functions of this file require the node's mutex and a draft.
+// The functions of this file require the node's mutex.
 type interruption uint8
 
 const (
@@ -19,6 +19,16 @@ const (
 
 // unmapTimeout bounds the time from the writeback that an unmapping causes to its RELEASE.
 const unmapTimeout = 2 * time.Second
+
+func (n *node) isInterrupted() bool { return n.draft != nil && n.draft.interruption != notInterrupted }
+
+// getPendingError returns the error for a close that is not the last, if the last one is known not to publish.
+func (n *node) getPendingError() error {
+	if n.isInterrupted() && n.draft.interruption == interruptedInWrite {
+		return errWriterKilled
+	}
+	return n.failure
+}
 
 // recordWriter notes that a thread writes data through the handle.
 func (h *fileHandle) recordWriter(threadID int) {

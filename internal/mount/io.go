@@ -40,14 +40,19 @@ func (fs *fileSystem) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 // Write implements fuse.RawFileSystem.
 func (fs *fileSystem) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	handle := fs.files.getHandle(in.Fh)
-	return in.Size, fs.convertError(fs.modifyFile(handle, func(d *draft) error {
+	err := fs.modifyFile(handle, func(d *draft) error {
 		if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 			handle.node.recordWriteback()
 		} else {
 			handle.recordWriter(int(in.Pid))
 		}
 		return d.writeAt(data, int64(in.Offset))
-	}))
+	})
+	if handle.isDirect {
+		// The kernel drops the range's pages before the write, but a concurrent read may have cached them again.
+		fs.server.InodeNotify(in.NodeId, int64(in.Offset), int64(in.Size))
+	}
+	return in.Size, fs.convertError(err)
 }
 
 // Fallocate implements fuse.RawFileSystem. It reserves no space, because every write goes to new blocks.
@@ -138,7 +143,7 @@ func (fs *fileSystem) modifyDraft(handle *fileHandle, modify func(*draft) error)
 		n.draft, err = fs.newDraft(n)
 	}
 	if err = cmp.Or(n.failure, err); err == nil {
-		handle.isDirty = true
+		handle.isDirty, handle.isClosed = true, false
 		err = modify(n.draft)
 	}
 	switch {

@@ -35,6 +35,7 @@ type fileSystem struct {
 	client *cowstore.Client
 	logger *slog.Logger
 	owner  fuse.Owner
+	server *fuse.Server
 	// stopping is closed when the shutdown begins.
 	stopping chan struct{}
 	// getDevice returns the st_dev of the mounted files.
@@ -99,6 +100,9 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	}
 }
 
+// Init implements fuse.RawFileSystem.
+func (fs *fileSystem) Init(server *fuse.Server) { fs.server = server }
+
 // newMountOptions leaves EnableLocks off, so that the kernel keeps the locks of each inode itself.
 func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 	return &fuse.MountOptions{
@@ -113,8 +117,8 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 		// A node's content changes only through the kernel, so its cached pages are never stale.
 		ExplicitDataCacheControl: true,
 		// ATOMIC_O_TRUNC makes O_TRUNC a part of OPEN; a separate SETATTR would look like truncate(2), which commits.
-		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each WRITE.
-		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2,
+		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each WRITE. For DIRECT_IO_ALLOW_MMAP, see fillOpen.
+		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	}
 }
 

@@ -3,6 +3,7 @@ package mount
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -29,8 +30,9 @@ type node struct {
 
 	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
 	overwrites sync.Map
-	// closeMutex serializes FLUSH requests.
+	// closeMutex serializes the searches for holders, and flushCount counts FLUSH requests.
 	closeMutex sync.Mutex
+	flushCount atomic.Uint64
 
 	// mutex guards the remaining fields. It is held for reading during a read, and for writing during a commit.
 	mutex sync.RWMutex

@@ -31,12 +31,15 @@ type nodeTable struct {
 	mutex  sync.Mutex
 	byID   map[uint64]*node
 	lastID uint64
+	// writerCounts counts the writing handles by inode number. A new node avoids those numbers, because the search for
+	// holders identifies a node by its number.
+	writerCounts map[uint64]int
 }
 
 func newNodeTable(rootInfo cowstore.FileInfo) *nodeTable {
 	root := newNode(kindEntry, rootInfo)
 	root.id, root.link = fuse.FUSE_ROOT_ID, link{name: rootInfo.Path, referenceCount: 1}
-	return &nodeTable{byID: map[uint64]*node{root.id: root}, lastID: root.id}
+	return &nodeTable{byID: map[uint64]*node{root.id: root}, lastID: root.id, writerCounts: map[uint64]int{}}
 }
 
 func (t *nodeTable) getNode(id uint64) *node {
@@ -106,6 +109,19 @@ func (t *nodeTable) addReference(n *node) {
 	n.link.referenceCount++
 }
 
+// countHandle records that a handle was opened (delta 1) or released (delta -1).
+func (t *nodeTable) countHandle(handle *fileHandle, delta int) {
+	if !handle.isWriter {
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	number := handle.node.inodeNumber
+	if t.writerCounts[number] += delta; t.writerCounts[number] == 0 {
+		delete(t.writerCounts, number)
+	}
+}
+
 // releaseNode drops count references, and with the last one the node. It accepts a nil node.
 func (t *nodeTable) releaseNode(n *node, count uint64) {
 	if n == nil || n.id == fuse.FUSE_ROOT_ID {
@@ -128,7 +144,7 @@ func (t *nodeTable) insertChild(parent *node, name string, expected, child *node
 	}
 	t.lastID++
 	child.id, child.link.referenceCount = t.lastID, 1
-	if child.inodeNumber == 0 {
+	if child.inodeNumber == 0 || expected == nil && t.writerCounts[child.inodeNumber] > 0 {
 		child.inodeNumber = localInodeBase + child.id
 	}
 	t.byID[child.id] = child

@@ -14,6 +14,9 @@ import (
 
 // Open implements fuse.RawFileSystem.
 func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if in.Flags&syscall.O_TRUNC != 0 {
+		fs.divertInterruptedDraft(fs.nodes.getNode(in.NodeId))
+	}
 	handle, err := fs.openNode(&in.InHeader, in.Flags)
 	if err != nil {
 		return fs.convertError(err)
@@ -23,7 +26,7 @@ func (fs *fileSystem) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 			return fs.convertError(errors.Join(err, fs.releaseHandle(handle)))
 		}
 	}
-	fs.fillOpen(handle, out)
+	fs.fillOpen(handle, in.Flags, out)
 	return fuse.OK
 }
 
@@ -34,12 +37,17 @@ func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 		return fs.convertError(err)
 	}
 	fs.fillEntry(handle.node, &out.EntryOut)
-	fs.fillOpen(handle, &out.OpenOut)
+	fs.fillOpen(handle, in.Flags, &out.OpenOut)
 	return fuse.OK
 }
 
-func (fs *fileSystem) fillOpen(handle *fileHandle, out *fuse.OpenOut) {
+func (fs *fileSystem) fillOpen(handle *fileHandle, flags uint32, out *fuse.OpenOut) {
+	// Kernels with DIRECT_IO_ALLOW_MMAP write back the pages of other handles' mappings before a direct write.
+	handle.isDirect = flags&syscall.O_ACCMODE == syscall.O_WRONLY && fs.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	out.Fh, out.OpenFlags = fs.files.addHandle(handle), fuse.FOPEN_KEEP_CACHE
+	if handle.isDirect {
+		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
+	}
 	if !handle.isWriter {
 		out.OpenFlags |= fuse.FOPEN_NOFLUSH
 	}
@@ -63,13 +71,14 @@ func (fs *fileSystem) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	if created.draft, err = fs.newDraft(created); err != nil {
 		return nil, err
 	}
-	handle := &fileHandle{node: created, isWriter: true, opener: opener, isDirty: true}
-	created.handles = []*fileHandle{handle}
+	created.mutex.Lock()
+	defer created.mutex.Unlock()
 	if !fs.nodes.insertChild(parent, name, nil, created) {
 		// A concurrent lookup has found another machine's file. The kernel repeats the open.
 		return nil, syscall.ESTALE
 	}
-	fs.nodes.addReference(created)
+	handle := fs.attachHandle(created, true)
+	handle.opener, handle.isDirty = opener, true
 	return handle, nil
 }
 
@@ -200,5 +209,6 @@ func (fs *fileSystem) attachHandle(n *node, isWriter bool) *fileHandle {
 	handle := &fileHandle{node: n, isWriter: isWriter}
 	n.handles, n.provenance.openedAt = append(n.handles, handle), time.Now()
 	fs.nodes.addReference(n)
+	fs.nodes.countHandle(handle, 1)
 	return handle
 }

@@ -90,26 +90,24 @@ func identifyFile(path string) (fileIdentity, error) {
 	return fileIdentity{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, err
 }
 
-func hasWritableDescriptor(processID int, file fileIdentity) (bool, error) {
-	directory := fmt.Sprintf("/proc/%d/fd/", processID)
-	descriptors, err := os.ReadDir(directory)
+// findWritableDescriptor returns the open flags of a descriptor through which the process can write to file, or 0.
+func findWritableDescriptor(processID int, file fileIdentity) (flags int, err error) {
+	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", processID))
 	for _, descriptor := range descriptors {
-		identity, err := identifyFile(directory + descriptor.Name())
-		if err != nil || identity != file {
+		identity, err := identifyFile(fmt.Sprintf("/proc/%d/fd/%s", processID, descriptor.Name()))
+		if errors.Is(err, os.ErrPermission) {
+			return 0, err
+		}
+		if identity != file {
 			continue
 		}
-		// The permissions of the link show the descriptor's access mode.
-		if link, err := descriptor.Info(); err == nil && link.Mode()&unix.S_IWUSR != 0 {
-			return true, nil
+		// An error means that the descriptor has just been closed.
+		info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", processID, descriptor.Name()))
+		if _, err := fmt.Sscanf(string(info), "pos: %d\nflags: %o", new(int64), &flags); err == nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
+			return flags, nil
 		}
 	}
-	if len(descriptors) > 0 {
-		// Listing the links requires less permission than following them.
-		if _, err := os.Readlink(directory + descriptors[0].Name()); errors.Is(err, os.ErrPermission) {
-			return false, err
-		}
-	}
-	return false, err
+	return 0, err
 }
 
 func hasWritableMapping(processID int, file fileIdentity) (bool, error) {

@@ -149,7 +149,7 @@ func (fs *fileSystem) renameCommittedEntry(source, target operand, isBackup bool
 
 // publishBeforeRename commits n's draft, because the rename would otherwise publish older content under the new name.
 func (fs *fileSystem) publishBeforeRename(n *node) error {
-	if n.draft != nil && n.draft.interruption != notInterrupted {
+	if n.isInterrupted() {
 		return errWriterKilled
 	}
 	return fs.publishDraft(n)

@@ -73,9 +73,10 @@ func BenchmarkSequential(b *testing.B) {
 // measureTransfers adds the duration of each transfer to seconds. Each side reads what the other wrote, so no client
 // cache has it.
 func measureTransfers(b *testing.B, cluster *clustertest.Cluster, seconds map[string]float64) {
-	m, writeChunks := startMount(b, cluster), newChunkWriter(*sequentialChunkCount)
+	m := startMount(b, cluster)
 	defer m.stop()
-	write := func(output io.Writer) error { return writeChunks(output, selectNoChunk) }
+	// Each file has new content, or the mount would reuse the blocks of the other.
+	write := func(output io.Writer) error { return newChunkWriter(*sequentialChunkCount)(output, selectNoChunk) }
 	measureTransfer := func(name string, transfer func()) {
 		start := time.Now()
 		transfer()

@@ -2,12 +2,14 @@ package mount_test
 
 import (
 	"bufio"
+	"context"
 	"fmt"
 	"io"
 	"log"
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -21,6 +23,8 @@ func TestCommitPoints(t *testing.T) {
 		"Fsync":                     testFsync,
 		"Redirection":               testRedirection,
 		"BackgroundChild":           testBackgroundChild,
+		"CloseDuringSpawn":          testCloseDuringSpawn,
+		"SurvivingWriter":           testSurvivingWriter,
 		"KilledWriter":              testKilledWriter,
 		"KilledChild":               testKilledChild,
 		"MappingOutlivesDescriptor": testMappingOutlivesDescriptor,
@@ -84,6 +88,45 @@ func testBackgroundChild(t *testing.T, m *mount) {
 		echo > $LOCAL/gate`)
 	require.Equal(t, "parent\nchild\n", m.getContent("a"))
 	require.Equal(t, 1, m.countVersions("a"))
+}
+
+// A child that another thread has forked holds every descriptor until its execve. close must still wait for the commit.
+func testCloseDuringSpawn(t *testing.T, m *mount) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var spawners sync.WaitGroup
+	defer spawners.Wait()
+	defer cancel()
+	for range 3 {
+		spawners.Go(func() {
+			for ctx.Err() == nil {
+				_ = exec.Command("true").Run()
+			}
+		})
+	}
+	for index := range 150 {
+		m.writeFile("a", fmt.Sprint(index))
+		require.Equal(t, fmt.Sprint(index), m.getContent("a"))
+	}
+}
+
+// A writer that shares the file with a killed one keeps the inode, and can repair the content as a database would.
+func testSurvivingWriter(t *testing.T, m *mount) {
+	const appendAndDie = `sh -c 'printf " partial"; kill -KILL $$' >> a || true`
+	m.putContent("a", "old")
+	survivor := m.openFile("a", os.O_RDWR)
+	m.runScript(appendAndDie)
+	require.Equal(t, "old partial", readContent(t, survivor))
+	require.ErrorIs(t, survivor.Sync(), unix.EIO)
+	require.Equal(t, "old", m.getContent("a"))
+	_, err := survivor.WriteString("rolled back")
+	require.NoError(t, err)
+	require.NoError(t, survivor.Sync())
+	require.Equal(t, "rolled back", m.getSingleMatch("*"))
+
+	m.runScript(appendAndDie)
+	m.writeFile("a", "next save")
+	require.Equal(t, "next save", m.getContent("a"))
+	require.Equal(t, "rolled back partial", m.getSingleMatch("a.recovered-*"))
 }
 
 func testKilledWriter(t *testing.T, m *mount) {

@@ -196,6 +196,7 @@ func (e *exerciser) listPathOperations() []operation {
 	return []operation{
 		{"read file", func() (any, error) { return describeEntry(e.drawPath()) }},
 		{"write file", func() (any, error) { return nil, os.WriteFile(e.drawPath(), e.drawContent(), 0o640) }},
+		{"append", e.appendContent},
 		{"copy", e.copyFile},
 		{"truncate", func() (any, error) { return nil, os.Truncate(e.drawPath(), e.drawSize()) }},
 		{"chmod", func() (any, error) { return nil, unix.Chmod(e.drawPath(), 0o600|e.random.Uint32N(0o100)) }},
@@ -212,6 +213,16 @@ func (e *exerciser) listPathOperations() []operation {
 func (e *exerciser) renameEntry(drawPath func() string) error {
 	flags := []uint{0, 0, unix.RENAME_NOREPLACE, unix.RENAME_EXCHANGE}[e.random.IntN(4)]
 	return unix.Renameat2(unix.AT_FDCWD, drawPath(), unix.AT_FDCWD, drawPath(), flags)
+}
+
+// appendContent bypasses the page cache that the open descriptors use.
+func (e *exerciser) appendContent() (any, error) {
+	file, err := os.OpenFile(e.drawPath(), os.O_WRONLY|os.O_APPEND, 0)
+	if err != nil {
+		return nil, err
+	}
+	count, err := file.Write(e.drawContent())
+	return count, errors.Join(err, file.Close())
 }
 
 // copyFile uses copy_file_range.
