@@ -55,7 +55,7 @@ func (fs *fileSystem) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *f
 }
 
 func (fs *fileSystem) setAttributes(in *fuse.SetAttrIn) error {
-	if in.Valid&fuse.FATTR_UID != 0 && in.Owner.Uid != fs.owner.Uid || in.Valid&fuse.FATTR_GID != 0 && in.Owner.Gid != fs.owner.Gid {
+	if in.Valid&fuse.FATTR_UID != 0 && in.Uid != fs.owner.Uid || in.Valid&fuse.FATTR_GID != 0 && in.Gid != fs.owner.Gid {
 		return syscall.EPERM
 	}
 	// Each system call sets one of the size, the mode and the times. A truncation updates the time by itself.
