@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"os"
@@ -27,6 +28,35 @@ func listLocalExtents(file *os.File, size int64) ([]cowstore.Range, error) {
 		extents = append(extents, cowstore.Range{Offset: start, Length: min(end, size) - start})
 	}
 	return extents, nil
+}
+
+// localBlockSize is the smallest hole of common file systems.
+const localBlockSize = 4096
+
+var zeroBlock [localBlockSize]byte
+
+// sparseWriter writes to a range of file that already reads as zeros, and skips the local blocks that are all zeros.
+// That restores the holes which are smaller than a stored block.
+type sparseWriter struct {
+	file   *os.File
+	offset int64
+}
+
+func (w *sparseWriter) Write(data []byte) (int, error) {
+	runStart := 0
+	for start, end := 0, 0; start < len(data); start = end {
+		end = min(start+localBlockSize-int((w.offset+int64(start))%localBlockSize), len(data))
+		if !bytes.Equal(data[start:end], zeroBlock[:end-start]) {
+			continue
+		}
+		if _, err := w.file.WriteAt(data[runStart:start], w.offset+int64(runStart)); err != nil {
+			return runStart, err
+		}
+		runStart = end
+	}
+	count, err := w.file.WriteAt(data[runStart:], w.offset+int64(runStart))
+	w.offset += int64(runStart + count)
+	return runStart + count, err
 }
 
 // copyExtents calls copyExtent for each of a file's extents, and reports the holes between them as progress.

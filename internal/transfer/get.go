@@ -79,7 +79,7 @@ func (c *Copier) downloadContent(reader *cowstore.Reader, selection cowstore.Ran
 	}
 	err = c.copyExtents(localExtents, selection.Length, func(extent cowstore.Range) error {
 		source := cowstore.Range{Offset: selection.Offset + extent.Offset, Length: extent.Length}
-		return c.downloadRange(reader, source, io.NewOffsetWriter(file, extent.Offset))
+		return c.downloadRange(reader, source, &sparseWriter{file: file, offset: extent.Offset})
 	})
 	if err != nil {
 		return err
