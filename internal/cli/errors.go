@@ -11,6 +11,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/transfer"
 )
 
 // Exit codes are part of the interface that scripts depend on.
@@ -33,7 +34,6 @@ type failure struct {
 const statusRemedy = "Run `cowstore status` to see which nodes are down, then try again."
 
 var failures = map[errcode.Code]failure{
-	errcode.NotFound:           {exitNotFound, "Check the argument: `cowstore ls` lists paths, and `cowstore history PATH` lists versions."},
 	errcode.Conflict:           {exitConflict, "Nothing changed. Check the current state, then try again."},
 	errcode.PermissionDenied:   {exitRefused, "Check that the configuration file belongs to this cluster, or ask an administrator for access."},
 	errcode.NotLeader:          {exitRefused, statusRemedy},
@@ -85,6 +85,11 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 		return failure{exitOutcomeUnknown, fmt.Sprintf("The commit may still take effect. To settle it, run: cowstore resolve %d", unknown.Transaction)}
 	case ctx.Err() != nil && code != errcode.OutcomeUnknown:
 		return failure{exitFailure, "The command was interrupted. Run it again to finish."}
+	case errors.Is(err, transfer.ErrPartialUpload):
+		// The exit codes of a conflict and a refusal promise that nothing changed.
+		return failure{exitFailure, "Each committed file is complete. Correct the cause and run the command again, which skips those files."}
+	case code == errcode.NotFound:
+		return failure{exitNotFound, suggestListing(command)}
 	case code == errcode.InvalidArgument:
 		return failure{exitUsage, fmt.Sprintf("Run `%s --help` for usage.", command.CommandPath())}
 	case conflict != nil && conflict.Current != nil && conflict.Current.Type == cowstore.TypeDirectory:
@@ -97,4 +102,17 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 		return failure{exitFailure, "Check the local path, its permissions and the free space on its disk."}
 	}
 	return failure{exitCode: exitFailure}
+}
+
+// suggestListing names the command that lists valid arguments of command.
+func suggestListing(command *cobra.Command) string {
+	if command.GroupID == fileSection {
+		return "Check the argument: `cowstore ls` lists paths, and `cowstore history PATH` lists versions."
+	}
+	if group := command.Parent(); group.HasParent() {
+		if listing, _, _ := group.Find([]string{"ls"}); listing != group {
+			return fmt.Sprintf("Check the argument against `%s`.", listing.CommandPath())
+		}
+	}
+	return fmt.Sprintf("Check the argument. `%s --help` describes it.", command.CommandPath())
 }

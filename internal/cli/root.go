@@ -11,6 +11,9 @@ import (
 	"github.com/spf13/cobra"
 )
 
+// fileSection is the heading and the group ID of the commands whose arguments are paths.
+const fileSection = "File commands:"
+
 // Run executes one command line and returns its exit code.
 func Run(arguments []string) int {
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
@@ -50,7 +53,7 @@ func newRootCommand(app *application) *cobra.Command {
 	flags.BoolVar(&app.jsonOutput, "json", false, "print one JSON value")
 	flags.Var((*durationFlag)(&app.timeout), "timeout", "limit for each request with its retries")
 
-	addCommandSection(root, "File commands:",
+	addCommandSection(root, fileSection,
 		newPutCommand(app),
 		newGetCommand(app),
 		newCloneCommand(app),

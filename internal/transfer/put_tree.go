@@ -2,8 +2,11 @@ package transfer
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"os"
 	"slices"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +21,9 @@ const (
 	maxConcurrentBatches = 4
 )
 
+// ErrPartialUpload accompanies the error of a PutTree that may have committed some of its batches.
+var ErrPartialUpload = errors.New("part of the tree may be committed")
+
 // PutTree copies the tree at localRoot to root, skipping identical files. A file that exists with other content is
 // replaced if force is set; otherwise PutTree fails with a conflict before it commits anything.
 func (c *Copier) PutTree(ctx context.Context, localRoot, root string, force bool) (Summary, error) {
@@ -28,15 +34,33 @@ func (c *Copier) PutTree(ctx context.Context, localRoot, root string, force bool
 	summary := plan.buildSummary()
 	c.progress.AddTotal(summary.CopiedBytes)
 
-	if err := c.commitDirectories(ctx, slices.DeleteFunc(plan.directories, isUpToDate)); err != nil {
-		return Summary{}, err
-	}
-	group, groupContext := errgroup.WithContext(ctx)
+	return summary, c.commitBatches(ctx, splitBatches(slices.DeleteFunc(slices.Concat(plan.directories, plan.files), isUpToDate)))
+}
+
+// commitBatches commits the batches with directories in order, and then the others concurrently.
+func (c *Copier) commitBatches(ctx context.Context, batches [][]*entry) error {
+	var mayHaveCommitted atomic.Bool
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentBatches)
-	for _, batch := range splitBatches(slices.DeleteFunc(plan.files, isUpToDate)) {
-		group.Go(func() error { return c.commitFiles(groupContext, batch) })
+	for _, batch := range batches {
+		result := make(chan error, 1)
+		group.Go(func() error {
+			_, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error { return c.stageBatch(ctx, transaction, batch) })
+			if err == nil || errors.Is(err, cowstore.ErrOutcomeUnknown) {
+				mayHaveCommitted.Store(true)
+			}
+			result <- err
+			return err
+		})
+		if batch[0].info.Type == cowstore.TypeDirectory && <-result != nil {
+			break
+		}
 	}
-	return summary, group.Wait()
+	err := group.Wait()
+	if err != nil && mayHaveCommitted.Load() {
+		return fmt.Errorf("%w: %w", ErrPartialUpload, err)
+	}
+	return err
 }
 
 func isUpToDate(file *entry) bool {
@@ -56,28 +80,14 @@ func splitBatches(files []*entry) [][]*entry {
 	return batches
 }
 
-func (c *Copier) commitDirectories(ctx context.Context, directories []*entry) error {
-	for batch := range slices.Chunk(directories, maxBatchEntries) {
-		_, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error {
-			for _, directory := range batch {
-				if err := stageDirectory(transaction, directory); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
-		if err != nil {
+// stageBatch adds the directories at the start of batch in order, and then uploads its files concurrently.
+func (c *Copier) stageBatch(ctx context.Context, transaction *cowstore.Transaction, batch []*entry) error {
+	for ; len(batch) > 0 && batch[0].info.Type == cowstore.TypeDirectory; batch = batch[1:] {
+		if err := stageDirectory(transaction, batch[0]); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func (c *Copier) commitFiles(ctx context.Context, batch []*entry) error {
-	_, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error {
-		return c.forEachFile(ctx, batch, func(file *entry) error { return c.stageFile(ctx, transaction, file) })
-	})
-	return err
+	return c.forEachFile(ctx, batch, func(file *entry) error { return c.stageFile(ctx, transaction, file) })
 }
 
 // listOptions returns the options of an operation that gives the destination the source's attributes.

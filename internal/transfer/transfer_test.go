@@ -2,11 +2,14 @@ package transfer
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"io/fs"
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -79,7 +82,7 @@ func TestTreeRoundTripsAndRerunsSkip(t *testing.T) {
 	summary, err := copier.PutTree(t.Context(), source, "/show/", false)
 	require.NoError(t, err)
 	require.Equal(t, fileCount, summary.CopiedFiles)
-	require.Equal(t, 3, client.Link.TakeCallCounts()["Commit"], "one commit of directories and two of files")
+	require.Equal(t, 2, client.Link.TakeCallCounts()["Commit"], "the directories share the first commit with files")
 	_, err = copier.GetTree(t.Context(), "/show", destination)
 	require.NoError(t, err)
 	require.Equal(t, describeTree(t, source), describeTree(t, destination))
@@ -153,6 +156,48 @@ func TestSparseFileKeepsItsHoles(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, size, info.Size())
 	require.Less(t, info.Sys().(*syscall.Stat_t).Blocks*512, int64(4<<20))
+}
+
+func TestGetRestoresHolesWithinAStoredBlock(t *testing.T) {
+	content := make([]byte, 4<<20)
+	for _, offset := range []int{0, localBlockSize - 2, 3 << 20, len(content) - 4} {
+		copy(content[offset:], "data")
+	}
+	file, err := os.Create(filepath.Join(t.TempDir(), "sparse"))
+	require.NoError(t, err)
+	defer file.Close()
+	writer := &sparseWriter{file: file}
+	for chunk := range slices.Chunk(content, 100_001) {
+		count, err := writer.Write(chunk)
+		require.NoError(t, err)
+		require.Len(t, chunk, count)
+	}
+
+	written, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	require.Equal(t, sha256.Sum256(content), sha256.Sum256(written))
+	info, err := file.Stat()
+	require.NoError(t, err)
+	require.Less(t, info.Sys().(*syscall.Stat_t).Blocks*512, int64(1<<20))
+}
+
+// Another client creates the last file after the plan was made, so only the last batch conflicts.
+func TestFailedPutTreeReportsWhetherItCommitted(t *testing.T) {
+	for fileCount, isPartial := range map[int]bool{3: false, maxBatchEntries + 1: true} {
+		copier, client, progress := newTestCopier(t)
+		source := t.TempDir()
+		for index := range fileCount {
+			writeFile(t, source, fmt.Sprintf("shot/%03d", index), []byte("content"))
+		}
+		writeFile(t, source, "taken", []byte("content"))
+		progress.onAdvance = sync.OnceFunc(func() { client.PutFile("/taken", []byte("other")) })
+
+		_, err := copier.PutTree(t.Context(), source, "/", false)
+		require.ErrorIs(t, err, cowstore.ErrConflict)
+		require.Equal(t, isPartial, errors.Is(err, ErrPartialUpload))
+		_, err = client.Stat(t.Context(), "/shot")
+		require.Equal(t, isPartial, err == nil)
+	}
 }
 
 func TestPutFileRefusesSourceThatChanges(t *testing.T) {
