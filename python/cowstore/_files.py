@@ -11,8 +11,9 @@ from ._raw import RawReader, RawWriter
 BinaryWriteMode = Literal["wb", "xb", "ab", "r+b", "w+b", "x+b", "a+b", "rb+", "wb+", "xb+", "ab+"]
 TextWriteMode = Literal["w", "x", "a", "r+", "w+", "x+", "a+", "wt", "xt", "at"]
 
-# Smaller reads and writes are combined into one call to the bridge. Larger ones bypass this buffer.
-_BUFFER_SIZE = 256 << 10
+# Smaller reads and writes are combined into one call to the bridge. Larger ones bypass these buffers.
+_READ_BUFFER_SIZE = 2 << 20
+_WRITE_BUFFER_SIZE = 256 << 10
 
 
 def parse_mode(mode: str) -> str:
@@ -28,9 +29,13 @@ class BinaryReader(io.BufferedReader):
     """Reads the version that `info` describes until it is closed, even if the file is replaced or deleted."""
 
     def __init__(self, raw: RawReader) -> None:
-        super().__init__(raw, _BUFFER_SIZE)
+        super().__init__(raw, _READ_BUFFER_SIZE)
         self.info: FileInfo = raw.info
         self.size: int = raw.size
+
+    def read1(self, size: int = -1) -> bytes:
+        # The inherited method bypasses the buffer, so text mode would call the bridge for every 8 KiB.
+        return self.read(size if size >= 0 else _READ_BUFFER_SIZE)
 
 
 class BinaryWriter(io.BufferedRandom):
@@ -45,7 +50,7 @@ class BinaryWriter(io.BufferedRandom):
         self._commits_on_close = commits_on_close
         self._exception_at_open = sys.exc_info()[1]
         self._is_aborted_implicitly = False
-        super().__init__(raw, _BUFFER_SIZE)
+        super().__init__(raw, _WRITE_BUFFER_SIZE)
 
     @property
     def transaction_id(self) -> int:
@@ -89,7 +94,7 @@ class BinaryWriter(io.BufferedRandom):
             return
         try:
             with self._pending.abort_on_error():
-                self.flush()
+                super().close()  # Flushes the buffer and frees it.
         finally:
             self._writer.close()
         if self._commits_on_close:

@@ -12,6 +12,8 @@ from ._commit import PendingCommit
 from ._errors import InvalidArgumentError
 from ._info import FileInfo, StrPath
 
+_MIN_READ_SIZE = 64 << 10
+
 
 def _split_buffer(buffer: memoryview, offset: int) -> Iterator[tuple[memoryview, int]]:
     """Yield the chunks of `buffer` that fit the shared memory, each with its offset in the file."""
@@ -24,6 +26,7 @@ class _RawFile(io.RawIOBase):
     size: int
     _handle: Handle
     _offset = 0
+    _run = range(0)  # The offsets that the latest consecutive reads covered.
 
     def __del__(self) -> None:
         """Do nothing: the handle has its own finalizer."""
@@ -45,14 +48,24 @@ class _RawFile(io.RawIOBase):
         return self._offset
 
     def readinto(self, buffer: Any) -> int:
-        output = memoryview(buffer).cast("B")[: max(self.size - self._offset, 0)]
+        # The length grows with the sequential run, so that a small read after a seek does not fill the whole buffer.
+        if self._offset != self._run.stop:
+            self._run = range(self._offset, self._offset)
+        count = self._fill_buffer(memoryview(buffer).cast("B")[: max(_MIN_READ_SIZE, 4 * len(self._run))])
+        self._run = range(self._run.start, self._offset)
+        return count
+
+    def _fill_buffer(self, buffer: memoryview) -> int:
+        output = buffer[: max(self.size - self._offset, 0)]
         for chunk, offset in _split_buffer(output, self._offset):
             self._get_handle().call_method("read", output=chunk, offset=offset, size=len(chunk))
         self._offset += len(output)
         return len(output)
 
     def readall(self) -> bytes:
-        return self.read(max(self.size - self._offset, 0)) or b""
+        content = bytearray(max(self.size - self._offset, 0))
+        self._fill_buffer(memoryview(content))
+        return bytes(content)
 
 
 class RawReader(_RawFile):
