@@ -49,9 +49,10 @@ type Options struct {
 	TokenKey leasetoken.Key
 	// Authority signs certificates. It is zero in an insecure cluster.
 	Authority pki.KeyPair
-	// PollInterval and MaxShardVersions override the defaults of placement and garbage collection if nonzero.
+	// The following options override the defaults of placement and garbage collection if nonzero.
 	PollInterval     time.Duration
 	MaxShardVersions int
+	ReplicasPerStore int
 }
 
 // Server holds the services of one replica.
@@ -96,6 +97,7 @@ func New(options Options) *Server {
 		Logger:                logger,
 		GetSettings:           catalog.GetSettings,
 		GetReleasedSweepState: coordinator.GetReleasedSweepState,
+		ReplicasPerStore:      options.ReplicasPerStore,
 		PollInterval:          options.PollInterval,
 	})
 	server.Catalog = catalog.NewService(catalog.Options{
@@ -124,6 +126,7 @@ func New(options Options) *Server {
 		Logger:           logger,
 		MaxShardVersions: options.MaxShardVersions,
 		ConfirmInput:     server.StateCheck.ConfirmGCInput,
+		PollInterval:     options.PollInterval,
 	})
 	server.Combiner = combiner.NewService(combiner.Options{
 		Scheduler:     scheduler,

@@ -37,6 +37,8 @@ type Options struct {
 	GetReleasedSweepState func(state.Reader) frontier.SweepState
 	// PollInterval is the period of the controller and of every block server's heartbeats. 0 derives it from the settings.
 	PollInterval time.Duration
+	// ReplicasPerStore is the mean number of partition replicas on a store. 0 selects policy.ReplicasPerStore.
+	ReplicasPerStore int
 }
 
 // Statistics counts what this process has received and proposed.

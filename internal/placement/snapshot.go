@@ -10,7 +10,7 @@ import (
 func (s *Service) buildSnapshot() *policy.Cluster {
 	now := s.options.Scheduler.Now()
 	cluster := &policy.Cluster{
-		Partitions:  make([]policy.Partition, len(s.clusterMap.partitions)),
+		Partitions: make([]policy.Partition, len(s.clusterMap.partitions)), ReplicasPerStore: s.options.ReplicasPerStore,
 		RepairDelay: s.settings.RepairDelay, MinFreeBytes: int64(s.settings.BlockSize), IsGrowing: now < s.growthDeadline,
 	}
 	for _, server := range s.clusterMap.servers {

@@ -29,7 +29,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 	for ctx.Err() == nil {
 		var pollInterval time.Duration
 		err := s.options.Database.ReadLocal(func(reader state.Reader) error {
-			pollInterval = getPollInterval(reader)
+			pollInterval = s.getPollInterval(reader)
 			return errors.Join(s.proposeFreedTotals(ctx, reader), s.proposeRelease(ctx, reader))
 		})
 		workers.expireWorkers(scheduler.Now() - max(missedPollLimit*pollInterval, minWorkerTimeout))

@@ -36,6 +36,8 @@ type Options struct {
 	MaxShardVersions int
 	// ConfirmInput returns nil once another replica has answered HashGCInput with the same hash. It is nil without replication.
 	ConfirmInput func(context.Context, *protocol.GCInput, *protocol.StateHash) error
+	// PollInterval is the period of the workers' polls. 0 derives it from the settings.
+	PollInterval time.Duration
 }
 
 // Service serves the collector's RPCs on a catalog replica.
@@ -130,7 +132,7 @@ func (s *Service) answerPoll(reader state.Reader, request *protocol.PollGCReques
 	}
 	control := getControl(reader)
 	return &protocol.PollGCResponse{
-		PollInterval:  int64(getPollInterval(reader)),
+		PollInterval:  int64(s.getPollInterval(reader)),
 		Shard:         workers.getAssignment(request.Address),
 		MarkRate:      control.MarkRate,
 		Paused:        control.Paused,
@@ -140,7 +142,10 @@ func (s *Service) answerPoll(reader state.Reader, request *protocol.PollGCReques
 }
 
 // getPollInterval derives the period of the workers' polls, and thereby every timeout of the collector.
-func getPollInterval(reader state.Reader) time.Duration {
+func (s *Service) getPollInterval(reader state.Reader) time.Duration {
+	if s.options.PollInterval != 0 {
+		return s.options.PollInterval
+	}
 	settings := catalog.GetSettings(reader)
 	return max(min(settings.CycleInterval/4, 2*settings.EpochInterval, 10*time.Second), 50*time.Millisecond)
 }

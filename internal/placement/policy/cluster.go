@@ -24,6 +24,8 @@ const (
 type Cluster struct {
 	Stores     []*Store
 	Partitions []Partition
+	// ReplicasPerStore overrides the constant of that name if nonzero. It is then at least 4.
+	ReplicasPerStore int
 	// RepairDelay is the repair_delay setting.
 	RepairDelay time.Duration
 	// MinFreeBytes is the free space below which a store is full.

@@ -1,22 +1,29 @@
 package policy
 
 import (
+	"cmp"
+
 	"github.com/timbrel-animation/cowstore/internal/block"
 )
 
-// Partition counts, as mean replicas per store.
+// Partition counts, in percent of Cluster.ReplicasPerStore.
 const (
-	// growingReplicasPerStore applies while servers are still registering. Creating most partitions afterwards spreads
+	// growingPercent applies while servers are still registering. Creating most partitions afterwards spreads
 	// them over all servers without any move.
-	growingReplicasPerStore = ReplicasPerStore / 4
-	// minReplicasPerStore triggers the creation of partitions. Until then, an added store is filled by moves alone, and
+	growingPercent = 25
+	// minPercent triggers the creation of partitions. Until then, an added store is filled by moves alone, and
 	// so receives its share of the existing data.
-	minReplicasPerStore = ReplicasPerStore * 3 / 4
-	// maxReplicasPerStore bounds the partitions that are created to keep the cluster writable.
-	maxReplicasPerStore = ReplicasPerStore * 3 / 2
-	// minWritableReplicasPerStore is what must be writable now, and also after the loss of any one rack.
-	minWritableReplicasPerStore = 2
+	minPercent = 75
+	// maxPercent bounds the partitions that are created to keep the cluster writable.
+	maxPercent = 150
 )
+
+// minWritableReplicasPerStore is what must be writable now, and also after the loss of any one rack.
+const minWritableReplicasPerStore = 2
+
+func (c *Cluster) scaleReplicasPerStore(percent int) int {
+	return cmp.Or(c.ReplicasPerStore, ReplicasPerStore) * percent / 100
+}
 
 func countPartitions(storeCount, replicasPerStore int) int {
 	return (storeCount*replicasPerStore + block.ReplicaCount - 1) / block.ReplicaCount
@@ -24,16 +31,16 @@ func countPartitions(storeCount, replicasPerStore int) int {
 
 // IsBootstrapping reports whether most of a new cluster's partitions are yet to be created.
 func (c *Cluster) IsBootstrapping() bool {
-	return len(c.Partitions) == 0 || c.IsGrowing && len(c.Partitions) <= countPartitions(len(c.Stores), growingReplicasPerStore)
+	return len(c.Partitions) == 0 || c.IsGrowing && len(c.Partitions) <= countPartitions(len(c.Stores), c.scaleReplicasPerStore(growingPercent))
 }
 
 func (p *planner) planCreations() {
 	existingCount, storeCount := len(p.Partitions), len(p.destinations)
 	switch {
 	case p.IsGrowing:
-		p.createPartitions(countPartitions(storeCount, growingReplicasPerStore)-existingCount, "")
-	case existingCount < countPartitions(storeCount, minReplicasPerStore):
-		p.createPartitions(countPartitions(storeCount, ReplicasPerStore)-existingCount, "")
+		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(growingPercent))-existingCount, "")
+	case existingCount < countPartitions(storeCount, p.scaleReplicasPerStore(minPercent)):
+		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(100))-existingCount, "")
 	case len(p.plan.Replacements) == 0:
 		p.keepWritableWithout("")
 		if len(p.racks) > 1 && len(p.racks) <= block.ReplicaCount {
@@ -55,7 +62,7 @@ func (p *planner) keepWritableWithout(excludedRack string) {
 			deficit--
 		}
 	}
-	allowance := countPartitions(len(p.Stores), maxReplicasPerStore) - len(p.Partitions) - len(p.plan.Creations)
+	allowance := countPartitions(len(p.Stores), p.scaleReplicasPerStore(maxPercent)) - len(p.Partitions) - len(p.plan.Creations)
 	p.createPartitions(min(deficit, allowance), excludedRack)
 }
 

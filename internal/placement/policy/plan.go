@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// ReplicasPerStore is the mean number of partition replicas on a store.
+	// ReplicasPerStore is the default mean number of partition replicas on a store.
 	ReplicasPerStore = 32
 	// candidateCount is how many equally suitable stores compete on load for one replica. Comparing all of them would
 	// send every repair to the same few stores.
@@ -115,7 +115,7 @@ func newPlanner(cluster *Cluster, source rand.Source) *planner {
 			}
 		}
 	}
-	p.emptyWeight = emptyLoad * capacity / float64(max(len(p.destinations), 1)*ReplicasPerStore)
+	p.emptyWeight = emptyLoad * capacity / float64(max(len(p.destinations), 1)*p.scaleReplicasPerStore(100))
 	for index := range cluster.Partitions {
 		p.addPartition(&cluster.Partitions[index])
 	}

@@ -1,0 +1,98 @@
+package simulation
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+// minCoverageSeedCount is the size from which a campaign must reach every fault, operation and race.
+const minCoverageSeedCount = 100
+
+var (
+	firstSeed = flag.Uint64("first-seed", 1, "first seed of the campaign")
+	seedCount = flag.Uint64("seed-count", 8, "number of consecutive seeds")
+	printsLog = flag.Bool("print-log", false, "print every request, fault and log message; use with -seed-count=1")
+)
+
+func TestMain(m *testing.M) {
+	// The live heap is small and the allocation rate high.
+	debug.SetGCPercent(300)
+	m.Run()
+}
+
+// TestCampaign runs a range of seeds, one on each processor at a time.
+func TestCampaign(t *testing.T) {
+	var logOutput io.Writer
+	if *printsLog {
+		logOutput = os.Stdout
+	}
+	totals := campaignTotals{eventCounts: map[string]int{}, seedCounts: map[string]int{}}
+	group := sched.NewGroup(sched.System, runtime.GOMAXPROCS(0))
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		group.Go(func() error {
+			run, err := runSeed(seed, logOutput)
+			if err != nil {
+				t.Errorf("-first-seed=%d -seed-count=1 failed %v", seed, err)
+			}
+			totals.addRun(run, err)
+			return nil
+		})
+	}
+	require.NoError(t, group.Wait())
+	for _, name := range listEvents() {
+		t.Logf("%9d times in %5d seeds: %s", totals.eventCounts[name], totals.seedCounts[name], name)
+		if totals.eventCounts[name] == 0 && *seedCount >= minCoverageSeedCount {
+			t.Errorf("event %q never occurred", name)
+		}
+	}
+	t.Logf("seed_count=%d failure_count=%d virtual_hours=%.0f longest_convergence=%s",
+		*seedCount, totals.failureCount, totals.virtualHours, totals.longestConvergence.Round(time.Minute))
+	require.Positive(t, totals.eventCounts[eventBlockFreed])
+}
+
+func TestSeedReproducesItsTrace(t *testing.T) {
+	for seed := *firstSeed; seed <= *firstSeed+*seedCount/100; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			first, firstError := runSeed(seed, nil)
+			second, secondError := runSeed(seed, nil)
+			require.NoError(t, errors.Join(firstError, secondError))
+			require.Equal(t, first.trace.Sum64(), second.trace.Sum64())
+		})
+	}
+}
+
+type campaignTotals struct {
+	mutex sync.Mutex
+	// seedCounts holds the number of seeds in which each event occurred.
+	eventCounts, seedCounts map[string]int
+	failureCount            int
+	virtualHours            float64
+	longestConvergence      time.Duration
+}
+
+func (c *campaignTotals) addRun(run *recorder, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for name, count := range run.eventCounts {
+		c.eventCounts[name] += count
+		c.seedCounts[name]++
+	}
+	if err != nil {
+		c.failureCount++
+	}
+	c.virtualHours += run.Now().Hours()
+	c.longestConvergence = max(c.longestConvergence, run.convergenceTime)
+}

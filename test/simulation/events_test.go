@@ -1,0 +1,75 @@
+package simulation
+
+import (
+	"slices"
+)
+
+const (
+	faultPrefix     = "fault: "
+	operationPrefix = "operation: "
+)
+
+// races lists the declared events. It is complete before any test runs.
+var races []string
+
+// The races and rare states that a campaign must reach.
+var (
+	eventNoQuorum              = declareRace("log: no replica has a quorum")
+	eventEntryCommittedLate    = declareRace("log: a later leader commits an unanswered entry")
+	eventEntryDiscarded        = declareRace("log: a later leader discards an unanswered entry")
+	eventDeposedLeaderRan      = declareRace("log: a deposed leader keeps running")
+	eventLogReplayed           = declareRace("log: a restarted replica lacks entries")
+	eventSnapshotInstalled     = declareRace("log: a replica installs a snapshot")
+	eventMerged                = declareRace("commit: merged with a concurrent commit")
+	eventRebased               = declareRace("commit: rebased onto a concurrent commit")
+	eventPatchesCombined       = declareRace("commit: several patches in one version")
+	eventMergeConflict         = declareRace("commit: the combiner refuses a conflict")
+	eventTruncationMerged      = declareRace("commit: the combiner applies a truncation")
+	eventDeepTree              = declareRace("commit: a tree of height 3 or more")
+	eventUnknownCommitted      = declareRace("commit: unknown outcome resolves to committed")
+	eventUnknownRefused        = declareRace("commit: unknown outcome resolves to refused")
+	eventDuplicateAfterCommit  = declareRace("commit: logged again after it committed")
+	eventDuplicateAfterRefusal = declareRace("commit: logged again after it was refused")
+	eventCommitAfterExpiry     = declareRace("commit: refused because the lease expired")
+	eventLongTransaction       = declareRace("commit: succeeds after more than 4 hours")
+	eventLeaseExpired          = declareRace("lease: expires")
+	eventPinnedRead            = declareRace("lease: a version is read 4 hours after its retention")
+	eventReaderLostVersion     = declareRace("lease: a reader's version is collected after an expiry")
+	eventIncrementalCycle      = declareRace("mark: incremental cycle")
+	eventFullPass              = declareRace("mark: full pass after the first release")
+	eventLongMark              = declareRace("mark: lasts more than 2 hours")
+	eventCommitDuringMark      = declareRace("mark: concurrent commit")
+	eventPurgeDuringMark       = declareRace("mark: concurrent purge")
+	eventElectionDuringMark    = declareRace("mark: concurrent leader change")
+	eventFamilySkipped         = declareRace("mark: a family is skipped")
+	eventLateScanRefused       = declareRace("mark: a scan of a finished shard is refused")
+	eventBlockFreed            = declareRace("sweep: frees a block")
+	eventLateSweep             = declareRace("sweep: frees a block after missed cycles")
+	eventMissingRowSwept       = declareRace("sweep: deletes a row that awaits repair")
+	eventSweepUndone           = declareRace("sweep: a restart lowers the swept cycle")
+	eventDeadPutRefused        = declareRace("store: refuses a put of a dead block")
+	eventStalePutRefused       = declareRace("store: refuses a put with a stale route")
+	eventFullPutRefused        = declareRace("store: refuses a put for lack of space")
+	eventCompaction            = declareRace("store: compacts a segment")
+	eventCorruptionDetected    = declareRace("store: detects corruption")
+	eventBlockRepaired         = declareRace("repair: fills a missing row")
+	eventReplicaDropped        = declareRace("repair: a replica with rows is dropped or lost")
+	eventDoubleDamage          = declareRace("repair: two damage faults overlap")
+)
+
+func declareRace(name string) string {
+	races = append(races, name)
+	return name
+}
+
+// listEvents returns the name of every fault, operation and race.
+func listEvents() []string {
+	var names []string
+	for _, kind := range faults {
+		names = append(names, faultPrefix+kind.name)
+	}
+	for _, kind := range slices.Concat(operations, contendedOperations) {
+		names = append(names, operationPrefix+kind.name)
+	}
+	return append(names, races...)
+}

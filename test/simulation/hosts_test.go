@@ -1,0 +1,171 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/catalogserver"
+	"github.com/timbrel-animation/cowstore/internal/leasetoken"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/store"
+	"github.com/timbrel-animation/cowstore/internal/store/storetest"
+	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
+)
+
+const (
+	catalogTimeout = 30 * time.Second
+	tokenKey       = "simulation"
+)
+
+var catalogAddresses = []string{"catalog-0", "catalog-1", "catalog-2"}
+
+// host is a machine, which runs one process at a time.
+type host struct {
+	*simulation
+	name    string
+	disks   []*disk
+	process *virtual.Process
+	// boot starts the program in process.
+	boot func()
+	// isReserved means that a fault controls the host.
+	isReserved bool
+}
+
+func (h *host) startProcess() {
+	h.logf("start %s", h.name)
+	h.process = h.StartProcess(h.name)
+	h.boot()
+	h.log.scheduleElection()
+}
+
+// cutPower kills the process, and loses or tears its unsynced writes.
+func (h *host) cutPower() {
+	h.logf("crash %s", h.name)
+	for index, crashed := range h.disks {
+		crashed.trap = nil
+		h.disks[index] = newDisk(crashed.Crash(h.Random))
+	}
+	h.process.Kill()
+	h.log.scheduleElection()
+}
+
+func (h *host) setPaused(isPaused bool) {
+	h.logf("set %s paused=%t", h.name, isPaused)
+	h.process.SetPaused(isPaused)
+	h.log.scheduleElection()
+}
+
+func (s *simulation) connectProcess(process *virtual.Process, role rpc.Role) (rpc.Caller, *catalogclient.Client) {
+	caller := s.network.NewCaller(process, rpc.Peer{Name: process.Name, Role: role})
+	return caller, catalogclient.New(process, caller, catalogAddresses, catalogTimeout)
+}
+
+func (s *simulation) addCatalog(index int) {
+	added := &host{simulation: s, name: catalogAddresses[index], disks: []*disk{newDisk(storetest.NewDisk())}}
+	added.boot = func() {
+		process, machine := added.process, openMachine(added.disks[0])
+		process.AfterExit = func() { _ = machine.Close() }
+		caller, _ := s.connectProcess(process, rpc.RoleServer)
+		server := catalogserver.New(catalogserver.Options{
+			Scheduler: process, Logger: s.newLogger(process), Machine: machine, Log: s.log.startReplica(index, process, machine),
+			Identity: rpc.Peer{Name: added.name, Role: rpc.RoleServer}, Caller: caller, TokenKey: leasetoken.Key(tokenKey),
+			Catalog:      catalogclient.New(process, caller, []string{added.name}, catalogTimeout),
+			PollInterval: s.pollInterval, MaxShardVersions: s.maxShardVersions, ReplicasPerStore: s.replicasPerStore,
+		})
+		s.startServer(process, server.RegisterHandlers, server.Run)
+	}
+	s.catalogs = append(s.catalogs, added)
+	added.startProcess()
+}
+
+// openMachine opens a catalog state. On an empty disk it applies the first log entry, which holds the settings.
+func openMachine(fileSystem vfs.FS) *state.Machine {
+	machine := mustSucceed(state.Open(state.Options{FS: fileSystem, Directory: "/state", CacheSize: 8 << 20}))
+	catalogserver.RegisterCommands(machine)
+	if index, _ := machine.GetApplied(); index == 0 {
+		panicOnError(catalog.Initialize(context.Background(), state.NewDatabase(machine, state.NewLocalLog(machine)), getSettings()))
+	}
+	return machine
+}
+
+func (s *simulation) startServer(process *virtual.Process, registerHandlers func(*rpc.Mux), run func(context.Context)) {
+	var mux rpc.Mux
+	registerHandlers(&mux)
+	s.network.Listen(process, &mux)
+	process.Go(func() { run(context.Background()) })
+}
+
+type blockServer struct {
+	host
+	rack string
+	// stores and views are parallel to disks.
+	stores []*store.Store
+	views  []*storeView
+	// isRetiring means that the server is being drained, or has been removed.
+	isRetiring bool
+}
+
+func (s *simulation) addBlockServer() {
+	index := len(s.blockServers)
+	added := &blockServer{host: host{simulation: s, name: fmt.Sprintf("server-%d", index)}, rack: fmt.Sprintf("rack-%d", index%s.rackCount)}
+	for range pickRandom(s.Random, 1, 1, 1, 2) {
+		added.disks = append(added.disks, newDisk(storetest.NewDisk()))
+		added.views = append(added.views, s.oracle.storage.addView(added.name))
+	}
+	added.boot = added.startServices
+	s.blockServers = append(s.blockServers, added)
+	added.startProcess()
+}
+
+func (b *blockServer) startServices() {
+	process, logger := b.process, b.newLogger(b.process)
+	var stores []*store.Store
+	for _, mounted := range b.disks {
+		stores = append(stores, mustSucceed(store.Open(store.Options{
+			FS: mounted, Directory: storeDirectory, ClusterID: "simulation", Capacity: b.storeCapacity, Random: process, Logger: logger,
+		})))
+	}
+	b.stores = stores
+	process.AfterExit = func() {
+		for _, opened := range stores {
+			b.countEventIf(opened.Statistics().CompactedBytes > 0, eventCompaction)
+			b.countEventIf(opened.Statistics().CorruptBlocks > 0, eventCorruptionDetected)
+			_ = opened.Close()
+		}
+	}
+	caller, catalogClient := b.connectProcess(process, rpc.RoleServer)
+	server := blockserver.New(blockserver.Options{
+		Scheduler: process, Logger: logger, Caller: caller, Catalog: catalogClient, TokenKey: leasetoken.Key(tokenKey),
+		Stores: stores, Name: b.name, Address: b.name, Rack: b.rack, SpoolFS: b.disks[0], SpoolDirectory: spoolDirectory,
+		MaxBufferedKeys: b.maxBufferedKeys, MaxChunkSize: 8 * b.maxBufferedKeys,
+	})
+	b.startServer(process, server.RegisterHandlers, server.Run)
+	b.watchStores(server)
+}
+
+// watchStores shows the stores to the oracle now, and after every step that may have changed a row.
+func (b *blockServer) watchStores(server *blockserver.Server) {
+	b.inspectStores()
+	var previousCount int64
+	b.process.AfterStep = func() {
+		repairs := server.Repair.Statistics()
+		changeCount := repairs.Syncs + repairs.DroppedReplicas + int64(server.Collector.Statistics().SweptReplicaCount)
+		for _, opened := range b.stores {
+			statistics := opened.Statistics()
+			changeCount += statistics.PutBlocks + statistics.CorruptBlocks + statistics.SweptBlocks
+		}
+		if changeCount != previousCount {
+			previousCount = changeCount
+			b.inspectStores()
+		}
+	}
+}
+
+func (b *blockServer) inspectStores() { b.oracle.storage.inspectStores(b.views, b.stores) }

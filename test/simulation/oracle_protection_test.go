@@ -1,0 +1,217 @@
+package simulation
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/frontier"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/tree"
+)
+
+// protectionRefreshInterval is the precision with which the oracle knows when a protection ended.
+const protectionRefreshInterval = 5 * time.Minute
+
+// protectionOracle knows which blocks are protected, from its own copy of every uploaded block and reference counts. It
+// checks that leases and versions last as long as promised, in true time and not in epochs.
+type protectionOracle struct {
+	*oracle
+	blocks map[block.Key]*blockRecord
+	// pendingBlocks were uploaded by transactions that are not known to be closed.
+	pendingBlocks []*blockRecord
+	// versions includes the purged ones.
+	versions         map[uint64]*versionRecord
+	unpurgedVersions []*versionRecord
+	leases           map[block.LeaseID]*leaseRecord
+	leaseCount       block.LeaseID
+	// expiryTimes holds, for each user, when the expiry of a lease was last noticed.
+	expiryTimes  map[string]time.Duration
+	refreshIndex uint64
+}
+
+type blockRecord struct {
+	key  block.Key
+	data []byte
+	// stores have acknowledged a put.
+	stores []uint64
+	// referenceCount counts the unpurged versions that reach the block.
+	referenceCount int
+	// retainUntil is grace_period after the block was last seen protected.
+	retainUntil time.Duration
+}
+
+type versionRecord struct {
+	id      uint64
+	content fileContent
+	blocks  []*blockRecord
+	// retainUntil is retention after the version was last seen current.
+	retainUntil time.Duration
+	// seenIndex is the last log index at which the version was seen unpurged.
+	seenIndex uint64
+	pins      []*pinRecord
+}
+
+type leaseRecord struct {
+	user        string
+	sequence    uint64
+	renewalTime time.Duration
+}
+
+// pinRecord is a reader or a base that a client has open.
+type pinRecord struct {
+	user string
+	// startTime is when the call that returned the version began.
+	startTime time.Duration
+}
+
+func newProtectionOracle(parent *oracle) *protectionOracle {
+	return &protectionOracle{
+		oracle: parent, blocks: map[block.Key]*blockRecord{}, versions: map[uint64]*versionRecord{},
+		leases: map[block.LeaseID]*leaseRecord{}, expiryTimes: map[string]time.Duration{},
+	}
+}
+
+func (p *protectionOracle) recordPut(request *protocol.PutBlocksRequest, payload []byte) {
+	for _, header := range request.Blocks {
+		pointer := block.ReadPointer(header.Pointer)
+		key, data := block.Key{Family: block.FamilyID(header.Family), ID: pointer.ID}, payload[:pointer.Length]
+		payload = payload[pointer.Length:]
+		record := p.blocks[key]
+		if record == nil {
+			record = &blockRecord{key: key, data: data}
+			p.blocks[key], p.pendingBlocks = record, append(p.pendingBlocks, record)
+		}
+		if !bytes.Equal(record.data, data) {
+			p.Failf("R1: block %s was stored with two contents", key)
+		}
+		record.stores = append(removeElement(record.stores, request.Store), request.Store)
+	}
+}
+
+func (p *protectionOracle) openLease(user string) {
+	p.leaseCount++
+	p.leases[p.leaseCount] = &leaseRecord{user: user, renewalTime: p.Now()}
+}
+
+func (p *protectionOracle) renewLease(request *protocol.RenewLeaseRequest) {
+	lease, current := p.leases[block.LeaseID(request.Lease)], getSettings()
+	isRecent := request.ObservedEpoch+current.CountEpochs(current.LeaseTTL) >= readReference(p.reference, catalog.GetEpoch)
+	if lease != nil && request.Sequence > lease.sequence && isRecent && !hasEnded(readReference(p.reference, catalog.GetFrontier), block.LeaseID(request.Lease)) {
+		lease.sequence, lease.renewalTime = request.Sequence, p.Now()
+	}
+}
+
+// hasEnded relies on no run using all transaction IDs of a lease.
+func hasEnded(closed frontier.Set, lease block.LeaseID) bool {
+	_, end := lease.Transactions()
+	return closed.Contains(end - 1)
+}
+
+// hasLostLease reports whether the pin may have been without a live lease. A client can be unaware of an expiry for up
+// to lease_ttl.
+func (p *protectionOracle) hasLostLease(pin *pinRecord) bool {
+	expiryTime, hasExpired := p.expiryTimes[pin.user]
+	return hasExpired && expiryTime >= pin.startTime-getSettings().LeaseTTL
+}
+
+// refresh brings the protected set up to the last committed entry.
+func (p *protectionOracle) refresh() {
+	index, _ := p.reference.machine.GetApplied()
+	if index == p.refreshIndex {
+		return
+	}
+	p.refreshIndex = index
+	closed := readReference(p.reference, catalog.GetFrontier)
+	p.refreshLeases(closed)
+	p.pendingBlocks = slices.DeleteFunc(p.pendingBlocks, func(record *blockRecord) bool { return closed.Contains(record.key.Transaction) })
+	p.extendProtection(p.pendingBlocks)
+	p.namespace.extendRetention()
+	for _, root := range readReference(p.reference, listUnpurgedVersions) {
+		version := p.loadVersion(root.Version, root.Root)
+		version.seenIndex = index
+		p.extendProtection(version.blocks)
+	}
+	p.unpurgedVersions = slices.DeleteFunc(p.unpurgedVersions, func(version *versionRecord) bool {
+		if version.seenIndex != index {
+			p.recordPurge(version)
+		}
+		return version.seenIndex != index
+	})
+}
+
+func (p *protectionOracle) extendProtection(records []*blockRecord) {
+	retainUntil := p.Now() + getSettings().GracePeriod
+	for _, record := range records {
+		record.retainUntil = retainUntil
+	}
+}
+
+func (p *protectionOracle) refreshLeases(closed frontier.Set) {
+	for _, id := range slices.Sorted(maps.Keys(p.leases)) {
+		if lease := p.leases[id]; hasEnded(closed, id) {
+			if age := p.Now() - lease.renewalTime; age < getSettings().LeaseTTL {
+				p.Failf("promise 3: lease %d expired %s after its renewal, before lease_ttl", id, age)
+			}
+			delete(p.leases, id)
+			p.expiryTimes[lease.user] = p.Now()
+			p.countEvent(eventLeaseExpired)
+		}
+	}
+}
+
+func (p *protectionOracle) recordPurge(version *versionRecord) {
+	if p.Now() < version.retainUntil {
+		p.Failf("promise 4: version %d was purged before its retention ends at time=%s", version.id, version.retainUntil)
+	}
+	for _, pin := range version.pins {
+		if !p.hasLostLease(pin) {
+			p.Failf("R4: version %d was purged while %s had it open under a live lease", version.id, pin.user)
+		}
+	}
+	for _, record := range version.blocks {
+		record.referenceCount--
+	}
+	p.countEventIf(p.isMarking && p.Now()-p.markStartTime > protectionRefreshInterval, eventPurgeDuringMark)
+}
+
+// loadVersion returns the record of an unpurged version. The first call walks its tree and checks its durability.
+func (p *protectionOracle) loadVersion(id uint64, root *protocol.Root) *versionRecord {
+	if known := p.versions[id]; known != nil {
+		return known
+	}
+	version := &versionRecord{id: id, content: fileContent{size: int64(root.Size), blocks: map[int64]string{}}}
+	p.versions[id], p.unpurgedVersions = version, append(p.unpurgedVersions, version)
+	p.walkTree(version, root, mustSucceed(block.DecodePointer(root.Pointer)), root.Height, 0)
+	p.extendProtection(version.blocks)
+	p.countEventIf(root.Height >= 3, eventDeepTree)
+	return version
+}
+
+// walkTree adds a subtree to version. index is the subtree's position among those of its level.
+func (p *protectionOracle) walkTree(version *versionRecord, root *protocol.Root, pointer block.Pointer, level uint32, index int64) {
+	if pointer.IsHole() {
+		return
+	}
+	key := block.Key{Family: block.FamilyID(root.Family), ID: pointer.ID}
+	record := p.blocks[key]
+	if record == nil || len(record.stores) < block.ReplicaCount {
+		p.Failf("R2, R5: version %d references block %s, which three stores have not acknowledged", version.id, key)
+		return
+	}
+	version.blocks = append(version.blocks, record)
+	if record.referenceCount++; record.referenceCount == 1 {
+		p.storage.checkDurability(key)
+	}
+	if level == 0 {
+		version.content.setBlock(index, record.data)
+		return
+	}
+	node := mustSucceed(tree.DecodeNode(record.data))
+	for slot := range node.Len() {
+		p.walkTree(version, root, node.Pointer(slot), level-1, index*int64(root.Fanout)+int64(slot))
+	}
+}

@@ -1,0 +1,208 @@
+package simulation
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/frontier"
+	"github.com/timbrel-animation/cowstore/internal/store"
+)
+
+// storageOracle follows the index rows of every store, and checks each row that appears or disappears.
+type storageOracle struct {
+	*oracle
+	views []*storeView
+	// freedCycles holds the lowest cycle whose sweep freed each block on any store.
+	freedCycles map[block.Key]uint64
+	// damageCount counts the faults that have destroyed data on one server and have not been repaired.
+	damageCount int
+}
+
+// storeView is the last known content of one disk. It outlives the processes that open the disk.
+type storeView struct {
+	server   string
+	replicas map[block.PartitionID]*replicaView
+}
+
+type replicaView struct {
+	summary replicaSummary
+	// rows is false for a missing row.
+	rows map[block.Key]bool
+	// freedCycles holds the cycle in which this replica freed each block.
+	freedCycles map[block.Key]uint64
+}
+
+// replicaSummary changes whenever the rows do.
+type replicaSummary struct {
+	incarnation, cycle       uint64
+	blockCount, missingCount int64
+}
+
+func (s *storageOracle) addView(server string) *storeView {
+	view := &storeView{server: server, replicas: map[block.PartitionID]*replicaView{}}
+	s.views = append(s.views, view)
+	return view
+}
+
+// inspectStores updates the views of one server's stores, and checks the blocks of which it has lost a copy.
+func (s *storageOracle) inspectStores(views []*storeView, stores []*store.Store) {
+	var lostKeys []block.Key
+	for index, view := range views {
+		if stores[index].Err() != nil {
+			continue
+		}
+		previous := view.replicas
+		view.replicas = make(map[block.PartitionID]*replicaView, len(previous))
+		for _, replica := range stores[index].ListReplicas() {
+			view.replicas[replica.Partition] = s.inspectReplica(view.server, stores[index], replica, previous[replica.Partition])
+		}
+		for partition, old := range previous {
+			if view.replicas[partition] == old {
+				continue
+			}
+			s.countEventIf(view.replicas[partition] == nil && len(old.rows) > 0, eventReplicaDropped)
+			for key, wasPresent := range old.rows {
+				if wasPresent && !view.holdsBlock(key) {
+					lostKeys = append(lostKeys, key)
+				}
+			}
+		}
+	}
+	slices.SortFunc(lostKeys, block.Key.Compare)
+	for _, key := range lostKeys {
+		s.protection.refresh()
+		if record := s.protection.blocks[key]; record != nil && record.referenceCount > 0 {
+			s.checkDurability(key)
+		}
+	}
+}
+
+// inspectReplica returns old, which may be nil, if the replica has not changed.
+func (s *storageOracle) inspectReplica(server string, source *store.Store, replica store.Replica, old *replicaView) *replicaView {
+	summary := replicaSummary{replica.Incarnation, replica.SweepState.Cycle, replica.BlockCount, replica.MissingCount}
+	if old == nil {
+		old = &replicaView{freedCycles: map[block.Key]uint64{}}
+	} else if old.summary == summary {
+		return old
+	}
+	current := &replicaView{summary: summary, rows: make(map[block.Key]bool, len(old.rows)), freedCycles: old.freedCycles}
+	if summary.cycle < old.summary.cycle {
+		// A crash, an old disk or a rebuilt index has undone sweeps together with their tombstone.
+		maps.DeleteFunc(current.freedCycles, func(_ block.Key, cycle uint64) bool { return cycle > summary.cycle })
+		s.countEvent(eventSweepUndone)
+	}
+	for _, row := range mustSucceed(source.ListRows(replica.Partition, store.AllRows, block.Key{}, math.MaxInt)).Rows {
+		current.rows[row.Key] = !row.IsMissing
+		s.checkNotSwept(server, row.Key, replica.SweepState, current)
+		wasPresent, hadRow := old.rows[row.Key]
+		s.countEventIf(hadRow && !wasPresent && !row.IsMissing, eventBlockRepaired)
+	}
+	// Rows that a restart loses without a sweep are damage, which checkDurability judges.
+	if summary.incarnation == old.summary.incarnation || summary.cycle > old.summary.cycle && s.damageCount == 0 {
+		for key, wasPresent := range old.rows {
+			if _, hasRow := current.rows[key]; !hasRow {
+				s.recordFree(server, key, current)
+				s.countEventIf(!wasPresent, eventMissingRowSwept)
+				s.countEventIf(summary.cycle > old.summary.cycle+1, eventLateSweep)
+			}
+		}
+	}
+	return current
+}
+
+func (s *storageOracle) recordFree(server string, key block.Key, replica *replicaView) {
+	s.protection.refresh()
+	cycle := replica.summary.cycle
+	if record := s.protection.blocks[key]; record != nil && (record.referenceCount > 0 || s.Now() < record.retainUntil) {
+		s.Failf("promises 3 and 4: %s freed block %s in cycle=%d, with reference_count=%d and a grace period until time=%s",
+			server, key, cycle, record.referenceCount, record.retainUntil)
+	}
+	replica.freedCycles[key] = cycle
+	s.freedCycles[key] = min(cycle, cmp.Or(s.freedCycles[key], cycle))
+	s.countEvent(eventBlockFreed)
+}
+
+// checkNotSwept checks a row against the sweeps of its own replica, and of all others up to the same cycle.
+func (s *storageOracle) checkNotSwept(server string, key block.Key, sweepState frontier.SweepState, replica *replicaView) {
+	cycle, wasFreed := s.freedCycles[key]
+	if !wasFreed {
+		return
+	}
+	_, wasFreedHere := replica.freedCycles[key]
+	_, isSkipped := sweepState.Skipped[key.Family]
+	if wasFreedHere || cycle <= sweepState.Cycle && !isSkipped {
+		s.Failf("R11: %s has a row at swept_cycle=%d for block %s, which cycle=%d freed", server, sweepState.Cycle, key, cycle)
+	}
+}
+
+func (v *storeView) holdsBlock(key block.Key) bool {
+	replica := v.replicas[key.Partition]
+	return replica != nil && replica.rows[key]
+}
+
+// listHolders returns the distinct servers, up or down, that have a copy of a block.
+func (s *storageOracle) listHolders(key block.Key) []string {
+	var servers []string
+	for _, view := range s.views {
+		if view.holdsBlock(key) {
+			servers = append(servers, view.server)
+		}
+	}
+	return slices.Compact(servers)
+}
+
+// checkDurability requires that only injected damage has reduced the copies of a reachable block.
+func (s *storageOracle) checkDurability(key block.Key) {
+	if holders := s.listHolders(key); len(holders) < block.ReplicaCount-s.damageCount {
+		s.Failf("promise 1: reachable block %s is only on %v, with damage_count=%d", key, holders, s.damageCount)
+	}
+}
+
+// isFullyReplicated reports whether every block that is committed, or may still be, has three copies.
+func (s *storageOracle) isFullyReplicated() bool {
+	s.protection.refresh()
+	lacksCopy := func(record *blockRecord) bool {
+		return len(record.stores) >= block.ReplicaCount && len(s.listHolders(record.key)) < block.ReplicaCount
+	}
+	for _, record := range s.protection.blocks {
+		if record.referenceCount > 0 && lacksCopy(record) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(s.protection.pendingBlocks, lacksCopy)
+}
+
+// compareWithNamespace returns an error unless the stores hold exactly three copies of each block of the current
+// versions, and no other row.
+func (s *storageOracle) compareWithNamespace() error {
+	reachable := map[block.Key]bool{}
+	for _, file := range s.namespace.getCurrent() {
+		for _, record := range s.protection.versions[file.version].blocks {
+			reachable[record.key] = true
+		}
+	}
+	rowCount := 0
+	for _, view := range s.views {
+		for _, replica := range view.replicas {
+			rowCount += len(replica.rows)
+			for key := range replica.rows {
+				if !reachable[key] {
+					return fmt.Errorf("%s has a row for unreachable block %s at swept_cycle=%d", view.server, key, replica.summary.cycle)
+				}
+			}
+		}
+	}
+	for key := range reachable {
+		if holders := s.listHolders(key); len(holders) != block.ReplicaCount {
+			return fmt.Errorf("reachable block %s is on %v", key, holders)
+		}
+	}
+	if rowCount != block.ReplicaCount*len(reachable) {
+		return fmt.Errorf("the stores have %d rows for %d reachable blocks", rowCount, len(reachable))
+	}
+	return nil
+}

@@ -1,0 +1,167 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/gc/coordinator"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
+)
+
+// The IDs of the log entries that the oracle decodes. They are part of the stored format.
+const (
+	commandOpenLease     = 10
+	commandRenewLease    = 11
+	commandReleaseLease  = 12
+	commandCommit        = 20
+	commandCommitPatches = 21
+	commandFinishClone   = 32
+	commandBeginCycle    = 64
+	commandRecordShard   = 66
+)
+
+// oracle checks the promises. It sees each committed log entry, each executed request and each change of a store's
+// rows. None of its verdicts uses the collector's code or tables.
+type oracle struct {
+	*recorder
+	reference  *reference
+	protection *protectionOracle
+	storage    *storageOracle
+	namespace  *namespaceOracle
+
+	// isMarking and markStartTime serve only to count races.
+	isMarking     bool
+	markStartTime time.Duration
+}
+
+func newOracle(recorder *recorder) *oracle {
+	o := &oracle{recorder: recorder, reference: newReference()}
+	o.protection = newProtectionOracle(o)
+	o.storage = &storageOracle{oracle: o, freedCycles: map[block.Key]uint64{}}
+	o.namespace = &namespaceOracle{
+		oracle: o, history: []namespace{{}}, intents: map[uint64]*intent{}, clones: map[string]*intent{}, trash: map[string]namespace{},
+	}
+	return o
+}
+
+func (o *oracle) applyEntry(index uint64, command []byte) {
+	applyBatch(o.reference.machine, index, [][]byte{command})
+	switch body := command[1:]; command[0] {
+	case commandOpenLease:
+		o.protection.openLease(decodeMessage[catalogpb.Caller](body).User)
+	case commandRenewLease:
+		o.protection.renewLease(decodeMessage[catalogpb.RenewLease](body).Request)
+	case commandReleaseLease:
+		delete(o.protection.leases, block.LeaseID(decodeMessage[catalogpb.ReleaseLease](body).Lease))
+	case commandCommit:
+		commit := decodeMessage[catalogpb.Commit](body)
+		attempt := commit.Request.Attempt
+		o.namespace.checkEntry(loggedAttempt{commit.Caller.User, attempt, o.namespace.intents[attempt.Transaction]})
+	case commandCommitPatches:
+		var attempts []loggedAttempt
+		for _, patch := range decodeMessage[catalogpb.CommitPatches](body).Patches {
+			attempts = append(attempts, loggedAttempt{patch.User, patch.Attempt, o.namespace.intents[patch.Attempt.Transaction]})
+		}
+		o.namespace.checkEntry(attempts...)
+	case commandFinishClone:
+		clone := decodeMessage[catalogpb.FinishDirectoryClone](body)
+		o.namespace.checkEntry(loggedAttempt{clone.Caller.User, clone.Request.Attempt, o.namespace.clones[clone.Request.Path]})
+	case commandBeginCycle, commandRecordShard:
+		o.observeMarking()
+	}
+}
+
+func (o *oracle) observeMarking() {
+	status := readReference(o.reference, o.reference.collector.GetStatus)
+	index := slices.IndexFunc(status.PendingCycles, (*protocol.PendingCycle).GetMarking)
+	switch {
+	case index >= 0 && !o.isMarking:
+		o.markStartTime = o.Now()
+		o.countEventIf(!status.PendingCycles[index].Full, eventIncrementalCycle)
+		o.countEventIf(status.PendingCycles[index].Full && status.ReleasedCycle > 0, eventFullPass)
+	case index < 0 && o.isMarking:
+		o.countEventIf(o.Now()-o.markStartTime > 2*time.Hour, eventLongMark)
+		o.countEventIf(status.SkippedFamilyCount > 0, eventFamilySkipped)
+	}
+	o.isMarking = index >= 0
+}
+
+func (o *oracle) observeExchange(exchange virtual.Exchange) {
+	switch method := exchange.Method; {
+	case method == protocol.PutBlocks.Descriptor && exchange.Err == nil:
+		o.protection.recordPut(decodeMessage[protocol.PutBlocksRequest](exchange.Body), exchange.Payload)
+	case method == protocol.PutBlocks.Descriptor:
+		o.countEventIf(errors.Is(exchange.Err, errcode.Aborted), eventDeadPutRefused)
+		o.countEventIf(errors.Is(exchange.Err, errcode.StaleRoute), eventStalePutRefused)
+		o.countEventIf(errors.Is(exchange.Err, errcode.NoSpace), eventFullPutRefused)
+	case method == protocol.ScanShard.Descriptor:
+		o.countEventIf(errors.Is(exchange.Err, errcode.Conflict), eventLateScanRefused)
+	case method == protocol.Merge.Descriptor && exchange.Err == nil:
+		request, result := decodeMessage[protocol.MergeRequest](exchange.Body), decodeMessage[protocol.CommitResult](exchange.ResponseBody)
+		o.countEventIf(errors.Is(result.Refusal.Decode(), errcode.Conflict), eventMergeConflict)
+		isTruncation := int64(request.MinimumSize) < o.protection.versions[request.BaseVersion].content.size
+		o.countEventIf(result.Refusal == nil && isTruncation, eventTruncationMerged)
+	}
+}
+
+// reference is a catalog replica that applies each entry alone, at the instant at which it commits, and never fails.
+type reference struct {
+	machine   *state.Machine
+	database  *state.Database
+	service   *catalog.Service
+	collector *coordinator.Service
+}
+
+func newReference() *reference {
+	machine := openMachine(vfs.NewMem())
+	database := state.NewDatabase(machine, state.NewLocalLog(machine))
+	return &reference{
+		machine: machine, database: database,
+		service:   catalog.NewService(catalog.Options{Database: database}),
+		collector: coordinator.NewService(coordinator.Options{Database: database}),
+	}
+}
+
+func readReference[T any](source *reference, read func(state.Reader) T) (result T) {
+	panicOnError(source.database.ReadLocal(func(reader state.Reader) error {
+		result = read(reader)
+		return nil
+	}))
+	return result
+}
+
+// listFiles returns the files at or below directory.
+func (r *reference) listFiles(directory string) []*protocol.FileInfo {
+	ctx := rpc.WithPeer(context.Background(), rpc.Peer{Name: "oracle", Role: rpc.RoleAdmin})
+	var files []*protocol.FileInfo
+	request := &protocol.ListRequest{Path: directory}
+	for hasMore := true; hasMore; hasMore = len(request.PageToken) > 0 {
+		page := mustSucceed(r.service.ListDirectory(ctx, request))
+		for _, entry := range page.Files {
+			if entry.Type == protocol.FileType_FILE_TYPE_DIRECTORY {
+				files = append(files, r.listFiles(entry.Path)...)
+			} else {
+				files = append(files, entry)
+			}
+		}
+		request.PageToken = page.NextPageToken
+	}
+	return files
+}
+
+// listUnpurgedVersions returns the roots of the versions that protect their blocks.
+func listUnpurgedVersions(reader state.Reader) []catalog.VersionRoot {
+	versions := slices.Collect(catalog.ScanVersions(reader, catalog.VersionKey{}))
+	return slices.DeleteFunc(versions, func(version catalog.VersionRoot) bool { return version.PurgedRevision != 0 })
+}

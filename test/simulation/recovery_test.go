@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+const (
+	// settlingTime is how long after the last fault requests may still fail.
+	settlingTime = 30 * time.Minute
+	// A store may use 1/slackDivisor of its capacity beyond its blocks and their overhead.
+	slackDivisor = 60
+	// blockOverhead covers a record header and an index row.
+	blockOverhead = 256
+)
+
+// checkRecovery runs after the last fault. The clients stay connected, so an idle lease must hold back no garbage.
+func (s *simulation) checkRecovery() {
+	s.control.Sleep(settlingTime)
+	for _, workstation := range s.clients {
+		if workstation.operationCount > 0 {
+			s.Failf("%d operations of %s have not returned %s after the last fault", workstation.operationCount, workstation.name, settlingTime)
+		}
+		workstation.requireSuccess("commit", newCommitOperation((*commit).createFile))
+	}
+	for err := s.findDivergence(); err != nil; err = s.findDivergence() {
+		if s.Now() >= s.faultDeadline+reclamationDeadline {
+			s.Failf("promise 4: %s after the last fault, %w", reclamationDeadline, err)
+		}
+		s.control.Sleep(min(20*time.Minute, s.faultDeadline+reclamationDeadline-s.Now()))
+	}
+	s.convergenceTime = s.Now() - s.faultDeadline
+	reader := s.addClient()
+	for _, path := range slices.Sorted(maps.Keys(s.oracle.namespace.getCurrent())) {
+		reader.requireSuccess("read "+path, func(o *operation) error { return o.readFile(path, 0) })
+	}
+	for _, replica := range s.log.replicas {
+		replica.catchUp()
+	}
+}
+
+func (c *client) requireSuccess(description string, run func(*operation) error) {
+	finished := sched.NewSignal()
+	c.startOperation(func(started *operation) {
+		if err := run(started); err != nil {
+			c.Failf("%s cannot %s after the last fault: %w", c.name, description, err)
+		}
+		c.control.Notify(finished)
+	})
+	if !c.control.Wait(context.Background(), finished, settlingTime) {
+		c.Failf("%s did not %s within %s", c.name, description, settlingTime)
+	}
+}
+
+// findDivergence returns nil if the cluster is healthy, and stores and allocates only what its current files need.
+func (s *simulation) findDivergence() error {
+	if err := s.oracle.storage.compareWithNamespace(); err != nil {
+		return err
+	}
+	if count := s.oracle.storage.damageCount; count > 0 {
+		return fmt.Errorf("damage_count=%d is not repaired", count)
+	}
+	for _, server := range s.blockServers {
+		for _, opened := range server.stores {
+			if usage := opened.Usage(); usage.AllocatedBytes > usage.LiveBytes*105/100+usage.BlockCount*blockOverhead+s.storeCapacity/slackDivisor {
+				return fmt.Errorf("a store of %s has usage %+v", server.name, usage)
+			}
+		}
+	}
+	status, err := catalogclient.Call(context.Background(), s.operator, protocol.GetStatus, &protocol.Empty{})
+	if err == nil && !status.Healthy {
+		return fmt.Errorf("the status is not healthy: %v", status)
+	}
+	return err
+}

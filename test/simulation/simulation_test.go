@@ -1,0 +1,176 @@
+package simulation
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/settings"
+	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
+)
+
+const (
+	catalogCount = 3
+	clientCount  = 4
+	blockSize    = block.MinSize
+	// reclamationDeadline is promise 4.
+	reclamationDeadline = 24 * time.Hour
+)
+
+// simulation is the run of one seed.
+type simulation struct {
+	*recorder
+	network *virtual.Network
+	// control runs the fault injector and the operator. No fault affects it.
+	control  *virtual.Process
+	operator *catalogclient.Client
+	log      *replicatedLog
+	oracle   *oracle
+
+	catalogs     []*host
+	blockServers []*blockServer
+	clients      []*client
+	triggers     []*trigger
+
+	// These options vary between seeds.
+	pollInterval                      time.Duration
+	maxShardVersions, maxBufferedKeys int
+	rackCount, replicasPerStore       int
+	// A small storeCapacity causes frequent compaction and rebalancing.
+	storeCapacity int64
+	// faultDeadline is the time at which the faults and the workload end.
+	faultDeadline time.Duration
+}
+
+// getSettings returns the default settings with the smallest block size.
+func getSettings() settings.Settings {
+	result := settings.Default()
+	result.BlockSize = blockSize
+	return result
+}
+
+// runSeed runs one simulation. logOutput may be nil.
+func runSeed(seed uint64, logOutput io.Writer) (*recorder, error) {
+	s := &simulation{recorder: newRecorder(seed, logOutput)}
+	s.pollInterval = s.DrawDuration(90*time.Second, 4*time.Minute)
+	s.maxShardVersions = pickRandom(s.Random, 3, 20, 1000)
+	s.maxBufferedKeys = pickRandom(s.Random, 16, 4096)
+	s.storeCapacity = pickRandom[int64](s.Random, 32<<20, 256<<20, 512<<20, 512<<20)
+	s.replicasPerStore = pickRandom(s.Random, 4, 4, 8)
+	s.rackCount = pickRandom(s.Random, 1, 3, 4)
+	s.faultDeadline = s.DrawDuration(10*time.Hour, 26*time.Hour)
+	s.network = virtual.NewNetwork(s.World, s.DrawDuration(time.Millisecond, 50*time.Millisecond), s.observeExchange)
+	s.control = s.StartProcess("control")
+	_, s.operator = s.connectProcess(s.control, rpc.RoleAdmin)
+	s.oracle = newOracle(s.recorder)
+	defer s.oracle.reference.machine.Close()
+	s.log = &replicatedLog{simulation: s}
+	return s.recorder, s.Run(s.control, s.runPhases)
+}
+
+func (s *simulation) runPhases() {
+	for index := range catalogCount {
+		s.addCatalog(index)
+	}
+	for range 4 + s.Random.IntN(3) {
+		s.addBlockServer()
+	}
+	for range clientCount {
+		s.addClient()
+	}
+	s.control.Go(func() {
+		for {
+			s.control.Sleep(protectionRefreshInterval)
+			s.oracle.protection.refresh()
+		}
+	})
+	sched.RunAll(context.Background(), s.control, s.runWorkload, s.injectFaults)
+	s.checkRecovery()
+}
+
+func (s *simulation) observeExchange(exchange virtual.Exchange) {
+	s.traceExchange(exchange)
+	s.oracle.observeExchange(exchange)
+	s.fireTriggers(exchange)
+}
+
+// sleepWithinFaultPhase makes process sleep for duration, but not past faultDeadline.
+func (s *simulation) sleepWithinFaultPhase(process *virtual.Process, duration time.Duration) {
+	process.Sleep(min(duration, s.faultDeadline-s.Now()))
+}
+
+// trigger waits for a request. Requests last milliseconds and a run lasts a day, so an action at a random time would
+// almost never race with one.
+type trigger struct {
+	method *rpc.Descriptor
+	fired  sched.Signal
+	packet virtual.Packet
+}
+
+// waitForRequest returns the next request of method that a server executes, or the zero Packet after timeout.
+func (s *simulation) waitForRequest(method *rpc.Descriptor, timeout time.Duration) virtual.Packet {
+	added := &trigger{method: method, fired: sched.NewSignal()}
+	s.triggers = append(s.triggers, added)
+	s.control.Wait(context.Background(), added.fired, max(min(timeout, s.faultDeadline-s.Now()), 0))
+	s.triggers = removeElement(s.triggers, added)
+	return added.packet
+}
+
+func (s *simulation) fireTriggers(exchange virtual.Exchange) {
+	for _, waiting := range s.triggers {
+		if waiting.method == exchange.Method && exchange.Err == nil {
+			waiting.packet = exchange.Packet
+			s.control.Notify(waiting.fired)
+		}
+	}
+}
+
+func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
+
+func removeElement[T comparable](elements []T, removed T) []T {
+	return slices.DeleteFunc(elements, func(element T) bool { return element == removed })
+}
+
+// action is a named fault or operation, with its relative frequency.
+type action[Function any] struct {
+	name   string
+	weight int
+	run    Function
+}
+
+func pickAction[Function any](random *rand.Rand, actions []action[Function]) action[Function] {
+	var picked action[Function]
+	totalWeight := 0
+	for _, candidate := range actions {
+		if totalWeight += candidate.weight; random.IntN(totalWeight) < candidate.weight {
+			picked = candidate
+		}
+	}
+	return picked
+}
+
+// panicOnError is for steps that no injected fault can fail. The World reports the panic as the seed's failure.
+func panicOnError(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+func mustSucceed[T any](value T, err error) T {
+	panicOnError(err)
+	return value
+}
+
+func decodeMessage[Message any](encoded []byte) *Message {
+	message := new(Message)
+	panicOnError(proto.Unmarshal(encoded, any(message).(proto.Message)))
+	return message
+}

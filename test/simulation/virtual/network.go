@@ -1,0 +1,192 @@
+package virtual
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+// defaultCallTimeout applies to a call whose context has no deadline.
+const defaultCallTimeout = time.Minute
+
+// Packet describes a request or a response. An address is the name of a process.
+type Packet struct {
+	Source, Destination string
+	// Method is nil in a test of connectivity.
+	Method     *rpc.Descriptor
+	IsResponse bool
+}
+
+// Rule degrades the packets that it matches.
+type Rule struct {
+	Matches func(Packet) bool
+	// A lost packet either resets the connection or leaves the caller to time out.
+	LossProbability float64
+	// A duplicate repeats a request that has succeeded. rpc.Caller promises that a refused request has no effect, so
+	// those are not repeated.
+	DuplicationProbability float64
+	// MaxDelay bounds an additional random delay, which reorders packets.
+	MaxDelay time.Duration
+	// HitCount counts the packets that the rule has affected.
+	HitCount int
+}
+
+// Exchange is a request that a server has executed.
+type Exchange struct {
+	Packet
+	Body, Payload, ResponseBody []byte
+	Err                         error
+}
+
+// Network carries RPCs between processes.
+type Network struct {
+	Rules []*Rule
+
+	world      *World
+	maxLatency time.Duration
+	observe    func(Exchange)
+	listeners  map[string]listener
+}
+
+type listener struct {
+	process *Process
+	mux     *rpc.Mux
+}
+
+// NewNetwork returns a Network that passes each Exchange to observe, before it sends the response.
+func NewNetwork(world *World, maxLatency time.Duration, observe func(Exchange)) *Network {
+	return &Network{world: world, maxLatency: maxLatency, observe: observe, listeners: map[string]listener{}}
+}
+
+// Listen serves mux at the name of process until that is killed.
+func (n *Network) Listen(process *Process, mux *rpc.Mux) {
+	n.listeners[process.Name] = listener{process, mux}
+}
+
+// NewCaller returns a Caller for the tasks of process.
+func (n *Network) NewCaller(process *Process, identity rpc.Peer) rpc.Caller {
+	return &caller{n, process, identity}
+}
+
+// DrawLatency returns the one-way latency of a packet that matches no rule.
+func (n *Network) DrawLatency() time.Duration {
+	return n.maxLatency - time.Duration(n.world.Random.Int64N(int64(n.maxLatency*9/10)))
+}
+
+// IsConnected reports whether packets can pass in both directions between two addresses.
+func (n *Network) IsConnected(first, second string) bool {
+	for _, rule := range n.Rules {
+		if rule.LossProbability == 1 &&
+			(rule.Matches(Packet{Source: first, Destination: second}) || rule.Matches(Packet{Source: second, Destination: first})) {
+			return false
+		}
+	}
+	return true
+}
+
+type caller struct {
+	*Network
+	process  *Process
+	identity rpc.Peer
+}
+
+// call is a request in flight. Like a connection, it is bound to one process at the destination.
+type call struct {
+	*caller
+	request       Packet
+	body, payload []byte
+	server        listener
+	timeout       time.Duration
+
+	answered sched.Signal
+	response rpc.Message
+	err      error
+}
+
+func (c *caller) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+	c.process.exitIfKilled()
+	server, isKnown := c.listeners[address]
+	if !isKnown || server.process.isKilled || ctx.Err() != nil {
+		c.process.Wait(ctx, nil, c.DrawLatency())
+		return rpc.Message{}, errcode.Unreachable
+	}
+	sent := &call{
+		caller: c, request: Packet{Source: c.process.Name, Destination: address, Method: method}, server: server,
+		body: bytes.Clone(body), payload: bytes.Join(payload, nil), timeout: defaultCallTimeout, answered: sched.NewSignal(),
+	}
+	waitTimeout := defaultCallTimeout
+	if deadline, ok := ctx.Value(deadlineKey{}).(time.Duration); ok {
+		sent.timeout, waitTimeout = deadline-c.world.now, sched.NoTimeout
+	}
+	sent.transmitPacket(sent.request, func() { server.process.Go(sent.serveRequest) })
+	if !c.process.Wait(ctx, sent.answered, waitTimeout) {
+		return rpc.Message{}, errcode.NoResponse.Errorf("%s to %s: %w", method.Name, address, cmp.Or(ctx.Err(), context.DeadlineExceeded))
+	}
+	return sent.response, sent.err
+}
+
+func (c *call) transmitPacket(packet Packet, deliver func()) {
+	delay := c.DrawLatency()
+	for _, rule := range c.Rules {
+		if !rule.Matches(packet) {
+			continue
+		}
+		if c.world.DrawBool(rule.LossProbability) {
+			rule.HitCount++
+			if c.world.DrawBool(0.3) {
+				c.resetConnection()
+			}
+			return
+		}
+		if rule.MaxDelay > 0 {
+			rule.HitCount++
+			delay += c.world.DrawDuration(time.Millisecond, rule.MaxDelay)
+		}
+	}
+	c.world.Schedule(delay, deliver)
+}
+
+func (c *call) serveRequest() {
+	defer func() {
+		if c.server.process.isKilled {
+			c.resetConnection()
+		}
+	}()
+	response, err := c.executeRequest()
+	reply := Packet{Source: c.request.Destination, Destination: c.request.Source, Method: c.request.Method, IsResponse: true}
+	c.transmitPacket(reply, func() { c.deliverAnswer(response, err) })
+	for _, rule := range c.Rules {
+		if err == nil && rule.Matches(c.request) && c.world.DrawBool(rule.DuplicationProbability) {
+			rule.HitCount++
+			c.world.Schedule(c.world.DrawDuration(time.Millisecond, 10*time.Hour), func() {
+				c.server.process.Go(func() { _, _ = c.executeRequest() })
+			})
+		}
+	}
+}
+
+func (c *call) executeRequest() (rpc.Message, error) {
+	ctx, cancel := c.server.process.WithTimeout(rpc.WithPeer(context.Background(), c.identity), c.timeout)
+	defer cancel()
+	response, err := c.server.mux.Dispatch(ctx, c.request.Method.ID, c.body, c.payload)
+	c.server.process.exitIfKilled()
+	c.observe(Exchange{Packet: c.request, Body: c.body, Payload: c.payload, ResponseBody: response.Body, Err: err})
+	if err != nil {
+		return rpc.Message{}, errcode.Convert(err)
+	}
+	return response, nil
+}
+
+func (c *call) resetConnection() {
+	c.world.Schedule(c.DrawLatency(), func() { c.deliverAnswer(rpc.Message{}, errcode.NoResponse) })
+}
+
+func (c *call) deliverAnswer(response rpc.Message, err error) {
+	c.response, c.err = response, err
+	c.process.Notify(c.answered)
+}

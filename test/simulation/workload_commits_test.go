@@ -1,0 +1,291 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+)
+
+// commit builds a transaction together with its model.
+type commit struct {
+	*operation
+	intent
+	transaction *cowstore.Transaction
+	// keptFile, if set, has the KeepOpen option.
+	keptFile *cowstore.File
+}
+
+// newCommitOperation returns an operation that commits what build adds to a transaction.
+func newCommitOperation(build func(*commit) error) func(*operation) error {
+	return func(o *operation) error {
+		transaction, err := o.library.Begin(o.ctx)
+		if err != nil {
+			return err
+		}
+		defer transaction.Abort()
+		c := &commit{operation: o, transaction: transaction}
+		o.oracle.namespace.intents[uint64(transaction.ID())] = &c.intent
+		if err := build(c); err != nil {
+			return err
+		}
+		o.sleepSometimes(0.15)
+		if err := c.submitTransaction(); err != nil || c.keptFile == nil || c.keptFile.Committed() == nil {
+			return err
+		}
+		defer c.keptFile.Committed().Close()
+		return o.verifyReader(c.keptFile.Committed())
+	}
+}
+
+// submitTransaction commits, repeats a commit that found no quorum, and resolves an unknown outcome.
+func (c *commit) submitTransaction() error {
+	_, err := c.transaction.Commit(c.ctx)
+	c.oracle.namespace.checkOutcome(&c.intent, err)
+	if errcode.Classify(err) == errcode.NoQuorum && c.DrawBool(0.5) {
+		c.sleepWithinFaultPhase(c.process, c.DrawDuration(time.Second, time.Hour))
+		c.isRefused = false
+		return c.submitTransaction()
+	}
+	c.releasePins()
+	c.countEventIf(errors.Is(err, cowstore.ErrLeaseExpired), eventCommitAfterExpiry)
+	c.countEventIf(err == nil && c.Now()-c.pin.startTime > 4*time.Hour, eventLongTransaction)
+	for tryCount := 0; tryCount < 3 && errors.Is(err, cowstore.ErrOutcomeUnknown); tryCount++ {
+		c.sleepWithinFaultPhase(c.process, c.DrawDuration(time.Second, 2*time.Hour))
+		_, err = c.library.Resolve(c.ctx, c.transaction.ID())
+		c.oracle.namespace.checkOutcome(&c.intent, err)
+		c.countEventIf(err == nil, eventUnknownCommitted)
+		c.countEventIf(c.isRefused, eventUnknownRefused)
+	}
+	return err
+}
+
+func (c *commit) expectEffect(added effect) { c.effects = append(c.effects, added) }
+
+// expectWrite models a write that requires path to be at version, or absent if that is 0.
+func (c *commit) expectWrite(path string, version uint64, content fileContent) {
+	c.expectEffect(func(files namespace) error {
+		if current, exists := files[path]; current.version != version || exists != (version != 0) {
+			return fmt.Errorf("%s was at version=%d, expected %d", path, current.version, version)
+		}
+		return nil
+	})
+	c.expectForcedWrite(path, content)
+}
+
+func (c *commit) expectForcedWrite(path string, content fileContent) {
+	c.expectEffect(func(files namespace) error {
+		files[path] = fileState{content: content}
+		return nil
+	})
+}
+
+// pinBase returns the version that file derives from, which is empty for a new file.
+func (c *commit) pinBase(file *cowstore.File) *versionRecord {
+	if base, hasBase := file.Base(); hasBase {
+		return c.pinVersion(base.Version)
+	}
+	return &versionRecord{}
+}
+
+func (c *commit) writeEdits(file *cowstore.File, edits []edit) (err error) {
+	for _, next := range edits {
+		if next.data == nil {
+			err = file.Truncate(next.offset)
+		} else {
+			_, err = file.WriteAt(next.data, next.offset)
+		}
+		if err == nil && c.DrawBool(0.3) {
+			err = file.Flush()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// overwriteFile edits a file that has the Force option.
+func (c *commit) overwriteFile(path string, file *cowstore.File, edits []edit) error {
+	c.expectForcedWrite(path, c.pinBase(file).content.applyEdits(edits))
+	return c.writeEdits(file, edits)
+}
+
+func (c *commit) createFile() error {
+	return c.createFileWithEdits(c.pickWorkPath(), slices.Concat(drawEdits(c.Random, 0), drawEdits(c.Random, 0)))
+}
+
+// rewriteAsNewFamily keeps a file's content, so that a concurrent edit can be rebased onto another family.
+func (c *commit) rewriteAsNewFamily() error {
+	path := c.pickPath(workDirectory)
+	content := c.oracle.namespace.getCurrent()[path].content
+	edits := []edit{{offset: content.size}}
+	for _, index := range content.listIndexes() {
+		edits = append(edits, edit{index * blockSize, []byte(content.blocks[index])})
+	}
+	return c.createFileWithEdits(path, edits)
+}
+
+func (c *commit) createFileWithEdits(path string, edits []edit) error {
+	file, err := c.transaction.Create(c.ctx, path, cowstore.Force())
+	if err != nil {
+		return err
+	}
+	return c.overwriteFile(path, file, edits)
+}
+
+func (c *commit) cloneFile() error {
+	source, version := c.pickEarlierVersion()
+	if c.DrawBool(0.7) {
+		source, version = c.pickPath("/"), 0
+	}
+	path := c.pickWorkPath()
+	file, err := c.transaction.Clone(c.ctx, source, path, cowstore.SourceVersion(version), cowstore.Force(), cowstore.KeepOpen())
+	if err != nil {
+		return err
+	}
+	c.keptFile = file
+	return c.overwriteFile(path, file, drawEdits(c.Random, file.Size()))
+}
+
+func (c *commit) editWithForce() error {
+	path := c.pickPath(workDirectory)
+	file, err := c.transaction.Edit(c.ctx, path, cowstore.Force())
+	if err != nil {
+		return err
+	}
+	return c.overwriteFile(path, file, drawEdits(c.Random, file.Size()))
+}
+
+func (c *commit) editStrictly() error {
+	path := c.pickPath("/")
+	file, err := c.transaction.Edit(c.ctx, path)
+	if err != nil {
+		return err
+	}
+	base, edits := c.pinBase(file), drawEdits(c.Random, file.Size())
+	c.expectWrite(path, base.id, base.content.applyEdits(edits))
+	return c.writeEdits(file, edits)
+}
+
+// replaceFile rewrites some blocks unchanged, which keeps the pointers of the base.
+func (c *commit) replaceFile() error {
+	path := c.pickWorkPath()
+	file, err := c.transaction.Replace(c.ctx, path)
+	if err != nil {
+		return err
+	}
+	base, edits := c.pinBase(file), drawEdits(c.Random, 0)
+	for _, index := range base.content.listIndexes() {
+		if c.DrawBool(0.5) {
+			edits = append(edits, edit{index * blockSize, base.content.readBlock(index)})
+		}
+	}
+	c.expectWrite(path, base.id, fileContent{}.applyEdits(edits))
+	return c.writeEdits(file, edits)
+}
+
+func (c *commit) editWithMerge() error { return c.editConcurrently(cowstore.Merge(), eventMerged) }
+
+func (c *commit) editWithRebase() error { return c.editConcurrently(cowstore.Rebase(), eventRebased) }
+
+// editConcurrently counts event if the edit commits on top of another commit.
+func (c *commit) editConcurrently(mode cowstore.OperationOption, event string) error {
+	path := c.pickPath("/")
+	file, err := c.transaction.Edit(c.ctx, path, mode)
+	if err != nil {
+		return err
+	}
+	base, edits := c.pinBase(file), drawEdits(c.Random, file.Size())
+	c.expectEffect(func(files namespace) error {
+		current, exists := files[path]
+		if !exists || !canMerge(base.content, current.content, edits) {
+			return fmt.Errorf("its edit of %s overwrote a change made since base version %d", path, base.id)
+		}
+		c.countEventIf(current.version != base.id, event)
+		files[path] = fileState{content: current.content.applyEdits(edits)}
+		return nil
+	})
+	return c.writeEdits(file, edits)
+}
+
+func (c *commit) renameFile() error {
+	source, destination := c.pickPath(workDirectory), c.pickWorkPath()
+	c.expectEffect(func(files namespace) error {
+		moved, err := takeFile(files, source)
+		if _, exists := files[destination]; exists {
+			moved.version = 0
+		}
+		files[destination] = moved
+		return err
+	})
+	return c.transaction.Rename(source, destination, cowstore.Force())
+}
+
+func (c *commit) removeFile() error {
+	path := c.pickPath(workDirectory)
+	c.expectEffect(func(files namespace) error {
+		_, err := takeFile(files, path)
+		return err
+	})
+	return c.transaction.Remove(path)
+}
+
+func takeFile(files namespace, path string) (fileState, error) {
+	file, exists := files[path]
+	if !exists {
+		return file, fmt.Errorf("%s did not exist", path)
+	}
+	delete(files, path)
+	return file, nil
+}
+
+func (c *commit) restoreVersion() error {
+	path, version := c.pickEarlierVersion()
+	if version == 0 {
+		return errcode.NotFound
+	}
+	c.expectForcedWrite(path, c.oracle.protection.versions[uint64(version)].content)
+	return c.transaction.Restore(path, cowstore.SourceVersion(version))
+}
+
+// pickClone returns the path of a directory clone, which may have been removed or may never have committed.
+func (c *commit) pickClone() string {
+	return fmt.Sprintf("%s/%d", cloneDirectory, c.Random.IntN(max(len(c.oracle.namespace.clones), 1)))
+}
+
+func (c *commit) removeDirectory() error {
+	directory, trash := c.pickClone(), c.oracle.namespace.trash
+	c.expectEffect(func(files namespace) error {
+		trash[directory] = files.selectDirectory(directory)
+		for name := range trash[directory] {
+			delete(files, directory+"/"+name)
+		}
+		return nil
+	})
+	return c.transaction.Remove(directory, cowstore.Recursive())
+}
+
+func (c *commit) restoreDirectory() error {
+	directory := c.pickClone()
+	c.expectEffect(func(files namespace) error {
+		for name, file := range c.oracle.namespace.trash[directory] {
+			files[directory+"/"+name] = file
+		}
+		return nil
+	})
+	return c.transaction.Restore(directory, cowstore.Recursive())
+}
+
+func (c *commit) changeSeveralFiles() error {
+	steps := []func() error{c.createFile, c.createFile, c.cloneFile, c.editStrictly, c.editWithRebase, c.replaceFile, c.renameFile, c.removeFile}
+	for _, index := range c.Random.Perm(len(steps))[:2+c.Random.IntN(3)] {
+		if err := steps[index](); err != nil {
+			return err
+		}
+	}
+	return nil
+}
