@@ -91,7 +91,7 @@ func (s *Session) refreshLeases(ctx context.Context, hasNewWork bool) error {
 }
 
 func (s *Session) openLease(ctx context.Context) (*lease, error) {
-	sentAt := s.options.Scheduler.Now()
+	sentAt := readClocks(s.options.Scheduler)
 	grant, err := catalogclient.Call(ctx, s.options.Catalog, protocol.OpenLease, &protocol.Empty{})
 	if err != nil {
 		return nil, fmt.Errorf("open lease: %w", err)
@@ -116,7 +116,7 @@ func (s *Session) openLease(ctx context.Context) (*lease, error) {
 // renewLease returns nil once the catalog has extended the lease, or has reported that it ended.
 func (s *Session) renewLease(ctx context.Context, held *lease) error {
 	for {
-		sentAt := s.options.Scheduler.Now()
+		sentAt := readClocks(s.options.Scheduler)
 		request := s.composeRenewal(held)
 		response, err := catalogclient.Call(ctx, s.options.Catalog, protocol.RenewLease, request)
 		if errors.Is(err, errcode.LeaseExpired) {
@@ -151,7 +151,7 @@ func (s *Session) composeRenewal(held *lease) *protocol.RenewLeaseRequest {
 
 // acknowledgeRenewal reports whether the catalog applied the renewal.
 func (s *Session) acknowledgeRenewal(
-	held *lease, request *protocol.RenewLeaseRequest, response *protocol.RenewLeaseResponse, sentAt time.Duration,
+	held *lease, request *protocol.RenewLeaseRequest, response *protocol.RenewLeaseResponse, sentAt instant,
 ) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -175,12 +175,12 @@ func (s *Session) acknowledgeRenewal(
 }
 
 // adoptGrant records an extension that took effect at or after sentAt. The caller holds the mutex.
-func (s *Session) adoptGrant(held *lease, grant *protocol.LeaseGrant, sentAt time.Duration) {
+func (s *Session) adoptGrant(held *lease, grant *protocol.LeaseGrant, sentAt instant) {
 	held.epoch = max(held.epoch, grant.GetEpoch())
 	s.settings = settings.Decode(grant.GetSettings())
 	s.options.SetWritable(grant.GetWritable())
-	held.renewalDeadline = sentAt + s.getLeaseTTL()/renewalsPerTTL
-	held.confirmedAt = readClocks(s.options.Scheduler)
+	held.renewalDeadline = sentAt.monotonic + s.getLeaseTTL()/renewalsPerTTL
+	held.confirmedAt = sentAt
 	held.isSuspect = false
 }
 

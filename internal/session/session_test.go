@@ -126,6 +126,16 @@ func TestLookupOlderThanTheLeaseTTLIsRepeatedAndCostsNoLease(t *testing.T) {
 	})
 }
 
+func TestGrantOlderThanTheLeaseTTLIsNotUsedForNewWork(t *testing.T) {
+	runSession(t, 0, func(t *testing.T, f *fixture) {
+		f.link.InterceptNext(protocol.OpenLease.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			defer time.Sleep(2 * leaseTTL)
+			return deliver()
+		})
+		require.False(t, f.cluster.IsClosed(f.beginTransaction().ID))
+	})
+}
+
 func TestAbandonedTransactionsAreRepeatedUntilAcknowledged(t *testing.T) {
 	runSession(t, 0, func(t *testing.T, f *fixture) {
 		open, abandoned := f.beginTransaction(), f.beginTransaction()
