@@ -97,7 +97,7 @@ func (t *Transaction) commitStrict(ctx context.Context) (CommitResult, error) {
 		}
 		// If the edit cannot be rebased, one more attempt reports the newest conflict and ends this writer's turn.
 		if mayRebase, err = failed.file.rebase(ctx); err != nil {
-			return CommitResult{}, fmt.Errorf("rebase %q: %w", failed.getPath(), err)
+			return CommitResult{}, fmt.Errorf("rebase %q: %w", failed.getPath(), t.lease.ExplainError(ctx, failed.file.base, err))
 		}
 	}
 }
@@ -173,5 +173,5 @@ func (f *File) flushOperation(ctx context.Context) (*protocol.Operation, error) 
 }
 
 func (f *File) describeFlushError(ctx context.Context, err error) error {
-	return fmt.Errorf("upload %q: %w", f.options.path, f.base.ExplainError(ctx, err))
+	return fmt.Errorf("upload %q: %w", f.options.path, f.transaction.lease.ExplainError(ctx, f.base, err))
 }

@@ -74,7 +74,7 @@ func (f *File) Flush() error {
 func (f *File) ReadAt(p []byte, offset int64) (int, error) {
 	writer, base := f.getContent()
 	count, err := writer.ReadAt(f.transaction.ctx, p, offset)
-	return count, base.ExplainError(f.transaction.ctx, err)
+	return count, f.transaction.lease.ExplainError(f.transaction.ctx, base, err)
 }
 
 // Size returns the length of the file in bytes, including its uncommitted writes.
@@ -175,7 +175,7 @@ func (f *File) useWriter(write func(*content.Writer) error) error {
 		return err
 	}
 	if err := write(writer); err != nil {
-		return base.ExplainError(f.transaction.ctx, err)
+		return f.transaction.lease.ExplainError(f.transaction.ctx, base, err)
 	}
 	var wasRebased bool
 	if err := f.modify(func() { wasRebased = f.writer != writer }); err != nil || !wasRebased {

@@ -159,6 +159,26 @@ func TestScenario06ReaderWithALeaseGetsTheWholeVersion(t *testing.T) {
 	})
 }
 
+func TestWriterWhoseBlocksWereCollectedReportsTheExpiry(t *testing.T) {
+	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		transaction, file := client.BeginEdit("/a", 0, patchA)
+		require.NoError(t, file.Flush())
+		client.Link.SetInterceptor(protocol.RenewLease.Descriptor, clienttest.RefuseRequest)
+		time.Sleep(3 * leaseTTL)
+		cluster.CollectGarbage(t)
+
+		_, err := file.ReadAt(make([]byte, 1), 0)
+		require.ErrorIs(t, err, cowstore.ErrUnavailable, "only the catalog can tell expiry from data loss")
+		require.NotErrorIs(t, err, cowstore.ErrCorrupt)
+
+		client.Link.SetInterceptor(protocol.RenewLease.Descriptor, nil)
+		_, err = file.WriteAt([]byte("part of block 0"), 1)
+		require.NoError(t, err)
+		_, err = transaction.Commit(t.Context())
+		require.ErrorIs(t, err, cowstore.ErrLeaseExpired)
+	})
+}
+
 func TestScenario06ReaderWithoutALeaseGetsAnExplicitError(t *testing.T) {
 	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
 		reader := client.MustOpen("/a")

@@ -2,7 +2,6 @@ package session
 
 import (
 	"context"
-	"errors"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/limits"
@@ -73,28 +72,6 @@ func (s *Session) endCall(inFlight call) (wasProtected bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return inFlight.end()
-}
-
-// ExplainError returns errcode.LeaseExpired in place of err if err reports missing blocks and the reason is that the
-// version was collected. It accepts a nil Pin.
-func (p *Pin) ExplainError(ctx context.Context, err error) error {
-	if p == nil || !errors.Is(err, errcode.Corrupt) {
-		return err
-	}
-	// The session may not have noticed the expiry yet.
-	s := p.session
-	if s.refreshing.Acquire(ctx) != nil {
-		return err
-	}
-	defer s.refreshing.Release()
-	if s.ctx.Err() != nil {
-		return errClosed
-	}
-	if s.refreshLeases(ctx, false) != nil || !p.isLost() {
-		return err
-	}
-	return errcode.LeaseExpired.Errorf(
-		"version %d of %q was collected after the client's lease expired: open the file again", p.File.Version, p.File.Path)
 }
 
 // isLost reports whether the pin no longer protects its version: it was released, or the version was purged between
