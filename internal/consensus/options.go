@@ -61,3 +61,6 @@ func (o Options) buildLogOptions() raftlog.Options {
 		Owner: raftlog.NewOwner(o.ClusterID, o.Name), SegmentSize: o.MaxLogSize / segmentsPerLog,
 	}
 }
+
+// CheckIdentity refuses a directory that holds the log of another cluster or replica. It writes nothing.
+func CheckIdentity(options Options) error { return raftlog.CheckIdentity(options.buildLogOptions()) }

@@ -105,6 +105,10 @@ func RunCatalog(ctx context.Context, node config.Catalog) error {
 }
 
 func openMachine(node config.Catalog) (*state.Machine, error) {
+	// Opening the state writes to it, so the log's owner is checked first.
+	if err := consensus.CheckIdentity(newConsensusOptions(node, nil, nil)); err != nil {
+		return nil, err
+	}
 	machine, err := state.Open(state.Options{
 		FS:        vfs.Default,
 		Directory: filepath.Join(node.DataDirectory, stateDirectoryName),

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -61,6 +62,9 @@ func Open(options Options) (*Machine, error) {
 	}
 	dbOptions := newPebbleOptions(options)
 	db, err := pebble.Open(options.Directory, dbOptions)
+	if errors.Is(err, syscall.EAGAIN) {
+		err = errcode.Conflict.Errorf("the directory is in use by another process")
+	}
 	if err != nil {
 		return nil, fmt.Errorf("open catalog state in %s: %w", options.Directory, err)
 	}

@@ -128,10 +128,9 @@ func (l *Log) replaySegment(number uint64, contents *Contents) error {
 	case !decodeCheckedStruct(content, &header) || header.Magic != segmentMagic:
 		l.setActiveFile(nil)
 		return nil
-	case header.Version != formatVersion:
-		return newVersionError(path, header.Version)
-	case header.Owner != l.options.Owner:
-		return errcode.InvalidArgument.Errorf("%s belongs to another cluster or another replica", path)
+	}
+	if err := header.checkIdentity(path, l.options.Owner); err != nil {
+		return err
 	}
 	l.activeSalt, l.activeOffset = header.Salt, segmentHeaderSize
 	for {
