@@ -107,4 +107,4 @@ groups:
         expr: (cowstore_certificate_expiry_timestamp_seconds - time()) / 86400 < 30
         labels: {severity: warning}
         annotations:
-          summary: The certificate of {{ $labels.instance }} expires in {{ $value | printf "%.0f" }} days. Renew it.
+          summary: The certificate of {{ $labels.instance }} expires in {{ $value | printf "%.0f" }} days. Run `cowstore renew-certificate` with its node.toml.

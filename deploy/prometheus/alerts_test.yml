@@ -188,4 +188,4 @@ tests:
         exp_alerts:
           - exp_labels: {severity: warning, instance: b1}
             exp_annotations:
-              summary: The certificate of b1 expires in 10 days. Renew it.
+              summary: The certificate of b1 expires in 10 days. Run `cowstore renew-certificate` with its node.toml.
