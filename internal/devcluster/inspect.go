@@ -52,8 +52,22 @@ func (c *Cluster) MeasureStores() (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	var allocatedBytes int64
-	addFile := func(_ string, info fs.FileInfo, err error) error {
+	var totalBytes int64
+	for _, node := range nodes {
+		if node.Role == RoleBlockServer {
+			allocatedBytes, err := MeasureDirectory(node.DataDirectory)
+			if err != nil {
+				return 0, err
+			}
+			totalBytes += allocatedBytes
+		}
+	}
+	return totalBytes, nil
+}
+
+// MeasureDirectory returns the bytes that the file system has allocated to directory and everything below it.
+func MeasureDirectory(directory string) (allocatedBytes int64, err error) {
+	err = filepath.Walk(directory, func(_ string, info fs.FileInfo, err error) error {
 		if err == nil {
 			allocatedBytes += info.Sys().(*syscall.Stat_t).Blocks * 512
 		} else if errors.Is(err, fs.ErrNotExist) {
@@ -61,13 +75,6 @@ func (c *Cluster) MeasureStores() (int64, error) {
 			return nil
 		}
 		return err
-	}
-	for _, node := range nodes {
-		if node.Role == RoleBlockServer {
-			if err := filepath.Walk(node.DataDirectory, addFile); err != nil {
-				return 0, err
-			}
-		}
-	}
-	return allocatedBytes, nil
+	})
+	return allocatedBytes, err
 }

@@ -34,6 +34,9 @@ var dialer = net.Dialer{
 	},
 }
 
+// DialSocket opens every outgoing connection. Only the fault tool replaces it, before it creates a Client.
+var DialSocket = dialer.DialContext
+
 // connection multiplexes a client's calls to one address.
 type connection struct {
 	address string
@@ -71,7 +74,7 @@ func startConnection(ctx context.Context, address string, options ClientOptions)
 func (c *connection) dial(options ClientOptions) error {
 	ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
 	defer cancel()
-	socket, err := dialer.DialContext(ctx, "tcp", c.address)
+	socket, err := DialSocket(ctx, "tcp", c.address)
 	if err != nil {
 		return errcode.Unreachable.Errorf("%s", err.Error())
 	}

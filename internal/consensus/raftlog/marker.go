@@ -31,8 +31,11 @@ func (m marker) acceptsDisk(incarnation, sequence uint64) bool {
 	return incarnation != 0 && (incarnation == m.NextIncarnation || incarnation == m.Incarnation && sequence >= m.Sequence)
 }
 
+// FormatMarkerName returns the name of the owner's file in the marker directory.
+func (o Owner) FormatMarkerName() string { return fmt.Sprintf("%x.marker", o) }
+
 func (o Options) getMarkerPath() string {
-	return o.MarkerFS.PathJoin(o.MarkerDirectory, fmt.Sprintf("%x.marker", o.Owner))
+	return o.MarkerFS.PathJoin(o.MarkerDirectory, o.Owner.FormatMarkerName())
 }
 
 // openMarker opens or creates the marker file, and compares it with the replayed log.

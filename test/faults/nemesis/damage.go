@@ -1,0 +1,82 @@
+package nemesis
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/provision"
+)
+
+// corruptedByteCount is the number of bytes that CorruptSegments tries to change.
+const corruptedByteCount = 20
+
+// Damage changes the stored state of a node that is not running.
+type Damage func(devcluster.Node) error
+
+// EraseDisk gives the node an empty disk.
+func EraseDisk(node devcluster.Node) error { return os.RemoveAll(node.DataDirectory) }
+
+func getCopyDirectory(node devcluster.Node) string { return node.DataDirectory + ".old" }
+
+// CopyDisk saves the node's disk for RestoreDisk.
+func CopyDisk(node devcluster.Node) error {
+	return os.CopyFS(getCopyDirectory(node), os.DirFS(node.DataDirectory))
+}
+
+// RestoreDisk gives the node the disk that CopyDisk saved.
+func RestoreDisk(node devcluster.Node) error {
+	return errors.Join(EraseDisk(node), os.Rename(getCopyDirectory(node), node.DataDirectory))
+}
+
+// RemoveMarker deletes a catalog replica's restart marker, as a reboot does.
+func RemoveMarker(node devcluster.Node) error {
+	if node.Role != devcluster.RoleCatalog {
+		return nil
+	}
+	clusterDirectory := filepath.Dir(filepath.Dir(node.DataDirectory))
+	replica, err := config.LoadCatalog(provision.GetNodeConfigPath(clusterDirectory, node.Name))
+	if err != nil {
+		return err
+	}
+	err = os.Remove(filepath.Join(replica.MarkerDirectory, raftlog.NewOwner(replica.ClusterID, node.Name).FormatMarkerName()))
+	if errors.Is(err, fs.ErrNotExist) {
+		// The replica was killed before it had recovered from the previous reboot.
+		return nil
+	}
+	return err
+}
+
+// CorruptSegments returns a Damage that changes random bytes of a block server's segment files.
+func CorruptSegments(random *rand.Rand) Damage {
+	return func(node devcluster.Node) error {
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "segments", "*.segment"))
+		for count := 0; err == nil && len(paths) > 0 && count < corruptedByteCount; count++ {
+			err = corruptByte(paths[random.IntN(len(paths))], random.Float64())
+		}
+		return err
+	}
+}
+
+// corruptByte inverts the first nonzero byte after the given fraction of the file, because most of a segment may be holes.
+func corruptByte(path string, fraction float64) error {
+	content, err := os.ReadFile(path)
+	start := int(fraction * float64(len(content)))
+	distance := slices.IndexFunc(content[start:], func(value byte) bool { return value != 0 })
+	if distance < 0 {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	if err != nil {
+		return fmt.Errorf("corrupt segment: %w", err)
+	}
+	_, err = file.WriteAt([]byte{^content[start+distance]}, int64(start+distance))
+	return errors.Join(err, file.Close())
+}

@@ -1,0 +1,140 @@
+package nemesis
+
+import (
+	"context"
+	"errors"
+	"syscall"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/test/faults/inject"
+)
+
+// Fault is something that can be done to a process and then undone.
+type Fault struct {
+	Begin, End func(ctx context.Context, cluster *Cluster, target string) error
+}
+
+// RunDuring keeps the fault in effect on target while action runs.
+func (f Fault) RunDuring(ctx context.Context, cluster *Cluster, target string, action func() error) error {
+	if err := f.Begin(ctx, cluster, target); err != nil {
+		return err
+	}
+	return errors.Join(action(), f.End(context.WithoutCancel(ctx), cluster, target))
+}
+
+// RunFor keeps the fault in effect on target for duration.
+func (f Fault) RunFor(ctx context.Context, cluster *Cluster, target string, duration time.Duration) error {
+	return f.RunDuring(ctx, cluster, target, func() error { return Sleep(ctx, duration) })
+}
+
+// NewCrash returns a SIGKILL after which damage, if it is not nil, is applied.
+func NewCrash(damage Damage) Fault {
+	return Fault{
+		Begin: func(ctx context.Context, c *Cluster, target string) error { return c.KillNodes(ctx, damage, target) },
+		End:   func(ctx context.Context, c *Cluster, target string) error { return c.StartNodes(ctx, target) },
+	}
+}
+
+// NewClusterCrash is NewCrash for all nodes at once. It ignores its target.
+func NewClusterCrash(damage Damage) Fault {
+	listNodes := func(c *Cluster) []string { return c.ListNames(devcluster.RoleCatalog, devcluster.RoleBlockServer) }
+	return Fault{
+		Begin: func(ctx context.Context, c *Cluster, _ string) error {
+			return c.KillNodes(ctx, damage, listNodes(c)...)
+		},
+		End: func(ctx context.Context, c *Cluster, _ string) error { return c.StartNodes(ctx, listNodes(c)...) },
+	}
+}
+
+// NewCondition returns a fault of the target's disk, network or clock.
+func NewCondition(faults inject.Process) Fault {
+	return Fault{
+		Begin: func(_ context.Context, c *Cluster, target string) error { return c.SetConditions(faults, target) },
+		End:   clearConditions,
+	}
+}
+
+// NewPartition returns a fault that blocks both directions between the target and peers.
+func NewPartition(peers []string) Fault {
+	return NewCondition(inject.Process{BlockedSources: peers, BlockedDestinations: peers})
+}
+
+func clearConditions(_ context.Context, c *Cluster, target string) error {
+	return c.SetConditions(inject.Process{}, target)
+}
+
+// Pause stops a process and leaves its connections open.
+var Pause = Fault{
+	Begin: func(_ context.Context, c *Cluster, target string) error { return c.sendSignal(target, syscall.SIGSTOP) },
+	End:   func(_ context.Context, c *Cluster, target string) error { return c.sendSignal(target, syscall.SIGCONT) },
+}
+
+// OldDisk lets a node run, and then restarts it with the disk that it had when the fault began.
+var OldDisk = Fault{
+	Begin: func(ctx context.Context, c *Cluster, target string) error {
+		return c.RestartNodes(ctx, CopyDisk, target)
+	},
+	End: func(ctx context.Context, c *Cluster, target string) error {
+		return c.RestartNodes(ctx, RestoreDisk, target)
+	},
+}
+
+// FullDisk leaves a node only the space that it frees itself, as if another program had filled its file system.
+var FullDisk = Fault{
+	Begin: func(_ context.Context, c *Cluster, target string) error {
+		node, err := c.nodes.GetNode(target)
+		if err != nil {
+			return err
+		}
+		allocatedBytes, err := devcluster.MeasureDirectory(node.DataDirectory)
+		return errors.Join(err, c.SetConditions(inject.Process{DiskSize: allocatedBytes}, target))
+	},
+	End: clearConditions,
+}
+
+// Drain moves partitions off a block server, and then makes it active again.
+var Drain = Fault{
+	Begin: newStateChange(protocol.ServerState_SERVER_STATE_DRAINING),
+	End:   newStateChange(protocol.ServerState_SERVER_STATE_ACTIVE),
+}
+
+func newStateChange(state protocol.ServerState) func(context.Context, *Cluster, string) error {
+	return func(ctx context.Context, c *Cluster, target string) error {
+		// The request is idempotent, so an unknown outcome may be retried.
+		return c.WaitUntil(ctx, func(ctx context.Context) error {
+			_, err := catalogclient.Call(ctx, c.Admin.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{Name: target, State: state})
+			return err
+		})
+	}
+}
+
+// A commit is in flight for about a millisecond, so an abrupt fault rarely interrupts one. The next two faults first
+// slow commits down for slowdownTime.
+const (
+	slowdownTime  = time.Second
+	slowdownDelay = 100 * time.Millisecond
+)
+
+// StalledCatalog stalls the disks of all catalog replicas, which leaves commits appended and unanswered. It ignores its target.
+var StalledCatalog = Fault{
+	Begin: func(ctx context.Context, c *Cluster, _ string) error {
+		names := c.ListNames(devcluster.RoleCatalog)
+		return errors.Join(c.SetConditions(inject.Process{SyncDelay: slowdownDelay}, names...), Sleep(ctx, slowdownTime),
+			c.SetConditions(inject.Process{IsDiskStalled: true}, names...))
+	},
+	End: func(_ context.Context, c *Cluster, _ string) error {
+		return c.SetConditions(inject.Process{}, c.ListNames(devcluster.RoleCatalog)...)
+	},
+}
+
+// DelayedPartition cuts a process off from the catalog while its requests and their responses are in transit.
+var DelayedPartition = Fault{
+	Begin: func(ctx context.Context, c *Cluster, target string) error {
+		return errors.Join(c.SetConditions(inject.Process{NetworkDelay: slowdownDelay}, target), Sleep(ctx, slowdownTime),
+			NewPartition(c.ListNames(devcluster.RoleCatalog)).Begin(ctx, c, target))
+	},
+	End: clearConditions,
+}
