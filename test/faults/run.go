@@ -66,7 +66,7 @@ func newRunCommand() *cobra.Command {
 	}
 	run := randomRun{Options: harness.Options{Cluster: newClusterOptions(), SpaceDeadline: spaceDeadline}, requiredRaces: addRacesFlag(command)}
 	flags := command.Flags()
-	flags.StringVar(&run.Directory, "dir", os.TempDir(), "existing `DIRECTORY` in which each run creates its own")
+	directory := addDirectoryFlag(command)
 	flags.Uint64Var(&run.Seed, "seed", 1, "seed of the first run")
 	runCount := flags.Uint("runs", 1, "concurrent runs, with consecutive seeds")
 	flags.DurationVar(&run.schedule.Duration, "duration", 5*time.Minute, "time after which no further fault begins")
@@ -83,7 +83,7 @@ func newRunCommand() *cobra.Command {
 		failures := make([]error, *runCount)
 		var runs sync.WaitGroup
 		for index := range failures {
-			runs.Go(func() { failures[index] = run.runSeed(command.Context(), run.Seed+uint64(index)) })
+			runs.Go(func() { failures[index] = run.runSeed(command.Context(), *directory, run.Seed+uint64(index)) })
 		}
 		runs.Wait()
 		return errors.Join(failures...)
@@ -91,8 +91,12 @@ func newRunCommand() *cobra.Command {
 	return command
 }
 
-func (r randomRun) runSeed(ctx context.Context, seed uint64) (err error) {
-	if r.Directory, err = os.MkdirTemp(r.Directory, fmt.Sprintf("cowstore-faults-%d-", seed)); err != nil {
+func addDirectoryFlag(command *cobra.Command) *string {
+	return command.Flags().String("dir", os.TempDir(), "existing `DIRECTORY` in which each run creates its own")
+}
+
+func (r randomRun) runSeed(ctx context.Context, parentDirectory string, seed uint64) (err error) {
+	if r.Directory, err = os.MkdirTemp(parentDirectory, fmt.Sprintf("cowstore-faults-%d-", seed)); err != nil {
 		return err
 	}
 	r.Seed, r.schedule.Seed = seed, seed

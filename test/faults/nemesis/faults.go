@@ -3,8 +3,11 @@ package nemesis
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
@@ -57,6 +60,18 @@ func NewCondition(faults inject.Process) Fault {
 	}
 }
 
+// NewCatalogCondition is NewCondition for all catalog replicas at once. It ignores its target.
+func NewCatalogCondition(faults inject.Process) Fault {
+	return Fault{
+		Begin: func(_ context.Context, c *Cluster, _ string) error {
+			return c.SetConditions(faults, c.ListNames(devcluster.RoleCatalog)...)
+		},
+		End: func(_ context.Context, c *Cluster, _ string) error {
+			return c.SetConditions(inject.Process{}, c.ListNames(devcluster.RoleCatalog)...)
+		},
+	}
+}
+
 // NewPartition returns a fault that blocks both directions between the target and peers.
 func NewPartition(peers []string) Fault {
 	return NewCondition(inject.Process{BlockedSources: peers, BlockedDestinations: peers})
@@ -70,6 +85,28 @@ func clearConditions(_ context.Context, c *Cluster, target string) error {
 var Pause = Fault{
 	Begin: func(_ context.Context, c *Cluster, target string) error { return c.sendSignal(target, syscall.SIGSTOP) },
 	End:   func(_ context.Context, c *Cluster, target string) error { return c.sendSignal(target, syscall.SIGCONT) },
+}
+
+// NewThrottle returns a fault that lets a process run for 10 ms in every 100 ms. It serves one target at a time.
+func NewThrottle() Fault {
+	var isEnding atomic.Bool
+	var throttler errgroup.Group
+	return Fault{
+		Begin: func(ctx context.Context, c *Cluster, target string) error {
+			isEnding.Store(false)
+			throttler.Go(func() (err error) {
+				for err == nil && !isEnding.Load() {
+					err = errors.Join(Pause.RunFor(ctx, c, target, 90*time.Millisecond), Sleep(ctx, 10*time.Millisecond))
+				}
+				return err
+			})
+			return nil
+		},
+		End: func(context.Context, *Cluster, string) error {
+			isEnding.Store(true)
+			return throttler.Wait()
+		},
+	}
 }
 
 // OldDisk lets a node run, and then restarts it with the disk that it had when the fault began.
@@ -125,9 +162,7 @@ var StalledCatalog = Fault{
 		return errors.Join(c.SetConditions(inject.Process{SyncDelay: slowdownDelay}, names...), Sleep(ctx, slowdownTime),
 			c.SetConditions(inject.Process{IsDiskStalled: true}, names...))
 	},
-	End: func(_ context.Context, c *Cluster, _ string) error {
-		return c.SetConditions(inject.Process{}, c.ListNames(devcluster.RoleCatalog)...)
-	},
+	End: NewCatalogCondition(inject.Process{}).End,
 }
 
 // DelayedPartition cuts a process off from the catalog while its requests and their responses are in transit.

@@ -43,6 +43,7 @@ var kinds = []kind{
 	{name: "kill-all", roles: catalogs, draw: drawConstant(NewClusterCrash(nil)), isExclusive: true},
 	{name: "reboot-all", roles: catalogs, draw: drawConstant(NewClusterCrash(RemoveMarker)), isExclusive: true},
 	{name: "pause", roles: servers, draw: drawConstant(Pause)},
+	{name: "slow-cpu", roles: servers, draw: func(*rand.Rand, []string) Fault { return NewThrottle() }},
 	{name: "pause-client", roles: recorders, draw: drawConstant(Pause), isLong: true},
 	{name: "empty-disk", roles: servers, draw: drawConstant(NewCrash(EraseDisk)), isDestructive: true},
 	{name: "old-disk", roles: servers, draw: drawConstant(OldDisk), isDestructive: true},
