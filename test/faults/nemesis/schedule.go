@@ -17,7 +17,8 @@ import (
 const (
 	maxFaultsPerRound = 3
 	maxStartDelay     = 2 * time.Second
-	maxFaultDuration  = 6 * time.Second
+	minFaultDuration  = time.Second
+	maxFaultDuration  = 7 * time.Second
 	maxRoundGap       = 3 * time.Second
 )
 
@@ -145,7 +146,7 @@ func (r *scheduleRunner) drawTarget(next kind, replicas []string) (role, target 
 func (r *scheduleRunner) drawInjection(next kind, target string) injection {
 	drawn := injection{
 		Fault: next.draw(r.random, r.cluster.ListNames()), kind: next.name, target: target,
-		startDelay: r.drawDuration(maxStartDelay), duration: r.drawDuration(maxFaultDuration),
+		startDelay: r.drawDuration(maxStartDelay), duration: minFaultDuration + r.drawDuration(maxFaultDuration-minFaultDuration),
 	}
 	if next.isLong {
 		drawn.duration += r.LongFaultDuration
