@@ -20,9 +20,7 @@ import (
 
 const (
 	maxControlMessageSize = 8 << 10
-	// A channel is passed as a socket and a shared memory file.
-	channelDescriptorCount = 2
-	descriptorSize         = 4
+	descriptorSize        = 4
 )
 
 type server struct {
@@ -76,31 +74,44 @@ func (s *server) serveControl(ctx context.Context, control *net.UnixConn) error 
 			return err
 		}
 		s.releaseObject(message.Release)
-		if len(descriptors) == channelDescriptorCount {
-			if err := s.startChannel(ctx, descriptors[0], descriptors[1], message.BufferSize); err != nil {
+		for _, descriptor := range descriptors {
+			if err := s.startChannel(ctx, descriptor, message.BufferSize); err != nil {
 				return err
 			}
 		}
 	}
 }
 
-func (s *server) startChannel(ctx context.Context, socketDescriptor, memoryDescriptor, bufferSize int) error {
-	defer unix.Close(memoryDescriptor)
-	socket, err := adoptSocket(os.NewFile(uintptr(socketDescriptor), "channel"))
+func (s *server) startChannel(ctx context.Context, descriptor, bufferSize int) error {
+	socket, err := adoptSocket(os.NewFile(uintptr(descriptor), "channel"))
 	if err != nil {
 		return err
 	}
-	buffer, err := unix.Mmap(memoryDescriptor, 0, bufferSize, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
-	if err != nil {
-		socket.Close()
-		return fmt.Errorf("map buffer_size=%d: %w", bufferSize, err)
-	}
 	go func() {
-		s.serveChannel(ctx, socket, buffer)
-		socket.Close()
-		_ = unix.Munmap(buffer)
+		defer socket.Close()
+		// On failure, the parent sees the socket close.
+		if buffer, err := shareMemory(socket, bufferSize); err == nil {
+			s.serveChannel(ctx, socket, buffer)
+			_ = unix.Munmap(buffer)
+		}
 	}()
 	return nil
+}
+
+// shareMemory creates a memory file, sends its descriptor over socket, and maps it.
+func shareMemory(socket *net.UnixConn, size int) ([]byte, error) {
+	descriptor, err := unix.MemfdCreate("cowstore", unix.MFD_CLOEXEC)
+	if err != nil {
+		return nil, err
+	}
+	defer unix.Close(descriptor)
+	if err := unix.Ftruncate(descriptor, int64(size)); err != nil {
+		return nil, err
+	}
+	if _, _, err := socket.WriteMsgUnix([]byte{0}, unix.UnixRights(descriptor), nil); err != nil {
+		return nil, err
+	}
+	return unix.Mmap(descriptor, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
 }
 
 // serveChannel executes one request at a time, until the parent closes socket.
@@ -151,7 +162,7 @@ func adoptSocket(file *os.File) (*net.UnixConn, error) {
 
 // receiveControlMessage decodes one packet into message, and returns the descriptors that it carried.
 func receiveControlMessage(control *net.UnixConn, message any) ([]int, error) {
-	packet, ancillary := make([]byte, maxControlMessageSize), make([]byte, unix.CmsgSpace(channelDescriptorCount*descriptorSize))
+	packet, ancillary := make([]byte, maxControlMessageSize), make([]byte, unix.CmsgSpace(descriptorSize))
 	packetSize, ancillarySize, _, _, err := control.ReadMsgUnix(packet, ancillary)
 	if err != nil {
 		return nil, err

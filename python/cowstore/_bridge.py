@@ -62,11 +62,14 @@ class _Channel:
         self.socket, remote_socket = socket.socketpair()
         self.socket.settimeout(None)
         weakref.finalize(self, self.socket.close)
-        with remote_socket, open(os.memfd_create("cowstore"), "r+b", buffering=0) as memory:
-            memory.truncate(BUFFER_SIZE)
+        with remote_socket:
+            socket.send_fds(control, [_encode_message({"buffer_size": BUFFER_SIZE})], [remote_socket.fileno()])
+        # The bridge creates the memory file, because some builds of Python, such as conda's, lack os.memfd_create.
+        _, descriptors, _, _ = socket.recv_fds(self.socket, 1, 1)
+        if not descriptors:
+            raise ConnectionResetError(errno.ECONNRESET, "`cowstore bridge` sent no shared memory")
+        with open(descriptors[0], "r+b", buffering=0) as memory:
             self.buffer = memoryview(mmap.mmap(memory.fileno(), BUFFER_SIZE))
-            message = _encode_message({"buffer_size": BUFFER_SIZE})
-            socket.send_fds(control, [message], [remote_socket.fileno(), memory.fileno()])
 
 
 def _stop_process(process: "subprocess.Popen[bytes]", control: socket.socket, parent_pid: int) -> None:
