@@ -78,16 +78,15 @@ class BinaryWriter(io.BufferedRandom):
         same exception changes nothing. For an `except` clause, it prevents a silent loss of the file.
         """
         exception = sys.exc_info()[1]
+        if self._is_aborted_implicitly:
+            self.abort()
         if self.closed:
             return
         if exception is not None and exception is not self._exception_at_open:
-            self._abort_implicitly()
+            self._is_aborted_implicitly = True
+            self.abort()
             raise exception
         self._finish_file()
-
-    def _abort_implicitly(self) -> None:
-        self._is_aborted_implicitly = True
-        self.abort()
 
     def _finish_file(self) -> None:
         if self.closed and not self._is_aborted_implicitly:
@@ -115,7 +114,9 @@ class BinaryWriter(io.BufferedRandom):
         if self.closed:
             return
         is_data_lost = self._pending.is_open and self._pending.handle.bridge.is_open
-        self._abort_implicitly()
+        self._pending.abort()
+        # The wrapper flushes next, and an exception in its finalizer would be printed.
+        self._is_aborted_implicitly = self._writer.ignores_writes = True
         if is_data_lost:
             warnings.warn(f"{self.name!r} was not closed, so it was not committed", RuntimeWarning, source=source)
 

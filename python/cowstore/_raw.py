@@ -99,6 +99,7 @@ class RawWriter(_RawFile):
 
     mode = "rb+"
     is_append_only = False
+    ignores_writes = False
 
     def __init__(self, pending: PendingCommit, method: str, path: StrPath, **options: Any) -> None:
         self.pending = pending
@@ -110,6 +111,8 @@ class RawWriter(_RawFile):
         return True
 
     def write(self, buffer: Any) -> int:
+        if self.ignores_writes:
+            return memoryview(buffer).nbytes
         with self.pending.abort_on_error():
             data = memoryview(buffer).cast("B")
             for chunk, offset in _split_buffer(data, self.size if self.is_append_only else self._offset):
