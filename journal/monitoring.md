@@ -18,3 +18,7 @@ a warning and runs. A configured address that is in use stops it.
 **The deployment test** extracts the guide's shell blocks and runs them unchanged. Its machines are network and mount namespaces with
 real users and the real release archive. `ssh`, `sudo` and `systemctl` are substitutes: the last has `systemd-analyze` verify the
 installed unit and then runs its `ExecStart` as its `User`. So the units' restart policy and sandboxing are parsed but not exercised.
+
+**A wrong test.** `TestReadinessFollowsTheQuorum` failed once under load. It required that a block server's first 503 after the loss
+of the quorum name the leader, but the server was still syncing a new partition and correctly said that first. It now waits for the
+status and the reason together.

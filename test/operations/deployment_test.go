@@ -28,7 +28,21 @@ ssh -n alice@10.0.2.1 'cat cowstore/show/nodes.txt' | cmp - nodes.txt
 ssh -n root@10.0.0.1 'curl -fs http://127.0.0.1:9400/metrics' | grep 'cowstore_node_info{name="c1"'
 test "$(curl -s http://10.0.0.1:9400/metrics; echo $?)" = 7
 cowstore status | grep '4 of 4 up'
+
+# Every catalog machine loses its directory, and is restored as docs/backup.md describes.
+cowstore catalog backup-schedule --directory /mnt/backup/cowstore
+grep ^catalog nodes.txt | while read -r role name host rack; do
+  ssh -n "root@$host" "systemctl stop cowstore-catalog@$name && rm -r /var/lib/cowstore/$name && tar -C /mnt -c backup" | tar -x
+done
+cowstore catalog restore "$(ls backup/cowstore/*.backup | tail -n 1)" --dir studio
+grep ^catalog nodes.txt | while read -r role name host rack; do
+  tar -C studio -c "$name" | ssh "root@$host" \
+    "tar -C /var/lib/cowstore -x && chown -R cowstore: /var/lib/cowstore && systemctl enable --now cowstore-catalog@$name"
+done
+cowstore status --wait --timeout 2m
 cowstore verify --data
+cowstore gc resume
+ssh -n alice@10.0.2.1 'cat cowstore/show/hello.txt' | grep hello
 `
 
 // The test builds the release archive, and runs the guide's commands on machines that have only a private network.

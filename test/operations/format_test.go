@@ -94,6 +94,7 @@ func writeArchive(t *testing.T, path string) {
 			name, archiveHost, 7410+index, metricsFlag))
 	}
 	c.runWithNodes(func() {
+		c.runCommands("mkdir /show", "user add alice --output alice.toml", "grant alice read /show", "quota set /show 1GiB")
 		c.runCommands("put - /show/first", "put - /show/deleted", "rm /show/deleted", "gc run --wait", "catalog backup catalog.backup")
 	})
 	// The restore puts the earlier changes into the state's tables. The later ones are only in the log.
@@ -112,7 +113,7 @@ func checkArchive(t *testing.T, path string) {
 	runProgram(t, exec.Command("tar", "-C", c.directory, "-xzf", path))
 	c.runWithNodes(func() {
 		gap := string(make([]byte, 2<<20-len(archiveContent)))
-		require.Equal(t, archiveContent, c.runCommands("get /show/first -"))
+		require.Equal(t, archiveContent, c.runCommands("get /show/first - --config alice.toml"))
 		require.True(t, archiveContent+gap+archiveContent == c.runCommands("get /show/second -"), "content of /show/second")
 		require.Equal(t, archiveContent, c.runCommands("restore /show/deleted", "get /show/deleted -"))
 		c.runCommands("put - /show/new", "verify", "gc resume", "gc run --wait", "verify --data")

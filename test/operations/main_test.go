@@ -39,7 +39,9 @@ type fixture struct {
 	contents map[string][]byte
 }
 
+// startFixture also makes the test parallel, because these tests mostly wait for timers.
 func startFixture(t *testing.T, blockServerCount int, settings ...string) *fixture {
+	t.Parallel()
 	options := clustertest.NewOptions(settings...)
 	options.BlockServerCount = blockServerCount
 	f := &fixture{clustertest.Start(t, options), t, map[string][]byte{}}

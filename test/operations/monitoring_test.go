@@ -39,22 +39,20 @@ func fetchURL(address, path string) (status int, body string) {
 	return response.StatusCode, string(content)
 }
 
-func waitForReadiness(t *testing.T, target devcluster.Node, expectedStatus int) (body string) {
+func waitForReadiness(t *testing.T, target devcluster.Node, expectedStatus int, expectedText string) {
 	t.Helper()
-	waitUntil(t, fmt.Sprintf("/readyz of %s has status %d", target.Name, expectedStatus), func() bool {
-		var status int
-		status, body = fetchURL(target.MetricsAddress, "/readyz")
-		return status == expectedStatus
+	waitUntil(t, fmt.Sprintf("/readyz of %s answers %d %q", target.Name, expectedStatus, expectedText), func() bool {
+		status, body := fetchURL(target.MetricsAddress, "/readyz")
+		return status == expectedStatus && strings.Contains(body, expectedText)
 	})
-	return body
 }
 
 func TestReadinessFollowsTheQuorum(t *testing.T) {
 	f := startFixture(t, 3)
 	replicas, server := f.listNodes(catalogRole), f.listNodes(blockServerRole)[0]
 	f.killNodes(replicas[1:]...)
-	require.Contains(t, waitForReadiness(t, replicas[0], http.StatusServiceUnavailable), "no leader")
-	require.Contains(t, waitForReadiness(t, server, http.StatusServiceUnavailable), "no catalog leader")
+	waitForReadiness(t, replicas[0], http.StatusServiceUnavailable, "no leader")
+	waitForReadiness(t, server, http.StatusServiceUnavailable, "no catalog leader")
 	status, _ := fetchURL(server.MetricsAddress, "/healthz")
 	require.Equal(t, http.StatusOK, status)
 	_, scraped := fetchURL(replicas[0].MetricsAddress, "/metrics")
@@ -63,8 +61,8 @@ func TestReadinessFollowsTheQuorum(t *testing.T) {
 	require.Contains(t, f.MustFail(t, exitFailure, "status", "--wait", "--timeout", "1s"), "not healthy")
 
 	f.startNodes(replicas[1])
-	waitForReadiness(t, replicas[0], http.StatusOK)
-	waitForReadiness(t, server, http.StatusOK)
+	waitForReadiness(t, replicas[0], http.StatusOK, "ok")
+	waitForReadiness(t, server, http.StatusOK, "ok")
 }
 
 func TestAlertRules(t *testing.T) {

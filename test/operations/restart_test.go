@@ -43,7 +43,7 @@ func TestRollingRestartUnderLoadFailsNoRequest(t *testing.T) {
 		targetCount := publishCount.Load() + 4*writerCount
 		waitUntil(t, "publishing continues without "+restarted.Name, func() bool { return publishCount.Load() >= targetCount || ctx.Err() != nil })
 		f.startNodes(restarted)
-		waitForReadiness(t, restarted, http.StatusOK)
+		waitForReadiness(t, restarted, http.StatusOK, "ok")
 	}
 	isFinished.Store(true)
 	require.NoError(t, writers.Wait())
