@@ -28,6 +28,7 @@ each worker to the parent's `close()`. That was not built.
 
 That version had 256 KiB buffers. With 2 MiB buffers, at load average 37, the 64 KiB reads rose to 105% and the 64 KiB writes
 fell to 69%, so only readers kept the larger one. A read after a seek fetches 64 KiB, and the length grows with the run.
+The final code gave 85%, 101%, 95% and 87% for the first four rows, at load average 85. It has not been timed on a quiet machine.
 
 ## Never committing part of a file
 
