@@ -91,7 +91,7 @@ func (fs *fileSystem) renameEntry(source, target operand, flags uint32) error {
 	if _, wasOverwritten := source.parent.overwrites.LoadAndDelete(source.getVersion()); wasOverwritten {
 		return errTemporaryReplaced
 	}
-	if source.getVersion() == 0 {
+	if source.getVersion() == 0 && target.getInfo().Type != cowstore.TypeSymlink {
 		err = fs.renameNewFile(source, target)
 	} else {
 		err = fs.renameCommittedEntry(source, target, isBackup)
@@ -112,6 +112,7 @@ func (fs *fileSystem) isAttached(o operand) bool {
 }
 
 // renameNewFile changes no entry of the catalog: the file is still being written, and its commit will replace target.
+// Until then the node stands for target's entry, which must therefore be absent or a regular file.
 func (fs *fileSystem) renameNewFile(source, target operand) error {
 	if isSaveConflict(source.node, target.node) {
 		return fs.divertSave(source, target)

@@ -205,6 +205,9 @@ func testRenameWhileWriting(t *testing.T, m *mount) {
 	require.NoError(t, file.Close())
 	require.Equal(t, "new", m.getContent("final/a"))
 	require.Equal(t, "./final/a", m.runScript("find . -type f"))
+
+	m.beginSave("tmp", "new")
+	require.Equal(t, "./link", m.runScript("ln -s absent link; mv tmp link; find . -maxdepth 1 -type f"))
 }
 
 // Saves that do not overlap are no conflict.

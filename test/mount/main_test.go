@@ -104,8 +104,12 @@ func (m *mount) startPeer() *mount {
 	return peer
 }
 
+// newCommand returns a mount without a time limit, which unmounts if the test process dies.
 func (m *mount) newCommand(flags ...string) *exec.Cmd {
-	return m.cluster.NewCommand(m.t, append([]string{"mount", "--json", "--root", m.root, m.directory}, flags...)...)
+	arguments := []string{"mount", m.directory, "--json", "--root", m.root, "--config", m.cluster.AdminConfigPath()}
+	command := exec.Command(clustertest.Executable, append(arguments, flags...)...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
+	return command
 }
 
 func (m *mount) start(process *exec.Cmd) {
