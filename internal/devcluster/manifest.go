@@ -12,10 +12,11 @@ import (
 
 const manifestFileName = "dev.toml"
 
-// Nodes listen below Linux's range of ephemeral ports, so that no outgoing connection takes a stopped node's port.
+// Nodes listen below the ephemeral ports, so that no outgoing connection takes a stopped node's port. Linux starts
+// those at 32768 by default, and some hosts at 16384.
 const (
 	firstPort       = 10000
-	endPort         = 32768
+	endPort         = 16384
 	maxPortAttempts = 1000
 )
 
