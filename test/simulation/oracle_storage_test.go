@@ -55,11 +55,12 @@ func (s *storageOracle) inspectStores(views []*storeView, stores []*store.Store)
 		if stores[index].Err() != nil {
 			continue
 		}
-		previous := view.replicas
-		view.replicas = make(map[block.PartitionID]*replicaView, len(previous))
+		// The view stays complete meanwhile, because inspectReplica may count copies.
+		previous, current := view.replicas, map[block.PartitionID]*replicaView{}
 		for _, replica := range stores[index].ListReplicas() {
-			view.replicas[replica.Partition] = s.inspectReplica(view.server, stores[index], replica, previous[replica.Partition])
+			current[replica.Partition] = s.inspectReplica(view.server, stores[index], replica, previous[replica.Partition])
 		}
+		view.replicas = current
 		for partition, old := range previous {
 			if view.replicas[partition] == old {
 				continue
