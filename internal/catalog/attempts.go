@@ -33,7 +33,7 @@ func checkAttempt(reader state.Reader, user string, attempt *protocol.Attempt) (
 	if err != nil {
 		return nil, Outcome{Err: err}
 	}
-	if transaction <= owner.HighestUsedTransaction {
+	if isClosed := owner.hasClosed(transaction); isClosed || transaction <= owner.HighestRefusedTransaction {
 		cached := results.Get(reader, state.NewKey(transaction))
 		switch {
 		case cached != nil && attempt.Number == cached.Attempt:
@@ -41,7 +41,7 @@ func checkAttempt(reader state.Reader, user string, attempt *protocol.Attempt) (
 		case attempt.Number < cached.GetAttempt():
 			return nil, Outcome{Result: newRefusal(errcode.Aborted.Errorf(
 				"attempt %d of transaction %d did not commit: the transaction was retried or resolved", attempt.Number, transaction))}
-		case owner.hasClosed(transaction):
+		case isClosed:
 			return nil, Outcome{Err: newResultDroppedError(transaction)}
 		}
 	}
@@ -80,7 +80,9 @@ func decideAttempt(
 // cacheResult stores the result of attempt, and the lease.
 func (l *lease) cacheResult(tx *state.Tx, attempt *protocol.Attempt, result *protocol.CommitResult) {
 	results.Put(tx, state.NewKey(attempt.Transaction), &catalogpb.Result{Attempt: attempt.Number, Result: result})
-	l.HighestUsedTransaction = max(l.HighestUsedTransaction, attempt.Transaction)
+	if result.Refusal != nil {
+		l.HighestRefusedTransaction = max(l.HighestRefusedTransaction, attempt.Transaction)
+	}
 	l.save(tx)
 }
 

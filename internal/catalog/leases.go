@@ -83,7 +83,6 @@ func (l *lease) closeTransactions(transactions ...uint64) {
 	ranges := slices.Clip(decodeClosedSet(l.Lease).Ranges())
 	for _, transaction := range transactions {
 		ranges = append(ranges, frontier.Range{First: block.TransactionID(transaction), End: block.TransactionID(transaction) + 1})
-		l.HighestUsedTransaction = max(l.HighestUsedTransaction, transaction)
 	}
 	closed := frontier.NewSet(ranges...)
 	l.Closed = closed.Encode()

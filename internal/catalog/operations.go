@@ -41,6 +41,9 @@ func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operatio
 		if err := cmp.Or(target.checkPrecondition(precondition), e.checkRoot(kind.Write)); err != nil {
 			return err
 		}
+		// Only a write adds blocks to a family. Every other new version repeats the root of a version that is not purged,
+		// whose own write has already made a cycle mark those blocks (R10).
+		MarkDirty(e.tx, block.FamilyID(kind.Write.Root.Family))
 		return e.writeContent(target, &protocol.FileInfo{Root: kind.Write.Root, Mode: defaultModes[fileType]})
 	case *protocol.Operation_Clone:
 		return e.cloneFile(target, precondition, kind.Clone)

@@ -65,7 +65,7 @@ func TestRootsOfMarkingRevisionOutlivePurge(t *testing.T) {
 	require.Equal(t, 1, countRows(alice.fixture, versionRoots))
 }
 
-func TestCommitAndPurgeMarkFamilyDirty(t *testing.T) {
+func TestWriteAndPurgeMarkFamilyDirty(t *testing.T) {
 	alice := newFixture(t).newClient("alice")
 	update := alice.newUpdater()
 	freezeDirty := func() (families []block.FamilyID) {
@@ -79,7 +79,9 @@ func TestCommitAndPurgeMarkFamilyDirty(t *testing.T) {
 	alice.advanceEpochs(purgeEpochs, alice)
 	require.Equal(t, []block.FamilyID{first}, freezeDirty())
 
-	alice.requireCommit(newClone("/a", "/b", 0))
+	clone := alice.requireCommit(newClone("/a", "/b", 0))
+	require.Empty(t, freezeDirty(), "a clone adds no block")
+	alice.requireCommit(newPatch("/b", clone, 1))
 	update(func(tx *state.Tx) { TrimDirty(tx, 100) })
 	alice.advanceEpochs(1)
 	require.Equal(t, 1, countRows(alice.fixture, dirtyQueue.tasks))

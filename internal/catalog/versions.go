@@ -5,7 +5,6 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
@@ -20,7 +19,6 @@ func insertVersion(tx *state.Tx, file *protocol.FileInfo, previousVersion uint64
 		Root:            &protocol.Root{Pointer: root.Pointer, Size: root.Size, BlockSize: root.BlockSize, Height: root.Height, Fanout: root.Fanout},
 		CreatedRevision: tx.Revision(),
 	})
-	MarkDirty(tx, block.FamilyID(root.Family))
 }
 
 // supersedeVersion starts the retention of file's version.

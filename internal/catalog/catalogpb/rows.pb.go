@@ -368,8 +368,8 @@ type Lease struct {
 	Sequence uint64 `protobuf:"varint,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// An encoded frontier.Set: the transactions that were closed while the lease was live.
 	Closed []byte `protobuf:"bytes,5,opt,name=closed,proto3" json:"closed,omitempty"`
-	// No higher transaction is in closed or has a result, so its first attempt needs neither lookup.
-	HighestUsedTransaction uint64 `protobuf:"varint,6,opt,name=highest_used_transaction,json=highestUsedTransaction,proto3" json:"highest_used_transaction,omitempty"`
+	// No higher transaction has a result while it is open, so its first attempt needs no lookup of one.
+	HighestRefusedTransaction uint64 `protobuf:"varint,6,opt,name=highest_refused_transaction,json=highestRefusedTransaction,proto3" json:"highest_refused_transaction,omitempty"`
 	// Why the lease ended. Empty while it is live.
 	EndReason     string `protobuf:"bytes,7,opt,name=end_reason,json=endReason,proto3" json:"end_reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -441,9 +441,9 @@ func (x *Lease) GetClosed() []byte {
 	return nil
 }
 
-func (x *Lease) GetHighestUsedTransaction() uint64 {
+func (x *Lease) GetHighestRefusedTransaction() uint64 {
 	if x != nil {
-		return x.HighestUsedTransaction
+		return x.HighestRefusedTransaction
 	}
 	return 0
 }
@@ -828,14 +828,14 @@ const file_internal_catalog_catalogpb_rows_proto_rawDesc = "" +
 	"\vVersionRoot\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12)\n" +
 	"\x10created_revision\x18\x02 \x01(\x04R\x0fcreatedRevision\x12'\n" +
-	"\x0fpurged_revision\x18\x03 \x01(\x04R\x0epurgedRevision\"\xf2\x01\n" +
+	"\x0fpurged_revision\x18\x03 \x01(\x04R\x0epurgedRevision\"\xf8\x01\n" +
 	"\x05Lease\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12!\n" +
 	"\fexpiry_epoch\x18\x02 \x01(\x04R\vexpiryEpoch\x12%\n" +
 	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\x12\x1a\n" +
 	"\bsequence\x18\x04 \x01(\x04R\bsequence\x12\x16\n" +
-	"\x06closed\x18\x05 \x01(\fR\x06closed\x128\n" +
-	"\x18highest_used_transaction\x18\x06 \x01(\x04R\x16highestUsedTransaction\x12\x1d\n" +
+	"\x06closed\x18\x05 \x01(\fR\x06closed\x12>\n" +
+	"\x1bhighest_refused_transaction\x18\x06 \x01(\x04R\x19highestRefusedTransaction\x12\x1d\n" +
 	"\n" +
 	"end_reason\x18\a \x01(\tR\tendReason\"\"\n" +
 	"\x04Pins\x12\x1a\n" +
