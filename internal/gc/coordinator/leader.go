@@ -17,6 +17,10 @@ const (
 	minWorkerTimeout = 3 * time.Second
 	// A new leader waits warmUpPollCount poll intervals to learn the swept cycles and the shards in progress.
 	warmUpPollCount = 2
+	// A dirty family is marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
+	// periodic cycle therefore waits delayPerRoot for each root of this one. maxCycleDelay bounds how much later space returns.
+	delayPerRoot  = 200 * time.Microsecond
+	maxCycleDelay = 8 * time.Second
 )
 
 // RunLeader drives cycles until ctx ends. It derives each step from the replicated state, so it continues wherever
@@ -26,6 +30,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 	workers := newRegistry()
 	s.registry.Store(workers)
 	startTime := scheduler.Now()
+	s.earliestBeginTime.Store(int64(startTime))
 	for ctx.Err() == nil {
 		var pollInterval time.Duration
 		err := s.options.Database.ReadLocal(func(reader state.Reader) error {
@@ -58,7 +63,8 @@ func (s *Service) advanceMarking(ctx context.Context) error {
 
 func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
 	control := getControl(reader)
-	if !isCycleDue(reader, control) {
+	isDelayed := control.Request == nil && s.options.Scheduler.Now() < time.Duration(s.earliestBeginTime.Load())
+	if isDelayed || !isCycleDue(reader, control) {
 		return nil
 	}
 	reports := s.registry.Load().listReports()
@@ -78,10 +84,11 @@ func (s *Service) proposePlan(ctx context.Context, reader state.Reader) error {
 	if cycle == nil || cycle.ShardCount != 0 {
 		return nil
 	}
-	boundaries, err := findShardBoundaries(ctx, reader, cycle, s.options.MaxShardVersions)
+	boundaries, rootCount, err := findShardBoundaries(ctx, reader, cycle, s.options.MaxShardVersions)
 	if err != nil {
 		return err
 	}
+	s.earliestBeginTime.Store(int64(s.options.Scheduler.Now() + min(time.Duration(rootCount)*delayPerRoot, maxCycleDelay)))
 	s.options.Logger.Debug("marking", "cycle", cycle.Id.Number, "since_cycle", cycle.SinceCycle, "shard_count", len(boundaries)+1)
 	_, err = planCycleCommand.Propose(ctx, s.options.Database, &gcpb.PlanCycle{Id: cycle.Id, Boundaries: boundaries})
 	return err

@@ -97,17 +97,18 @@ func scanEntries(reader state.Reader, cycle *gcpb.Cycle, from catalog.VersionKey
 }
 
 // findShardBoundaries splits the cycle's entries into shards. The boundaries only balance the work: the shards tile
-// the whole key space wherever they fall.
-func findShardBoundaries(ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions int) ([]*protocol.VersionKey, error) {
+// the whole key space wherever they fall. It also counts the cycle's roots.
+func findShardBoundaries(
+	ctx context.Context, reader state.Reader, cycle *gcpb.Cycle, maxVersions int,
+) (boundaries []*protocol.VersionKey, rootCount int, err error) {
 	var (
-		boundaries                []*protocol.VersionKey
 		versionCount, familyCount int
 		referenceCount            uint64
 		estimatedFamily           block.FamilyID
 	)
 	for entry := range scanEntries(reader, cycle, catalog.VersionKey{}) {
 		if err := ctx.Err(); err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		if max(versionCount, familyCount) >= maxVersions || referenceCount >= maxShardReferences {
 			boundaries = append(boundaries, encodeVersionKey(entry.key))
@@ -120,13 +121,14 @@ func findShardBoundaries(ctx context.Context, reader state.Reader, cycle *gcpb.C
 			continue
 		}
 		versionCount++
+		rootCount++
 		// Later versions of a family share most of its blocks, so only the first is estimated.
 		if entry.key.Family != estimatedFamily {
 			estimatedFamily = entry.key.Family
 			referenceCount += min(entry.root.Size/uint64(max(entry.root.BlockSize, 1)), maxVersionReferences)
 		}
 	}
-	return boundaries, nil
+	return boundaries, rootCount, nil
 }
 
 // scanShard returns one page of roots. The check that the cycle is marking and the scan use one snapshot, in which

@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	defaultMaxShardVersions = 100_000
+	// defaultMaxShardVersions patched clones fit in one worker's node cache.
+	defaultMaxShardVersions = 25_000
 	// skippedBatchSize bounds the families in one log entry.
 	skippedBatchSize = 1000
 )
@@ -32,7 +33,7 @@ type Options struct {
 	Scheduler sched.Scheduler
 	Database  *state.Database
 	Logger    *slog.Logger
-	// MaxShardVersions bounds the versions of a shard. 0 means 100,000.
+	// MaxShardVersions bounds the versions of a shard. 0 means 25,000.
 	MaxShardVersions int
 	// ConfirmInput returns nil once another replica has answered HashGCInput with the same hash. It is nil without replication.
 	ConfirmInput func(context.Context, *protocol.GCInput, *protocol.StateHash) error
@@ -46,6 +47,8 @@ type Service struct {
 	wakeup  sched.Signal
 	// registry is replaced at the start of each leadership term.
 	registry atomic.Pointer[registry]
+	// earliestBeginTime is the scheduler time before which no periodic cycle begins.
+	earliestBeginTime atomic.Int64
 }
 
 // NewService returns a Service. The state machine must have RegisterCommands applied.

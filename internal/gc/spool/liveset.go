@@ -19,7 +19,8 @@ import (
 )
 
 const (
-	defaultWindowSize = 64 << 20
+	// Each window reads the whole spool, which has about 2 GiB of runs on a server with 100 million blocks.
+	defaultWindowSize = 256 << 20
 	// runMemoryOverhead approximates the memory of a decoded run without its keys.
 	runMemoryOverhead = 96
 )
