@@ -50,6 +50,7 @@ func addLeaderCounters(scrape Scrape, server *catalogserver.Server) {
 	for outcome, count := range map[string]uint64{"committed": commits.Commits, "conflict": commits.Conflicts, "refused": commits.OtherRefusals} {
 		addCounter(scrape.withLabels(prometheus.Labels{"outcome": outcome}), "commits_total", "Results of commits.", count)
 	}
+	addCounter(scrape, "catalog_task_rows_total", "Versions, entries and other rows that were purged.", commits.TaskRows)
 	merges := server.Combiner.Statistics()
 	addCounter(scrape, "merge_batches_total", "Log entries of merge commits.", merges.BatchCount)
 	addCounter(scrape, "merge_patches_total", "Patches that those entries decided.", merges.PatchCount)

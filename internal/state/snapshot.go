@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
@@ -86,7 +87,26 @@ func (m *Machine) InstallSnapshot() error {
 	return m.db.Ingest(context.Background(), paths)
 }
 
-// snapshotStager writes rows to sstables whose range tombstones together cover the key space.
+// Import replaces the table's rows from the first key of rows on. The keys must ascend. It bypasses the log and the row
+// cache, so it is only for generating a state before any command is applied. Imports of different tables may overlap.
+func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
+	fileSystem := machine.dbOptions.FS
+	stager := snapshotStager{machine: machine, directory: fileSystem.PathJoin(machine.directory, fmt.Sprint("import-", t.prefix))}
+	if err := fileSystem.MkdirAll(stager.directory, 0o700); err != nil {
+		return err
+	}
+	for key, value := range rows {
+		if err := stager.addRow(t.encodeKey(key), encodeStored(value)); err != nil {
+			return errors.Join(err, stager.finishFile(keySpaceEnd))
+		}
+	}
+	if err := stager.finishFile([]byte{t.prefix + 1}); err != nil {
+		return err
+	}
+	return errors.Join(machine.db.Ingest(context.Background(), stager.paths), fileSystem.RemoveAll(stager.directory))
+}
+
+// snapshotStager writes rows to sstables whose range tombstones together cover one range of keys.
 type snapshotStager struct {
 	machine   *Machine
 	directory string

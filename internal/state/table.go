@@ -67,9 +67,7 @@ func (t Table[Row]) Has(reader Reader, key Key) bool {
 
 // Put inserts or replaces a row.
 func (t Table[Row]) Put(tx *Tx, key Key, value *Row) {
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(any(value).(proto.Message))
-	checkStorage(err)
-	tx.write(t.encodeKey(key), row{encoded, true})
+	tx.write(t.encodeKey(key), row{encodeStored(value), true})
 }
 
 // Delete removes a row if it exists.
@@ -104,6 +102,12 @@ func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
 // ScanPrefix yields the rows whose keys start with prefix.
 func (t Table[Row]) ScanPrefix(reader Reader, prefix Key) iter.Seq2[Key, *Row] {
 	return t.Scan(reader, prefix, prefix.findPrefixEnd())
+}
+
+func encodeStored(message any) []byte {
+	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message.(proto.Message))
+	checkStorage(err)
+	return encoded
 }
 
 func decodeStored[Message any](encoded []byte) *Message {

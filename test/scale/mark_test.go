@@ -1,0 +1,86 @@
+package scale_test
+
+import (
+	"context"
+	"encoding/binary"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/gc/mark"
+	"github.com/timbrel-animation/cowstore/internal/gc/shardresult"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/tree"
+)
+
+const (
+	targetReferenceCount = 1_000_000_000
+	// A generated file is a full tree of two levels: 256 GiB in blocks of 4 MiB.
+	fanout            = 256
+	blockSize         = 4 << 20
+	referencesPerFile = 1 + fanout + fanout*fanout
+)
+
+// BenchmarkMark marks unrelated files as one shard, with a worker's limits, and encodes each key for three replicas.
+// Its time includes generating the tree nodes, and no disk or network.
+func BenchmarkMark(b *testing.B) {
+	roots := make([]*protocol.VersionRoot, scaleCount(targetReferenceCount)/referencesPerFile+1)
+	for index := range roots {
+		number := uint64(index + 1)
+		root := tree.Root{
+			Family: block.FamilyID(number), Pointer: newPointer(block.TransactionID(number), 0),
+			Size: fanout * fanout * blockSize, BlockSize: blockSize, Fanout: fanout,
+		}
+		roots[index] = &protocol.VersionRoot{Version: number, Root: root.Encode()}
+	}
+	trees := &generatedTrees{encoder: shardresult.Encoder{MaxChunkSize: 1 << 20, Send: func(context.Context, []byte) error { return nil }}}
+	pass := mark.NewMarker(48<<20, 1<<20).StartPass(1, trees)
+	cpuTime := measureStep(b, "mark", func() {
+		require.NoError(b, pass.MarkRoots(b.Context(), roots))
+		require.NoError(b, trees.SendKeys(b.Context(), pass.TakeKeys()))
+	})
+	require.Empty(b, pass.ListSkipped())
+	require.Equal(b, len(roots)*referencesPerFile, trees.keyCount)
+	reportMetric(b, float64(trees.keyCount)/cpuTime.Seconds(), "references/cpu-s")
+	reportPeakMemory(b, "mark", os.Getpid())
+}
+
+// newPointer changes the partition every 4 blocks, as a client does.
+func newPointer(transaction block.TransactionID, sequence uint32) block.Pointer {
+	partition := scatterPartition((uint64(transaction)*referencesPerFile + uint64(sequence)) / 4)
+	return block.Pointer{ID: block.ID{Transaction: transaction, Sequence: sequence, Partition: partition}, Length: 1}
+}
+
+// generatedTrees is a mark.Environment that derives each node from its block ID.
+type generatedTrees struct {
+	encoder  shardresult.Encoder
+	keyCount int
+}
+
+func (*generatedTrees) FetchNodes(_ context.Context, references []mark.Reference) ([]mark.Content, error) {
+	const formatVersion = 1
+	contents := make([]mark.Content, len(references))
+	for index, reference := range references {
+		node := append(make([]byte, 0, (fanout+1)*block.PointerSize), formatVersion, byte(reference.Level))
+		node = binary.LittleEndian.AppendUint16(node, fanout)
+		for slot := range uint32(fanout) {
+			node = newPointer(reference.Pointer.ID.Transaction, reference.Pointer.ID.Sequence*fanout+slot+1).Append(node)
+		}
+		contents[index].Bytes = node
+	}
+	return contents, nil
+}
+
+func (g *generatedTrees) SendKeys(ctx context.Context, keys []block.Key) error {
+	g.keyCount += len(keys)
+	for range block.ReplicaCount {
+		if err := g.encoder.WriteKeys(ctx, keys, nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (*generatedTrees) LimitRate(context.Context, int) error { return nil }
