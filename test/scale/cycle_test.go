@@ -49,7 +49,9 @@ func appendByte(file *cowstore.File, err error) error {
 }
 
 func createFamily(b *testing.B, client *cowstore.Client, path string, cloneCount int) {
-	_, err := client.Update(b.Context(), func(transaction *cowstore.Transaction) error { return appendByte(transaction.Create(b.Context(), path)) })
+	_, err := client.Update(b.Context(), func(transaction *cowstore.Transaction) error {
+		return appendByte(transaction.Create(b.Context(), path))
+	})
 	require.NoError(b, err)
 	for first := 0; first < cloneCount; first += clonesPerCommit {
 		transaction, err := client.Begin(b.Context())

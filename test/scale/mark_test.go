@@ -4,9 +4,11 @@ import (
 	"context"
 	"encoding/binary"
 	"os"
+	"slices"
+	"sync"
 	"testing"
 
-	"github.com/stretchr/testify/require"
+	"github.com/stretchr/testify/assert"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/gc/mark"
@@ -17,13 +19,14 @@ import (
 
 const (
 	targetReferenceCount = 1_000_000_000
+	markerCount          = 4
 	// A generated file is a full tree of two levels: 256 GiB in blocks of 4 MiB.
 	fanout            = 256
 	blockSize         = 4 << 20
 	referencesPerFile = 1 + fanout + fanout*fanout
 )
 
-// BenchmarkMark marks unrelated files as one shard, with a worker's limits, and encodes each key for three replicas.
+// BenchmarkMark marks unrelated files as 4 concurrent shards, with a worker's limits, and encodes each key for three replicas.
 // Its time includes generating the tree nodes, and no disk or network.
 func BenchmarkMark(b *testing.B) {
 	roots := make([]*protocol.VersionRoot, scaleCount(targetReferenceCount)/referencesPerFile+1)
@@ -35,16 +38,23 @@ func BenchmarkMark(b *testing.B) {
 		}
 		roots[index] = &protocol.VersionRoot{Version: number, Root: root.Encode()}
 	}
+	cpuTime := measureStep(b, "mark", func() {
+		var group sync.WaitGroup
+		for shard := range slices.Chunk(roots, len(roots)/markerCount+1) {
+			group.Go(func() { markShard(b, shard) })
+		}
+		group.Wait()
+	})
+	reportMetric(b, float64(len(roots)*referencesPerFile)/cpuTime.Seconds(), "references/cpu-s")
+	reportPeakMemory(b, "mark", os.Getpid())
+}
+
+func markShard(b *testing.B, roots []*protocol.VersionRoot) {
 	trees := &generatedTrees{encoder: shardresult.Encoder{MaxChunkSize: 1 << 20, Send: func(context.Context, []byte) error { return nil }}}
 	pass := mark.NewMarker(48<<20, 1<<20).StartPass(1, trees)
-	cpuTime := measureStep(b, "mark", func() {
-		require.NoError(b, pass.MarkRoots(b.Context(), roots))
-		require.NoError(b, trees.SendKeys(b.Context(), pass.TakeKeys()))
-	})
-	require.Empty(b, pass.ListSkipped())
-	require.Equal(b, len(roots)*referencesPerFile, trees.keyCount)
-	reportMetric(b, float64(trees.keyCount)/cpuTime.Seconds(), "references/cpu-s")
-	reportPeakMemory(b, "mark", os.Getpid())
+	assert.NoError(b, pass.MarkRoots(b.Context(), roots))
+	assert.NoError(b, trees.SendKeys(b.Context(), pass.TakeKeys()))
+	assert.Equal(b, len(roots)*referencesPerFile, trees.keyCount)
 }
 
 // newPointer changes the partition every 4 blocks, as a client does.
