@@ -51,6 +51,12 @@ func (c *commit) submitTransaction() error {
 		return c.submitTransaction()
 	}
 	c.releasePins()
+	if err == nil && c.keptFile == nil && c.DrawBool(0.1) {
+		// As after a crash of the caller, ask again when the catalog may have dropped the result.
+		c.sleepWithinFaultPhase(c.process, c.DrawDuration(time.Minute, time.Hour))
+		_, resolveError := c.library.Resolve(c.ctx, c.transaction.ID())
+		c.oracle.namespace.checkOutcome(&c.intent, resolveError)
+	}
 	c.countEventIf(errors.Is(err, cowstore.ErrLeaseExpired), eventCommitAfterExpiry)
 	c.countEventIf(err == nil && c.Now()-c.pin.startTime > 4*time.Hour, eventLongTransaction)
 	for tryCount := 0; tryCount < 3 && errors.Is(err, cowstore.ErrOutcomeUnknown); tryCount++ {

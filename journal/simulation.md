@@ -1,0 +1,63 @@
+# Seeded simulation
+
+## Problem
+
+Tests on real processes shorten every timer to seconds. They cannot show what happens in a 2-hour outage or a mark of
+several hours, whether space returns within 24 hours, or how to repeat a failure.
+
+## Decisions
+
+- **Coroutines, not `testing/synctest`.** That package has a virtual clock, but the runtime still picks the goroutine
+  that runs next, and nothing can pause or kill a process. Each task is an `iter.Pull` coroutine. The scheduler cannot
+  see channel operations, so it polls the waiters of the process that has just run.
+- **A simulated log.** Raft's heartbeats would dominate a run of 25 hours, and Raft has its own simulation.
+- **The oracle works in true time.** It records when it last saw each lease renewed, each version current and each block
+  protected, so it shares no epoch arithmetic with the rules that it checks. It does trust the catalog's version index
+  and frontier, and checks those against what the clients did.
+- **Pebble keeps its own goroutines.** Disk faults apply only to operations for which a task is blocked, and a restarted
+  catalog replica replays at once. Background compaction then cannot change a run.
+- **Only requests that succeeded are duplicated.** "Not the leader" counts as a refusal because TCP delivers a request at
+  most once. A network that repeated such a request later would break promise 5 by construction.
+
+## Bugs found
+
+| Symptom | Cause | Regression test |
+| --- | --- | --- |
+| A commit failed with `ErrCorrupt`, which reports data loss | The writer's lease had expired, and it read back a block of its own that had been collected. Only the loss of the base version was recognized. A reader that could not reach the catalog also got `ErrCorrupt` | `TestWriterWhoseBlocksWereCollectedReportsTheExpiry` |
+| A client paused for an hour began a transaction under its expired lease | It dated a renewal from the moment at which it read the response, not from the request | `TestGrantOlderThanTheLeaseTTLIsNotUsedForNewWork` |
+
+Neither lost data. Two further failures in the first 200 seeds, "reachable block is only on two servers", were the
+oracle's own: it counted copies in a store's view while it was rebuilding that view. Both seeds pass on the same commit
+with only that corrected.
+
+## Deliberate mistakes
+
+| Mistake | Failing seeds | First report |
+| --- | --- | --- |
+| Mark only dirty families in a full pass | 2 of 2 | a reachable block is freed |
+| A joining replica adopts a sweep state before it has its missing rows | 2 of 2 | a reachable block has too few copies |
+| A former member drops its copy without a release | 2 of 2 | a reachable block has too few copies |
+| Renewals omit the pins | 2 of 2 | an open version is purged |
+| Release a cycle without the grace period | 2 of 2 | a block is freed early |
+| Mark without the versions purged after the cycle's revision | 4 of 8 | a block is freed early |
+| Forget a skipped family's earlier frontier | 1 of 8 | a swept block returns |
+| Answer "refused" once a transaction's result is gone | 0 of 8, then 2 of 2 | a committed transaction is reported as refused |
+| The combiner's commit does not test its patches' transactions | 0 of 8 | none |
+
+"Refused" was caught only after the workload began to resolve transactions that had committed long before. The
+combiner's mistake needs a transaction to close while its patch is being folded, and no fault aims at that window.
+`TestClosedPatchRefusesBatch` and `TestRefusedPatchCannotBeFoldedLater` do fail with it.
+
+## Cost
+
+The target was 2 to 3 core-seconds per seed, and it was missed. On an 8-core VM shared with other work, the first version
+took 10 to 11 core-seconds for about 25 virtual hours. The profile was flat: no function took more than 7%.
+
+- Small stores caused constant rebalancing, and long memtables seemed to slow the catalog's scans. Larger stores and
+  periodic flushes gained nothing measurable.
+- With 4 to 8 partition replicas per store instead of 32, polls every 90 to 240 s instead of 45 to 180 s and a higher
+  `GOGC`, a seed takes 6 to 8 core-seconds. These were not measured separately. The largest item is now Pebble's reads of
+  the catalog state, at 14%; the default epoch of 10 s alone makes 9,000 log entries per seed.
+- One process with 18 threads used only 6 cores, so a large campaign runs one process per core.
+
+In the runs so far, the last garbage was gone at most 9 h 50 min after the last fault.
