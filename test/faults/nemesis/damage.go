@@ -2,7 +2,6 @@ package nemesis
 
 import (
 	"errors"
-	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
@@ -15,7 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/provision"
 )
 
-// corruptedByteCount is the number of bytes that CorruptSegments tries to change.
+// corruptedByteCount is the number of bytes that CorruptFiles tries to change.
 const corruptedByteCount = 20
 
 // Damage changes the stored state of a node that is not running.
@@ -54,10 +53,15 @@ func RemoveMarker(node devcluster.Node) error {
 	return err
 }
 
-// CorruptSegments returns a Damage that changes random bytes of a block server's segment files.
-func CorruptSegments(random *rand.Rand) Damage {
+// RemoveIndex deletes a block server's index and keeps its segments.
+func RemoveIndex(node devcluster.Node) error {
+	return os.RemoveAll(filepath.Join(node.DataDirectory, "index"))
+}
+
+// CorruptFiles returns a Damage that changes random bytes of the files that match pattern in the data directory.
+func CorruptFiles(pattern string, random *rand.Rand) Damage {
 	return func(node devcluster.Node) error {
-		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "segments", "*.segment"))
+		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
 		for count := 0; err == nil && len(paths) > 0 && count < corruptedByteCount; count++ {
 			err = corruptByte(paths[random.IntN(len(paths))], random.Float64())
 		}
@@ -65,7 +69,7 @@ func CorruptSegments(random *rand.Rand) Damage {
 	}
 }
 
-// corruptByte inverts the first nonzero byte after the given fraction of the file, because most of a segment may be holes.
+// corruptByte inverts the first nonzero byte after the given fraction of the file, because most of it may be holes or preallocated.
 func corruptByte(path string, fraction float64) error {
 	content, err := os.ReadFile(path)
 	start := int(fraction * float64(len(content)))
@@ -75,7 +79,7 @@ func corruptByte(path string, fraction float64) error {
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
-		return fmt.Errorf("corrupt segment: %w", err)
+		return err
 	}
 	_, err = file.WriteAt([]byte{^content[start+distance]}, int64(start+distance))
 	return errors.Join(err, file.Close())

@@ -47,7 +47,9 @@ var kinds = []kind{
 	{name: "pause-client", roles: recorders, draw: drawConstant(Pause), isLong: true},
 	{name: "empty-disk", roles: servers, draw: drawConstant(NewCrash(EraseDisk)), isDestructive: true},
 	{name: "old-disk", roles: servers, draw: drawConstant(OldDisk), isDestructive: true},
-	{name: "corrupt", roles: blockServers, draw: drawCorruption, isDestructive: true},
+	{name: "corrupt-segments", roles: blockServers, draw: drawCorruption("segments/*.segment"), isDestructive: true},
+	{name: "corrupt-log", roles: catalogs, draw: drawCorruption("raft/*.log"), isDestructive: true},
+	{name: "lost-index", roles: blockServers, draw: drawConstant(NewCrash(RemoveIndex))},
 	{name: "full-disk", roles: servers, draw: drawConstant(FullDisk)},
 	{name: "stalled-disk", roles: servers, draw: drawConstant(NewCondition(inject.Process{IsDiskStalled: true}))},
 	{name: "slow-disk", roles: servers, draw: drawSlowDisk},
@@ -75,8 +77,10 @@ func drawConstant(fault Fault) func(*rand.Rand, []string) Fault {
 
 func drawElement[T any](random *rand.Rand, choices ...T) T { return choices[random.IntN(len(choices))] }
 
-func drawCorruption(random *rand.Rand, _ []string) Fault {
-	return NewCrash(CorruptSegments(rand.New(rand.NewPCG(random.Uint64(), 0))))
+func drawCorruption(pattern string) func(*rand.Rand, []string) Fault {
+	return func(random *rand.Rand, _ []string) Fault {
+		return NewCrash(CorruptFiles(pattern, rand.New(rand.NewPCG(random.Uint64(), 0))))
+	}
 }
 
 func drawSlowDisk(random *rand.Rand, _ []string) Fault {
