@@ -222,3 +222,22 @@ func TestScenario21ResumedLeaderServesNoStaleLookup(t *testing.T) {
 func (s *scenario) getAddress(catalogName string) string {
 	return s.Admin.Config.Catalogs[slices.Index(s.ListNames(devcluster.RoleCatalog), catalogName)]
 }
+
+func TestScenario22StateHashesMatchAfterEachReplicaIsKilledUnderLoad(t *testing.T) {
+	runScenario(t, newTestOptions(3), func(s *scenario) {
+		for _, name := range s.listCatalogs() {
+			s.growLog(3)
+			s.NoError(s.RestartNodes(s.ctx, nil, name))
+		}
+		s.NoError(s.WaitUntilHealthy(s.ctx))
+		s.NoError(s.WaitUntil(s.ctx, func(ctx context.Context) error {
+			status, err := s.Admin.GetStatus(ctx)
+			for _, node := range status.GetNodes() {
+				if node.Role == devcluster.RoleCatalog && node.StateCheck != "match" {
+					return fmt.Errorf("%s has state_check=%q", node.Name, node.StateCheck)
+				}
+			}
+			return err
+		}))
+	})
+}
