@@ -17,8 +17,11 @@ import (
 	"github.com/timbrel-animation/cowstore/test/faults/nemesis"
 )
 
-// idleStoreSize is the most that a store without blocks may occupy.
-const idleStoreSize = 16 << 20
+const (
+	// idleStoreSize is the most that a store without blocks may occupy.
+	idleStoreSize    = 16 << 20
+	failedRunTimeout = 30 * time.Second
+)
 
 // startMutex keeps concurrent runs from choosing the same free port.
 var startMutex sync.Mutex
@@ -75,7 +78,10 @@ func Run(ctx context.Context, options Options, script Script) (report Report, er
 	if err = script(ctx, cluster); err == nil {
 		err = cluster.WaitUntilRepaired(ctx)
 	}
-	// The records of a failed script are completed too, because they may explain the failure.
+	if err != nil {
+		// The records may explain the failure, but a broken cluster may never let the recorders complete them.
+		defer time.AfterFunc(failedRunTimeout, cancel).Stop()
+	}
 	if err := errors.Join(err, stopRecorders(recorders)); err != nil {
 		err = errors.Join(err, report.addRecorders(recorders))
 		return report, err

@@ -50,7 +50,7 @@ func Create(path string, header Header) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &Writer{startTime: header.StartTime, file: file, buffer: bufio.NewWriterSize(file, 1<<20)}
+	w := &Writer{startTime: header.StartTime, file: file, buffer: bufio.NewWriter(file)}
 	w.encoder = gob.NewEncoder(w.buffer)
 	w.err = errors.Join(w.encoder.Encode(formatVersion), w.encoder.Encode(header))
 	return w, nil
@@ -76,7 +76,7 @@ func (w *Writer) Close() error {
 	return errors.Join(w.err, w.buffer.Flush(), w.file.Close())
 }
 
-// Load reads the record at path.
+// Load reads the record at path. It drops the partial event with which the record of a killed process ends.
 func Load(path string) (Record, error) {
 	file, err := os.Open(path)
 	if err != nil {
@@ -103,7 +103,7 @@ func decodeRecord(decoder *gob.Decoder) (record Record, err error) {
 	}
 	for {
 		var event Event
-		if err := decoder.Decode(&event); errors.Is(err, io.EOF) {
+		if err := decoder.Decode(&event); errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
 			return record, nil
 		} else if err != nil {
 			return record, err

@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/connection"
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
 	"github.com/timbrel-animation/cowstore/test/faults/inject"
@@ -62,11 +61,7 @@ func Start(ctx context.Context, directory, executable string, options Options) (
 		isStopped: map[string]bool{}, namesByRole: map[string][]string{}, recorders: map[string]*os.Process{},
 		conditions: inject.Conditions{NamesByAddress: map[string]string{}, Processes: map[string]inject.Process{}},
 	}
-	admin, err := config.LoadClient(c.AdminConfigPath())
-	if err != nil {
-		return nil, err
-	}
-	if c.Admin, err = connection.Open(admin, recoveryTimeout); err != nil {
+	if c.Admin, err = nodes.OpenConnection(); err != nil {
 		return nil, err
 	}
 	created, err := nodes.ListNodes()

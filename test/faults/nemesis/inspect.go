@@ -54,7 +54,11 @@ func (c *Cluster) WaitUntil(ctx context.Context, check func(context.Context) err
 
 // ListCatalogs returns the leader, then the other catalog replicas. It waits for an election.
 func (c *Cluster) ListCatalogs(ctx context.Context) ([]string, error) {
-	status, err := catalogclient.Call(ctx, c.Admin.Catalog, protocol.GetStatus, &protocol.Empty{})
+	var status *protocol.ClusterStatus
+	err := c.WaitUntil(ctx, func(ctx context.Context) (err error) {
+		status, err = catalogclient.Call(ctx, c.Admin.Catalog, protocol.GetStatus, &protocol.Empty{})
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
