@@ -219,6 +219,44 @@ func TestSegmentIsNotRecycledBeforeItsSuccessorIsDurable(t *testing.T) {
 	}
 }
 
+func TestRecycledSegmentDoesNotReturnAfterACrash(t *testing.T) {
+	options, disk := newTestOptions()
+	log, _ := openLog(t, options)
+	writeEntries(t, log, 1, 12)
+	require.NoError(t, log.Maintain(12))
+	for seed := range uint64(20) {
+		require.Len(t, listSegments(t, disk.Crash(rand.New(rand.NewPCG(seed, 0)))), 1, "seed=%d", seed)
+	}
+}
+
+func TestOpenRewritesARecordWhoseSyncFailed(t *testing.T) {
+	options, disk := newTestOptions()
+	log, _ := openLog(t, options)
+	writeEntries(t, log, 1, 1)
+	disk.Fault = func(operation logtest.Operation) error {
+		return map[logtest.Operation]error{logtest.Sync: syscall.EIO}[operation]
+	}
+	require.ErrorIs(t, log.Write(Batch{State: State{Incarnation: 7, Term: 1}, Entries: buildEntries(1, 2, 1, 10)}), syscall.EIO)
+	disk.MarkPagesClean()
+	disk.Fault = logtest.NewDisk().Fault
+	_, beforeCrash := openLog(t, options)
+	require.Len(t, beforeCrash.Entries, 2)
+	options.FS = disk.Crash(rand.New(rand.NewPCG(0, 0)))
+	_, afterCrash := openLog(t, options)
+	require.Len(t, afterCrash.Entries, 2)
+}
+
+func TestNewLogDirectorySurvivesACrash(t *testing.T) {
+	options, _ := newTestOptions()
+	fileSystem := vfs.NewCrashableMem()
+	options.FS = fileSystem
+	log, _ := openLog(t, options)
+	writeEntries(t, log, 1, 1)
+	options.FS = fileSystem.CrashClone(vfs.CrashCloneCfg{})
+	_, contents := openLog(t, options)
+	require.Len(t, contents.Entries, 1)
+}
+
 func TestUnknownVersionIsRefusedByName(t *testing.T) {
 	options, disk := newTestOptions()
 	file, err := disk.OpenReadWrite(fmt.Sprintf("%016x.log", 1), vfs.WriteCategoryUnspecified)

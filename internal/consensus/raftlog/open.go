@@ -60,9 +60,10 @@ func (l *Log) load(contents *Contents) error {
 		contents.Freshness = Stale
 	}
 	l.isCurrent = contents.Freshness == Current
-	// The previous process may have ended between a write and its fsync.
+	// The previous process may have ended between a write and its fsync, or because that fsync failed. Linux then keeps the
+	// pages in its cache as clean, and another fsync alone would succeed without writing them.
 	if l.activeFile != nil {
-		err = l.activeFile.SyncData()
+		err = writeDurably(l.activeFile, l.buffer, l.activeOffset-len(l.buffer))
 	}
 	return errors.Join(err, l.directory.Sync())
 }
@@ -111,7 +112,8 @@ func (l *Log) replaySegments(contents *Contents) error {
 	return nil
 }
 
-// replaySegment adds a segment's records to contents, and makes it the active segment if its header is valid.
+// replaySegment adds a segment's records to contents, and makes it the active segment if its header is valid. It
+// leaves the last record in l.buffer.
 func (l *Log) replaySegment(number uint64, contents *Contents) error {
 	path := l.getPath(number, segmentExtension)
 	file, err := l.options.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -132,7 +134,7 @@ func (l *Log) replaySegment(number uint64, contents *Contents) error {
 	if err := header.checkIdentity(path, l.options.Owner); err != nil {
 		return err
 	}
-	l.activeSalt, l.activeOffset = header.Salt, segmentHeaderSize
+	l.activeSalt, l.activeOffset, l.buffer = header.Salt, segmentHeaderSize, nil
 	for {
 		record, entries, rest, found := findRecord(content[l.activeOffset:], header.Salt)
 		if !found {
@@ -141,7 +143,8 @@ func (l *Log) replaySegment(number uint64, contents *Contents) error {
 		if err := l.replayRecord(record, entries, contents); err != nil {
 			return err
 		}
-		l.activeOffset = len(content) - len(rest)
+		l.buffer = append(l.buffer[:0], content[l.activeOffset:len(content)-len(rest)]...)
+		l.activeOffset += len(l.buffer)
 	}
 }
 

@@ -83,6 +83,13 @@ func (d *Disk) Crash(random *rand.Rand) *Disk {
 	return crashed
 }
 
+// MarkPagesClean does what Linux does after a failed fsync: unsynced writes stay readable, and no later fsync stores them.
+func (d *Disk) MarkPagesClean() {
+	for _, target := range d.files {
+		target.unsynced = nil
+	}
+}
+
 // FlipBit corrupts the synced byte at offset, modulo the file's size.
 func (d *Disk) FlipBit(name string, offset int) {
 	if target := d.files[name]; len(target.synced) > 0 {
