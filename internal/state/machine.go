@@ -48,6 +48,8 @@ type Machine struct {
 	handlers  map[uint8]func(*Tx, []byte) result
 	// prefetchHandlers has a subset of the keys of handlers.
 	prefetchHandlers map[uint8]func(Reader, []byte)
+	// flushErrors receives the error of a failed flush, which Pebble itself only retries.
+	flushErrors chan error
 	// tx is reused by every Apply.
 	tx          Tx
 	stagedFiles []string
@@ -63,6 +65,16 @@ func Open(options Options) (*Machine, error) {
 		options.CacheSize = defaultCacheSize
 	}
 	dbOptions := newPebbleOptions(options)
+	flushErrors := make(chan error, 1)
+	dbOptions.AddEventListener(pebble.EventListener{FlushEnd: func(info pebble.FlushInfo) {
+		// A flush without output also has an error, which is not an errno.
+		if _, isIOError := errors.AsType[syscall.Errno](info.Err); isIOError {
+			select {
+			case flushErrors <- info.Err:
+			default:
+			}
+		}
+	}})
 	db, err := pebble.Open(options.Directory, dbOptions)
 	if errors.Is(err, syscall.EAGAIN) {
 		err = errcode.Conflict.Errorf("the directory is in use by another process")
@@ -80,6 +92,7 @@ func Open(options Options) (*Machine, error) {
 		handlers:         map[uint8]func(*Tx, []byte) result{},
 		prefetchHandlers: map[uint8]func(Reader, []byte){},
 		tx:               Tx{stored: db, cache: rowCache{generationSize: int(options.CacheSize / 32)}},
+		flushErrors:      flushErrors,
 	}, nil
 }
 
@@ -163,8 +176,23 @@ func decodeHeader(header []byte, exists bool) (index uint64, metadata []byte) {
 	return binary.BigEndian.Uint64(header[1:]), header[9:]
 }
 
-// Sync makes every applied entry durable.
-func (m *Machine) Sync() error { return m.db.Flush() }
+// Sync makes every applied entry durable. Unlike Pebble's Flush, it returns if the disk is full or has failed.
+func (m *Machine) Sync() error {
+	select {
+	case <-m.flushErrors: // The cause of an earlier error may have passed.
+	default:
+	}
+	flushed, err := m.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		return nil
+	case err := <-m.flushErrors:
+		return fmt.Errorf("flush catalog state in %s: %w", m.directory, err)
+	}
+}
 
 func checkStorage(err error) {
 	if err != nil {
