@@ -6,10 +6,7 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"os"
-	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
 
@@ -93,22 +90,4 @@ func readHeader(input *bufio.Reader) (*protocol.BackupHeader, error) {
 		return nil, errcode.Corrupt.Errorf("read the backup's header: %w", err)
 	}
 	return header, nil
-}
-
-// SaveFile durably creates or replaces the file at path with what write produces. The path never names a partial file.
-func SaveFile(path string, write func(io.Writer) error) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithPermissions(0o600))
-	if err != nil {
-		return err
-	}
-	defer func() { _ = file.Cleanup() }()
-	if err := write(file); err != nil {
-		return err
-	}
-	return cmp.Or(file.CloseAtomicallyReplace(), directory.Sync())
 }

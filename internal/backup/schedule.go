@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/catalog"
 	"github.com/timbrel-animation/cowstore/internal/gc/coordinator"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
@@ -54,7 +55,7 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 	name := fmt.Sprintf("%s%020d-%s%s", s.getFilePrefix(), reader.Revision(),
 		s.options.Scheduler.WallTime().UTC().Format("20060102T150405Z"), fileSuffix)
 	written := &protocol.BackupRecord{Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: catalog.GetEpoch(reader)}
-	if err := SaveFile(written.Path, func(output io.Writer) error { return s.writeBackup(ctx, output, reader) }); err != nil {
+	if err := atomicfile.Save(written.Path, func(output io.Writer) error { return s.writeBackup(ctx, output, reader) }); err != nil {
 		return err
 	}
 	if _, err := recordBackupCommand.Propose(ctx, s.options.Database, written); err != nil {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore/internal/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/connection"
@@ -45,7 +46,7 @@ func newCatalogBackupCommand(app *application) *cobra.Command {
 			if path == streamArgument {
 				return download(app.stdout)
 			}
-			if err := backup.SaveFile(path, download); err != nil {
+			if err := atomicfile.Save(path, download); err != nil {
 				return err
 			}
 			return app.printMessage(map[string]string{"path": path}, "Wrote %s.", path)

@@ -3,13 +3,13 @@ package config
 
 import (
 	"fmt"
+	"io"
 	"os"
-	"path/filepath"
 	"strings"
 
 	"github.com/BurntSushi/toml"
-	"github.com/google/renameio/v2"
 
+	"github.com/timbrel-animation/cowstore/internal/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 )
 
@@ -60,19 +60,17 @@ func decodeDocument(text string, document Document) error {
 	return document.Validate()
 }
 
-// Save atomically replaces the file at path. Its mode is 0600, because configurations hold private keys.
+// Save atomically and durably replaces the file at path. Its mode is 0600, because configurations hold private keys.
 func Save(path string, value any) error {
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithStaticPermissions(0o600))
+	err := atomicfile.Save(path, func(output io.Writer) error {
+		encoder := toml.NewEncoder(output)
+		encoder.Indent = ""
+		return encoder.Encode(value)
+	})
 	if err != nil {
 		return fmt.Errorf("write configuration %s: %w", path, err)
 	}
-	defer func() { _ = file.Cleanup() }()
-	encoder := toml.NewEncoder(file)
-	encoder.Indent = ""
-	if err := encoder.Encode(value); err != nil {
-		return fmt.Errorf("write configuration %s: %w", path, err)
-	}
-	return file.CloseAtomicallyReplace()
+	return nil
 }
 
 func newMissingKeyError(key string) error {
