@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"os"
 	"sort"
 	"syscall"
 	"time"
@@ -153,6 +154,19 @@ func (fs *fileSystem) modifyDraft(handle *fileHandle, modify func(*draft) error)
 		fs.failNode(n, err)
 	default:
 		n.info.Size, n.info.ModifiedTime = n.draft.size, time.Now()
+		n.clearPrivilegeBits()
 	}
 	return err
+}
+
+// clearPrivilegeBits does for a modified file what HANDLE_KILLPRIV_V2 leaves to the file system. Without group execute
+// permission, the set-group-ID bit grants nothing. It requires the mutex and a draft.
+func (n *node) clearPrivilegeBits() {
+	mode := n.info.Mode &^ os.ModeSetuid
+	if mode&unix.S_IXGRP != 0 {
+		mode &^= os.ModeSetgid
+	}
+	if mode != n.info.Mode {
+		n.info.Mode, n.draft.attributeChanges = mode, append(n.draft.attributeChanges, cowstore.WithMode(mode))
+	}
 }

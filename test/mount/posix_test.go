@@ -20,6 +20,7 @@ func TestFileSystem(t *testing.T) {
 		"LargeDirectory":     testLargeDirectory,
 		"Attributes":         testAttributes,
 		"ExtendedAttributes": testExtendedAttributes,
+		"PrivilegeBits":      testPrivilegeBits,
 		"RenameFlags":        testRenameFlags,
 		"SparseFile":         testSparseFile,
 		"Statfs":             testStatfs,
@@ -41,6 +42,10 @@ func testDirectories(t *testing.T, m *mount) {
 	require.Equal(t, "text", m.runScript("rm empty/new; cd a/b; mv -T $MOUNT/a $MOUNT/empty; cat f"))
 	require.Equal(t, "text\n", m.getContent("empty/b/f"))
 	require.Equal(t, ".\n..", m.runScript("rm -r *; ls -a"))
+}
+
+func testPrivilegeBits(t *testing.T, m *mount) {
+	require.Equal(t, "755\n2644", m.runScript("for mode in 6755 6644; do echo a > f; chmod $mode f; echo b >> f; stat -c %a f; done"))
 }
 
 func (m *mount) createEmptyFiles(count int) {
