@@ -139,6 +139,10 @@ func (f *failover) recordFailures(failures []putFailure) error {
 		}
 		f.client.health.recordFailure(failure.member, putOperation, failure.probeTimeout)
 	}
+	if len(f.failures) > 0 {
+		// A second failed try suggests that many of the known partitions are down.
+		f.client.writable.startRefresh()
+	}
 	f.failures = append(f.failures, failures...)
 	f.client.rewriteCount.Add(1)
 	return nil

@@ -74,6 +74,16 @@ func TestPutWaitsForSlowMemberOfTheOnlyPartition(t *testing.T) {
 	})
 }
 
+func TestPutAsksForOtherPartitionsWhileEachKnownOneHasAPausedMember(t *testing.T) {
+	runOnCluster(t, 6, func(t *testing.T, h *harness) {
+		h.client.SetWritable(&protocol.WritablePartitions{Routes: []*protocol.Route{h.GetRoute(1)}})
+		h.listMembers(block.Pointer{ID: block.ID{Partition: 1}})[0].SetFault(blockiotest.Fault{Paused: true})
+		start := time.Now()
+		h.putBlocks(1)
+		require.Less(t, time.Since(start), 3*time.Second)
+	})
+}
+
 func TestPutNeverAcceptsTwoReplicas(t *testing.T) {
 	for _, test := range []struct {
 		fault       blockiotest.Fault

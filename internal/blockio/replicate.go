@@ -20,6 +20,9 @@ const (
 	historyFactor     = 2
 )
 
+// routePollInterval paces the requests for other partitions while every known one has a straggler.
+const routePollInterval = time.Second
+
 type memberResult struct {
 	index int
 	err   error
@@ -107,9 +110,22 @@ func (r *replication) waitForMember() (memberResult, []putFailure) {
 				return memberResult{}, stragglers
 			}
 		}
+		return r.waitForMemberOrNewRoute(delay)
 	}
 	result, _ := r.receiveResult(sched.NoTimeout)
 	return result, nil
+}
+
+// waitForMemberOrNewRoute polls the catalog, which offers standby partitions only once it sees that a rack is down.
+func (r *replication) waitForMemberOrNewRoute(delay time.Duration) (memberResult, []putFailure) {
+	for writable := r.failover.client.writable; ; writable.startRefresh() {
+		if result, ok := r.receiveResult(routePollInterval); ok {
+			return result, nil
+		}
+		if stragglers := r.listStragglers(delay); hasUsableRoute(writable.getSnapshot().routes, slices.Concat(r.failover.failures, stragglers)) {
+			return memberResult{}, stragglers
+		}
+	}
 }
 
 // receiveResult ignores cancellation, which reaches it as the requests' results.

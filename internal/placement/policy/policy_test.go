@@ -58,6 +58,15 @@ func TestEveryRackIsAbsentFromAWritablePartition(t *testing.T) {
 	}
 }
 
+func TestUploadsSpanBothOfTwoRacksWhileBothAreUp(t *testing.T) {
+	m := newBalancedModel(t, 6, 2, 2)
+	writable, err := FindWritable(&m.Cluster)
+	require.NoError(t, err)
+	for _, id := range writable.partitions {
+		require.Equal(t, 2, countRacks(m.Partitions[id-1]))
+	}
+}
+
 func TestAnyThreeMachinesBecomeWritable(t *testing.T) {
 	m := newBalancedModel(t, 40, 1, 1)
 	for _, store := range m.Stores[3:] {

@@ -25,20 +25,33 @@ type Writable struct {
 // A store of Unknown liveness counts as writable, so that a change of leader interrupts no upload.
 func FindWritable(cluster *Cluster) (Writable, error) {
 	shares := computeFreeShares(cluster)
+	for _, isStandby := range []bool{false, true} {
+		if writable := collectWritable(cluster, shares, isStandby); len(writable.partitions) > 0 {
+			return writable, nil
+		}
+	}
+	return Writable{}, explainUnwritable(cluster)
+}
+
+// isStandby reports whether the partition has all its members in one rack, to be writable without the only other rack. It
+// takes uploads only if no other partition can: a large file with a few blocks in it is unreadable without that one rack.
+func (p *Partition) isStandby() bool {
+	return p.ExcludedRack != "" &&
+		!slices.ContainsFunc(p.Members, func(member Member) bool { return member.Store.Rack != p.Members[0].Store.Rack })
+}
+
+func collectWritable(cluster *Cluster, shares []float64, isStandby bool) Writable {
 	var writable Writable
 	var totalWeight float64
 	for index := range cluster.Partitions {
 		partition := &cluster.Partitions[index]
-		if weight := computeWriteWeight(partition, shares); weight > 0 {
+		if weight := computeWriteWeight(partition, shares); weight > 0 && partition.isStandby() == isStandby {
 			totalWeight += weight
 			writable.partitions = append(writable.partitions, partition.ID)
 			writable.cumulativeWeights = append(writable.cumulativeWeights, totalWeight)
 		}
 	}
-	if len(writable.partitions) == 0 {
-		return writable, explainUnwritable(cluster)
-	}
-	return writable, nil
+	return writable
 }
 
 // computeFreeShares returns each store's free bytes per partition, or 0 if it takes no upload.
