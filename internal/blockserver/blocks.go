@@ -58,7 +58,7 @@ func (s *Server) checkOwnership(caller rpc.Peer, blocks []store.Block, token []b
 	var verified block.LeaseID
 	for index, uploaded := range blocks {
 		if lease := uploaded.Pointer.ID.Transaction.Lease(); index == 0 || lease != verified {
-			if err := s.tokenKey.Verify(caller.Name, lease, token); err != nil {
+			if err := s.tokenKey.Verify(caller.GetPrincipal(), lease, token); err != nil {
 				return err
 			}
 			verified = lease

@@ -178,6 +178,18 @@ func TestLeaseBelongsToItsUser(t *testing.T) {
 	requireEqualMessages(t, expected, resolved)
 }
 
+func TestUserWithAServersNameCannotUseItsLease(t *testing.T) {
+	user := newFixture(t).newClient("catalog-1")
+	serverContext := rpc.WithPeer(t.Context(), rpc.Peer{Name: "catalog-1", Role: rpc.RoleServer})
+	grant, err := user.OpenLease(serverContext, nil)
+	require.NoError(t, err)
+	request := &protocol.ReleaseLeaseRequest{Lease: grant.Lease}
+	_, err = user.ReleaseLease(user.ctx, request)
+	require.ErrorIs(t, err, errcode.PermissionDenied)
+	_, err = user.ReleaseLease(serverContext, request)
+	require.NoError(t, err)
+}
+
 func TestMalformedCommitIsNotProposed(t *testing.T) {
 	alice := newFixture(t).newClient("alice")
 	alice.log.beforePropose = func([]byte) error { return errcode.Internal.Errorf("malformed commit was proposed") }

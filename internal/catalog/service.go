@@ -61,7 +61,8 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 func (s *Service) newCaller(ctx context.Context) *catalogpb.Caller {
 	peer := rpc.GetPeer(ctx)
 	return &catalogpb.Caller{
-		User: peer.Name, CredentialId: peer.CredentialID, Admin: peer.Role >= rpc.RoleAdmin, Time: s.options.Scheduler.WallTime().UnixNano(),
+		User: peer.GetPrincipal(), CredentialId: peer.CredentialID, Admin: peer.Role >= rpc.RoleAdmin,
+		Time: s.options.Scheduler.WallTime().UnixNano(),
 	}
 }
 
@@ -90,7 +91,7 @@ func (s *Service) RenewLease(ctx context.Context, request *protocol.RenewLeaseRe
 
 // completeGrant adds the fields that are not replicated state.
 func (s *Service) completeGrant(ctx context.Context, grant *protocol.LeaseGrant) {
-	grant.Token = s.options.TokenKey.Sign(rpc.GetPeer(ctx).Name, block.LeaseID(grant.Lease))
+	grant.Token = s.options.TokenKey.Sign(rpc.GetPeer(ctx).GetPrincipal(), block.LeaseID(grant.Lease))
 	grant.Writable = s.options.GetWritablePartitions()
 }
 

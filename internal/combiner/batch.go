@@ -66,7 +66,7 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 func (b *batch) readCatalog(patches []*patch) (undecided []*patch, bases []*protocol.Root) {
 	_ = b.options.Database.ReadLocal(func(reader state.Reader) error {
 		for _, next := range patches {
-			if next.setOutcome(catalog.GetOutcome(reader, next.sender.Name, next.request.Attempt)); next.isAnswered() {
+			if next.setOutcome(catalog.GetOutcome(reader, next.sender.GetPrincipal(), next.request.Attempt)); next.isAnswered() {
 				continue
 			}
 			if err := catalog.AuthorizeMerge(reader, next.sender, next.request); err != nil {
@@ -170,7 +170,7 @@ func (b *batch) proposeEntry() {
 	patches := slices.Concat(b.refused, b.folded)
 	encoded := make([]catalog.Patch, len(patches))
 	for index, next := range patches {
-		encoded[index] = catalog.Patch{Attempt: next.request.Attempt, User: next.sender.Name, Refusal: next.refusal}
+		encoded[index] = catalog.Patch{Attempt: next.request.Attempt, User: next.sender.GetPrincipal(), Refusal: next.refusal}
 	}
 	result, outcomes, err := b.commitPatches(encoded)
 	if err != nil {

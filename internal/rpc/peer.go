@@ -41,6 +41,14 @@ type Peer struct {
 // IsRevocable reports whether the identity was issued to a registered user.
 func (p Peer) IsRevocable() bool { return p.CredentialID != 0 }
 
+// GetPrincipal returns the name under which the caller owns leases. A server's has a character that no user name may have.
+func (p Peer) GetPrincipal() string {
+	if p.Role == RoleServer {
+		return "server:" + p.Name
+	}
+	return p.Name
+}
+
 type peerKey struct{}
 
 // WithPeer attaches the caller's identity to the context of a request.
