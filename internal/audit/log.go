@@ -1,5 +1,6 @@
 // Package audit records who changed what. The log is a ring buffer in the catalog's replicated state: a record is
 // written by the log entry that it describes, so it needs no I/O of its own and survives a change of leader.
+// Administrative calls also go to a table that is never trimmed.
 package audit
 
 import (
@@ -8,15 +9,16 @@ import (
 )
 
 const (
-	// capacity is the number of records that are kept. It is part of the stored format.
-	capacity = 1 << 22
+	// capacity is the size of the ring buffer: three hours at 3,000 commits a second. It is part of the stored format.
+	capacity = 1 << 25
 	// pageRecordCount keeps a page of records with the longest paths below the message size limit.
 	pageRecordCount = 1024
 )
 
 var (
-	records      = state.NewTable[protocol.AuditRecord](155) // sequence modulo capacity
-	lastSequence = state.NewCounter(156)
+	records               = state.NewTable[protocol.AuditRecord](155) // sequence modulo capacity
+	lastSequence          = state.NewCounter(156)
+	administrativeRecords = state.NewTable[protocol.AuditRecord](157) // sequence
 
 	appendCommand = state.NewCommand[protocol.AuditRecord, protocol.Empty](155, "AppendAuditRecord")
 )
@@ -25,6 +27,10 @@ var (
 func RegisterCommands(machine *state.Machine) {
 	appendCommand.Register(machine, func(tx *state.Tx, record *protocol.AuditRecord) (*protocol.Empty, error) {
 		AppendRecord(tx, record)
+		// Any user may renew a certificate, and must not be able to grow the catalog without bound.
+		if record.Action != protocol.RenewCertificate.Name {
+			administrativeRecords.Put(tx, state.NewKey(record.Sequence), record)
+		}
 		return &protocol.Empty{}, nil
 	})
 }
@@ -43,10 +49,15 @@ func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *p
 	if request.AfterSequence != nil {
 		remainingCount = newest - min(newest, *request.AfterSequence)
 	}
-	remainingCount = min(remainingCount, newest, capacity)
+	first, firstInRing := newest-min(remainingCount, newest)+1, newest-min(capacity, newest)+1
 	page := &protocol.AuditPage{NewestSequence: newest}
-	for offset := range min(remainingCount, pageRecordCount) {
-		page.Records = append(page.Records, records.Get(reader, newRecordKey(newest-remainingCount+1+offset)))
+	for _, record := range administrativeRecords.Scan(reader, state.NewKey(first), state.NewKey(firstInRing)) {
+		if page.Records = append(page.Records, record); len(page.Records) == pageRecordCount {
+			break
+		}
+	}
+	for sequence := max(first, firstInRing); sequence <= newest && len(page.Records) < pageRecordCount; sequence++ {
+		page.Records = append(page.Records, records.Get(reader, newRecordKey(sequence)))
 	}
 	return page
 }

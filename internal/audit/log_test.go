@@ -32,3 +32,27 @@ func TestFullLogReplacesItsOldestRecords(t *testing.T) {
 		require.EqualValues(t, index+2, record.Sequence)
 	}
 }
+
+func TestAdministrativeRecordsOutlastTheRingBuffer(t *testing.T) {
+	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state"})
+	require.NoError(t, err)
+	defer machine.Close()
+	RegisterCommands(machine)
+	database := state.NewDatabase(machine, state.NewLocalLog(machine))
+	for _, action := range []string{protocol.SetGrant.Name, protocol.RenewCertificate.Name} {
+		_, err = appendCommand.Propose(t.Context(), database, &protocol.AuditRecord{Action: action})
+		require.NoError(t, err)
+	}
+	machine.Rewrite(3, func(tx *state.Tx) {
+		for range pageRecordCount {
+			AppendRecord(tx, &protocol.AuditRecord{Action: "write"})
+		}
+		lastSequence.Set(tx, capacity)
+		AppendRecord(tx, &protocol.AuditRecord{Action: "write"})
+		AppendRecord(tx, &protocol.AuditRecord{Action: "write"})
+		page := readPage(tx, &protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
+		require.Len(t, page.Records, pageRecordCount)
+		require.Equal(t, protocol.SetGrant.Name, page.Records[0].Action)
+		require.EqualValues(t, 3, page.Records[1].Sequence)
+	})
+}
