@@ -122,6 +122,21 @@ func TestRebaseOntoAnotherFamilyUploadsItsBlocksAgain(t *testing.T) {
 	})
 }
 
+func TestConcurrentAppendIsNeverOverwritten(t *testing.T) {
+	for name, mode := range map[string]cowstore.OperationOption{"Merge": cowstore.Merge(), "Rebase": cowstore.Rebase()} {
+		t.Run(name, func(t *testing.T) {
+			runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+				// Appended zeros are a hole, so only the size shows the concurrent change.
+				zeros := make([]byte, blockSize)
+				transaction, _ := client.BeginEdit("/a", 8, patchA, mode)
+				client.CommitEdit("/a", 8, zeros)
+				require.ErrorIs(t, getError(transaction.Commit(t.Context())), cowstore.ErrConflict)
+				client.RequireContent("/a", original, zeros)
+			})
+		})
+	}
+}
+
 func TestRebaseStopsAtAConflictWithinTheTransaction(t *testing.T) {
 	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
 		transaction, _ := client.BeginEdit("/a", 0, patchA)
