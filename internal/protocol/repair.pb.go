@@ -201,8 +201,10 @@ type ListPartitionResponse struct {
 	OmitsCoveredRows bool            `protobuf:"varint,7,opt,name=omits_covered_rows,json=omitsCoveredRows,proto3" json:"omits_covered_rows,omitempty"`
 	Rows             []*PartitionRow `protobuf:"bytes,8,rep,name=rows,proto3" json:"rows,omitempty"`
 	HasMore          bool            `protobuf:"varint,9,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in PartitionReport.
+	IsUnaudited   bool `protobuf:"varint,10,opt,name=is_unaudited,json=isUnaudited,proto3" json:"is_unaudited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListPartitionResponse) Reset() {
@@ -294,6 +296,13 @@ func (x *ListPartitionResponse) GetRows() []*PartitionRow {
 func (x *ListPartitionResponse) GetHasMore() bool {
 	if x != nil {
 		return x.HasMore
+	}
+	return false
+}
+
+func (x *ListPartitionResponse) GetIsUnaudited() bool {
+	if x != nil {
+		return x.IsUnaudited
 	}
 	return false
 }
@@ -424,7 +433,7 @@ const file_internal_protocol_repair_proto_rawDesc = "" +
 	"\x05after\x18\x04 \x01(\v2\x16.cowstore.PartitionRowR\x05after\x12\x16\n" +
 	"\x06digest\x18\x05 \x01(\fR\x06digest\x12!\n" +
 	"\fdigest_cycle\x18\x06 \x01(\x04R\vdigestCycle\x12,\n" +
-	"\x12omits_covered_rows\x18\a \x01(\bR\x10omitsCoveredRows\"\xc1\x02\n" +
+	"\x12omits_covered_rows\x18\a \x01(\bR\x10omitsCoveredRows\"\xe4\x02\n" +
 	"\x15ListPartitionResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12\x19\n" +
 	"\bhas_copy\x18\x02 \x01(\bR\ahasCopy\x12 \n" +
@@ -436,7 +445,9 @@ const file_internal_protocol_repair_proto_rawDesc = "" +
 	"\tis_synced\x18\x06 \x01(\bR\bisSynced\x12,\n" +
 	"\x12omits_covered_rows\x18\a \x01(\bR\x10omitsCoveredRows\x12*\n" +
 	"\x04rows\x18\b \x03(\v2\x16.cowstore.PartitionRowR\x04rows\x12\x19\n" +
-	"\bhas_more\x18\t \x01(\bR\ahasMore\"s\n" +
+	"\bhas_more\x18\t \x01(\bR\ahasMore\x12!\n" +
+	"\fis_unaudited\x18\n" +
+	" \x01(\bR\visUnaudited\"s\n" +
 	"\x11CopyBlocksRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12*\n" +

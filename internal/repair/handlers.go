@@ -41,7 +41,7 @@ func (s *Service) handleListPartition(ctx context.Context, request *protocol.Lis
 	response.HasCopy, response.Incarnation, response.IsSynced = true, page.Replica.Incarnation, page.Replica.IsSynced
 	response.SweptCycle, response.OmitsCoveredRows, response.HasMore = page.Replica.SweepState.Cycle, omitsCoveredRows, page.HasMore
 	if request.After == nil {
-		response.SweepState = page.Replica.SweepState.Encode()
+		response.SweepState, response.IsUnaudited = page.Replica.SweepState.Encode(), page.Replica.IsUnaudited
 	}
 	for _, row := range page.Rows {
 		response.Rows = append(response.Rows, encodeRow(row))

@@ -15,9 +15,9 @@ import (
 
 // listing is a peer's index of one partition.
 type listing struct {
-	peer              *protocol.PartitionAssignment_Peer
-	bootID            uint64
-	hasCopy, isSynced bool
+	peer                           *protocol.PartitionAssignment_Peer
+	bootID                         uint64
+	hasCopy, isSynced, isUnaudited bool
 	// sweepState is that of the first page. It stays valid for later pages, because a sweep removes only dead rows.
 	sweepState frontier.SweepState
 	// omitsCoveredRows means that the rows that sweepState covers equal the local ones, and are not in rows.
@@ -92,7 +92,10 @@ func (r *replica) listPeer(ctx context.Context, peer *protocol.PartitionAssignme
 	if err != nil {
 		return nil, err
 	}
-	result := &listing{peer: peer, bootID: first.BootId, hasCopy: first.HasCopy, isSynced: first.IsSynced, omitsCoveredRows: first.OmitsCoveredRows}
+	result := &listing{
+		peer: peer, bootID: first.BootId, hasCopy: first.HasCopy, isSynced: first.IsSynced, isUnaudited: first.IsUnaudited,
+		omitsCoveredRows: first.OmitsCoveredRows,
+	}
 	if !first.HasCopy {
 		return result, nil
 	}

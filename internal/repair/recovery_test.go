@@ -3,6 +3,7 @@ package repair_test
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"testing"
 	"testing/synctest"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/store"
@@ -192,6 +194,54 @@ func TestFailedDiskIsReplacedAtOnce(t *testing.T) {
 	})
 }
 
+func TestHungDiskIsReplacedAndReleasesQueuedPuts(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		s, blocks := c.servers[0], c.writeBlocks()
+		held := blocks[slices.IndexFunc(blocks, s.holdsBlock)]
+		stored, _ := s.store.GetReplica(held.Key().Partition)
+		resumed, putErrors := make(chan struct{}), make(chan error, 2)
+		defer close(resumed)
+		s.disk.SetFault(func(storetest.Operation) error {
+			<-resumed
+			return nil
+		})
+		for range cap(putErrors) {
+			go func(hung *store.Store) {
+				putErrors <- hung.Put(stored.Partition, stored.Generation, []store.Block{held})
+			}(s.store)
+			synctest.Wait()
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, s.store.Err(), "a stall of one minute is tolerated")
+		time.Sleep(time.Minute + 2*settleTime)
+		require.Contains(t, c.listAlertNames(), "store_failed")
+		c.requireThreeCopies()
+		require.Len(t, putErrors, 1)
+		require.ErrorIs(t, <-putErrors, errcode.Unavailable)
+	})
+}
+
+func TestScrubCoversEveryBlockAcrossFrequentRestarts(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		s, blocks := c.servers[0], c.writeBlocks()
+		for _, damaged := range blocks {
+			c.corruptBlock(s, damaged)
+		}
+		c.mutex.Lock()
+		c.settings.ScrubInterval = 3 * settleTime
+		c.mutex.Unlock()
+		var corruptCount int64
+		for range 4 {
+			require.NoError(t, s.store.SyncRevision()) // It flushes the index, as a sweep does.
+			c.stop(s)
+			c.start(s)
+			time.Sleep(settleTime)
+			corruptCount += s.service.Statistics().CorruptBlocks
+		}
+		require.EqualValues(t, len(blocks), corruptCount)
+	})
+}
+
 func TestLossOfAllCopiesIsNeverHealthy(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
@@ -204,6 +254,17 @@ func TestLossOfAllCopiesIsNeverHealthy(t *testing.T) {
 		time.Sleep(settleTime)
 		require.False(t, c.getStatus().Healthy)
 		require.Contains(t, c.listAlertNames(), "partitions_lost")
+		c.stop(c.servers...)
+		c.start(c.servers...)
+		time.Sleep(settleTime)
+		require.False(t, c.getStatus().Healthy, "after a restart")
+		require.Contains(t, c.listAlertNames(), "partitions_lost")
+		for _, s := range c.servers {
+			for _, stored := range s.store.ListReplicas() {
+				// The flag must outlast the first member that joined, so the later ones inherit it.
+				require.Equal(t, !block.IsFirstGeneration(stored.Generation), stored.IsUnaudited, "partition=%d", stored.Partition)
+			}
+		}
 		c.collectGarbage()
 		time.Sleep(settleTime)
 		require.False(t, c.getStatus().Healthy)

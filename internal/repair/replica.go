@@ -122,9 +122,7 @@ func (r *replica) adoptRole(current target) {
 	// In a generation that it has not seen, the store may have been replaced and have missed puts.
 	if !isMember || generation > previousGeneration+1 {
 		r.disk.SetRole(r.partition, generation, false)
-		r.updateProgress(func(known *progress) {
-			*known = progress{hasJoinedWithoutSource: known.hasJoinedWithoutSource && isMember}
-		})
+		r.updateProgress(func(known *progress) { *known = progress{} })
 	}
 	if isMember {
 		r.disk.SetRole(r.partition, generation, true)

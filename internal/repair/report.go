@@ -13,8 +13,6 @@ type progress struct {
 	sync *protocol.SyncResult
 	// isSyncRequested asks for a periodic sync.
 	isSyncRequested bool
-	// hasJoinedWithoutSource means that no peer had a copy when the replica was created.
-	hasJoinedWithoutSource bool
 
 	// The latest sync found, at sweptCycle, deadCount missing rows that are dead on a peer and unavailableCount that no
 	// peer has. A later sweep invalidates both.
@@ -63,7 +61,7 @@ func (r *replica) pollReport() report {
 	}
 	result := report{blockCount: stored.BlockCount, liveBytes: stored.LiveBytes}
 	result.hasCopy, result.sync = true, known.sync
-	result.isUnaudited = known.hasJoinedWithoutSource && stored.SweepState.Cycle == 0
+	result.isUnaudited = stored.IsUnaudited
 	if stored.IsMember {
 		result.writableGeneration = stored.Generation
 	}

@@ -2,31 +2,53 @@ package repair
 
 import (
 	"context"
-	"math/rand/v2"
+	"slices"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/store"
 )
 
-// runScrubber checks every block of disk once per scrub_interval, at an even pace. The order of partitions is random,
-// so that a server that restarts more often than that does not check the same ones each time.
+// runScrubber checks every block of disk once per scrub_interval, at an even pace and in key order. The store keeps the
+// position, so a server that restarts more often than that still checks them all.
 func (s *Service) runScrubber(ctx context.Context, disk *disk) {
-	scheduler := s.options.Scheduler
 	for ctx.Err() == nil && disk.Err() == nil {
-		start, replicas := scheduler.Now(), disk.ListReplicas()
-		for position, index := range rand.New(scheduler).Perm(len(replicas)) {
-			stored := replicas[index]
-			waitForSchedule := func(checkedBytes int64) {
-				fraction := min(float64(checkedBytes)/float64(max(stored.LiveBytes, 1)), 1)
-				s.waitForScrubSchedule(ctx, disk, start, (float64(position)+fraction)/float64(len(replicas)))
-			}
-			// The first step is due at the end of its share of the interval, so that a start costs no I/O.
-			waitForSchedule(batchSize)
-			if replica := s.findReplica(disk, stored.Partition); replica != nil && ctx.Err() == nil {
-				replica.checkPeriodically(ctx, func(checkedBytes int64) { waitForSchedule(checkedBytes + batchSize) })
-			}
+		if replicas := disk.ListReplicas(); len(replicas) > 0 {
+			s.scrubNextReplica(ctx, disk, replicas)
+		} else {
+			s.waitForScrubSchedule(ctx, disk, s.options.Scheduler.Now(), 1)
 		}
-		s.waitForScrubSchedule(ctx, disk, start, 1)
+	}
+}
+
+// scrubNextReplica scrubs from the store's position to the end of a replica, in that replica's share of the interval. A
+// member then compares its index with its peers'.
+func (s *Service) scrubNextReplica(ctx context.Context, disk *disk, replicas []store.Replica) {
+	start, position := s.options.Scheduler.Now(), disk.GetScrubPosition()
+	stored := replicas[max(0, slices.IndexFunc(replicas, func(stored store.Replica) bool { return stored.Partition >= position.Partition }))]
+	if stored.Partition != position.Partition {
+		position = block.Key{}
+	}
+	// Each step is due at the end of its share of the interval, so that a start costs no I/O.
+	dueBytes := int64(batchSize)
+	waitForStep := func(previous store.ScrubResult) {
+		dueBytes += previous.CheckedBytes
+		s.waitForScrubSchedule(ctx, disk, start, min(float64(dueBytes)/float64(max(stored.LiveBytes, 1)), 1)/float64(len(replicas)))
+	}
+	waitForStep(store.ScrubResult{})
+	if replica := s.findReplica(disk, stored.Partition); replica != nil && ctx.Err() == nil {
+		// Scrubbing fails only if ctx has ended, the replica was dropped or the store is offline, which heartbeats report.
+		err := replica.scrub(ctx, scrubPriority, position, func(step store.ScrubResult) {
+			disk.RecordScrubPosition(step.Last)
+			waitForStep(step)
+		})
+		if err == nil {
+			replica.updateProgress(func(known *progress) { known.isSyncRequested = true })
+			replica.wakeup.Notify()
+		}
+	}
+	if ctx.Err() == nil {
+		disk.RecordScrubPosition(block.Key{ID: block.ID{Partition: stored.Partition + 1}})
 	}
 }
 
@@ -42,20 +64,11 @@ func (s *Service) waitForScrubSchedule(ctx context.Context, disk *disk, start ti
 	}
 }
 
-// checkPeriodically scrubs the replica and then, if it is a member, has it compare its index with its peers'.
-func (r *replica) checkPeriodically(ctx context.Context, waitForSchedule func(checkedBytes int64)) {
-	// Scrubbing fails only if ctx has ended, the replica was dropped or the store is offline, which heartbeats report.
-	if r.scrub(ctx, scrubPriority, waitForSchedule) == nil {
-		r.updateProgress(func(known *progress) { known.isSyncRequested = true })
-		r.wakeup.Notify()
-	}
-}
-
-// scrub checks the CRC of every block, which turns the damaged ones into missing rows. It calls waitForSchedule, unless
-// that is nil, between steps.
-func (r *replica) scrub(ctx context.Context, urgency priority, waitForSchedule func(checkedBytes int64)) error {
-	var result store.ScrubResult
-	for checkedBytes := int64(0); ; {
+// scrub checks the CRC of every block with a key above after, which turns the damaged ones into missing rows. It calls
+// observeStep after each step but the last.
+func (r *replica) scrub(ctx context.Context, urgency priority, after block.Key, observeStep func(store.ScrubResult)) error {
+	result := store.ScrubResult{Last: after}
+	for {
 		err := r.disk.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
 			result, err = r.disk.Scrub(r.partition, result.Last, batchSize)
 			return result.CheckedBytes, err
@@ -70,8 +83,6 @@ func (r *replica) scrub(ctx context.Context, urgency priority, waitForSchedule f
 		if !result.HasMore {
 			return nil
 		}
-		if checkedBytes += result.CheckedBytes; waitForSchedule != nil {
-			waitForSchedule(checkedBytes)
-		}
+		observeStep(result)
 	}
 }

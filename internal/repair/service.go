@@ -125,6 +125,14 @@ func (s *Service) Run(ctx context.Context) {
 			return nil
 		})
 	}
+	tasks.Go(func() error {
+		for sched.Sleep(ctx, s.options.Scheduler, store.StallCheckInterval) == nil {
+			for _, disk := range s.disks {
+				disk.CheckForStall()
+			}
+		}
+		return nil
+	})
 	newHeartbeatLoop(s, tasks).run(ctx)
 	_ = tasks.Wait() // No task returns an error.
 }

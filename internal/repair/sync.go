@@ -27,7 +27,7 @@ func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error 
 		}
 		// A confirmation rests on missing rows read after the last fetch and CRC check, so both need a further sync.
 		if formerCount > 0 && current.IsVerifier && r.verifiedGeneration != current.Generation {
-			if err := r.scrub(ctx, verificationPriority, nil); err != nil {
+			if err := r.scrub(ctx, verificationPriority, block.Key{}, func(store.ScrubResult) {}); err != nil {
 				return err
 			}
 			r.verifiedGeneration = current.Generation
@@ -124,7 +124,12 @@ func (r *replica) joinPartition(current target, listings []*listing) error {
 			newest = listed.sweepState
 		}
 	}
-	r.updateProgress(func(known *progress) { known.hasJoinedWithoutSource = !hasSource(listings) })
+	if !slices.ContainsFunc(listings, func(listed *listing) bool { return listed.hasCopy && !listed.isUnaudited }) {
+		// Every listing is at cycle 0, in which no block is dead, so the replica may exist before its rows.
+		if err := r.disk.CreateUnauditedReplica(r.partition); err != nil {
+			return err
+		}
+	}
 	if _, err := r.disk.AddMissing(r.partition, findNewKeys(&listing{}, listings), &newest); err != nil {
 		return err
 	}

@@ -63,6 +63,8 @@ func (s *Store) ReadBlock(key block.Key) (pointer block.Pointer, content *buffer
 // readBlock reads the block with key, provided that it has the digest capability if that is not nil. It holds no lock,
 // so the record may be deallocated during the read. The row has then changed, and the read starts again.
 func (s *Store) readBlock(key block.Key, capability *block.Digest) (block.Pointer, *buffer.Buffer, error) {
+	s.reads.recordStart()
+	defer s.reads.recordFinish()
 	for {
 		row, err := s.findPresentRow(key, capability)
 		if err != nil {

@@ -50,8 +50,13 @@ func isClosed(channel <-chan struct{}) bool {
 
 // leadGroup writes the requests at the head of the queue and wakes their callers.
 func (s *Store) leadGroup() {
+	s.writes.recordStart()
+	defer s.writes.recordFinish()
 	group := s.log.takeGroup()
-	err := s.writeGroup(group)
+	finishGroup(group, s.writeGroup(group))
+}
+
+func finishGroup(group []*writeRequest, err error) {
 	for _, request := range group {
 		request.err = cmp.Or(request.err, err)
 		close(request.done)

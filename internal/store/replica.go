@@ -22,6 +22,8 @@ type Replica struct {
 	SweepState frontier.SweepState
 	// BlockCount and LiveBytes exclude the missing rows.
 	BlockCount, MissingCount, LiveBytes int64
+	// IsUnaudited holds from CreateUnauditedReplica until the first sweep.
+	IsUnaudited bool
 }
 
 // role is what the cluster map says about the store and one partition. It may be known before the replica exists.
@@ -64,6 +66,7 @@ func (s *Store) describeReplica(r *replica) Replica {
 		BlockCount:   r.BlockCount,
 		MissingCount: r.MissingCount,
 		LiveBytes:    r.LiveBytes,
+		IsUnaudited:  r.IsUnaudited,
 	}
 }
 
@@ -95,6 +98,15 @@ func (s *Store) GetReplica(partition block.PartitionID) (Replica, bool) {
 // CreateReplicas durably creates empty replicas of new partitions, each with its first sweep state. It leaves existing
 // replicas unchanged. A store joins a partition that already has blocks with AddMissing.
 func (s *Store) CreateReplicas(states map[block.PartitionID]frontier.SweepState) error {
+	return s.createReplicas(states, false)
+}
+
+// CreateUnauditedReplica durably creates an empty replica, at cycle 0, of a partition whose blocks no peer can list.
+func (s *Store) CreateUnauditedReplica(partition block.PartitionID) error {
+	return s.createReplicas(map[block.PartitionID]frontier.SweepState{partition: {}}, true)
+}
+
+func (s *Store) createReplicas(states map[block.PartitionID]frontier.SweepState, isUnaudited bool) error {
 	return s.runMaintenance(func() error {
 		partitions := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), func(partition block.PartitionID) bool {
 			_, exists := s.GetReplica(partition)
@@ -106,6 +118,7 @@ func (s *Store) CreateReplicas(states map[block.PartitionID]frontier.SweepState)
 		err := s.applyEdit(func(e *edit) {
 			for _, partition := range partitions {
 				e.addReplica(partition, states[partition])
+				s.replicas[partition].IsUnaudited = isUnaudited
 			}
 		})
 		if err != nil {

@@ -43,6 +43,20 @@ func (s *Store) Scrub(partition block.PartitionID, after block.Key, byteLimit in
 	return result, err
 }
 
+// GetScrubPosition returns the key that RecordScrubPosition last received.
+func (s *Store) GetScrubPosition() block.Key {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.header.ScrubPosition
+}
+
+// RecordScrubPosition keeps a key across restarts. It becomes durable with the next sweep, or with Close.
+func (s *Store) RecordScrubPosition(position block.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.header.ScrubPosition = position
+}
+
 // verifyBlocks reads the blocks with keys that the store still holds, and counts those that became missing rows.
 func (s *Store) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
 	for _, key := range keys {

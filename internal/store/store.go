@@ -64,6 +64,8 @@ type Store struct {
 	ballast       ballast
 	counters      counters
 
+	reads, writes, flushes stallDetector
+
 	// lifetime is held for reading by every operation, so that Close waits for them.
 	lifetime sync.RWMutex
 	isClosed bool
@@ -228,6 +230,8 @@ func (s *Store) flushIndex() error {
 	if editCount == durableEditCount {
 		return nil
 	}
+	s.flushes.recordStart()
+	defer s.flushes.recordFinish()
 	waitForFlush := s.index.StartFlush()
 	err := waitForFlush()
 	s.mutex.Lock()

@@ -214,5 +214,6 @@ func (w *replicaSweep) apply(e *edit) {
 		e.replaceRow(dead.key, dead.row, index.Row{})
 	}
 	e.addMissingRows(w.absentKeys)
+	r.IsUnaudited = false
 	e.setSweepState(r, r.state.Advance(w.plan.Cycle, w.plan.Closed, w.plan.Skipped))
 }

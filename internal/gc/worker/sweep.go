@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/frontier"
 	"github.com/timbrel-animation/cowstore/internal/gc/spool"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/store"
 )
 
@@ -101,7 +102,7 @@ func (w *Worker) sweepReplicas(ctx context.Context, sweep *cycleSweep, replicas 
 			return result, errcode.Conflict.Errorf("garbage collection is paused")
 		}
 		err := w.runBackgroundStep(ctx, replica.store, func() error {
-			freed, err := sweep.sweepReplica(replica)
+			freed, err := w.sweepUnlessOffline(ctx, sweep, replica)
 			if err != nil {
 				result.omittedReplicaCount++
 				result.firstFailure = cmp.Or(result.firstFailure, err)
@@ -121,6 +122,24 @@ func (w *Worker) sweepReplicas(ctx context.Context, sweep *cycleSweep, replicas 
 		}
 	}
 	return result, nil
+}
+
+// sweepUnlessOffline stops waiting for the sweep of a store that has gone offline. A read from a disk that hangs cannot be
+// canceled, and would keep the server's other stores from being swept.
+func (w *Worker) sweepUnlessOffline(ctx context.Context, sweep *cycleSweep, replica localReplica) (store.SweepResult, error) {
+	var freed store.SweepResult
+	var sweepError error
+	finished := sched.NewSignal()
+	w.options.Scheduler.Go(func() {
+		freed, sweepError = sweep.sweepReplica(replica)
+		finished.Notify()
+	})
+	for !w.options.Scheduler.Wait(context.WithoutCancel(ctx), finished, store.StallCheckInterval) {
+		if err := replica.store.Err(); err != nil {
+			return store.SweepResult{}, err
+		}
+	}
+	return freed, sweepError
 }
 
 func (s *cycleSweep) sweepReplica(replica localReplica) (store.SweepResult, error) {

@@ -38,13 +38,18 @@ func (b *Batch) SetRow(key block.Key, row Row) {
 
 // SetHeader replaces the Header.
 func (b *Batch) SetHeader(header Header) {
-	b.set([]byte{headerPrefix}, appendNumbers(nil, int64(header.LastSegment), int64(header.Revision)))
+	b.value = appendNumbers(b.value[:0], int64(header.LastSegment), int64(header.Revision))
+	b.value = appendRowKey(b.value, header.ScrubPosition)
+	b.set([]byte{headerPrefix}, b.value)
 }
 
 // SetReplica replaces a partition's Replica.
 func (b *Batch) SetReplica(partition block.PartitionID, replica Replica) {
 	b.value = append(b.value[:0], replica.StateDigest[:]...)
 	b.value = appendNumbers(b.value, replica.BlockCount, replica.MissingCount, replica.LiveBytes)
+	if replica.IsUnaudited {
+		b.value = appendNumbers(b.value, 1)
+	}
 	b.set(encodeNumberKey(replicaPrefix, uint64(partition)), b.value)
 }
 

@@ -28,6 +28,8 @@ type Header struct {
 	LastSegment segment.ID
 	// Revision is the highest catalog revision seen.
 	Revision uint64
+	// ScrubPosition is the key after which periodic scrubbing continues.
+	ScrubPosition block.Key
 }
 
 // Replica is the durable part of a partition replica.
@@ -35,6 +37,8 @@ type Replica struct {
 	// StateDigest names the replica's sweep state.
 	StateDigest                         block.Digest
 	BlockCount, MissingCount, LiveBytes int64
+	// IsUnaudited means that the partition may have lost blocks for which no sweep has added missing rows yet.
+	IsUnaudited bool
 }
 
 // Metadata is everything in the index but the block rows.
@@ -73,10 +77,11 @@ func (m *Metadata) decodeEntry(key, value []byte) error {
 	d := decoder{input: bytes.NewReader(value)}
 	switch key[0] {
 	case headerPrefix:
-		m.Header = &Header{LastSegment: segment.ID(d.readNumber()), Revision: uint64(d.readNumber())}
+		m.Header = &Header{LastSegment: segment.ID(d.readNumber()), Revision: uint64(d.readNumber()), ScrubPosition: d.readOptionalKey()}
 	case replicaPrefix:
 		m.Replicas[block.PartitionID(binary.BigEndian.Uint64(key[1:]))] = Replica{
 			StateDigest: d.readDigest(), BlockCount: d.readNumber(), MissingCount: d.readNumber(), LiveBytes: d.readNumber(),
+			IsUnaudited: d.input.Len() > 0 && d.readNumber() != 0,
 		}
 	case sweepStatePrefix:
 		m.SweepStates[block.Digest(key[1:])], d.err = frontier.DecodeSweepState(value)
@@ -98,6 +103,16 @@ func (d *decoder) readNumber() int64 {
 	number, err := binary.ReadUvarint(d.input)
 	d.err = cmp.Or(d.err, err)
 	return int64(number)
+}
+
+func (d *decoder) readOptionalKey() block.Key {
+	if d.input.Len() == 0 {
+		return block.Key{}
+	}
+	encoded := make([]byte, rowKeySize)
+	_, err := io.ReadFull(d.input, encoded)
+	d.err = cmp.Or(d.err, err)
+	return decodeRowKey(encoded)
 }
 
 func (d *decoder) readDigest() (digest block.Digest) {

@@ -1,0 +1,47 @@
+package store
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// StallCheckInterval is the period at which a store's owner calls CheckForStall.
+	StallCheckInterval = 10 * time.Second
+	// stallTimeout outlasts the kernel's 30 s timeout of a disk command and a reset of the device.
+	stallTimeout = 2 * time.Minute
+)
+
+// stallDetector watches one kind of disk operation.
+type stallDetector struct {
+	startedCount, finishedCount atomic.Int64
+	// Only CheckForStall uses these.
+	previousFinishedCount int64
+	stallDuration         time.Duration
+}
+
+func (d *stallDetector) recordStart()  { d.startedCount.Add(1) }
+func (d *stallDetector) recordFinish() { d.finishedCount.Add(1) }
+
+// measureStall returns for how long operations have been in progress while none has finished.
+func (d *stallDetector) measureStall() time.Duration {
+	d.stallDuration += StallCheckInterval
+	if finishedCount := d.finishedCount.Load(); finishedCount != d.previousFinishedCount || finishedCount == d.startedCount.Load() {
+		d.previousFinishedCount, d.stallDuration = finishedCount, 0
+	}
+	return d.stallDuration
+}
+
+// CheckForStall takes the store offline if its disk hangs without returning errors. It counts its calls instead of
+// reading a clock, so a pause of the process is not a stall. It never waits for the disk. Calls must not overlap.
+func (s *Store) CheckForStall() {
+	if max(s.reads.measureStall(), s.writes.measureStall(), s.flushes.measureStall()) < stallTimeout {
+		return
+	}
+	err := s.index.Fail(fmt.Errorf("the disk has not completed an operation for %s", stallTimeout))
+	// The queued requests hold memory that the server needs for its other stores.
+	for group := s.log.takeGroup(); len(group) > 0; group = s.log.takeGroup() {
+		finishGroup(group, err)
+	}
+}
