@@ -32,7 +32,7 @@ const (
 	KindRetainedLookup
 	// KindRead read the block at BlockIndex of an open Version, and got Size bytes with Checksum.
 	KindRead
-	// KindAudit listed the DataBlocks of the final Version of File, after a KindRead of each.
+	// KindAudit listed the DataBlocks of an open Version of File, after a KindRead of each.
 	KindAudit
 	// KindCollection observed BegunCycle and SweptCycle.
 	KindCollection

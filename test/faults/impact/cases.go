@@ -30,7 +30,7 @@ const (
 	targetBlockServer
 )
 
-var targetNames = [...]string{"leader", "follower", "block-server"}
+var targetNames = [...]string{targetLeader: "leader", targetFollower: "follower", targetBlockServer: "block-server"}
 
 // Case is one fault on one kind of node.
 type Case struct {
@@ -82,7 +82,7 @@ func (c Case) RunTrial(ctx context.Context, cluster *nemesis.Cluster) (Trial, er
 	if err := errors.Join(err, nemesis.Sleep(ctx, baselineTime)); err != nil {
 		return Trial{}, err
 	}
-	names := [...]string{catalogs[0], catalogs[1], cluster.ListNames(devcluster.RoleBlockServer)[0]}
+	names := [...]string{targetLeader: catalogs[0], targetFollower: catalogs[1], targetBlockServer: cluster.ListNames(devcluster.RoleBlockServer)[0]}
 	trial := Trial{Case: c.Name, faultStart: time.Now()}
 	err = c.fault.RunDuring(ctx, cluster, names[c.target], func() error {
 		sleepError := nemesis.Sleep(ctx, faultTime)

@@ -24,6 +24,7 @@ const (
 	streamPopulation = iota + 1
 	streamLongReader
 	streamSlowWriter
+	streamProbe
 )
 
 func (w *workload) newWorker(stream uint64, index int) *load.Worker {

@@ -85,10 +85,14 @@ func (w *workload) auditAndRemovePopulation(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		return retryCall(func() error {
-			_, err := c.runTransaction(ctx, worker, func(t *transaction) error { return t.removeGroup(audited) })
-			return err
-		})
+		return c.removeGroup(ctx, worker, audited)
+	})
+}
+
+func (c *client) removeGroup(ctx context.Context, worker *load.Worker, target *slot) error {
+	return retryCall(func() error {
+		_, err := c.runTransaction(ctx, worker, func(t *transaction) error { return t.removeGroup(target) })
+		return err
 	})
 }
 

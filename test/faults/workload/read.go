@@ -100,7 +100,13 @@ func (c *client) takeIdleReader() (oldest *reader) {
 // readSlowly keeps reading one version while it is superseded, deleted and collected around the reader. It also asks
 // for the version by its ID until that fails, which shows how long it was retained.
 func (c *client) readSlowly(ctx, callContext context.Context, worker *load.Worker) {
-	opened, err := c.openFile(callContext, c.population.pickPopularFile(worker))
+	var opened *reader
+	var err error
+	if worker.Random.IntN(2) == 0 {
+		opened, err = c.openFile(callContext, c.population.pickPopularFile(worker))
+	} else {
+		opened, err = c.openAndRemoveClone(callContext, worker)
+	}
 	if err != nil {
 		return
 	}
@@ -118,22 +124,39 @@ func (c *client) readSlowly(ctx, callContext context.Context, worker *load.Worke
 			return
 		}
 	}
+	_ = opened.auditVersion()
+}
+
+// openAndRemoveClone returns a reader that alone protects some blocks. Most blocks of a popular file live on in its clones.
+func (c *client) openAndRemoveClone(ctx context.Context, worker *load.Worker) (*reader, error) {
+	var private slot
+	_, err := c.runTransaction(ctx, worker, func(t *transaction) error { return t.replaceGroup(&private, c.drawSourceSlot(worker)) })
+	if err != nil {
+		return nil, err
+	}
+	// The checker reports a group that could not be removed.
+	defer func() { _ = c.removeGroup(ctx, worker, &private) }()
+	return c.openFile(ctx, private.getFile(0))
 }
 
 func (w *workload) drawHoldTime(worker *load.Worker) time.Duration {
 	return w.HoldTime - time.Duration(worker.Random.Int64N(int64(w.HoldTime)))/2
 }
 
-// auditFile reads every block of the current version that is not a hole.
 func (c *client) auditFile(ctx context.Context, file history.File) error {
 	opened, err := c.openFile(ctx, file)
 	if err != nil {
 		return err
 	}
 	defer opened.Close()
-	event := opened.beginEvent(history.KindAudit)
-	event.DataBlocks, err = opened.readDataBlocks()
-	c.finishEvent(event, err)
+	return opened.auditVersion()
+}
+
+// auditVersion reads every block that is not a hole, and records the outcome.
+func (r *reader) auditVersion() (err error) {
+	event := r.beginEvent(history.KindAudit)
+	event.DataBlocks, err = r.readDataBlocks()
+	r.client.finishEvent(event, err)
 	return err
 }
 

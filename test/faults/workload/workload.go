@@ -88,7 +88,7 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 	if err := w.createPopulation(callContext); err != nil {
 		return report, fmt.Errorf("create files: %w", err)
 	}
-	report = w.runLoad(ctx, callContext, cluster.Catalog)
+	report = w.runLoad(ctx, callContext, cluster)
 	return report, w.auditAndRemovePopulation(callContext)
 }
 
@@ -133,23 +133,27 @@ func (w *workload) close() error {
 	return w.record.Close()
 }
 
-func (w *workload) runLoad(ctx, callContext context.Context, catalog *catalogclient.Client) load.Report {
+func (w *workload) runLoad(ctx, callContext context.Context, cluster *connection.Connection) load.Report {
 	var tasks sync.WaitGroup
 	defer tasks.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	repeatTask := func(task func()) {
+	repeatTask := func(interval time.Duration, task func()) {
 		tasks.Go(func() {
-			for sched.Sleep(ctx, sched.System, pollInterval) == nil {
+			for sched.Sleep(ctx, sched.System, interval) == nil {
 				task()
 			}
 		})
 	}
-	repeatTask(func() { w.recordCollection(ctx, catalog) })
+	repeatTask(pollInterval, func() { w.recordCollection(ctx, cluster.Catalog) })
+	for index, address := range cluster.Config.Catalogs {
+		prober := w.newWorker(streamProbe, index)
+		repeatTask(probeInterval, func() { w.probeReplica(ctx, cluster.Caller, address, prober) })
+	}
 	for index := range w.SlowClientCount {
 		reader, writer := w.newWorker(streamLongReader, index), w.newWorker(streamSlowWriter, index)
-		repeatTask(func() { w.getClient(reader).readSlowly(ctx, callContext, reader) })
-		repeatTask(func() { w.getClient(writer).publishSlowly(ctx, callContext, writer) })
+		repeatTask(pollInterval, func() { w.getClient(reader).readSlowly(ctx, callContext, reader) })
+		repeatTask(pollInterval, func() { w.getClient(writer).publishSlowly(ctx, callContext, writer) })
 	}
 	w.OnLoadStart()
 	return load.Run(ctx, load.Workload{
@@ -164,20 +168,6 @@ func (w *workload) runLoad(ctx, callContext context.Context, catalog *catalogcli
 
 func (w *workload) getClient(worker *load.Worker) *client {
 	return w.clients[worker.Index%len(w.clients)]
-}
-
-// recordCollection records the collector's progress, from which the checker learns which calls raced with a cycle.
-func (w *workload) recordCollection(ctx context.Context, catalog *catalogclient.Client) {
-	event := history.Event{Kind: history.KindCollection, Start: w.record.GetTime()}
-	status, err := catalogclient.Call(ctx, catalog, protocol.GetGCStatus, &protocol.Empty{})
-	if err != nil {
-		return
-	}
-	event.BegunCycle, event.SweptCycle = status.ReleasedCycle, status.SweptCycle
-	for _, pending := range status.PendingCycles {
-		event.BegunCycle = max(event.BegunCycle, pending.Number)
-	}
-	w.record.AppendEvent(event)
 }
 
 // retryCall repeats call while it fails in a way that a fault explains.
