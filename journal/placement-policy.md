@@ -50,3 +50,13 @@ without Raft and the network):
 Reporting every replica in every heartbeat would be 900,000 reports a second, so reports are deltas. The first controller held
 the mutex for the whole pass, which blocked heartbeats. Now only the snapshot is built under it. That took 337 ms while it followed
 pointers to every report, and takes 97 ms with the result cached in each partition's entry. The pass still scans the whole map.
+
+## Rebalancing chased garbage
+
+Eight fault runs and a 100-server run on one overloaded 32-core VM showed what the static model could not. With a slow disk, sweeps
+fell several cycles behind and store loads fluctuated by more than the tolerance. The controller moved about three partitions a
+second for minutes. Each move copied garbage, took space on two stores and made the new replica miss a sweep, which widened the
+fluctuation: four runs never became healthy under load. No answer was wrong.
+
+Waiting until an imbalance persists would not help, because some pair of stores is always out of tolerance. Instead a store keeps its
+direction: reversing its last move within 24 hours needs five times the tolerance (`TestOnlyALargeImbalanceReversesARecentMove`).

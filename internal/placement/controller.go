@@ -96,7 +96,9 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		unlock()
 
 		s.writable.Store(findWritableRoutes(cluster, routes))
+		s.moves.annotateStores(cluster, now)
 		plan := policy.ComputePlan(cluster, s.options.Scheduler)
+		s.moves.recordMoves(plan, now)
 		plan.Creations = chooseCreations(cluster, plan.Creations, adoptions)
 		s.recordPlan(plan, formerMemberUpdates)
 		// Replacements go first: of two updates of one partition, only the first takes effect.

@@ -61,6 +61,7 @@ type Service struct {
 	sessions   map[string]*session
 	// growthDeadline is the time until which further new stores are expected.
 	growthDeadline time.Duration
+	moves          moveHistory
 	// summary is nil or the latest result of computeSummary.
 	summary    *summary
 	statistics Statistics
@@ -70,7 +71,7 @@ type Service struct {
 func NewService(options Options) *Service {
 	return &Service{
 		options: options, changed: sched.NewSignal(), clusterMap: newClusterMap(), sessions: map[string]*session{},
-		growthDeadline: options.Scheduler.Now(),
+		growthDeadline: options.Scheduler.Now(), moves: moveHistory{},
 	}
 }
 

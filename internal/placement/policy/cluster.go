@@ -50,7 +50,18 @@ type Store struct {
 	IsDraining    bool
 	// UsedBytes and FreeBytes are 0 before the first heartbeat.
 	UsedBytes, FreeBytes int64
+	// RecentMove is the direction of the store's last rebalancing move, or 0.
+	RecentMove Direction
 }
+
+// Direction tells whether a store sent or received a partition.
+type Direction uint8
+
+// The values of Direction.
+const (
+	Outgoing Direction = iota + 1
+	Incoming
+)
 
 // Member is a member of a partition.
 type Member struct {

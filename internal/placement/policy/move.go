@@ -13,6 +13,9 @@ const (
 	// Two stores are balanced if their loads differ by less than relativeTolerance of the higher, or by maxTolerance.
 	relativeTolerance = 0.1
 	maxTolerance      = 0.035
+	// reversalFactor widens the tolerance for a move that reverses a store's recent one. Uploads and sweeps make loads
+	// fluctuate, and following each fluctuation would copy garbage back and forth.
+	reversalFactor = 5
 	// maxGapFraction is the share of the difference in load that one move may add to the destination. It is below 1 so
 	// that the reverse move is never an improvement.
 	maxGapFraction = 0.8
@@ -68,8 +71,12 @@ func (p *planner) planRebalancing() {
 		for index := len(sources) - 1; index >= max(0, len(sources)-maxSourcesPerDestination); index-- {
 			source := sources[index]
 			gap := p.getLoad(source) - p.getLoad(destination)
-			if gap <= min(maxTolerance, relativeTolerance*p.getLoad(source)) {
+			tolerance := min(maxTolerance, relativeTolerance*p.getLoad(source))
+			if gap <= tolerance {
 				break
+			}
+			if (source.RecentMove == Incoming || destination.RecentMove == Outgoing) && gap <= reversalFactor*tolerance {
+				continue
 			}
 			if partition := p.choosePartition(source, destination, maxGapFraction*gap); partition != nil {
 				p.replace(partition, source, destination, Rebalance)

@@ -134,3 +134,26 @@ func TestUploadsFavourStoresWithMoreFreeSpace(t *testing.T) {
 	m.upload(5)
 	require.Less(t, m.Stores[0].UsedBytes-diskCapacity*9/10, m.Stores[1].UsedBytes/3)
 }
+
+func TestOnlyALargeImbalanceReversesARecentMove(t *testing.T) {
+	for _, test := range []struct {
+		recentMove   Direction
+		addedPercent int64
+		isMoved      bool
+	}{{0, 8, true}, {Outgoing, 8, true}, {Incoming, 8, false}, {Incoming, 40, true}} {
+		m := newBalancedModel(t, 12, 1, 1)
+		m.upload(40)
+		m.converge()
+		grown := m.Stores[0]
+		grown.RecentMove = test.recentMove
+		for index := range m.Partitions {
+			if partition := &m.Partitions[index]; partition.hasStore(grown) {
+				partition.Bytes += diskCapacity * test.addedPercent / 100 / ReplicasPerStore
+			}
+		}
+		isMoved := slices.ContainsFunc(ComputePlan(&m.Cluster, m.random).Replacements, func(replacement Replacement) bool {
+			return replacement.Old == grown.ID
+		})
+		require.Equal(t, test.isMoved, isMoved, "%+v", test)
+	}
+}
