@@ -39,7 +39,7 @@ type transfer struct {
 // newRawSocket takes a TCP connection.
 func newRawSocket(connection net.Conn) *rawSocket {
 	// SyscallConn fails only for a nil connection.
-	raw, _ := connection.(*net.TCPConn).SyscallConn()
+	raw, _ := connection.(syscall.Conn).SyscallConn()
 	s := &rawSocket{Conn: connection, raw: raw, input: transfer{trap: unix.SYS_READV}, output: transfer{trap: unix.SYS_WRITEV}}
 	s.input.callback, s.output.callback = s.input.invoke, s.output.invoke
 	return s

@@ -2,9 +2,12 @@ package inject
 
 import (
 	"context"
+	"errors"
 	"net"
+	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/buffer"
@@ -26,14 +29,14 @@ func (i *injector) wrapDialer(dial dialFunc) dialFunc {
 		if err != nil || !isRelayed {
 			return remote, err
 		}
-		local, relayed, err := createSocketPair(ctx, dial)
+		local, relayed, err := createSocketPair()
 		if err != nil {
 			_ = remote.Close()
 			return nil, err
 		}
 		go func() {
 			var directions sync.WaitGroup
-			directions.Go(func() { i.relayBytes(relayed, remote.(*net.TCPConn), i.name, peer) })
+			directions.Go(func() { i.relayBytes(relayed, remote, i.name, peer) })
 			directions.Go(func() { i.relayBytes(remote, relayed, peer, i.name) })
 			directions.Wait()
 			_, _ = relayed.Close(), remote.Close()
@@ -42,20 +45,19 @@ func (i *injector) wrapDialer(dial dialFunc) dialFunc {
 	}
 }
 
-// createSocketPair returns both ends of a loopback connection, because package transport requires a real TCP socket.
-func createSocketPair(ctx context.Context, dial dialFunc) (dialed net.Conn, accepted *net.TCPConn, err error) {
-	listener, err := net.ListenTCP("tcp", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
+// createSocketPair uses no port, of which the connections among 100 servers would take all.
+func createSocketPair() (first, second net.Conn, err error) {
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, err
 	}
-	defer listener.Close()
-	if dialed, err = dial(ctx, "tcp", listener.Addr().String()); err != nil {
-		return nil, nil, err
+	var ends [2]net.Conn
+	for index, descriptor := range descriptors {
+		file := os.NewFile(uintptr(descriptor), "relay")
+		end, openError := net.FileConn(file)
+		ends[index], err = end, errors.Join(err, openError, file.Close())
 	}
-	if accepted, err = listener.AcceptTCP(); err != nil {
-		_ = dialed.Close()
-	}
-	return dialed, accepted, err
+	return ends[0], ends[1], err
 }
 
 type chunk struct {
@@ -65,7 +67,7 @@ type chunk struct {
 
 // relayBytes copies one direction of a connection. As with TCP, blocked bytes arrive when the partition heals, even if
 // the sender has closed the connection by then.
-func (i *injector) relayBytes(input net.Conn, output *net.TCPConn, source, destination string) {
+func (i *injector) relayBytes(input, output net.Conn, source, destination string) {
 	chunks := make(chan chunk, relayChunkCount)
 	go readChunks(input, chunks)
 	for next := range chunks {
@@ -77,7 +79,7 @@ func (i *injector) relayBytes(input net.Conn, output *net.TCPConn, source, desti
 		_, _ = output.Write(next.data.Bytes)
 		next.data.Release()
 	}
-	_ = output.CloseWrite()
+	_ = output.(interface{ CloseWrite() error }).CloseWrite()
 }
 
 // readChunks ends with an empty chunk, so that the end of the stream is delayed like its content.
