@@ -86,20 +86,18 @@ func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
 }
 
 func (a *application) printBackupStatus(ctx context.Context, cluster *connection.Connection, waitsForBackup bool) error {
-	for {
+	return sched.Poll(ctx, sched.System, backupPollInterval, func() (bool, error) {
 		status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetBackupStatus, &protocol.Empty{})
 		switch {
 		case err != nil:
-			return err
+			return false, err
 		case !waitsForBackup || status.Newest != nil || status.Schedule == nil:
-			return a.printTable(newBackupReport(status), formatBackupStatus(status))
+			return true, a.printTable(newBackupReport(status), formatBackupStatus(status))
 		case status.Failure != "":
-			return fmt.Errorf("the schedule is set, but its first backup failed and will be retried: %s", status.Failure)
+			return false, fmt.Errorf("the schedule is set, but its first backup failed and will be retried: %s", status.Failure)
 		}
-		if err := sched.Sleep(ctx, sched.System, backupPollInterval); err != nil {
-			return err
-		}
-	}
+		return false, nil
+	})
 }
 
 func newBackupReport(status *protocol.BackupStatus) map[string]any {

@@ -71,13 +71,10 @@ func (a *application) printDryRun(ctx context.Context, cluster *connection.Conne
 }
 
 func waitForGCStatus(ctx context.Context, cluster *connection.Connection, isDone func(*protocol.GCStatus) bool) (*protocol.GCStatus, error) {
-	for {
-		status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetGCStatus, &protocol.Empty{})
-		if err != nil || isDone(status) {
-			return status, err
-		}
-		if err := sched.Sleep(ctx, sched.System, gcStatusPollInterval); err != nil {
-			return nil, err
-		}
-	}
+	var status *protocol.GCStatus
+	err := sched.Poll(ctx, sched.System, gcStatusPollInterval, func() (_ bool, err error) {
+		status, err = catalogclient.Call(ctx, cluster.Catalog, protocol.GetGCStatus, &protocol.Empty{})
+		return err == nil && isDone(status), err
+	})
+	return status, err
 }

@@ -120,30 +120,31 @@ func (a *application) setServerState(
 }
 
 func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.Connection, name string) error {
-	for elapsed := time.Duration(0); ; elapsed += drainPollInterval {
+	var elapsed time.Duration
+	return sched.Poll(ctx, sched.System, drainPollInterval, func() (bool, error) {
 		servers, err := listServers(ctx, cluster)
 		if err != nil {
-			return err
+			return false, err
 		}
-		index := slices.IndexFunc(servers, func(server serverReport) bool { return server.Name == name })
-		if index < 0 {
-			return nil
-		}
-		remainingCount := servers[index].ReplicaCount
-		// Only a running server can drop the copies that have been replaced.
-		if servers[index].Up {
-			remainingCount += servers[index].FormerReplicaCount
-		}
-		if remainingCount == 0 {
-			return nil
-		}
-		if elapsed%drainProgressInterval == 0 {
+		remainingCount := countUndrainedReplicas(servers, name)
+		if remainingCount > 0 && elapsed%drainProgressInterval == 0 {
 			fmt.Fprintf(a.stderr, "%d partitions to move; each needs free space elsewhere and its other two servers up\n", remainingCount)
 		}
-		if err := sched.Sleep(ctx, sched.System, drainPollInterval); err != nil {
-			return err
-		}
+		elapsed += drainPollInterval
+		return remainingCount == 0, nil
+	})
+}
+
+func countUndrainedReplicas(servers []serverReport, name string) int64 {
+	index := slices.IndexFunc(servers, func(server serverReport) bool { return server.Name == name })
+	switch {
+	case index < 0:
+		return 0
+	case servers[index].Up:
+		// Only a running server can drop the copies that have been replaced.
+		return servers[index].ReplicaCount + servers[index].FormerReplicaCount
 	}
+	return servers[index].ReplicaCount
 }
 
 func listServers(ctx context.Context, cluster *connection.Connection) ([]serverReport, error) {

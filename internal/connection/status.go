@@ -46,19 +46,16 @@ func (c *Connection) WaitForStatus(
 	ctx context.Context, pollInterval time.Duration, condition func(*protocol.ClusterStatus) bool,
 ) (*protocol.ClusterStatus, error) {
 	var lastStatus *protocol.ClusterStatus
-	for {
+	err := sched.Poll(ctx, sched.System, pollInterval, func() (bool, error) {
 		status, err := c.GetStatus(ctx)
-		if err == nil && condition(status) {
-			return status, nil
-		}
 		if status == nil && ctx.Err() == nil {
-			return nil, err
+			lastStatus = nil
+			return false, err
 		}
 		lastStatus = cmp.Or(status, lastStatus)
-		if err := sched.Sleep(ctx, sched.System, pollInterval); err != nil {
-			return lastStatus, err
-		}
-	}
+		return err == nil && condition(status), nil
+	})
+	return lastStatus, err
 }
 
 func (c *Connection) pollReplicas(ctx context.Context, timeout time.Duration) []replicaAnswer {

@@ -202,13 +202,13 @@ func (s *scenario) waitForSpace(ctx context.Context) (string, error) {
 	}
 	// The indexes and their logs keep a little of what they grew by.
 	limit := s.idleBytes + (s.peakBytes-s.idleBytes)/10
-	for {
-		allocatedBytes, err := s.cluster.MeasureStores()
-		if err != nil || allocatedBytes <= limit {
-			return fmt.Sprintf("the stores shrank from %s to %s on disk", units.FormatSize(s.peakBytes), units.FormatSize(allocatedBytes)), err
-		}
-		if err := sched.Sleep(ctx, sched.System, 200*time.Millisecond); err != nil {
-			return "", fmt.Errorf("the stores occupy %d bytes, expected at most %d: %w", allocatedBytes, limit, err)
-		}
+	var allocatedBytes int64
+	err := sched.Poll(ctx, sched.System, 200*time.Millisecond, func() (_ bool, err error) {
+		allocatedBytes, err = s.cluster.MeasureStores()
+		return allocatedBytes <= limit, err
+	})
+	if err != nil {
+		return "", fmt.Errorf("the stores occupy %d bytes, expected at most %d: %w", allocatedBytes, limit, err)
 	}
+	return fmt.Sprintf("the stores shrank from %s to %s on disk", units.FormatSize(s.peakBytes), units.FormatSize(allocatedBytes)), nil
 }

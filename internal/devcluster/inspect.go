@@ -22,16 +22,6 @@ func (c *Cluster) OpenConnection() (*connection.Connection, error) {
 	return connection.Open(configuration, requestTimeout)
 }
 
-// GetStatus returns the cluster's status, as connection.Connection.GetStatus does.
-func (c *Cluster) GetStatus(ctx context.Context) (*protocol.ClusterStatus, error) {
-	admin, err := c.OpenConnection()
-	if err != nil {
-		return nil, err
-	}
-	defer admin.Close()
-	return admin.GetStatus(ctx)
-}
-
 // WaitForStatus returns the first status that satisfies condition, or an error when ctx ends.
 func (c *Cluster) WaitForStatus(ctx context.Context, condition func(*protocol.ClusterStatus) bool) (*protocol.ClusterStatus, error) {
 	admin, err := c.OpenConnection()

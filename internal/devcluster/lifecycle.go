@@ -63,24 +63,21 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 	defer admin.Close()
 	start := time.Now()
 	lastFailure := start
-	for {
+	return sched.Poll(ctx, sched.System, statusPollInterval, func() (bool, error) {
 		nodeCount, err := c.checkProcesses()
 		if err != nil {
-			return err
+			return false, err
 		}
 		status, err := checkServing(ctx, admin)
 		switch {
 		case err != nil && time.Since(start) > startupTimeout:
-			return fmt.Errorf("cluster did not serve within %s (logs: %s/*/node.log): %w", startupTimeout, c.directory, err)
+			return false, fmt.Errorf("cluster did not serve within %s (logs: %s/*/node.log): %w", startupTimeout, c.directory, err)
 		case err != nil:
 			lastFailure = time.Now()
-		case status.Healthy && len(status.Nodes) >= nodeCount, time.Since(lastFailure) > healthTimeout:
-			return nil
+			return false, nil
 		}
-		if err := sched.Sleep(ctx, sched.System, statusPollInterval); err != nil {
-			return err
-		}
-	}
+		return status.Healthy && len(status.Nodes) >= nodeCount || time.Since(lastFailure) > healthTimeout, nil
+	})
 }
 
 // checkProcesses returns the number of nodes, or an error that quotes the log of one that has exited.

@@ -90,15 +90,16 @@ func (f pidFile) terminate(ctx context.Context, signals ...syscall.Signal) error
 }
 
 func (f pidFile) waitForExit(ctx context.Context) error {
-	for {
-		pid, isRunning, err := f.read()
-		if !isRunning {
-			return err
-		}
-		if err := sched.Sleep(ctx, sched.System, exitPollInterval); err != nil {
-			return fmt.Errorf("wait for pid=%d to exit: %w", pid, err)
-		}
+	var pid int
+	err := sched.Poll(ctx, sched.System, exitPollInterval, func() (_ bool, err error) {
+		var isRunning bool
+		pid, isRunning, err = f.read()
+		return !isRunning, err
+	})
+	if err != nil {
+		return fmt.Errorf("wait for pid=%d to exit: %w", pid, err)
 	}
+	return nil
 }
 
 // isExiting reports whether the process is gone or has a pending SIGKILL. A killed process keeps its lock until its
