@@ -7,7 +7,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/pathname"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/session"
 )
 
@@ -35,36 +34,29 @@ func (c *Client) GetLatestVersion(ctx context.Context, directory string) (Versio
 // ReadDir iterates over the entries of a directory, sorted by name. It fetches them in pages, so an entry that is added
 // or removed during the iteration may or may not appear. An error ends the iteration.
 func (c *Client) ReadDir(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
-	return c.listPages(ctx, protocol.ListDirectory, path)
+	return c.listFiles(ctx, protocol.ListDirectory, path)
 }
 
 // History iterates over the current and retained versions of a file, newest first. The file may have been deleted.
 func (c *Client) History(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
-	return c.listPages(ctx, protocol.ListHistory, path)
+	return c.listFiles(ctx, protocol.ListHistory, path)
 }
 
-func (c *Client) listPages(
-	ctx context.Context, method rpc.Method[protocol.ListRequest, protocol.ListResponse], path string,
-) iter.Seq2[FileInfo, error] {
+func (c *Client) listFiles(ctx context.Context, method catalogclient.ListMethod, path string) iter.Seq2[FileInfo, error] {
 	return func(yield func(FileInfo, error) bool) {
 		path, err := pathname.Clean(path)
 		if err != nil {
 			yield(FileInfo{}, err)
 			return
 		}
-		request := &protocol.ListRequest{Path: path}
-		for hasMore := true; hasMore; hasMore = len(request.PageToken) > 0 {
-			page, err := catalogclient.Call(ctx, c.catalog, method, request)
+		for file, err := range c.catalog.ListFiles(ctx, method, path) {
 			if err != nil {
 				yield(FileInfo{}, err)
 				return
 			}
-			for _, file := range page.Files {
-				if !yield(decodeFileInfo(file), nil) {
-					return
-				}
+			if !yield(decodeFileInfo(file), nil) {
+				return
 			}
-			request.PageToken = page.NextPageToken
 		}
 	}
 }

@@ -46,18 +46,16 @@ func collectRoots(ctx context.Context, catalog *catalogclient.Client, file *prot
 	if root := file.Root; root != nil {
 		families[root.Family] = append(families[root.Family], root)
 	}
-	request := &protocol.ListRequest{Path: file.Path}
-	for hasMore := file.Type == protocol.FileType_FILE_TYPE_DIRECTORY; hasMore; hasMore = len(request.PageToken) > 0 {
-		page, err := catalogclient.Call(ctx, catalog, protocol.ListDirectory, request)
+	if file.Type != protocol.FileType_FILE_TYPE_DIRECTORY {
+		return nil
+	}
+	for child, err := range catalog.ListFiles(ctx, protocol.ListDirectory, file.Path) {
 		if err != nil {
 			return err
 		}
-		for _, child := range page.Files {
-			if err := collectRoots(ctx, catalog, child, families); err != nil {
-				return err
-			}
+		if err := collectRoots(ctx, catalog, child, families); err != nil {
+			return err
 		}
-		request.PageToken = page.NextPageToken
 	}
 	return nil
 }

@@ -103,18 +103,13 @@ func Run(ctx context.Context, options Options) (Report, error) {
 }
 
 func visitVersions(ctx context.Context, options Options, visit func(*protocol.FileInfo) error) error {
-	request := &protocol.ListRequest{Path: options.Path}
-	for hasMore := true; hasMore; hasMore = len(request.PageToken) > 0 {
-		page, err := catalogclient.Call(ctx, options.Catalog, protocol.ListVersions, request)
+	for file, err := range options.Catalog.ListFiles(ctx, protocol.ListVersions, options.Path) {
 		if err != nil {
 			return err
 		}
-		for _, file := range page.Files {
-			if err := visit(file); err != nil {
-				return err
-			}
+		if err := visit(file); err != nil {
+			return err
 		}
-		request.PageToken = page.NextPageToken
 	}
 	return nil
 }
