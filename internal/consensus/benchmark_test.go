@@ -4,18 +4,13 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-)
 
-func measureCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
+	"github.com/timbrel-animation/cowstore/internal/cputime"
+)
 
 // benchmarkLeader runs operation from closed-loop clients against three replicas in this process, over TCP.
 func benchmarkLeader(b *testing.B, operation func(b *testing.B, leader *testReplica) error) {
@@ -24,7 +19,7 @@ func benchmarkLeader(b *testing.B, operation func(b *testing.B, leader *testRepl
 			leader := startGroup(b, nil, 3, 0).waitForLeader()
 			var startedCount, failureCount atomic.Int64
 			var clients sync.WaitGroup
-			startCPUTime := measureCPUTime(b)
+			startCPUTime := cputime.Read()
 			b.ResetTimer()
 			for range clientCount {
 				clients.Go(func() {
@@ -39,7 +34,7 @@ func benchmarkLeader(b *testing.B, operation func(b *testing.B, leader *testRepl
 			b.StopTimer()
 			require.Zero(b, failureCount.Load())
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "ops/s")
-			b.ReportMetric(float64((measureCPUTime(b)-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
+			b.ReportMetric(float64((cputime.Read()-startCPUTime).Microseconds())/float64(b.N), "cpu-µs/op")
 			b.ReportMetric(float64(leader.Statistics().SyncCount)/float64(b.N), "fsyncs/op")
 		})
 	}

@@ -10,11 +10,11 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/cputime"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
 
@@ -88,7 +88,7 @@ func (r *Replica) Run(ctx context.Context) error {
 func (r *Replica) processInputs(ctx context.Context) error {
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
-	tick := func() { r.node.Tick(readCPUTime()) }
+	tick := func() { r.node.Tick(cputime.Read()) }
 	var inputs []func()
 	for {
 		if err := r.executeInputs(inputs); err != nil {
@@ -115,12 +115,6 @@ func (r *Replica) executeInputs(inputs []func()) error {
 	err := r.node.Flush()
 	r.setLeadership(r.node.GetServingTerm())
 	return err
-}
-
-func readCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // ReportStatus adds the leader's name, the catalog nodes and their alerts. It needs no leader and performs no I/O.

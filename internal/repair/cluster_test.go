@@ -26,6 +26,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 	"github.com/timbrel-animation/cowstore/internal/store"
 	"github.com/timbrel-animation/cowstore/internal/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/testwait"
 )
 
 // Durations are on the virtual clock of testing/synctest.
@@ -272,11 +273,9 @@ func (c *cluster) countCopiedBlocks() (count int64) {
 
 func (c *cluster) waitUntil(description string, condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(waitTimeout); !condition(); time.Sleep(25 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("timed out waiting until %s; status: %v", description, c.getStatus())
-		}
-	}
+	testwait.Until(c.t, waitTimeout, 25*time.Millisecond, condition, func() any {
+		return fmt.Sprintf("expected: %s; status: %v", description, c.getStatus())
+	})
 }
 
 // waitUntilHealthy also asserts that status never reports health falsely.

@@ -4,13 +4,12 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/cputime"
 	"github.com/timbrel-animation/cowstore/internal/store"
 )
 
@@ -30,7 +29,7 @@ func runOnStores(b *testing.B, prepare func(*fixture), operation func(f *fixture
 	b.SetParallelism(8)
 	b.ReportAllocs()
 	b.ResetTimer()
-	start := measureCPUTime(b)
+	start := cputime.Read()
 	b.RunParallel(func(iterations *testing.PB) {
 		for iterations.Next() {
 			number := operationCount.Add(1)
@@ -40,13 +39,7 @@ func runOnStores(b *testing.B, prepare func(*fixture), operation func(f *fixture
 		}
 	})
 	b.StopTimer()
-	b.ReportMetric(float64(measureCPUTime(b)-start)/float64(b.N), "cpu-ns/op")
-}
-
-func measureCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	b.ReportMetric(float64(cputime.Read()-start)/float64(b.N), "cpu-ns/op")
 }
 
 func BenchmarkPut(b *testing.B) {

@@ -101,7 +101,7 @@ func TestUnknownOutcomeIsResolved(t *testing.T) {
 		}
 	}
 	command := cluster.NewCommand(t, "put", "-", "/file", "--timeout", "5s")
-	command.Stdin = io.MultiReader(bytes.NewReader(generateContent(2<<20)), endOfInputHook(func() { signalCatalogs(syscall.SIGSTOP) }))
+	command.Stdin = io.MultiReader(bytes.NewReader(clustertest.GenerateContent(2<<20)), endOfInputHook(func() { signalCatalogs(syscall.SIGSTOP) }))
 	message := clustertest.RequireExitCode(t, exitOutcomeUnknown, command).Stderr
 	transaction := regexp.MustCompile(`cowstore resolve (\d+)`).FindStringSubmatch(message)
 	require.NotNil(t, transaction, message)

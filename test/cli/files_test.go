@@ -58,7 +58,7 @@ func testPutPreconditions(t *testing.T, cluster *clustertest.Cluster) {
 }
 
 func testGet(t *testing.T, cluster *clustertest.Cluster) {
-	content := generateContent(300*blockSize + 7)
+	content := clustertest.GenerateContent(300*blockSize + 7)
 	putContent(t, cluster, "/get/file", content)
 	other := putContent(t, cluster, "/get/other", nil)
 	requireContent(t, cluster, content[blockSize:blockSize+4_000_000], "/get/file", "--offset", "64KiB", "--length", "4 MB")
@@ -76,7 +76,7 @@ func testGet(t *testing.T, cluster *clustertest.Cluster) {
 }
 
 func testStdin(t *testing.T, cluster *clustertest.Cluster) {
-	content := generateContent(3*blockSize + 1)
+	content := clustertest.GenerateContent(3*blockSize + 1)
 	for _, arguments := range [][]string{{"put", "-", "/stdin"}, {"patch", "/stdin", "--write", "1=-"}} {
 		command := cluster.NewCommand(t, arguments...)
 		command.Stdin = bytes.NewReader(content)
@@ -91,7 +91,7 @@ func testInterruptedPut(t *testing.T, cluster *clustertest.Cluster) {
 	require.NoError(t, err)
 	require.NoError(t, command.Start())
 	// This exceeds the pipe's capacity, so the command is reading when the write returns.
-	_, err = stdin.Write(generateContent(2 << 20))
+	_, err = stdin.Write(clustertest.GenerateContent(2 << 20))
 	require.NoError(t, err)
 	require.NoError(t, command.Process.Signal(syscall.SIGINT))
 	require.Error(t, command.Wait())
@@ -100,7 +100,7 @@ func testInterruptedPut(t *testing.T, cluster *clustertest.Cluster) {
 }
 
 func testCloneAndDiff(t *testing.T, cluster *clustertest.Cluster) {
-	content := generateContent(4 * blockSize)
+	content := clustertest.GenerateContent(4 * blockSize)
 	original := putContent(t, cluster, "/clone/a", content)
 	clone := runJSON[fileInfo](t, cluster, "clone", "/clone/a", "/clone/b")
 	require.Greater(t, clone.Version, original.Version)
@@ -145,8 +145,8 @@ func testPatchTo(t *testing.T, cluster *clustertest.Cluster) {
 }
 
 func testPatchMerge(t *testing.T, cluster *clustertest.Cluster) {
-	base := putContent(t, cluster, "/merge", generateContent(2*blockSize))
-	written := generateContent(blockSize)
+	base := putContent(t, cluster, "/merge", clustertest.GenerateContent(2*blockSize))
+	written := clustertest.GenerateContent(blockSize)
 	merge := func(offset string, content []byte) []string {
 		return []string{"patch", "/merge", "--merge", "--if-version", base.formatVersion(), "--write", offset + "=" + writeLocalFile(t, content)}
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -48,18 +49,16 @@ func (i installation) startNode(role, name string) {
 }
 
 func (i installation) waitUntilHealthy(nodeCount int) {
-	for deadline := time.Now().Add(clustertest.Timeout / 2); ; time.Sleep(100 * time.Millisecond) {
+	var output clustertest.Result
+	testwait.Until(i.t, clustertest.Timeout/2, 100*time.Millisecond, func() bool {
 		var status struct {
 			Healthy bool
 			Nodes   []any
 		}
-		output := clustertest.RunCommand(i.t, clustertest.NewCommand(i.t, "status", "--json", "--config", filepath.Join(i.directory, "admin.toml")))
+		output = clustertest.RunCommand(i.t, clustertest.NewCommand(i.t, "status", "--json", "--config", filepath.Join(i.directory, "admin.toml")))
 		require.NoError(i.t, json.Unmarshal([]byte(output.Stdout), &status), output.Stderr)
-		if status.Healthy && len(status.Nodes) == nodeCount {
-			return
-		}
-		require.True(i.t, time.Now().Before(deadline), "last status: %s", output.Stdout)
-	}
+		return status.Healthy && len(status.Nodes) == nodeCount
+	}, func() any { return "last status: " + output.Stdout })
 }
 
 func TestInitCreatesAClusterThatCanGrow(t *testing.T) {

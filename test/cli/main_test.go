@@ -2,7 +2,6 @@
 package cli_test
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"os"
 	"path/filepath"
@@ -47,12 +46,6 @@ func runJSON[Value any](t *testing.T, cluster *clustertest.Cluster, arguments ..
 func runWithoutConfig(t *testing.T, exitCode int, arguments ...string) clustertest.Result {
 	t.Helper()
 	return clustertest.RequireExitCode(t, exitCode, clustertest.NewCommand(t, arguments...))
-}
-
-func generateContent(size int) []byte {
-	content := make([]byte, size)
-	rand.Read(content)
-	return content
 }
 
 func writeLocalFile(t *testing.T, content []byte) string {

@@ -77,3 +77,13 @@ func RequireExitCode(t testing.TB, expected int, command *exec.Cmd) Result {
 	require.Equal(t, expected, result.ExitCode, "cowstore %q\n%s", command.Args[1:], result.Stderr)
 	return result
 }
+
+// RequirePrograms skips the test unless the named programs are installed.
+func RequirePrograms(t testing.TB, names ...string) {
+	t.Helper()
+	for _, name := range names {
+		if _, err := exec.LookPath(name); err != nil {
+			t.Skipf("%s is not installed; `make test-programs` installs the programs of the quick tests, as root on Debian", name)
+		}
+	}
+}

@@ -20,7 +20,7 @@ var sequentialChunkCount = flag.Int("sequential-mib", 1024, "file size of Benchm
 
 // newChunkWriter returns a function that writes the same distinct chunks on each call, except those that isChanged selects.
 func newChunkWriter(chunkCount int) func(output io.Writer, isChanged func(index int) bool) error {
-	chunk := generateContent(chunkSize)
+	chunk := clustertest.GenerateContent(chunkSize)
 	return func(output io.Writer, isChanged func(int) bool) error {
 		for index := range chunkCount {
 			stamp := uint64(index)

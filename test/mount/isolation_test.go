@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 // TestIsolation checks what concurrent readers and writers see, on one mount and on two.
@@ -39,7 +41,7 @@ func testReaderKeepsVersion(t *testing.T, m *mount) {
 		"rename":   func(name string) { m.runScript("printf old > tmp; mv tmp " + name) },
 	}
 	for name, change := range changes {
-		original := "old" + string(generateContent(20*blockSize))
+		original := "old" + string(clustertest.GenerateContent(20*blockSize))
 		m.putContent(name, original)
 		reader := m.openFile(name, os.O_RDONLY)
 		mapping, err := unix.Mmap(int(reader.Fd()), 0, len(original), unix.PROT_READ, unix.MAP_SHARED)

@@ -21,6 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -35,19 +36,10 @@ func TestMain(m *testing.M) {
 	clustertest.Main(m)
 }
 
-func requirePrograms(t testing.TB, names ...string) {
-	t.Helper()
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("%s is not installed; `make test-programs` installs the programs of the quick tests, as root", name)
-		}
-	}
-}
-
 // startCluster skips the test if this user cannot mount.
 func startCluster(t testing.TB, settings ...string) *clustertest.Cluster {
 	t.Helper()
-	requirePrograms(t, "fusermount3")
+	clustertest.RequirePrograms(t, "fusermount3")
 	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil {
 		t.Skipf("mounting requires read and write access to /dev/fuse: %v", err)
 	}
@@ -64,15 +56,7 @@ func runScenarios(t *testing.T, scenarios map[string]func(*testing.T, *mount)) {
 
 func waitUntil(t testing.TB, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(clustertest.Timeout); !condition(); time.Sleep(5 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "the condition is still false after timeout=%s", clustertest.Timeout)
-	}
-}
-
-func generateContent(size int) []byte {
-	content := make([]byte, size)
-	rand.Read(content)
-	return content
+	testwait.Until(t, clustertest.Timeout, 5*time.Millisecond, condition, nil)
 }
 
 // mount is a `cowstore mount` process that serves a directory of its own. client stands for another machine.

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 // TestOutage checks that a save which cannot be stored reports an error, and never replaces the file afterwards.
@@ -27,7 +28,7 @@ func TestOutage(t *testing.T) {
 
 	file := m.openFile("closed", os.O_WRONLY|os.O_TRUNC)
 	m.runDuringOutage(devcluster.RoleBlockServer, func() {
-		_, err := file.Write(generateContent(400 * blockSize))
+		_, err := file.Write(clustertest.GenerateContent(400 * blockSize))
 		require.ErrorIs(t, err, unix.EIO)
 	})
 	require.ErrorIs(t, file.Close(), unix.EIO)

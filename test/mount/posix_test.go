@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 // TestFileSystem checks the namespace, the attributes and the errors.
@@ -129,7 +130,7 @@ func testRenameFlags(t *testing.T, m *mount) {
 
 func testSparseFile(t *testing.T, m *mount) {
 	const dataOffset = 1 << 39
-	file := m.beginSave("a", string(generateContent(blockSize)))
+	file := m.beginSave("a", string(clustertest.GenerateContent(blockSize)))
 	require.ErrorIs(t, file.Truncate(1<<60), unix.EFBIG)
 	require.NoError(t, file.Truncate(1<<40))
 	_, err := file.WriteAt([]byte("data"), dataOffset)

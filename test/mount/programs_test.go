@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 // TestPrograms runs each script of testdata, which exits with an error if its programs fail or disagree with a local file
@@ -25,7 +27,7 @@ func TestPrograms(t *testing.T) {
 			if name == "blender" && !*runSlowTests {
 				t.Skip("pass -slow to run Blender and the OpenEXR tools")
 			}
-			requirePrograms(t, programs...)
+			clustertest.RequirePrograms(t, programs...)
 			script, err := os.ReadFile(filepath.Join("testdata", name+".sh"))
 			require.NoError(t, err)
 			t.Setenv("PEER", m.startPeer().directory)

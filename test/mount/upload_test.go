@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 // TestUploads checks that a rewrite continues a file's history and uploads only the blocks that changed.
@@ -24,9 +26,9 @@ func TestUploads(t *testing.T) {
 		"Backup":        "cat $LOCAL/a > scene.usd@; mv scene.usd scene.usd1; mv scene.usd@ scene.usd",
 	} {
 		scenarios[name] = func(t *testing.T, m *mount) {
-			m.putContent("scene.usd", string(generateContent(blockCount*blockSize)))
+			m.putContent("scene.usd", string(clustertest.GenerateContent(blockCount*blockSize)))
 			for index := range 10 {
-				m.putContent(fmt.Sprint("other", index), string(generateContent(2*blockSize)))
+				m.putContent(fmt.Sprint("other", index), string(clustertest.GenerateContent(2*blockSize)))
 			}
 			m.runScript(edit + save + "; cmp $LOCAL/a $(ls -v .cowstore-versions/scene.usd/* | tail -1)")
 			require.Equal(t, 2, m.countVersions("scene.usd"))

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 const modulePath = "github.com/timbrel-animation/cowstore"
@@ -13,7 +15,7 @@ const modulePath = "github.com/timbrel-animation/cowstore"
 // The module's URL is redirected to a local repository, and its dependencies come from the module cache, so the test uses no
 // network.
 func TestGoInstallFromAGitURL(t *testing.T) {
-	requirePrograms(t, "git")
+	clustertest.RequirePrograms(t, "git")
 	directory := t.TempDir()
 	install := exec.CommandContext(t.Context(), "testdata/go_install.sh", repositoryRoot, directory, modulePath, "v0.1.0")
 	runProgram(t, install)

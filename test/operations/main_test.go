@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -98,9 +99,7 @@ func (f *fixture) getGCStatus() (status gcStatus) {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(clustertest.Timeout); !condition(); time.Sleep(200 * time.Millisecond) {
-		require.True(t, time.Now().Before(deadline), "timeout waiting until %s", description)
-	}
+	testwait.Until(t, clustertest.Timeout, 200*time.Millisecond, condition, func() any { return "expected: " + description })
 }
 
 func hasAlert(name string) func(*protocol.ClusterStatus) bool {
@@ -116,15 +115,6 @@ func callCatalog[Request, Response any](f *fixture, method rpc.Method[Request, R
 	response, err := catalogclient.Call(f.t.Context(), admin.Catalog, method, request)
 	require.NoError(f.t, err)
 	return response
-}
-
-// requirePrograms skips the test unless the programs are installed.
-func requirePrograms(t *testing.T, names ...string) {
-	for _, name := range names {
-		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("%s is not installed: `make test` installs it when run as root on Debian", name)
-		}
-	}
 }
 
 // runProgram runs a command that must succeed, and returns its output.

@@ -19,6 +19,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 const (
@@ -66,7 +67,7 @@ func TestReadinessFollowsTheQuorum(t *testing.T) {
 }
 
 func TestAlertRules(t *testing.T) {
-	requirePrograms(t, "promtool")
+	clustertest.RequirePrograms(t, "promtool")
 	runProgram(t, exec.Command("promtool", "check", "rules", "--lint-fatal", rulesPath))
 	runProgram(t, exec.Command("promtool", "test", "rules", filepath.Join(filepath.Dir(rulesPath), "alerts_test.yml")))
 }
@@ -125,7 +126,7 @@ func listDashboardQueries(t *testing.T) (queries []string) {
 }
 
 func TestDashboardAndRulesOnARealPrometheus(t *testing.T) {
-	requirePrograms(t, "prometheus", "promtool")
+	clustertest.RequirePrograms(t, "prometheus", "promtool")
 	f := startFixture(t, 3)
 	f.MustRun(t, "catalog", "backup-schedule", "--directory", filepath.Dir(f.AdminConfigPath()))
 	address := f.startPrometheus()

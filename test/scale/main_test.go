@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"regexp"
 	"strconv"
-	"syscall"
 	"testing"
 	"time"
 
@@ -18,7 +17,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/cputime"
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -38,18 +39,12 @@ func reportMetric(b *testing.B, value float64, unit string) {
 
 // measureStep reports the elapsed time of run, and reports and returns the CPU time that this process used meanwhile.
 func measureStep(b *testing.B, name string, run func()) (cpuTime time.Duration) {
-	startTime, startCPUTime := time.Now(), getCPUTime(b)
+	startTime, startCPUTime := time.Now(), cputime.Read()
 	run()
-	cpuTime = getCPUTime(b) - startCPUTime
+	cpuTime = cputime.Read() - startCPUTime
 	reportMetric(b, time.Since(startTime).Seconds(), name+"-s")
 	reportMetric(b, cpuTime.Seconds(), name+"-cpu-s")
 	return cpuTime
-}
-
-func getCPUTime(b *testing.B) time.Duration {
-	var usage syscall.Rusage
-	require.NoError(b, syscall.Getrusage(syscall.RUSAGE_SELF, &usage))
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func reportPeakMemory(b *testing.B, name string, pid int) {
@@ -74,9 +69,8 @@ func readCounter(b *testing.B, node devcluster.Node, name string) float64 {
 }
 
 func waitUntil(b *testing.B, condition func() bool) {
-	for deadline := time.Now().Add(stepTimeout); !condition(); time.Sleep(250 * time.Millisecond) {
-		require.True(b, time.Now().Before(deadline), "the condition is still false after timeout=%s", stepTimeout)
-	}
+	b.Helper()
+	testwait.Until(b, stepTimeout, 250*time.Millisecond, condition, nil)
 }
 
 // scatterPartition maps consecutive numbers to distant partitions of a cluster of the target size.

@@ -26,6 +26,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/settings"
 	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/testwait"
 )
 
 const (
@@ -185,11 +186,7 @@ func (c *Cluster) ListAlerts() []*protocol.Alert {
 // WaitUntil fails the test unless condition becomes true within Timeout.
 func (c *Cluster) WaitUntil(condition func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(Timeout); !condition(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			c.t.Fatalf("the condition is still false after timeout=%s; status: %v", Timeout, c.GetStatus())
-		}
-	}
+	testwait.Until(c.t, Timeout, 100*time.Millisecond, condition, func() any { return c.GetStatus() })
 }
 
 // RequestCycle returns the number of the requested cycle.
