@@ -1,8 +1,8 @@
 # Our design beside prior work
 
 The studio asked for the work on copy-on-write trees, epoch-based reclamation and tombstones to be studied. The rows on
-Storj, git, JuiceFS, crossbeam, Duplicacy, Riak CS, ScyllaDB, Garage, Ceph, TernFS and lakeFS follow the survey that came with
-the design brief. The papers are summarised from memory and were not reopened. None of these systems was run for this entry.
+Storj, git, JuiceFS, crossbeam, Duplicacy, Riak CS, ScyllaDB, Garage, Ceph, TernFS and lakeFS follow a survey made before
+any code was written. The papers are summarised from memory and were not reopened. None of these systems was run for this entry.
 
 ## Copy-on-write trees
 

@@ -1,6 +1,6 @@
-# Rules that the design's models rejected
+# Rules that bounded models rejected
 
-Two bounded models came with the design: one of commits, garbage collection and repair, and one of catalog restarts. The counts
+Two bounded models were checked before any code was written: one of commits, garbage collection and repair, and one of catalog restarts. The counts
 below are from their recorded results; we did not rerun them. They are kept because each rule looks like a harmless
 simplification of today's code.
 

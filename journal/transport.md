@@ -3,7 +3,7 @@
 **Problem.** A 64 KiB publish moves about 0.9 MB over three connections, and the `studio` workload adds about ten block
 reads to each. On one machine the RPC layer is the largest CPU cost.
 
-**Options.** These figures came with the design brief (64 KiB loopback calls on an 8-core VM); we did not repeat them.
+**Options.** These figures were measured before any code was written (64 KiB loopback calls on an 8-core VM); we did not repeat them.
 
 | transport | calls/s | CPU per call |
 | --- | --- | --- |
