@@ -77,10 +77,6 @@ func (s *Service) recordCall(ctx context.Context, method *rpc.Descriptor, body [
 	return err
 }
 
-func (s *Service) listRecords(ctx context.Context, request *protocol.ListAuditRecordsRequest) (page *protocol.AuditPage, err error) {
-	err = s.database.Read(ctx, func(reader state.Reader) error {
-		page = readPage(reader, request)
-		return nil
-	})
-	return page, err
+func (s *Service) listRecords(ctx context.Context, request *protocol.ListAuditRecordsRequest) (*protocol.AuditPage, error) {
+	return state.Query(ctx, s.database, func(reader state.Reader) (*protocol.AuditPage, error) { return readPage(reader, request), nil })
 }

@@ -78,12 +78,8 @@ func validateSchedule(schedule *protocol.BackupSchedule) error {
 	return nil
 }
 
-func (s *Service) handleGetStatus(ctx context.Context, _ *protocol.Empty) (status *protocol.BackupStatus, err error) {
-	err = s.options.Database.Read(ctx, func(reader state.Reader) error {
-		status = s.GetStatus(reader)
-		return nil
-	})
-	return status, err
+func (s *Service) handleGetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.BackupStatus, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.BackupStatus, error) { return s.GetStatus(reader), nil })
 }
 
 // GetStatus describes the schedule and its newest backup. A failure is known to the leader only.

@@ -40,7 +40,7 @@ func applySetQuota(tx *state.Tx, quota *protocol.Quota) (*protocol.Empty, error)
 
 // ListQuotas returns the quotas on the paths that the caller may read, with their usage.
 func (s *Service) ListQuotas(ctx context.Context, _ *protocol.Empty) (*protocol.QuotaList, error) {
-	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.QuotaList, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.QuotaList, error) {
 		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
 		list := &protocol.QuotaList{}
 		for _, quota := range quotas.Scan(reader, nil, nil) {

@@ -102,7 +102,7 @@ func (s *Service) ReleaseLease(ctx context.Context, request *protocol.ReleaseLea
 
 // GetSettings returns the cluster's settings.
 func (s *Service) GetSettings(ctx context.Context, _ *protocol.Empty) (*protocol.Settings, error) {
-	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.Settings, error) { return GetSettings(reader).Encode(), nil })
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.Settings, error) { return GetSettings(reader).Encode(), nil })
 }
 
 // SetSettings applies all of the assignments or none, and returns the new settings.

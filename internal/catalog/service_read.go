@@ -19,7 +19,7 @@ const (
 
 // Lookup returns the current version of a path, or one of its retained versions.
 func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.LookupResponse, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.LookupResponse, error) {
 		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
 		path, err := resolveVisiblePath(reader, permissions, request.Path)
 		if err == nil && request.Version != 0 {
@@ -41,7 +41,7 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 
 // ListDirectory returns one page of a directory, sorted by name. The page token is the next name.
 func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
-	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.ListResponse, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
 		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
 		directory, err := resolveDirectory(reader, permissions, request.Path)
 		if err != nil {
@@ -61,7 +61,7 @@ func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListReque
 // ListHistory returns one page of a path's current and retained versions, newest first. The page token is the next
 // version; if that has been retired meanwhile, so have the older ones, and the page is empty.
 func (s *Service) ListHistory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
-	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.ListResponse, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
 		path, err := resolvePath(reader, request.Path)
 		if err != nil {
 			return nil, err
@@ -96,14 +96,4 @@ func (p *listPage) addFile(path string, file *protocol.FileInfo) bool {
 	p.files = append(p.files, summarizeFile(path, file))
 	p.textSize += len(path) + len(file.SymlinkTarget)
 	return true
-}
-
-// readSnapshot returns the result of read on a linearizable snapshot.
-func readSnapshot[Response any](ctx context.Context, s *Service, read func(state.Reader) (*Response, error)) (*Response, error) {
-	var response *Response
-	err := s.options.Database.Read(ctx, func(reader state.Reader) (err error) {
-		response, err = read(reader)
-		return err
-	})
-	return response, err
 }

@@ -17,7 +17,7 @@ import (
 // ListVersions returns one page of the current and retained file versions at or below a path, deleted files included,
 // in depth-first order. The page token is the next version followed by its path. A page may be empty.
 func (s *Service) ListVersions(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
-	return readSnapshot(ctx, s, func(reader state.Reader) (*protocol.ListResponse, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
 		path, err := resolvePath(reader, request.Path)
 		if err != nil {
 			return nil, err

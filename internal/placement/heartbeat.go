@@ -161,12 +161,11 @@ func (s *Service) buildHeartbeatResponse(
 
 func (s *Service) handleGetInitialSweepState(
 	ctx context.Context, request *protocol.GetInitialSweepStateRequest,
-) (response *protocol.InitialSweepState, err error) {
-	err = s.options.Database.Read(ctx, func(reader state.Reader) error {
-		if response = initialSweepStateTable.Get(reader, state.NewKey(request.Cycle)); response == nil {
-			return errcode.NotFound.Errorf("no partition was created at cycle=%d", request.Cycle)
+) (*protocol.InitialSweepState, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.InitialSweepState, error) {
+		if row := initialSweepStateTable.Get(reader, state.NewKey(request.Cycle)); row != nil {
+			return row, nil
 		}
-		return nil
+		return nil, errcode.NotFound.Errorf("no partition was created at cycle=%d", request.Cycle)
 	})
-	return response, err
 }

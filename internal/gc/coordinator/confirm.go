@@ -15,7 +15,9 @@ import (
 // blocks. So the leader supplies roots and sweep plans only after another replica has derived the same from its own state.
 
 func (s *Service) handleScanShard(ctx context.Context, request *protocol.ScanShardRequest) (*protocol.ScanShardResponse, error) {
-	page, err := runQuery(ctx, s.options.Database, scanShard, request)
+	page, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ScanShardResponse, error) {
+		return scanShard(reader, request)
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -24,7 +26,9 @@ func (s *Service) handleScanShard(ctx context.Context, request *protocol.ScanSha
 }
 
 func (s *Service) handleGetSweepPlan(ctx context.Context, request *protocol.GetSweepPlanRequest) (*protocol.SweepPlan, error) {
-	plan, err := runQuery(ctx, s.options.Database, buildSweepPlan, request)
+	plan, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.SweepPlan, error) {
+		return buildSweepPlan(reader, request)
+	})
 	if err != nil {
 		return nil, err
 	}

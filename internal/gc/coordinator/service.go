@@ -71,21 +71,8 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.RecordVerification, s.handleRecordVerification)
 }
 
-// runQuery answers request from a linearizable snapshot, so a former leader supplies neither roots nor sweep plans.
-func runQuery[Request, Response any](
-	ctx context.Context, database *state.Database, query func(state.Reader, *Request) (*Response, error), request *Request,
-) (response *Response, err error) {
-	err = database.Read(ctx, func(reader state.Reader) error {
-		response, err = query(reader, request)
-		return err
-	})
-	return response, err
-}
-
-func (s *Service) handleGetStatus(ctx context.Context, request *protocol.Empty) (*protocol.GCStatus, error) {
-	return runQuery(ctx, s.options.Database, func(reader state.Reader, _ *protocol.Empty) (*protocol.GCStatus, error) {
-		return s.GetStatus(reader), nil
-	}, request)
+func (s *Service) handleGetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.GCStatus, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.GCStatus, error) { return s.GetStatus(reader), nil })
 }
 
 func (s *Service) handleConfigure(ctx context.Context, request *protocol.ConfigureGCRequest) (*protocol.GCStatus, error) {
@@ -112,7 +99,9 @@ func (s *Service) handlePoll(ctx context.Context, request *protocol.PollGCReques
 			return nil, err
 		}
 	}
-	return runQuery(ctx, s.options.Database, s.answerPoll, request)
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.PollGCResponse, error) {
+		return s.answerPoll(reader, request)
+	})
 }
 
 func (s *Service) recordOutcome(ctx context.Context, shard *protocol.ShardID, skipped []*protocol.SkippedFamily) error {
