@@ -73,6 +73,7 @@ func newRunCommand() *cobra.Command {
 	flags.StringSliceVar(&run.schedule.Kinds, "faults", nemesis.ListKinds(), "kinds of fault")
 	flags.IntVar(&run.Cluster.CatalogCount, "catalogs", run.Cluster.CatalogCount, "catalog replicas")
 	flags.IntVar(&run.Cluster.BlockServerCount, "block-servers", run.Cluster.BlockServerCount, "initial block servers")
+	flags.Int64Var(&run.Cluster.Capacity, "capacity", storeCapacity, "`BYTES` that each block server may allocate")
 	flags.IntVar(&run.RecorderCount, "recorders", 2, "client processes")
 	flags.Float64Var(&run.rate, "rate", 20, "publishes per second of each recorder")
 	command.RunE = func(command *cobra.Command, _ []string) error {
