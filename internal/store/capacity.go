@@ -20,7 +20,7 @@ const (
 // limits are the sizes that derive from a store's capacity.
 type limits struct {
 	capacity int64
-	// reserve is the part of the capacity that puts and fills leave to compaction, the index and the ballast.
+	// reserve is the part of the capacity that puts leave to fills, compaction, the index and the ballast.
 	reserve int64
 	// segmentSize is the length at which a segment is sealed.
 	segmentSize int64
@@ -98,11 +98,15 @@ func (s *Store) measureAvailableBytes() int64 {
 
 // countFreeBytes returns the space that writes of one kind may use. The caller holds s.mutex.
 func (s *Store) countFreeBytes(kind writeKind, availableBytes int64) int64 {
-	reserve := s.limits.reserve
-	if kind == writeMove {
-		reserve = s.limits.slack
+	reserve, fileSystemReserve := s.limits.reserve, min(s.limits.reserve, baseReserve)
+	switch kind {
+	case writeFill:
+		// With the same limit as puts, repair would starve while clients keep the store full.
+		reserve, fileSystemReserve = reserve/2, fileSystemReserve/2
+	case writeMove:
+		reserve, fileSystemReserve = s.limits.slack, s.limits.slack
 	}
-	return max(0, min(s.limits.capacity-reserve-s.totals.countAllocatedBytes(), availableBytes-min(reserve, baseReserve)))
+	return max(0, min(s.limits.capacity-reserve-s.totals.countAllocatedBytes(), availableBytes-fileSystemReserve))
 }
 
 // ballast is a file that only occupies space. When something else fills the file system, deleting the ballast lets the

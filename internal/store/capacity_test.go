@@ -76,3 +76,15 @@ func TestBallastLetsStoreWorkOnFullFileSystem(t *testing.T) {
 		f.putBlocks(newBlocks(5, 1, 100), 1)
 	}
 }
+
+func TestStoreThatRefusesUploadsStillRepairs(t *testing.T) {
+	f := newFixture(t)
+	damaged := f.fillStore(1, 64<<10)[:4]
+	for _, b := range damaged {
+		f.corruptBlock(b, 0)
+		require.ErrorIs(t, f.CheckBlock(1, b.Pointer), errcode.Corrupt)
+	}
+	_, err := f.Fill(damaged)
+	require.NoError(t, err)
+	f.requireReadable(damaged...)
+}
