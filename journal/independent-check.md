@@ -1,0 +1,78 @@
+# The independent check of the promises
+
+The check derives from the mission and `docs/`; its author wrote none of the code under test. Unless noted, figures are from an
+8-core VM shared with other work, at a load average of 30 to 130.
+
+## What is promised, and what checks it
+
+| promise | source | check |
+| --- | --- | --- |
+| A read after an acknowledged commit sees it or a newer version | promise 1 | porcupine, per pair of files |
+| A commit survives while a catalog majority and one copy of each block do | promise 1 | the final read of every file; `durability_test.go` |
+| A reader gets one whole version | promise 2 | the checksum of each block read, against bytes derived from the commits |
+| Committed, pinned and pending blocks are never freed | promise 3 | long readers and slow writers across whole GC cycles |
+| Space returns by the deadline, never early | promise 4 | no block 30 s after the last delete; lookups by version during `retention` |
+| A refused commit never takes effect; `Resolve` settles an unknown one | promise 5 | each version seen must come from a successful commit |
+| A multi-file commit is atomic | go-library.md | one step of the model |
+| Strict, merge and rebase commits lose no update | go-library.md | each version against its predecessor and base |
+| Errors have the documented classes | go-library.md | any other error is a violation |
+| The cluster heals with no operator | placement.md, consensus.md | healthy, three intact copies, and no node exited |
+| Only a confirmed leader answers; an unverified disk does not vote | consensus.md | lookups sent to every replica; scenarios 19 to 21 |
+| Clocks decide nothing; full disks still read, delete and collect | promises.md | scenarios 8 and 14 |
+| Failover times | consensus.md | `faults measure` |
+
+Not checked here: the loss of unsynced writes; rename, restore and directory clones; catalog membership changes; the CLI,
+the mount and Python. In a random run, a `lease expired` error is accepted without proof that `lease_ttl` had passed.
+
+## Design
+
+- **Injection.** A build tag in the node was the plan. Instead the tool runs the nodes itself and replaces three variables:
+  Pebble's default file system, the dialer and the scheduler. The product has no injection code, and one binary is enough.
+  The clock step reaches only code that uses the scheduler.
+- **Network.** The first version wrapped `net.Conn`. The transport then began to need a real socket, so it became a relay in
+  the dialing process. With a listener for each connection, it ran out of ports beside 100 block servers, and now uses a
+  Unix socket pair. That change had another author and was reviewed as equally strict: the code that blocks and delays bytes
+  is unchanged, and the connection to the peer is still TCP.
+- **Search.** An outage makes thousands of lookups concurrent, and a plain register model can backtrack over their subsets.
+  Version IDs never recur, so the model lets a version be replaced only after all of its observations.
+- **Unknown outcomes.** The recorder resolves each one, so the checker needs no nondeterministic model.
+
+## The check had two blind spots
+
+Deliberately broken builds found them. Both broken builds are now caught.
+
+| mistake | first result | cause | change |
+| --- | --- | --- | --- |
+| lookups ignore a failed read barrier | no violation | clients stay with the leader | a lookup goes to each replica every 50 ms |
+| renewals carry no pins | 6 failed commits, no failed read | a popular file's blocks live on in its clones | half of the long readers open a private clone and delete it; each ends with a whole read |
+
+## Results
+
+Five random runs of 1.5 to 3 minutes, one with 5 catalog replicas, had no violation in 330,000 calls. Only one of them
+ran after the two changes above. In each, the stores were empty 9 to 12 s after the last delete.
+
+One trial each, with 16 closed-loop workers and 4 KiB blocks. No call failed. The rate varied from 45 to 82 commits/s with no
+fault, so these trials say nothing about the 90% targets.
+
+| fault | longest gap between commits | leader changes | commit p99 before / during |
+| --- | --- | --- | --- |
+| none | 116 ms | 0 | 188 / 221 ms |
+| leader killed; paused; disk stalled | 591; 535; 1,180 ms | 1 each | |
+| block server killed | 111 ms | 0 | 236 / 202 ms |
+| block server paused | 92 ms | 0 | 189 / 190 ms |
+| block server's disk stalled | 140 ms | 0 | 293 / 1,074 ms; with 200 clients, 157 / 502 ms |
+
+The last row misses the target of twice the healthy p99. The likely cause is that the server still answers pings and sends
+heartbeats, so each client has to find the stall with its own uploads.
+
+## Full stores
+
+Nine concurrent runs filled the 24 GB file system of a larger VM, and four clusters did not become healthy in 3 minutes.
+In the three that were examined, the oldest swept cycle stood still for 60 to 100 s at a time, and then caught up. One store logged a
+failed write of its index during a sweep. The first guess was a GC deadlock on full stores. With stores of 114 MiB on a file system
+with room, GC kept up and the cluster healed under load. So the probable cause is the other clusters, which could take each
+byte that a store freed, its ballast included. That was not reproduced.
+
+The logs did show a defect: repair had the same space limit as uploads. A store that uploads had filled could not replace a
+damaged block, and had to compete with them for whatever GC freed. Repair may now use half of the reserve
+(`TestStoreThatRefusesUploadsStillRepairs`).
