@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
@@ -92,15 +91,6 @@ func (c *Client) Close() { c.cancel() }
 
 // SetWritable replaces the partitions that puts choose from. It ignores nil.
 func (c *Client) SetWritable(partitions *protocol.WritablePartitions) { c.writable.update(partitions) }
-
-// AddRoutes adds routes to the route cache.
-func (c *Client) AddRoutes(routes []*protocol.Route) { c.routes.addRoutes(routes...) }
-
-// GetRoute returns the cached route of a partition, first asking the catalog if there is none.
-func (c *Client) GetRoute(ctx context.Context, partition block.PartitionID) (*protocol.Route, error) {
-	cached, err := c.routes.getRoute(ctx, partition)
-	return cached.route, err
-}
 
 // Statistics returns the current counters.
 func (c *Client) Statistics() Statistics {
