@@ -108,7 +108,7 @@ func (r *replica) pursueTarget(ctx context.Context, current target) {
 	case protocol.PartitionAssignment_RELEASED:
 		// A release of another boot was decided on a listing that this disk may not match (R13).
 		if current.ReleasedBootId == r.disk.BootID() {
-			r.retry(ctx, r.dropCopy)
+			r.retryWithBackoff(ctx, r.dropCopy)
 		}
 	default:
 		// A former member keeps its copy. So does an unlisted store, whose report makes it a former member.
@@ -133,8 +133,8 @@ func (r *replica) adoptRole(current target) {
 	}
 }
 
-// retry calls operation with exponential backoff until it succeeds, ctx ends or the store goes offline.
-func (r *replica) retry(ctx context.Context, operation func() error) {
+// retryWithBackoff calls operation with exponential backoff until it succeeds, ctx ends or the store goes offline.
+func (r *replica) retryWithBackoff(ctx context.Context, operation func() error) {
 	delay := minRetryDelay
 	for failureCount := 1; ctx.Err() == nil && r.disk.Err() == nil; failureCount++ {
 		err := operation()
@@ -164,14 +164,14 @@ func (r *replica) dropCopy() error {
 
 // serveAsMember syncs whenever there is a reason, until ctx ends.
 func (r *replica) serveAsMember(ctx context.Context, current target) {
-	r.retry(ctx, func() error { return r.createFirstReplica(ctx, current) })
+	r.retryWithBackoff(ctx, func() error { return r.createFirstReplica(ctx, current) })
 	// A peer that only went down or came back has missed no acknowledged put (R5), which is no reason.
 	last := r.getProgress().sync
 	needsSync := last.GetGeneration() != current.Generation || last.SyncRound != current.SyncRound || last.HasSkippedPeers ||
 		slices.ContainsFunc(current.upPeers, func(peer *protocol.PartitionAssignment_Peer) bool { return !peer.IsMember })
 	for ctx.Err() == nil {
 		if needsSync || r.getProgress().unavailableCount > 0 {
-			r.retry(ctx, func() error { return r.syncUntilConfirmed(ctx, current) })
+			r.retryWithBackoff(ctx, func() error { return r.syncUntilConfirmed(ctx, current) })
 		}
 		for ctx.Err() == nil && !r.isSyncDue() {
 			r.service.options.Scheduler.Wait(ctx, r.wakeup, sched.NoTimeout)

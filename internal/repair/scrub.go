@@ -38,7 +38,7 @@ func (s *Service) scrubNextReplica(ctx context.Context, disk *disk, replicas []s
 	waitForStep(store.ScrubResult{})
 	if replica := s.findReplica(disk, stored.Partition); replica != nil && ctx.Err() == nil {
 		// Scrubbing fails only if ctx has ended, the replica was dropped or the store is offline, which heartbeats report.
-		err := replica.scrub(ctx, scrubPriority, position, func(step store.ScrubResult) {
+		err := replica.scrubBlocks(ctx, scrubPriority, position, func(step store.ScrubResult) {
 			disk.RecordScrubPosition(step.Last)
 			waitForStep(step)
 		})
@@ -64,9 +64,9 @@ func (s *Service) waitForScrubSchedule(ctx context.Context, disk *disk, start ti
 	}
 }
 
-// scrub checks the CRC of every block with a key above after, which turns the damaged ones into missing rows. It calls
+// scrubBlocks checks the CRC of every block with a key above after, which turns the damaged ones into missing rows. It calls
 // observeStep after each step but the last.
-func (r *replica) scrub(ctx context.Context, urgency priority, after block.Key, observeStep func(store.ScrubResult)) error {
+func (r *replica) scrubBlocks(ctx context.Context, urgency priority, after block.Key, observeStep func(store.ScrubResult)) error {
 	result := store.ScrubResult{Last: after}
 	for {
 		err := r.disk.throttle.run(ctx, urgency, func() (byteCount int64, err error) {

@@ -22,12 +22,12 @@ func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error 
 		}
 	}
 	for ctx.Err() == nil {
-		if err := r.sync(ctx, current); err != nil {
+		if err := r.syncWithPeers(ctx, current); err != nil {
 			return err
 		}
 		// A confirmation rests on missing rows read after the last fetch and CRC check, so both need a further sync.
 		if formerCount > 0 && current.IsVerifier && r.verifiedGeneration != current.Generation {
-			if err := r.scrub(ctx, verificationPriority, block.Key{}, func(store.ScrubResult) {}); err != nil {
+			if err := r.scrubBlocks(ctx, verificationPriority, block.Key{}, func(store.ScrubResult) {}); err != nil {
 				return err
 			}
 			r.verifiedGeneration = current.Generation
@@ -38,8 +38,8 @@ func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error 
 	return ctx.Err()
 }
 
-// sync lists the peers, adds the missing rows and fetches them. If a listing fails, it still repairs from the others.
-func (r *replica) sync(ctx context.Context, current target) error {
+// syncWithPeers lists the peers, adds the missing rows and fetches them. If a listing fails, it still repairs from the others.
+func (r *replica) syncWithPeers(ctx context.Context, current target) error {
 	r.updateProgress(func(known *progress) { known.isSyncRequested = false })
 	defer r.updateProgress(func(known *progress) { known.inFlightCount = 0 })
 	plan, err := r.reconcileIndex(ctx, current)

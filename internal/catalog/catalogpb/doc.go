@@ -1,0 +1,2 @@
+// Package catalogpb holds the catalog's rows and log commands.
+package catalogpb

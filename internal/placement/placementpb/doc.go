@@ -1,0 +1,2 @@
+// Package placementpb holds the cluster map's rows and log commands.
+package placementpb
