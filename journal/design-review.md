@@ -1,0 +1,53 @@
+# Design review
+
+**Problem.** The packages were written in parallel. Nobody had followed one request through all of them, or looked for logic
+that was written twice. The reviewer wrote none of the code.
+
+## The three paths
+
+The review found no defect that loses data or returns a wrong answer. It was a reading, which is weaker evidence than the fault
+tests and the simulation. It did not cover the logic of the consensus core, store recovery, repair or the mount.
+
+| path | code followed | suspicion | why it holds |
+| --- | --- | --- | --- |
+| publish | `Transaction.Commit`, `content.Writer`, `tree`, `blockio`, the store's group write, `catalog`, `combiner` | A resent commit is reported as refused after its first send was appended | `CallMutation` turns every failure after an ambiguous try into an unknown outcome |
+| | | A rebase keeps a pointer of the old base | `isTransferable` admits only holes and the transaction's own blocks in the same family |
+| | | A sweep runs between a put's admission and its index row | `writeGroup` tests each block again under the lock, after the write |
+| read | `Reader`, `session`, `content.stream`, `blockio.download`, `Store.Get` | A version is purged between the lookup and the pin | The call's epoch protects it until it is pinned, and a renewal reads both in one critical section |
+| | | Compaction moves a record during a read, and the block is marked missing | `markMissing` changes the row only if it is still the one that was read |
+| GC cycle | `catalog` tasks, `gc/coordinator`, `gc/mark`, `gc/spool`, `gc/worker`, `Store.Sweep`, `Store.Reclaim` | A clone does not make its family dirty | It adds no block, and its root belongs to a version that is not purged |
+| | | The purge queue's cursor passes a subdirectory that was queued during the scan | `Tx.scan` sees writes ahead of its position. A faster scan must keep that property |
+| | | A hole is punched before the sweep's index change is durable | `cloneDurableSpace` flushes the index first |
+
+## Structure
+
+The imports already ran one way, but nothing enforced that, and the package table omitted many packages. `test/architecture` now
+reads the table and checks every import against it. It also keeps Raft, Pebble and server code out of the client library; a
+deliberate import of Pebble under `tree` made it fail.
+
+A search for repeated runs of six lines found 84 pairs in the hand-written Go code, 82 of them alike only in shape (constant
+lists, command definitions). The real repetition was shorter or worded differently, and was found by searching for each idiom:
+
+| logic | copies | now |
+| --- | --- | --- |
+| check, sleep, stop on cancellation | 7 | `sched.Poll` |
+| following page tokens | 3 | `catalogclient.Client.ListFiles` |
+| returning a value from a linearizable read | 5 | `state.Query` |
+| waiting for a condition in a test | 6 | `testwait.Until`, with the same timeouts and intervals |
+| reading the process's CPU time | 4 | `cputime.Read` |
+| random content, and skipping a test for a missing program | 2 each | `clustertest` |
+
+Three files had two jobs and were split. Three methods had no caller. `deadcode` reported one of them; counting the
+occurrences of each exported name found the other two.
+
+## Left as it is
+
+- **Backoff, 5 loops.** Their policies differ on purpose: the catalog client's delay follows the elapsed time, `blockio` adds
+  jitter, `breaker` has a time budget, and the two in `repair` are bounded by the heartbeat. What they share is a multiplication.
+- **Rate limits and groups.** `x/time/rate`, `errgroup` and the backoff libraries block outside `sched.Scheduler`, so the
+  simulation could not schedule them. The repair throttle is a priority queue, and the mark rate follows a setting while it waits.
+- **Varint readers, 3.** Each has at most nine lines, and a shared package would be longer than all of them.
+- **`internal/` is flat.** Directories per layer would show the architecture without the table, but would rewrite most import
+  blocks while other changes were in progress.
+- **Test-only entry points** in production packages: `cowstore.WithRuntime`, `Machine.ComputeHash`, `Table.Import`,
+  `Upload.HasBlocks` and `Cluster.SignalNode`. Tests in other packages call them.
