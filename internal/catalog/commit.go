@@ -22,18 +22,6 @@ func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResul
 	})
 }
 
-// prefetchCommit reads the entries that command names, and the versions that it would supersede.
-func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
-	for _, operation := range command.Request.Operations {
-		if target, err := resolvePath(reader, operation.Path); err == nil && target.file != nil {
-			versions.Has(reader, state.NewKey(target.file.Version))
-		}
-		if clone := operation.GetClone(); clone != nil {
-			_, _ = resolvePath(reader, clone.SourcePath) // applyCommit reports an invalid path.
-		}
-	}
-}
-
 // executeCommit executes all of request's operations or none. Its roots may also use blocks of patchTransactions.
 func executeCommit(tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, patchTransactions []uint64) *protocol.CommitResult {
 	transactions := slices.Concat([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions, patchTransactions)

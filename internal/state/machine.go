@@ -46,8 +46,6 @@ type Machine struct {
 	dbOptions *pebble.Options
 	directory string
 	handlers  map[uint8]func(*Tx, []byte) result
-	// prefetchHandlers has a subset of the keys of handlers.
-	prefetchHandlers map[uint8]func(Reader, []byte)
 	// flushErrors receives the error of a failed flush, which Pebble itself only retries.
 	flushErrors chan error
 	// tx is reused by every Apply.
@@ -86,13 +84,12 @@ func Open(options Options) (*Machine, error) {
 		return nil, errors.Join(newVersionError("catalog state in "+options.Directory, header[0]), db.Close())
 	}
 	return &Machine{
-		db:               db,
-		dbOptions:        dbOptions,
-		directory:        options.Directory,
-		handlers:         map[uint8]func(*Tx, []byte) result{},
-		prefetchHandlers: map[uint8]func(Reader, []byte){},
-		tx:               Tx{stored: db, cache: rowCache{generationSize: int(options.CacheSize / 32)}},
-		flushErrors:      flushErrors,
+		db:          db,
+		dbOptions:   dbOptions,
+		directory:   options.Directory,
+		handlers:    map[uint8]func(*Tx, []byte) result{},
+		tx:          Tx{stored: db, cache: rowCache{generationSize: int(options.CacheSize / 32)}},
+		flushErrors: flushErrors,
 	}, nil
 }
 
@@ -129,7 +126,6 @@ func (m *Machine) Close() error {
 // Apply executes the consecutive log entries that start at firstIndex, in one atomic batch, and returns a result for
 // each. An empty command does nothing. A nil metadata keeps the stored one.
 func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
-	m.prefetchRows(commands)
 	tx := &m.tx
 	results := make([]any, len(commands))
 	for offset, command := range commands {

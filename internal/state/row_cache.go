@@ -2,7 +2,7 @@ package state
 
 const rowOverhead = 64
 
-// rowCache holds the rows that commands used recently, including absent ones. Only the applying goroutine changes it, so
+// rowCache holds the rows that commands used recently, including absent ones. Only the applying goroutine uses it, so
 // it has no locks: when the current generation is full, it replaces the previous one.
 type rowCache struct {
 	generationSize    int
@@ -16,15 +16,6 @@ func (c *rowCache) get(key []byte) (row, bool) {
 		if found, ok = c.previous[string(key)]; ok {
 			c.put(string(key), found)
 		}
-	}
-	return found, ok
-}
-
-// peek is get without a change to the cache, so concurrent calls are safe.
-func (c *rowCache) peek(key []byte) (row, bool) {
-	found, ok := c.current[string(key)]
-	if !ok {
-		found, ok = c.previous[string(key)]
 	}
 	return found, ok
 }
