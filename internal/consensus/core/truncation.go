@@ -5,8 +5,9 @@ import (
 	"time"
 )
 
-// maxCheckpointCount bounds the log at 8 times Config.MaxLogSize while a follower catches up from an image.
-const maxCheckpointCount = 16
+// maxCheckpointCount bounds the log at 24 times Config.MaxLogSize while a follower catches up from an image. That must
+// hold the entries of peak load during the transfer of the largest catalog (journal/metadata-scale.md).
+const maxCheckpointCount = 48
 
 // truncation bounds the log. A checkpoint is an index up to which the state machine is durable; there is one for each
 // half of Config.MaxLogSize. The log begins at the checkpoint before the last, so a follower can lag by that half.
