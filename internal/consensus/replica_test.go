@@ -10,6 +10,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
@@ -18,6 +19,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc/rpctest"
 	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
 func (g *testGroup) commitValues(count, size int) map[uint64][]byte {
@@ -234,4 +236,18 @@ func TestCancelledProposalHasAnUnknownOutcome(t *testing.T) {
 	cancel()
 	_, err := leader.proposeValue(ctx, []byte("x"))
 	require.Equal(t, errcode.OutcomeUnknown, errcode.Classify(err))
+}
+
+func TestBootstrappedStateSurvivesACrash(t *testing.T) {
+	fileSystem := vfs.NewCrashableMem()
+	machine, err := state.Open(state.Options{FS: fileSystem, Directory: "/state"})
+	require.NoError(t, err)
+	defer machine.Close()
+	options := consensus.Options{FS: fileSystem, Directory: "/raft", Name: "a", Address: "a", Machine: machine, MaxLogSize: 1 << 20}
+	require.NoError(t, consensus.Bootstrap(options, []consensus.Member{{Name: "a", Address: "a"}}))
+	restarted, err := state.Open(state.Options{FS: fileSystem.CrashClone(vfs.CrashCloneCfg{}), Directory: "/state"})
+	require.NoError(t, err)
+	defer restarted.Close()
+	index, _ := restarted.GetApplied()
+	require.EqualValues(t, 1, index)
 }

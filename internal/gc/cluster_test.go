@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/gc/gctest"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/store/storetest"
 )
 
 func countLiveBytes(cluster *gctest.Cluster) (byteCount uint64) {
@@ -224,5 +225,15 @@ func TestSweepFromOlderCatalogRevisionIsRefused(t *testing.T) {
 		cluster.RequestCycle()
 		waitForFailure(cluster, "the store has seen revision=1000000")
 		cluster.Servers[2].RequireBlocks(garbage)
+	})
+}
+
+// Without garbage, no reclamation flushes the index.
+func TestSweepThatFreesNothingSurvivesACrash(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *gctest.Cluster) {
+		cluster.RunCycle()
+		time.Sleep(time.Second)
+		restarted := storetest.Open(t, cluster.Servers[0].Disk.Crash(nil), 1)
+		require.EqualValues(t, 1, restarted.ListReplicas()[0].SweepState.Cycle)
 	})
 }

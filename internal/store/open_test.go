@@ -81,7 +81,7 @@ func TestRestartKeepsIdentityAndForgetsRoles(t *testing.T) {
 }
 
 func TestClosedStoreIsUnavailable(t *testing.T) {
-	s := storetest.Open(t, 1)
+	s := storetest.Open(t, storetest.NewDisk(), 1)
 	require.NoError(t, s.Close())
 	require.ErrorIs(t, s.Err(), errcode.Unavailable)
 	require.ErrorIs(t, s.Put(1, generation, newBlocks(1, 1, 100)), errcode.Unavailable)

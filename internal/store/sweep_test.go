@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -95,4 +96,18 @@ func TestAddMissingNeedsReplicaOrJoinState(t *testing.T) {
 	require.ErrorIs(t, err, errcode.NotFound)
 	_, err = f.AddMissing(1, newKeys(2, 1, 0), nil)
 	require.ErrorIs(t, err, errcode.InvalidArgument)
+}
+
+func TestR11AddMissingDoesNotUndoAConcurrentSweep(t *testing.T) {
+	f := newFixture(t)
+	result := make(chan error, 1)
+	_, err := f.Sweep(1, newFullPass(1, 2), func(func(block.Key, error) bool) {
+		go func() {
+			_, err := f.AddMissing(1, []block.Key{newKey(1, 1, 1, 0)}, nil)
+			result <- err
+		}()
+		time.Sleep(100 * time.Millisecond) // An AddMissing that tests R11 before it waits for the sweep does so now.
+	})
+	require.NoError(t, errors.Join(err, <-result))
+	require.Empty(t, f.listRows(1, store.AllRows))
 }

@@ -28,6 +28,7 @@ const (
 // Server is a block server with one store.
 type Server struct {
 	Address string
+	Disk    *storetest.Disk
 	Store   *store.Store
 	Worker  *worker.Worker
 
@@ -40,8 +41,10 @@ type Server struct {
 // startServers puts partition i+1 on servers i, i+1 and i+2.
 func (c *Cluster) startServers() {
 	for index := range c.options.ServerCount {
-		disk := storetest.Open(c.t, uint64(index+1))
-		c.Servers = append(c.Servers, &Server{Address: fmt.Sprint("server", index), Store: disk, cluster: c, spool: vfs.NewMem()})
+		disk := storetest.NewDisk()
+		c.Servers = append(c.Servers, &Server{
+			Address: fmt.Sprint("server", index), Disk: disk, Store: storetest.Open(c.t, disk, uint64(index+1)), cluster: c, spool: vfs.NewMem(),
+		})
 	}
 	for index := range c.Servers {
 		partition := block.PartitionID(index + 1)

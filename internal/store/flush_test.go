@@ -1,0 +1,52 @@
+package store_test
+
+import (
+	"bytes"
+	"os"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestSyncedRevisionSurvivesACrash(t *testing.T) {
+	f := newFixture(t)
+	f.RecordRevision(7)
+	require.NoError(t, f.SyncRevision())
+	f.crashAndRestart()
+	require.EqualValues(t, 7, f.GetRevision())
+}
+
+func TestRebuiltIndexIsDurableAndAcceptsPuts(t *testing.T) {
+	f := newFixture(t)
+	f.putBlocks(newBlocks(1, 1, 10), 1)
+	require.NoError(t, f.Close())
+	require.NoError(t, f.options.FS.RemoveAll(f.options.Directory+"/index"))
+	f.restart()
+	blocks := newBlocks(2, 1, 10)
+	f.putBlocks(blocks, 1)
+	f.crashAndRestart()
+	f.requireReadable(blocks...)
+}
+
+func TestReclaimFlushesDeletedRows(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.AddMissing(1, getKeys(newBlocks(1, 1, 10)), nil)
+	require.NoError(t, err)
+	f.sweepPartition(newFullPass(1, 2), nil)
+	require.NoError(t, reclaimAll(f.Store))
+	f.crashAndRestart()
+	require.Zero(t, f.Usage().MissingCount)
+}
+
+func TestCheckpointFlushesTheIndexAfter256MiB(t *testing.T) {
+	f := newDiskFixture(t, 1<<30)
+	blocks := newBlocks(1, 1, 4<<20)
+	f.putBlocks(slices.Repeat(blocks, 65), 1)
+	hasRow := func(path string) bool {
+		content, _ := os.ReadFile(path) // A compaction may have removed the file.
+		return bytes.Contains(content, blocks[0].Pointer.Digest[:])
+	}
+	require.Eventually(t, func() bool { return slices.ContainsFunc(f.listFiles("index"), hasRow) }, 30*time.Second, 10*time.Millisecond)
+}
