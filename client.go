@@ -47,6 +47,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		Scheduler: parsed.scheduler, Caller: caller, Catalog: c.catalog, CacheSize: parsed.cacheSize, Timeout: parsed.timeout,
 	})
 	c.content = content.NewClient(parsed.scheduler, c.blocks)
+	c.content.IsResumable = parsed.isResumable
 	c.session = session.New(session.Options{
 		Scheduler: parsed.scheduler, Catalog: c.catalog, Logger: parsed.logger, Timeout: parsed.timeout,
 		SetWritable: c.blocks.SetWritable,

@@ -35,9 +35,14 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.state == stateCommitting && isRetryable(err) {
+	switch isResumable := t.client.options.isResumable; {
+	case err == nil || t.state == stateAborting:
+		t.finish()
+	case isRetryable(err) || isResumable && errcode.IsTransient(err):
 		t.state = stateOpen
-	} else {
+	case isResumable:
+		t.state = stateFailed
+	default:
 		t.finish()
 	}
 	return result, err

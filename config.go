@@ -63,6 +63,8 @@ type clientOptions struct {
 	logger    *slog.Logger
 	scheduler sched.Scheduler
 	caller    rpc.Caller
+
+	isResumable bool
 }
 
 // WithTimeout bounds each request with its retries, not a whole transfer. The default is 30 seconds.
@@ -78,6 +80,14 @@ func WithCacheSize(size int64) Option {
 // WithLogger reports background failures, such as a failed lease renewal. By default they are not logged.
 func WithLogger(logger *slog.Logger) Option {
 	return func(o *clientOptions) { o.logger = logger }
+}
+
+// WithResumableWrites keeps a File's data when an upload times out or a commit fails: Commit can be repeated after
+// ErrUnavailable, and Transaction.Adopt recovers the File after any other error. It suits a program that cannot produce the
+// data again, as the mount. It is off by default, because the program must then Abort after every failed Commit, and must
+// itself refrain from committing a File after a short write. See journal/first-use-review.md.
+func WithResumableWrites() Option {
+	return func(o *clientOptions) { o.isResumable = true }
 }
 
 // WithRuntime replaces the clock, the goroutines and the network. It exists for this module's simulation and tests.

@@ -38,6 +38,8 @@ const (
 	stateCommitting
 	// stateAborting means that Abort was called during Commit, and takes effect if that commit is refused.
 	stateAborting
+	// stateFailed keeps the files of a transaction that can no longer commit, for Adopt.
+	stateFailed
 	stateFinished
 )
 
@@ -82,13 +84,17 @@ func (c *Client) Update(ctx context.Context, build func(*Transaction) error) (Co
 // Client.Resolve.
 func (t *Transaction) ID() TransactionID { return TransactionID(t.lease.ID) }
 
+// CheckLease returns ErrLeaseExpired if the transaction's lease has ended. It makes a round trip only if the client has
+// been out of contact for the lease_ttl setting.
+func (t *Transaction) CheckLease(ctx context.Context) error { return t.lease.CheckLease(ctx) }
+
 // Abort discards the transaction, without a round trip. It does not undo or interrupt a commit, and has no effect on a
 // transaction that has finished.
 func (t *Transaction) Abort() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch t.state {
-	case stateOpen:
+	case stateOpen, stateFailed:
 		t.finish()
 	case stateCommitting:
 		t.state = stateAborting

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/content"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/session"
@@ -110,6 +111,34 @@ func (t *Transaction) CloneReader(source *Reader, path string, options ...Operat
 		parsed.expectedVersion = version
 	}
 	return t.addDerivedFile(parsed, t.client.session.PinVersion(source.pin.File))
+}
+
+// Adopt starts a file with the path, options, base and writes of source, a File of the same Client whose transaction has
+// lost its lease or, under WithResumableWrites, has failed to commit. It uploads the written blocks again. It fails with
+// ErrLeaseExpired if garbage collection has freed any of them, which takes at least the grace_period setting.
+func (t *Transaction) Adopt(ctx context.Context, source *File) (file *File, err error) {
+	source.transaction.mutex.Lock()
+	options, writer, base := source.options, source.writer, source.base
+	source.transaction.mutex.Unlock()
+	switch {
+	case source.transaction.client != t.client:
+		err = errcode.InvalidArgument.Errorf("Adopt %q: source belongs to another Client", options.path)
+	case base == nil:
+		file, err = t.addNewFile(options)
+	default:
+		file, err = t.addDerivedFile(options, t.client.session.PinVersion(base.File))
+	}
+	if err != nil {
+		return nil, err
+	}
+	err = file.useWriter(func(target *content.Writer) error {
+		return source.transaction.lease.ExplainError(ctx, base, writer.CopyPatch(ctx, target))
+	})
+	if err != nil {
+		file.Discard()
+		return nil, err
+	}
+	return file, nil
 }
 
 // pinCurrentVersion looks up the base of a change in place. That version becomes the precondition unless options has

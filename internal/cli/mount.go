@@ -19,7 +19,8 @@ func newMountCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Directory, options.Logger = arguments[0], slog.New(slog.NewTextHandler(app.stderr, nil))
-			client, err := app.dialClient(command.Context(), cowstore.WithCacheSize(cacheSize), cowstore.WithLogger(options.Logger))
+			client, err := app.dialClient(command.Context(),
+				cowstore.WithCacheSize(cacheSize), cowstore.WithLogger(options.Logger), cowstore.WithResumableWrites())
 			if err != nil {
 				return err
 			}

@@ -8,6 +8,7 @@ import (
 	"bytes"
 	"container/list"
 	"sync"
+	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/blockio"
@@ -29,12 +30,18 @@ var defaultMemoryLimits = memoryLimits{write: 80 << 20, load: 32 << 20, readAhea
 
 // Client creates the Readers, Writers and Folds that share one memory budget. It is safe for concurrent use.
 type Client struct {
+	// IsResumable keeps the blocks of an upload that timed out, and reports the timeout only to the calls that wait for
+	// it. It must be set before the first Writer is created.
+	IsResumable bool
+
 	scheduler       sched.Scheduler
 	blocks          *blockio.Client
 	writeBudget     *budget
 	loadBudget      *budget
 	readAhead       *readAheadPool
 	maxDraftChanges int
+	// lastTimeout is the error of the latest upload whose blocks were kept. Each upload stores a distinct pointer.
+	lastTimeout atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// buffers lists each *writeBuffer that holds a part of writeBudget.

@@ -32,12 +32,8 @@ func (w *Writer) replayPatch(ctx context.Context, target *Writer) error {
 	if err := w.flushData(ctx); err != nil {
 		return err
 	}
-	if w.truncatedSize != notTruncated {
-		for _, size := range []int64{w.truncatedSize, w.Size()} {
-			if err := target.Truncate(ctx, size); err != nil {
-				return err
-			}
-		}
+	if err := w.replayTruncation(ctx, target); err != nil {
+		return err
 	}
 	for _, extent := range w.written {
 		if err := w.replayExtent(ctx, target, extent); err != nil {
@@ -45,6 +41,16 @@ func (w *Writer) replayPatch(ctx context.Context, target *Writer) error {
 		}
 	}
 	return nil
+}
+
+func (w *Writer) replayTruncation(ctx context.Context, target *Writer) error {
+	if w.truncatedSize == notTruncated {
+		return nil
+	}
+	if err := target.Truncate(ctx, w.truncatedSize); err != nil {
+		return err
+	}
+	return target.Truncate(ctx, w.Size())
 }
 
 // replayExtent transfers the pointers of the whole blocks that target may reference, and copies the bytes between them.

@@ -24,6 +24,7 @@ func (c *Client) allocateStorage(ctx context.Context, size int) (*buffer.Buffer,
 	if waiter == nil {
 		return buffer.Get(size), nil
 	}
+	earlierTimeout := c.lastTimeout.Load()
 	for _, holder := range c.listBuffers() {
 		holder.spillFinished()
 	}
@@ -33,6 +34,9 @@ func (c *Client) allocateStorage(ctx context.Context, size int) (*buffer.Buffer,
 		case ctx.Err() != nil:
 			c.writeBudget.cancel(waiter)
 			return nil, ctx.Err()
+		case c.lastTimeout.Load() != earlierTimeout:
+			c.writeBudget.cancel(waiter)
+			return nil, *c.lastTimeout.Load()
 		case !c.writeBudget.isFirst(waiter):
 			firstSince = now
 		case now-firstSince < spillForceTimeout:

@@ -26,7 +26,7 @@ func (b *writeBuffer) queueBlocks(sealed []*dirtyBlock) {
 		b.workerCount++
 		b.client.scheduler.Go(func() {
 			for batch := b.takeBatch(); len(batch) > 0; batch = b.takeBatch() {
-				b.storeBlocks(b.lifetime, batch, b.putBlocks)
+				_ = b.storeBlocks(b.lifetime, batch, b.putBlocks) // The next flush reports the error or retries.
 			}
 		})
 	}
@@ -63,13 +63,16 @@ func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []new
 		b.finishBlocks(last, err)
 		return err
 	}
+	hasRestoredBlocks := len(b.blocks) > len(last)
 	b.mutex.Unlock()
-	b.storeBlocks(ctx, last, put)
-	return b.getError()
+	if hasRestoredBlocks {
+		return *b.client.lastTimeout.Load()
+	}
+	return b.storeBlocks(ctx, last, put)
 }
 
 // storeBlocks moves sealed blocks into the draft. put uploads those with new content and records their pointers.
-func (b *writeBuffer) storeBlocks(ctx context.Context, sealed []*dirtyBlock, put func(context.Context, []newBlock) error) {
+func (b *writeBuffer) storeBlocks(ctx context.Context, sealed []*dirtyBlock, put func(context.Context, []newBlock) error) error {
 	blocks := make([]newBlock, len(sealed))
 	err := b.client.runInParallel(len(sealed), func(i int) (err error) {
 		blocks[i], err = b.prepareBlock(ctx, sealed[i])
@@ -78,7 +81,12 @@ func (b *writeBuffer) storeBlocks(ctx context.Context, sealed []*dirtyBlock, put
 	if err == nil {
 		err = put(ctx, slices.DeleteFunc(blocks, func(prepared newBlock) bool { return prepared.content.IsEmpty() }))
 	}
+	if b.client.IsResumable && errcode.IsTransient(err) {
+		b.restoreBlocks(sealed, err)
+		return err
+	}
 	b.finishBlocks(sealed, err)
+	return b.getError()
 }
 
 // prepareBlock completes and hashes a sealed block. If the block needs no upload, because it is a hole or has the content
@@ -101,6 +109,8 @@ func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newB
 			return newBlock{}, err
 		}
 	}
+	// If the upload is retried, the draft may no longer have previous.
+	dirty.written.add(0, int64(b.base.BlockSize))
 	var content blockio.Block
 	if stored := dirty.getContent(); len(stored) > 0 {
 		content = blockio.NewBlock(stored)

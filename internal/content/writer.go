@@ -29,7 +29,7 @@ var errWriterClosed = errcode.InvalidArgument.Errorf("write: %w", fs.ErrClosed)
 // Writer builds a new version of one file from a base version. The new tree references only blocks of the base and of
 // the Writer's transaction (R6). It is safe for concurrent use; calls take effect one at a time.
 //
-// Uploads run in the background. Once one has failed, every later call returns its error.
+// Uploads run in the background. Once one has failed, every later call returns its error, except as Client.IsResumable states.
 type Writer struct {
 	buffer *writeBuffer
 	stream *stream
@@ -165,6 +165,10 @@ func (w *Writer) ReadAt(ctx context.Context, p []byte, offset int64) (int, error
 		return 0, err
 	}
 	defer w.lock.Release()
+	return w.readLocked(ctx, p, offset)
+}
+
+func (w *Writer) readLocked(ctx context.Context, p []byte, offset int64) (int, error) {
 	p, endError := clipRead(p, offset, w.Size())
 	if len(p) == 0 {
 		return 0, endError

@@ -139,3 +139,9 @@ func Convert(err error) *Error {
 	}
 	return converted
 }
+
+// IsTransient reports whether err is the timeout of a request that took no effect and may succeed later.
+func IsTransient(err error) bool {
+	code := Classify(err)
+	return code == NoQuorum || code == Overloaded || code == Unavailable
+}

@@ -25,6 +25,8 @@ type draft struct {
 	file        *cowstore.File
 	// clonedVersion is nonzero while file is an unmodified clone of that version, of which size bytes have been copied.
 	clonedVersion cowstore.Version
+	// hasLostTransaction means that a commit has ended transaction, and file still has the content.
+	hasLostTransaction bool
 
 	// attributeChanges are committed together with the content.
 	attributeChanges []cowstore.OperationOption
@@ -46,16 +48,22 @@ func (fs *fileSystem) newDraft(n *node) (*draft, error) {
 
 // beginFile replaces the draft's file with a clone of base, or with an empty file if base is nil.
 func (d *draft) beginFile(base *cowstore.Reader) error {
+	path := d.fs.nodes.getPath(d.node)
+	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
+		if base == nil {
+			return transaction.Create(d.fs.ctx, path, cowstore.KeepOpen())
+		}
+		return transaction.CloneReader(base, path, cowstore.KeepOpen())
+	})
+}
+
+// replaceFile replaces the draft's file with the one that addFile adds to a new transaction. A failure changes nothing.
+func (d *draft) replaceFile(addFile func(*cowstore.Transaction) (*cowstore.File, error)) error {
 	transaction, err := d.fs.client.Begin(d.fs.ctx)
 	if err != nil {
 		return err
 	}
-	var file *cowstore.File
-	if path := d.fs.nodes.getPath(d.node); base == nil {
-		file, err = transaction.Create(d.fs.ctx, path, cowstore.KeepOpen())
-	} else {
-		file, err = transaction.CloneReader(base, path, cowstore.KeepOpen())
-	}
+	file, err := addFile(transaction)
 	if err != nil {
 		transaction.Abort()
 		return err
@@ -63,20 +71,35 @@ func (d *draft) beginFile(base *cowstore.Reader) error {
 	if d.transaction != nil {
 		d.transaction.Abort()
 	}
-	d.transaction, d.file = transaction, file
+	d.transaction, d.file, d.hasLostTransaction = transaction, file, false
 	return nil
 }
 
-// prepareFile makes file hold exactly the draft's content.
+// prepareFile makes file hold exactly the draft's content, in a transaction that can commit.
 func (d *draft) prepareFile() error {
-	switch {
-	case d.file == nil:
+	if d.file == nil {
 		return d.endStaging()
-	case d.clonedVersion != 0:
-		d.clonedVersion = 0
-		return d.file.Truncate(d.size)
 	}
+	if err := d.renewTransaction(); err != nil || d.clonedVersion == 0 {
+		return err
+	}
+	if err := d.file.Truncate(d.size); err != nil {
+		return err
+	}
+	d.clonedVersion = 0
 	return nil
+}
+
+// renewTransaction moves file to a new transaction if its own has ended, as it does while a workstation is suspended.
+func (d *draft) renewTransaction() error {
+	if !d.hasLostTransaction {
+		if err := d.transaction.CheckLease(d.fs.ctx); !errors.Is(err, cowstore.ErrLeaseExpired) {
+			return err
+		}
+	}
+	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
+		return transaction.Adopt(d.fs.ctx, d.file)
+	})
 }
 
 func (d *draft) endStaging() error {
@@ -89,16 +112,16 @@ func (d *draft) endStaging() error {
 	if err := d.beginFile(base); err != nil {
 		return err
 	}
-	defer d.staged.release()
 	err := d.file.Truncate(0)
 	if err == nil {
 		_, err = d.file.WriteAt(d.staged.content, 0)
 	}
 	if err != nil {
-		// The staged bytes are gone, so no later commit may succeed.
 		d.transaction.Abort()
+		d.transaction, d.file = nil, nil
 		return err
 	}
+	d.staged.release()
 	return d.file.Truncate(d.size)
 }
 
@@ -171,6 +194,14 @@ func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
 
 // commit publishes the draft at path, which must be at the node's version, and opens the new version.
 func (d *draft) commit(path string) (*cowstore.Reader, error) {
+	reader, err := d.tryCommit(path)
+	if d.hasLostTransaction && isTransactionClosed(err) {
+		return d.tryCommit(path)
+	}
+	return reader, err
+}
+
+func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if err := d.prepareFile(); err != nil {
 		return nil, err
 	}
@@ -178,7 +209,8 @@ func (d *draft) commit(path string) (*cowstore.Reader, error) {
 		return nil, err
 	}
 	_, err := d.transaction.Commit(d.fs.ctx)
-	if !errors.Is(err, cowstore.ErrOutcomeUnknown) {
+	isUnknown := errors.Is(err, cowstore.ErrOutcomeUnknown)
+	if d.hasLostTransaction = isUnknown || isTransactionClosed(err); !isUnknown {
 		return d.file.Committed(), err
 	}
 	result, err := d.fs.client.Resolve(d.fs.ctx, d.transaction.ID())

@@ -8,6 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
 )
 
 // errnos maps the library's errors. Any other is EIO.
@@ -59,7 +60,12 @@ func replaceError(err, class error, errno syscall.Errno) error {
 	return err
 }
 
-// isTransient reports whether a commit was refused for a reason that passes, and left its transaction open.
+// isTransient reports whether a write or a commit failed because of an outage, and the draft still has its content.
 func isTransient(err error) bool {
-	return errors.Is(err, cowstore.ErrNoQuorum) || errors.Is(err, cowstore.ErrOverloaded)
+	return errcode.IsTransient(err) || errors.Is(err, cowstore.ErrOutcomeUnknown)
+}
+
+// isTransactionClosed reports whether a commit was refused because its transaction had ended.
+func isTransactionClosed(err error) bool {
+	return errors.Is(err, cowstore.ErrLeaseExpired) || errors.Is(err, cowstore.ErrAborted)
 }

@@ -136,8 +136,8 @@ func (fs *fileSystem) modifyFile(handle *fileHandle, modify func(*draft) error) 
 	return fs.modifyDraft(handle, modify)
 }
 
-// modifyDraft runs modify on the draft of the handle's node, whose mutex it requires. A failure discards the draft, so
-// that a program which ignores the error cannot publish a file with a gap.
+// modifyDraft runs modify on the draft of the handle's node, whose mutex it requires. A failure diverts or discards the
+// draft, so that a program which ignores the error cannot publish a file with a gap.
 func (fs *fileSystem) modifyDraft(handle *fileHandle, modify func(*draft) error) (err error) {
 	n := handle.node
 	if n.draft == nil && n.failure == nil {
@@ -150,6 +150,8 @@ func (fs *fileSystem) modifyDraft(handle *fileHandle, modify func(*draft) error)
 	switch {
 	case errors.Is(err, syscall.EFBIG):
 		// The draft has refused the change as a whole.
+	case n.draft != nil && isTransient(err):
+		fs.divertNode(n, recoveryLabel, err)
 	case err != nil:
 		fs.failNode(n, err)
 	default:

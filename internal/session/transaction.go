@@ -133,6 +133,14 @@ func (t *Transaction) resolveOutcome() {
 	}
 }
 
+// CheckLease returns errcode.LeaseExpired if the lease has ended, first renewing it if it may have.
+func (t *Transaction) CheckLease(ctx context.Context) error {
+	if err := t.session.useLease(ctx, func(*lease) {}); err != nil || !t.hasLeaseEnded() {
+		return err
+	}
+	return errcode.LeaseExpired.Errorf("lease %d of transaction %d has ended", t.lease.id, t.ID)
+}
+
 func (t *Transaction) hasLeaseEnded() bool {
 	t.session.mutex.Lock()
 	defer t.session.mutex.Unlock()
