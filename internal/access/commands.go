@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -11,7 +12,9 @@ import (
 
 var (
 	users       = state.NewTable[protocol.User](140)           // name
-	revocations = state.NewTable[protocol.RevocationList](141) // 0
+	revocations = state.NewTable[protocol.RevocationList](141) // revocationsKey
+
+	revocationsKey = state.NewKey(0)
 
 	addUserCommand    = state.NewCommand[protocol.User, protocol.Empty](140, "AddUser")
 	revokeUserCommand = state.NewCommand[protocol.RevokeUserRequest, protocol.Empty](141, "RevokeUser")
@@ -35,18 +38,50 @@ func loadUser(reader state.Reader, name string) (*protocol.User, error) {
 	return user, nil
 }
 
-func listRevokedCredentials(reader state.Reader) []uint64 {
-	return revocations.Get(reader, state.NewKey(0)).GetCredentialIds()
+func loadRevocations(reader state.Reader) *protocol.RevocationList {
+	return cmp.Or(revocations.Get(reader, revocationsKey), &protocol.RevocationList{})
+}
+
+// UniteCredentials returns the sorted union of two lists of credential IDs.
+func UniteCredentials(first, second []uint64) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
+}
+
+func revokeCredentials(tx *state.Tx, credentialIDs ...uint64) *protocol.RevocationList {
+	list := loadRevocations(tx)
+	list.CredentialIds = UniteCredentials(list.CredentialIds, credentialIDs)
+	list.ValidCredentialIds = slices.DeleteFunc(list.ValidCredentialIds, list.IsRevoked)
+	revocations.Put(tx, revocationsKey, list)
+	return list
+}
+
+// RestoreRevocations applies a list that may be newer than the restored state. It repeats the later revocations, and
+// revokes the users who were added later, because `user revoke` could not name them.
+func RestoreRevocations(tx *state.Tx, saved *protocol.RevocationList) {
+	list, isRegistered := revokeCredentials(tx, saved.CredentialIds...), map[uint64]bool{}
+	var revokedNames []string
+	for _, user := range users.Scan(tx, nil, nil) {
+		if isRegistered[user.CredentialId] = true; list.IsRevoked(user.CredentialId) {
+			revokedNames = append(revokedNames, user.Name)
+		}
+	}
+	for _, name := range revokedNames {
+		users.Delete(tx, newUserKey(name))
+	}
+	revokeCredentials(tx, slices.DeleteFunc(slices.Clone(saved.ValidCredentialIds), func(id uint64) bool { return isRegistered[id] })...)
 }
 
 func applyAddUser(tx *state.Tx, user *protocol.User) (*protocol.Empty, error) {
-	if slices.Contains(listRevokedCredentials(tx), user.CredentialId) {
+	list := loadRevocations(tx)
+	if list.IsRevoked(user.CredentialId) {
 		return nil, errcode.Conflict.Errorf("credential_id=%d of user %q is revoked", user.CredentialId, user.Name)
 	}
 	key := newUserKey(user.Name)
 	if existing := users.Get(tx, key); existing == nil {
 		user.Grants = nil
 		users.Put(tx, key, user)
+		list.ValidCredentialIds = append(list.ValidCredentialIds, user.CredentialId)
+		revocations.Put(tx, revocationsKey, list)
 	} else if existing.CredentialId != user.CredentialId || existing.Admin != user.Admin {
 		return nil, errcode.Conflict.Errorf("user %q already exists: to replace the credentials, revoke the user first", user.Name)
 	}
@@ -59,7 +94,7 @@ func applyRevokeUser(tx *state.Tx, request *protocol.RevokeUserRequest) (*protoc
 		return nil, err
 	}
 	users.Delete(tx, newUserKey(user.Name))
-	revocations.Put(tx, state.NewKey(0), &protocol.RevocationList{CredentialIds: append(listRevokedCredentials(tx), user.CredentialId)})
+	revokeCredentials(tx, user.CredentialId)
 	return &protocol.Empty{}, nil
 }
 

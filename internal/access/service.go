@@ -117,8 +117,8 @@ func (s *Service) listRevocations(ctx context.Context, request *protocol.ListRev
 func (s *Service) ListLocalRevocations(_ context.Context, request *protocol.ListRevocationsRequest) (*protocol.RevocationList, error) {
 	list := &protocol.RevocationList{}
 	return list, s.database.ReadLocal(func(reader state.Reader) error {
-		if revoked := listRevokedCredentials(reader); len(revoked) > 0 && revoked[len(revoked)-1] != request.NewestCredentialId {
-			list.CredentialIds = revoked
+		if current := loadRevocations(reader); current.ComputeFingerprint() != request.Fingerprint {
+			list.CredentialIds, list.ValidCredentialIds = current.CredentialIds, current.ValidCredentialIds
 		}
 		return nil
 	})

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 
+	"github.com/timbrel-animation/cowstore/internal/access"
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/catalog"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -19,28 +20,34 @@ const maxConcurrentPolls = 100
 // Survey is what the block servers know about the catalog that was lost.
 type Survey struct {
 	// SeenRevision is the highest revision that a store has seen. It reveals the eras that began after the backup.
-	SeenRevision    uint64
+	SeenRevision uint64
+	// Revocations is the union of the servers' saved lists.
+	Revocations     *protocol.RevocationList
 	ServerCount     int
 	SilentAddresses []string
 }
 
 // SurveyServers polls the block servers at addresses.
 func (c Client) SurveyServers(ctx context.Context, addresses []string) Survey {
-	answers := make([]*protocol.Revision, len(addresses))
+	revisions, lists := make([]*protocol.Revision, len(addresses)), make([]*protocol.RevocationList, len(addresses))
 	group := sched.NewGroup(sched.System, maxConcurrentPolls)
 	for index, address := range addresses {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 			defer cancel()
-			answers[index], _ = protocol.GetSeenRevision.Call(ctx, c.Caller, address, &protocol.Empty{})
+			revisions[index], _ = protocol.GetSeenRevision.Call(ctx, c.Caller, address, &protocol.Empty{})
+			lists[index], _ = protocol.GetSavedRevocations.Call(ctx, c.Caller, address, &protocol.Empty{})
 			return nil
 		})
 	}
 	_ = group.Wait() // A failed poll leaves its answer nil.
-	survey := Survey{ServerCount: len(addresses), SilentAddresses: []string{}}
-	for index, answer := range answers {
-		survey.SeenRevision = max(survey.SeenRevision, answer.GetRevision())
-		if answer == nil {
+	union := &protocol.RevocationList{}
+	survey := Survey{Revocations: union, ServerCount: len(addresses), SilentAddresses: []string{}}
+	for index, list := range lists {
+		survey.SeenRevision = max(survey.SeenRevision, revisions[index].GetRevision())
+		union.CredentialIds = access.UniteCredentials(union.CredentialIds, list.GetCredentialIds())
+		union.ValidCredentialIds = access.UniteCredentials(union.ValidCredentialIds, list.GetValidCredentialIds())
+		if revisions[index] == nil || list == nil {
 			survey.SilentAddresses = append(survey.SilentAddresses, addresses[index])
 		}
 	}
@@ -56,11 +63,11 @@ func (s Survey) CheckMajority() error {
 	return nil
 }
 
-// BeginEra turns the state that Load installed into the first state of an era after that of seenRevision. It is
-// deterministic, so replicas that get the same backup and seenRevision have the same state.
-func BeginEra(machine *state.Machine, seenRevision uint64) error {
+// BeginEra turns the state that Load installed into the first state of an era after those that survey has seen. It is
+// deterministic, so replicas that get the same backup and survey have the same state.
+func BeginEra(machine *state.Machine, survey Survey) error {
 	revision, _ := machine.GetApplied()
-	era := block.GetEra(max(revision, seenRevision)) + 1
+	era := block.GetEra(max(revision, survey.SeenRevision)) + 1
 	if era > block.MaxEra {
 		return errcode.LimitExceeded.Errorf("this would be restore number %d of the cluster, the limit is %d", era, block.MaxEra)
 	}
@@ -68,6 +75,7 @@ func BeginEra(machine *state.Machine, seenRevision uint64) error {
 	machine.Rewrite(revision+eraCount*block.RevisionStride, func(tx *state.Tx) {
 		catalog.SkipEras(tx, eraCount)
 		placement.SkipEras(tx, eraCount)
+		access.RestoreRevocations(tx, survey.Revocations)
 		coordinator.ResetAfterRestore(tx)
 		// This makes a scheduled backup of the new era due at once.
 		newestTable.Delete(tx, singletonKey)

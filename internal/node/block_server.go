@@ -41,6 +41,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Rack:      node.Rack,
 		SpoolFS:   vfs.Default,
 	}
+	var revocations revocation.File
 	storesByDirectory := map[string]*store.Store{}
 	for _, disk := range node.Stores {
 		opened, err := openStore(node, disk)
@@ -56,6 +57,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		defer opened.Close()
 		options.Stores = append(options.Stores, opened)
 		options.SpoolDirectory = filepath.Join(disk.Directory, "spool")
+		revocations = revocation.File(filepath.Join(disk.Directory, "REVOCATIONS"))
 	}
 	if len(options.Stores) == 0 {
 		return fmt.Errorf("none of the %d configured stores is readable: replace the disks", len(node.Stores))
@@ -64,11 +66,13 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	server := blockserver.New(options)
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
+	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
 	filter := revocation.InstallFilter(&mux, func(ctx context.Context, request *protocol.ListRevocationsRequest) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
 	})
 	httpTask := newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metrics.NewBlockServerSource(server, storesByDirectory))
-	return serveNode(ctx, node.Node, &mux, httpTask, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
+	saveTask := newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) })
+	return serveNode(ctx, node.Node, &mux, httpTask, saveTask, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
 }
 
 func openStore(node config.BlockServer, disk config.Store) (*store.Store, error) {

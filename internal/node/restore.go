@@ -12,9 +12,9 @@ import (
 )
 
 // RestoreCatalog fills a replica's empty data directory from the backup at backupPath, and returns the backup's header.
-// getSeenRevision receives the addresses of the backup's block servers, and must return the same for every replica.
+// getSurvey receives the addresses of the backup's block servers, and must return the same for every replica.
 func RestoreCatalog(
-	node config.Catalog, backupPath string, getSeenRevision func(addresses []string) (uint64, error),
+	node config.Catalog, backupPath string, getSurvey func(addresses []string) (backup.Survey, error),
 ) (header *protocol.BackupHeader, err error) {
 	file, err := os.Open(backupPath)
 	if err != nil {
@@ -26,11 +26,11 @@ func RestoreCatalog(
 			return fmt.Errorf("read %s: %w", backupPath, err)
 		}
 		return database.ReadLocal(func(reader state.Reader) error {
-			seenRevision, err := getSeenRevision(placement.ListServerAddresses(reader))
+			survey, err := getSurvey(placement.ListServerAddresses(reader))
 			if err != nil {
 				return err
 			}
-			return backup.BeginEra(machine, seenRevision)
+			return backup.BeginEra(machine, survey)
 		})
 	})
 	return header, err

@@ -390,10 +390,10 @@ func (x *KeyPair) GetKey() string {
 
 type ListRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The last element of the previous nonempty response. If it is still the newest, the response is empty.
-	NewestCredentialId uint64 `protobuf:"fixed64,1,opt,name=newest_credential_id,json=newestCredentialId,proto3" json:"newest_credential_id,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The fingerprint of the previous nonempty response. If the list is unchanged, the response is empty.
+	Fingerprint   uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRevocationsRequest) Reset() {
@@ -426,19 +426,21 @@ func (*ListRevocationsRequest) Descriptor() ([]byte, []int) {
 	return file_internal_protocol_access_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *ListRevocationsRequest) GetNewestCredentialId() uint64 {
+func (x *ListRevocationsRequest) GetFingerprint() uint64 {
 	if x != nil {
-		return x.NewestCredentialId
+		return x.Fingerprint
 	}
 	return 0
 }
 
 type RevocationList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Oldest first.
+	// The revoked credentials.
 	CredentialIds []uint64 `protobuf:"fixed64,1,rep,packed,name=credential_ids,json=credentialIds,proto3" json:"credential_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The credentials of the registered users. A restore revokes those that its backup lacks.
+	ValidCredentialIds []uint64 `protobuf:"fixed64,2,rep,packed,name=valid_credential_ids,json=validCredentialIds,proto3" json:"valid_credential_ids,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -474,6 +476,13 @@ func (*RevocationList) Descriptor() ([]byte, []int) {
 func (x *RevocationList) GetCredentialIds() []uint64 {
 	if x != nil {
 		return x.CredentialIds
+	}
+	return nil
+}
+
+func (x *RevocationList) GetValidCredentialIds() []uint64 {
+	if x != nil {
+		return x.ValidCredentialIds
 	}
 	return nil
 }
@@ -814,11 +823,12 @@ const file_internal_protocol_access_proto_rawDesc = "" +
 	"\x05grant\x18\x02 \x01(\v2\x0f.cowstore.GrantR\x05grant\"=\n" +
 	"\aKeyPair\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\"J\n" +
-	"\x16ListRevocationsRequest\x120\n" +
-	"\x14newest_credential_id\x18\x01 \x01(\x06R\x12newestCredentialId\"7\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\":\n" +
+	"\x16ListRevocationsRequest\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\"i\n" +
 	"\x0eRevocationList\x12%\n" +
-	"\x0ecredential_ids\x18\x01 \x03(\x06R\rcredentialIds\"p\n" +
+	"\x0ecredential_ids\x18\x01 \x03(\x06R\rcredentialIds\x120\n" +
+	"\x14valid_credential_ids\x18\x02 \x03(\x06R\x12validCredentialIds\"p\n" +
 	"\x05Quota\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12$\n" +
 	"\vlimit_bytes\x18\x02 \x01(\x04H\x00R\n" +

@@ -1,6 +1,8 @@
 package protocol
 
 import (
+	"slices"
+
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 )
 
@@ -21,3 +23,19 @@ var (
 
 	ListAuditRecords = rpc.NewMethod[ListAuditRecordsRequest, AuditPage](155, "ListAuditRecords", rpc.RoleAdmin)
 )
+
+// ComputeFingerprint returns 0 for an empty list. Credential IDs are random, so a polynomial hash suffices.
+func (l *RevocationList) ComputeFingerprint() (fingerprint uint64) {
+	for _, ids := range [][]uint64{l.CredentialIds, l.ValidCredentialIds} {
+		for _, id := range ids {
+			fingerprint = 31*fingerprint + id
+		}
+		fingerprint = 31*fingerprint + uint64(len(ids))
+	}
+	return fingerprint
+}
+
+// IsRevoked reports whether the list revokes credentialID.
+func (l *RevocationList) IsRevoked(credentialID uint64) bool {
+	return slices.Contains(l.CredentialIds, credentialID)
+}

@@ -12,4 +12,6 @@ var (
 	GetSeenRevision = rpc.NewMethod[Empty, Revision](163, "GetSeenRevision", rpc.RoleAdmin)
 	// RecordVerification reports that `cowstore verify` has checked every version, which a restored catalog waits for.
 	RecordVerification = rpc.NewMethod[Empty, Empty](164, "RecordVerification", rpc.RoleAdmin)
+	// GetSavedRevocations asks a block server for the last list that it fetched from the catalog.
+	GetSavedRevocations = rpc.NewMethod[Empty, RevocationList](167, "GetSavedRevocations", rpc.RoleAdmin)
 )

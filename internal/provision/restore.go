@@ -38,17 +38,17 @@ func (a *Authority) RestoreCatalog(ctx context.Context, options RestoreOptions) 
 			return result, fmt.Errorf("catalog replica %s: %w", member.Name, err)
 		}
 	}
-	getSeenRevision := func(addresses []string) (uint64, error) {
+	getSurvey := func(addresses []string) (backup.Survey, error) {
 		if result.Survey == nil {
 			result.Survey = new(options.Client.SurveyServers(ctx, addresses))
 		}
 		if err := result.Survey.CheckMajority(); err != nil && !options.Force {
-			return 0, fmt.Errorf("%w: start them, or pass --force if they no longer exist", err)
+			return backup.Survey{}, fmt.Errorf("%w: start them, or pass --force if they no longer exist", err)
 		}
-		return result.Survey.SeenRevision, ctx.Err()
+		return *result.Survey, ctx.Err()
 	}
 	for index, replica := range replicas {
-		if result.Header, err = node.RestoreCatalog(replica, options.BackupPath, getSeenRevision); err != nil {
+		if result.Header, err = node.RestoreCatalog(replica, options.BackupPath, getSurvey); err != nil {
 			for _, written := range replicas[:index+1] {
 				err = errors.Join(err, node.RemoveCatalogData(written))
 			}

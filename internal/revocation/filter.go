@@ -26,13 +26,14 @@ type Source func(context.Context, *protocol.ListRevocationsRequest) (*protocol.R
 // Filter is a node's in-memory copy of the revoked credential IDs.
 type Filter struct {
 	source Source
-	// revokedIDs is sorted. It is nil until the first fetch, so that a restart readmits nobody.
-	revokedIDs atomic.Pointer[[]uint64]
+	// list has sorted CredentialIds. It is nil until the first fetch, so that a restart readmits nobody.
+	list    atomic.Pointer[protocol.RevocationList]
+	changed sched.Signal
 }
 
 // InstallFilter puts a Filter in front of every handler that mux has.
 func InstallFilter(mux *rpc.Mux, source Source) *Filter {
-	filter := &Filter{source: source}
+	filter := &Filter{source: source, changed: sched.NewSignal()}
 	mux.Wrap(func(_ *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 			if err := filter.checkPeer(rpc.GetPeer(ctx)); err != nil {
@@ -48,11 +49,11 @@ func (f *Filter) checkPeer(peer rpc.Peer) error {
 	if !peer.IsRevocable() {
 		return nil
 	}
-	revokedIDs := f.revokedIDs.Load()
-	if revokedIDs == nil {
+	list := f.list.Load()
+	if list == nil {
 		return errcode.Unavailable.Errorf("this node has not yet fetched the revoked credentials from the catalog")
 	}
-	if _, isRevoked := slices.BinarySearch(*revokedIDs, peer.CredentialID); isRevoked {
+	if _, isRevoked := slices.BinarySearch(list.CredentialIds, peer.CredentialID); isRevoked {
 		return errcode.PermissionDenied.Errorf("the credentials of user %q are revoked", peer.Name)
 	}
 	return nil
@@ -77,13 +78,14 @@ func (f *Filter) fetchRevocations(ctx context.Context, request *protocol.ListRev
 	if err != nil {
 		return err
 	}
-	revokedIDs := list.CredentialIds
-	if len(revokedIDs) == 0 {
-		f.revokedIDs.CompareAndSwap(nil, &revokedIDs)
+	fingerprint := list.ComputeFingerprint()
+	if fingerprint == 0 {
+		f.list.CompareAndSwap(nil, list)
 		return nil
 	}
-	request.NewestCredentialId = revokedIDs[len(revokedIDs)-1]
-	slices.Sort(revokedIDs)
-	f.revokedIDs.Store(&revokedIDs)
+	request.Fingerprint = fingerprint
+	slices.Sort(list.CredentialIds)
+	f.list.Store(list)
+	f.changed.Notify()
 	return nil
 }

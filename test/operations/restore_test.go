@@ -135,6 +135,45 @@ func TestRestoringOneBackupTwiceReusesNoID(t *testing.T) {
 	f.requireContent("/file")
 }
 
+// Only the block servers know of the changes to the users, and they crash too.
+func TestRestoreReadmitsNoUser(t *testing.T) {
+	f := startFixture(t, 3)
+	directory := t.TempDir()
+	getConfigPath := func(name string) string { return filepath.Join(directory, name+".toml") }
+	addAdmin := func(name string) { f.MustRun(t, "user", "add", name, "--admin", "--output", getConfigPath(name)) }
+	addAdmin("kept")
+	addAdmin("revoked")
+	backupPath := f.downloadBackup()
+	addAdmin("added")
+	f.MustRun(t, "user", "revoke", "revoked")
+	admin, err := f.OpenConnection()
+	require.NoError(t, err)
+	defer admin.Close()
+	servers := f.listNodes(blockServerRole)
+	waitUntilSaved := func() {
+		for _, server := range servers {
+			waitUntil(t, server.Name+" has saved the revocation", func() bool {
+				saved, _ := protocol.GetSavedRevocations.Call(t.Context(), admin.Caller, server.Address, &protocol.Empty{})
+				return len(saved.GetCredentialIds()) == 1
+			})
+		}
+	}
+	waitUntilSaved()
+
+	f.destroyCatalog()
+	f.killNodes(servers...)
+	f.startNodes(servers...)
+	waitUntilSaved()
+	f.restoreCatalog(backupPath)
+
+	for _, name := range []string{"revoked", "added"} {
+		require.Contains(t, f.MustFail(t, exitRefused, "user", "ls", "--config", getConfigPath(name)), "are revoked")
+	}
+	var users []struct{ Name string }
+	f.RunJSON(t, &users, "user", "ls", "--config", getConfigPath("kept"))
+	require.Equal(t, []struct{ Name string }{{"kept"}}, users)
+}
+
 // Two replicas sweep a file that the backup references. By R11 its blocks are dead on them, so releasing the third replica
 // before a full pass would drop the last copy.
 func TestRestoreOfAnOldBackupKeepsTheLastCopy(t *testing.T) {

@@ -1,0 +1,57 @@
+package revocation
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+const fileFormatVersion = 1
+
+// File is the path of a block server's saved copy of the list, which outlives the loss of the catalog. Only a restore
+// reads it. It never admits a user, because an old disk has an old list.
+type File string
+
+// RunSaver saves each new list of filter until ctx ends. It is a task of its own, so that a stalled disk delays no revocation.
+func (f File) RunSaver(ctx context.Context, filter *Filter) {
+	for ctx.Err() == nil && sched.System.Wait(ctx, filter.changed, sched.NoTimeout) {
+		if err := f.saveList(filter.list.Load()); err != nil {
+			slog.Warn("save revoked credentials", "path", f, "error", err)
+			_ = sched.Sleep(ctx, sched.System, pollInterval) // It fails only when ctx ends.
+			filter.changed.Notify()
+		}
+	}
+}
+
+func (f File) saveList(list *protocol.RevocationList) error {
+	content, err := proto.MarshalOptions{}.MarshalAppend([]byte{fileFormatVersion}, list)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(string(f), content, 0o600, renameio.WithTempDir(filepath.Dir(string(f))))
+}
+
+// LoadList answers protocol.GetSavedRevocations.
+func (f File) LoadList(context.Context, *protocol.Empty) (*protocol.RevocationList, error) {
+	list := &protocol.RevocationList{}
+	switch content, err := os.ReadFile(string(f)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return list, nil
+	case err != nil:
+		return nil, err
+	case len(content) == 0 || content[0] != fileFormatVersion:
+		return nil, errcode.UnsupportedVersion.Errorf("revocation file %s does not have format version %d", f, fileFormatVersion)
+	default:
+		return list, proto.Unmarshal(content[1:], list)
+	}
+}
