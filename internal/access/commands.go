@@ -1,9 +1,6 @@
 package access
 
 import (
-	"cmp"
-	"slices"
-
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/limits"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
@@ -38,50 +35,22 @@ func loadUser(reader state.Reader, name string) (*protocol.User, error) {
 	return user, nil
 }
 
-func loadRevocations(reader state.Reader) *protocol.RevocationList {
-	return cmp.Or(revocations.Get(reader, revocationsKey), &protocol.RevocationList{})
-}
-
-// UniteCredentials returns the sorted union of two lists of credential IDs.
-func UniteCredentials(first, second []uint64) []uint64 {
-	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
-}
-
-func revokeCredentials(tx *state.Tx, credentialIDs ...uint64) *protocol.RevocationList {
-	list := loadRevocations(tx)
-	list.CredentialIds = UniteCredentials(list.CredentialIds, credentialIDs)
-	list.ValidCredentialIds = slices.DeleteFunc(list.ValidCredentialIds, list.IsRevoked)
-	revocations.Put(tx, revocationsKey, list)
+func listUsers(reader state.Reader) (list []*protocol.User) {
+	for _, user := range users.Scan(reader, nil, nil) {
+		list = append(list, user)
+	}
 	return list
 }
 
-// RestoreRevocations applies a list that may be newer than the restored state. It repeats the later revocations, and
-// revokes the users who were added later, because `user revoke` could not name them.
-func RestoreRevocations(tx *state.Tx, saved *protocol.RevocationList) {
-	list, isRegistered := revokeCredentials(tx, saved.CredentialIds...), map[uint64]bool{}
-	var revokedNames []string
-	for _, user := range users.Scan(tx, nil, nil) {
-		if isRegistered[user.CredentialId] = true; list.IsRevoked(user.CredentialId) {
-			revokedNames = append(revokedNames, user.Name)
-		}
-	}
-	for _, name := range revokedNames {
-		users.Delete(tx, newUserKey(name))
-	}
-	revokeCredentials(tx, slices.DeleteFunc(slices.Clone(saved.ValidCredentialIds), func(id uint64) bool { return isRegistered[id] })...)
-}
-
 func applyAddUser(tx *state.Tx, user *protocol.User) (*protocol.Empty, error) {
-	list := loadRevocations(tx)
-	if list.IsRevoked(user.CredentialId) {
+	if loadRevocations(tx).IsRevoked(user.CredentialId) {
 		return nil, errcode.Conflict.Errorf("credential_id=%d of user %q is revoked", user.CredentialId, user.Name)
 	}
 	key := newUserKey(user.Name)
 	if existing := users.Get(tx, key); existing == nil {
 		user.Grants = nil
 		users.Put(tx, key, user)
-		list.ValidCredentialIds = append(list.ValidCredentialIds, user.CredentialId)
-		revocations.Put(tx, revocationsKey, list)
+		extendRevocations(tx, &protocol.RevocationList{ValidCredentialIds: []uint64{user.CredentialId}})
 	} else if existing.CredentialId != user.CredentialId || existing.Admin != user.Admin {
 		return nil, errcode.Conflict.Errorf("user %q already exists: to replace the credentials, revoke the user first", user.Name)
 	}
@@ -94,7 +63,7 @@ func applyRevokeUser(tx *state.Tx, request *protocol.RevokeUserRequest) (*protoc
 		return nil, err
 	}
 	users.Delete(tx, newUserKey(user.Name))
-	revokeCredentials(tx, user.CredentialId)
+	extendRevocations(tx, &protocol.RevocationList{CredentialIds: []uint64{user.CredentialId}})
 	return &protocol.Empty{}, nil
 }
 
@@ -105,6 +74,9 @@ func applySetGrant(tx *state.Tx, request *protocol.SetGrantRequest) (*protocol.E
 	}
 	if user.Admin {
 		return nil, errcode.InvalidArgument.Errorf("user %q is an administrator, to whom grants do not apply", user.Name)
+	}
+	if isRestriction(user.Grants, request.Grant) {
+		extendRevocations(tx, newRestrictionList(tx, user))
 	}
 	user.Grants = replaceGrants(user.Grants, request.Grant)
 	users.Put(tx, newUserKey(user.Name), user)

@@ -76,6 +76,13 @@ func findLevel(grants []*protocol.Grant, path string) protocol.Grant_Level {
 	return protocol.Grant_NONE
 }
 
+// isRestriction reports whether added lowers the level of any path.
+func isRestriction(grants []*protocol.Grant, added *protocol.Grant) bool {
+	return findLevel(grants, added.Path) > added.Level || slices.ContainsFunc(grants, func(grant *protocol.Grant) bool {
+		return grant.Level > added.Level && pathname.Contains(added.Path, grant.Path)
+	})
+}
+
 // replaceGrants gives the whole subtree of added its level. It stores no grant that repeats the inherited level.
 func replaceGrants(grants []*protocol.Grant, added *protocol.Grant) []*protocol.Grant {
 	grants = slices.DeleteFunc(grants, func(grant *protocol.Grant) bool { return pathname.Contains(added.Path, grant.Path) })

@@ -5,6 +5,8 @@ package access
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/pathname"
@@ -81,9 +83,7 @@ func (s *Service) issueCertificate(peer rpc.Peer) (*protocol.KeyPair, error) {
 func (s *Service) listUsers(ctx context.Context, _ *protocol.Empty) (*protocol.UserList, error) {
 	list := &protocol.UserList{}
 	return list, s.database.Read(ctx, func(reader state.Reader) error {
-		for _, user := range users.Scan(reader, nil, nil) {
-			list.Users = append(list.Users, user)
-		}
+		list.Users = listUsers(reader)
 		return nil
 	})
 }
@@ -118,7 +118,7 @@ func (s *Service) ListLocalRevocations(_ context.Context, request *protocol.List
 	list := &protocol.RevocationList{}
 	return list, s.database.ReadLocal(func(reader state.Reader) error {
 		if current := loadRevocations(reader); current.ComputeFingerprint() != request.Fingerprint {
-			list.CredentialIds, list.ValidCredentialIds = current.CredentialIds, current.ValidCredentialIds
+			proto.Merge(list, current)
 		}
 		return nil
 	})

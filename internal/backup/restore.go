@@ -41,12 +41,10 @@ func (c Client) SurveyServers(ctx context.Context, addresses []string) Survey {
 		})
 	}
 	_ = group.Wait() // A failed poll leaves its answer nil.
-	union := &protocol.RevocationList{}
-	survey := Survey{Revocations: union, ServerCount: len(addresses), SilentAddresses: []string{}}
+	survey := Survey{ServerCount: len(addresses), SilentAddresses: []string{}}
 	for index, list := range lists {
 		survey.SeenRevision = max(survey.SeenRevision, revisions[index].GetRevision())
-		union.CredentialIds = access.UniteCredentials(union.CredentialIds, list.GetCredentialIds())
-		union.ValidCredentialIds = access.UniteCredentials(union.ValidCredentialIds, list.GetValidCredentialIds())
+		survey.Revocations = access.MergeRevocations(survey.Revocations, list)
 		if revisions[index] == nil || list == nil {
 			survey.SilentAddresses = append(survey.SilentAddresses, addresses[index])
 		}
@@ -75,7 +73,7 @@ func BeginEra(machine *state.Machine, survey Survey) error {
 	machine.Rewrite(revision+eraCount*block.RevisionStride, func(tx *state.Tx) {
 		catalog.SkipEras(tx, eraCount)
 		placement.SkipEras(tx, eraCount)
-		access.RestoreRevocations(tx, survey.Revocations)
+		access.RestoreRevocations(tx, revision, survey.Revocations)
 		coordinator.ResetAfterRestore(tx)
 		// This makes a scheduled backup of the new era due at once.
 		newestTable.Delete(tx, singletonKey)

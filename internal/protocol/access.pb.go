@@ -435,10 +435,11 @@ func (x *ListRevocationsRequest) GetFingerprint() uint64 {
 
 type RevocationList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The revoked credentials.
+	// The revoked credentials, sorted.
 	CredentialIds []uint64 `protobuf:"fixed64,1,rep,packed,name=credential_ids,json=credentialIds,proto3" json:"credential_ids,omitempty"`
 	// The credentials of the registered users. A restore revokes those that its backup lacks.
-	ValidCredentialIds []uint64 `protobuf:"fixed64,2,rep,packed,name=valid_credential_ids,json=validCredentialIds,proto3" json:"valid_credential_ids,omitempty"`
+	ValidCredentialIds []uint64       `protobuf:"fixed64,2,rep,packed,name=valid_credential_ids,json=validCredentialIds,proto3" json:"valid_credential_ids,omitempty"`
+	Restrictions       []*Restriction `protobuf:"bytes,3,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -487,6 +488,66 @@ func (x *RevocationList) GetValidCredentialIds() []uint64 {
 	return nil
 }
 
+func (x *RevocationList) GetRestrictions() []*Restriction {
+	if x != nil {
+		return x.Restrictions
+	}
+	return nil
+}
+
+// Restriction records the last time that a user lost access to a path. A restore of an older backup removes the user's grants.
+type Restriction struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CredentialId  uint64                 `protobuf:"fixed64,1,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	Revision      uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restriction) Reset() {
+	*x = Restriction{}
+	mi := &file_internal_protocol_access_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restriction) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restriction) ProtoMessage() {}
+
+func (x *Restriction) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_access_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
+func (*Restriction) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_access_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Restriction) GetCredentialId() uint64 {
+	if x != nil {
+		return x.CredentialId
+	}
+	return 0
+}
+
+func (x *Restriction) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 // Quota bounds the logical bytes of the current versions at and below a path.
 type Quota struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -501,7 +562,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_protocol_access_proto_msgTypes[8]
+	mi := &file_internal_protocol_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -513,7 +574,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_access_proto_msgTypes[8]
+	mi := &file_internal_protocol_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -526,7 +587,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_access_proto_rawDescGZIP(), []int{8}
+	return file_internal_protocol_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Quota) GetPath() string {
@@ -560,7 +621,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_internal_protocol_access_proto_msgTypes[9]
+	mi := &file_internal_protocol_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -572,7 +633,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_access_proto_msgTypes[9]
+	mi := &file_internal_protocol_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -585,7 +646,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_access_proto_rawDescGZIP(), []int{9}
+	return file_internal_protocol_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -614,7 +675,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_internal_protocol_access_proto_msgTypes[10]
+	mi := &file_internal_protocol_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +687,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_access_proto_msgTypes[10]
+	mi := &file_internal_protocol_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +700,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_access_proto_rawDescGZIP(), []int{10}
+	return file_internal_protocol_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AuditRecord) GetSequence() uint64 {
@@ -702,7 +763,7 @@ type ListAuditRecordsRequest struct {
 
 func (x *ListAuditRecordsRequest) Reset() {
 	*x = ListAuditRecordsRequest{}
-	mi := &file_internal_protocol_access_proto_msgTypes[11]
+	mi := &file_internal_protocol_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -714,7 +775,7 @@ func (x *ListAuditRecordsRequest) String() string {
 func (*ListAuditRecordsRequest) ProtoMessage() {}
 
 func (x *ListAuditRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_access_proto_msgTypes[11]
+	mi := &file_internal_protocol_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -727,7 +788,7 @@ func (x *ListAuditRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_access_proto_rawDescGZIP(), []int{11}
+	return file_internal_protocol_access_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListAuditRecordsRequest) GetAfterSequence() uint64 {
@@ -755,7 +816,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_protocol_access_proto_msgTypes[12]
+	mi := &file_internal_protocol_access_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +828,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_access_proto_msgTypes[12]
+	mi := &file_internal_protocol_access_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +841,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_access_proto_rawDescGZIP(), []int{12}
+	return file_internal_protocol_access_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AuditPage) GetRecords() []*AuditRecord {
@@ -825,10 +886,14 @@ const file_internal_protocol_access_proto_rawDesc = "" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\":\n" +
 	"\x16ListRevocationsRequest\x12 \n" +
-	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\"i\n" +
+	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\"\xa4\x01\n" +
 	"\x0eRevocationList\x12%\n" +
 	"\x0ecredential_ids\x18\x01 \x03(\x06R\rcredentialIds\x120\n" +
-	"\x14valid_credential_ids\x18\x02 \x03(\x06R\x12validCredentialIds\"p\n" +
+	"\x14valid_credential_ids\x18\x02 \x03(\x06R\x12validCredentialIds\x129\n" +
+	"\frestrictions\x18\x03 \x03(\v2\x15.cowstore.RestrictionR\frestrictions\"N\n" +
+	"\vRestriction\x12#\n" +
+	"\rcredential_id\x18\x01 \x01(\x06R\fcredentialId\x12\x1a\n" +
+	"\brevision\x18\x02 \x01(\x04R\brevision\"p\n" +
 	"\x05Quota\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12$\n" +
 	"\vlimit_bytes\x18\x02 \x01(\x04H\x00R\n" +
@@ -867,7 +932,7 @@ func file_internal_protocol_access_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_protocol_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_protocol_access_proto_goTypes = []any{
 	(Grant_Level)(0),                // 0: cowstore.Grant.Level
 	(*Grant)(nil),                   // 1: cowstore.Grant
@@ -878,24 +943,26 @@ var file_internal_protocol_access_proto_goTypes = []any{
 	(*KeyPair)(nil),                 // 6: cowstore.KeyPair
 	(*ListRevocationsRequest)(nil),  // 7: cowstore.ListRevocationsRequest
 	(*RevocationList)(nil),          // 8: cowstore.RevocationList
-	(*Quota)(nil),                   // 9: cowstore.Quota
-	(*QuotaList)(nil),               // 10: cowstore.QuotaList
-	(*AuditRecord)(nil),             // 11: cowstore.AuditRecord
-	(*ListAuditRecordsRequest)(nil), // 12: cowstore.ListAuditRecordsRequest
-	(*AuditPage)(nil),               // 13: cowstore.AuditPage
+	(*Restriction)(nil),             // 9: cowstore.Restriction
+	(*Quota)(nil),                   // 10: cowstore.Quota
+	(*QuotaList)(nil),               // 11: cowstore.QuotaList
+	(*AuditRecord)(nil),             // 12: cowstore.AuditRecord
+	(*ListAuditRecordsRequest)(nil), // 13: cowstore.ListAuditRecordsRequest
+	(*AuditPage)(nil),               // 14: cowstore.AuditPage
 }
 var file_internal_protocol_access_proto_depIdxs = []int32{
 	0,  // 0: cowstore.Grant.level:type_name -> cowstore.Grant.Level
 	1,  // 1: cowstore.User.grants:type_name -> cowstore.Grant
 	2,  // 2: cowstore.UserList.users:type_name -> cowstore.User
 	1,  // 3: cowstore.SetGrantRequest.grant:type_name -> cowstore.Grant
-	9,  // 4: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
-	11, // 5: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	9,  // 4: cowstore.RevocationList.restrictions:type_name -> cowstore.Restriction
+	10, // 5: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
+	12, // 6: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_access_proto_init() }
@@ -903,15 +970,15 @@ func file_internal_protocol_access_proto_init() {
 	if File_internal_protocol_access_proto != nil {
 		return
 	}
-	file_internal_protocol_access_proto_msgTypes[8].OneofWrappers = []any{}
-	file_internal_protocol_access_proto_msgTypes[11].OneofWrappers = []any{}
+	file_internal_protocol_access_proto_msgTypes[9].OneofWrappers = []any{}
+	file_internal_protocol_access_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_access_proto_rawDesc), len(file_internal_protocol_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

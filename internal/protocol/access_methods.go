@@ -32,10 +32,14 @@ func (l *RevocationList) ComputeFingerprint() (fingerprint uint64) {
 		}
 		fingerprint = 31*fingerprint + uint64(len(ids))
 	}
+	for _, restriction := range l.Restrictions {
+		fingerprint = 31*fingerprint + restriction.CredentialId + restriction.Revision
+	}
 	return fingerprint
 }
 
 // IsRevoked reports whether the list revokes credentialID.
 func (l *RevocationList) IsRevoked(credentialID uint64) bool {
-	return slices.Contains(l.CredentialIds, credentialID)
+	_, isRevoked := slices.BinarySearch(l.GetCredentialIds(), credentialID)
+	return isRevoked
 }

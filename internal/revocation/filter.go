@@ -4,7 +4,6 @@ package revocation
 import (
 	"context"
 	"log/slog"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -26,7 +25,7 @@ type Source func(context.Context, *protocol.ListRevocationsRequest) (*protocol.R
 // Filter is a node's in-memory copy of the revoked credential IDs.
 type Filter struct {
 	source Source
-	// list has sorted CredentialIds. It is nil until the first fetch, so that a restart readmits nobody.
+	// list is nil until the first fetch, so that a restart readmits nobody.
 	list    atomic.Pointer[protocol.RevocationList]
 	changed sched.Signal
 }
@@ -53,7 +52,7 @@ func (f *Filter) checkPeer(peer rpc.Peer) error {
 	if list == nil {
 		return errcode.Unavailable.Errorf("this node has not yet fetched the revoked credentials from the catalog")
 	}
-	if _, isRevoked := slices.BinarySearch(list.CredentialIds, peer.CredentialID); isRevoked {
+	if list.IsRevoked(peer.CredentialID) {
 		return errcode.PermissionDenied.Errorf("the credentials of user %q are revoked", peer.Name)
 	}
 	return nil
@@ -84,7 +83,6 @@ func (f *Filter) fetchRevocations(ctx context.Context, request *protocol.ListRev
 		return nil
 	}
 	request.Fingerprint = fingerprint
-	slices.Sort(list.CredentialIds)
 	f.list.Store(list)
 	f.changed.Notify()
 	return nil

@@ -143,7 +143,14 @@ func TestRestoreReadmitsNoUser(t *testing.T) {
 	addAdmin := func(name string) { f.MustRun(t, "user", "add", name, "--admin", "--output", getConfigPath(name)) }
 	addAdmin("kept")
 	addAdmin("revoked")
+	for _, name := range []string{"reader", "restricted"} {
+		f.MustRun(t, "user", "add", name, "--output", getConfigPath(name))
+		f.MustRun(t, "grant", name, "write", "/")
+		f.MustRun(t, "grant", name, "read", "/")
+	}
+	f.putFile("/file", 1)
 	backupPath := f.downloadBackup()
+	f.MustRun(t, "grant", "restricted", "none", "/file")
 	addAdmin("added")
 	f.MustRun(t, "user", "revoke", "revoked")
 	admin, err := f.OpenConnection()
@@ -171,7 +178,9 @@ func TestRestoreReadmitsNoUser(t *testing.T) {
 	}
 	var users []struct{ Name string }
 	f.RunJSON(t, &users, "user", "ls", "--config", getConfigPath("kept"))
-	require.Equal(t, []struct{ Name string }{{"kept"}}, users)
+	require.Equal(t, []struct{ Name string }{{"kept"}, {"reader"}, {"restricted"}}, users)
+	f.MustRun(t, "get", "/file", "-", "--config", getConfigPath("reader"))
+	f.MustFail(t, exitRefused, "get", "/file", "-", "--config", getConfigPath("restricted"))
 }
 
 // Two replicas sweep a file that the backup references. By R11 its blocks are dead on them, so releasing the third replica
