@@ -105,7 +105,12 @@ func (fs *fileSystem) listCandidates(parent *node) []*candidate {
 // countMatches returns how many of digests equal those of the reader's leading blocks, not counting holes.
 func countMatches(reader *cowstore.Reader, digests []cowstore.Digest) (count int) {
 	for index, expected := range digests {
-		if digest, err := reader.ReadDigest(int64(index)); err == nil && digest == expected && digest != (cowstore.Digest{}) {
+		digest, err := reader.ReadDigest(int64(index))
+		if err != nil {
+			// During an outage, each further read would take another timeout.
+			break
+		}
+		if digest == expected && digest != (cowstore.Digest{}) {
 			count++
 		}
 	}
