@@ -94,7 +94,7 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 		return failure{exitUsage, fmt.Sprintf("Run `%s --help` for usage.", command.CommandPath())}
 	case conflict != nil && conflict.Current != nil && conflict.Current.Type == cowstore.TypeDirectory:
 		return failure{exitConflict, "That path is a directory. A destination is the new name itself, not its parent."}
-	case code == errcode.Conflict && command.Flag("force") != nil:
+	case code == errcode.Conflict && acceptsForce(command):
 		return failure{exitConflict, "Check the current state, then try again or add --force."}
 	case isKnown:
 		return result
@@ -102,6 +102,12 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 		return failure{exitFailure, "Check the local path, its permissions and the free space on its disk."}
 	}
 	return failure{exitCode: exitFailure}
+}
+
+// acceptsForce reports whether the command line would be valid with --force added.
+func acceptsForce(command *cobra.Command) bool {
+	flags := command.Flags()
+	return command.Flag("force") != nil && !flags.Changed("if-version") && (command.Flag("to") == nil || flags.Changed("to"))
 }
 
 // suggestListing names the command that lists valid arguments of command.

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"strings"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -67,7 +68,8 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	fs := newFileSystem(context.WithoutCancel(ctx), client, root, options)
 	server, err := fuse.NewServer(fs, options.Directory, newMountOptions(options.Logger))
 	if err != nil {
-		return fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s", options.Directory, err.Error())
+		return fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",
+			options.Directory, strings.TrimSpace(err.Error()))
 	}
 	unmounted := make(chan struct{})
 	go func() {

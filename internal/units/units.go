@@ -4,6 +4,7 @@ package units
 import (
 	"fmt"
 	"math"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +18,9 @@ import (
 func ParseSize(text string) (int64, error) {
 	if strings.Contains(text, ",") {
 		return 0, errcode.InvalidArgument.Errorf("size %q is ambiguous: write it without a comma, as in 1500 or 1.5GB", text)
+	}
+	if number, err := strconv.ParseFloat(strings.TrimSpace(text), 64); err == nil && number > math.Floor(number) {
+		return 0, errcode.InvalidArgument.Errorf("size %q is not a whole number of bytes: add a unit, as in 1.5GB", text)
 	}
 	size, err := humanize.ParseBytes(strings.TrimSpace(text))
 	if err != nil || size > math.MaxInt64 {
