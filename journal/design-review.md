@@ -6,17 +6,22 @@ that was written twice. The reviewer wrote none of the code.
 ## The three paths
 
 The review found no defect that loses data or returns a wrong answer. It was a reading, which is weaker evidence than the fault
-tests and the simulation. It did not cover the logic of the consensus core, store recovery, repair or the mount.
+tests and the simulation. It did not cover elections and recovery in the consensus core, placement or the mount.
+
+It found one leak. With the connection pool over its limit, releasing a failed connection could remove the entry for its
+address, which by then held the replacement. That socket stayed open until the client closed. The pool now compares the entry
+first, and a test reproduces the sequence.
 
 | path | code followed | suspicion | why it holds |
 | --- | --- | --- | --- |
-| publish | `Transaction.Commit`, `content.Writer`, `tree`, `blockio`, the store's group write, `catalog`, `combiner` | A resent commit is reported as refused after its first send was appended | `CallMutation` turns every failure after an ambiguous try into an unknown outcome |
+| publish | `Transaction.Commit`, `content.Writer`, `tree`, `blockio`, `transport`, the store's group write, Raft proposals, `catalog`, `combiner` | A resent commit is reported as refused after its first send was appended | `CallMutation` turns every failure after an ambiguous try into an unknown outcome |
+| | | A commit applies, and its result exceeds the message limit | `rpc.Mux` reports an internal error, which is an unknown outcome and not a refusal |
 | | | A rebase keeps a pointer of the old base | `isTransferable` admits only holes and the transaction's own blocks in the same family |
 | | | A sweep runs between a put's admission and its index row | `writeGroup` tests each block again under the lock, after the write |
 | read | `Reader`, `session`, `content.stream`, `blockio.download`, `Store.Get` | A version is purged between the lookup and the pin | The call's epoch protects it until it is pinned, and a renewal reads both in one critical section |
 | | | Compaction moves a record during a read, and the block is marked missing | `markMissing` changes the row only if it is still the one that was read |
 | GC cycle | `catalog` tasks, `gc/coordinator`, `gc/mark`, `gc/spool`, `gc/worker`, `Store.Sweep`, `Store.Reclaim` | A clone does not make its family dirty | It adds no block, and its root belongs to a version that is not purged |
-| | | The purge queue's cursor passes a subdirectory that was queued during the scan | `Tx.scan` sees writes ahead of its position. A faster scan must keep that property |
+| | | The purge queue's cursor passes a subdirectory that was queued during the scan | `Tx.scan` sees writes ahead of its position. |
 | | | A hole is punched before the sweep's index change is durable | `cloneDurableSpace` flushes the index first |
 
 ## Structure

@@ -100,7 +100,10 @@ func (c *Client) releaseConnection(released *pooledConnection) {
 
 func (c *Client) removeConnection(pooled *pooledConnection) {
 	pooled.fail(nil)
-	delete(c.connections, pooled.address)
+	// A connection that failed earlier may have been replaced.
+	if c.connections[pooled.address] == pooled {
+		delete(c.connections, pooled.address)
+	}
 }
 
 func (c *Client) closeIdleConnections() {
