@@ -9,6 +9,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/clienttest"
 )
@@ -41,5 +44,31 @@ func BenchmarkHotFile(b *testing.B) {
 				b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "commits/s")
 			})
 		}
+	}
+}
+
+// BenchmarkPatchedClone clones the end of a chain of patched clones and patches it, without any delay.
+func BenchmarkPatchedClone(b *testing.B) {
+	for _, shape := range []struct{ blockCount, depth int }{{300, 1}, {300, 1000}, {3000, 1}} {
+		b.Run(fmt.Sprintf("blocks=%d/depth=%d", shape.blockCount, shape.depth), func(b *testing.B) {
+			cluster := clienttest.NewCluster()
+			b.Cleanup(cluster.Close)
+			client, content := cluster.Dial(b), slices.Clone(patchA)
+			client.PutFile("/0", clienttest.GenerateBlocks(0, shape.blockCount))
+			publishClone := func(source, number int) {
+				_, err := client.Update(b.Context(), func(transaction *cowstore.Transaction) error {
+					return transaction.Copy(fmt.Sprint("/", source), fmt.Sprint("/", number))
+				})
+				require.NoError(b, err)
+				binary.BigEndian.PutUint64(content, uint64(number))
+				client.CommitEdit(fmt.Sprint("/", number), number%shape.blockCount, content)
+			}
+			for source := range shape.depth {
+				publishClone(source, source+1)
+			}
+			for number := shape.depth + 1; b.Loop(); number++ {
+				publishClone(shape.depth, number)
+			}
+		})
 	}
 }

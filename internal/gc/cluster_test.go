@@ -237,3 +237,21 @@ func TestSweepThatFreesNothingSurvivesACrash(t *testing.T) {
 		require.EqualValues(t, 1, restarted.ListReplicas()[0].SweepState.Cycle)
 	})
 }
+
+func TestLargeCycleDelaysTheNextPeriodicOne(t *testing.T) {
+	options := gctest.Options{ServerCount: 3, Settings: []string{"epoch_interval=100ms", "cycle_interval=200ms", "grace_period=100ms"}}
+	gctest.Run(t, options, func(t *testing.T, cluster *gctest.Cluster) {
+		countCycles := func(patched gctest.File) uint64 {
+			before := cluster.GetStatus().CompletedCycles
+			for range 30 {
+				cluster.PatchFile(patched, "/patched", 1)
+				time.Sleep(100 * time.Millisecond)
+			}
+			return cluster.GetStatus().CompletedCycles - before
+		}
+		base := cluster.CreateFile("/base", 1)
+		require.Greater(t, countCycles(base), uint64(8))
+		cluster.CloneFile(base, "/clones", 5000)
+		require.InDelta(t, 4, countCycles(base), 1)
+	})
+}

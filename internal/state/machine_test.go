@@ -198,3 +198,18 @@ func TestUnknownStateVersionIsRefusedByName(t *testing.T) {
 	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 	require.ErrorContains(t, err, "format version 99")
 }
+
+func TestImportReplacesOnlyItsTableFromTheFirstKey(t *testing.T) {
+	machine := openMachine(t, vfs.NewMem())
+	machine.Rewrite(1, func(tx *Tx) {
+		numbers.Put(tx, NewKey(1), &number{Value: 10})
+		numbers.Put(tx, NewKey(3), &number{Value: 30})
+		neighbours.Put(tx, NewKey(1), &number{})
+	})
+	require.NoError(t, numbers.Import(machine, func(yield func(Key, *number) bool) { yield(NewKey(2), &number{Value: 20}) }))
+	require.NoError(t, NewDatabase(machine, nil).ReadLocal(func(reader Reader) error {
+		require.Equal(t, map[uint64]uint64{1: 10, 2: 20}, readNumbers(reader))
+		require.True(t, neighbours.Has(reader, NewKey(1)))
+		return nil
+	}))
+}
