@@ -53,6 +53,7 @@ Pebble runs without its write-ahead log, so each flush counts as a sync.
 | | flush after recovery | `TestRebuiltIndexIsDurableAndAcceptsPuts` | here, new |
 | | flush in `SyncRevision` and `Close` | `TestSyncedRevisionSurvivesACrash` | here, new |
 | | flush of deleted rows in `Reclaim` | `TestReclaimFlushesDeletedRows` | here, new |
+| | flush in a repeated `DropReplica` | `TestRepeatedDropFailsUntilItIsDurable` | here, new |
 | | flush at a checkpoint | `TestCheckpointFlushesTheIndexAfter256MiB` | here, new |
 | `gc/worker` | flush after a sweep | `TestSweepThatFreesNothingSurvivesACrash` | here, new |
 | `repair` | the revision of a new era | `TestRestoringOneBackupTwiceReusesNoID` | catalog-restore |

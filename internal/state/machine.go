@@ -175,7 +175,7 @@ func decodeHeader(header []byte, exists bool) (index uint64, metadata []byte) {
 // Sync makes every applied entry durable. Unlike Pebble's Flush, it returns if the disk is full or has failed.
 func (m *Machine) Sync() error {
 	select {
-	case <-m.flushErrors: // The cause of an earlier error may have passed.
+	case <-m.flushErrors: //nolint:errcheck // The cause of an earlier error may have passed.
 	default:
 	}
 	flushed, err := m.db.AsyncFlush()

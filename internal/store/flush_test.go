@@ -4,10 +4,15 @@ import (
 	"bytes"
 	"os"
 	"slices"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/store/storetest"
 )
 
 func TestSyncedRevisionSurvivesACrash(t *testing.T) {
@@ -38,6 +43,22 @@ func TestReclaimFlushesDeletedRows(t *testing.T) {
 	require.NoError(t, reclaimAll(f.Store))
 	f.crashAndRestart()
 	require.Zero(t, f.Usage().MissingCount)
+}
+
+func TestRepeatedDropFailsUntilItIsDurable(t *testing.T) {
+	f := newFixture(t)
+	defer f.getDisk().SetFault(nil)
+	f.getDisk().SetFault(func(operation storetest.Operation) error {
+		if operation.Kind == storetest.Create && strings.HasSuffix(operation.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	for range 2 {
+		require.ErrorIs(t, f.DropReplica(1), errcode.NoSpace)
+	}
+	f.getDisk().SetFault(nil)
+	require.Eventually(t, func() bool { return f.DropReplica(1) == nil }, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestCheckpointFlushesTheIndexAfter256MiB(t *testing.T) {
