@@ -45,7 +45,21 @@ func (s system) Now() time.Duration { return time.Since(s.origin) }
 
 func (system) WallTime() time.Time { return time.Now() }
 
-func (system) Go(task func()) { go task() }
+func (system) Go(task func()) {
+	go func() {
+		growStack(0)
+		task()
+	}()
+}
+
+// growStack makes the runtime allocate a stack that is large enough for an RPC, while there are no frames to relocate.
+// Growing it on demand took 4% of a client's CPU time. The index keeps the compiler from removing the array.
+//
+//go:noinline
+func growStack(index int) byte {
+	var frame [10 << 10]byte
+	return frame[index]
+}
 
 func (system) Uint64() uint64 { return rand.Uint64() }
 
