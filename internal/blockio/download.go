@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -161,12 +160,11 @@ func (d *download) startRound(round int) error {
 	return nil
 }
 
-// listSources returns the members, then the former members. A source keeps its state across rounds.
-//
-// The order of the members is pseudorandom, and the same for every reader of a block. One server then reads the block
-// from its disk and caches it, instead of all three. Hedging and avoidance spread the load if that server is slow.
+// listSources returns the members from the preferred one on, then the former members.
+// A source keeps its state across rounds.
 func (d *download) listSources(route *protocol.Route) []*source {
-	replicas := append(slices.Clip(route.Members), route.FormerMembers...)
+	preferred := findPreferredMember(route, d.key.pointer.ID.Transaction)
+	replicas := slices.Concat(route.Members[preferred:], route.Members[:preferred], route.FormerMembers)
 	sources := make([]*source, len(replicas))
 	for i, replica := range replicas {
 		sources[i] = &source{replica: replica}
@@ -176,9 +174,6 @@ func (d *download) listSources(route *protocol.Route) []*source {
 			}
 		}
 	}
-	id := d.key.pointer.ID
-	order := rand.New(rand.NewPCG(uint64(id.Transaction), uint64(id.Sequence)))
-	order.Shuffle(len(route.Members), func(i, j int) { sources[i], sources[j] = sources[j], sources[i] })
 	return sources
 }
 

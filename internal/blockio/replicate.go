@@ -65,11 +65,12 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) []putFai
 
 func (r *replication) sendRequests(ctx context.Context) {
 	route, upload, headers := r.batch.route, r.batch.upload, r.batch.encodeHeaders()
+	preferred := findPreferredMember(route, upload.transaction)
 	for index, member := range route.Members {
 		r.scheduler.Go(func() {
 			request := &protocol.PutBlocksRequest{
 				Store: member.Store, Partition: route.Partition, Generation: route.Generation,
-				LeaseToken: upload.leaseToken, Blocks: headers,
+				LeaseToken: upload.leaseToken, Blocks: headers, ExpectsReads: index == preferred,
 			}
 			_, _, err := protocol.PutBlocks.CallWithPayload(ctx, upload.client.caller, member.Address, request, r.batch.payload)
 			r.results <- memberResult{index, err}

@@ -20,7 +20,7 @@ func (s *Server) putBlocks(ctx context.Context, request *protocol.PutBlocksReque
 	if err != nil {
 		return nil, nil, err
 	}
-	blocks, err := splitPayload(request.Blocks, payload)
+	blocks, err := splitPayload(request, payload)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -34,17 +34,19 @@ func (s *Server) putBlocks(ctx context.Context, request *protocol.PutBlocksReque
 	return nil, nil, err
 }
 
-func splitPayload(headers []*protocol.BlockHeader, payload []byte) ([]store.Block, error) {
-	blocks := make([]store.Block, len(headers))
+func splitPayload(request *protocol.PutBlocksRequest, payload []byte) ([]store.Block, error) {
+	blocks := make([]store.Block, len(request.Blocks))
 	end := 0
-	for index, header := range headers {
+	for index, header := range request.Blocks {
 		pointer, err := decodeBlockPointer(header.Pointer)
 		if err != nil {
 			return nil, err
 		}
 		start := end
 		if end += int(pointer.Length); end <= len(payload) {
-			blocks[index] = store.Block{Family: block.FamilyID(header.Family), Pointer: pointer, Data: payload[start:end]}
+			blocks[index] = store.Block{
+				Family: block.FamilyID(header.Family), Pointer: pointer, Data: payload[start:end], ExpectsReads: request.ExpectsReads,
+			}
 		}
 	}
 	if end != len(payload) {

@@ -7,11 +7,12 @@
 package protocol
 
 import (
-	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
-	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
+
+	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
+	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 )
 
 const (
@@ -81,8 +82,10 @@ type PutBlocksRequest struct {
 	Partition  uint32                 `protobuf:"varint,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	Generation uint64                 `protobuf:"varint,3,opt,name=generation,proto3" json:"generation,omitempty"`
 	// The token of the lease that owns every block's transaction.
-	LeaseToken    []byte         `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
-	Blocks        []*BlockHeader `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	LeaseToken []byte         `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
+	Blocks     []*BlockHeader `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
+	// Set for the member that readers of these blocks ask first, which keeps them in its page cache.
+	ExpectsReads  bool `protobuf:"varint,6,opt,name=expects_reads,json=expectsReads,proto3" json:"expects_reads,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +153,13 @@ func (x *PutBlocksRequest) GetBlocks() []*BlockHeader {
 		return x.Blocks
 	}
 	return nil
+}
+
+func (x *PutBlocksRequest) GetExpectsReads() bool {
+	if x != nil {
+		return x.ExpectsReads
+	}
+	return false
 }
 
 // The response payload is the block's content.
@@ -221,7 +231,7 @@ const file_internal_protocol_blocks_proto_rawDesc = "" +
 	"\x1einternal/protocol/blocks.proto\x12\bcowstore\"?\n" +
 	"\vBlockHeader\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x18\n" +
-	"\apointer\x18\x02 \x01(\fR\apointer\"\xb6\x01\n" +
+	"\apointer\x18\x02 \x01(\fR\apointer\"\xdb\x01\n" +
 	"\x10PutBlocksRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +
@@ -230,7 +240,8 @@ const file_internal_protocol_blocks_proto_rawDesc = "" +
 	"generation\x12\x1f\n" +
 	"\vlease_token\x18\x04 \x01(\fR\n" +
 	"leaseToken\x12-\n" +
-	"\x06blocks\x18\x05 \x03(\v2\x15.cowstore.BlockHeaderR\x06blocks\"Y\n" +
+	"\x06blocks\x18\x05 \x03(\v2\x15.cowstore.BlockHeaderR\x06blocks\x12#\n" +
+	"\rexpects_reads\x18\x06 \x01(\bR\fexpectsReads\"Y\n" +
 	"\x0fGetBlockRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x04R\x06family\x12\x18\n" +

@@ -83,7 +83,7 @@ func (s *Store) writeGroup(group []*writeRequest) error {
 	if len(records) == 0 {
 		return nil
 	}
-	end, err := s.appendRecords(records)
+	records, end, err := s.appendRecords(records)
 	if err != nil {
 		return err
 	}

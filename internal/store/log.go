@@ -3,6 +3,7 @@ package store
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -33,37 +34,46 @@ func (s *Store) getPosition(id segment.ID, offset int64) record.Position {
 	return record.Position{Salt: s.identity.salt, Segment: uint64(id), Offset: offset}
 }
 
-// appendRecords makes records durable in the active segment, sets their locations and returns the segment's new length.
-// The caller has the leadership.
-func (s *Store) appendRecords(records []pendingRecord) (end int64, err error) {
+// appendRecords makes records durable in the active segment. It returns them in the order of their locations, and the
+// segment's new length. The caller has the leadership.
+func (s *Store) appendRecords(records []pendingRecord) (written []pendingRecord, end int64, err error) {
 	log := &s.log
 	s.startCheckpointIfDue()
 	if err := s.prepareActiveSegment(); err != nil {
-		return 0, err
+		return nil, 0, err
 	}
-	parts, end := s.encodeRecords(records)
-	if err := log.writer.Append(parts); err != nil {
-		// An unknown part was written, so nothing may be appended after it.
-		return 0, errors.Join(s.classifyWriteError(err), s.sealActiveSegment(end))
+	end = log.active.Length
+	for _, isDirect := range []bool{true, false} {
+		selected := slices.DeleteFunc(slices.Clone(records), func(pending pendingRecord) bool { return pending.ExpectsReads == isDirect })
+		if len(selected) == 0 {
+			continue
+		}
+		var parts [][]byte
+		parts, end = s.encodeRecords(selected, end)
+		if err := log.writer.Append(parts, isDirect); err != nil {
+			// An unknown part was written, so nothing may be appended after it.
+			return nil, 0, errors.Join(s.classifyWriteError(err), s.sealActiveSegment(end))
+		}
+		written = append(written, selected...)
 	}
 	if err := log.writer.Sync(); err != nil {
 		// After a failed fsync the kernel may have dropped the data, and a retry would report success.
-		return 0, s.index.Fail(fmt.Errorf("sync segment %d: %w", log.active.id, err))
+		return nil, 0, s.index.Fail(fmt.Errorf("sync segment %d: %w", log.active.id, err))
 	}
 	s.counters.groupSyncs.Add(1)
 	log.bytesSinceCheckpoint += end - log.active.Length
-	return end, nil
+	return written, end, nil
 }
 
-// encodeRecords lays out records at the end of the active segment. The last one is padded to a page boundary.
-func (s *Store) encodeRecords(records []pendingRecord) (parts [][]byte, end int64) {
-	id, start := s.log.active.id, s.log.active.Length
+// encodeRecords lays out records from offset start of the active segment. The last one is padded to a page boundary.
+func (s *Store) encodeRecords(records []pendingRecord, start int64) (parts [][]byte, end int64) {
+	id := s.log.active.id
 	headers := make([]byte, 0, len(records)*record.HeaderSize)
 	parts = make([][]byte, 0, 2*len(records))
 	end = start
 	for position := range records {
 		pending := &records[position]
-		header := record.Header{Family: pending.Family, Pointer: pending.Pointer, DurableLength: start}
+		header := record.Header{Family: pending.Family, Pointer: pending.Pointer, DurableLength: s.log.active.Length}
 		if contentEnd := end + header.Size(); position == len(records)-1 {
 			header.Padding = uint16(segment.RoundUp(contentEnd) - contentEnd)
 		}

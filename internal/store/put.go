@@ -13,6 +13,8 @@ type Block struct {
 	Family  block.FamilyID
 	Pointer block.Pointer
 	Data    []byte
+	// ExpectsReads makes the write go through the page cache instead of around it. It is equally durable.
+	ExpectsReads bool
 }
 
 // Key returns the block's key in the index.

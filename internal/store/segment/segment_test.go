@@ -54,7 +54,7 @@ func TestFileStaysOpenDuringReadAfterEviction(t *testing.T) {
 	createSegment := func(id ID) {
 		writer, err := directory.Create(id)
 		require.NoError(t, err)
-		require.NoError(t, errors.Join(writer.Append([][]byte{{1}}), writer.Close()))
+		require.NoError(t, errors.Join(writer.Append([][]byte{{1}}, true), writer.Close()))
 	}
 	readPage := func(file io.ReaderAt) error {
 		_, err := file.ReadAt(make([]byte, PageSize), 0)

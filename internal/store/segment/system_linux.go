@@ -9,11 +9,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// requestDirectIO makes writes bypass the page cache. A file system that refuses keeps buffered writes, which are
+// setDirectIO selects whether writes bypass the page cache. A file system that refuses keeps buffered writes, which are
 // equally correct.
-func requestDirectIO(descriptor uintptr) {
+func setDirectIO(descriptor uintptr, isDirect bool) {
+	flags := 0
+	if isDirect {
+		flags = unix.O_DIRECT
+	}
 	if descriptor != vfs.InvalidFd {
-		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, unix.O_DIRECT)
+		_, _ = unix.FcntlInt(descriptor, unix.F_SETFL, flags)
 	}
 }
 

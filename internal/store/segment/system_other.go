@@ -4,7 +4,7 @@ package segment
 
 import "errors"
 
-func requestDirectIO(uintptr) {}
+func setDirectIO(uintptr, bool) {}
 
 func punchHole(uintptr, Extent) error { return errors.ErrUnsupported }
 

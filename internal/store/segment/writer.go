@@ -14,6 +14,7 @@ type Writer struct {
 	directory      *Directory
 	file           vfs.File
 	isEntryDurable bool
+	isDirect       bool
 }
 
 // Create creates an empty segment. Only one Writer of a Directory may be in use at a time.
@@ -22,12 +23,16 @@ func (d *Directory) Create(id ID) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	requestDirectIO(file.Fd())
 	return &Writer{directory: d, file: file}, nil
 }
 
-// Append writes the concatenation of parts, followed by zeros up to a page boundary.
-func (w *Writer) Append(parts [][]byte) error {
+// Append writes the concatenation of parts, followed by zeros up to a page boundary. A direct write bypasses the page
+// cache. The two kinds can share a file, because they never share a page.
+func (w *Writer) Append(parts [][]byte, isDirect bool) error {
+	if isDirect != w.isDirect {
+		w.isDirect = isDirect
+		setDirectIO(w.file.Fd(), isDirect)
+	}
 	var length int64
 	for _, part := range parts {
 		length += int64(len(part))
