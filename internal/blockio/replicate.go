@@ -66,23 +66,17 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) []putFai
 func (r *replication) sendRequests(ctx context.Context) {
 	route, upload, headers := r.batch.route, r.batch.upload, r.batch.encodeHeaders()
 	preferred := findPreferredMember(route, upload.transaction)
-	request := &protocol.PutBlocksRequest{
-		Store: route.Members[preferred].Store, Partition: route.Partition, Generation: route.Generation,
-		LeaseToken: upload.leaseToken, Blocks: headers, ExpectsReads: true,
-	}
 	for index, member := range route.Members {
-		if index != preferred {
-			request.ForwardAddresses = append(request.ForwardAddresses, member.Address)
-			request.ForwardStores = append(request.ForwardStores, member.Store)
-		}
-	}
-	r.scheduler.Go(func() {
-		_, _, err := protocol.PutBlocks.CallWithPayload(ctx, upload.client.caller, route.Members[preferred].Address, request, r.batch.payload)
-		for index := range route.Members {
-			r.results <- memberResult{(preferred + index) % block.ReplicaCount, err}
+		r.scheduler.Go(func() {
+			request := &protocol.PutBlocksRequest{
+				Store: member.Store, Partition: route.Partition, Generation: route.Generation,
+				LeaseToken: upload.leaseToken, Blocks: headers, ExpectsReads: index == preferred,
+			}
+			_, _, err := protocol.PutBlocks.CallWithPayload(ctx, upload.client.caller, member.Address, request, r.batch.payload)
+			r.results <- memberResult{index, err}
 			r.arrived <- struct{}{}
-		}
-	})
+		})
+	}
 }
 
 func (r *replication) collectResults() []putFailure {

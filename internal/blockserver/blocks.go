@@ -9,7 +9,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/store"
 )
 
@@ -35,31 +34,6 @@ func (s *Server) putBlocks(ctx context.Context, request *protocol.PutBlocksReque
 	return nil, nil, err
 }
 
-// putAndForward stores the blocks here and on the other members in parallel.
-func (s *Server) putAndForward(ctx context.Context, request *protocol.PutBlocksRequest, payload []byte) (*protocol.Empty, *buffer.Buffer, error) {
-	if len(request.ForwardAddresses) != len(request.ForwardStores) {
-		return nil, nil, errcode.InvalidArgument.Errorf("forward_addresses and forward_stores differ in length")
-	}
-	blocks, err := splitPayload(request, payload)
-	if err == nil {
-		err = s.checkOwnership(rpc.GetPeer(ctx), blocks, request.LeaseToken)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	group := sched.NewGroup(s.scheduler, 0)
-	for index, address := range request.ForwardAddresses {
-		group.Go(func() error {
-			_, _, err := protocol.PutBlocks.CallWithPayload(ctx, s.caller, address, &protocol.PutBlocksRequest{
-				Store: request.ForwardStores[index], Partition: request.Partition, Generation: request.Generation, Blocks: request.Blocks,
-			}, [][]byte{payload})
-			return err
-		})
-	}
-	_, _, err = s.putBlocks(ctx, request, payload)
-	return nil, nil, errors.Join(err, group.Wait())
-}
-
 func splitPayload(request *protocol.PutBlocksRequest, payload []byte) ([]store.Block, error) {
 	blocks := make([]store.Block, len(request.Blocks))
 	end := 0
@@ -83,10 +57,6 @@ func splitPayload(request *protocol.PutBlocksRequest, payload []byte) ([]store.B
 
 // checkOwnership verifies that every block belongs to a transaction of the caller.
 func (s *Server) checkOwnership(caller rpc.Peer, blocks []store.Block, token []byte) error {
-	if caller.Role == rpc.RoleServer && token == nil {
-		// The forwarding server has checked the token.
-		return nil
-	}
 	var verified block.LeaseID
 	for index, uploaded := range blocks {
 		if lease := uploaded.Pointer.ID.Transaction.Lease(); index == 0 || lease != verified {

@@ -45,13 +45,12 @@ type Server struct {
 
 	scheduler sched.Scheduler
 	tokenKey  leasetoken.Key
-	caller    rpc.Caller
 	stores    map[block.StoreID]*store.Store
 }
 
 // New creates the services.
 func New(options Options) *Server {
-	server := &Server{scheduler: options.Scheduler, tokenKey: options.TokenKey, caller: options.Caller, stores: map[block.StoreID]*store.Store{}}
+	server := &Server{scheduler: options.Scheduler, tokenKey: options.TokenKey, stores: map[block.StoreID]*store.Store{}}
 	for _, disk := range options.Stores {
 		server.stores[disk.ID()] = disk
 	}
@@ -83,7 +82,7 @@ func New(options Options) *Server {
 
 // RegisterHandlers adds every method of a block server.
 func (s *Server) RegisterHandlers(mux *rpc.Mux) {
-	rpc.HandleWithPayload(mux, protocol.PutBlocks, s.putAndForward)
+	rpc.HandleWithPayload(mux, protocol.PutBlocks, s.putBlocks)
 	rpc.HandleWithPayload(mux, protocol.GetBlock, s.getBlock)
 	mux.AllowInline(protocol.GetBlock.Descriptor)
 	rpc.Handle(mux, protocol.CheckBlock, s.checkBlock)

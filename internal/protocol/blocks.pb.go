@@ -85,12 +85,9 @@ type PutBlocksRequest struct {
 	LeaseToken []byte         `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	Blocks     []*BlockHeader `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// Set for the member that readers of these blocks ask first, which keeps them in its page cache.
-	ExpectsReads bool `protobuf:"varint,6,opt,name=expects_reads,json=expectsReads,proto3" json:"expects_reads,omitempty"`
-	// The other members, to which the receiver forwards the put. It answers once they all have.
-	ForwardAddresses []string `protobuf:"bytes,7,rep,name=forward_addresses,json=forwardAddresses,proto3" json:"forward_addresses,omitempty"`
-	ForwardStores    []uint64 `protobuf:"fixed64,8,rep,packed,name=forward_stores,json=forwardStores,proto3" json:"forward_stores,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	ExpectsReads  bool `protobuf:"varint,6,opt,name=expects_reads,json=expectsReads,proto3" json:"expects_reads,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutBlocksRequest) Reset() {
@@ -165,20 +162,6 @@ func (x *PutBlocksRequest) GetExpectsReads() bool {
 	return false
 }
 
-func (x *PutBlocksRequest) GetForwardAddresses() []string {
-	if x != nil {
-		return x.ForwardAddresses
-	}
-	return nil
-}
-
-func (x *PutBlocksRequest) GetForwardStores() []uint64 {
-	if x != nil {
-		return x.ForwardStores
-	}
-	return nil
-}
-
 // The response payload is the block's content.
 type GetBlockRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -248,7 +231,7 @@ const file_internal_protocol_blocks_proto_rawDesc = "" +
 	"\x1einternal/protocol/blocks.proto\x12\bcowstore\"?\n" +
 	"\vBlockHeader\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x18\n" +
-	"\apointer\x18\x02 \x01(\fR\apointer\"\xaf\x02\n" +
+	"\apointer\x18\x02 \x01(\fR\apointer\"\xdb\x01\n" +
 	"\x10PutBlocksRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +
@@ -258,9 +241,7 @@ const file_internal_protocol_blocks_proto_rawDesc = "" +
 	"\vlease_token\x18\x04 \x01(\fR\n" +
 	"leaseToken\x12-\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.cowstore.BlockHeaderR\x06blocks\x12#\n" +
-	"\rexpects_reads\x18\x06 \x01(\bR\fexpectsReads\x12+\n" +
-	"\x11forward_addresses\x18\a \x03(\tR\x10forwardAddresses\x12%\n" +
-	"\x0eforward_stores\x18\b \x03(\x06R\rforwardStores\"Y\n" +
+	"\rexpects_reads\x18\x06 \x01(\bR\fexpectsReads\"Y\n" +
 	"\x0fGetBlockRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x04R\x06family\x12\x18\n" +
