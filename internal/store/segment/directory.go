@@ -167,7 +167,24 @@ func (d *Directory) evictReader(id ID) {
 }
 
 // PunchHoles deallocates extents of a segment. It returns errors.ErrUnsupported if the file system cannot.
-func (d *Directory) PunchHoles(ID, []Extent) error { return errors.ErrUnsupported }
+func (d *Directory) PunchHoles(id ID, holes []Extent) error {
+	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	for _, hole := range holes {
+		if puncher, ok := file.(HolePuncher); ok {
+			err = puncher.PunchHole(hole.Start, hole.Length())
+		} else {
+			err = punchHole(file.Fd(), hole)
+		}
+		if err != nil {
+			return fmt.Errorf("punch hole at offset=%d length=%d in %s: %w", hole.Start, hole.Length(), d.getPath(id), err)
+		}
+	}
+	return nil
+}
 
 // Remove unlinks a segment if it exists. The removal is not durable.
 func (d *Directory) Remove(id ID) error {
