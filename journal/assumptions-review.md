@@ -39,7 +39,7 @@ The kernel's source was not read: statements about system calls come from the re
 | --- | --- |
 | `partitions_lost` is forgotten at a restart | Confirmed. The flag is now in the replica's row until its first sweep, and a replica that joins from flagged peers inherits it. A flag in the cluster map would miss a partition whose members are lost one by one, since its list is never empty |
 | A disk that hangs is never replaced | A store that completes no pending read, write or flush in 12 checks, 10 s apart, goes offline and fails its queued puts. Checks are counted instead of time, so that a paused process does not lose every disk on resuming. The sweeper stops waiting for an offline store; no test covers that part |
-| With two racks, some partitions are in one rack | The design requires them: each rack must be absent from a writable partition. It does not require using them. They took their share of uploads, and a large file spans many partitions, so it was likely to need both racks. They are now offered only when no other partition is writable, and a client whose puts keep failing or stalling asks for a new list |
+| With two racks, some partitions are in one rack | The placement rule requires them: each rack must be absent from a writable partition. It does not require using them. They took their share of uploads, and a large file spans many partitions, so it was likely to need both racks. They are now offered only when no other partition is writable, and a client whose puts keep failing or stalling asks for a new list |
 | A rebased append could overwrite another | Not through the public API. `conflictsWith` compares the sizes, and `Diff` also reports the bytes that only one version has: `TestConcurrentAppendIsNeverOverwritten` still passes without the first check |
 | A user can have a catalog replica's name | Confirmed. Refusing the name would not cover a replica that is added later, so servers own leases as `server:NAME` |
 | The scrub position is lost | It is in the index's header, and partitions are scrubbed in order. A crash loses the progress since the last flush |

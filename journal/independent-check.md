@@ -1,6 +1,6 @@
 # The independent check of the promises
 
-The check derives from the mission and `docs/`; its author wrote none of the code under test. Unless noted, figures are from an
+The check derives from the five promises and `docs/`; its author wrote none of the code under test. Unless noted, figures are from an
 8-core VM shared with other work, at a load average of 30 to 130.
 
 ## What is promised, and what checks it

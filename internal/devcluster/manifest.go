@@ -2,8 +2,6 @@ package devcluster
 
 import (
 	"fmt"
-	"math/rand/v2"
-	"net"
 	"path/filepath"
 
 	"github.com/timbrel-animation/cowstore/internal/config"
@@ -11,14 +9,6 @@ import (
 )
 
 const manifestFileName = "dev.toml"
-
-// Nodes listen below the ephemeral ports, so that no outgoing connection takes a stopped node's port. Linux starts
-// those at 32768 by default, and some hosts at 16384.
-const (
-	firstPort       = 10000
-	endPort         = 16384
-	maxPortAttempts = 1000
-)
 
 // manifest is the content of dev.toml.
 type manifest struct {
@@ -70,25 +60,4 @@ func (m *manifest) addBlockServer(authority *provision.Authority) (string, error
 		Machine: options.Name,
 		Stores:  []config.Store{{Directory: provision.DataDirectoryName, Capacity: config.Size(m.Capacity)}},
 	})
-}
-
-// AddressSet holds the addresses that are assigned to nodes, whether or not those are listening.
-type AddressSet map[string]bool
-
-// AllocateAddress adds a free loopback address to the set and returns it.
-func (s AddressSet) AllocateAddress() (string, error) {
-	var lastErr error
-	for range maxPortAttempts {
-		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(endPort-firstPort))
-		if s[address] {
-			continue
-		}
-		listener, err := net.Listen("tcp", address)
-		if err == nil {
-			s[address] = true
-			return address, listener.Close()
-		}
-		lastErr = err
-	}
-	return "", fmt.Errorf("find a free loopback port from %d to %d: %w", firstPort, endPort-1, lastErr)
 }

@@ -1,0 +1,54 @@
+package devcluster
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+)
+
+// Nodes listen below the ephemeral ports, so that no outgoing connection takes a stopped node's port. Linux starts
+// those at 32768 by default, and some hosts at 16384.
+const (
+	firstPort       = 10000
+	endPort         = 16384
+	maxPortAttempts = 1000
+)
+
+// reservations maps each address that this process has allocated to its UDP socket, which a finalizer would otherwise close.
+var reservations sync.Map
+
+// AddressSet holds the addresses that are assigned to nodes, whether or not those are listening.
+type AddressSet map[string]bool
+
+// AllocateAddress adds a free loopback address to the set and returns it.
+func (s AddressSet) AllocateAddress() (string, error) {
+	var lastErr error
+	for range maxPortAttempts {
+		address := fmt.Sprintf("127.0.0.1:%d", firstPort+rand.IntN(endPort-firstPort))
+		if s[address] {
+			continue
+		}
+		if lastErr = reserveAddress(address); lastErr == nil {
+			s[address] = true
+			return address, nil
+		}
+	}
+	return "", fmt.Errorf("find a free loopback port from %d to %d: %w", firstPort, endPort-1, lastErr)
+}
+
+// reserveAddress fails unless address is free for TCP. It then binds the UDP port of the same number until the process
+// exits, so that no other cluster allocates the address while its node is not listening.
+func reserveAddress(address string) error {
+	reservation, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return err
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return errors.Join(err, reservation.Close())
+	}
+	reservations.Store(address, reservation)
+	return listener.Close()
+}
