@@ -21,8 +21,8 @@ The check derives from the five promises and `docs/`; its author wrote none of t
 | Clocks decide nothing; full disks still read, delete and collect | promises.md | scenarios 8 and 14 |
 | Failover times | consensus.md | `faults measure` |
 
-Not checked here: the loss of unsynced writes; rename, restore and directory clones; catalog membership changes; the CLI,
-the mount and Python. In a random run, a `lease expired` error is accepted without proof that `lease_ttl` had passed.
+Not checked here: the loss of unsynced writes; rename, restore and directory clones; catalog membership changes.
+In a random run, a `lease expired` error is accepted without proof that `lease_ttl` had passed.
 
 ## Design
 
@@ -76,3 +76,21 @@ byte that a store freed, its ballast included. That was not reproduced.
 The logs did show a defect: repair had the same space limit as uploads. A store that uploads had filled could not replace a
 damaged block, and had to compete with them for whatever GC freed. Repair may now use half of the reserve
 (`TestStoreThatRefusesUploadsStillRepairs`).
+
+## The CLI, the mount and Python
+
+`test/faults/interfaces` has another author, who also wrote the mount's handling of outages. Two clients of each kind overwrite
+and read three shared files. One mount saves by truncation, and the other by rename. A version's first 8 bytes determine its
+size and all its other bytes. `TestCheckRecordFindsEachViolation` shows that the checker rejects a stale, mixed, short or refused version.
+
+One run of 3 minutes at commit 1443389, with seed 2, had 10 kills, 10 pauses and 9 kills of all nodes at once. In its 4,503 calls,
+every file was linearizable, every read was one whole version, no refused write was read, and every error had a documented class.
+
+| interface | reads | failed reads | commits | refused writes, conflicts included | unknown |
+| --- | --- | --- | --- | --- | --- |
+| CLI | 450 | 14 | 223 | 5 | 0 |
+| mount | 1,194 | 13 | 449 | 143 | 2 |
+| Python | 1,379 | 19 | 542 | 70 | 0 |
+
+The CLI and Python clients resolve their unknown outcomes. `EIO` from `close` or `rename` counts as unknown, so for the mount,
+promise 5 is checked only on conflicts and on errors before the commit. This test does not check promise 4.

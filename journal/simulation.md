@@ -30,6 +30,18 @@ Neither lost data. Two further failures in the first 200 seeds, "reachable block
 oracle's own: it counted copies in a store's view while it was rebuilding that view. Both seeds pass on the same commit
 with only that corrected.
 
+### Review of the oracle's change
+
+Someone who did not write it checked commit f163c40. **The oracle is as strict as before.**
+
+- No condition or threshold changed. While a store is inspected, its copies are now counted in its previous view instead of a
+  half-built one. That can count a copy which the same inspection finds lost, but each lost copy of a reachable block is checked
+  again when the inspection ends.
+- On the commit on which seeds 17 and 141 failed, both fail again with the old oracle, and pass with only this change.
+- With a former member that drops its copy without a release, both oracles fail seeds 1 and 2, on the same block at the same virtual time.
+
+That commit also lowered the default `-seed-count` from 8 to 6. It hid no failure: seeds 7 and 8 pass on it, and on 1443389.
+
 ## Deliberate mistakes
 
 | Mistake | Failing seeds | First report |

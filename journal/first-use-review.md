@@ -1,0 +1,69 @@
+# The first-use review
+
+The reviewer wrote none of the code before this review. Everything ran on an 8-core VM shared with other work, at a load
+average of 35 to 65.
+
+## What was tried
+
+As a new user without root, from a fresh clone with empty module and build caches:
+
+| step | result |
+| --- | --- |
+| `go run ./cmd/cowstore demo` | passed in 5 min 13 s, of which the demo took 15 s. It left `TMPDIR` empty |
+| the README's local cluster | the program was not on `PATH`; see below |
+| about 190 commands: flags, JSON fields, exit codes, `dev`, `bench`, odd paths and sizes, a configuration with CRLF and a byte order mark | no departure from the specified interface |
+| `put` and `get` of 300 MiB in tmux | one progress line, replaced by the result |
+| `make wheel`, the Python guide and the Go examples | passed, except for `pip install`; see below |
+| `make test-programs test-python`, and tests of three Go packages | passed. Those that need root or FUSE are skipped, with the reason |
+
+This machine's `/dev/fuse` has mode 0600, so that user could not mount. The mount and deployment guides ran as root, through
+their tests. The lint step was not run with empty caches.
+
+## Caveats that stood in for a safe default
+
+### The mount discarded unsaved data
+
+An upload timeout, an expired lease and an unresolved commit each dropped writes that had succeeded.
+
+| option | result |
+| --- | --- |
+| Retry uploads for ever, as a hard NFS mount does | Rejected. The mount ignores interrupts, so the writer could not be killed, nor the mount stopped |
+| Copy every write to a local file | Rejected. It survives any outage, but needs up to 300 GB on the workstation and writes everything twice |
+| Make the blocks of a failed upload dirty again, and copy the file into a new transaction when its own has ended | Chosen. It needs no more memory, and no I/O without a fault |
+
+The first two were rejected by reasoning, and not built. The library keeps its permanent errors by default, because they stop a
+program that ignores a short write from publishing a gap. The mount diverts such a file to a recovery name instead.
+
+A restored block must count as wholly written: a partly stored tree may have dropped the pointer from which its gaps were filled.
+The outage test also showed a 16 s stall with a timeout of 4 s. The search for a base went on after an error, one timeout for each
+block, and now ends at the first.
+
+### A restore gave access back
+
+Revocations and removed grants after the backup were undone, and an administrator added after it could not be revoked.
+
+| option | result |
+| --- | --- |
+| Revoke every user at a restore | Rejected. Each workstation would need new credentials during a disaster |
+| Refuse unregistered credentials | Rejected. It does not cover a user whom the backup still lists |
+| Block servers save the list that they already poll, and the restore applies the union | Chosen. The list now also has the valid credentials, and the revision at which each user last lost a grant |
+
+A user who lost one grant after the backup loses all of them, because sending every grant to every block server would disclose paths.
+
+## Smaller findings
+
+| finding | change |
+| --- | --- |
+| `go install` put the program in a directory that a new user's `PATH` lacks | the README builds it and sets `PATH` |
+| `patch --truncate 1.5` cut the file to 1 byte | a fraction needs a unit |
+| A conflict under `--if-version`, or of `patch` in place, advised `--force`, which is then a usage error | it is advised only where it is valid |
+| Debian's pip refused the Python guide's command | the guide creates a virtual environment |
+
+## Not fixed
+
+- The mount reports an error and loses an unsaved file if the cluster is full, a quota is exceeded, it is stopped during an
+  outage, or it uploaded blocks and was then out of contact for longer than `lease_ttl` plus `grace_period`.
+- A revocation is lost if every catalog replica is destroyed before any block server has polled, which takes up to a second.
+- Backups are off until the operator names a directory. Only a Prometheus alert reports that.
+- After `server remove`, `dev up` waits 15 s for the removed server to appear in the status. Counting `server ls` instead did not
+  help, because it omits that server too.
