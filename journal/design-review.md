@@ -45,14 +45,16 @@ lists, command definitions). The real repetition was shorter or worded different
 Three files had two jobs and were split. Three methods had no caller. `deadcode` reported one of them; counting the
 occurrences of each exported name found the other two.
 
-## Two test failures on the way
+## Three test failures on the way
 
-- **"address already in use"**, three times in three runs of the process tests. A node's port was drawn from 6,384 and probed, but
+- **"address already in use"**, three times in the process tests. A node's port was drawn from 6,384 and probed, but
   stayed free until the node started. Parallel tests create their clusters at the same moment, and among 100 such ports two
   are equal more often than not. The allocating process now keeps the UDP port of the same number bound. That excludes other
   processes too and needs no cleanup, unlike a lock file.
 - **The combiner kept 67 blocks instead of 65.** It looked like a leak, and the first guess, a recent change to the names of
   leases, was wrong. The fanout had become 32 for small blocks, so the test's file has three nodes. The expected count is still exact.
+- **A damaged backup was refused with an error of Pebble's.** The checksum is at the end of a snapshot, so damage that reordered
+  keys reached the sstable writer first. The reader now checks the order and names the snapshot as damaged.
 
 ## Left as it is
 

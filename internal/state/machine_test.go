@@ -177,7 +177,7 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 		require.Error(t, target.StageSnapshot(bytes.NewReader(stream[:offset])), "length=%d", offset)
 		damaged := bytes.Clone(stream)
 		damaged[offset] ^= 0x40
-		require.Error(t, target.StageSnapshot(bytes.NewReader(damaged)), "offset=%d", offset)
+		require.ErrorContains(t, target.StageSnapshot(bytes.NewReader(damaged)), "catalog snapshot", "offset=%d", offset)
 	}
 	stream[len(snapshotMagic)]++
 	require.ErrorIs(t, target.StageSnapshot(bytes.NewReader(stream)), errcode.UnsupportedVersion)

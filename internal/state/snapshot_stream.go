@@ -72,6 +72,7 @@ func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
 	if version := field[len(snapshotMagic)]; version != FormatVersion {
 		return newVersionError("catalog snapshot", version)
 	}
+	var previousKey []byte
 	for {
 		if err := readField(rowHeaderSize); err != nil {
 			return err
@@ -86,7 +87,12 @@ func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
 		if err := readField(keyLength + valueLength); err != nil {
 			return err
 		}
-		if err := visit(field[:keyLength], field[keyLength:]); err != nil {
+		key := field[:keyLength]
+		if bytes.Compare(key, previousKey) <= 0 {
+			return errcode.Corrupt.Errorf("catalog snapshot is damaged: key=%.64x follows key=%.64x", key, previousKey)
+		}
+		previousKey = append(previousKey[:0], key...)
+		if err := visit(key, field[keyLength:]); err != nil {
 			return err
 		}
 	}
