@@ -20,6 +20,7 @@ type Client struct {
 	blocks     *blockio.Client
 	content    *content.Client
 	session    *session.Session
+	gate       *commitGate
 }
 
 // Dial returns a Client for the cluster that config describes. The Client connects on first use, and outlives ctx.
@@ -34,7 +35,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{options: parsed}
+	c := &Client{options: parsed, gate: newCommitGate(parsed.scheduler)}
 	caller := parsed.caller
 	if caller == nil {
 		if c.connection, err = connection.Open(config.encode(), parsed.timeout); err != nil {

@@ -31,7 +31,9 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	if err != nil {
 		return CommitResult{}, err
 	}
+	finishCommit := t.client.gate.startCommit()
 	result, err := t.commitOperations(ctx)
+	finishCommit(err)
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

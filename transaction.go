@@ -59,7 +59,11 @@ func (o operation) getPath() string {
 func (o operation) hasOption(kind optionKind) bool { return o.file != nil && o.file.options.has(kind) }
 
 // Begin starts a transaction, normally without a round trip. ctx also governs the reads and writes of its Files.
+// While the Client has many slow commits in progress, Begin waits, and returns ErrOverloaded after the timeout.
 func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
+	if err := c.gate.waitForCapacity(ctx, c.options.timeout); err != nil {
+		return nil, err
+	}
 	leased, err := c.session.Begin(ctx)
 	if err != nil {
 		return nil, err
