@@ -26,3 +26,25 @@ concurrent reads: 187,000 cached 64 KiB gets a second, at 40 µs of CPU each. Th
 
 **Not tried yet.** Recycled segments; a second group in flight; reusing one index iterator for a group's lookups.
 Filling a store with millions of 1-byte blocks took 20 to 25 µs a row, which has not been profiled.
+
+## One replica buffered, two direct
+
+Direct writes make every first read go to the disk. Readers now prefer one member, and only it writes through the page
+cache (338c164). Setting `ExpectsReads` to a constant gives the other two columns. Rates are single runs of 3 or 4 s on 8
+cores of a quiet 32-core VM, without TLS; CPU times are from the shared VM.
+
+| | all direct | one buffered (chosen) | all buffered |
+| --- | --- | --- | --- |
+| `publish`, 64 KiB, per s | 2,105 | 2,054 | 2,022 |
+| block servers' CPU per publish, ms | 2.0, 2.7 | 2.7, 3.0 | 3.6, 3.5 |
+| block servers' CPU per read, µs | 155, 199 | 138, 172 | 143, 142 |
+| `read`, per s | 26,917 | 35,776 | not measured |
+| `mix`, publishes per s | 1,024 | 1,294 | not measured |
+| `get`; `publish`, 4 MiB, MB/s | 5,204; 782 | 5,779; 702 | not measured |
+
+## Punching or compaction
+
+Commit 6591944, which the next one reverts, never punches and keeps the same bound on waste. One 15 s run of `studio`
+with TLS each: compaction alone gave 563 publishes/s at a p99 of 234 ms, punching 583 at 173 ms, and paused GC 669 at
+153 ms. The first two rates are within the noise, and 15 s is short of a steady state. Punching stays because it copies
+nothing and needs no free space.

@@ -34,6 +34,11 @@ The client does not care. A lower fanout saves 9% to 12% of the disk and network
 index rows and one or two more round trips on a cold read; only a run on a cluster can weigh those. The fanout is
 stored in each root so that the default, 256 when this was measured, can change without a migration.
 
+On a cluster (`studio` with TLS, 8 cores of a 32-core VM, alternating 12 s runs), fanout 256 gave 371, 570 and 354
+publishes/s, and 32 gave 487, 372 and 367: no difference beyond the noise. At 32 the 16 clients needed 271 to 341 MiB
+instead of 416 to 548, and a block server about 20 MiB more. `publish` is limited by the disk's bytes, so 64 KiB blocks
+now get 32. Blocks of 512 KiB and more keep 256, where nodes are negligible and a mark reads an eighth as many.
+
 ## Hash library
 
 A profile of that benchmark had 40% of the client's time in BLAKE3. One core, same digests:

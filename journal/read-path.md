@@ -1,0 +1,38 @@
+# Serving a block with fewer context switches
+
+**Problem.** `read` gave 24,600 blocks of 64 KiB a second on 8 cores of a quiet 32-core VM, with 4.5 cores in the block
+servers. In a profile of cached reads on a shared 8-core VM, 27% of their time was the kernel's context switch, 12% the
+Go runtime's monitor thread and 10% the Pebble lookup. Copies and CRCs were 8%.
+
+**Settings that gained nothing.** One 3 s run each, no TLS, while the disk's own rate varied from 1.3 to 1.9 GB/s.
+
+| setting | `read` | `publish` | `studio` (8 s, 512 MiB files) |
+| --- | --- | --- | --- |
+| defaults | 24,639 | 1,877 | 749 |
+| servers at `GOMAXPROCS=2` | 25,917 | 1,727 | 666 |
+| servers at `GOMAXPROCS=1` | 24,163 | 1,475 | 531 |
+| `GOGC=400` | 21,522 | 1,705 | 611 |
+| timer slack of 1 ms | 24,767 | 1,554 | 711 |
+
+**Changes.** Runs of 3 or 4 s, so most reads are among a block's first. Only figures in one row come from one VM.
+
+| change | reads/s before | after |
+| --- | --- | --- |
+| every reader asks the same replica first (with fanout 32) | 24,639, on another VM | 23,123, 19,941, 24,904 |
+| raw socket calls and inline gets, alternating runs | 23,123, 19,941, 24,904 | 24,725, 28,375, 29,819 |
+| that replica is written through the page cache, one run | 26,917 | 35,776 |
+
+- A preferred replica was expected to triple the cache hit rate and so the throughput. Alone it gained nothing
+  measurable. It pays as the precondition of the third row.
+- Package net announces each socket call to the scheduler, which wakes the monitor thread. The sockets never block, so
+  `rawSocket` does not announce them. That thread left the profile of `read`.
+- A get whose row and record are in memory (a row cache, and `preadv2` with `RWF_NOWAIT`) is answered by the goroutine
+  that reads the connection. It makes the same checks as any get. These two changes were not timed apart, and did not
+  move `studio` (535 to 580 before, 529 to 580 after).
+- Stack growth was 4 to 5% of the client's profile, so a new goroutine now grows its stack once. Not timed by itself.
+
+`sendfile` was not built, because the server could no longer check the CRC of what it sends.
+
+**Memory.** Only requests were counted, so read-ahead with 4 MiB blocks took 1.1 GB on a server. A get now reserves its
+response first: 96 MiB for a server and 8 MiB for a connection. `get` peaks at 247 MiB and runs at 5.8 GB/s. The cost is
+that twelve stalled clients can hold the whole budget until their writes time out after 30 s.

@@ -1,0 +1,44 @@
+# The roofline of a publish and of a read
+
+All figures are from `scripts/benchmark.sh` on 8 cores of a quiet 32-core VM, which ran 3 catalog replicas, 6 block
+servers and 16 clients on one virtual disk. Most are single runs of 3 to 15 s, and the same build varied by 20% and more.
+
+## Limits
+
+**Disk.** Six writers of direct, synced 4 MiB get 1.3 to 1.9 GB/s. After about 12 GB, `dd` fell to 0.5 GB/s for 6 s.
+`publish` falls after a similar amount, from about 1,700/s to about 530/s. We first blamed GC; it falls equally with GC paused.
+
+**CPU.** A context switch costs about 10 µs here, and is 22% of the block servers' time in `studio`.
+
+| operation | work | limit | measured |
+| --- | --- | --- | --- |
+| `publish`, 64 KiB | 0.81 MB to disk, 3 shared syncs, 3 puts, 2 catalog calls | disk: 1,600 to 2,300/s | 2,054/s at 3.2 ms of CPU |
+| `publish`; `put`, 4 MiB | 3 times the data to disk | disk: 430 to 630 MB/s by `dd` | 702; 717 MB/s over 3 s |
+| `read`, 64 KiB | 1 call, 4 copies, 2 CRCs, the check of the content | CPU: about 170,000/s, if only the 46 µs that touch the bytes remained (estimated from profile shares) | 35,776/s at 200 µs |
+| `get`, 4 MiB | the same for 64 times the bytes | CPU: about 11 GB/s | 5.8 GB/s |
+| `mix` | 1 publish and 6.7 reads | disk: as `publish` | 1,294/s at 5.6 ms |
+| `studio`, TLS | about 27 calls: 11 data gets, 7 node gets, 4.5 puts, 3.7 lookups, 1.1 commits | disk: as `publish` | 583/s at 12.3 ms (512 MiB files) |
+
+## What stops each target that is missed
+
+| target | state | cause |
+| --- | --- | --- |
+| `read` at 3 times the peer (50,000/s or more by its quoted rate) | 35,776/s | Three quarters of the CPU time is per call: wake-ups, system calls and the client's goroutine, contexts and timers. 64 readers over 96 connections leave nothing to batch. See read-path.md |
+| `studio` near the disk's limit | about a third of it | CPU, spread over 27 calls. No function but the context switch exceeds 7% of a process. Next: fetch a changed path's nodes in one call, and let the servers complete partial blocks |
+| `studio` at 90% of the rate with GC paused | 87% | The CPU is saturated, so marking, sweeping and index compaction displace requests |
+| read p99 within 2 times, with one faulty server | see below | Probably the hedge budget of 1 in 20, and a server that answers its ping between stalls |
+| twice the load | 47% of the peak; slow refusals; 292 MiB | overload.md |
+
+`mix` at 800 publishes/s (62% of its peak) for 5 s, with the fault after 1 s. No request failed.
+
+| one block server | publish p99 | read p99 |
+| --- | --- | --- |
+| healthy | 30.5 ms | 8.9 ms |
+| killed | 54.0 ms | 18.0 ms |
+| paused | 32.8 ms | 13.2 ms |
+| stopped for 180 ms of every 200 | 56.3 ms | 29.7 ms |
+
+Short of overload, a block server peaked at 76 to 200 MiB with 64 KiB blocks, and at 393 MiB with 4 MiB blocks.
+
+**Not measured here:** p99 under repair, idle memory after load, `studio` at 4 MiB, and the rate of reclamation. Recycled
+segments were not built: growing ones already reach the rate of `dd`, which also writes growing files.
