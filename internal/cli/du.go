@@ -72,8 +72,11 @@ func measureUsage(ctx context.Context, client *cowstore.Client, path string) (us
 		}
 	}
 	count(root)
-	if root.Type == cowstore.TypeDirectory {
-		err = transfer.WalkDirectory(ctx, client, root.Path, count)
+	for info, err := range transfer.ListDescendants(ctx, client, root) {
+		if err != nil {
+			return usageReport{}, err
+		}
+		count(info)
 	}
-	return report, err
+	return report, nil
 }

@@ -14,11 +14,7 @@ func newHistoryCommand(app *application) *cobra.Command {
 		Short: "List a file's current and retained versions, newest first",
 		Args:  cobra.ExactArgs(1),
 		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
-			versions, err := collectFiles(client.History(ctx, arguments[0]))
-			if err != nil {
-				return err
-			}
-			return app.printFiles(versions)
+			return app.printFiles(client.History(ctx, arguments[0]))
 		}),
 	}
 }

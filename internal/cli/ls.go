@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"fmt"
 	"io/fs"
 	"iter"
@@ -15,6 +16,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/units"
 )
 
+// listingPageLength is the number of entries that a listing holds in memory. Columns are aligned within a page.
+const listingPageLength = 10_000
+
 func newListCommand(app *application) *cobra.Command {
 	var recursive bool
 	command := &cobra.Command{
@@ -26,50 +30,70 @@ func newListCommand(app *application) *cobra.Command {
 			if len(arguments) > 0 {
 				path = arguments[0]
 			}
-			files, err := listFiles(ctx, client, path, recursive)
+			root, err := client.Stat(ctx, path)
 			if err != nil {
 				return err
 			}
-			return app.printFiles(files)
+			return app.printFiles(listFiles(ctx, client, root, recursive))
 		}),
 	}
 	registerRecursiveFlag(command, &recursive, "list subdirectories too")
 	return command
 }
 
-// listFiles returns the entries of the directory at path, or path itself if it is not a directory.
-func listFiles(ctx context.Context, client *cowstore.Client, path string, recursive bool) ([]cowstore.FileInfo, error) {
-	info, err := client.Stat(ctx, path)
+// listFiles yields the entries of root, or root itself if it is not a directory.
+func listFiles(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, recursive bool) iter.Seq2[cowstore.FileInfo, error] {
 	switch {
-	case err != nil:
-		return nil, err
-	case info.Type != cowstore.TypeDirectory:
-		return []cowstore.FileInfo{info}, nil
-	case !recursive:
-		return collectFiles(client.ReadDir(ctx, path))
+	case root.Type != cowstore.TypeDirectory:
+		return func(yield func(cowstore.FileInfo, error) bool) { yield(root, nil) }
+	case recursive:
+		return transfer.ListDescendants(ctx, client, root)
 	}
-	files := []cowstore.FileInfo{}
-	err = transfer.WalkDirectory(ctx, client, path, func(info cowstore.FileInfo) { files = append(files, info) })
-	return files, err
+	return client.ReadDir(ctx, root.Path)
 }
 
-// collectFiles returns a non-nil slice, which JSON encodes as an array even if it is empty.
-func collectFiles(sequence iter.Seq2[cowstore.FileInfo, error]) ([]cowstore.FileInfo, error) {
-	files := []cowstore.FileInfo{}
-	for info, err := range sequence {
+// printFiles prints a table or a JSON array, one page at a time. An error leaves the array unterminated, so that a
+// partial listing does not parse.
+func (a *application) printFiles(files iter.Seq2[cowstore.FileInfo, error]) error {
+	page, isFirst := []cowstore.FileInfo{}, true
+	for info, err := range files {
 		if err != nil {
-			return nil, err
+			return err
 		}
-		files = append(files, info)
+		if len(page) == listingPageLength {
+			if err := a.printPage(page, isFirst, false); err != nil {
+				return err
+			}
+			page, isFirst = page[:0], false
+		}
+		page = append(page, info)
 	}
-	return files, nil
+	return a.printPage(page, isFirst, true)
 }
 
-func (a *application) printFiles(files []cowstore.FileInfo) error {
-	if a.jsonOutput || len(files) == 0 {
-		return a.printTable(files, nil)
+// printPage prints a part of a listing. page is empty only if the listing is.
+func (a *application) printPage(page []cowstore.FileInfo, isFirst, isLast bool) error {
+	if !a.jsonOutput {
+		return a.printTable(nil, formatFiles(page, isFirst && len(page) > 0))
 	}
-	rows := [][]string{{"MODE", "VERSION", "SIZE", "MODIFIED", "AUTHOR", "PATH"}}
+	encoded, err := json.MarshalIndent(page, "", "  ")
+	if err != nil {
+		return err
+	}
+	// A comma replaces the brackets between the arrays of two pages.
+	if !isFirst {
+		encoded[0] = ','
+	}
+	if !isLast {
+		return a.writeEscapedJSON(encoded[:len(encoded)-len("\n]")])
+	}
+	return a.writeEscapedJSON(append(encoded, '\n'))
+}
+
+func formatFiles(files []cowstore.FileInfo, hasHeader bool) (rows [][]string) {
+	if hasHeader {
+		rows = append(rows, []string{"MODE", "VERSION", "SIZE", "MODIFIED", "AUTHOR", "PATH"})
+	}
 	for _, info := range files {
 		name := info.Path
 		if info.Type == cowstore.TypeSymlink {
@@ -80,7 +104,7 @@ func (a *application) printFiles(files []cowstore.FileInfo) error {
 			info.ModifiedTime.Local().Format(time.DateTime), cmp.Or(info.Author, info.Owner), name,
 		})
 	}
-	return a.printTable(files, rows)
+	return rows
 }
 
 var typeModes = map[cowstore.FileType]fs.FileMode{cowstore.TypeDirectory: fs.ModeDir, cowstore.TypeSymlink: fs.ModeSymlink}

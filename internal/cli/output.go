@@ -33,7 +33,11 @@ func (a *application) printJSON(value any) error {
 	if err != nil {
 		return err
 	}
-	output := make([]byte, 0, len(encoded)+1)
+	return a.writeEscapedJSON(append(encoded, '\n'))
+}
+
+func (a *application) writeEscapedJSON(encoded []byte) error {
+	output := make([]byte, 0, len(encoded))
 	for _, character := range string(encoded) {
 		// encoding/json leaves DEL and the C1 controls in strings, and terminals interpret them.
 		if character != '\n' && unicode.IsControl(character) {
@@ -42,7 +46,7 @@ func (a *application) printJSON(value any) error {
 			output = utf8.AppendRune(output, character)
 		}
 	}
-	_, err = a.stdout.Write(append(output, '\n'))
+	_, err := a.stdout.Write(output)
 	return err
 }
 

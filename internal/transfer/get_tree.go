@@ -61,10 +61,13 @@ func (c *Copier) planDownload(ctx context.Context, root, localRoot string) (*lis
 		plan.addEntry(&entry{localPath: filepath.Join(localRoot, strings.TrimPrefix(info.Path, rootInfo.Path)), info: info})
 	}
 	visit(rootInfo)
-	if rootInfo.Type != cowstore.TypeDirectory {
-		return plan, nil
+	for info, err := range ListDescendants(ctx, c.client, rootInfo) {
+		if err != nil {
+			return nil, err
+		}
+		visit(info)
 	}
-	return plan, WalkDirectory(ctx, c.client, rootInfo.Path, visit)
+	return plan, nil
 }
 
 // prepareDirectory makes directory exist and be writable by its owner.

@@ -2,24 +2,26 @@ package transfer
 
 import (
 	"context"
+	"iter"
 
 	"github.com/timbrel-animation/cowstore"
 )
 
-// WalkDirectory calls visit for each entry below directory, parents first and in name order. It does not follow
-// symlinks. The walk is not a snapshot: it fails if a subdirectory is removed before it is listed.
-func WalkDirectory(ctx context.Context, client *cowstore.Client, directory string, visit func(cowstore.FileInfo)) error {
-	for info, err := range client.ReadDir(ctx, directory) {
-		if err != nil {
-			return err
-		}
-		visit(info)
-		if info.Type != cowstore.TypeDirectory {
-			continue
-		}
-		if err := WalkDirectory(ctx, client, info.Path, visit); err != nil {
-			return err
+// ListDescendants yields each entry below root, parents first and in name order, and ends after an error. It does not
+// follow symlinks. The listing is not a snapshot: it fails if a subdirectory is removed before it is listed.
+func ListDescendants(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo) iter.Seq2[cowstore.FileInfo, error] {
+	return func(yield func(cowstore.FileInfo, error) bool) { yieldDescendants(ctx, client, root, yield) }
+}
+
+// yieldDescendants reports whether the listing continues.
+func yieldDescendants(ctx context.Context, client *cowstore.Client, parent cowstore.FileInfo, yield func(cowstore.FileInfo, error) bool) bool {
+	if parent.Type != cowstore.TypeDirectory {
+		return true
+	}
+	for info, err := range client.ReadDir(ctx, parent.Path) {
+		if !yield(info, err) || err != nil || !yieldDescendants(ctx, client, info, yield) {
+			return false
 		}
 	}
-	return nil
+	return true
 }
