@@ -39,6 +39,7 @@ servers and 16 clients on one virtual disk. Most are single runs of 3 to 15 s, a
 | stopped for 180 ms of every 200 | 56.3 ms | 29.7 ms |
 
 Short of overload, a block server peaked at 76 to 200 MiB with 64 KiB blocks, and at 393 MiB with 4 MiB blocks.
+On the shared 8-core VM it started at 31 MiB, and held 34 to 55 MiB 140 s after a light load that had peaked at 55.
 
-**Not measured here:** p99 under repair, idle memory after load, `studio` at 4 MiB, and the rate of reclamation. Recycled
+**Not measured here:** p99 under repair, idle memory after peak load, `studio` at 4 MiB, and the rate of reclamation. Recycled
 segments were not built: growing ones already reach the rate of `dd`, which also writes growing files.
