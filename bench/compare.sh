@@ -3,6 +3,9 @@
 # 6 data servers. Prints "SYSTEM WORKLOAD BLOCK_SIZE JSON" for each run. Requires etcd and weed on PATH.
 #
 # Usage: compare.sh COWSTORE PEER_BENCH SECONDS WORKLOAD:BLOCK_BYTES:CONCURRENCY...
+#
+#   SYSTEMS     a subset of the default, "cowstore seaweedfs+etcd cowstore-tls"
+#   TOUCH_SIZE  the memory that is touched before each run (default 16G)
 set -euo pipefail
 # shellcheck source=scripts/scaled_settings.sh
 source "$(dirname "$0")/../scripts/scaled_settings.sh"
@@ -20,16 +23,23 @@ run_cowstore() (
     tr -d ' \n'
 )
 
-report_run() {
-  touch_memory
-  sync
-  echo "$1 $workload $block_size $("${@:2}")"
+run_system() {
+  case $1 in
+  cowstore) run_cowstore --insecure ;;
+  cowstore-tls) run_cowstore ;;
+  seaweedfs+etcd) "$peer_bench" -workload "$workload" -block-size "$block_size" -concurrency "$concurrency" -duration "${seconds}s" ;;
+  *) echo "system \"$1\" in SYSTEMS is unknown" >&2 && return 2 ;;
+  esac
 }
 
+exit_status=0
 for case in "$@"; do
   IFS=: read -r workload block_size concurrency <<<"$case"
-  report_run cowstore run_cowstore --insecure
-  report_run seaweedfs+etcd "$peer_bench" -workload "$workload" -block-size "$block_size" -concurrency "$concurrency" \
-    -duration "${seconds}s"
-  report_run cowstore-tls run_cowstore
+  for system in ${SYSTEMS:-cowstore seaweedfs+etcd cowstore-tls}; do
+    touch_memory
+    sync
+    report=$(run_system "$system") || exit_status=1
+    echo "$system $workload $block_size $report"
+  done
 done
+exit "$exit_status"
