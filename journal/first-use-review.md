@@ -38,6 +38,18 @@ A restored block must count as wholly written: a partly stored tree may have dro
 The outage test also showed a 16 s stall with a timeout of 4 s. The search for a base went on after an error, one timeout for each
 block, and now ends at the first.
 
+#### Second review
+
+Someone who did not write them read commits 5009f91 and b29dedb.
+
+- **`Adopt` keeps R6.** It copies bytes and never pointers, and the commit names the same base, so the catalog refuses it if that was
+  purged. No test showed either, because the mount's tests end within the grace period. `adopt_test.go` now collects garbage.
+- **One bug.** A transaction also closes under a live lease: after an unknown outcome, or through `Resolve`. Once its blocks were
+  collected, `Adopt` returned `ErrCorrupt`. It now returns the documented `ErrLeaseExpired`.
+- **The replacement of `TestOutage` is as strict.** Its three removed assertions (`EIO` from the write, `EIO` from the close, an unchanged
+  file) are in `TestFailedWriteIsNeverPublished`. The write grew to 100 MiB because a smaller one is now buffered, which
+  `TestBlockServerOutageLosesNoWrite` checks byte for byte. The new prefix check would pass with no accepted byte, and now requires some.
+
 ### A restore gave access back
 
 Revocations and removed grants after the backup were undone, and an administrator added after it could not be revoked.

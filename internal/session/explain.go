@@ -23,8 +23,8 @@ func (t *Transaction) ExplainError(ctx context.Context, base *Pin, err error) er
 	if err = base.ExplainError(ctx, err); !errors.Is(err, errcode.Corrupt) {
 		return err
 	}
-	return t.session.explainMissingBlocks(ctx, err, t.hasLeaseEnded, errcode.LeaseExpired.Errorf(
-		"the blocks of transaction %d were collected after the client's lease expired: write the file again", t.ID))
+	return t.session.explainMissingBlocks(ctx, err, t.mayBeClosed, errcode.LeaseExpired.Errorf(
+		"the blocks of transaction %d were collected after it closed or its lease expired: write the file again", t.ID))
 }
 
 // explainMissingBlocks returns expiryError if the blocks had lost their protection. It returns err, which reports data

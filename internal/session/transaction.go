@@ -25,6 +25,8 @@ type Transaction struct {
 	additionalIDs []uint64
 	attemptCount  uint32
 	isFinished    bool
+	// isAborted means that a commit found the transaction closed by ResolveTransaction.
+	isAborted bool
 }
 
 // Begin starts a transaction. It makes a round trip only if the session has no valid lease.
@@ -86,6 +88,8 @@ func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, erro
 	case errors.Is(err, errcode.LeaseExpired), errors.Is(result.GetRefusal().Decode(), errcode.LeaseExpired):
 		t.lease.isSuspect = true
 		t.session.renewEarly.Notify()
+	case errors.Is(err, errcode.Aborted), errors.Is(result.GetRefusal().Decode(), errcode.Aborted):
+		t.isAborted = true
 	case err == nil && result.Refusal == nil:
 		t.finish()
 		t.reportClosed(&t.lease.received, uint64(t.ID))
@@ -139,6 +143,13 @@ func (t *Transaction) CheckLease(ctx context.Context) error {
 		return err
 	}
 	return errcode.LeaseExpired.Errorf("lease %d of transaction %d has ended", t.lease.id, t.ID)
+}
+
+// mayBeClosed reports whether the transaction may have stopped protecting its blocks, which can happen under a live lease.
+func (t *Transaction) mayBeClosed() bool {
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	return t.lease.hasEnded || t.isFinished || t.isAborted
 }
 
 func (t *Transaction) hasLeaseEnded() bool {

@@ -61,6 +61,7 @@ func TestFailedWriteIsNeverPublished(t *testing.T) {
 	m.runDuringOutage(devcluster.RoleBlockServer, func() {
 		count, err := file.Write(content)
 		require.ErrorIs(t, err, unix.EIO)
+		require.Positive(t, count)
 		content = content[:count]
 	})
 	require.ErrorIs(t, file.Close(), unix.EIO)
