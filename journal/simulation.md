@@ -42,6 +42,29 @@ Someone who did not write it checked commit f163c40. **The oracle is as strict a
 
 That commit also lowered the default `-seed-count` from 8 to 6. It hid no failure: seeds 7 and 8 pass on it, and on 1443389.
 
+### "Corrupt data" after the removal of the last copy
+
+Seeds 865 and 5162 failed on commit dc23750 because a client got `ErrCorrupt`. The first guess, an expired lease that was
+misreported, was wrong: both blocks belonged to unpurged versions, and no sweep had freed them.
+
+| Seed | Copies lost to injected damage | Remaining copies |
+| --- | --- | --- |
+| 865 | an empty disk, and a lost index | one, on a stopped server that the operator then removed |
+| 5162 | an old disk | two, on stopped servers that the operator then removed |
+
+Removing a stopped server declares its disks lost, so every copy was lost as far as the cluster could know. `ErrCorrupt` is
+the right answer, and the oracle, which allowed it nowhere, was wrong.
+
+| Option | Result |
+| --- | --- |
+| Keep a removed server in the routes until the others are complete | Rejected. If it is really gone, the loss would be reported as an outage for ever |
+| Count a removal as one of the two damage faults | Rejected. It changes the workload, lowers the number of copies that the oracle requires, and never tests the server's return |
+| Accept `ErrCorrupt` only if the named block still has a copy, and a removal kept every copy out of the routes during the operation | Chosen |
+
+On dc23750 with only that change, both seeds run to the end: every block has three copies again and every file reads back. A client
+that deliberately counts an unreachable replica as a denial still fails the check, in 1 of 5 seeds.
+`TestLastCopyOnARemovedServerIsRestoredWhenItReturns` is the directed test, with a sweep before the return.
+
 ## Deliberate mistakes
 
 | Mistake | Failing seeds | First report |

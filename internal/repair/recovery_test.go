@@ -275,6 +275,36 @@ func TestLossOfAllCopiesIsNeverHealthy(t *testing.T) {
 	})
 }
 
+func TestLastCopyOnARemovedServerIsRestoredWhenItReturns(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		removed := c.servers[0]
+		c.stop(c.servers...)
+		for _, s := range c.servers[1:] {
+			s.disk = storetest.NewDisk()
+			c.start(s)
+		}
+		c.addServer(1 << 30)
+		getErrorClass := func() errcode.Code {
+			time.Sleep(settleTime)
+			_, err := c.servers[1].store.Get(c.blocks[0].Family, c.blocks[0].Pointer)
+			return errcode.Classify(err)
+		}
+		// The class depends on whether the store has joined the partition. A client retries after either.
+		require.Contains(t, []errcode.Code{errcode.Unavailable, errcode.StaleRoute}, getErrorClass())
+
+		require.NoError(t, c.setServerState(removed, protocol.ServerState_SERVER_STATE_REMOVED))
+		require.Equal(t, errcode.NotFound, getErrorClass())
+		require.Contains(t, c.listAlertNames(), "partitions_lost")
+
+		c.collectGarbage()
+		c.start(removed)
+		c.waitUntilStable()
+		c.requireOnlyLiveBlocks()
+		require.Empty(t, removed.store.ListReplicas())
+	})
+}
+
 func TestReadRepairAndScrubRestoreDamagedCopies(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
 		blocks := c.writeBlocks()

@@ -51,6 +51,9 @@ func (f *fault) retireServer(state protocol.ServerState) bool {
 	if server.isRetiring || !f.beginRetirement(server) {
 		return false
 	}
+	if state == protocol.ServerState_SERVER_STATE_REMOVED {
+		f.oracle.storage.recordRemoval(server.name)
+	}
 	f.setServerState(server, state)
 	f.holdFault(f.DrawDuration(time.Second, 6*time.Hour))
 	isEmpty := !slices.ContainsFunc(server.views, func(view *storeView) bool { return len(view.replicas) > 0 })
@@ -59,6 +62,7 @@ func (f *fault) retireServer(state protocol.ServerState) bool {
 		return true
 	}
 	f.setServerState(server, protocol.ServerState_SERVER_STATE_ACTIVE)
+	f.oracle.storage.cancelRemoval(server.name)
 	server.isRetiring = false
 	return state == protocol.ServerState_SERVER_STATE_DRAINING
 }

@@ -20,6 +20,8 @@ type storageOracle struct {
 	freedCycles map[block.Key]uint64
 	// damageCount counts the faults that have destroyed data on one server and have not been repaired.
 	damageCount int
+	// removals is indexed by server name.
+	removals map[string]*removalRecord
 }
 
 // storeView is the last known content of one disk. It outlives the processes that open the disk.

@@ -48,7 +48,7 @@ type oracle struct {
 func newOracle(recorder *recorder) *oracle {
 	o := &oracle{recorder: recorder, reference: newReference()}
 	o.protection = newProtectionOracle(o)
-	o.storage = &storageOracle{oracle: o, freedCycles: map[block.Key]uint64{}}
+	o.storage = &storageOracle{oracle: o, freedCycles: map[block.Key]uint64{}, removals: map[string]*removalRecord{}}
 	o.namespace = &namespaceOracle{
 		oracle: o, history: []namespace{{}}, intents: map[uint64]*intent{}, clones: map[string]*intent{}, trash: map[string]namespace{},
 	}
@@ -99,6 +99,8 @@ func (o *oracle) observeMarking() {
 
 func (o *oracle) observeExchange(exchange virtual.Exchange) {
 	switch method := exchange.Method; {
+	case method == protocol.GetRoutes.Descriptor && exchange.Err == nil:
+		o.storage.observeRoutes(decodeMessage[protocol.GetRoutesResponse](exchange.ResponseBody).Routes)
 	case method == protocol.PutBlocks.Descriptor && exchange.Err == nil:
 		o.protection.recordPut(decodeMessage[protocol.PutBlocksRequest](exchange.Body), exchange.Payload)
 	case method == protocol.PutBlocks.Descriptor:

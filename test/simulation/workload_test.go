@@ -123,6 +123,10 @@ func (o *operation) checkError(err error) {
 		if o.oracle.protection.refresh(); !o.oracle.protection.hasLostLease(o.pin) {
 			o.Failf("%s has lost no lease, and got: %w", o.process.Name, err)
 		}
+	case errcode.Corrupt:
+		if !o.oracle.storage.isExplainedByRemoval(err, o.pin.startTime) {
+			o.Failf("%s got a report of data loss that no server removal explains: %w", o.process.Name, err)
+		}
 	default:
 		o.Failf("%s got an error of class %q: %w", o.process.Name, errcode.Classify(err), err)
 	}
