@@ -18,8 +18,6 @@ import (
 const (
 	// catalogTimeout bounds a node's own requests to the catalog, with their retries.
 	catalogTimeout = 30 * time.Second
-	// maxOutgoingConnections lets the combiner and a mark worker stay connected to every block server.
-	maxOutgoingConnections = 4096
 )
 
 func newCaller(node config.Node) (*transport.Client, error) {
@@ -28,10 +26,9 @@ func newCaller(node config.Node) (*transport.Client, error) {
 		return nil, err
 	}
 	return transport.NewClient(transport.ClientOptions{
-		TLS:            tlsConfig,
-		Identity:       node.Peer(),
-		ClusterID:      node.ClusterID,
-		MaxConnections: maxOutgoingConnections,
+		TLS:       tlsConfig,
+		Identity:  node.Peer(),
+		ClusterID: node.ClusterID,
 	}), nil
 }
 

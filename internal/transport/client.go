@@ -11,7 +11,9 @@ import (
 )
 
 const (
-	defaultMaxConnections = 128
+	// defaultMaxConnections lets a busy client stay connected to every block server. A quiet one holds few, because
+	// idle connections are closed.
+	defaultMaxConnections = 4096
 	idleTimeout           = 30 * time.Second
 )
 
@@ -22,7 +24,7 @@ type ClientOptions struct {
 	// Identity is what an insecure server is told.
 	Identity  rpc.Peer
 	ClusterID string
-	// MaxConnections bounds the open connections, except that none is closed while a call uses it. 0 selects 128.
+	// MaxConnections bounds the open connections, except that none is closed while a call uses it. 0 selects 4,096.
 	MaxConnections int
 }
 
