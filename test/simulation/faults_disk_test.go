@@ -91,27 +91,41 @@ func (f *fault) restartServer(server *blockServer, changeDisks func()) {
 	server.startProcess()
 }
 
-// newDamageFault returns a fault that destroys data on one server. It counts as damage until every block has three
-// intact copies again.
-func newDamageFault(damage func(*fault, *blockServer) bool) func(*fault) bool {
+// newDamageFault returns a fault that destroys data on one server. It counts as damage until each block that it destroyed
+// is on three members again.
+func newDamageFault(destroyData func(*fault, *blockServer) bool) func(*fault) bool {
 	return func(f *fault) bool {
-		return f.oracle.storage.damageCount < maxDamageCount && f.reserveServer(func(server *blockServer) bool {
-			f.oracle.storage.damageCount++
-			f.countEventIf(f.oracle.storage.damageCount == maxDamageCount, eventDoubleDamage)
-			hasEffect := damage(f, server)
-			f.control.Go(func() { f.waitForRepair(server) })
+		return len(f.oracle.storage.damages) < maxDamageCount && f.reserveServer(func(server *blockServer) bool {
+			damage := f.oracle.storage.beginDamage(server.name)
+			f.countEventIf(len(f.oracle.storage.damages) == maxDamageCount, eventDoubleDamage)
+			hasEffect := destroyData(f, server)
+			f.control.Go(func() { f.waitForRepair(server, damage) })
 			return hasEffect
 		})
 	}
 }
 
-func (f *fault) waitForRepair(server *blockServer) {
+func (f *fault) waitForRepair(server *blockServer, damage *damageRecord) {
 	f.control.Sleep(f.DrawDuration(10*time.Minute, 4*time.Hour))
-	for !server.scrubStores() || !f.oracle.storage.isFullyReplicated() {
+	for !server.scrubStores() || !f.oracle.storage.isRepaired(damage, f.countMemberCopies) {
 		f.control.Sleep(30 * time.Minute)
 	}
 	f.logf("the damage to %s is repaired", server.name)
-	f.oracle.storage.damageCount--
+	f.oracle.storage.endDamage(damage)
+}
+
+// countMemberCopies counts the servers that hold a block on a store whose adopted role is member. That role may be
+// stale, but a store adopts the role of former member before it serves any listing that can lead to its release.
+func (s *simulation) countMemberCopies(key block.Key) (count int) {
+	for _, server := range s.blockServers {
+		for index, view := range server.views {
+			if replica, _ := server.stores[index].GetReplica(key.Partition); replica.IsMember && view.holdsBlock(key) {
+				count++
+				break
+			}
+		}
+	}
+	return count
 }
 
 // scrubStores stands in for the scrubber, whose default period is longer than a run. It reports whether all of the

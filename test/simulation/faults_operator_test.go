@@ -83,7 +83,7 @@ func (f *fault) destroyServer(server *blockServer) bool {
 func (b *blockServer) shutDown() {
 	b.cutPower()
 	for _, view := range b.views {
-		clear(view.replicas)
+		b.oracle.storage.replaceReplicas(view, nil)
 	}
 	b.isReserved, b.disks, b.stores, b.views = true, nil, nil, nil
 }

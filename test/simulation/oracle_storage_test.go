@@ -18,10 +18,10 @@ type storageOracle struct {
 	views []*storeView
 	// freedCycles holds the lowest cycle whose sweep freed each block on any store.
 	freedCycles map[block.Key]uint64
-	// damageCount counts the faults that have destroyed data on one server and have not been repaired.
-	damageCount int
 	// removals is indexed by server name.
 	removals map[string]*removalRecord
+	// damages are the faults that have destroyed data and have not been repaired.
+	damages []*damageRecord
 }
 
 // storeView is the last known content of one disk. It outlives the processes that open the disk.
@@ -62,18 +62,7 @@ func (s *storageOracle) inspectStores(views []*storeView, stores []*store.Store)
 		for _, replica := range stores[index].ListReplicas() {
 			current[replica.Partition] = s.inspectReplica(view.server, stores[index], replica, previous[replica.Partition])
 		}
-		view.replicas = current
-		for partition, old := range previous {
-			if view.replicas[partition] == old {
-				continue
-			}
-			s.countEventIf(view.replicas[partition] == nil && len(old.rows) > 0, eventReplicaDropped)
-			for key, wasPresent := range old.rows {
-				if wasPresent && !view.holdsBlock(key) {
-					lostKeys = append(lostKeys, key)
-				}
-			}
-		}
+		lostKeys = append(lostKeys, s.replaceReplicas(view, current)...)
 	}
 	slices.SortFunc(lostKeys, block.Key.Compare)
 	for _, key := range lostKeys {
@@ -82,6 +71,25 @@ func (s *storageOracle) inspectStores(views []*storeView, stores []*store.Store)
 			s.checkDurability(key)
 		}
 	}
+}
+
+// replaceReplicas sets view.replicas to current, and returns the blocks of which the store has lost its copy.
+func (s *storageOracle) replaceReplicas(view *storeView, current map[block.PartitionID]*replicaView) (lostKeys []block.Key) {
+	previous := view.replicas
+	view.replicas = current
+	for partition, old := range previous {
+		if current[partition] == old {
+			continue
+		}
+		s.countEventIf(current[partition] == nil && len(old.rows) > 0, eventReplicaDropped)
+		for key, wasPresent := range old.rows {
+			if wasPresent && !view.holdsBlock(key) {
+				s.recordLostCopy(view.server, key)
+				lostKeys = append(lostKeys, key)
+			}
+		}
+	}
+	return lostKeys
 }
 
 // inspectReplica returns old, which may be nil, if the replica has not changed.
@@ -105,7 +113,7 @@ func (s *storageOracle) inspectReplica(server string, source *store.Store, repli
 		s.countEventIf(hadRow && !wasPresent && !row.IsMissing, eventBlockRepaired)
 	}
 	// Rows that a restart loses without a sweep are damage, which checkDurability judges.
-	if summary.incarnation == old.summary.incarnation || summary.cycle > old.summary.cycle && s.damageCount == 0 {
+	if summary.incarnation == old.summary.incarnation || summary.cycle > old.summary.cycle && len(s.damages) == 0 {
 		for key, wasPresent := range old.rows {
 			if _, hasRow := current.rows[key]; !hasRow {
 				s.recordFree(server, key, current)
@@ -156,27 +164,6 @@ func (s *storageOracle) listHolders(key block.Key) []string {
 		}
 	}
 	return slices.Compact(servers)
-}
-
-// checkDurability requires that only injected damage has reduced the copies of a reachable block.
-func (s *storageOracle) checkDurability(key block.Key) {
-	if holders := s.listHolders(key); len(holders) < block.ReplicaCount-s.damageCount {
-		s.Failf("promise 1: reachable block %s is only on %v, with damage_count=%d", key, holders, s.damageCount)
-	}
-}
-
-// isFullyReplicated reports whether every block that is committed, or may still be, has three copies.
-func (s *storageOracle) isFullyReplicated() bool {
-	s.protection.refresh()
-	lacksCopy := func(record *blockRecord) bool {
-		return len(record.stores) >= block.ReplicaCount && len(s.listHolders(record.key)) < block.ReplicaCount
-	}
-	for _, record := range s.protection.blocks {
-		if record.referenceCount > 0 && lacksCopy(record) {
-			return false
-		}
-	}
-	return !slices.ContainsFunc(s.protection.pendingBlocks, lacksCopy)
 }
 
 // compareWithNamespace returns an error unless the stores hold exactly three copies of each block of the current

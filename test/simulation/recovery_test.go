@@ -64,7 +64,7 @@ func (s *simulation) findDivergence() error {
 	if err := s.oracle.storage.compareWithNamespace(); err != nil {
 		return err
 	}
-	if count := s.oracle.storage.damageCount; count > 0 {
+	if count := len(s.oracle.storage.damages); count > 0 {
 		return fmt.Errorf("damage_count=%d is not repaired", count)
 	}
 	for _, server := range s.blockServers {
