@@ -20,6 +20,10 @@ every cycle for as long as one server is down.
 **The spool is never fsynced.** R9 already requires a count and a checksum, and a result that fails them frees nothing.
 An fsync would only save one cycle's delay after a power loss. A sweep flushes each store once.
 
+**Every store has a spool, and one is active.** At first the only spool was on the last store, so that disk's failure
+stopped all of a server's sweeps until a restart. Now a failed write or an offline store activates the next spool. Writing
+each result to two disks would save only the cycles that are pending at the failure.
+
 **The sweep reads the spool sequentially, for a window of partitions at a time.** With 150,000 partitions, a batch of a
 million keys has about 7 for each, so an index of runs would lead to millions of tiny reads. One file for each
 partition would turn every chunk into hundreds of writes.

@@ -6,8 +6,6 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/gc/worker"
@@ -31,9 +29,6 @@ type Options struct {
 
 	Name, Address, Machine, Rack string
 
-	// SpoolDirectory, on SpoolFS, receives the results of marking.
-	SpoolFS        vfs.FS
-	SpoolDirectory string
 	// MaxBufferedKeys and MaxChunkSize override the defaults of marking if nonzero.
 	MaxBufferedKeys, MaxChunkSize int
 }
@@ -72,8 +67,6 @@ func New(options Options) *Server {
 		Catalog:         options.Catalog,
 		Stores:          options.Stores,
 		Address:         options.Address,
-		FS:              options.SpoolFS,
-		SpoolDirectory:  options.SpoolDirectory,
 		MaxBufferedKeys: options.MaxBufferedKeys,
 		MaxChunkSize:    options.MaxChunkSize,
 	})

@@ -39,7 +39,6 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Address:   node.Address,
 		Machine:   node.Machine,
 		Rack:      node.Rack,
-		SpoolFS:   vfs.Default,
 	}
 	var revocations revocation.File
 	storesByDirectory := map[string]*store.Store{}
@@ -56,7 +55,6 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		}
 		defer opened.Close()
 		options.Stores = append(options.Stores, opened)
-		options.SpoolDirectory = filepath.Join(disk.Directory, "spool")
 		revocations = revocation.File(filepath.Join(disk.Directory, "REVOCATIONS"))
 	}
 	if len(options.Stores) == 0 {

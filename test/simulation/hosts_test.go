@@ -143,7 +143,7 @@ func (b *blockServer) startServices() {
 	caller, catalogClient := b.connectProcess(process, rpc.RoleServer)
 	server := blockserver.New(blockserver.Options{
 		Scheduler: process, Logger: logger, Caller: caller, Catalog: catalogClient, TokenKey: leasetoken.Key(tokenKey),
-		Stores: stores, Name: b.name, Address: b.name, Rack: b.rack, SpoolFS: b.disks[0], SpoolDirectory: spoolDirectory,
+		Stores: stores, Name: b.name, Address: b.name, Rack: b.rack,
 		MaxBufferedKeys: b.maxBufferedKeys, MaxChunkSize: 8 * b.maxBufferedKeys,
 	})
 	b.startServer(process, server.RegisterHandlers, server.Run)

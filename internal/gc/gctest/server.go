@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
@@ -33,7 +32,6 @@ type Server struct {
 	Worker  *worker.Worker
 
 	cluster    *Cluster
-	spool      vfs.FS
 	isRunning  bool
 	stopWorker func()
 }
@@ -43,7 +41,7 @@ func (c *Cluster) startServers() {
 	for index := range c.options.ServerCount {
 		disk := storetest.NewDisk()
 		c.Servers = append(c.Servers, &Server{
-			Address: fmt.Sprint("server", index), Disk: disk, Store: storetest.Open(c.t, disk, uint64(index+1)), cluster: c, spool: vfs.NewMem(),
+			Address: fmt.Sprint("server", index), Disk: disk, Store: storetest.Open(c.t, disk, uint64(index+1)), cluster: c,
 		})
 	}
 	for index := range c.Servers {
@@ -71,12 +69,12 @@ func (c *Cluster) ListMembers(partition block.PartitionID) []*Server {
 	return members
 }
 
-// Start runs a new worker on the server's store and spool.
-func (s *Server) Start() {
+// Start runs a new worker on the server's store, which follows extraStores in the worker's list.
+func (s *Server) Start(extraStores ...*store.Store) {
 	caller, catalog := s.cluster.newClients(s.Address)
 	s.Worker = worker.New(worker.Options{
 		Scheduler: sched.System, Logger: newLogger(s.cluster.t).With("server", s.Address), Address: s.Address,
-		Stores: []*store.Store{s.Store}, Catalog: catalog, Caller: caller, FS: s.spool, SpoolDirectory: "spool",
+		Stores: append(extraStores, s.Store), Catalog: catalog, Caller: caller,
 		MaxBufferedKeys: maxBufferedKeys, MaxChunkSize: MaxChunkSize,
 	})
 	mux := &rpc.Mux{}

@@ -23,6 +23,9 @@ import (
 
 const fileSuffix = ".result"
 
+// ErrWrite means that the file system did not store a valid chunk.
+var ErrWrite = errors.New("cannot write shard result")
+
 // Spool is a directory with one file for each attempt at a shard. It is safe for concurrent use.
 type Spool struct {
 	fs        vfs.FS
@@ -73,7 +76,7 @@ func (s *Spool) AppendChunk(encoded []byte) error {
 	}
 	record := append(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
 	if err := s.writeRecord(name, record, progress.fileSize); err != nil {
-		return fmt.Errorf("spool shard result %s: %w", name, err)
+		return fmt.Errorf("%w %s: %w", ErrWrite, name, err)
 	}
 	progress.fileSize += int64(len(record))
 	s.receipts[name] = progress

@@ -52,6 +52,8 @@ type cycleSweep struct {
 	plan            store.SweepPlan
 	catalogRevision uint64
 	live            *spool.LiveSet
+	// spoolStore is the store from whose disk live reads.
+	spoolStore *store.Store
 }
 
 // sweepCycle sweeps every replica that is behind cycle. An error means that trying the same cycle again may succeed.
@@ -85,11 +87,11 @@ func (w *Worker) prepareSweep(plan *protocol.SweepPlan) (*cycleSweep, error) {
 	closed, closedError := frontier.Decode(plan.Closed)
 	sinceClosed, sinceError := frontier.Decode(plan.SinceClosed)
 	skipped := appendFamilies(nil, plan.SkippedFamilies...)
-	live, liveError := w.spool.OpenLiveSet(plan.Cycle, plan.ShardCount, skipped)
+	live, spoolStore, liveError := w.spools.openLiveSet(plan, skipped)
 	if err := errors.Join(closedError, sinceError, liveError); err != nil {
 		return nil, err
 	}
-	return &cycleSweep{catalogRevision: plan.CatalogRevision, live: live, plan: store.SweepPlan{
+	return &cycleSweep{catalogRevision: plan.CatalogRevision, live: live, spoolStore: spoolStore, plan: store.SweepPlan{
 		Cycle: plan.Cycle.GetNumber(), SinceCycle: plan.SinceCycle, Closed: closed, SinceClosed: sinceClosed,
 		Marked: live.Marked, Skipped: skipped, DryRun: plan.DryRun,
 	}}, nil
@@ -102,7 +104,9 @@ func (w *Worker) sweepReplicas(ctx context.Context, sweep *cycleSweep, replicas 
 			return result, errcode.Conflict.Errorf("garbage collection is paused")
 		}
 		err := w.runBackgroundStep(ctx, replica.store, func() error {
-			freed, err := w.sweepUnlessOffline(ctx, sweep, replica)
+			freed, err := runUnlessOffline(w.options.Scheduler, func() (store.SweepResult, error) {
+				return sweep.sweepReplica(replica)
+			}, replica.store, sweep.spoolStore)
 			if err != nil {
 				result.omittedReplicaCount++
 				result.firstFailure = cmp.Or(result.firstFailure, err)
@@ -124,22 +128,32 @@ func (w *Worker) sweepReplicas(ctx context.Context, sweep *cycleSweep, replicas 
 	return result, nil
 }
 
-// sweepUnlessOffline stops waiting for the sweep of a store that has gone offline. A read from a disk that hangs cannot be
-// canceled, and would keep the server's other stores from being swept.
-func (w *Worker) sweepUnlessOffline(ctx context.Context, sweep *cycleSweep, replica localReplica) (store.SweepResult, error) {
-	var freed store.SweepResult
-	var sweepError error
+// runUnlessOffline runs operation, and stops waiting for it once one of stores is offline. A read from a disk that hangs
+// cannot be canceled, and would keep the server's other stores from being swept.
+func runUnlessOffline[T any](scheduler sched.Scheduler, operation func() (T, error), stores ...*store.Store) (T, error) {
+	var result, zero T
+	var operationError error
+	if err := checkOnline(stores); err != nil {
+		return zero, err
+	}
 	finished := sched.NewSignal()
-	w.options.Scheduler.Go(func() {
-		freed, sweepError = sweep.sweepReplica(replica)
+	scheduler.Go(func() {
+		result, operationError = operation()
 		finished.Notify()
 	})
-	for !w.options.Scheduler.Wait(context.WithoutCancel(ctx), finished, store.StallCheckInterval) {
-		if err := replica.store.Err(); err != nil {
-			return store.SweepResult{}, err
+	for !scheduler.Wait(context.Background(), finished, store.StallCheckInterval) {
+		if err := checkOnline(stores); err != nil {
+			return zero, err
 		}
 	}
-	return freed, sweepError
+	return result, operationError
+}
+
+func checkOnline(stores []*store.Store) (err error) {
+	for _, disk := range stores {
+		err = cmp.Or(err, disk.Err())
+	}
+	return err
 }
 
 func (s *cycleSweep) sweepReplica(replica localReplica) (store.SweepResult, error) {

@@ -56,7 +56,8 @@ func (s *sweeper) evaluateDryRun(ctx context.Context, cycle uint64) error {
 		Cycle: cycle, BlockCount: result.blockCount, ByteCount: result.byteCount, OmittedReplicaCount: uint64(result.omittedReplicaCount),
 	}
 	s.mutex.Unlock()
-	return s.worker.spool.RemoveCycle(cycle)
+	s.worker.spools.removeCycle(cycle)
+	return nil
 }
 
 // sweepReleasedCycles starts with the newest cycle, which subsumes the older ones. Those still serve the replicas that
@@ -67,19 +68,14 @@ func (s *sweeper) sweepReleasedCycles(ctx context.Context, newest uint64) error 
 		return err
 	}
 	s.recordFailure(newest, result)
-	spooled, err := s.worker.spool.ListCycles()
-	if err != nil {
-		return err
-	}
-	for _, cycle := range slices.Backward(spooled) {
+	for _, cycle := range slices.Backward(s.worker.spools.listCycles()) {
 		if cycle < newest {
-			_, err = s.worker.sweepCycle(ctx, cycle)
+			if _, err := s.worker.sweepCycle(ctx, cycle); err != nil {
+				return err
+			}
 		}
-		if cycle <= newest && err == nil {
-			err = s.worker.spool.RemoveCycle(cycle)
-		}
-		if err != nil {
-			return err
+		if cycle <= newest {
+			s.worker.spools.removeCycle(cycle)
 		}
 	}
 	s.handledCycle = newest

@@ -9,13 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/buffer"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/gc/mark"
-	"github.com/timbrel-animation/cowstore/internal/gc/spool"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/sched"
@@ -42,9 +40,6 @@ type Options struct {
 	Catalog *catalogclient.Client
 	// Caller reaches every block server, this one included.
 	Caller rpc.Caller
-	// FS and SpoolDirectory hold shard results until they are swept. Losing them only delays a sweep.
-	FS             vfs.FS
-	SpoolDirectory string
 	// MaxBufferedKeys is the number of live keys that are sorted and delivered together. 0 means 1<<20.
 	MaxBufferedKeys int
 	// MaxChunkSize bounds the keys in one message, in bytes. 0 means 1 MiB.
@@ -60,7 +55,7 @@ type Statistics struct {
 type Worker struct {
 	options     Options
 	incarnation uint64
-	spool       *spool.Spool
+	spools      *spoolSet
 	sweeper     *sweeper
 	pollSignal  sched.Signal
 	// directive is the leader's latest answer to a poll.
@@ -80,7 +75,7 @@ func New(options Options) *Worker {
 	worker := &Worker{
 		options:     options,
 		incarnation: options.Scheduler.Uint64(),
-		spool:       spool.New(options.FS, options.SpoolDirectory),
+		spools:      newSpoolSet(options),
 		pollSignal:  sched.NewSignal(),
 		marker:      mark.NewMarker(nodeCacheSize, cmp.Or(options.MaxBufferedKeys, defaultMaxBufferedKeys)),
 	}
@@ -94,7 +89,7 @@ func (w *Worker) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, protocol.ReadNodes, w.handleReadNodes)
 	rpc.HandleWithPayload(mux, protocol.DeliverChunk,
 		func(_ context.Context, _ *protocol.Empty, chunk []byte) (*protocol.Empty, *buffer.Buffer, error) {
-			return nil, nil, w.spool.AppendChunk(chunk)
+			return nil, nil, w.spools.appendChunk(chunk)
 		})
 }
 
