@@ -25,8 +25,9 @@ several hours, whether space returns within 24 hours, or how to repeat a failure
 | --- | --- | --- |
 | A commit failed with `ErrCorrupt`, which reports data loss | The writer's lease had expired, and it read back a block of its own that had been collected. Only the loss of the base version was recognized. A reader that could not reach the catalog also got `ErrCorrupt` | `TestWriterWhoseBlocksWereCollectedReportsTheExpiry` |
 | A client paused for an hour began a transaction under its expired lease | It dated a renewal from the moment at which it read the response, not from the request | `TestGrantOlderThanTheLeaseTTLIsNotUsedForNewWork` |
+| "Reachable block is only on two servers", up to 13 hours after a scrub had reported the same record | A damaged block's missing row was not flushed. A crash before the repair made the row present again, so the copy counted as intact until its next read, which can be a `scrub_interval` of 14 days later. A read or a scrub step that finds damage now flushes the index | `TestDetectedDamageSurvivesACrash` |
 
-Neither lost data. Two further failures in the first 200 seeds, "reachable block is only on two servers", were the
+None lost data. Two further failures in the first 200 seeds, "reachable block is only on two servers", were the
 oracle's own: it counted copies in a store's view while it was rebuilding that view. Both seeds pass on the same commit
 with only that corrected.
 

@@ -11,7 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/store"
 	"github.com/timbrel-animation/cowstore/internal/store/storetest"
 )
 
@@ -70,4 +72,30 @@ func TestCheckpointFlushesTheIndexAfter256MiB(t *testing.T) {
 		return bytes.Contains(content, blocks[0].Pointer.Digest[:])
 	}
 	require.Eventually(t, func() bool { return slices.ContainsFunc(f.listFiles("index"), hasRow) }, 30*time.Second, 10*time.Millisecond)
+}
+
+func TestDetectedDamageSurvivesACrash(t *testing.T) {
+	for name, detectDamage := range map[string]func(*testing.T, *fixture, store.Block){
+		"get": func(t *testing.T, f *fixture, damaged store.Block) {
+			require.ErrorIs(t, f.CheckBlock(damaged.Family, damaged.Pointer), errcode.Corrupt)
+		},
+		"copy to a peer": func(t *testing.T, f *fixture, damaged store.Block) {
+			_, _, err := f.ReadBlock(damaged.Key())
+			require.ErrorIs(t, err, errcode.Corrupt)
+		},
+		"scrub": func(t *testing.T, f *fixture, _ store.Block) {
+			_, err := f.Scrub(1, block.Key{}, 1<<20)
+			require.NoError(t, err)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f, blocks := newFixture(t), newBlocks(1, 1, 100)
+			f.putBlocks(blocks, 1)
+			require.NoError(t, f.Flush())
+			f.corruptBlock(blocks[0], 50)
+			detectDamage(t, f, blocks[0])
+			f.crashAndRestart()
+			require.Equal(t, []store.Row{{Key: blocks[0].Key(), IsMissing: true}}, f.listRows(1, store.AllRows))
+		})
+	}
 }

@@ -18,11 +18,8 @@ import (
 // It returns errcode.PermissionDenied unless pointer has the block's digest. A damaged copy becomes a missing row and
 // returns errcode.Corrupt. Only a synced replica returns errcode.NotFound; any other lack of the block is
 // errcode.Unavailable, or errcode.StaleRoute if the store has no replica of the partition.
-func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (content *buffer.Buffer, err error) {
-	err = s.runOperation(func() error {
-		_, content, err = s.readBlock(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
-		return err
-	})
+func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
+	_, content, err := s.serveBlock(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
 	return content, err
 }
 
@@ -52,9 +49,16 @@ func (s *Store) CheckBlock(family block.FamilyID, pointer block.Pointer) error {
 }
 
 // ReadBlock is Get for a peer, which knows only the key of a block that it is missing. It must not serve clients.
-func (s *Store) ReadBlock(key block.Key) (pointer block.Pointer, content *buffer.Buffer, err error) {
+func (s *Store) ReadBlock(key block.Key) (block.Pointer, *buffer.Buffer, error) {
+	return s.serveBlock(key, nil)
+}
+
+// serveBlock runs readBlock as an operation of its own.
+func (s *Store) serveBlock(key block.Key, capability *block.Digest) (pointer block.Pointer, content *buffer.Buffer, err error) {
 	err = s.runOperation(func() error {
-		pointer, content, err = s.readBlock(key, nil)
+		if pointer, content, err = s.readBlock(key, capability); errors.Is(err, errcode.Corrupt) {
+			s.flushDamage()
+		}
 		return err
 	})
 	return pointer, content, err
@@ -165,10 +169,22 @@ func (s *Store) markMissing(key block.Key, damaged index.Row) (isMarked bool, er
 		if row, _ := s.index.GetRow(key); row == damaged {
 			e.replaceRow(key, row, index.Row{Status: index.Missing, Pointer: row.Pointer})
 			s.counters.corruptBlocks.Add(1)
-			isMarked = true
+			s.lastDamageEdit, isMarked = s.editCount, true
 		}
 	})
 	return isMarked, err
+}
+
+// flushDamage makes the rows of markMissing durable. Recovery cannot replay them from the segments, so after a crash a
+// damaged copy would count as intact until its next read.
+func (s *Store) flushDamage() {
+	s.mutex.Lock()
+	isDurable := s.lastDamageEdit <= s.durableEditCount
+	s.mutex.Unlock()
+	if !isDurable {
+		// A failure takes the store offline or, on a full file system, makes Reclaim repeat the flush.
+		_ = s.flushIndex()
+	}
 }
 
 // isBlockGone reports whether an error of readBlock only says that the store does not hold the block, or no longer.

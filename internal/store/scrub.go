@@ -38,6 +38,7 @@ func (s *Store) Scrub(partition block.PartitionID, after block.Key, byteLimit in
 			return err
 		}
 		result.CorruptCount, err = s.verifyBlocks(keys)
+		s.flushDamage()
 		return err
 	})
 	return result, err

@@ -96,6 +96,8 @@ type Store struct {
 	isIndexMaintenanceDue bool
 	// editCount numbers the committed edits, and those up to durableEditCount are durable.
 	editCount, durableEditCount uint64
+	// lastDamageEdit numbers the latest edit that turned a damaged block into a missing row.
+	lastDamageEdit uint64
 }
 
 // Open opens the store in options.Directory and recovers it from any crash. It formats a directory that holds no store.

@@ -140,7 +140,8 @@ func (b *blockServer) scrubStores() bool {
 		}
 	}
 	b.inspectStores()
-	return true
+	// A trap may have cut the power during a scrub's index flush. A server that was shut down has no stores.
+	return b.process.IsRunning() || len(b.stores) == 0
 }
 
 func (f *fault) corruptDisk(server *blockServer) bool {
