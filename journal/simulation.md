@@ -66,6 +66,30 @@ On dc23750 with only that change, both seeds run to the end: every block has thr
 that deliberately counts an unreachable replica as a denial still fails the check, in 1 of 5 seeds.
 `TestLastCopyOnARemovedServerIsRestoredWhenItReturns` is the directed test, with a sweep before the return.
 
+## When damage counts as repaired
+
+Seed 17 of commit dc23750 reported a block on two servers with no unrepaired damage:
+
+| Time | Event |
+| --- | --- |
+| 5:57:21 | The copy on member server-0 is corrupted, undetected |
+| 6:38:22 | Server-3 has replaced server-4, and has copied and checked every block. All three members have confirmed, and the catalog releases server-4, as R13 allows |
+| 6:39:07 | A scrub finds the corruption. The oracle counts copies on servers 2, 3 and 4, and declares the damage repaired while server-0's row is still missing |
+| 6:39:54 | Server-4 learns of its release at its next heartbeat and drops its copy. Server-0's request for the block has just been served |
+
+One injected fault cost one copy, and no rule was broken. The oracle was wrong to count a released copy as a repair. Seed
+2180 has the same sequence. Excluding only released copies would not suffice: the leader can record a release until the
+damaged member's next heartbeat. Two checks replace the old one:
+
+- **Damage ends when three members hold each block that it destroyed.** This is later than before if a former member's copy
+  was the third, and only those blocks are excused meanwhile.
+- **Damage excuses only the copies that its own server lost.** Before, any unrepaired damage excused one absent copy of every
+  block on every server, which could hide a wrong drop elsewhere.
+
+With only this change, seed 17 has the same trace up to 6:39:54 and passes. Each of the two mistakes below that report too
+few copies fails 4 of 4 seeds. Seeds 4835 and 4935 had the same message and still failed: they were the unflushed missing
+row above, and pass under the old oracle with only the store corrected.
+
 ## Deliberate mistakes
 
 | Mistake | Failing seeds | First report |
