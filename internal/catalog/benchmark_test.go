@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/limits"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
@@ -61,6 +62,21 @@ func BenchmarkCommit(b *testing.B) {
 			b.ReportMetric(float64(commitTime)/float64(b.N), "commit-ns/op")
 			b.ReportMetric(float64(backgroundTime)/float64(b.N), "background-ns/op")
 		})
+	}
+}
+
+// BenchmarkLargestCommit clones as many files as one commit allows. Other commits wait until it has been applied.
+func BenchmarkLargestCommit(b *testing.B) {
+	alice := newBenchmarkClient(b)
+	paths := alice.createFiles("/show/shot", limits.MaxOperationsPerCommit)
+	operations := make([]*protocol.Operation, len(paths))
+	for commitCount := 0; b.Loop(); commitCount++ {
+		b.StopTimer()
+		for index, path := range paths {
+			operations[index] = newClone(path, fmt.Sprintf("/show/copy-%d/%d", commitCount, index), 0)
+		}
+		b.StartTimer()
+		alice.requireCommit(operations...)
 	}
 }
 

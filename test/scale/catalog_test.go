@@ -13,6 +13,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/limits"
 	"github.com/timbrel-animation/cowstore/internal/load"
 	"github.com/timbrel-animation/cowstore/internal/state"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
@@ -20,22 +21,27 @@ import (
 
 const (
 	targetFilesPerDirectory = 1_000_000
-	// peakCommitRate is the target's commits per second.
-	peakCommitRate = 6000
-	writerCount    = 64
+	writerCount             = 64
 
 	leaderName   = "catalog-1"
 	followerName = "catalog-2"
 )
 
-var loadDuration = flag.Duration("load-duration", 5*time.Second, "duration of each measurement of the commit rate")
+var (
+	loadDuration = flag.Duration("load-duration", 5*time.Second, "duration of each measurement of the commit rate")
+	commitRate   = flag.Float64("commit-rate", 6000, "commits per second that are offered while their latency is measured")
+)
 
 // BenchmarkCatalog runs a catalog process with 10 million names and 100 million versions beside one with 10,000 names.
 func BenchmarkCatalog(b *testing.B) {
 	small := startCatalog(b, namespace{filesPerDirectory: 1000})
 	var large *generatedCatalog
 	measureStep(b, "generate", func() { large = startCatalog(b, namespace{uint64(scaleCount(targetFilesPerDirectory))}) })
-	large.measurePurge()
+	large.measureUnderLoad("warm-up", func() { time.Sleep(*loadDuration) })
+	// The control shows how much of the latency has another cause, such as other work on the machine.
+	large.measureUnderLoad("control", func() { time.Sleep(*loadDuration) })
+	large.measurePurge(2 * *loadDuration)
+	large.measureLargestCommit()
 	compareCommitRates(b, "zipf", small, large, (*load.Worker).PickPopular)
 	compareCommitRates(b, "uniform", small, large, func(worker *load.Worker, count int) int { return worker.Random.IntN(count) })
 	reportPeakMemory(b, "leader", large.getNode(leaderName).PID)
@@ -119,13 +125,13 @@ func compareCommitRates(b *testing.B, name string, small, large *generatedCatalo
 	reportMetric(b, 100*rates[1]/rates[0], name+"-%-of-small")
 }
 
-// measureUnderLoad reports the duration of step, and the latency of commits at peakCommitRate meanwhile.
+// measureUnderLoad reports the duration of step, and the latency of commits at commitRate meanwhile.
 func (c *generatedCatalog) measureUnderLoad(name string, step func()) {
 	ctx, cancel := context.WithCancel(c.b.Context())
 	defer cancel()
 	reports := make(chan load.Report, 1)
 	go func() {
-		reports <- c.runLoad(ctx, (*load.Worker).PickPopular, load.Options{Duration: stepTimeout, Rate: peakCommitRate})
+		reports <- c.runLoad(ctx, (*load.Worker).PickPopular, load.Options{Duration: stepTimeout, Rate: *commitRate})
 	}()
 	startTime := time.Now()
 	step()
@@ -145,15 +151,30 @@ func (c *generatedCatalog) measureRestart() {
 	reportMetric(c.b, time.Since(startTime).Seconds(), "restart-s")
 }
 
-// measurePurge deletes the last directory and waits until it is purged. No earlier version may be waiting for its purge.
-func (c *generatedCatalog) measurePurge() {
-	// The versions that the load supersedes in its first second may be purged before the directory.
-	rowCount := float64(c.files.filesPerDirectory + peakCommitRate)
+// measurePurge deletes the last directory and waits until it is purged. The load has run for earlierLoad before.
+func (c *generatedCatalog) measurePurge(earlierLoad time.Duration) {
+	// The versions that the load has superseded until a second after the deletion may be purged before the directory.
+	rowCount := float64(c.files.filesPerDirectory) + *commitRate*(earlierLoad+time.Second).Seconds()
 	c.measureUnderLoad("purge", func() {
 		c.MustRun(c.b, "rm", "-r", "/"+formatDirectoryName(directoryCount-1))
 		waitUntil(c.b, func() bool {
 			return readCounter(c.b, c.getNode(leaderName), "cowstore_catalog_task_rows_total") >= rowCount
 		})
+	})
+}
+
+// measureLargestCommit clones as many files as one commit allows to new names.
+func (c *generatedCatalog) measureLargestCommit() {
+	c.measureUnderLoad("largest", func() {
+		_, err := c.client.Update(c.b.Context(), func(transaction *cowstore.Transaction) error {
+			for file := range uint64(limits.MaxOperationsPerCommit) {
+				if err := transaction.Copy(c.files.formatPath(file%c.files.filesPerDirectory), "/largest/"+formatFileName(file)); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+		require.NoError(c.b, err)
 	})
 }
 
