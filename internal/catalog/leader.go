@@ -59,9 +59,9 @@ func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
 	return err
 }
 
-// runDueTasks proposes rounds of batches until no task is due. A round has one batch, plus one for each batchRowCount
-// commits of the previous round: purging outpaces any number of writers, and under light load a commit waits for at
-// most one batch.
+// runDueTasks proposes rounds of batches until no task is due. A round has one batch, plus one for each
+// taskBatchRowCount commits of the previous round: purging outpaces any number of writers, and under light load a commit
+// waits for at most one batch.
 func (s *Service) runDueTasks(ctx context.Context) error {
 	for batchCount := uint64(1); ctx.Err() == nil; {
 		var isDue bool
@@ -81,7 +81,7 @@ func (s *Service) runDueTasks(ctx context.Context) error {
 		if err := group.Wait(); err != nil {
 			return err
 		}
-		batchCount = 1 + (s.counters.commits.Load()-previousCommitCount)/batchRowCount
+		batchCount = 1 + (s.counters.commits.Load()-previousCommitCount)/taskBatchRowCount
 	}
 	return nil
 }

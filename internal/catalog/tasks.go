@@ -10,9 +10,15 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
-// batchRowCount bounds the versions, entries or leases that one log entry of background work changes, and so the time
-// for which it delays commits. Every replica must use the same value.
-const batchRowCount = 1024
+// These bound the rows that one log entry of background work changes, and so the time for which it delays commits.
+// Every replica must use the same values.
+const (
+	// batchRowCount applies to the end of an epoch and to a directory clone.
+	batchRowCount = 1024
+	// taskBatchRowCount applies to RunTasks. Its batches are consecutive, so if commits take a fraction u of the state
+	// machine's time, each waits for up to 1/(1-u) times the duration of a batch.
+	taskBatchRowCount = 256
+)
 
 // limitedQueue is a queue and the position below which its tasks are due. No limit ever falls.
 type limitedQueue struct {
@@ -51,7 +57,7 @@ type taskBatch struct {
 	rowCount int
 }
 
-func (b *taskBatch) isFull() bool { return b.rowCount >= batchRowCount }
+func (b *taskBatch) isFull() bool { return b.rowCount >= taskBatchRowCount }
 
 // runTask reports whether it finished the task.
 func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool {
@@ -73,7 +79,7 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 		return deleteRange(b, entries, task, end, func(file *protocol.FileInfo) { purgeInode(b.tx, position, file) })
 	case catalogpb.Task_RELEASE_PINS:
 		heldPins := pins.Get(b.tx, state.NewKey(subject)).GetVersions()
-		releasedCount := min(len(heldPins), batchRowCount-b.rowCount)
+		releasedCount := min(len(heldPins), taskBatchRowCount-b.rowCount)
 		replacePins(b.tx, block.LeaseID(subject), heldPins[releasedCount:])
 		b.rowCount += releasedCount
 		return releasedCount == len(heldPins)

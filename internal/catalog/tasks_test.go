@@ -111,8 +111,8 @@ func TestLargeDeleteAndExpiryRunInBoundedBatches(t *testing.T) {
 		versionCount := countRows(f, versions)
 		response, err := runTasksCommand.Propose(t.Context(), f.options.Database, &protocol.Empty{})
 		require.NoError(t, err)
-		require.LessOrEqual(t, versionCount-countRows(f, versions), batchRowCount)
-		require.LessOrEqual(t, int(response.RowCount), batchRowCount)
+		require.LessOrEqual(t, versionCount-countRows(f, versions), taskBatchRowCount)
+		require.LessOrEqual(t, int(response.RowCount), taskBatchRowCount)
 	}
 	f.requireEmptyNamespace()
 	require.Empty(t, listAlerts())
