@@ -10,8 +10,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
-const taskRoundPause = 25 * time.Millisecond
-
 // RunLeader advances the epoch and runs the due tasks until ctx ends. It is called while this replica is the leader.
 func (s *Service) RunLeader(ctx context.Context) {
 	scheduler := s.options.Scheduler
@@ -81,9 +79,6 @@ func (s *Service) runDueTasks(ctx context.Context) error {
 			})
 		}
 		if err := group.Wait(); err != nil {
-			return err
-		}
-		if err := sched.Sleep(ctx, s.options.Scheduler, taskRoundPause); err != nil {
 			return err
 		}
 		batchCount = 1 + (s.counters.commits.Load()-previousCommitCount)/taskBatchRowCount
