@@ -34,5 +34,9 @@ Go runtime's monitor thread and 10% the Pebble lookup. Copies and CRCs were 8%.
 `sendfile` was not built, because the server could no longer check the CRC of what it sends.
 
 **Memory.** Only requests were counted, so read-ahead with 4 MiB blocks took 1.1 GB on a server. A get now reserves its
-response first: 96 MiB for a server and 8 MiB for a connection. `get` peaks at 247 MiB and runs at 5.8 GB/s. The cost is
-that twelve stalled clients can hold the whole budget until their writes time out after 30 s.
+response first: 96 MiB for a server and 8 MiB for a connection. `get` peaks at 247 MiB and runs at 5.8 GB/s.
+
+That first let twelve stalled connections hold the whole budget until their writes timed out after 30 s. Now, while any
+response waits for memory, the server closes each connection whose write has made no progress for 1 s. A shorter write
+timeout would also have disconnected slow links, and pauses that delay nobody. Stalled connections that are still queued
+for memory are found only once they have it, so each further twelve can add about 1 s.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -13,7 +14,32 @@ const (
 	responseMemoryLimit = 96 << 20
 	// connectionResponseLimit is one connection's part of it, so that a few stalled clients cannot hold it all.
 	connectionResponseLimit = 8 << 20
+	// stalledWriteTimeout is how long a write may make no progress while other responses wait for memory.
+	stalledWriteTimeout = time.Second
 )
+
+// evictStalledClients frees the response memory of clients that have stopped reading, until ctx ends. It closes their
+// connections only while a response waits for that memory, so a pause that delays nobody has the whole transferTimeout.
+func (s *Server) evictStalledClients(ctx context.Context) {
+	ticks := time.Tick(stalledWriteTimeout / 4)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		// Acquiring 0 bytes fails only if the semaphore has waiters.
+		if s.responseMemory.TryAcquire(0) {
+			continue
+		}
+		for key := range s.clients.Range {
+			if client := key.(*stream); client.socket.isWriteStalled(stalledWriteTimeout) {
+				s.options.Logger.Warn("closing a stalled connection to free response memory", "remote_address", client.socket.RemoteAddr().String())
+				client.close()
+			}
+		}
+	}
+}
 
 // responseReservation is the memory of one response. It counts against both its connection and the server.
 type responseReservation struct {

@@ -45,6 +45,8 @@ type Server struct {
 	connections    *semaphore.Weighted
 	requestMemory  *semaphore.Weighted
 	responseMemory *semaphore.Weighted
+	// clients has the *stream of each open connection as a key.
+	clients sync.Map
 	// idleWorkers hands a request to a goroutine whose stack has already grown.
 	idleWorkers chan func()
 	goroutines  sync.WaitGroup
@@ -69,6 +71,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	s.goroutines.Go(func() { s.evictStalledClients(ctx) })
 	for {
 		socket, err := listener.Accept()
 		switch {
@@ -95,6 +98,8 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 		return
 	}
 	defer s.connections.Release(1)
+	s.clients.Store(client, nil)
+	defer s.clients.Delete(client)
 
 	peer, err := client.acceptHello(ctx, s.options.ClusterID)
 	ctx = rpc.WithPeer(ctx, peer)

@@ -4,7 +4,9 @@ import (
 	"io"
 	"net"
 	"os"
+	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -34,6 +36,8 @@ type transfer struct {
 	callback  func(descriptor uintptr) bool
 	byteCount uintptr
 	errno     syscall.Errno
+	// blockedSince is when a write found the socket full, or nil if one has made progress since. Any goroutine may read it.
+	blockedSince atomic.Pointer[time.Time]
 }
 
 // newRawSocket takes a TCP connection.
@@ -90,5 +94,19 @@ func (t *transfer) invoke(descriptor uintptr) bool {
 	for t.errno = unix.EINTR; t.errno == unix.EINTR; {
 		t.byteCount, _, t.errno = syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.vectors))), uintptr(len(t.vectors)))
 	}
-	return t.errno != unix.EAGAIN
+	if t.errno != unix.EAGAIN {
+		t.blockedSince.Store(nil)
+		return true
+	}
+	if t.trap == unix.SYS_WRITEV {
+		now := time.Now()
+		t.blockedSince.CompareAndSwap(nil, &now)
+	}
+	return false
+}
+
+// isWriteStalled reports whether a write has made no progress for longer than timeout.
+func (s *rawSocket) isWriteStalled(timeout time.Duration) bool {
+	blockedSince := s.output.blockedSince.Load()
+	return blockedSince != nil && time.Since(*blockedSince) > timeout
 }
