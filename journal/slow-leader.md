@@ -35,6 +35,19 @@ On an 8-core VM shared with other work, one run each unless noted:
 | leader paused / killed, same load | longest gap between commits 511 ms / 489 ms; no failed request |
 | 10 ms, 50 ms or 3 s added to the leader's log writes, one process, mean of two | new leader after 1.14, 1.17 and 1.22 s |
 
+## Load does raise the minimum round trip
+
+We had assumed that it does not. With 1,200 block servers and 11,000 commits/s, a healthy leader measured 18 to 54 ms against
+its idle followers' 2 ms, and leadership moved five times in 25 s. The limit of one transfer in 10 s applied to each replica.
+
+The former leader shows whether a transfer helped: a slow link stays slow, but load leaves with the leadership. If its
+round trip halves within 3 s, the new leader tolerates four times the earlier value for 2 minutes. Ignoring round trips
+altogether would have kept a leader with a failing link. The other measurements are unaffected.
+
+In the simulation, with 18 to 54 ms added to whichever replica leads, there is one transfer in 60 s. A further 100 ms on the
+link or 50 ms on fsync still moves leadership within 2 s. The large cluster was not run again. The cost is that during
+the backoff a link fault below the tolerated value goes unnoticed.
+
 ## Limits
 
 A leader that uses a whole core or more counts as busy even if its machine is slower than the others. A link with low

@@ -34,6 +34,7 @@ type monitor struct {
 	// transferDeadline is the timeout of the last transfer that this replica began because it was slow.
 	transferDeadline time.Duration
 	nextTransferTime time.Duration
+	backoff          roundTripBackoff
 }
 
 type peerHealth struct {

@@ -18,6 +18,7 @@ const (
 // replaceSlowLeader runs at the end of each health period.
 func (n *Node) replaceSlowLeader() {
 	m, now := &n.monitor, n.env.Now()
+	n.updateRoundTripBackoff(now)
 	for _, p := range n.peers {
 		if n.isLeader() && p.health.report != nil && m.isSlowerThan(p.health.report) {
 			p.health.fasterPeriodCount++
@@ -46,7 +47,7 @@ func (m *monitor) isSlowerThan(other *consensuspb.Health) bool {
 	// Every measurement of a busy process includes time in its run queue, which says nothing about its disk or link.
 	margin := int64(latencyMargin + 2*m.schedulingDelay)
 	hasSlowResource := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin ||
-		own.RoundTripTime > other.RoundTripTime*2+margin ||
+		own.RoundTripTime > max(other.RoundTripTime*2+margin, m.backoff.toleratedRoundTrip) ||
 		own.StallTime > other.StallTime*3+int64(stallMargin)
 	return hasSlowResource && sumDelays(own) > sumDelays(other)
 }

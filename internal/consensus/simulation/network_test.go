@@ -47,7 +47,7 @@ func (w *world) sendPacket(p packet) {
 		return
 	}
 	for isSent := !w.drawEvent(n.lossRate); isSent; isSent = w.drawEvent(n.duplicateRate) {
-		delay := linkLatency + p.from.sendDelay
+		delay := linkLatency + p.from.sendDelay + p.from.queueDelay
 		if w.drawEvent(n.delayRate) || p.hasType(raftpb.MsgVote, raftpb.MsgVoteResp) && w.drawEvent(n.voteDelayRate) {
 			delay += w.drawDuration(pickValue(w, 5*time.Millisecond, 100*time.Millisecond, 4*time.Second))
 		}

@@ -37,7 +37,7 @@ type diskImage struct {
 }
 
 type conditions struct {
-	syncDelay, sendDelay time.Duration
+	syncDelay, sendDelay, queueDelay time.Duration
 	// These are the times at which the faults end.
 	pauseEnd, stallEnd, fullEnd time.Duration
 	isApplyStalled              bool

@@ -138,6 +138,49 @@ func TestBusyLeaderStays(t *testing.T) {
 	require.EqualValues(t, 1, w.counts["election"])
 }
 
+// saturateLeader adds 18 to 54 ms to the round trips of whichever replica leads, as the queues of its clients' load do.
+func (w *world) saturateLeader() {
+	leader := w.findLeader()
+	for _, r := range w.replicas {
+		if r.queueDelay = 0; r == leader {
+			r.queueDelay = 18 * time.Millisecond * (1 + w.now/(4*time.Second)%3)
+		}
+	}
+	w.schedule(50*time.Millisecond, w.saturateLeader)
+}
+
+func TestSaturatedLeaderStaysUnlessItBecomesSlow(t *testing.T) {
+	for name, slowDown := range map[string]func(*replica){
+		"fsync+50ms": slowdowns["fsync+50ms"],
+		"link+100ms": slowdowns["link+100ms"],
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := startWorld(t, 3)
+			w.startLoad()
+			w.saturateLeader()
+			w.runFor(time.Minute)
+			require.EqualValues(t, 2, w.counts["election"], "only the first leader transfers")
+			leader := w.findLeader()
+			slowDown(leader)
+			w.runFor(2 * time.Second)
+			require.NotSame(t, leader, w.findLeader())
+			require.EqualValues(t, 3, w.counts["election"])
+		})
+	}
+}
+
+func TestTransferThatHelpedCausesNoBackoff(t *testing.T) {
+	w := startWorld(t, 5)
+	w.startLoad()
+	for _, name := range []string{"link+100ms", "link+10ms"} {
+		leader := w.findLeader()
+		slowdowns[name](leader)
+		w.runFor(2 * time.Second)
+		require.NotSame(t, leader, w.findLeader(), name)
+	}
+	require.EqualValues(t, 3, w.counts["election"])
+}
+
 func TestLeaderTransfersAtMostOnceInTenSeconds(t *testing.T) {
 	w, a, _, c := startThree(t)
 	c.kill()

@@ -1,0 +1,43 @@
+package core
+
+import "time"
+
+const (
+	// A former leader whose round-trip time falls within predecessorRecoveryTimeout was loaded, and has no slow link.
+	predecessorRecoveryTimeout = 3 * time.Second
+	roundTripBackoffDuration   = 2 * time.Minute
+	// loadVariationFactor exceeds the ratio between the round-trip times of successive saturated leaders.
+	loadVariationFactor = 4
+)
+
+// roundTripBackoff keeps leadership from circulating when the load that follows it raises the leader's round-trip time.
+type roundTripBackoff struct {
+	// predecessor is the last leader that this replica followed. It reported predecessorRoundTrip at lastFollowTime.
+	predecessor          *peer
+	predecessorRoundTrip int64
+	lastFollowTime       time.Duration
+	// toleratedRoundTrip is the round-trip time up to which this replica does not count as slow. It is 0 after endTime.
+	toleratedRoundTrip int64
+	endTime            time.Duration
+}
+
+// updateRoundTripBackoff runs at the end of each health period.
+func (n *Node) updateRoundTripBackoff(now time.Duration) {
+	b := &n.monitor.backoff
+	if now >= b.endTime {
+		b.toleratedRoundTrip = 0
+	}
+	if n.isLeader() {
+		if b.hasPredecessorRecovered(now) {
+			b.toleratedRoundTrip, b.endTime = loadVariationFactor*b.predecessorRoundTrip, now+roundTripBackoffDuration
+		}
+	} else if leader := n.storage.membership.FindByRaftID(n.election.leaderID); leader != nil && !n.isSelf(leader) {
+		b.predecessor, b.lastFollowTime = n.getPeer(leader.Address), now
+		b.predecessorRoundTrip = b.predecessor.health.report.GetRoundTripTime()
+	}
+}
+
+func (b *roundTripBackoff) hasPredecessorRecovered(now time.Duration) bool {
+	return b.predecessor != nil && now-b.lastFollowTime <= predecessorRecoveryTimeout &&
+		b.predecessorRoundTrip > b.predecessor.health.report.GetRoundTripTime()*2+int64(latencyMargin)
+}
