@@ -40,3 +40,17 @@ That first let twelve stalled connections hold the whole budget until their writ
 response waits for memory, the server closes each connection whose write has made no progress for 1 s. A shorter write
 timeout would also have disconnected slow links, and pauses that delay nobody. Stalled connections that are still queued
 for memory are found only once they have it, so each further twelve can add about 1 s.
+
+**Per-call CPU: nothing kept.** In the client's profiles with TLS, a request's timeout context is 2 to 3%, and garbage
+collection about 4% of `studio` and less of `read`. System calls are 18 to 25% and AES-GCM 12 to 16%. The table gives the CPU time
+of all processes for each publish of `studio` (80/s offered, 200 files of 128 MiB, 8 s), in alternating runs on a shared
+8-core VM at a load average of 80 to 125.
+
+| setting | ms of CPU | catalog MiB |
+| --- | --- | --- |
+| defaults | 31.2, 27.2, 36.3 | 44 to 56 |
+| node cache of 64 MiB instead of 16 | 31.6, 30.2, 31.9 (the last with 38 errors) | 42 to 48 |
+| `GOGC=300` | 28.5, 24.6, 29.6 | 57 to 62 |
+
+`GOGC=300` may save a tenth, but the ranges overlap and the quiet VM showed no gain at 400. The runs may be too short to
+fill the node cache.
