@@ -43,6 +43,7 @@ its idle followers' 2 ms, and leadership moved five times in 25 s. The limit of 
 The former leader shows whether a transfer helped: a slow link stays slow, but load leaves with the leadership. If its
 round trip halves within 3 s, the new leader tolerates four times the earlier value for 2 minutes. Ignoring round trips
 altogether would have kept a leader with a failing link. The other measurements are unaffected.
+A former leader may need longer to drain its load, so the tolerance always applies for the first 10 s.
 
 In the simulation, with 18 to 54 ms added to whichever replica leads, there is one transfer in 60 s. A further 100 ms on the
 link or 50 ms on fsync still moves leadership within 2 s. The large cluster was not run again. The cost is that during

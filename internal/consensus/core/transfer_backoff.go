@@ -30,6 +30,9 @@ func (n *Node) updateRoundTripBackoff(now time.Duration) {
 	if n.isLeader() {
 		if b.hasPredecessorRecovered(now) {
 			b.toleratedRoundTrip, b.endTime = loadVariationFactor*b.predecessorRoundTrip, now+roundTripBackoffDuration
+		} else if now-b.lastFollowTime < transferInterval {
+			// The predecessor may still be draining its load.
+			b.toleratedRoundTrip = max(b.toleratedRoundTrip, loadVariationFactor*b.predecessorRoundTrip)
 		}
 	} else if leader := n.storage.membership.FindByRaftID(n.election.leaderID); leader != nil && !n.isSelf(leader) {
 		b.predecessor, b.lastFollowTime = n.getPeer(leader.Address), now

@@ -169,14 +169,23 @@ func TestSaturatedLeaderStaysUnlessItBecomesSlow(t *testing.T) {
 	}
 }
 
+func TestNewLeaderStaysWhileItsPredecessorDrainsItsLoad(t *testing.T) {
+	w := startWorld(t, 5)
+	for range 4 {
+		w.findLeader().queueDelay = 30 * time.Millisecond
+		w.runFor(2 * time.Second)
+	}
+	require.EqualValues(t, 2, w.counts["election"])
+}
+
 func TestTransferThatHelpedCausesNoBackoff(t *testing.T) {
 	w := startWorld(t, 5)
-	w.startLoad()
 	for _, name := range []string{"link+100ms", "link+10ms"} {
 		leader := w.findLeader()
 		slowdowns[name](leader)
 		w.runFor(2 * time.Second)
 		require.NotSame(t, leader, w.findLeader(), name)
+		w.runFor(10 * time.Second)
 	}
 	require.EqualValues(t, 3, w.counts["election"])
 }
