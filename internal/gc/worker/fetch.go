@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/breaker"
@@ -14,8 +15,12 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
-// maxNodesPerCall keeps a ReadNodes call to a hard disk well within its timeout.
-const maxNodesPerCall = 64
+const (
+	// maxNodesPerCall keeps a ReadNodes call to a hard disk well within its timeout.
+	maxNodesPerCall = 64
+	// A round that fails after stalledRoundDuration has probably waited for a server that is cut off.
+	stalledRoundDuration = time.Second
+)
 
 // fetcher reads the tree nodes of one shard, with one request for the nodes that a server holds.
 type fetcher struct {
@@ -35,7 +40,7 @@ func (f *fetcher) FetchNodes(ctx context.Context, references []mark.Reference) (
 	noReplica := mark.Content{Err: errcode.NotFound.Errorf("its partition has no replica")}
 	contents := slices.Repeat([]mark.Content{noReplica}, len(references))
 	f.tryHolders(ctx, references, contents)
-	if slices.ContainsFunc(contents, func(content mark.Content) bool { return content.Err != nil }) {
+	if hasUnreadNode(contents) {
 		if err := f.worker.updateRoutes(ctx); err != nil {
 			return nil, err
 		}
@@ -60,6 +65,7 @@ func (f *fetcher) tryHolders(ctx context.Context, references []mark.Reference, c
 		if len(reads) == 0 {
 			return
 		}
+		roundStart := f.worker.options.Scheduler.Now()
 		group := sched.NewGroup(f.worker.options.Scheduler, maxConcurrentCalls)
 		for _, address := range slices.Sorted(maps.Keys(reads)) {
 			for batch := range slices.Chunk(reads[address], maxNodesPerCall) {
@@ -70,7 +76,28 @@ func (f *fetcher) tryHolders(ctx context.Context, references []mark.Reference, c
 			}
 		}
 		_ = group.Wait() // Each read holds its own error.
+		if f.worker.options.Scheduler.Now()-roundStart >= stalledRoundDuration && hasUnreadNode(contents) {
+			f.probeServers(ctx)
+		}
 	}
+}
+
+func hasUnreadNode(contents []mark.Content) bool {
+	return slices.ContainsFunc(contents, func(content mark.Content) bool { return content.Err != nil })
+}
+
+// probeServers lets the breaker find all silent servers within one timeout. Otherwise each would stall a round of its own.
+func (f *fetcher) probeServers(ctx context.Context) {
+	group := sched.NewGroup(f.worker.options.Scheduler, maxConcurrentCalls)
+	for _, address := range slices.Sorted(maps.Keys(f.worker.routes.groupByServer())) {
+		group.Go(func() error {
+			return f.servers.CallServer(ctx, address, func(ctx context.Context) error {
+				_, err := protocol.ReadNodes.Call(ctx, f.worker.options.Caller, address, &protocol.ReadNodesRequest{})
+				return err
+			})
+		})
+	}
+	_ = group.Wait() // The breaker records each failure.
 }
 
 // chooseHolder spreads the first round over the replicas. It returns nil once every holder has had its round.
