@@ -43,3 +43,13 @@ while its node is stopped.
 A bootstrap command that runs on each catalog machine could be run again after a disk replacement, where it would write
 a restart marker that vouches for an empty log. So `init` bootstraps all data directories once, removes their markers,
 and the operator moves them. A second copy of such a directory is only an old disk, which R14 handles.
+
+## Large inputs
+
+[Timing each command](../docs/command-timings.md) showed that `ls --json` used the most memory: 183 MiB for 100,000
+entries, because it held the entries and several copies of their text. It now prints 10,000 entries at a time, and gives
+the same bytes with 50 MiB. The table went from 95 to 44 MiB, and its columns are aligned within each page only.
+
+The slowest command is `get -r` of 100,000 files into one directory: 93 and 133 s on an overloaded 8-core VM. With 10,000
+files, 70% of its CPU time is in the kernel. The guess was that removing each temporary name after its rename contends
+for the directory's lock. Without that call it took 7.3 and 10.4 s, against 8.9 and 9.0 s, so the change was dropped.

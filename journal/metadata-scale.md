@@ -29,10 +29,33 @@ count. The window is now 256 MiB. The change was not timed by itself.
 
 **Purging a large directory delayed commits by 741 ms,** against a target of 100 ms. The offered 6,000 commits/s were
 about all that the catalog could take during that run, so the purge's work became a queue. One batch takes 13 to 23 ms
-([data model](catalog-data-model.md)), but batches follow each other with no pause. Not fixed.
+([data model](catalog-data-model.md)), but batches follow each other with no pause. That run also began on a cold catalog
+and had no control, so the benchmark now has a warm-up and a period without the directory's purge.
+
+Three variants ran in turn, with 100,000 files and 3,000 commits/s, on an 8-core VM at a load average of 26 to 49:
+
+| variant | slowest commit during the purge, ms | in the control, ms | purge, s |
+| --- | --- | --- | --- |
+| batches of 1,024 rows | 69; 364; 239 | 69; 79; 85 | 3.1; 5.8; 4.7 |
+| 256 rows (kept) | 80; 90; 76 | 676; 114; 112 | 6.4; 4.4; 5.0 |
+| 256 rows and a pause of 25 ms between rounds (commit 1c138b2, reverted) | 373; 128; 174 | 52; 54; 52 | 14.4; 10.9; 10.9 |
+
+The evidence is weak. Earlier runs with 20,000 files and no warm-up, at a load average of 50 to 70, favoured the old size:
+325, 310 and 563 ms against 758 and 548 ms. With a million files and 256 rows, at a load average near 90, the catalog
+was saturated before the purge began (3.7 s in the control). That purge took 407 s, the slowest commit 24 s, and 374,000
+of the offered commits failed. Smaller batches do nothing for a catalog without spare capacity, and the purge then
+exceeds the commit rate by less: at most one batch in each round.
+
+**A commit of 10,000 operations delays every other commit** by 550 to 971 ms (five runs, load average 50 to 70).
+Applying it takes about 0.3 s of CPU time, on the one goroutine that applies all commands. The profile is flat: path
+resolution a third, encoding rows and writing the batch a sixth each. Not fixed. Staying under 100 ms needs a limit of
+about 3,000 operations, or staging the commit over several log entries as a directory clone does.
 
 ## Failed runs
 
 The first full-size fill of the index was stopped at two thirds after 14 minutes, on an 8-core VM whose load average
 had reached 80. All benchmarks were then run at once on a 32-core VM with a limit of 190 s. That was a mistake: they
 shared one disk and slowed each other, and neither the full catalog's generation nor the full sweep ended in time.
+
+A third attempt at the full sweep ran at low priority on the overloaded 8-core VM. It was stopped when the fill had got
+154 of the 1,700 CPU seconds that it needs in 3.5 minutes.
