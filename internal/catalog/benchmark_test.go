@@ -141,7 +141,7 @@ func BenchmarkPurgeDirectory(b *testing.B) {
 	var milliseconds []float64
 	for query(alice.fixture, hasDueTasks) {
 		milliseconds = append(milliseconds, 1000*measureDuration(func() {
-			_, err := runTasksCommand.Propose(alice.ctx, alice.options.Database, &protocol.Empty{})
+			_, err := runTasksCommand.Propose(alice.ctx, alice.options.Database, &catalogpb.RunTasks{RowLimit: taskBatchRowCount})
 			require.NoError(b, err)
 		}).Seconds())
 	}

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
@@ -73,7 +72,7 @@ func (s *Service) runDueTasks(ctx context.Context) error {
 		group := sched.NewGroup(s.options.Scheduler, 0)
 		for range batchCount {
 			group.Go(func() error {
-				response, err := runTasksCommand.Propose(ctx, s.options.Database, &protocol.Empty{})
+				response, err := runTasksCommand.Propose(ctx, s.options.Database, &catalogpb.RunTasks{RowLimit: taskBatchRowCount})
 				s.counters.taskRows.Add(response.GetRowCount())
 				return err
 			})

@@ -11,11 +11,11 @@ import (
 )
 
 // These bound the rows that one log entry of background work changes, and so the time for which it delays commits.
-// Every replica must use the same values.
 const (
-	// batchRowCount applies to the end of an epoch and to a directory clone.
+	// batchRowCount applies to the end of an epoch and to a directory clone. It is part of the stored format, because
+	// every release must apply a log entry in the same way.
 	batchRowCount = 1024
-	// taskBatchRowCount applies to RunTasks. Its batches are consecutive, so if commits take a fraction u of the state
+	// The leader puts taskBatchRowCount in RunTasks. Its batches are consecutive, so if commits take a fraction u of the state
 	// machine's time, each waits for up to 1/(1-u) times the duration of a batch.
 	taskBatchRowCount = 256
 )
@@ -43,8 +43,8 @@ func hasDueTasks(reader state.Reader) bool {
 	})
 }
 
-func applyRunTasks(tx *state.Tx, _ *protocol.Empty) (*catalogpb.RunTasksResponse, error) {
-	batch := &taskBatch{tx: tx}
+func applyRunTasks(tx *state.Tx, command *catalogpb.RunTasks) (*catalogpb.RunTasksResponse, error) {
+	batch := &taskBatch{tx: tx, rowLimit: int(command.RowLimit)}
 	for _, q := range listQueues(tx) {
 		q.drain(tx, q.limit, batch.runTask)
 	}
@@ -55,9 +55,10 @@ func applyRunTasks(tx *state.Tx, _ *protocol.Empty) (*catalogpb.RunTasksResponse
 type taskBatch struct {
 	tx       *state.Tx
 	rowCount int
+	rowLimit int
 }
 
-func (b *taskBatch) isFull() bool { return b.rowCount >= taskBatchRowCount }
+func (b *taskBatch) isFull() bool { return b.rowCount >= b.rowLimit }
 
 // runTask reports whether it finished the task.
 func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool {
@@ -79,7 +80,7 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 		return deleteRange(b, entries, task, end, func(file *protocol.FileInfo) { purgeInode(b.tx, position, file) })
 	case catalogpb.Task_RELEASE_PINS:
 		heldPins := pins.Get(b.tx, state.NewKey(subject)).GetVersions()
-		releasedCount := min(len(heldPins), taskBatchRowCount-b.rowCount)
+		releasedCount := min(len(heldPins), b.rowLimit-b.rowCount)
 		replacePins(b.tx, block.LeaseID(subject), heldPins[releasedCount:])
 		b.rowCount += releasedCount
 		return releasedCount == len(heldPins)

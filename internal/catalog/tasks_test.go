@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
@@ -109,7 +110,7 @@ func TestLargeDeleteAndExpiryRunInBoundedBatches(t *testing.T) {
 
 	for query(f, hasDueTasks) {
 		versionCount := countRows(f, versions)
-		response, err := runTasksCommand.Propose(t.Context(), f.options.Database, &protocol.Empty{})
+		response, err := runTasksCommand.Propose(t.Context(), f.options.Database, &catalogpb.RunTasks{RowLimit: taskBatchRowCount})
 		require.NoError(t, err)
 		require.LessOrEqual(t, versionCount-countRows(f, versions), taskBatchRowCount)
 		require.LessOrEqual(t, int(response.RowCount), taskBatchRowCount)

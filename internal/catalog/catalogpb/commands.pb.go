@@ -967,6 +967,51 @@ func (x *AdvanceEpoch) GetOrphanedClones() []uint64 {
 	return nil
 }
 
+// RunTasks carries its own bound, so that releases with different batch sizes apply it alike.
+type RunTasks struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RowLimit      uint32                 `protobuf:"varint,1,opt,name=row_limit,json=rowLimit,proto3" json:"row_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RunTasks) Reset() {
+	*x = RunTasks{}
+	mi := &file_internal_catalog_catalogpb_commands_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RunTasks) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RunTasks) ProtoMessage() {}
+
+func (x *RunTasks) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_commands_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RunTasks.ProtoReflect.Descriptor instead.
+func (*RunTasks) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_commands_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *RunTasks) GetRowLimit() uint32 {
+	if x != nil {
+		return x.RowLimit
+	}
+	return 0
+}
+
 type RunTasksResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RowCount      uint64                 `protobuf:"varint,1,opt,name=row_count,json=rowCount,proto3" json:"row_count,omitempty"`
@@ -976,7 +1021,7 @@ type RunTasksResponse struct {
 
 func (x *RunTasksResponse) Reset() {
 	*x = RunTasksResponse{}
-	mi := &file_internal_catalog_catalogpb_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1033,7 @@ func (x *RunTasksResponse) String() string {
 func (*RunTasksResponse) ProtoMessage() {}
 
 func (x *RunTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_catalogpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1046,7 @@ func (x *RunTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunTasksResponse.ProtoReflect.Descriptor instead.
 func (*RunTasksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_catalogpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RunTasksResponse) GetRowCount() uint64 {
@@ -1077,7 +1122,9 @@ const file_internal_catalog_catalogpb_commands_proto_rawDesc = "" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x124\n" +
 	"\x16minimum_observed_epoch\x18\x02 \x01(\x04R\x14minimumObservedEpoch\x12'\n" +
 	"\x0fexpiring_leases\x18\x03 \x03(\x04R\x0eexpiringLeases\x12'\n" +
-	"\x0forphaned_clones\x18\x04 \x03(\x04R\x0eorphanedClones\"/\n" +
+	"\x0forphaned_clones\x18\x04 \x03(\x04R\x0eorphanedClones\"'\n" +
+	"\bRunTasks\x12\x1b\n" +
+	"\trow_limit\x18\x01 \x01(\rR\browLimit\"/\n" +
 	"\x10RunTasksResponse\x12\x1b\n" +
 	"\trow_count\x18\x01 \x01(\x04R\browCountBBZ@github.com/timbrel-animation/cowstore/internal/catalog/catalogpbb\x06proto3"
 
@@ -1093,7 +1140,7 @@ func file_internal_catalog_catalogpb_commands_proto_rawDescGZIP() []byte {
 	return file_internal_catalog_catalogpb_commands_proto_rawDescData
 }
 
-var file_internal_catalog_catalogpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_catalog_catalogpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_catalog_catalogpb_commands_proto_goTypes = []any{
 	(*Caller)(nil),                         // 0: cowstore.catalog.Caller
 	(*RenewLease)(nil),                     // 1: cowstore.catalog.RenewLease
@@ -1111,41 +1158,42 @@ var file_internal_catalog_catalogpb_commands_proto_goTypes = []any{
 	(*ExtendDirectoryCloneResponse)(nil),   // 13: cowstore.catalog.ExtendDirectoryCloneResponse
 	(*FinishDirectoryClone)(nil),           // 14: cowstore.catalog.FinishDirectoryClone
 	(*AdvanceEpoch)(nil),                   // 15: cowstore.catalog.AdvanceEpoch
-	(*RunTasksResponse)(nil),               // 16: cowstore.catalog.RunTasksResponse
-	(*protocol.RenewLeaseRequest)(nil),     // 17: cowstore.RenewLeaseRequest
-	(*protocol.CommitRequest)(nil),         // 18: cowstore.CommitRequest
-	(*protocol.Attempt)(nil),               // 19: cowstore.Attempt
-	(*protocol.CommitResult)(nil),          // 20: cowstore.CommitResult
-	(*protocol.Error)(nil),                 // 21: cowstore.Error
-	(*protocol.FileInfo)(nil),              // 22: cowstore.FileInfo
-	(*protocol.CloneDirectoryRequest)(nil), // 23: cowstore.CloneDirectoryRequest
+	(*RunTasks)(nil),                       // 16: cowstore.catalog.RunTasks
+	(*RunTasksResponse)(nil),               // 17: cowstore.catalog.RunTasksResponse
+	(*protocol.RenewLeaseRequest)(nil),     // 18: cowstore.RenewLeaseRequest
+	(*protocol.CommitRequest)(nil),         // 19: cowstore.CommitRequest
+	(*protocol.Attempt)(nil),               // 20: cowstore.Attempt
+	(*protocol.CommitResult)(nil),          // 21: cowstore.CommitResult
+	(*protocol.Error)(nil),                 // 22: cowstore.Error
+	(*protocol.FileInfo)(nil),              // 23: cowstore.FileInfo
+	(*protocol.CloneDirectoryRequest)(nil), // 24: cowstore.CloneDirectoryRequest
 }
 var file_internal_catalog_catalogpb_commands_proto_depIdxs = []int32{
 	0,  // 0: cowstore.catalog.RenewLease.caller:type_name -> cowstore.catalog.Caller
-	17, // 1: cowstore.catalog.RenewLease.request:type_name -> cowstore.RenewLeaseRequest
+	18, // 1: cowstore.catalog.RenewLease.request:type_name -> cowstore.RenewLeaseRequest
 	0,  // 2: cowstore.catalog.ReleaseLease.caller:type_name -> cowstore.catalog.Caller
 	0,  // 3: cowstore.catalog.Commit.caller:type_name -> cowstore.catalog.Caller
-	18, // 4: cowstore.catalog.Commit.request:type_name -> cowstore.CommitRequest
+	19, // 4: cowstore.catalog.Commit.request:type_name -> cowstore.CommitRequest
 	0,  // 5: cowstore.catalog.ResolveTransaction.caller:type_name -> cowstore.catalog.Caller
-	19, // 6: cowstore.catalog.Patch.attempt:type_name -> cowstore.Attempt
-	20, // 7: cowstore.catalog.Patch.refusal:type_name -> cowstore.CommitResult
+	20, // 6: cowstore.catalog.Patch.attempt:type_name -> cowstore.Attempt
+	21, // 7: cowstore.catalog.Patch.refusal:type_name -> cowstore.CommitResult
 	0,  // 8: cowstore.catalog.CommitPatches.caller:type_name -> cowstore.catalog.Caller
-	18, // 9: cowstore.catalog.CommitPatches.request:type_name -> cowstore.CommitRequest
+	19, // 9: cowstore.catalog.CommitPatches.request:type_name -> cowstore.CommitRequest
 	5,  // 10: cowstore.catalog.CommitPatches.patches:type_name -> cowstore.catalog.Patch
-	20, // 11: cowstore.catalog.PatchOutcome.result:type_name -> cowstore.CommitResult
-	21, // 12: cowstore.catalog.PatchOutcome.error:type_name -> cowstore.Error
-	20, // 13: cowstore.catalog.CommitPatchesResponse.result:type_name -> cowstore.CommitResult
+	21, // 11: cowstore.catalog.PatchOutcome.result:type_name -> cowstore.CommitResult
+	22, // 12: cowstore.catalog.PatchOutcome.error:type_name -> cowstore.Error
+	21, // 13: cowstore.catalog.CommitPatchesResponse.result:type_name -> cowstore.CommitResult
 	7,  // 14: cowstore.catalog.CommitPatchesResponse.outcomes:type_name -> cowstore.catalog.PatchOutcome
 	0,  // 15: cowstore.catalog.BeginDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	19, // 16: cowstore.catalog.BeginDirectoryClone.attempt:type_name -> cowstore.Attempt
-	20, // 17: cowstore.catalog.BeginDirectoryCloneResponse.result:type_name -> cowstore.CommitResult
-	22, // 18: cowstore.catalog.ClonedEntry.source:type_name -> cowstore.FileInfo
+	20, // 16: cowstore.catalog.BeginDirectoryClone.attempt:type_name -> cowstore.Attempt
+	21, // 17: cowstore.catalog.BeginDirectoryCloneResponse.result:type_name -> cowstore.CommitResult
+	23, // 18: cowstore.catalog.ClonedEntry.source:type_name -> cowstore.FileInfo
 	0,  // 19: cowstore.catalog.ExtendDirectoryClone.caller:type_name -> cowstore.catalog.Caller
 	11, // 20: cowstore.catalog.ExtendDirectoryClone.entries:type_name -> cowstore.catalog.ClonedEntry
 	0,  // 21: cowstore.catalog.FinishDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	23, // 22: cowstore.catalog.FinishDirectoryClone.request:type_name -> cowstore.CloneDirectoryRequest
-	22, // 23: cowstore.catalog.FinishDirectoryClone.source:type_name -> cowstore.FileInfo
-	20, // 24: cowstore.catalog.FinishDirectoryClone.refusal:type_name -> cowstore.CommitResult
+	24, // 22: cowstore.catalog.FinishDirectoryClone.request:type_name -> cowstore.CloneDirectoryRequest
+	23, // 23: cowstore.catalog.FinishDirectoryClone.source:type_name -> cowstore.FileInfo
+	21, // 24: cowstore.catalog.FinishDirectoryClone.refusal:type_name -> cowstore.CommitResult
 	25, // [25:25] is the sub-list for method output_type
 	25, // [25:25] is the sub-list for method input_type
 	25, // [25:25] is the sub-list for extension type_name
@@ -1164,7 +1212,7 @@ func file_internal_catalog_catalogpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_commands_proto_rawDesc), len(file_internal_catalog_catalogpb_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
