@@ -51,6 +51,21 @@ Applying it takes about 0.3 s of CPU time, on the one goroutine that applies all
 resolution a third, encoding rows and writing the batch a sixth each. Not fixed. Staying under 100 ms needs a limit of
 about 3,000 operations, or staging the commit over several log entries as a directory clone does.
 
+## The full catalog
+
+Generating it took 510 CPU seconds and 7.3 GB on the 8-core VM. The first run had batches of 1,024 rows and offered 6,000
+commits/s, more than this catalog can take there: the purge took 239 s, the slowest commit 8.9 s, and 424,000 commits
+failed. Its commit rates were then 39% (Zipf) and 31% (uniform) of the small catalog's.
+
+A backlog of tasks could have explained those rates. So both catalogs were restarted with batches of 256 rows, left until
+no task was due, and measured with the same load generator, at a load average of 6 to 8: 59% and 33%. The miss is real,
+and a tenth of the size did not predict it. It was not profiled. The suspect is point reads that miss the 256 MiB block
+cache on the applying goroutine. The leader uses 1 GiB of the 8 allowed, so a larger cache is the first thing to try, and
+then the [reverted prefetch](catalog-speed.md).
+
+Purging a second directory of a million files at 3,000 commits/s took 58 s. The slowest commit took 101 ms, against 22 ms
+in the control. There was no time for a new replica to catch up.
+
 ## Failed runs
 
 The first full-size fill of the index was stopped at two thirds after 14 minutes, on an 8-core VM whose load average
@@ -59,3 +74,6 @@ shared one disk and slowed each other, and neither the full catalog's generation
 
 A third attempt at the full sweep ran at low priority on the overloaded 8-core VM. It was stopped when the fill had got
 154 of the 1,700 CPU seconds that it needs in 3.5 minutes.
+
+With 200,000 names at a load average of 50 to 85, adding a second replica at 3,000 commits/s took 46 and 62 s. Commits
+took up to 6.2 s meanwhile, and 5,284 and 25,352 failed. The cause was not examined.
