@@ -10,3 +10,45 @@ questions remain after any single-machine run:
 3. Do mark, sweep and repair stay correct and finish with 2 TB on disk, when whole machines lose power, vanish or are cut off?
 
 The plan is a rehearsal on about 20 machines, then the smallest cluster whose disks hold 2 TB plus the garbage in flight.
+
+## 100 servers on a 32-core VM
+
+| run at 300 publishes/s | outcome | cause |
+| --- | --- | --- |
+| 1 | no leader after a restart of all nodes | the host's ephemeral ports began at 16384, and a connection took a replica's port. Development ports are now lower |
+| 2, beside eight other runs | never healthy | the shared disk filled, and rebalancing chased garbage (placement-policy.md) |
+| 3 | abandoned at 100% CPU | the fault injector opened a listener for each connection; half of a server's profile was `bind` |
+| 4 | abandoned, with sweeps 9 cycles behind | 300 threads waited for the one disk: 100 stores, each scrubbed every 10 s and swept every 2 s |
+
+We never got this load to pass on one disk. Only run 2 reached the checker with its records, and it found no violation.
+
+## Rehearsal on 21 machines
+
+The leader took 12,800 clones/s from 1,600 clients. A 4-core client machine saturated at about 100 publishes/s, much of it in the
+network tunnel, so the large cluster got more client cores than planned. Past saturation, `studio` wrote about twice its bytes,
+probably because merge conflicts grow with latency and each retry uploads again.
+
+## 1,200 servers
+
+**The connection limit.** transport.md had judged handshakes by their CPU cost per server and found them harmless. That was the wrong
+measure: each costs several round trips on a request's path. With 800 clients of 128 connections, `mix` gave 3,886 publishes/s at a
+median read of 91 ms. With 50 clients of up to 4,096 connections it gave 11,687 at 9 ms. We changed both at once, so the limit's own
+share is unknown. It cannot help 10,000 quiet clients, which meet a new server with almost every request.
+
+**Leadership chased the load.** A saturated leader's round trips look slow beside idle followers'. With 10,000 clients the leader changed
+about 28 times in a minute, each change made them all reconnect and retry, and the replicas counted 6.4 million lookups. After the
+backoff (slow-leader.md) there was one transfer in the 4-minute run, and three in the next 10,000-client run, which used the lighter
+`mix`. Still to try: lookups and routes served by followers, and refusing early at the leader.
+
+**A mark waited for the machines that were cut off.** The cycle did not end until they returned. From the code: the breaker learns of
+one silent server per round of node reads, at 2.5 s each, and forgets it after 25 s, so with 32 silent servers nearly every round
+stalls. One stalled round now probes all servers at once. The rack experiment was meant to confirm this, and could not, because of:
+
+**An upgrade made the replicas diverge.** We restarted the cluster with a newer binary, in which the purge batch had gone from 1,024 to
+256 rows. Each replica replayed its log from a different index under the new constant. The state check reported all five as disputed
+within 6 s, and refused to give out GC roots. The states converged when the purge ended, but cycle 20 never got its roots confirmed, and
+no space was freed for the remaining 10 minutes. We did not try the recovery of emptying four replicas. Clients saw nothing wrong.
+The batch size is now in the log entry. Nothing yet detects such a change between releases before it is deployed.
+
+**Rebalancing delays sweeps.** A replica that moves during a mark is not covered by it, and waits for the next cycle. With small stores
+filling at 12 GB/s, about 850 partitions moved in the first seven minutes.

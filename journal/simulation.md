@@ -121,3 +121,9 @@ took 10 to 11 core-seconds for about 25 virtual hours. The profile was flat: no 
 - One process with 18 threads used only 6 cores, so a large campaign runs one process per core.
 
 In the runs so far, the last garbage was gone at most 9 h 50 min after the last fault.
+
+## Review of the two oracle changes
+
+Both were read by someone who wrote neither. The removal check accepts `ErrCorrupt` only for a named block that still has a copy, all of
+whose holders were removed; every other case fails as before. The damage check now excuses a missing copy only on the damaged server and
+only for blocks that it lost, which is stricter per block. It ends a damage later than before, which the R13 sequence above justifies.
