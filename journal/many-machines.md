@@ -20,7 +20,7 @@ The plan is a rehearsal on about 20 machines, then the smallest cluster whose di
 | 3 | abandoned at 100% CPU | the fault injector opened a listener for each connection; half of a server's profile was `bind` |
 | 4 | abandoned, with sweeps 9 cycles behind | 300 threads waited for the one disk: 100 stores, each scrubbed every 10 s and swept every 2 s |
 
-We never got this load to pass on one disk. Only run 2 reached the checker with its records, and it found no violation.
+We never got this load to pass on one disk. A later run at 90 publishes/s passed, which does not make up for these.
 
 ## Rehearsal on 21 machines
 
