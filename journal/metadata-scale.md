@@ -76,4 +76,23 @@ A third attempt at the full sweep ran at low priority on the overloaded 8-core V
 154 of the 1,700 CPU seconds that it needs in 3.5 minutes.
 
 With 200,000 names at a load average of 50 to 85, adding a second replica at 3,000 commits/s took 46 and 62 s. Commits
-took up to 6.2 s meanwhile, and 5,284 and 25,352 failed. The cause was not examined.
+took up to 6.2 s meanwhile, and 5,284 and 25,352 failed. The next section examines this.
+
+## Slow commits while a replica joins
+
+The first guess was early promotion, and that bug existed: a learner became a voter once its log matched, whatever it had
+applied. A follower with an apply backlog of 64 MiB drops appends, which with two voters stops every commit
+(`TestLearnerWithApplyBacklogIsNotPromoted`). Promotion now also requires a recent applied index.
+
+That fix did not remove the symptom. With 200,000 names on the 8-core VM, one run each:
+
+| offered load | slowest commit before / after the fix | errors before / after |
+| --- | --- | --- |
+| 3,000 commits/s, with more background load before the fix | 0.23 s / 0.06 s | 0 / 0 |
+| 9,000 commits/s, both clusters at once | 19 s / 21 s | 92,077 / 92,410 |
+
+Two more simultaneous runs at 9,000 commits/s, with the fix, showed CPU saturation. Each cluster sustained the rate until the
+new replicas started on the same cores. Then the CPUs were 97% busy and each committed about 6,700 per second, well before the
+promotion. No commit returned an error, and every 5 s interval had at least 27,000 commits. The counted errors were operations
+that the load generator did not start because of its in-flight limit. The 6.2 s probably had the same cause, but the errors of
+those runs were not recorded. Why the slowest commit takes three times the p99 under overload was not examined.

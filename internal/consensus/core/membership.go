@@ -91,7 +91,8 @@ func (n *Node) advanceMembership() {
 		case member.IsVoter() || n.checkMembershipChange() != nil:
 		case member.Role == consensuspb.Role_ROLE_ASSIGNED:
 			n.proposeRole(member, consensuspb.Role_ROLE_LEARNER, func(error) {})
-		case n.isReplicating(member):
+		case n.isCaughtUp(member, n.getHealth(member.Address)):
+			// A matching log is not enough: a voter with an apply backlog drops MsgApp (hasCapacityFor), which can stall commits.
 			n.proposeRole(member, consensuspb.Role_ROLE_VOTER, func(error) {})
 		}
 	}

@@ -52,9 +52,14 @@ func (n *Node) getHealth(address string) *consensuspb.Health {
 	return nil
 }
 
-// isCurrent reports whether member is a voter that has applied all but the most recent entries.
+// isCurrent reports whether member is a voter that has caught up.
 func (n *Node) isCurrent(member *consensuspb.Member, health *consensuspb.Health) bool {
-	return member.IsVoter() && health != nil && !health.IsRecovering && health.AppliedIndex >= n.monitor.getEarlierCommit() &&
+	return member.IsVoter() && n.isCaughtUp(member, health)
+}
+
+// isCaughtUp reports whether member has applied all but the most recent entries.
+func (n *Node) isCaughtUp(member *consensuspb.Member, health *consensuspb.Health) bool {
+	return health != nil && !health.IsRecovering && health.AppliedIndex >= n.monitor.getEarlierCommit() &&
 		(!n.isLeader() || n.isReplicating(member))
 }
 

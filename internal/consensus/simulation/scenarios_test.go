@@ -105,6 +105,35 @@ func TestRemovalThatWouldLoseTheQuorumIsRefused(t *testing.T) {
 	w.requireProgress(a)
 }
 
+// With two voters, every commit needs b, which drops MsgApp once its apply backlog exceeds MaxLogSize.
+func TestLearnerWithApplyBacklogIsNotPromoted(t *testing.T) {
+	w := newWorld(t, 1, 1, 1)
+	a, b := w.replicas[0], w.replicas[1]
+	a.start()
+	b.start()
+	w.requireProgress(a)
+	load := w.startLoad()
+	w.runFor(time.Second)
+	w.addMember(b)
+	w.runUntil(livenessTimeout, "b installs a snapshot", func() bool { return b.getStatistics().SnapshotCount > 0 })
+
+	b.isApplyStalled = true
+	w.blockPackets(func(p packet) bool { return p.hasType(raftpb.MsgAppResp) })
+	w.runFor(100 * time.Millisecond)
+	load.isStopped = true
+	w.runFor(time.Second)
+	w.blockPackets(nil)
+	w.runFor(time.Second)
+	require.Equal(t, a.getStatistics().DurableIndex, b.getStatistics().DurableIndex)
+
+	load = w.startLoad()
+	w.runFor(10 * time.Second)
+	require.Positive(t, load.countCommits(time.Second))
+	require.False(t, w.history.membership.FindByAddress(b.name).IsVoter())
+	b.isApplyStalled = false
+	w.requireProgress(a, b)
+}
+
 func TestScenario14LeaderWithFullDiskIsReplaced(t *testing.T) {
 	w, a, b, c := startThree(t)
 	load := w.startLoad()
