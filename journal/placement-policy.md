@@ -60,3 +60,13 @@ fluctuation: four runs never became healthy under load. No answer was wrong.
 
 Waiting until an imbalance persists would not help, because some pair of stores is always out of tolerance. Instead a store keeps its
 direction: reversing its last move within 24 hours needs five times the tolerance (`TestOnlyALargeImbalanceReversesARecentMove`).
+
+## A short outage during a removal lost the server's stores
+
+Found by reading: the controller declared the stores of a removed server lost whenever it was down, so three missed heartbeats during
+the drain took its copies off the map. Now that happens only if it has sent no heartbeat since the removal, has been down for
+`repair_delay`, or holds no partition (`TestServerThatStopsDuringRemovalIsLostOnlyAfterRepairDelay`).
+
+Checking liveness at the removal would miss a server that was killed less than 1.5 s before. The cost of waiting for a heartbeat is
+that a server that stops within one heartbeat interval after the command counts as already stopped. The flag is in the leader's memory,
+so no log entry changes its meaning, and a new leader waits for `repair_delay`.

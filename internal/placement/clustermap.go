@@ -30,6 +30,8 @@ type serverEntry struct {
 	stores []*storeEntry
 	// contact is nil until the server's first heartbeat of this term.
 	contact *contact
+	// isSilentSinceRemoval is true from a removal request until the server's next heartbeat or the end of the term.
+	isSilentSinceRemoval bool
 }
 
 type storeEntry struct {
@@ -168,9 +170,21 @@ func (m *clusterMap) setReport(store *storeEntry, partitionID uint32, report *pr
 	}
 }
 
+// isDrained reports whether no partition lists a store of server as a member or a former member.
+func (m *clusterMap) isDrained(server *serverEntry) bool {
+	for _, store := range server.stores {
+		for id := range store.replicas {
+			if partition := m.getPartition(id); partition != nil && slices.Contains(listStores(partition.row), store.id) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // clearReports discards what heartbeats said about server.
 func (m *clusterMap) clearReports(server *serverEntry) {
-	server.contact = nil
+	server.contact, server.isSilentSinceRemoval = nil, false
 	for _, store := range server.stores {
 		store.usage = nil
 		for partition := range store.replicas {

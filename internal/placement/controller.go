@@ -130,7 +130,7 @@ func (s *Service) recordPlan(plan policy.Plan, formerMemberUpdates []*placementp
 	}
 }
 
-// planServerUpdates records outages, and declares the stores of a removed server lost once it is down.
+// planServerUpdates records outages, and declares the stores of removed servers lost.
 func (s *Service) planServerUpdates(now time.Duration) []proposal {
 	var proposals []proposal
 	for _, server := range s.clusterMap.servers {
@@ -138,7 +138,7 @@ func (s *Service) planServerUpdates(now time.Duration) []proposal {
 		liveness, downtime := s.detector.getLiveness(server, now)
 		recorded := time.Duration(row.Downtime)
 		switch {
-		case liveness == policy.Down && row.State == protocol.ServerState_SERVER_STATE_REMOVED && len(server.stores) > 0:
+		case liveness == policy.Down && row.State == protocol.ServerState_SERVER_STATE_REMOVED && s.shouldDeclareLost(server, downtime):
 			registration := proto.CloneOf(row.Registration)
 			registration.Stores = nil
 			proposals = append(proposals, newProposal(registerServerCommand,
@@ -149,6 +149,13 @@ func (s *Service) planServerUpdates(now time.Duration) []proposal {
 		}
 	}
 	return proposals
+}
+
+// shouldDeclareLost reports whether to unregister the stores of a removed server that is down. A short outage during
+// the drain is no reason to, because the server may have the last copy of a block.
+func (s *Service) shouldDeclareLost(server *serverEntry, downtime time.Duration) bool {
+	return len(server.stores) > 0 &&
+		(server.isSilentSinceRemoval || downtime >= s.settings.RepairDelay || s.clusterMap.isDrained(server))
 }
 
 func encodeReplacements(replacements []policy.Replacement) []*placementpb.PartitionUpdate {

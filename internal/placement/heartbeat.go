@@ -127,6 +127,7 @@ func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerH
 		s.clusterMap.clearReports(server)
 	}
 	server.contact = &contact{time: now, storeErrors: request.StoreErrors}
+	server.isSilentSinceRemoval = false
 	for _, usage := range request.Usage {
 		if store := s.clusterMap.storesByID[usage.Store]; store != nil {
 			store.usage = usage

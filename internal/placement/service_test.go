@@ -2,6 +2,7 @@ package placement
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -45,6 +46,53 @@ func TestNameOrStoreOfARunningServerIsRefused(t *testing.T) {
 		_, err = h.handleHeartbeat(t.Context(), request)
 		require.ErrorIs(t, err, errcode.Conflict)
 	}
+}
+
+func (h *harness) removeFirstServer() {
+	_, err := h.handleSetServerState(h.t.Context(), &protocol.SetServerStateRequest{
+		Name: h.requests[0].Registration.Name, State: protocol.ServerState_SERVER_STATE_REMOVED,
+	})
+	require.NoError(h.t, err)
+}
+
+// runWithoutFirstServer runs the controller for duration, with heartbeats from every server but the first.
+func (h *harness) runWithoutFirstServer(duration time.Duration) {
+	requests := h.requests
+	h.requests = requests[1:]
+	for deadline := h.now + duration; h.now < deadline; {
+		h.now += time.Second
+		h.sendHeartbeats()
+		h.runPass()
+	}
+	h.requests = requests
+}
+
+func TestServerThatStopsDuringRemovalIsLostOnlyAfterRepairDelay(t *testing.T) {
+	h := newHarness(t, 4, 1)
+	h.removeFirstServer()
+	h.sendHeartbeats()
+	h.runWithoutFirstServer(h.settings.RepairDelay - time.Second)
+	require.Len(t, h.clusterMap.servers[0].stores, 1)
+	h.runWithoutFirstServer(time.Second)
+	require.Empty(t, h.clusterMap.servers[0].stores)
+}
+
+func TestServerThatStopsJustBeforeRemovalIsLostAfterHeartbeatTimeout(t *testing.T) {
+	h := newHarness(t, 4, 1)
+	h.removeFirstServer()
+	h.runWithoutFirstServer(2 * time.Second)
+	require.Empty(t, h.clusterMap.servers[0].stores)
+}
+
+func TestRepeatedRemovalDeclaresDownServerLost(t *testing.T) {
+	h := newHarness(t, 4, 1)
+	h.removeFirstServer()
+	h.endTerm()
+	h.runWithoutFirstServer(10 * time.Second)
+	require.Len(t, h.clusterMap.servers[0].stores, 1)
+	h.removeFirstServer()
+	h.runPass()
+	require.Empty(t, h.clusterMap.servers[0].stores)
 }
 
 func TestListRoutesPagesAndReturnsOnlyChanges(t *testing.T) {

@@ -28,7 +28,7 @@ const (
 	ServerState_SERVER_STATE_ACTIVE ServerState = 0
 	// Its partitions move to other servers.
 	ServerState_SERVER_STATE_DRAINING ServerState = 1
-	// It drains while it is up, and its stores are lost as soon as it is down.
+	// It drains while it is up. Its stores are lost if it is down at its removal, after the drain, or for repair_delay.
 	ServerState_SERVER_STATE_REMOVED ServerState = 2
 )
 
