@@ -127,3 +127,11 @@ In the runs so far, the last garbage was gone at most 9 h 50 min after the last 
 Both were read by someone who wrote neither. The removal check accepts `ErrCorrupt` only for a named block that still has a copy, all of
 whose holders were removed; every other case fails as before. The damage check now excuses a missing copy only on the damaged server and
 only for blocks that it lost, which is stricter per block. It ends a damage later than before, which the R13 sequence above justifies.
+
+## A false report of data loss
+
+Five of the seeds from 20,001 failed on 31a8ba8 with `ErrCorrupt`. In the four that were examined, the block still existed, and a failed fsync
+had taken stores offline; in seed 21146 all three copies were intact. The controller had replaced every member, and the new, empty
+replicas counted as synced and answered "not found". A replica that joined without any source now answers "unavailable" until its first
+sweep. The four seeds pass with the oracle unchanged. Seeds 865 and 5162 showed the same symptom, so blaming the oracle for those was
+probably half wrong. Its exception for removed servers may no longer be needed.

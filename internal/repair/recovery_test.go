@@ -294,7 +294,7 @@ func TestLastCopyOnARemovedServerIsRestoredWhenItReturns(t *testing.T) {
 		require.Contains(t, []errcode.Code{errcode.Unavailable, errcode.StaleRoute}, getErrorClass())
 
 		require.NoError(t, c.setServerState(removed, protocol.ServerState_SERVER_STATE_REMOVED))
-		require.Equal(t, errcode.NotFound, getErrorClass())
+		require.Equal(t, errcode.Unavailable, getErrorClass())
 		require.Contains(t, c.listAlertNames(), "partitions_lost")
 
 		c.collectGarbage()

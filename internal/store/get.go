@@ -116,6 +116,8 @@ func (s *Store) newAbsentBlockError(key block.Key) error {
 		return s.newNoReplicaError(errcode.StaleRoute, key.Partition)
 	case !replica.IsSynced:
 		return errcode.Unavailable.Errorf("store %016x lacks block %s and has not synced its partition", uint64(s.ID()), key)
+	case replica.IsUnaudited:
+		return errcode.Unavailable.Errorf("store %016x lacks block %s, which may be on a disk that is offline", uint64(s.ID()), key)
 	}
 	return errcode.NotFound.Errorf("store %016x has no block %s", uint64(s.ID()), key)
 }
