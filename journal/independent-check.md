@@ -94,3 +94,20 @@ every file was linearizable, every read was one whole version, no refused write 
 
 The CLI and Python clients resolve their unknown outcomes. `EIO` from `close` or `rename` counts as unknown, so for the mount,
 promise 5 is checked only on conflicts and on errors before the commit. This test does not check promise 4.
+
+A second run of 3 minutes, at commit 7877a31 with seed 3, also passed, with 11 kills, 11 pauses and 11 kills of all nodes.
+Its 8,254 calls were 5,576 reads, 40 failed reads, 2,397 commits, 240 refused writes and 1 unknown outcome, on a mount.
+
+## Two changed test expectations
+
+Both were reviewed at commit 7877a31 by someone who wrote neither. Each test passed 10 of 10 runs.
+
+- **`TestLastCopyOnARemovedServerIsRestoredWhenItReturns`, `NotFound` to `Unavailable` (7877a31).** It is equally strict: it requires
+  one exact class, and fails with the previous `store/get.go`. The new class is correct, because the block still exists on the removed
+  server. `Unavailable` is also accepted before the removal, so the class no longer distinguishes the two states. The checks of the
+  `partitions_lost` alert and of the restoration are unchanged.
+  The reviewer expected `NotFound` after the first sweep, and was wrong: a temporary assertion showed that the store still answers
+  `Unavailable`, as it does for any live block that awaits repair. So the store's error class does not distinguish this loss from an
+  outage, although go-library.md gives `ErrCorrupt` for a block with no intact copy. The client's error was not tested here.
+- **`TestPatchesSurviveAChangeOfLeader`, 65 to 67 blocks (8b10f67).** It is equally strict: the count is exact, and the content check is
+  unchanged. By formats/tree.md, 4 KiB blocks get fanout 32, so 64 data blocks need two leaves and a root.
