@@ -58,8 +58,8 @@ occurrences of each exported name found the other two.
 
 ## Left as it is
 
-- **Backoff, 5 loops.** Their policies differ on purpose: the catalog client's delay follows the elapsed time, `blockio` adds
-  jitter, `breaker` has a time budget, and the two in `repair` are bounded by the heartbeat. What they share is a multiplication.
+- **Backoff, 5 loops.** The review left them, because their policies differ. They became `sched.Backoff` later, when a sixth had
+  appeared: a delay of 1/16 of the elapsed time is exponential too, with a factor near 1.07, and four of the loops lacked jitter.
 - **Rate limits and groups.** `x/time/rate`, `errgroup` and the backoff libraries block outside `sched.Scheduler`, so the
   simulation could not schedule them. The repair throttle is a priority queue, and the mark rate follows a setting while it waits.
 - **Varint readers, 3.** Each has at most nine lines, and a shared package would be longer than all of them.

@@ -17,10 +17,9 @@ import (
 const (
 	defaultTimeout       = 30 * time.Second
 	defaultNodeCacheSize = 16 << 20
-
-	minBackoff = 5 * time.Millisecond
-	maxBackoff = 2 * time.Second
 )
+
+var retryBackoff = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 2 * time.Second}
 
 // Options configures a Client.
 type Options struct {
@@ -107,14 +106,5 @@ func (c *Client) computeRequestTimeout(deadline time.Duration) time.Duration {
 
 // computeBackoff returns the jittered delay after round earlier rounds have failed. It ends by deadline.
 func (c *Client) computeBackoff(round int, deadline time.Duration) time.Duration {
-	limit := growDelay(minBackoff, round, maxBackoff)
-	return max(0, min(limit/2+time.Duration(c.scheduler.Uint64()%uint64(limit/2)), deadline-c.scheduler.Now()))
-}
-
-// growDelay doubles delay doublingCount times, up to limit.
-func growDelay(delay time.Duration, doublingCount int, limit time.Duration) time.Duration {
-	for ; doublingCount > 0 && delay < limit; doublingCount-- {
-		delay *= 2
-	}
-	return min(delay, limit)
+	return max(0, min(retryBackoff.DrawDelay(c.scheduler, round), deadline-c.scheduler.Now()))
 }

@@ -11,11 +11,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
-const (
-	// A store is avoided for minPenalty after one failure, and 4 times as long after each further one.
-	minPenalty = 100 * time.Millisecond
-	maxPenalty = 30 * time.Second
+// penaltyBackoff gives the time for which a store is avoided after consecutive failures.
+var penaltyBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: 30 * time.Second, Factor: 4}
 
+const (
 	probeInterval       = time.Second
 	minProbeTimeout     = 10 * time.Millisecond
 	defaultProbeTimeout = time.Second
@@ -100,7 +99,7 @@ func (h *healthTable) recordFailure(replica *protocol.Replica, operation operati
 	key, now := penaltyKey{replica.Store, operation}, h.scheduler.Now()
 	// Concurrent requests that fail together count once.
 	if previous, ok := h.penalties[key]; !ok || now >= previous.endsAt {
-		h.penalties[key] = penalty{previous.failureCount + 1, now + growDelay(minPenalty, 2*previous.failureCount, maxPenalty)}
+		h.penalties[key] = penalty{previous.failureCount + 1, now + penaltyBackoff.ComputeDelay(previous.failureCount)}
 	}
 	if _, ok := h.suspects[replica.Address]; !ok {
 		server := &suspect{probeTimeout: max(probeTimeout, minProbeTimeout), nextProbeAt: now}

@@ -100,7 +100,7 @@ func (r *replication) waitForMember() (memberResult, []putFailure) {
 		client := r.failover.client
 		delay := max(minStragglerDelay, peerFactor*r.getElapsed(), historyFactor*client.putLatency.estimateP95(r.batch.size))
 		// The delay doubles with each rewrite, so a put completes even if every partition has a slow member.
-		delay = growDelay(delay, r.failover.stragglerCount, client.timeout)
+		delay = sched.Backoff{Initial: delay, Limit: client.timeout}.ComputeDelay(r.failover.stragglerCount)
 		for _, limit := range []time.Duration{delay, exhaustedBudgetFactor * delay} {
 			if result, ok := r.receiveResult(max(0, limit-r.getElapsed())); ok {
 				return result, nil

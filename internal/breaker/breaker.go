@@ -12,11 +12,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
-const (
-	firstBackoff = 10 * time.Millisecond
-	// A server is avoided for this multiple of the time that a failed call took, which bounds the share lost to it.
-	avoidanceFactor = 10
-)
+// A server is avoided for this multiple of the time that a failed call took, which bounds the share lost to it.
+const avoidanceFactor = 10
+
+var backoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: 2 * time.Second}
 
 // Breaker remembers the servers that did not answer. It is safe for concurrent use.
 type Breaker struct {
@@ -40,21 +39,19 @@ func (b *Breaker) CallServer(ctx context.Context, address string, call func(cont
 	if b.isAvoided(address, startTime) {
 		return errcode.Unreachable.Errorf("%s did not answer an earlier request", address)
 	}
-	for backoff := firstBackoff; ; backoff *= 2 {
+	var err error
+	isDone := backoff.Retry(ctx, b.scheduler, b.timeout, func() bool {
 		// Half of the timeout leaves room for a second try after a lost message.
 		tryContext, cancel := b.scheduler.WithTimeout(ctx, b.timeout/2)
-		err := call(tryContext)
-		cancel()
+		defer cancel()
+		err = call(tryContext)
 		code := errcode.Classify(err)
-		if code != errcode.Unreachable && code != errcode.NoResponse && code != errcode.Overloaded {
-			return err
-		}
-		elapsed := b.scheduler.Now() - startTime
-		if code == errcode.Unreachable || elapsed+backoff >= b.timeout || sched.Sleep(ctx, b.scheduler, backoff) != nil {
-			b.avoidUntil(address, startTime+avoidanceFactor*elapsed)
-			return err
-		}
+		return code != errcode.NoResponse && code != errcode.Overloaded
+	})
+	if !isDone || errcode.Classify(err) == errcode.Unreachable {
+		b.avoidUntil(address, startTime+avoidanceFactor*(b.scheduler.Now()-startTime))
 	}
+	return err
 }
 
 func (b *Breaker) avoidUntil(address string, retryTime time.Duration) {

@@ -11,10 +11,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
-const (
-	minimumBackoff = 5 * time.Millisecond
-	maximumBackoff = 500 * time.Millisecond
-)
+// backoff grows slowly, so that the end of an election is noticed quickly and a long outage causes little traffic.
+var backoff = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 700 * time.Millisecond, Factor: 1.07}
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -78,14 +76,11 @@ func callLeader[Request, Response any](
 	}
 }
 
-// waitForRetry reports whether there is time for another try. It backs off in proportion to the time spent, so that
-// the end of an election is noticed quickly and a long outage causes little traffic.
+// waitForRetry reports whether there is time for another try. The first try of each replica needs no delay.
 func (c *Client) waitForRetry(ctx context.Context, start time.Duration, tryCount int) bool {
-	if tryCount >= len(c.leader.addresses) {
-		elapsed := c.scheduler.Now() - start
-		backoff := min(max(elapsed/16, minimumBackoff), maximumBackoff)
-		jittered := backoff/2 + time.Duration(c.scheduler.Uint64()%uint64(backoff))
-		if sched.Sleep(ctx, c.scheduler, min(jittered, c.timeout-elapsed)) != nil {
+	if retryCount := tryCount - len(c.leader.addresses); retryCount >= 0 {
+		delay := min(backoff.DrawDelay(c.scheduler, retryCount), start+c.timeout-c.scheduler.Now())
+		if sched.Sleep(ctx, c.scheduler, delay) != nil {
 			return false
 		}
 	}

@@ -19,8 +19,8 @@ const (
 	pageSize = 8192
 	// batchSize is the number of bytes after which a copy or scrub step ends, and foreground requests get the disk.
 	batchSize = 4 << 20
-	// maxAdoptionDelay bounds the backoff with which a listing waits for this server to read the caller's generation.
-	maxAdoptionDelay = time.Second
+	// adoptionTimeout bounds a listing's wait for this server to read the caller's generation.
+	adoptionTimeout = 2 * time.Second
 )
 
 func (s *Service) handleListPartition(ctx context.Context, request *protocol.ListPartitionRequest) (*protocol.ListPartitionResponse, error) {
@@ -52,22 +52,20 @@ func (s *Service) handleListPartition(ctx context.Context, request *protocol.Lis
 // waitForGeneration returns once the store has adopted generation. From then on it indexes no put of an earlier one, so
 // a listing has every block that was or will be acknowledged without the caller.
 func (s *Service) waitForGeneration(ctx context.Context, disk *disk, partition block.PartitionID, generation uint64) error {
-	for delay := minHeartbeatGap / 2; ; delay *= 2 {
-		var adopted uint64
+	var adopted uint64
+	sched.Backoff{Initial: minHeartbeatGap / 2, Limit: adoptionTimeout / 2}.Retry(ctx, s.options.Scheduler, adoptionTimeout, func() bool {
 		if replica := s.findReplica(disk, partition); replica != nil {
 			adopted = replica.getProgress().generation
 		}
-		if adopted == generation {
-			return nil
+		if adopted < generation {
+			s.RequestMapUpdate()
 		}
-		if adopted > generation || delay > maxAdoptionDelay {
-			return errcode.StaleRoute.Errorf("partition=%d is at generation=%d here, expected %d", partition, adopted, generation)
-		}
-		s.RequestMapUpdate()
-		if err := sched.Sleep(ctx, s.options.Scheduler, delay); err != nil {
-			return err
-		}
+		return adopted >= generation
+	})
+	if adopted != generation {
+		return errcode.StaleRoute.Errorf("partition=%d is at generation=%d here, expected %d", partition, adopted, generation)
 	}
+	return nil
 }
 
 func readPage(disk *disk, request *protocol.ListPartitionRequest) (page store.Page, omitsCoveredRows bool, err error) {

@@ -135,7 +135,6 @@ func (r *replica) adoptRole(current target) {
 
 // retryWithBackoff calls operation with exponential backoff until it succeeds, ctx ends or the store goes offline.
 func (r *replica) retryWithBackoff(ctx context.Context, operation func() error) {
-	delay := minRetryDelay
 	for failureCount := 1; ctx.Err() == nil && r.disk.Err() == nil; failureCount++ {
 		err := operation()
 		if err == nil {
@@ -144,9 +143,11 @@ func (r *replica) retryWithBackoff(ctx context.Context, operation func() error) 
 		if failureCount == loggedFailureCount {
 			r.service.options.Logger.Warn("partition maintenance keeps failing", "partition", r.partition, "error", err)
 		}
-		r.service.options.Scheduler.Wait(ctx, nil, delay)
+		// The limit follows a setting, which may change between tries.
 		_, heartbeatInterval := r.service.getSettings()
-		delay = min(2*delay, maxRetryHeartbeatCount*heartbeatInterval)
+		backoff := sched.Backoff{Initial: minRetryDelay, Limit: maxRetryHeartbeatCount * heartbeatInterval}
+		scheduler := r.service.options.Scheduler
+		scheduler.Wait(ctx, nil, backoff.DrawDelay(scheduler, failureCount-1))
 	}
 }
 

@@ -24,10 +24,11 @@ const (
 	maxHashingTime = 3 * time.Second
 
 	requestTimeout = 20 * time.Second
-	// A follower applies an entry later than the leader, so a request is repeated with delays in this range.
-	minRetryDelay = 10 * time.Millisecond
-	maxRetryDelay = time.Second
+	// A follower applies an entry later than the leader, so a request is repeated for retryTimeout.
+	retryTimeout = 2 * time.Second
 )
+
+var backoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: time.Second}
 
 // RunLeader compares one range after another until ctx ends.
 func (s *Service) RunLeader(ctx context.Context) {
@@ -126,15 +127,18 @@ func classifyHash(hash *protocol.StateHash, hashes []*protocol.StateHash) string
 func requestHash[Request any](
 	ctx context.Context, s *Service, method rpc.Method[Request, protocol.StateHash], replica *protocol.NodeStatus, request *Request,
 ) *protocol.StateHash {
+	if !replica.Up {
+		return nil
+	}
 	ctx, cancel := s.options.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
-	for delay := minRetryDelay; replica.Up; delay *= 2 {
-		hash, err := method.Call(ctx, s.options.Caller, replica.Address, request)
-		if err == nil || delay > maxRetryDelay || sched.Sleep(ctx, s.options.Scheduler, delay) != nil {
-			return hash
-		}
-	}
-	return nil
+	var hash *protocol.StateHash
+	backoff.Retry(ctx, s.options.Scheduler, retryTimeout, func() bool {
+		var err error
+		hash, err = method.Call(ctx, s.options.Caller, replica.Address, request)
+		return err == nil
+	})
+	return hash
 }
 
 // ConfirmGCInput returns nil once another replica has derived the expected hash for input, or if the catalog has no other
