@@ -211,9 +211,20 @@ func (d *download) requestBlock(replica *protocol.Replica) (*buffer.Buffer, erro
 	}
 	if err := d.key.pointer.Verify(content.Bytes); err != nil {
 		content.Release()
+		d.client.reportDamage(replica.Address, request)
 		return nil, err
 	}
 	return content, nil
+}
+
+// reportDamage has a server check its copy of a block, which it may have sent without reading it.
+func (c *Client) reportDamage(address string, request *protocol.GetBlockRequest) {
+	c.scheduler.Go(func() {
+		ctx, cancel := c.scheduler.WithTimeout(c.lifetime, c.timeout)
+		defer cancel()
+		// If the report is lost, the next reader or a scrub finds the damage.
+		_, _ = protocol.CheckBlock.Call(ctx, c.caller, address, request)
+	})
 }
 
 func (d *download) recordSuccess(winner *source) {

@@ -80,6 +80,16 @@ func TestLostBlockFailsQuickly(t *testing.T) {
 	})
 }
 
+func TestDamagedContentIsReportedToItsServer(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		pointer := h.putBlocks(1)[0]
+		setFault(blockiotest.Fault{Corrupt: true}, h.Servers...)
+		require.ErrorIs(t, getBlock(h.client, pointer), errcode.Corrupt)
+		time.Sleep(time.Second)
+		require.Equal(t, h.countCalls(protocol.GetBlock.Descriptor), h.countCalls(protocol.CheckBlock.Descriptor))
+	})
+}
+
 func TestConcurrentGetsShareRequests(t *testing.T) {
 	runOnCluster(t, 6, func(t *testing.T, h *harness) {
 		pointers, client := h.putBlocks(50), h.newClient(blockio.Options{})

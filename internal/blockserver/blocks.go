@@ -12,9 +12,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/store"
 )
 
-// maxInlineLength bounds the blocks that are served inline, which delays the connection's next request.
-const maxInlineLength = 256 << 10
-
 func (s *Server) putBlocks(ctx context.Context, request *protocol.PutBlocksRequest, payload []byte) (*protocol.Empty, *buffer.Buffer, error) {
 	target, err := s.findStore(request.Store)
 	if err != nil {
@@ -67,45 +64,6 @@ func (s *Server) checkOwnership(caller rpc.Peer, blocks []store.Block, token []b
 		}
 	}
 	return nil
-}
-
-func (s *Server) getBlock(ctx context.Context, request *protocol.GetBlockRequest, _ []byte) (*protocol.Empty, *buffer.Buffer, error) {
-	source, err := s.findStore(request.Store)
-	if err != nil {
-		return nil, nil, err
-	}
-	pointer, err := decodeBlockPointer(request.Pointer)
-	if err != nil {
-		return nil, nil, err
-	}
-	family := block.FamilyID(request.Family)
-	if rpc.IsInline(ctx) {
-		content, err := getBlockInline(source, family, pointer)
-		return nil, content, err
-	}
-	if err := rpc.ReserveResponse(ctx, int(pointer.Length)); err != nil {
-		return nil, nil, err
-	}
-	content, err := source.Get(family, pointer)
-	if errors.Is(err, errcode.Corrupt) {
-		s.Repair.RequestRepair(source.ID(), pointer.ID.Partition)
-	}
-	return nil, content, err
-}
-
-func getBlockInline(source *store.Store, family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
-	if pointer.Length <= maxInlineLength {
-		if content := source.GetCached(family, pointer); content != nil {
-			return content, nil
-		}
-	}
-	return nil, rpc.ErrWouldBlock
-}
-
-func (s *Server) checkBlock(ctx context.Context, request *protocol.GetBlockRequest) (*protocol.Empty, error) {
-	_, content, err := s.getBlock(ctx, request, nil)
-	content.Release()
-	return nil, err
 }
 
 func (s *Server) findStore(id uint64) (*store.Store, error) {

@@ -11,7 +11,8 @@ import "github.com/timbrel-animation/cowstore/internal/rpc"
 var (
 	// PutBlocks returns once the blocks are durable in the store.
 	PutBlocks = rpc.NewMethod[PutBlocksRequest, Empty](1, "PutBlocks", rpc.RoleUser)
-	// GetBlock returns errcode.NotFound only from a replica that has synced the partition.
+	// GetBlock returns errcode.NotFound only from a replica that has synced the partition. The caller verifies the
+	// content, and reports a mismatch with CheckBlock.
 	GetBlock = rpc.NewMethod[GetBlockRequest, Empty](2, "GetBlock", rpc.RoleUser)
 	// CheckBlock verifies the stored content against its CRC without returning it. A damaged copy is queued for repair.
 	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser)

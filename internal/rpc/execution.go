@@ -3,6 +3,8 @@ package rpc
 import (
 	"context"
 	"errors"
+
+	"github.com/timbrel-animation/cowstore/internal/buffer"
 )
 
 // ErrWouldBlock ends an inline execution. The transport then executes the request again, in a goroutine of its own.
@@ -29,21 +31,32 @@ func (m *Mux) AllowInline(method *Descriptor) {
 // AllowsInline reports whether AllowInline was called for a method.
 func (m *Mux) AllowsInline(methodID uint16) bool { return m.routes[methodID].allowsInline }
 
-// Reserver sets aside memory for a response payload of size bytes, until the response has been sent.
-type Reserver func(ctx context.Context, size int) error
-
-type reserverKey struct{}
-
-// WithReserver returns a context in which ReserveResponse calls reserve.
-func WithReserver(ctx context.Context, reserve Reserver) context.Context {
-	return context.WithValue(ctx, reserverKey{}, reserve)
+// Responder is the transport's interface to a handler with a large response payload.
+type Responder interface {
+	// ReserveMemory waits until there is memory for a payload of size bytes, and holds it until the response has been
+	// sent. A handler calls it at most once, and returns its error.
+	ReserveMemory(ctx context.Context, size int) error
+	// AttachFile takes ownership of payload and sends it with the response. The handler then returns no payload or error.
+	AttachFile(payload *buffer.FileRange)
 }
 
-// ReserveResponse waits until the transport has memory for a response payload of size bytes. A handler calls it at most
-// once, and returns its error.
+type responderKey struct{}
+
+// WithResponder returns a context for GetResponder.
+func WithResponder(ctx context.Context, responder Responder) context.Context {
+	return context.WithValue(ctx, responderKey{}, responder)
+}
+
+// GetResponder returns false in an inline execution and on an in-memory network.
+func GetResponder(ctx context.Context) (Responder, bool) {
+	responder, ok := ctx.Value(responderKey{}).(Responder)
+	return responder, ok
+}
+
+// ReserveResponse calls ReserveMemory if ctx has a Responder.
 func ReserveResponse(ctx context.Context, size int) error {
-	if reserve, ok := ctx.Value(reserverKey{}).(Reserver); ok {
-		return reserve(ctx, size)
+	if responder, ok := GetResponder(ctx); ok {
+		return responder.ReserveMemory(ctx, size)
 	}
 	return nil
 }

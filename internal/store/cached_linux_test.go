@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -24,6 +25,28 @@ func TestGetCachedChecksWhatGetChecks(t *testing.T) {
 	require.Nil(t, f.GetCached(kept.Family, kept.Pointer), "wrong digest")
 	require.Nil(t, f.GetCached(damaged.Family, damaged.Pointer), "wrong CRC")
 	require.Nil(t, f.GetCached(swept.Family, swept.Pointer), "deleted row")
+}
+
+func TestOpenCachedRequiresTheDigestOfALiveBlock(t *testing.T) {
+	f := newDiskFixture(t, 1<<30)
+	blocks := newBlocks(1, 2, 50_000)
+	f.putBlocks(blocks, len(blocks))
+	f.requireReadable(blocks...)
+	kept, swept := blocks[0], blocks[1]
+	opened := f.OpenCached(kept.Family, kept.Pointer)
+	if opened == nil {
+		t.Skip("the kernel or the file system cannot tell what is in the page cache")
+	}
+	defer opened.Release()
+	content := make([]byte, opened.Length)
+	_, err := syscall.Pread(opened.Descriptor, content, opened.Offset)
+	require.NoError(t, err)
+	require.Equal(t, kept.Data, content)
+
+	f.sweepPartition(newFullPass(1, 2), blocks[:1])
+	kept.Pointer.Digest[0]++
+	require.Nil(t, f.OpenCached(kept.Family, kept.Pointer), "wrong digest")
+	require.Nil(t, f.OpenCached(swept.Family, swept.Pointer), "deleted row")
 }
 
 func TestGroupOfDirectAndBufferedWritesIsDurable(t *testing.T) {

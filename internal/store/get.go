@@ -41,6 +41,24 @@ func (s *Store) GetCached(family block.FamilyID, pointer block.Pointer) (content
 	return content
 }
 
+// OpenCached returns the content of a block as a range of its segment, or nil unless the record is in the page cache and
+// Get would permit the read. It checks the record's header but not its content, which the receiver must verify. The range
+// never holds another block's bytes, because a segment is only appended to; it reads as zeros once it is deallocated.
+func (s *Store) OpenCached(family block.FamilyID, pointer block.Pointer) (content *buffer.FileRange) {
+	_ = s.runOperation(func() error {
+		row, err := s.findPresentRow(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
+		var header [record.HeaderSize]byte
+		if err != nil || !s.files.ReadCached(row.Segment, header[:], row.Offset) || !s.hasValidHeader(header[:], row) {
+			return err
+		}
+		if content = s.files.OpenCached(row.Segment, row.Offset+record.HeaderSize, int(row.Pointer.Length)); content != nil {
+			s.countRead(content.Length)
+		}
+		return nil
+	})
+	return content
+}
+
 // CheckBlock is Get without the content.
 func (s *Store) CheckBlock(family block.FamilyID, pointer block.Pointer) error {
 	content, err := s.Get(family, pointer)
@@ -151,17 +169,26 @@ func newRecordBuffer(row index.Row) *buffer.Buffer {
 
 // extractContent verifies the record that was read for row, removes its header and counts the read.
 func (s *Store) extractContent(content *buffer.Buffer, row index.Row) error {
-	// A rebuild of the index would lose a record with a damaged header.
-	if _, ok := record.DecodeHeader(content.Bytes, s.getPosition(row.Segment, row.Offset)); !ok {
+	if !s.hasValidHeader(content.Bytes, row) {
 		return errors.New("invalid record header")
 	}
 	content.Bytes = content.Bytes[record.HeaderSize:]
 	if err := row.Pointer.Verify(content.Bytes); err != nil {
 		return err
 	}
-	s.counters.readBlocks.Add(1)
-	s.counters.readBytes.Add(int64(len(content.Bytes)))
+	s.countRead(len(content.Bytes))
 	return nil
+}
+
+// hasValidHeader matters to a read because a rebuild of the index would lose a record with a damaged header.
+func (s *Store) hasValidHeader(encoded []byte, row index.Row) bool {
+	_, ok := record.DecodeHeader(encoded, s.getPosition(row.Segment, row.Offset))
+	return ok
+}
+
+func (s *Store) countRead(length int) {
+	s.counters.readBlocks.Add(1)
+	s.counters.readBytes.Add(int64(length))
 }
 
 // markMissing turns the row of key into a missing row if it still equals damaged. The row keeps its pointer, for R1.

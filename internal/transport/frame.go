@@ -43,13 +43,13 @@ type frameHeader struct {
 }
 
 // encodeFrameHead returns the header, with its lengths filled in, followed by body.
-func encodeFrameHead(header frameHeader, body []byte, payload [][]byte) []byte {
+func encodeFrameHead(header frameHeader, body []byte, payloadLength int) []byte {
 	head := append(make([]byte, 0, frameHeaderSize+len(body)), frameMagic, byte(header.kind))
 	head = binary.LittleEndian.AppendUint16(head, header.method)
 	head = binary.LittleEndian.AppendUint32(head, header.requestID)
 	head = binary.LittleEndian.AppendUint32(head, uint32(header.timeout.Milliseconds()))
 	head = binary.LittleEndian.AppendUint32(head, uint32(len(body)))
-	head = binary.LittleEndian.AppendUint32(head, uint32(sumLengths(payload)))
+	head = binary.LittleEndian.AppendUint32(head, uint32(payloadLength))
 	return append(head, body...)
 }
 

@@ -47,8 +47,7 @@ type responseReservation struct {
 	connectionBytes, serverBytes   int64
 }
 
-// reserve implements rpc.Reserver.
-func (r *responseReservation) reserve(ctx context.Context, size int) (err error) {
+func (r *responseReservation) ReserveMemory(ctx context.Context, size int) (err error) {
 	r.connectionBytes, err = acquireBytes(ctx, r.connectionMemory, min(size, connectionResponseLimit))
 	if err == nil {
 		r.serverBytes, err = acquireBytes(ctx, r.serverMemory, size)

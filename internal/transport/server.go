@@ -92,7 +92,7 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 	ctx, cancel := context.WithCancel(serverContext)
 	defer cancel()
 	client := newStream(socket, s.options.TLS, tls.Server)
-	client.writeTimeout = transferTimeout
+	client.watchdog.timeout = transferTimeout
 	context.AfterFunc(ctx, client.close)
 	if !s.connections.TryAcquire(1) {
 		return
@@ -154,12 +154,17 @@ func (s *Server) receiveRequest(ctx context.Context, client *stream, connectionM
 	}
 	return func() {
 		defer s.requestMemory.Release(cost)
-		reservation := responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory}
-		defer reservation.release()
+		responder := &responder{responseReservation: responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory}}
+		defer responder.release()
 		requestContext, cancel := context.WithTimeout(ctx, header.timeout)
-		message, failure := s.dispatch(rpc.WithReserver(requestContext, reservation.reserve), header, request)
+		message, failure := s.dispatch(rpc.WithResponder(requestContext, responder), header, request)
 		cancel()
-		respond(client, header, message, failure)
+		if responder.file == nil {
+			respond(client, header, message, failure)
+			return
+		}
+		defer responder.file.Release()
+		_ = client.sendFileResponse(header.requestID, message.Body, *responder.file)
 	}, nil
 }
 
@@ -207,7 +212,7 @@ func receiveContent(client *stream, header frameHeader) (rpc.Message, error) {
 }
 
 func respond(client *stream, header frameHeader, message rpc.Message, failure error) {
-	// A write that fails or exceeds the stream's writeTimeout closes the connection, which ends serveSocket.
+	// A write that fails or exceeds transferTimeout closes the connection, which ends serveSocket.
 	_ = client.sendResponse(context.Background(), header.requestID, message, failure)
 }
 

@@ -26,26 +26,29 @@ type rawSocket struct {
 	net.Conn
 	raw           syscall.RawConn
 	input, output transfer
+	// onWriteBlocked is called by a write that has to wait for the peer.
+	onWriteBlocked func()
+	// blockedSince is when a write found the socket full, or nil if one has made progress since. Any goroutine may read it.
+	blockedSince atomic.Pointer[time.Time]
 }
 
 // transfer is one direction of a rawSocket.
 type transfer struct {
 	trap    uintptr
 	vectors []unix.Iovec
-	// callback is the method value of invoke.
+	// callback calls invoke.
 	callback  func(descriptor uintptr) bool
 	byteCount uintptr
 	errno     syscall.Errno
-	// blockedSince is when a write found the socket full, or nil if one has made progress since. Any goroutine may read it.
-	blockedSince atomic.Pointer[time.Time]
 }
 
 // newRawSocket takes a TCP connection.
-func newRawSocket(connection net.Conn) *rawSocket {
+func newRawSocket(connection net.Conn, onWriteBlocked func()) *rawSocket {
 	// SyscallConn fails only for a nil connection.
 	raw, _ := connection.(syscall.Conn).SyscallConn()
 	s := &rawSocket{Conn: connection, raw: raw, input: transfer{trap: unix.SYS_READV}, output: transfer{trap: unix.SYS_WRITEV}}
-	s.input.callback, s.output.callback = s.input.invoke, s.output.invoke
+	s.input.callback, s.onWriteBlocked = s.input.invoke, onWriteBlocked
+	s.output.callback = func(descriptor uintptr) bool { return s.recordReadiness(s.output.invoke(descriptor)) }
 	return s
 }
 
@@ -94,19 +97,22 @@ func (t *transfer) invoke(descriptor uintptr) bool {
 	for t.errno = unix.EINTR; t.errno == unix.EINTR; {
 		t.byteCount, _, t.errno = syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.vectors))), uintptr(len(t.vectors)))
 	}
-	if t.errno != unix.EAGAIN {
-		t.blockedSince.Store(nil)
-		return true
+	return t.errno != unix.EAGAIN
+}
+
+// recordReadiness takes whether the socket accepted a write, and returns it.
+func (s *rawSocket) recordReadiness(isReady bool) bool {
+	if isReady {
+		s.blockedSince.Store(nil)
+	} else {
+		s.blockedSince.CompareAndSwap(nil, new(time.Now()))
+		s.onWriteBlocked()
 	}
-	if t.trap == unix.SYS_WRITEV {
-		now := time.Now()
-		t.blockedSince.CompareAndSwap(nil, &now)
-	}
-	return false
+	return isReady
 }
 
 // isWriteStalled reports whether a write has made no progress for longer than timeout.
 func (s *rawSocket) isWriteStalled(timeout time.Duration) bool {
-	blockedSince := s.output.blockedSince.Load()
+	blockedSince := s.blockedSince.Load()
 	return blockedSince != nil && time.Since(*blockedSince) > timeout
 }

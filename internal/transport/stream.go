@@ -8,7 +8,6 @@ import (
 	"io"
 	"net"
 	"sync"
-	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -21,8 +20,6 @@ const (
 	readBufferSize = 4 << 10
 	// maximumQueuedSize bounds the small frames that wait for the current write and then share one system call.
 	maximumQueuedSize = 64 << 10
-	// abortDelay is how long a write may continue after its call ended, before the connection is closed under it.
-	abortDelay = 100 * time.Millisecond
 )
 
 // errNotSent marks a failure before any byte of the frame was written or queued.
@@ -33,10 +30,9 @@ type stream struct {
 	socket *rawSocket
 	reader *bufio.Reader
 	// secure and records are nil without TLS.
-	secure  *tls.Conn
-	records *recordBatcher
-	// writeTimeout, if nonzero, bounds each write. It is cheaper than a context with a timeout for each frame.
-	writeTimeout time.Duration
+	secure   *tls.Conn
+	records  *recordBatcher
+	watchdog writeWatchdog
 
 	// writePermit is full while a goroutine writes. It is emptied only with mutex held and nothing queued.
 	writePermit chan struct{}
@@ -46,7 +42,8 @@ type stream struct {
 
 // newStream wraps socket with startTLS (tls.Client or tls.Server) unless config is nil.
 func newStream(socket net.Conn, config *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *stream {
-	s := &stream{socket: newRawSocket(socket), writePermit: make(chan struct{}, 1)}
+	s := &stream{watchdog: writeWatchdog{socket: socket}, writePermit: make(chan struct{}, 1)}
+	s.socket = newRawSocket(socket, s.watchdog.arm)
 	var plaintext io.Reader = s.socket
 	if config != nil {
 		s.records = &recordBatcher{rawSocket: s.socket}
@@ -69,36 +66,22 @@ func (s *stream) close() { _ = s.socket.Close() }
 
 // sendFrame writes in the calling goroutine, which saves a wake-up for each frame.
 func (s *stream) sendFrame(ctx context.Context, header frameHeader, body []byte, payload [][]byte) error {
-	head := encodeFrameHead(header, body, payload)
+	head := encodeFrameHead(header, body, sumLengths(payload))
 	if len(payload) == 0 && s.queueIfBusy(head) {
 		return nil
 	}
+	return s.runExclusiveWrite(ctx, func() error { return s.writeParts(append([][]byte{head}, payload...)...) })
+}
+
+// runExclusiveWrite calls write, which sends whole frames, with the write permit.
+func (s *stream) runExclusiveWrite(ctx context.Context, write func() error) error {
 	select {
 	case s.writePermit <- struct{}{}:
 	case <-ctx.Done():
 		return errNotSent
 	}
 	defer s.finishWrite()
-	if ctx.Done() != nil {
-		defer s.abortWriteAfter(ctx)()
-	}
-	return s.writeParts(append(net.Buffers{head}, payload...))
-}
-
-// abortWriteAfter closes the connection if a write outlasts ctx, because half a frame cannot be taken back.
-func (s *stream) abortWriteAfter(ctx context.Context) (stop func()) {
-	written := make(chan struct{})
-	unregister := context.AfterFunc(ctx, func() {
-		select {
-		case <-written:
-		case <-time.After(abortDelay):
-			s.close()
-		}
-	})
-	return func() {
-		unregister()
-		close(written)
-	}
+	return s.watchdog.superviseWrite(ctx, write)
 }
 
 func (s *stream) isWriting() bool { return len(s.writePermit) > 0 }
@@ -119,7 +102,7 @@ func (s *stream) finishWrite() {
 		go func() {
 			for ; frames != nil; frames = s.takeQueuedOrRelease() {
 				// A failure closes the connection, which the reader reports to the senders.
-				_ = s.writeParts(net.Buffers{frames})
+				_ = s.watchdog.superviseWrite(context.Background(), func() error { return s.writeParts(frames) })
 			}
 		}()
 	}
@@ -135,22 +118,15 @@ func (s *stream) takeQueuedOrRelease() []byte {
 	return frames
 }
 
-func (s *stream) writeParts(parts net.Buffers) (err error) {
-	if s.writeTimeout > 0 {
-		// This fails only on a closed socket, which the write reports.
-		_ = s.socket.SetWriteDeadline(time.Now().Add(s.writeTimeout))
-	}
+func (s *stream) writeParts(parts ...[]byte) (err error) {
 	if s.secure == nil {
-		err = s.socket.writeAll(parts...)
-	} else {
-		s.records.beginBatch(sumLengths(parts))
-		_, err = parts.WriteTo(s.secure)
-		err = errors.Join(err, s.records.endBatch())
+		return s.socket.writeAll(parts...)
 	}
-	if err != nil {
-		s.close()
+	s.records.beginBatch(sumLengths(parts))
+	for index := 0; index < len(parts) && err == nil; index++ {
+		_, err = s.secure.Write(parts[index])
 	}
-	return err
+	return errors.Join(err, s.records.endBatch())
 }
 
 // sendResponse answers a request with message, or with failure if that is not nil.

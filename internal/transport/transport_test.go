@@ -48,7 +48,7 @@ func listen(t testing.TB) net.Listener {
 	return listener
 }
 
-func startServer(t testing.TB, secure bool) *fixture {
+func startServer(t testing.TB, secure bool, registrations ...func(*rpc.Mux)) *fixture {
 	listener := listen(t)
 	ctx, stop := context.WithCancel(t.Context())
 	f := &fixture{address: listener.Addr().String(), received: make(chan uint32, 1000), stop: stop}
@@ -75,6 +75,9 @@ func startServer(t testing.TB, secure bool) *fixture {
 		f.received <- request.Number
 		return nil, nil
 	})
+	for _, register := range registrations {
+		register(&mux)
+	}
 	served := make(chan error)
 	go func() { served <- NewServer(&mux, options).Serve(ctx, listener) }()
 	t.Cleanup(func() { require.NoError(t, <-served) })
@@ -161,7 +164,7 @@ func TestGarbageAndUnknownVersionsAreRefused(t *testing.T) {
 	require.NoError(t, err)
 	for input, expected := range map[string]string{
 		"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n":                       "",
-		string(encodeFrameHead(frameHeader{kind: kindHello}, hello, nil)): "protocol version 99",
+		string(encodeFrameHead(frameHeader{kind: kindHello}, hello, 0)): "protocol version 99",
 	} {
 		socket, err := net.Dial("tcp", server.address)
 		require.NoError(t, err)
@@ -207,7 +210,7 @@ func TestCallEndsWhileTheServerReadsNothing(t *testing.T) {
 }
 
 func FuzzReadFrame(f *testing.F) {
-	f.Add(append(encodeFrameHead(frameHeader{kind: kindError, requestID: 7}, []byte{8, 3}, [][]byte{{1}}), 1))
+	f.Add(append(encodeFrameHead(frameHeader{kind: kindError, requestID: 7}, []byte{8, 3}, 1), 1))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		header, headerError := readFrameHeader(bufio.NewReader(bytes.NewReader(input)))
 		requestID, _, err := (&stream{reader: bufio.NewReader(bytes.NewReader(input))}).readResponse()

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/buffer"
 )
 
 const (
@@ -110,6 +112,20 @@ func (d *Directory) ReadCached(id ID, destination []byte, offset int64) bool {
 	}
 	defer d.releaseReader(shared)
 	return readPageCache(shared.descriptor, destination, offset)
+}
+
+// OpenCached returns a range of a segment under the conditions of ReadCached, and otherwise nil.
+func (d *Directory) OpenCached(id ID, offset int64, length int) *buffer.FileRange {
+	shared := d.findReader(id)
+	if shared == nil {
+		return nil
+	}
+	release := func() { d.releaseReader(shared) }
+	if !isInPageCache(shared.descriptor, offset, length) {
+		release()
+		return nil
+	}
+	return &buffer.FileRange{Descriptor: int(shared.descriptor), Offset: offset, Length: length, Release: release}
 }
 
 func (d *Directory) releaseReader(shared *sharedFile) {

@@ -46,3 +46,11 @@ func readPageCache(descriptor uintptr, destination []byte, offset int64) bool {
 		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return errno == 0 && int(count) == len(destination)
 }
+
+// isInPageCache is always false before Linux 6.5.
+func isInPageCache(descriptor uintptr, offset int64, length int) bool {
+	var statistics unix.Cachestat_t
+	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &statistics, 0)
+	pageSize := int64(unix.Getpagesize())
+	return err == nil && int64(statistics.Cache)*pageSize >= offset%pageSize+int64(length)
+}

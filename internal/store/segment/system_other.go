@@ -9,3 +9,5 @@ func setDirectIO(uintptr, bool) {}
 func punchHole(uintptr, Extent) error { return errors.ErrUnsupported }
 
 func readPageCache(uintptr, []byte, int64) bool { return false }
+
+func isInPageCache(uintptr, int64, int) bool { return false }

@@ -1,0 +1,88 @@
+package blockserver
+
+import (
+	"context"
+	"errors"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/buffer"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/store"
+)
+
+// maxInlineLength bounds the cached blocks that are served inline, which delays the connection's next request. Longer
+// ones go from the page cache to the socket without a buffer.
+const maxInlineLength = 256 << 10
+
+// requestedBlock is a decoded GetBlockRequest.
+type requestedBlock struct {
+	store   *store.Store
+	family  block.FamilyID
+	pointer block.Pointer
+}
+
+func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedBlock, error) {
+	source, err := s.findStore(request.Store)
+	if err != nil {
+		return requestedBlock{}, err
+	}
+	pointer, err := decodeBlockPointer(request.Pointer)
+	return requestedBlock{source, block.FamilyID(request.Family), pointer}, err
+}
+
+func (s *Server) getBlock(ctx context.Context, request *protocol.GetBlockRequest, _ []byte) (_ *protocol.Empty, content *buffer.Buffer, err error) {
+	requested, err := s.decodeGetRequest(request)
+	switch {
+	case err != nil:
+	case rpc.IsInline(ctx):
+		content, err = readBlockInline(requested)
+	case !attachCachedBlock(ctx, requested):
+		content, err = s.readBlock(ctx, requested)
+	}
+	return nil, content, err
+}
+
+// attachCachedBlock reports whether it has made the block the payload of the response.
+func attachCachedBlock(ctx context.Context, requested requestedBlock) bool {
+	responder, ok := rpc.GetResponder(ctx)
+	if !ok || requested.pointer.Length <= maxInlineLength {
+		return false
+	}
+	content := requested.store.OpenCached(requested.family, requested.pointer)
+	if content != nil {
+		responder.AttachFile(content)
+	}
+	return content != nil
+}
+
+func readBlockInline(requested requestedBlock) (*buffer.Buffer, error) {
+	if requested.pointer.Length <= maxInlineLength {
+		if content := requested.store.GetCached(requested.family, requested.pointer); content != nil {
+			return content, nil
+		}
+	}
+	return nil, rpc.ErrWouldBlock
+}
+
+func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buffer.Buffer, error) {
+	if err := rpc.ReserveResponse(ctx, int(requested.pointer.Length)); err != nil {
+		return nil, err
+	}
+	content, err := requested.store.Get(requested.family, requested.pointer)
+	if errors.Is(err, errcode.Corrupt) {
+		s.Repair.RequestRepair(requested.store.ID(), requested.pointer.ID.Partition)
+	}
+	return content, err
+}
+
+func (s *Server) checkBlock(ctx context.Context, request *protocol.GetBlockRequest) (*protocol.Empty, error) {
+	requested, err := s.decodeGetRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	content, err := s.readBlock(ctx, requested)
+	content.Release()
+	return nil, err
+}
