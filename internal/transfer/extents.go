@@ -33,6 +33,9 @@ func listLocalExtents(file *os.File, size int64) ([]cowstore.Range, error) {
 // localBlockSize is the smallest hole of common file systems.
 const localBlockSize = 4096
 
+// writebackSize is how much a download writes before it starts the writeback, so that the disk works during the transfer.
+const writebackSize = 8 << 20
+
 var zeroBlock [localBlockSize]byte
 
 // sparseWriter writes to a range of file that already reads as zeros, and skips the local blocks that are all zeros.
@@ -40,6 +43,8 @@ var zeroBlock [localBlockSize]byte
 type sparseWriter struct {
 	file   *os.File
 	offset int64
+	// dirtyBytes counts the bytes before offset whose writeback has not been started.
+	dirtyBytes int64
 }
 
 func (w *sparseWriter) Write(data []byte) (int, error) {
@@ -56,6 +61,11 @@ func (w *sparseWriter) Write(data []byte) (int, error) {
 	}
 	count, err := w.file.WriteAt(data[runStart:], w.offset+int64(runStart))
 	w.offset += int64(runStart + count)
+	if w.dirtyBytes += int64(runStart + count); w.dirtyBytes >= writebackSize {
+		// This only starts the writes. The final sync waits for them and reports their errors.
+		_ = unix.SyncFileRange(int(w.file.Fd()), w.offset-w.dirtyBytes, w.dirtyBytes, unix.SYNC_FILE_RANGE_WRITE)
+		w.dirtyBytes = 0
+	}
 	return runStart + count, err
 }
 

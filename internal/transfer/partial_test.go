@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -10,9 +9,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/atomicfile/synctrace"
 )
 
-func TestDownloadIsSyncedBeforeItsRename(t *testing.T) {
+func TestDownloadsAreSyncedBeforeTheirRenames(t *testing.T) {
 	calls := synctrace.TraceCalls(t, func() error {
-		return writeAtomically(filepath.Join(t.TempDir(), "file"), 0o600, func(*os.File) error { return nil })
+		var partials partialSet
+		for range 2 {
+			_, err := partials.createFile(filepath.Join(t.TempDir(), "file"), 0o600)
+			require.NoError(t, err)
+		}
+		return partials.publishFiles()
 	})
-	require.Equal(t, []string{"fsync", "rename"}, calls)
+	require.Equal(t, []string{"fsync", "fsync", "rename", "rename"}, calls)
 }

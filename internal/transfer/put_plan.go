@@ -3,129 +3,121 @@ package transfer
 import (
 	"context"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/pathname"
 )
 
-// planUpload lists a local tree and compares it with the destination. It finds invalid names and conflicts before
-// anything is committed.
-func (c *Copier) planUpload(ctx context.Context, localRoot, root string, force bool) (*listing, error) {
+// planUpload compares a local tree with the destination, and adds the entries that differ to plan. It finds invalid
+// names and conflicts before anything is committed.
+func (c *Copier) planUpload(ctx context.Context, plan *listing, localRoot, root string, force bool) error {
 	localRoot, err := filepath.EvalSymlinks(localRoot)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	existing := map[string]*cowstore.FileInfo{}
-	if info, err := c.client.Stat(ctx, root); err == nil {
-		existing[info.Path] = &info
-	} else if !errors.Is(err, fs.ErrNotExist) {
-		return nil, err
+	entries := func(yield func(*entry, error) bool) {
+		walker := localWalker{client: c.client, localRoot: localRoot, yield: yield}
+		if err := walker.visitPath(ctx, localRoot, root, true); err != nil && !errors.Is(err, fs.SkipAll) {
+			yield(nil, err)
+		}
 	}
-	plan := new(listing)
-	if err := c.listLocalTree(ctx, plan, localRoot, root, existing); err != nil {
-		return nil, err
-	}
-	if len(plan.directories) > 0 && plan.directories[0].existing != nil {
-		// An existing destination, such as a show's directory, must not become accessible to more or fewer users.
-		plan.directories[0].info.Mode = plan.directories[0].existing.Mode
-	}
-	return plan, c.forEachFile(ctx, plan.files, func(file *entry) (err error) {
-		if file.existing == nil {
+	var lastBatch chan struct{}
+	return forEachBatch(ctx, entries, maxBatchEntries, func(batch []*entry) batchTask {
+		previous, succeeded := lastBatch, make(chan struct{})
+		lastBatch = succeeded
+		return func(ctx context.Context) error {
+			if err := c.forEachFile(ctx, batch, func(file *entry) error { return c.compareFile(ctx, file, force) }); err != nil {
+				return err
+			}
+			if err := waitForBatch(ctx, previous); err != nil {
+				return err
+			}
+			if err := plan.addUploads(batch); err != nil {
+				return err
+			}
+			close(succeeded)
 			return nil
 		}
-		if file.isIdentical, err = c.isAlreadyStored(ctx, file); err == nil && !file.isIdentical && !force {
-			return errcode.Conflict.Errorf("%q exists and differs from %q", file.info.Path, file.localPath)
-		}
-		return err
 	})
 }
 
-// listLocalTree adds localPath and everything below it to plan. siblings holds the entries of path's parent by path.
-func (c *Copier) listLocalTree(ctx context.Context, plan *listing, localPath, path string, siblings map[string]*cowstore.FileInfo) error {
-	info, err := describeLocalFile(localPath, path)
-	if err != nil {
-		return err
-	}
-	if info.Type == "" {
-		plan.specialFiles = append(plan.specialFiles, localPath)
-		return nil
-	}
-	existing, isDirectory := siblings[info.Path], info.Type == cowstore.TypeDirectory
-	if existing != nil && isDirectory != (existing.Type == cowstore.TypeDirectory) {
-		return errcode.Conflict.Errorf("%q is a %s but %q is a %s; remove it first", info.Path, existing.Type, localPath, info.Type)
-	}
-	added := &entry{localPath: localPath, info: info, existing: existing, isIdentical: isDirectory && existing != nil}
-	plan.addEntry(added)
-	if !isDirectory {
-		return ctx.Err()
-	}
-	return c.listLocalChildren(ctx, plan, added)
-}
-
-func (c *Copier) listLocalChildren(ctx context.Context, plan *listing, directory *entry) error {
-	stored := map[string]*cowstore.FileInfo{}
-	if directory.existing != nil {
-		for info, err := range c.client.ReadDir(ctx, directory.info.Path) {
-			if err != nil {
-				return err
-			}
-			stored[info.Path] = &info
+func (l *listing) addUploads(batch []*entry) error {
+	for _, added := range batch {
+		destination := &l.files
+		switch added.Info.Type {
+		case typeSpecial:
+			l.summary.SpecialFiles = append(l.summary.SpecialFiles, added.LocalPath)
+			continue
+		case cowstore.TypeDirectory:
+			destination = &l.preorder
+		default:
+			l.summary.countFile(added)
 		}
-	}
-	children, err := os.ReadDir(directory.localPath)
-	if err != nil {
-		return err
-	}
-	for _, child := range children {
-		err := c.listLocalTree(ctx, plan, filepath.Join(directory.localPath, child.Name()), directory.info.Path+"/"+child.Name(), stored)
-		if err != nil {
+		if added.IsIdentical && added.hasSameAttributes {
+			continue
+		}
+		if err := destination.appendEntry(added); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// describeLocalFile returns what localPath would be at path. Its Type is empty for a special file.
-func describeLocalFile(localPath, path string) (cowstore.FileInfo, error) {
-	local, err := os.Lstat(localPath)
-	if err != nil {
-		return cowstore.FileInfo{}, err
+// compareFile compares a file or a symlink with its destination. It ignores other entries.
+func (c *Copier) compareFile(ctx context.Context, file *entry, force bool) (err error) {
+	switch {
+	case !file.isParentStored || file.Info.Type == cowstore.TypeDirectory || file.Info.Type == typeSpecial:
+		return nil
+	case file.Info.Type == cowstore.TypeSymlink:
+		err = compareMetadata(ctx, c.client, file)
+	default:
+		err = c.compareContent(ctx, file)
 	}
-	if path, err = pathname.Clean(path); err != nil {
-		return cowstore.FileInfo{}, fmt.Errorf("cannot store %q: %w", localPath, err)
+	if err == nil && file.Exists && !file.IsIdentical && !force {
+		return errcode.Conflict.Errorf("%q exists and differs from %q", file.Info.Path, file.LocalPath)
 	}
-	info := cowstore.FileInfo{Path: path, Mode: local.Mode() & storedModeBits, ModifiedTime: local.ModTime()}
-	switch local.Mode().Type() {
-	case 0:
-		info.Type, info.Size = cowstore.TypeFile, local.Size()
-	case fs.ModeDir:
-		info.Type = cowstore.TypeDirectory
-	case fs.ModeSymlink:
-		info.Type = cowstore.TypeSymlink
-		info.SymlinkTarget, err = os.Readlink(localPath)
-	}
-	return info, err
+	return err
 }
 
-// isAlreadyStored reports whether the existing destination of file has the same content or symlink target.
-func (c *Copier) isAlreadyStored(ctx context.Context, file *entry) (bool, error) {
+func (c *Copier) compareContent(ctx context.Context, file *entry) error {
+	reader, err := c.client.Open(ctx, file.Info.Path)
 	switch {
-	case file.existing.Type != file.info.Type:
-		return false, nil
-	case file.info.Type == cowstore.TypeSymlink:
-		return file.existing.SymlinkTarget == file.info.SymlinkTarget, nil
-	case file.existing.Size != file.info.Size:
-		return false, nil
-	}
-	reader, err := c.client.Open(ctx, file.info.Path)
-	if err != nil {
-		return false, err
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case errors.Is(err, cowstore.ErrIsDirectory) || errors.Is(err, fs.ErrInvalid):
+		// The destination is not a regular file.
+		return compareMetadata(ctx, c.client, file)
+	case err != nil:
+		return err
 	}
 	defer reader.Close()
-	return c.isContentEqual(file.localPath, reader)
+	file.recordDestination(reader.Info())
+	file.IsIdentical, err = c.isContentEqual(file.LocalPath, reader)
+	return err
+}
+
+// compareMetadata compares source with its destination, provided that at most one of them is a regular file.
+func compareMetadata(ctx context.Context, client *cowstore.Client, source *entry) error {
+	existing, err := client.Stat(ctx, source.Info.Path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case (source.Info.Type == cowstore.TypeDirectory) != (existing.Type == cowstore.TypeDirectory):
+		return errcode.Conflict.Errorf("%q is a %s but %q is a %s; remove it first", existing.Path, existing.Type, source.LocalPath, source.Info.Type)
+	}
+	if source.isRoot && existing.Type == cowstore.TypeDirectory {
+		// An existing destination, such as a show's directory, must not become accessible to more or fewer users.
+		source.Info.Mode = existing.Mode
+	}
+	source.recordDestination(existing)
+	source.IsIdentical = existing.Type == source.Info.Type && existing.SymlinkTarget == source.Info.SymlinkTarget
+	return nil
+}
+
+func (e *entry) recordDestination(existing cowstore.FileInfo) {
+	e.Exists, e.hasSameAttributes = true, existing.Mode == e.Info.Mode && existing.ModifiedTime.Equal(e.Info.ModifiedTime)
 }

@@ -5,20 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/timbrel-animation/cowstore"
-)
-
-// A batch is one commit. Its limits bound the work that an interruption loses, and keep the request below
-// limits.MaxCommitSize with the longest paths and symlink targets.
-const (
-	maxBatchEntries      = 256
-	maxBatchBytes        = 64 << 20
-	maxConcurrentBatches = 4
 )
 
 // ErrPartialUpload accompanies the error of a PutTree that may have committed some of its batches.
@@ -27,62 +16,47 @@ var ErrPartialUpload = errors.New("part of the tree may be committed")
 // PutTree copies the tree at localRoot to root, skipping identical files. A file that exists with other content is
 // replaced if force is set; otherwise PutTree fails with a conflict before it commits anything.
 func (c *Copier) PutTree(ctx context.Context, localRoot, root string, force bool) (Summary, error) {
-	plan, err := c.planUpload(ctx, localRoot, root, force)
-	if err != nil {
+	var plan listing
+	defer plan.closeSpools()
+	if err := c.planUpload(ctx, &plan, localRoot, root, force); err != nil {
 		return Summary{}, err
 	}
-	summary := plan.buildSummary()
-	c.progress.AddTotal(summary.CopiedBytes)
-
-	return summary, c.commitBatches(ctx, splitBatches(slices.DeleteFunc(slices.Concat(plan.directories, plan.files), isUpToDate)))
+	c.progress.AddTotal(plan.summary.CopiedBytes)
+	return plan.summary, c.commitBatches(ctx, &plan)
 }
 
 // commitBatches commits the batches with directories in order, and then the others concurrently.
-func (c *Copier) commitBatches(ctx context.Context, batches [][]*entry) error {
+func (c *Copier) commitBatches(ctx context.Context, plan *listing) error {
 	var mayHaveCommitted atomic.Bool
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentBatches)
-	for _, batch := range batches {
-		result := make(chan error, 1)
-		group.Go(func() error {
+	var lastDirectoryBatch chan struct{}
+	err := forEachBatch(ctx, readEntries(&plan.preorder, &plan.files), maxBatchEntries, func(batch []*entry) batchTask {
+		previous, succeeded := lastDirectoryBatch, make(chan struct{})
+		if batch[0].Info.Type == cowstore.TypeDirectory {
+			lastDirectoryBatch = succeeded
+		}
+		return func(ctx context.Context) error {
+			if err := waitForBatch(ctx, previous); err != nil {
+				return err
+			}
 			_, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error { return c.stageBatch(ctx, transaction, batch) })
 			if err == nil || errors.Is(err, cowstore.ErrOutcomeUnknown) {
 				mayHaveCommitted.Store(true)
 			}
-			result <- err
+			if err == nil {
+				close(succeeded)
+			}
 			return err
-		})
-		if batch[0].info.Type == cowstore.TypeDirectory && <-result != nil {
-			break
 		}
-	}
-	err := group.Wait()
+	})
 	if err != nil && mayHaveCommitted.Load() {
 		return fmt.Errorf("%w: %w", ErrPartialUpload, err)
 	}
 	return err
 }
 
-func isUpToDate(file *entry) bool {
-	return file.isIdentical && file.existing.Mode == file.info.Mode && file.existing.ModifiedTime.Equal(file.info.ModifiedTime)
-}
-
-func splitBatches(files []*entry) [][]*entry {
-	var batches [][]*entry
-	start, byteCount := 0, int64(0)
-	for index, file := range files {
-		byteCount += file.info.Size
-		if end := index + 1; end == len(files) || end-start == maxBatchEntries || byteCount >= maxBatchBytes {
-			batches = append(batches, files[start:end])
-			start, byteCount = end, 0
-		}
-	}
-	return batches
-}
-
 // stageBatch adds the directories at the start of batch in order, and then uploads its files concurrently.
 func (c *Copier) stageBatch(ctx context.Context, transaction *cowstore.Transaction, batch []*entry) error {
-	for ; len(batch) > 0 && batch[0].info.Type == cowstore.TypeDirectory; batch = batch[1:] {
+	for ; len(batch) > 0 && batch[0].Info.Type == cowstore.TypeDirectory; batch = batch[1:] {
 		if err := stageDirectory(transaction, batch[0]); err != nil {
 			return err
 		}
@@ -92,37 +66,37 @@ func (c *Copier) stageBatch(ctx context.Context, transaction *cowstore.Transacti
 
 // listOptions returns the options of an operation that gives the destination the source's attributes.
 func (e *entry) listOptions(preconditions ...cowstore.OperationOption) []cowstore.OperationOption {
-	return append(preconditions, cowstore.WithMode(e.info.Mode), cowstore.WithModifiedTime(e.info.ModifiedTime))
+	return append(preconditions, cowstore.WithMode(e.Info.Mode), cowstore.WithModifiedTime(e.Info.ModifiedTime))
 }
 
 func stageDirectory(transaction *cowstore.Transaction, directory *entry) error {
-	if directory.isIdentical {
+	if directory.IsIdentical {
 		return stageAttributes(transaction, directory)
 	}
-	return transaction.Mkdir(directory.info.Path, directory.listOptions(cowstore.Force())...)
+	return transaction.Mkdir(directory.Info.Path, directory.listOptions(cowstore.Force())...)
 }
 
 func stageAttributes(transaction *cowstore.Transaction, staged *entry) error {
-	return transaction.SetAttributes(staged.info.Path, staged.listOptions()...)
+	return transaction.SetAttributes(staged.Info.Path, staged.listOptions()...)
 }
 
 func (c *Copier) stageFile(ctx context.Context, transaction *cowstore.Transaction, staged *entry) error {
-	if staged.isIdentical {
+	if staged.IsIdentical {
 		return stageAttributes(transaction, staged)
 	}
 	openFile, options := transaction.Create, staged.listOptions()
-	if staged.existing != nil {
+	if staged.Exists {
 		openFile, options = transaction.Replace, staged.listOptions(cowstore.Force())
 	}
-	if staged.info.Type == cowstore.TypeSymlink {
-		return transaction.Symlink(staged.info.SymlinkTarget, staged.info.Path, options...)
+	if staged.Info.Type == cowstore.TypeSymlink {
+		return transaction.Symlink(staged.Info.SymlinkTarget, staged.Info.Path, options...)
 	}
-	source, err := os.Open(staged.localPath)
+	source, err := os.Open(staged.LocalPath)
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	file, err := openFile(ctx, staged.info.Path, options...)
+	file, err := openFile(ctx, staged.Info.Path, options...)
 	if err != nil {
 		return err
 	}

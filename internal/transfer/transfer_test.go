@@ -244,3 +244,66 @@ func TestGetTreeFollowsNoLocalSymlink(t *testing.T) {
 	require.ErrorContains(t, err, "move the local one away")
 	require.NoFileExists(t, filepath.Join(outside, "scene"))
 }
+
+func TestTreeWithSeveralBatchesOfDirectoriesRoundTrips(t *testing.T) {
+	copier, _, _ := newTestCopier(t)
+	source, destination, spoolDirectory := t.TempDir(), filepath.Join(t.TempDir(), "copy"), t.TempDir()
+	t.Setenv("TMPDIR", spoolDirectory)
+	for index := range 2 * maxBatchEntries {
+		writeFile(t, source, fmt.Sprintf("%d/frames/%d/image", index%100, index), fmt.Append(nil, index))
+	}
+
+	_, err := copier.PutTree(t.Context(), source, "/show", false)
+	require.NoError(t, err)
+	_, err = copier.GetTree(t.Context(), "/show", destination)
+	require.NoError(t, err)
+	require.Equal(t, describeTree(t, source), describeTree(t, destination))
+	require.Len(t, describeTree(t, spoolDirectory), 1, "no temporary file remains")
+
+	require.NoError(t, os.Remove(spoolDirectory))
+	_, err = copier.GetTree(t.Context(), "/show", destination)
+	require.ErrorContains(t, err, "set TMPDIR")
+	require.NotErrorIs(t, err, fs.ErrNotExist)
+}
+
+func TestPutTreeComparesEveryPairOfTypes(t *testing.T) {
+	copier, client, _ := newTestCopier(t)
+	sources := map[cowstore.FileType]string{cowstore.TypeFile: t.TempDir(), cowstore.TypeSymlink: t.TempDir(), cowstore.TypeDirectory: t.TempDir()}
+	writeFile(t, sources[cowstore.TypeFile], "entry", nil)
+	require.NoError(t, os.Symlink("target", filepath.Join(sources[cowstore.TypeSymlink], "entry")))
+	require.NoError(t, os.Mkdir(filepath.Join(sources[cowstore.TypeDirectory], "entry"), 0o700))
+	for storedType, stored := range sources {
+		for localType, local := range sources {
+			root := fmt.Sprintf("/%s-over-%s", localType, storedType)
+			_, err := copier.PutTree(t.Context(), stored, root, false)
+			require.NoError(t, err)
+			_, err = copier.PutTree(t.Context(), local, root, false)
+			require.Equal(t, localType != storedType, errors.Is(err, cowstore.ErrConflict), "%s: %v", root, err)
+
+			expectedType := localType
+			if localType == cowstore.TypeDirectory || storedType == cowstore.TypeDirectory {
+				expectedType = storedType
+			}
+			_, err = copier.PutTree(t.Context(), local, root, true)
+			require.Equal(t, localType != expectedType, errors.Is(err, cowstore.ErrConflict), "%s: %v", root, err)
+			info, err := client.Stat(t.Context(), root+"/entry")
+			require.NoError(t, err)
+			require.Equal(t, expectedType, info.Type)
+		}
+	}
+}
+
+func TestFailedGetTreeLeavesNoTemporaryFile(t *testing.T) {
+	copier, client, _ := newTestCopier(t)
+	destination := t.TempDir()
+	for _, name := range []string{"a", "b", "c"} {
+		client.PutFile("/show/"+name, []byte(name))
+	}
+	require.NoError(t, os.Mkdir(filepath.Join(destination, "b"), 0o700))
+
+	_, err := copier.GetTree(t.Context(), "/show", destination)
+	require.ErrorContains(t, err, filepath.Join(destination, "b"))
+	for name := range describeTree(t, destination) {
+		require.Contains(t, []string{"", "/a", "/b", "/c"}, name)
+	}
+}

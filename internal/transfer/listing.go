@@ -1,0 +1,54 @@
+package transfer
+
+import (
+	"github.com/timbrel-animation/cowstore"
+)
+
+// Summary counts the files and symlinks of a tree transfer.
+type Summary struct {
+	CopiedFiles int   `json:"copied_files"`
+	CopiedBytes int64 `json:"copied_bytes"`
+	// SkippedFiles were already identical at the destination.
+	SkippedFiles int `json:"skipped_files"`
+	// SpecialFiles are the local sockets, FIFOs and devices, which cannot be stored.
+	SpecialFiles []string `json:"special_files,omitempty"`
+}
+
+func (s *Summary) countFile(file *entry) {
+	if file.IsIdentical {
+		s.SkippedFiles++
+	} else {
+		s.CopiedFiles++
+		s.CopiedBytes += file.Info.Size
+	}
+}
+
+// entry is one name of a tree transfer. A spool keeps its exported fields.
+type entry struct {
+	LocalPath string
+	// Info describes the source. Its Path is the one in the cluster, in both directions.
+	Info cowstore.FileInfo
+	// Exists means that an upload found an entry at its destination.
+	Exists bool
+	// IsIdentical means that the destination differs from the source at most in its attributes.
+	IsIdentical bool
+
+	// The remaining fields serve the planning of an upload. hasSameAttributes means that the destination has the mode
+	// and the modification time of the source.
+	isRoot, isParentStored, hasSameAttributes bool
+}
+
+// listing holds the entries of a tree that a transfer has to process. The zero value is empty.
+type listing struct {
+	// preorder has each directory after its parent. postorder, which only a download fills, has it before its parent.
+	preorder, postorder spool
+	// files includes symlinks.
+	files   spool
+	summary Summary
+}
+
+func (l *listing) closeSpools() {
+	l.preorder.file.Close()
+	l.postorder.file.Close()
+	l.files.file.Close()
+}
