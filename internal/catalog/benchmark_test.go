@@ -38,9 +38,8 @@ func BenchmarkCommit(b *testing.B) {
 			for commitCount := 1; b.Loop(); commitCount++ {
 				file := files[commitCount%len(files)]
 				request := alice.newCommit(newPatch(file.Path, file, 1))
-				command, err := commitCommand.Encode(&catalogpb.Commit{Caller: alice.newCaller(alice.ctx), Request: request})
-				require.NoError(b, err)
-				commands, receivedTransactions = append(commands, command), append(receivedTransactions, request.Attempt.Transaction)
+				commands = append(commands, encodeCommit(b, alice, request))
+				receivedTransactions = append(receivedTransactions, request.Attempt.Transaction)
 				version++
 				file.Version = version
 				if len(commands) == batchSize {
@@ -63,6 +62,29 @@ func BenchmarkCommit(b *testing.B) {
 			b.ReportMetric(float64(backgroundTime)/float64(b.N), "background-ns/op")
 		})
 	}
+}
+
+// BenchmarkCloneFile clones one file to new names in batches of 16 commits, and times only the state machine.
+func BenchmarkCloneFile(b *testing.B) {
+	alice := newBenchmarkClient(b)
+	sourcePath := alice.createFiles("/show/shot", 1)[0]
+	commands := make([][]byte, b.N)
+	for index := range commands {
+		commands[index] = encodeCommit(b, alice, alice.newCommit(newClone(sourcePath, fmt.Sprint("/show/shot/copy-", index), 0)))
+	}
+	appliedIndex, _ := alice.machine.GetApplied()
+	b.ResetTimer()
+	for batch := range slices.Chunk(commands, 16) {
+		alice.machine.Apply(appliedIndex+1, batch, nil)
+		appliedIndex += uint64(len(batch))
+	}
+	require.NotNil(b, alice.lookupFile(fmt.Sprint("/show/shot/copy-", b.N-1), 0))
+}
+
+func encodeCommit(b *testing.B, sender *client, request *protocol.CommitRequest) []byte {
+	command, err := commitCommand.Encode(&catalogpb.Commit{Caller: sender.newCaller(sender.ctx), Request: request})
+	require.NoError(b, err)
+	return command
 }
 
 // BenchmarkLargestCommit clones as many files as one commit allows. Other commits wait until it has been applied.
