@@ -9,20 +9,21 @@ import (
 
 // Checkpoint is the state at the log index of one command, which may be in the middle of a batch.
 type Checkpoint struct {
-	// view reads snapshot, under a copy of the batch's earlier writes.
-	view     Tx
+	index    uint64
 	snapshot *pebble.Snapshot
+	// pending is a copy of the batch's earlier writes, which snapshot lacks.
+	pending pendingRows
 }
 
-// SaveCheckpoint keeps the state that tx sees, in place of the previous checkpoint. It takes constant time.
+// SaveCheckpoint keeps the state that tx sees, in place of the previous checkpoint. It copies no stored row.
 func (m *Machine) SaveCheckpoint(tx *Tx) {
-	snapshot := m.db.NewSnapshot()
-	m.checkpoint.Swap(&Checkpoint{Tx{stored: snapshot, revision: tx.revision, pending: *tx.pending.Copy()}, snapshot}).Close()
+	snapshot := m.writer.awaitDatabase().NewSnapshot()
+	m.checkpoint.Swap(&Checkpoint{tx.revision, snapshot, tx.pending.clone()}).Close()
 }
 
 // TakeCheckpoint hands over the checkpoint at index, or returns nil if the machine does not hold it. The caller closes it.
 func (m *Machine) TakeCheckpoint(index uint64) *Checkpoint {
-	if held := m.checkpoint.Load(); held != nil && held.view.revision == index && m.checkpoint.CompareAndSwap(held, nil) {
+	if held := m.checkpoint.Load(); held != nil && held.index == index && m.checkpoint.CompareAndSwap(held, nil) {
 		return held
 	}
 	return nil
@@ -33,9 +34,9 @@ func (m *Machine) TakeCheckpoint(index uint64) *Checkpoint {
 func (c *Checkpoint) HashRange(startKey []byte, sizeLimit int) (digest, nextKey []byte) {
 	hash := sha256.New()
 	var record []byte
-	for key, value := range c.view.scan(startKey, keySpaceEnd) {
+	for key, value := range scanMerged(c.snapshot, &c.pending, startKey, keySpaceEnd) {
 		// The header depends on how the replica divided the log into batches.
-		if bytes.Equal(key, headerKey) {
+		if string(key) == headerKey {
 			continue
 		}
 		if sizeLimit <= 0 {

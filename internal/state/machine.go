@@ -28,7 +28,7 @@ const FormatVersion = 1
 const defaultCacheSize = 256 << 20
 
 // headerKey holds the format version, the applied index and the consensus metadata. No table has prefix 0.
-var headerKey = []byte{0}
+const headerKey = "\x00"
 
 // Options configure a Machine.
 type Options struct {
@@ -42,7 +42,7 @@ type Options struct {
 
 // Machine is one replica's copy of the state.
 type Machine struct {
-	db        *pebble.DB
+	writer    *batchWriter
 	dbOptions *pebble.Options
 	directory string
 	handlers  map[uint8]func(*Tx, []byte) result
@@ -83,12 +83,13 @@ func Open(options Options) (*Machine, error) {
 	if header, ok := getValue(db, headerKey); ok && header[0] != FormatVersion {
 		return nil, errors.Join(newVersionError("catalog state in "+options.Directory, header[0]), db.Close())
 	}
+	writer := &batchWriter{db: db}
 	return &Machine{
-		db:          db,
+		writer:      writer,
 		dbOptions:   dbOptions,
 		directory:   options.Directory,
 		handlers:    map[uint8]func(*Tx, []byte) result{},
-		tx:          Tx{stored: db, cache: rowCache{generationSize: int(options.CacheSize / 32)}},
+		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/32)), writer: writer},
 		flushErrors: flushErrors,
 	}, nil
 }
@@ -120,7 +121,7 @@ func newVersionError(subject string, version byte) error {
 // Close releases the machine without syncing it. No read or snapshot may be open.
 func (m *Machine) Close() error {
 	m.checkpoint.Swap(nil).Close()
-	return m.db.Close()
+	return m.writer.awaitDatabase().Close()
 }
 
 // Apply executes the consecutive log entries that start at firstIndex, in one atomic batch, and returns a result for
@@ -156,13 +157,13 @@ func (m *Machine) commitBatch(lastIndex uint64, metadata []byte) {
 		_, metadata = decodeHeader(tx.get(headerKey))
 	}
 	header := binary.BigEndian.AppendUint64([]byte{FormatVersion}, lastIndex)
-	tx.write(headerKey, row{append(header, metadata...), true})
-	tx.commit(m.db)
+	tx.pending.writeRow(headerKey, row{append(header, metadata...), true})
+	tx.commit()
 }
 
 // GetApplied returns the index of the last applied entry and the metadata stored with it.
 func (m *Machine) GetApplied() (index uint64, metadata []byte) {
-	return decodeHeader(getValue(m.db, headerKey))
+	return decodeHeader(getValue(m.writer.awaitDatabase(), headerKey))
 }
 
 func decodeHeader(header []byte, exists bool) (index uint64, metadata []byte) {
@@ -178,7 +179,7 @@ func (m *Machine) Sync() error {
 	case <-m.flushErrors: //nolint:errcheck // The cause of an earlier error may have passed.
 	default:
 	}
-	flushed, err := m.db.AsyncFlush()
+	flushed, err := m.writer.awaitDatabase().AsyncFlush()
 	if err != nil {
 		return err
 	}

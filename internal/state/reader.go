@@ -14,7 +14,7 @@ type Reader interface {
 	Revision() uint64
 
 	// get returns a value that the caller must not modify.
-	get(key []byte) (value []byte, exists bool)
+	get(key string) (value []byte, exists bool)
 	// scan yields slices that are valid until the next iteration.
 	scan(lower, upper []byte) iter.Seq2[[]byte, []byte]
 }
@@ -26,14 +26,14 @@ func (r snapshotReader) Revision() uint64 {
 	return index
 }
 
-func (r snapshotReader) get(key []byte) ([]byte, bool) { return getValue(r.snapshot, key) }
+func (r snapshotReader) get(key string) ([]byte, bool) { return getValue(r.snapshot, key) }
 
 func (r snapshotReader) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return scanValues(r.snapshot, lower, upper)
 }
 
-func getValue(source pebble.Reader, key []byte) ([]byte, bool) {
-	value, closer, err := source.Get(key)
+func getValue(source pebble.Reader, key string) ([]byte, bool) {
+	value, closer, err := source.Get([]byte(key))
 	if errors.Is(err, pebble.ErrNotFound) {
 		return nil, false
 	}

@@ -1,31 +1,85 @@
 package state
 
+import (
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
 const rowOverhead = 64
 
-// rowCache holds the rows that commands used recently, including absent ones. Only the applying goroutine uses it, so
-// it has no locks: when the current generation is full, it replaces the previous one.
+// rowCache reads the state at the end of the last batch, and keeps the rows that were used recently, including absent
+// ones. When the current generation is full, it replaces the previous one. It is safe for concurrent use.
 type rowCache struct {
-	generationSize    int
+	stored         pebble.Reader
+	generationSize int
+
+	mutex             sync.Mutex // guards the fields below
 	currentSize       int
 	current, previous map[string]row
+	// lastBatch holds the only writes that stored may lack.
+	lastBatch map[string]row
+	// isTableRead is indexed by prefix. The writes to other tables, such as the audit log, are not cached.
+	isTableRead [256]bool
 }
 
-func (c *rowCache) get(key []byte) (row, bool) {
-	found, ok := c.current[string(key)]
+func newRowCache(stored pebble.Reader, generationSize int) *rowCache {
+	return &rowCache{stored: stored, generationSize: generationSize, current: map[string]row{}}
+}
+
+func (c *rowCache) getRow(key string) row {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	found, ok := c.current[key]
+	if ok {
+		return found
+	}
+	c.isTableRead[key[0]] = true
+	generation := c.current
+	if found, ok = c.lastBatch[key]; !ok {
+		found, ok = c.previous[key]
+	}
 	if !ok {
-		if found, ok = c.previous[string(key)]; ok {
-			c.put(string(key), found)
+		found = c.loadRow(key)
+		// A write during the load is in generation, or in a later one, which hides and outlives it.
+		if written, ok := generation[key]; ok {
+			return written
 		}
 	}
-	return found, ok
+	c.insertRow(generation, key, found)
+	return found
 }
 
-func (c *rowCache) put(key string, next row) {
-	if c.current == nil || c.currentSize >= c.generationSize {
+// loadRow releases the mutex while it reads.
+func (c *rowCache) loadRow(key string) row {
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	value, exists := getValue(c.stored, key)
+	return row{value, exists}
+}
+
+func (c *rowCache) insertRow(generation map[string]row, key string, next row) {
+	generation[key] = next
+	if c.currentSize += len(key) + len(next.value) + rowOverhead; c.currentSize >= c.generationSize {
 		c.previous, c.current, c.currentSize = c.current, make(map[string]row, len(c.current)), 0
 	}
-	c.current[key] = next
-	c.currentSize += len(key) + len(next.value) + rowOverhead
 }
 
-func (c *rowCache) reset() { c.current, c.previous = nil, nil }
+// addBatch precedes the write of rows to stored, and follows that of the previous batch.
+func (c *rowCache) addBatch(rows map[string]row) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.lastBatch = rows
+	for key, next := range rows {
+		if c.isTableRead[key[0]] {
+			c.insertRow(c.current, key, next)
+		}
+	}
+}
+
+// reset follows a change to stored that bypassed addBatch.
+func (c *rowCache) reset() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.current, c.previous, c.lastBatch = map[string]row{}, nil, nil
+}

@@ -20,7 +20,7 @@ var keySpaceEnd = []byte{0xff}
 
 // OpenSnapshot returns the current state as a stream, which the caller must close.
 func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.ReadCloser) {
-	snapshot := m.db.NewSnapshot()
+	snapshot := m.writer.awaitDatabase().NewSnapshot()
 	index, metadata = decodeHeader(getValue(snapshot, headerKey))
 	reader, writer := io.Pipe()
 	stream := snapshotStream{reader, make(chan error, 1)}
@@ -51,7 +51,7 @@ func (s snapshotStream) Close() error {
 
 // ComputeHash returns a digest of the whole state. Replicas at the same index have the same digest.
 func (m *Machine) ComputeHash() (index uint64, digest []byte) {
-	snapshot := m.db.NewSnapshot()
+	snapshot := m.writer.awaitDatabase().NewSnapshot()
 	defer snapshot.Close()
 	digest, err := writeSnapshot(io.Discard, scanValues(snapshot, nil, nil))
 	checkStorage(err)
@@ -83,8 +83,8 @@ func (m *Machine) InstallSnapshot() error {
 	}
 	paths := m.stagedFiles
 	m.stagedFiles = nil
-	m.tx.cache.reset()
-	return m.db.Ingest(context.Background(), paths)
+	defer m.tx.cache.reset()
+	return m.writer.awaitDatabase().Ingest(context.Background(), paths)
 }
 
 // Import replaces the table's rows from the first key of rows on. The keys must ascend. It bypasses the log and the row
@@ -96,14 +96,14 @@ func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
 		return err
 	}
 	for key, value := range rows {
-		if err := stager.addRow(t.encodeKey(key), encodeStored(value)); err != nil {
+		if err := stager.addRow([]byte(t.encodeKey(key)), encodeStored(value)); err != nil {
 			return errors.Join(err, stager.finishFile(keySpaceEnd))
 		}
 	}
 	if err := stager.finishFile([]byte{t.prefix + 1}); err != nil {
 		return err
 	}
-	return errors.Join(machine.db.Ingest(context.Background(), stager.paths), fileSystem.RemoveAll(stager.directory))
+	return errors.Join(machine.writer.awaitDatabase().Ingest(context.Background(), stager.paths), fileSystem.RemoveAll(stager.directory))
 }
 
 // snapshotStager writes rows to sstables whose range tombstones together cover one range of keys.
@@ -136,7 +136,7 @@ func (s *snapshotStager) startFile(firstKey []byte) error {
 	if err != nil {
 		return err
 	}
-	writerOptions := options.MakeWriterOptions(0, s.machine.db.TableFormat())
+	writerOptions := options.MakeWriterOptions(0, s.machine.writer.db.TableFormat())
 	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
 	s.paths, s.firstKey, s.fileSize = append(s.paths, path), bytes.Clone(firstKey), 0
 	return nil

@@ -46,9 +46,7 @@ type Table[Row any] struct{ prefix byte }
 // NewTable declares a table. Its prefix, from 1 to 254, is part of the stored format.
 func NewTable[Row any](prefix byte) Table[Row] { return Table[Row]{prefix} }
 
-func (t Table[Row]) encodeKey(key Key) []byte {
-	return append(append(make([]byte, 0, 1+len(key)), t.prefix), key...)
-}
+func (t Table[Row]) encodeKey(key Key) string { return string([]byte{t.prefix}) + string(key) }
 
 // Get returns a copy of the row, or nil if it is absent.
 func (t Table[Row]) Get(reader Reader, key Key) *Row {
@@ -67,11 +65,11 @@ func (t Table[Row]) Has(reader Reader, key Key) bool {
 
 // Put inserts or replaces a row.
 func (t Table[Row]) Put(tx *Tx, key Key, value *Row) {
-	tx.write(t.encodeKey(key), row{encodeStored(value), true})
+	tx.pending.writeRow(t.encodeKey(key), row{encodeStored(value), true})
 }
 
 // Delete removes a row if it exists.
-func (t Table[Row]) Delete(tx *Tx, key Key) { tx.write(t.encodeKey(key), row{}) }
+func (t Table[Row]) Delete(tx *Tx, key Key) { tx.pending.writeRow(t.encodeKey(key), row{}) }
 
 // DeleteAll removes every row, one at a time.
 func (t Table[Row]) DeleteAll(tx *Tx) {
@@ -84,9 +82,9 @@ func (t Table[Row]) DeleteAll(tx *Tx) {
 // body may write; the scan sees the writes that are ahead of its position.
 func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
 	return func(yield func(Key, *Row) bool) {
-		start, end := t.encodeKey(lower), []byte{t.prefix + 1}
+		start, end := []byte(t.encodeKey(lower)), []byte{t.prefix + 1}
 		if upper != nil {
-			end = t.encodeKey(upper)
+			end = []byte(t.encodeKey(upper))
 		}
 		if bytes.Compare(start, end) >= 0 {
 			return
@@ -117,10 +115,10 @@ func decodeStored[Message any](encoded []byte) *Message {
 }
 
 // Counter is a stored number that starts at 0.
-type Counter struct{ key []byte }
+type Counter struct{ key string }
 
 // NewCounter declares a counter. Counters and tables share one space of prefixes.
-func NewCounter(prefix byte) Counter { return Counter{[]byte{prefix}} }
+func NewCounter(prefix byte) Counter { return Counter{string([]byte{prefix})} }
 
 // Get returns the value.
 func (c Counter) Get(reader Reader) uint64 {
@@ -131,7 +129,7 @@ func (c Counter) Get(reader Reader) uint64 {
 
 // Set replaces the value.
 func (c Counter) Set(tx *Tx, value uint64) {
-	tx.write(c.key, row{binary.AppendUvarint(nil, value), true})
+	tx.pending.writeRow(c.key, row{binary.AppendUvarint(nil, value), true})
 }
 
 // Increment adds 1 and returns the new value.
