@@ -2,16 +2,28 @@ package cowstore
 
 import (
 	"context"
+	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/admission"
 	"github.com/timbrel-animation/cowstore/internal/blockio"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/connection"
 	"github.com/timbrel-animation/cowstore/internal/content"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/session"
 )
 
+// Reads and commits that take longer than these lower the Client's concurrency limit.
+const (
+	targetReadLatency   = 50 * time.Millisecond
+	targetCommitLatency = 250 * time.Millisecond
+)
+
 // Client is a connection to one cluster. It is safe for concurrent use, and shares nothing with other Clients.
+//
+// While the cluster is slow, Begin and Reader.ReadAt wait for earlier commits and reads. They fail at once with
+// ErrOverloaded if 256 calls are waiting, the first for over a second.
 type Client struct {
 	options clientOptions
 	// connection is nil if WithRuntime supplied the network.
@@ -20,7 +32,7 @@ type Client struct {
 	blocks     *blockio.Client
 	content    *content.Client
 	session    *session.Session
-	gate       *commitGate
+	limiter    *admission.Limiter
 }
 
 // Dial returns a Client for the cluster that config describes. The Client connects on first use, and outlives ctx.
@@ -35,7 +47,11 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	if err != nil {
 		return nil, err
 	}
-	c := &Client{options: parsed, gate: newCommitGate(parsed.scheduler)}
+	queueTimeout := parsed.timeout
+	if parsed.isResumable {
+		queueTimeout = sched.NoTimeout
+	}
+	c := &Client{options: parsed, limiter: admission.NewLimiter(parsed.scheduler, queueTimeout)}
 	caller := parsed.caller
 	if caller == nil {
 		if c.connection, err = connection.Open(config.encode(), parsed.timeout); err != nil {

@@ -31,9 +31,9 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	if err != nil {
 		return CommitResult{}, err
 	}
-	finishCommit := t.client.gate.startCommit()
+	permit := t.client.limiter.Redeem(t.reservation)
 	result, err := t.commitOperations(ctx)
-	finishCommit(err)
+	permit.Finish(targetCommitLatency, err)
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -23,7 +23,7 @@ var (
 	ErrLeaseExpired error = errcode.LeaseExpired
 	// ErrUnavailable means that the block servers did not answer within the timeout.
 	ErrUnavailable error = errcode.Unavailable
-	// ErrOverloaded means that the cluster had no capacity for the request until the timeout.
+	// ErrOverloaded means that the cluster had no capacity for the request, or for the load of this Client.
 	ErrOverloaded error = errcode.Overloaded
 	// ErrCorrupt means that no replica has an intact copy of a block.
 	ErrCorrupt error = errcode.Corrupt

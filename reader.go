@@ -72,7 +72,15 @@ func (r *Reader) Size() int64 { return r.content.Size() }
 
 // ReadAt implements io.ReaderAt. Sequential calls trigger read-ahead.
 func (r *Reader) ReadAt(p []byte, offset int64) (int, error) {
-	return readVersion(r, func() (int, error) { return r.content.ReadAt(r.ctx, p, offset) })
+	return readVersion(r, func() (int, error) {
+		permit, err := r.client.limiter.Acquire(r.ctx)
+		if err != nil {
+			return 0, err
+		}
+		count, err := r.content.ReadAt(r.ctx, p, offset)
+		permit.Finish(targetReadLatency, err)
+		return count, err
+	})
 }
 
 // Read implements io.Reader.

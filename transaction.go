@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync"
 
+	"github.com/timbrel-animation/cowstore/internal/admission"
 	"github.com/timbrel-animation/cowstore/internal/blockio"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/limits"
@@ -23,6 +24,8 @@ type Transaction struct {
 	ctx    context.Context
 	client *Client
 	upload *blockio.Upload
+	// reservation keeps the capacity for which Begin waited, for a Commit that follows soon.
+	reservation *admission.Permit
 
 	mutex sync.Mutex
 	state transactionState
@@ -59,16 +62,18 @@ func (o operation) getPath() string {
 func (o operation) hasOption(kind optionKind) bool { return o.file != nil && o.file.options.has(kind) }
 
 // Begin starts a transaction, normally without a round trip. ctx also governs the reads and writes of its Files.
-// While the Client has many slow commits in progress, Begin waits, and returns ErrOverloaded after the timeout.
 func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
-	if err := c.gate.waitForCapacity(ctx, c.options.timeout); err != nil {
+	reservation, err := c.limiter.Reserve(ctx)
+	if err != nil {
 		return nil, err
 	}
 	leased, err := c.session.Begin(ctx)
 	if err != nil {
+		reservation.Release()
 		return nil, err
 	}
-	return &Transaction{ctx: ctx, client: c, lease: leased, upload: c.blocks.NewUpload(leased.ID, leased.LeaseToken)}, nil
+	upload := c.blocks.NewUpload(leased.ID, leased.LeaseToken)
+	return &Transaction{ctx: ctx, client: c, lease: leased, upload: upload, reservation: reservation}, nil
 }
 
 // Update runs build in a new transaction and commits it. It aborts the transaction if either fails.
@@ -112,6 +117,7 @@ func (t *Transaction) finish() {
 		file.releaseResources()
 	}
 	t.lease.Abandon()
+	t.reservation.Release()
 }
 
 func (t *Transaction) listFiles() []*File {

@@ -74,6 +74,7 @@ format_result() {
 			format_rate("publishes"; .publishes_per_s; .publish_p50_ms; .publish_p99_ms),
 			format_rate("reads"; .reads_per_s; .read_p50_ms; .read_p99_ms),
 			"MB/s=\(.bytes_per_s / 1e6 | round) errors=\(.error_count) mismatches=\(.mismatch_count)",
+			(.error_p99_ms // empty | "error_p99_ms=\(format_number)"),
 			"client/block/catalog cores=\(.cores | format_roles) MiB=\(.peak_rss_mib | format_roles)"
 		] | join(" ")'
 }

@@ -15,7 +15,7 @@ const (
 	maximumErrorSamples = 10
 )
 
-// Report is the result of a run. Latencies cover successful operations.
+// Report is the result of a run. Publish and read latencies cover successful operations.
 type Report struct {
 	PublishesPerSecond float64 `json:"publishes_per_s"`
 	ReadsPerSecond     float64 `json:"reads_per_s"`
@@ -32,6 +32,8 @@ type Report struct {
 	ErrorCount         int64    `json:"error_count"`
 	MismatchCount      int64    `json:"mismatch_count"`
 	ErrorSamples       []string `json:"error_samples,omitempty"`
+	// ErrorP99Milliseconds is the latency of the operations that failed.
+	ErrorP99Milliseconds float64 `json:"error_p99_ms,omitempty"`
 	// PublishesBySecond counts the successful commits in each second of the run.
 	PublishesBySecond []int `json:"publishes_by_second,omitempty"`
 }
@@ -52,17 +54,19 @@ type recorder struct {
 
 	mutex sync.Mutex
 	// latencies are in microseconds.
-	latencies   [kindCount]*hdrhistogram.Histogram
-	byteCount   int64
-	lastPublish time.Duration
-	longestGap  time.Duration
-	report      Report
+	latencies      [kindCount]*hdrhistogram.Histogram
+	errorLatencies *hdrhistogram.Histogram
+	byteCount      int64
+	lastPublish    time.Duration
+	longestGap     time.Duration
+	report         Report
 }
 
 func newRecorder() *recorder {
-	r := &recorder{start: time.Now()}
+	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, maximumLatency.Microseconds(), 3) }
+	r := &recorder{start: time.Now(), errorLatencies: newHistogram()}
 	for kind := range r.latencies {
-		r.latencies[kind] = hdrhistogram.New(1, maximumLatency.Microseconds(), 3)
+		r.latencies[kind] = newHistogram()
 	}
 	return r
 }
@@ -75,7 +79,7 @@ func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byte
 		err = r.latencies[kind].RecordValue(latency.Microseconds())
 	}
 	if err != nil {
-		r.report.AddFailure(err)
+		r.report.AddFailure(errors.Join(err, r.errorLatencies.RecordValue(latency.Microseconds())))
 		return
 	}
 	r.byteCount += byteCount
@@ -91,19 +95,20 @@ func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byte
 
 func (r *recorder) buildReport(hasPublishes bool) Report {
 	elapsed := time.Since(r.start)
-	getMilliseconds := func(kind operationKind, percentile float64) float64 {
-		return float64(r.latencies[kind].ValueAtQuantile(percentile)) / 1000
+	getMilliseconds := func(latencies *hdrhistogram.Histogram, percentile float64) float64 {
+		return float64(latencies.ValueAtQuantile(percentile)) / 1000
 	}
 	report := r.report
 	report.DurationSeconds = elapsed.Seconds()
 	report.PublishesPerSecond = float64(r.latencies[kindPublish].TotalCount()) / elapsed.Seconds()
 	report.ReadsPerSecond = float64(r.latencies[kindRead].TotalCount()) / elapsed.Seconds()
 	report.BytesPerSecond = float64(r.byteCount) / elapsed.Seconds()
-	report.PublishP50Milliseconds = getMilliseconds(kindPublish, 50)
-	report.PublishP99Milliseconds = getMilliseconds(kindPublish, 99)
-	report.PublishMaxMilliseconds = getMilliseconds(kindPublish, 100)
-	report.ReadP50Milliseconds = getMilliseconds(kindRead, 50)
-	report.ReadP99Milliseconds = getMilliseconds(kindRead, 99)
+	report.PublishP50Milliseconds = getMilliseconds(r.latencies[kindPublish], 50)
+	report.PublishP99Milliseconds = getMilliseconds(r.latencies[kindPublish], 99)
+	report.PublishMaxMilliseconds = getMilliseconds(r.latencies[kindPublish], 100)
+	report.ReadP50Milliseconds = getMilliseconds(r.latencies[kindRead], 50)
+	report.ReadP99Milliseconds = getMilliseconds(r.latencies[kindRead], 99)
+	report.ErrorP99Milliseconds = getMilliseconds(r.errorLatencies, 99)
 	if hasPublishes {
 		report.MaxGapMilliseconds = float64(max(r.longestGap, elapsed-r.lastPublish).Microseconds()) / 1000
 	}

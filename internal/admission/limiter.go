@@ -1,0 +1,188 @@
+// Package admission bounds the work that one client has in progress while the cluster is saturated.
+//
+// An operation that waits before it starts holds no buffer and no base version, whereas one that waits in the cluster
+// holds both, and meets more conflicts. journal/overload.md has the measurements.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/sched"
+)
+
+const (
+	// minLimit operations may always be in progress.
+	minLimit = 16
+	// An operation is refused if maxQueueLength others wait, the first for longer than maxQueueDelay. The length spares a
+	// program with a fixed number of workers, and the delay spares a burst.
+	maxQueueLength = 256
+	maxQueueDelay  = time.Second
+	// stallTimeout without any progress indicates an outage and not saturation. The operations in progress then use no
+	// resources, and must not block those that do not depend on the failed server.
+	stallTimeout = time.Second
+	// reservationTimeout bounds how long a reserved Permit counts, and is the interval at which waiters check timeouts.
+	reservationTimeout = 250 * time.Millisecond
+)
+
+// Limiter is an adaptive concurrency limit with one FIFO queue, so all kinds of operations are refused in proportion to
+// their arrivals. It has no limit until an operation is slow. Each slow one lowers the limit by 1, and each fast one
+// raises it by 1. It is safe for concurrent use.
+type Limiter struct {
+	scheduler sched.Scheduler
+	timeout   time.Duration
+
+	mutex       sync.Mutex
+	limit       int
+	activeCount int
+	// progressedAt is when an operation was last admitted or ended.
+	progressedAt time.Duration
+	// waiting and reserved list *Permit values, oldest first.
+	waiting, reserved list.List
+}
+
+// Permit counts one operation against the limit.
+type Permit struct {
+	limiter       *Limiter
+	isReservation bool
+	// granted is closed when a waiting Permit becomes active.
+	granted chan struct{}
+
+	// Limiter.mutex guards the remaining fields.
+	isActive bool
+	// startedAt is when the Permit began to wait or became active.
+	startedAt time.Duration
+	// element is the entry in Limiter.waiting or Limiter.reserved, if any.
+	element *list.Element
+}
+
+// NewLimiter returns an idle Limiter. timeout bounds the wait in its queue. With sched.NoTimeout it refuses nothing.
+func NewLimiter(scheduler sched.Scheduler, timeout time.Duration) *Limiter {
+	return &Limiter{scheduler: scheduler, timeout: timeout, limit: math.MaxInt32}
+}
+
+// Acquire waits for a Permit. It fails with ctx's error or with errcode.Overloaded.
+func (l *Limiter) Acquire(ctx context.Context) (*Permit, error) {
+	return l.waitForPermit(ctx, &Permit{limiter: l})
+}
+
+// Reserve is Acquire for a Permit that also expires, because its holder may stay idle for any length of time.
+func (l *Limiter) Reserve(ctx context.Context) (*Permit, error) {
+	return l.waitForPermit(ctx, &Permit{limiter: l, isReservation: true})
+}
+
+// Redeem exchanges a reservation, even an expired one, for a Permit that does not expire. It never waits.
+func (l *Limiter) Redeem(reservation *Permit) *Permit {
+	permit := &Permit{limiter: l}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.removePermit(reservation)
+	l.activatePermit(permit, l.scheduler.Now())
+	return permit
+}
+
+// Finish releases the Permit, and adapts the limit by whether it was active for longer than targetLatency.
+// err is the operation's result.
+func (p *Permit) Finish(targetLatency time.Duration, err error) {
+	l := p.limiter
+	l.updateState(func(now time.Duration) {
+		// A timeout indicates an outage, which the waiting operations should report by their own errors.
+		if now-p.startedAt > targetLatency && !errcode.IsTransient(err) {
+			l.limit = max(minLimit, min(l.limit-1, 2*l.activeCount))
+		} else {
+			l.limit++
+		}
+		l.progressedAt = now
+		l.removePermit(p)
+	})
+}
+
+// Release ends the Permit without adapting the limit. It is idempotent.
+func (p *Permit) Release() {
+	p.limiter.updateState(func(time.Duration) { p.limiter.removePermit(p) })
+}
+
+func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, error) {
+	var err error
+	l.updateState(func(now time.Duration) { err = l.addPermit(permit, now) })
+	for err == nil && permit.granted != nil && !l.scheduler.Wait(ctx, permit.granted, reservationTimeout) {
+		l.updateState(func(now time.Duration) {
+			if err = ctx.Err(); err == nil && l.timeout != sched.NoTimeout && now-permit.startedAt >= l.timeout {
+				err = l.newOverloadError(l.timeout)
+			}
+			if err != nil {
+				l.removePermit(permit)
+			}
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return permit, nil
+}
+
+// updateState runs change under the mutex. It then applies the timeouts, and admits the waiters that fit the limit.
+func (l *Limiter) updateState(change func(now time.Duration)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.scheduler.Now()
+	change(now)
+	for l.reserved.Len() > 0 && now-getFirst(&l.reserved).startedAt >= reservationTimeout {
+		l.removePermit(getFirst(&l.reserved))
+	}
+	if l.waiting.Len() > 0 && now-l.progressedAt >= stallTimeout {
+		l.limit = max(l.limit, 2*l.activeCount)
+	}
+	for l.waiting.Len() > 0 && l.activeCount < l.limit {
+		next := getFirst(&l.waiting)
+		l.removePermit(next)
+		l.activatePermit(next, now)
+		close(next.granted)
+	}
+}
+
+// addPermit activates, queues or refuses a new permit.
+func (l *Limiter) addPermit(permit *Permit, now time.Duration) error {
+	if l.waiting.Len() == 0 && l.activeCount < l.limit {
+		l.activatePermit(permit, now)
+		return nil
+	}
+	if l.timeout != sched.NoTimeout && l.waiting.Len() >= maxQueueLength && now-getFirst(&l.waiting).startedAt > maxQueueDelay {
+		return l.newOverloadError(maxQueueDelay)
+	}
+	permit.granted, permit.startedAt, permit.element = make(chan struct{}), now, l.waiting.PushBack(permit)
+	return nil
+}
+
+func (l *Limiter) newOverloadError(queueDelay time.Duration) error {
+	return errcode.Overloaded.Errorf(
+		"the cluster is too slow for this client's load: %d operations are in progress and %d are queued, the first for at least %s",
+		l.activeCount, l.waiting.Len(), queueDelay)
+}
+
+func (l *Limiter) activatePermit(permit *Permit, now time.Duration) {
+	permit.isActive, permit.startedAt, l.progressedAt = true, now, now
+	l.activeCount++
+	if permit.isReservation {
+		permit.element = l.reserved.PushBack(permit)
+	}
+}
+
+// removePermit accepts a permit in any state.
+func (l *Limiter) removePermit(permit *Permit) {
+	owner := &l.waiting
+	if permit.isActive {
+		owner = &l.reserved
+		l.activeCount--
+	}
+	if permit.element != nil {
+		owner.Remove(permit.element)
+	}
+	permit.isActive, permit.element = false, nil
+}
+
+func getFirst(permits *list.List) *Permit { return permits.Front().Value.(*Permit) }
