@@ -15,6 +15,9 @@ import (
 )
 
 const (
+	// A get is hedged after hedgeFactor times the 95th percentile. A hedge usually costs a disk read, because only the
+	// preferred replica has the block cached.
+	hedgeFactor   = 2
 	minHedgeDelay = time.Millisecond
 	// routeRefreshInterval is the age from which one failed request is a reason to refresh a route.
 	routeRefreshInterval = 5 * time.Second
@@ -65,10 +68,9 @@ func (d *download) startWorker() {
 	d.client.scheduler.Go(func() { d.finish(d.runWorker()) })
 }
 
-// hedgeIfDue adds a worker if the last request has taken longer than the 95th percentile. It returns the time until the
-// next check.
+// hedgeIfDue adds a worker if the last request is slow. It returns the time until the next check.
 func (d *download) hedgeIfDue() time.Duration {
-	delay := max(minHedgeDelay, d.client.getLatency.estimateP95(int(d.key.pointer.Length)))
+	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(int(d.key.pointer.Length)))
 	now := d.client.scheduler.Now()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -240,7 +242,7 @@ func (d *download) recordSuccess(winner *source) {
 	client.getLatency.addSample(int(d.key.pointer.Length), now-d.firstSentAt)
 	for _, other := range d.sources {
 		if isOvertaken := other.isBusy && other.sentAt < winner.sentAt; isOvertaken {
-			client.health.recordFailure(other.replica, getOperation, now-d.firstSentAt)
+			client.health.recordSlowGet(other.replica, other.sentAt)
 		}
 	}
 }

@@ -11,13 +11,18 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
-// penaltyBackoff gives the time for which a store is avoided after consecutive failures.
+// penaltyBackoff gives the time for which a store is avoided after repeated failures.
 var penaltyBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: 30 * time.Second, Factor: 4}
 
 const (
 	probeInterval       = time.Second
 	minProbeTimeout     = 10 * time.Millisecond
 	defaultProbeTimeout = time.Second
+
+	// successesPerLevel successes undo one step of penaltyBackoff, whose last step is maxPenaltyLevel. A single success
+	// proves little: a starved server answers quickly whenever it runs.
+	successesPerLevel = 16
+	maxPenaltyLevel   = 5
 )
 
 // operation separates the health of gets and puts: a store with a full or slow disk may still read well.
@@ -34,8 +39,9 @@ type penaltyKey struct {
 }
 
 type penalty struct {
-	failureCount int
-	endsAt       time.Duration
+	// debt is the number of successes after which the penalty is forgotten.
+	debt   int
+	endsAt time.Duration
 }
 
 // suspect is a server that has not answered since one of its requests failed or was slow.
@@ -88,7 +94,12 @@ func (h *healthTable) isUnresponsive(replica *protocol.Replica) bool {
 func (h *healthTable) recordSuccess(replica *protocol.Replica, operation operation) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	delete(h.penalties, penaltyKey{replica.Store, operation})
+	key := penaltyKey{replica.Store, operation}
+	if current := h.penalties[key]; current.debt > 1 {
+		h.penalties[key] = penalty{current.debt - 1, current.endsAt}
+	} else {
+		delete(h.penalties, key)
+	}
 	delete(h.suspects, replica.Address)
 }
 
@@ -96,15 +107,39 @@ func (h *healthTable) recordSuccess(replica *protocol.Replica, operation operati
 func (h *healthTable) recordFailure(replica *protocol.Replica, operation operation, probeTimeout time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	key, now := penaltyKey{replica.Store, operation}, h.scheduler.Now()
-	// Concurrent requests that fail together count once.
-	if previous, ok := h.penalties[key]; !ok || now >= previous.endsAt {
-		h.penalties[key] = penalty{previous.failureCount + 1, now + penaltyBackoff.ComputeDelay(previous.failureCount)}
+	h.raisePenalty(penaltyKey{replica.Store, operation}, h.scheduler.Now())
+	h.suspectServer(replica.Address, probeTimeout)
+}
+
+// recordSlowGet is recordFailure for a get, sent at sentAt, that a hedge has overtaken. An isolated one earns no penalty:
+// healthy servers have them too, and the other replicas do not have this one's blocks cached.
+func (h *healthTable) recordSlowGet(replica *protocol.Replica, sentAt time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	key, now := penaltyKey{replica.Store, getOperation}, h.scheduler.Now()
+	if _, ok := h.penalties[key]; ok {
+		h.raisePenalty(key, sentAt)
+	} else {
+		h.penalties[key] = penalty{successesPerLevel - 1, now}
 	}
-	if _, ok := h.suspects[replica.Address]; !ok {
-		server := &suspect{probeTimeout: max(probeTimeout, minProbeTimeout), nextProbeAt: now}
-		h.suspects[replica.Address] = server
-		h.probeIfDue(replica.Address, server)
+	h.suspectServer(replica.Address, now-sentAt)
+}
+
+// raisePenalty ignores a failure from before the end of the last penalty, so that concurrent requests count once. It
+// requires the mutex.
+func (h *healthTable) raisePenalty(key penaltyKey, failedAt time.Duration) {
+	if previous, ok := h.penalties[key]; !ok || failedAt >= previous.endsAt {
+		level := min(previous.debt/successesPerLevel, maxPenaltyLevel)
+		h.penalties[key] = penalty{(level+2)*successesPerLevel - 1, h.scheduler.Now() + penaltyBackoff.ComputeDelay(level)}
+	}
+}
+
+// suspectServer requires the mutex.
+func (h *healthTable) suspectServer(address string, probeTimeout time.Duration) {
+	if _, ok := h.suspects[address]; !ok {
+		server := &suspect{probeTimeout: max(probeTimeout, minProbeTimeout), nextProbeAt: h.scheduler.Now()}
+		h.suspects[address] = server
+		h.probeIfDue(address, server)
 	}
 }
 
