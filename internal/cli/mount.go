@@ -36,5 +36,7 @@ func newMountCommand(app *application) *cobra.Command {
 	}
 	command.Flags().StringVar(&options.Root, "root", "/", "the directory `PATH` of the store to mount")
 	command.Flags().Var((*sizeFlag)(&cacheSize), "cache-size", "`SIZE` of the block cache, in addition to the kernel's page cache")
+	command.Flags().StringVar(&options.RecoveryDirectory, "recovery-directory", "/var/tmp",
+		"local `DIRECTORY` that keeps a save which the cluster cannot store; if empty, such a save is discarded")
 	return command
 }

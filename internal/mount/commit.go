@@ -74,10 +74,11 @@ func (fs *fileSystem) commitDraft(n *node) error {
 	return nil
 }
 
-// failNode discards n's draft. The kernel's pages of n then match no version, so its name gets a new node. It requires
-// n's mutex.
+// failNode moves n's draft to the local disk. The kernel's pages of n then match no version, so its name gets a new node.
+// It requires n's mutex.
 func (fs *fileSystem) failNode(n *node, cause error) {
 	n.failure = cmp.Or(n.failure, cause)
+	fs.saveLocalCopy(n, cause)
 	n.dropDraft()
 	fs.nodes.detachNode(n)
 }

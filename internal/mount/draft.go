@@ -15,9 +15,10 @@ import (
 // A file can reuse only the blocks of a base that is chosen before its first upload (R2). The draft of an empty file is
 // therefore staged: it stays in memory until there is enough of it to find a similar file.
 type draft struct {
-	fs   *fileSystem
-	node *node
-	size int64
+	fs    *fileSystem
+	node  *node
+	size  int64
+	spool spool
 
 	// file and transaction are nil while the draft is staged.
 	staged      stagingBuffer
@@ -37,6 +38,9 @@ type draft struct {
 func (fs *fileSystem) newDraft(n *node) (*draft, error) {
 	blockSize, err := fs.client.GetBlockSize(fs.ctx)
 	d := &draft{fs: fs, node: n, size: n.info.Size, staged: stagingBuffer{budget: fs.stagingBudget, blockSize: blockSize}}
+	base := n.info
+	base.Path = fs.nodes.getPath(n)
+	d.spool = newSpool(fs.recoveryDirectory, base)
 	if err == nil && d.size > 0 {
 		err = d.beginFile(n.reader)
 	}
@@ -139,6 +143,7 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	if end > limits.MaxFileSize {
 		return syscall.EFBIG
 	}
+	d.spool.writeAt(p, offset)
 	if d.file == nil {
 		if d.size = max(d.size, end); d.staged.tryWrite(p, offset) {
 			return nil
@@ -167,6 +172,7 @@ func (d *draft) truncate(size int64) error {
 	if size > limits.MaxFileSize {
 		return syscall.EFBIG
 	}
+	d.spool.truncate(size)
 	if d.file == nil {
 		d.staged.truncate(size)
 		d.size = size
@@ -188,7 +194,7 @@ func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
 		}
 		d.clonedVersion = version
 	}
-	d.size = size
+	d.size, d.spool.base, d.spool.baseSize, d.spool.ranges = size, source.Info(), size, nil
 	return nil
 }
 
@@ -233,6 +239,7 @@ func (d *draft) listOptions() []cowstore.OperationOption {
 }
 
 func (d *draft) close() {
+	d.spool.close()
 	d.staged.release()
 	if d.transaction != nil {
 		d.transaction.Abort()

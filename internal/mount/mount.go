@@ -1,12 +1,14 @@
 package mount
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 
@@ -24,7 +26,9 @@ const maxRequestSize = 1 << 20
 type Options struct {
 	// Directory is the local mount point, and Root the directory of the store that appears there.
 	Directory, Root string
-	Logger          *slog.Logger
+	// RecoveryDirectory is the local directory for the writes that the cluster cannot store. If empty, they are discarded.
+	RecoveryDirectory string
+	Logger            *slog.Logger
 }
 
 // fileSystem implements the FUSE operations. They ignore interrupts: the client's timeout bounds each of them, and an
@@ -32,11 +36,12 @@ type Options struct {
 type fileSystem struct {
 	fuse.RawFileSystem
 	// ctx is never canceled, so that drafts can be saved during the shutdown.
-	ctx    context.Context
-	client *cowstore.Client
-	logger *slog.Logger
-	owner  fuse.Owner
-	server *fuse.Server
+	ctx               context.Context
+	client            *cowstore.Client
+	logger            *slog.Logger
+	owner             fuse.Owner
+	server            *fuse.Server
+	recoveryDirectory string
 	// stopping is closed when the shutdown begins.
 	stopping chan struct{}
 	// getDevice returns the st_dev of the mounted files.
@@ -65,6 +70,9 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	if err := prepareMountPoint(options.Directory); err != nil {
 		return err
 	}
+	if err := checkRecoveryDirectory(options); err != nil {
+		return fmt.Errorf("--recovery-directory must be a writable directory on a local disk: %s", err.Error())
+	}
 	fs := newFileSystem(context.WithoutCancel(ctx), client, root, options)
 	server, err := fuse.NewServer(fs, options.Directory, newMountOptions(options.Logger))
 	if err != nil {
@@ -87,12 +95,13 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 
 func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, options Options) *fileSystem {
 	return &fileSystem{
-		RawFileSystem: fuse.NewDefaultRawFileSystem(),
-		ctx:           ctx,
-		client:        client,
-		logger:        options.Logger,
-		owner:         *fuse.CurrentOwner(),
-		stopping:      make(chan struct{}),
+		RawFileSystem:     fuse.NewDefaultRawFileSystem(),
+		ctx:               ctx,
+		client:            client,
+		logger:            options.Logger,
+		owner:             *fuse.CurrentOwner(),
+		recoveryDirectory: options.RecoveryDirectory,
+		stopping:          make(chan struct{}),
 		getDevice: sync.OnceValues(func() (uint64, error) {
 			identity, err := identifyFile(options.Directory)
 			return identity.device, err
@@ -134,6 +143,25 @@ func prepareMountPoint(directory string) error {
 		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
 	}
 	return opened.Close()
+}
+
+func checkRecoveryDirectory(options Options) error {
+	if options.RecoveryDirectory == "" {
+		return nil
+	}
+	mountPoint, mountError := filepath.Abs(options.Directory)
+	directory, err := filepath.Abs(options.RecoveryDirectory)
+	if err := cmp.Or(mountError, err); err != nil {
+		return err
+	}
+	if strings.HasPrefix(directory+"/", mountPoint+"/") {
+		return fmt.Errorf("%q is under the mount point", directory)
+	}
+	file, err := openUnnamedFile(directory)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
 
 // detachMount unmounts directory even if it is in use, which fuse.Server.Unmount cannot.

@@ -53,7 +53,7 @@ type node struct {
 	isUnlinked bool
 	// diversion is set once the node's writes can no longer be published under its name.
 	diversion *diversion
-	// failure is set once uncommitted writes have been lost. Every later read, write and close returns it.
+	// failure is set once uncommitted writes cannot be stored. Every later read, write and close returns it.
 	failure error
 }
 

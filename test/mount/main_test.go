@@ -36,13 +36,17 @@ func TestMain(m *testing.M) {
 	clustertest.Main(m)
 }
 
-// startCluster skips the test if this user cannot mount.
-func startCluster(t testing.TB, settings ...string) *clustertest.Cluster {
+// requireFUSE skips the test if this user cannot mount.
+func requireFUSE(t testing.TB) {
 	t.Helper()
 	clustertest.RequirePrograms(t, "fusermount3")
 	if err := unix.Access("/dev/fuse", unix.R_OK|unix.W_OK); err != nil {
 		t.Skipf("mounting requires read and write access to /dev/fuse: %v", err)
 	}
+}
+
+func startCluster(t testing.TB, settings ...string) *clustertest.Cluster {
+	requireFUSE(t)
 	return clustertest.Start(t, clustertest.NewOptions(settings...))
 }
 
@@ -61,12 +65,13 @@ func waitUntil(t testing.TB, condition func() bool) {
 
 // mount is a `cowstore mount` process that serves a directory of its own. client stands for another machine.
 type mount struct {
-	t               testing.TB
-	cluster         *clustertest.Cluster
-	client          *cowstore.Client
-	root, directory string
-	process         *exec.Cmd
-	stdout          bytes.Buffer
+	t                 testing.TB
+	cluster           *clustertest.Cluster
+	client            *cowstore.Client
+	root, directory   string
+	recoveryDirectory string
+	process           *exec.Cmd
+	stdout            bytes.Buffer
 }
 
 func newMount(t testing.TB, cluster *clustertest.Cluster) *mount {
@@ -90,7 +95,10 @@ func (m *mount) startPeer() *mount {
 
 // newCommand returns a mount without a time limit, which unmounts if the test process dies.
 func (m *mount) newCommand(flags ...string) *exec.Cmd {
-	arguments := []string{"mount", m.directory, "--json", "--root", m.root, "--config", m.cluster.AdminConfigPath()}
+	m.recoveryDirectory = m.t.TempDir()
+	arguments := []string{
+		"mount", m.directory, "--json", "--root", m.root, "--config", m.cluster.AdminConfigPath(), "--recovery-directory", m.recoveryDirectory,
+	}
 	command := exec.Command(clustertest.Executable, append(arguments, flags...)...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	return command
