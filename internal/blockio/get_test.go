@@ -103,6 +103,17 @@ func TestConcurrentGetsShareRequests(t *testing.T) {
 	})
 }
 
+func TestWideReaderStopsRequestingRoutes(t *testing.T) {
+	runOnCluster(t, 20, func(t *testing.T, h *harness) {
+		client := h.newClient(blockio.Options{})
+		for _, pointer := range h.putBlocks(200) {
+			require.NoError(t, getBlock(client, pointer))
+		}
+		require.Less(t, h.countCalls(protocol.GetRoutes.Descriptor), 12)
+		require.Equal(t, 1, h.countCalls(protocol.GetRouteTable.Descriptor))
+	})
+}
+
 func TestCancelledWaiterDoesNotFailOthers(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, h *harness) {
 		pointer := h.putBlocks(1)[0]

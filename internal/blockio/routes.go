@@ -14,8 +14,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
-// maxCachedRoutes bounds the route cache to about 16 MiB on a cluster of any size.
-const maxCachedRoutes = 32 << 10
+const (
+	// maxCachedRoutes bounds the route cache to about 16 MiB on a cluster of any size.
+	maxCachedRoutes = 32 << 10
+	// requestsPerTable GetRoutes calls show that a client reads widely enough to repay the download of the whole route table.
+	requestsPerTable = 8
+	// tableRefreshInterval is the minimum time between two such downloads.
+	tableRefreshInterval = 10 * time.Minute
+)
 
 type cachedRoute struct {
 	route    *protocol.Route
@@ -34,12 +40,19 @@ type routeCache struct {
 	lifetime  context.Context
 	scheduler sched.Scheduler
 	catalog   *catalogclient.Client
+	// staleTime is the cachedAt of a route of unknown age.
+	staleTime time.Duration
 
 	mutex      sync.Mutex
 	routes     *weightedCache[block.PartitionID, cachedRoute]
 	pending    map[block.PartitionID]*routeRequest
 	next       *routeRequest
 	isFetching bool
+	// table supplies the partitions that routes lacks. If its members fail, the partition's exact route is requested.
+	table *protocol.RouteTable
+	// requestCount counts the GetRoutes calls since table was last requested.
+	requestCount  int
+	nextTableTime time.Duration
 }
 
 func newRouteCache(lifetime context.Context, scheduler sched.Scheduler, catalog *catalogclient.Client) *routeCache {
@@ -49,6 +62,9 @@ func newRouteCache(lifetime context.Context, scheduler sched.Scheduler, catalog 
 		catalog:   catalog,
 		routes:    newWeightedCache[block.PartitionID, cachedRoute](maxCachedRoutes, nil),
 		pending:   map[block.PartitionID]*routeRequest{},
+
+		staleTime:     scheduler.Now() - routeRefreshInterval,
+		nextTableTime: scheduler.Now(),
 	}
 }
 
@@ -59,8 +75,7 @@ func (r *routeCache) addRoutes(routes ...*protocol.Route) {
 	for _, route := range routes {
 		partition := block.PartitionID(route.Partition)
 		if cached, ok := r.routes.get(partition); !ok || route.Generation > cached.route.Generation {
-			// The route's age is unknown, so it counts as stale.
-			r.routes.add(partition, cachedRoute{route, r.scheduler.Now() - routeRefreshInterval}, 1)
+			r.routes.add(partition, cachedRoute{route, r.staleTime}, 1)
 		}
 	}
 }
@@ -86,7 +101,11 @@ func (r *routeCache) getRoute(ctx context.Context, partition block.PartitionID) 
 func (r *routeCache) findRoute(partition block.PartitionID) (cachedRoute, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.routes.get(partition)
+	if cached, ok := r.routes.get(partition); ok {
+		return cached, true
+	}
+	route := r.table.FindRoute(uint32(partition))
+	return cachedRoute{route, r.staleTime}, route != nil
 }
 
 // startRefresh returns the request that will update the partition's route.
@@ -120,9 +139,24 @@ func (r *routeCache) fetchRoutes() {
 		for _, partition := range request.partitions {
 			delete(r.pending, block.PartitionID(partition))
 		}
+		if r.requestCount++; r.requestCount >= requestsPerTable && sentAt >= r.nextTableTime {
+			r.requestCount, r.nextTableTime = 0, sentAt+tableRefreshInterval
+			r.scheduler.Go(r.fetchTable)
+		}
 		r.mutex.Unlock()
 		request.err = err
 		close(request.done)
+	}
+}
+
+func (r *routeCache) fetchTable() {
+	table, err := catalogclient.Call(r.lifetime, r.catalog, protocol.GetRouteTable, &protocol.Empty{})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.table = table
+	} else {
+		r.nextTableTime = r.scheduler.Now()
 	}
 }
 

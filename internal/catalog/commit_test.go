@@ -34,7 +34,7 @@ func TestConflictRollsBackAndKeepsTransactionOpen(t *testing.T) {
 	require.Nil(t, alice.sendCommit(retry).Refusal)
 	require.True(t, alice.isClosed(request.Attempt.Transaction))
 	require.NotNil(t, alice.sendCommit(request).Refusal)
-	require.Equal(t, Statistics{Commits: 3, Conflicts: 1, OtherRefusals: 1}, alice.Statistics())
+	require.Equal(t, Statistics{Commits: 3, Conflicts: 1, OtherRefusals: 1, LiveLeases: 1}, alice.Statistics())
 }
 
 func TestDuplicateCommitIsExecutedOnce(t *testing.T) {

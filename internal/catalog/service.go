@@ -72,6 +72,7 @@ func (s *Service) OpenLease(ctx context.Context, _ *protocol.Empty) (*protocol.L
 	if err != nil {
 		return nil, err
 	}
+	s.counters.liveLeases.Add(1)
 	s.completeGrant(ctx, grant)
 	return grant, nil
 }
@@ -93,6 +94,7 @@ func (s *Service) RenewLease(ctx context.Context, request *protocol.RenewLeaseRe
 func (s *Service) completeGrant(ctx context.Context, grant *protocol.LeaseGrant) {
 	grant.Token = s.options.TokenKey.Sign(rpc.GetPeer(ctx).GetPrincipal(), block.LeaseID(grant.Lease))
 	grant.Writable = s.options.GetWritablePartitions()
+	grant.LeaseCount = s.counters.liveLeases.Load()
 }
 
 // ReleaseLease ends a lease, which closes its transactions and releases its pins. It is idempotent.

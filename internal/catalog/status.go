@@ -19,7 +19,7 @@ type Statistics struct {
 	Commits, Conflicts, OtherRefusals uint64
 	// TaskRows counts the versions, entries and other rows that background tasks have processed.
 	TaskRows uint64
-	// LiveLeases is the number of leases at the last epoch that this process advanced.
+	// LiveLeases is the number of leases at the last epoch that this process advanced, plus those opened since.
 	LiveLeases uint64
 }
 

@@ -1,25 +1,41 @@
-// Package catalogclient sends requests to whichever catalog replica leads.
+// Package catalogclient sends requests to whichever catalog replica leads, and reads to a follower if the leader is busy.
 package catalogclient
 
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
-// backoff grows slowly, so that the end of an election is noticed quickly and a long outage causes little traffic.
-var backoff = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 700 * time.Millisecond, Factor: 1.07}
+var (
+	// leaderBackoff grows slowly, so that the end of an election is noticed quickly and a long outage causes little traffic.
+	leaderBackoff   = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 700 * time.Millisecond, Factor: 1.07}
+	overloadBackoff = sched.Backoff{Initial: 50 * time.Millisecond, Limit: 2 * time.Second}
+)
+
+const (
+	// backoffPerClient bounds the retries of all clients together while there is no leader.
+	backoffPerClient = 30 * time.Microsecond
+	// largeClientCount is the number of clients from which they spare the leader. With fewer, reading from the leader saves
+	// a round trip between replicas.
+	largeClientCount = 512
+)
 
 // Client is safe for concurrent use.
 type Client struct {
-	scheduler sched.Scheduler
-	caller    rpc.Caller
-	timeout   time.Duration
-	leader    *leaderTracker
+	scheduler   sched.Scheduler
+	caller      rpc.Caller
+	timeout     time.Duration
+	leader      *leaderTracker
+	followers   *followerSelector
+	overload    *overloadBudget
+	clientCount atomic.Uint64
 }
 
 // New returns a Client for the replicas at addresses, of which there is at least one. The timeout bounds each call
@@ -27,14 +43,24 @@ type Client struct {
 func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeout time.Duration) *Client {
 	leader := &leaderTracker{scheduler: scheduler, caller: caller, addresses: addresses, address: addresses[0]}
 	leader.lastResponse = scheduler.Now()
-	return &Client{scheduler: scheduler, caller: caller, timeout: timeout, leader: leader}
+	followers := &followerSelector{scheduler: scheduler, addresses: addresses, diversionEnd: scheduler.Now()}
+	overload := &overloadBudget{endTime: scheduler.Now()}
+	return &Client{scheduler: scheduler, caller: caller, timeout: timeout, leader: leader, followers: followers, overload: overload}
 }
+
+// ObserveClientCount records an estimate of how many clients share the catalog. A lower estimate takes effect gradually,
+// because a new leader's is too low.
+func (c *Client) ObserveClientCount(count uint64) {
+	c.clientCount.Store(max(count, c.clientCount.Load()/2))
+}
+
+func (c *Client) hasManyPeers() bool { return c.clientCount.Load() >= largeClientCount }
 
 // Call sends a request that is safe to repeat. It fails with errcode.NoQuorum if no leader answers in time.
 func Call[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	response, _, err := callLeader(ctx, client, method, request)
+	response, _, err := callWithRetries(ctx, client, method, request)
 	return response, err
 }
 
@@ -43,48 +69,115 @@ func Call[Request, Response any](
 func CallMutation[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	response, ambiguous, err := callLeader(ctx, client, method, request)
+	response, ambiguous, err := callWithRetries(ctx, client, method, request)
 	if err != nil && ambiguous {
 		return nil, errcode.OutcomeUnknown.Errorf("the request may have taken effect: %s", err.Error())
 	}
 	return response, err
 }
 
-func callLeader[Request, Response any](
+// callWithRetries reports as ambiguous whether any try of a mutation may have been executed without an answer.
+func callWithRetries[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
 ) (response *Response, ambiguous bool, err error) {
+	send := func(ctx context.Context, address string) (err error) {
+		response, err = method.Call(ctx, client.caller, address, request)
+		return err
+	}
 	start := client.scheduler.Now()
 	for tryCount := 1; ; tryCount++ {
-		tryContext, cancel := client.scheduler.WithTimeout(ctx, start+client.timeout-client.scheduler.Now())
-		try := client.leader.beginTry(cancel)
-		response, err = method.Call(tryContext, client.caller, try.address, request)
-		client.leader.endTry(try, err)
-		cancel()
-
-		switch errcode.Classify(err) {
-		case errcode.NotLeader, errcode.NoQuorum, errcode.Unreachable, errcode.Unavailable, errcode.Overloaded:
-		case errcode.NoResponse, errcode.OutcomeUnknown:
-			ambiguous = true
-		case errcode.Internal:
-			return nil, true, err
-		default:
+		if protocol.IsServedByFollowers(method.Descriptor) {
+			err = client.tryRead(ctx, start+client.timeout, send)
+		} else {
+			err = client.tryLeader(ctx, start+client.timeout, send)
+		}
+		code := errcode.Classify(err)
+		ambiguous = ambiguous || code == errcode.NoResponse || code == errcode.OutcomeUnknown || code == errcode.Internal
+		if isAnswer(err) {
+			client.overload.recordAnswer()
 			return response, ambiguous, err
 		}
-		if !client.waitForRetry(ctx, start, tryCount) {
+		if !client.waitForRetry(ctx, start, tryCount, err) {
 			return nil, ambiguous, client.describeFailure(ctx, method.Name, err)
 		}
 	}
 }
 
-// waitForRetry reports whether there is time for another try. The first try of each replica needs no delay.
-func (c *Client) waitForRetry(ctx context.Context, start time.Duration, tryCount int) bool {
-	if retryCount := tryCount - len(c.leader.addresses); retryCount >= 0 {
-		delay := min(backoff.DrawDelay(c.scheduler, retryCount), start+c.timeout-c.scheduler.Now())
-		if sched.Sleep(ctx, c.scheduler, delay) != nil {
+// isAnswer reports whether err is a result that another try would not change.
+func isAnswer(err error) bool {
+	switch errcode.Classify(err) {
+	case errcode.NotLeader, errcode.NoQuorum, errcode.Unreachable, errcode.Unavailable, errcode.Overloaded,
+		errcode.NoResponse, errcode.OutcomeUnknown:
+		return false
+	default:
+		return true
+	}
+}
+
+// sendFunc sends one try of a request to address.
+type sendFunc func(ctx context.Context, address string) error
+
+func (c *Client) tryLeader(ctx context.Context, deadline time.Duration, send sendFunc) error {
+	ctx, cancel := c.scheduler.WithTimeout(ctx, deadline-c.scheduler.Now())
+	defer cancel()
+	try := c.leader.beginTry(cancel)
+	err := send(ctx, try.address)
+	c.leader.endTry(try, err)
+	return err
+}
+
+// tryRead asks followers first if the leader is, or is likely to be, busy.
+func (c *Client) tryRead(ctx context.Context, deadline time.Duration, send sendFunc) error {
+	for tryIndex := 0; tryIndex < followerTryCount && (c.hasManyPeers() || c.followers.isDiverting()); tryIndex++ {
+		address, timeout := c.followers.selectFollower(c.leader.getAddress(), tryIndex)
+		if address == "" {
+			break
+		}
+		start := c.scheduler.Now()
+		tryContext, cancel := c.scheduler.WithTimeout(ctx, min(timeout, (deadline-start)/2))
+		err := send(tryContext, address)
+		cancel()
+		if ctx.Err() != nil {
+			return err
+		}
+		c.followers.recordTry(address, c.scheduler.Now()-start, isAnswer(err))
+		if isAnswer(err) {
+			return err
+		}
+	}
+	err := c.tryLeader(ctx, deadline, send)
+	if errors.Is(err, errcode.Overloaded) {
+		c.followers.startDiversion()
+	}
+	return err
+}
+
+// waitForRetry reports whether there is time and budget for another try after lastError.
+func (c *Client) waitForRetry(ctx context.Context, start time.Duration, tryCount int, lastError error) bool {
+	now := c.scheduler.Now()
+	if errors.Is(lastError, errcode.Overloaded) && !c.overload.allowRetry(now) {
+		return false
+	}
+	if delay := c.drawRetryDelay(tryCount, errcode.Convert(lastError)); delay > 0 {
+		if sched.Sleep(ctx, c.scheduler, min(delay, start+c.timeout-now)) != nil {
 			return false
 		}
 	}
 	return ctx.Err() == nil && c.scheduler.Now()-start < c.timeout
+}
+
+// drawRetryDelay returns 0 for the first try of each replica, unless many clients would search for the leader without a hint.
+func (c *Client) drawRetryDelay(tryCount int, lastError *errcode.Error) time.Duration {
+	retryCount := tryCount - len(c.leader.addresses)
+	switch {
+	case lastError.Code == errcode.Overloaded:
+		return overloadBackoff.DrawDelay(c.scheduler, tryCount-1)
+	case retryCount < 0 && (lastError.LeaderAddress != "" || !c.hasManyPeers()):
+		return 0
+	}
+	backoff := leaderBackoff
+	backoff.Initial = max(backoff.Initial, time.Duration(c.clientCount.Load())*backoffPerClient)
+	return backoff.DrawDelay(c.scheduler, max(retryCount, 0))
 }
 
 func (c *Client) describeFailure(ctx context.Context, methodName string, lastError error) error {

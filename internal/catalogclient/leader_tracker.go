@@ -45,6 +45,12 @@ type try struct {
 	element *list.Element
 }
 
+func (l *leaderTracker) getAddress() string {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.address
+}
+
 func (l *leaderTracker) beginTry(cancel context.CancelFunc) *try {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

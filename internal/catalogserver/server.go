@@ -153,6 +153,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.turns.RegisterHandlers(mux, s.Catalog.Lookup)
 	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
+	mux.Wrap(s.wrapHandler)
 	// Last, because it wraps the administrative handlers.
 	s.Audit.RegisterHandlers(mux)
 }

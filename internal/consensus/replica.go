@@ -86,9 +86,18 @@ func (r *Replica) Run(ctx context.Context) error {
 }
 
 func (r *Replica) processInputs(ctx context.Context) error {
+	probe, err := newPollProbe()
+	if err != nil {
+		return err
+	}
+	defer probe.close()
+	go probe.receiveTimestamps(func(sendTime time.Duration) { r.inputs.push(func() { r.node.ReceiveProbe(sendTime) }) })
 	ticker := time.NewTicker(core.TickInterval)
 	defer ticker.Stop()
-	tick := func() { r.node.Tick(cputime.Read()) }
+	tick := func() {
+		probe.sendTimestamp(r.environment.Now())
+		r.node.Tick(cputime.Read())
+	}
 	var inputs []func()
 	for {
 		if err := r.executeInputs(inputs); err != nil {

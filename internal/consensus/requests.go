@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
 // Propose replicates command, which the caller must not modify afterwards, and returns the state machine's result.
@@ -18,9 +19,12 @@ func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 }
 
 // ReadBarrier returns nil once the state machine has every command that was committed before the call. It succeeds
-// only on the leader.
+// only on the leader, unless ctx allows a follower read.
 func (r *Replica) ReadBarrier(ctx context.Context) error {
-	return r.awaitNode(ctx, errcode.NoQuorum, r.node.Read)
+	if state.IsFollowerReadAllowed(ctx) {
+		return r.awaitNode(ctx, errcode.NoQuorum, r.node.Read)
+	}
+	return r.awaitNode(ctx, errcode.NoQuorum, r.node.ReadAsLeader)
 }
 
 // RegisterHandlers registers the replicas' own methods and those that manage the membership.

@@ -22,6 +22,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/store"
 )
 
+// assumedServerCount paces a block server's retries as in the largest supported cluster. No client waits for them.
+const assumedServerCount = 1200
+
 // RunBlockServer runs a block server until ctx ends.
 func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	caller, err := newCaller(node.Node)
@@ -40,6 +43,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Machine:   node.Machine,
 		Rack:      node.Rack,
 	}
+	options.Catalog.ObserveClientCount(assumedServerCount)
 	var revocations revocation.File
 	storesByDirectory := map[string]*store.Store{}
 	for _, disk := range node.Stores {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/placement/policy"
@@ -14,6 +15,8 @@ const (
 	maxRouteCount = 16384
 	// smallMapSize is the partition count up to which GetRoutes returns the whole map, saving a client further calls.
 	smallMapSize = 256
+	// routeTableLifetime is how long one encoding of the map answers GetRouteTable.
+	routeTableLifetime = 10 * time.Second
 )
 
 // writableRoutes is an immutable result of policy.FindWritable.
@@ -86,6 +89,17 @@ func (s *Service) handleGetRoutes(ctx context.Context, request *protocol.GetRout
 		}
 		return nil
 	})
+}
+
+func (s *Service) handleGetRouteTable(ctx context.Context, _ *protocol.Empty) (table *protocol.RouteTable, err error) {
+	err = s.readMap(ctx, func(state.Reader) error {
+		if now := s.options.Scheduler.Now(); s.routeTable == nil || now >= s.routeTableExpiry {
+			s.routeTable, s.routeTableExpiry = protocol.EncodeRouteTable(s.clusterMap.listRoutes()), now+routeTableLifetime
+		}
+		table = s.routeTable
+		return nil
+	})
+	return table, err
 }
 
 // handleListRoutes may return routes that are newer than the returned version. The next call repeats those.

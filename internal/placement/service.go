@@ -65,6 +65,9 @@ type Service struct {
 	// summary is nil or the latest result of computeSummary.
 	summary    *summary
 	statistics Statistics
+	// routeTable is immutable, and is replaced on the first request after routeTableExpiry.
+	routeTable       *protocol.RouteTable
+	routeTableExpiry time.Duration
 }
 
 // NewService returns a Service. It reads nothing until it is first used.
@@ -80,6 +83,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.SendServerHeartbeat, s.handleHeartbeat)
 	rpc.Handle(mux, protocol.GetInitialSweepState, s.handleGetInitialSweepState)
 	rpc.Handle(mux, protocol.GetRoutes, s.handleGetRoutes)
+	rpc.Handle(mux, protocol.GetRouteTable, s.handleGetRouteTable)
 	rpc.Handle(mux, protocol.ListRoutes, s.handleListRoutes)
 	rpc.Handle(mux, protocol.GetWritablePartitions, s.handleGetWritablePartitions)
 	rpc.Handle(mux, protocol.ListServers, s.handleListServers)
@@ -105,7 +109,7 @@ func (s *Service) lockMap(reader state.Reader) (unlock func()) {
 	return s.mutex.Unlock
 }
 
-// readMap calls visit under the mutex, after a linearizable read. It fails on a replica that is not the leader.
+// readMap calls visit under the mutex, after a linearizable read. It fails on a follower, unless ctx allows a follower read.
 func (s *Service) readMap(ctx context.Context, visit func(state.Reader) error) error {
 	return s.options.Database.Read(ctx, s.wrapWithLock(visit))
 }

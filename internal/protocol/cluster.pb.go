@@ -110,6 +110,60 @@ func (x *GetRoutesResponse) GetRoutes() []*Route {
 	return nil
 }
 
+// RouteTable has the members of every partition, in about 6 bytes each. It may be out of date.
+type RouteTable struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Stores []*Replica             `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
+	// Three values for each partition, from partition 1 on: an index into stores plus 1, or 0 for no member.
+	Members       []uint32 `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RouteTable) Reset() {
+	*x = RouteTable{}
+	mi := &file_internal_protocol_cluster_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RouteTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RouteTable) ProtoMessage() {}
+
+func (x *RouteTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_protocol_cluster_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RouteTable.ProtoReflect.Descriptor instead.
+func (*RouteTable) Descriptor() ([]byte, []int) {
+	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RouteTable) GetStores() []*Replica {
+	if x != nil {
+		return x.Stores
+	}
+	return nil
+}
+
+func (x *RouteTable) GetMembers() []uint32 {
+	if x != nil {
+		return x.Members
+	}
+	return nil
+}
+
 type SetSettingsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each element has the form NAME=VALUE. They are validated and applied together.
@@ -120,7 +174,7 @@ type SetSettingsRequest struct {
 
 func (x *SetSettingsRequest) Reset() {
 	*x = SetSettingsRequest{}
-	mi := &file_internal_protocol_cluster_proto_msgTypes[2]
+	mi := &file_internal_protocol_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -132,7 +186,7 @@ func (x *SetSettingsRequest) String() string {
 func (*SetSettingsRequest) ProtoMessage() {}
 
 func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cluster_proto_msgTypes[2]
+	mi := &file_internal_protocol_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -145,7 +199,7 @@ func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{2}
+	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetSettingsRequest) GetAssignments() []string {
@@ -168,7 +222,7 @@ type Alert struct {
 
 func (x *Alert) Reset() {
 	*x = Alert{}
-	mi := &file_internal_protocol_cluster_proto_msgTypes[3]
+	mi := &file_internal_protocol_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -180,7 +234,7 @@ func (x *Alert) String() string {
 func (*Alert) ProtoMessage() {}
 
 func (x *Alert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cluster_proto_msgTypes[3]
+	mi := &file_internal_protocol_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -193,7 +247,7 @@ func (x *Alert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alert.ProtoReflect.Descriptor instead.
 func (*Alert) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{3}
+	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Alert) GetName() string {
@@ -234,7 +288,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_protocol_cluster_proto_msgTypes[4]
+	mi := &file_internal_protocol_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -246,7 +300,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cluster_proto_msgTypes[4]
+	mi := &file_internal_protocol_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -259,7 +313,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -319,7 +373,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_protocol_cluster_proto_msgTypes[5]
+	mi := &file_internal_protocol_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -331,7 +385,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_protocol_cluster_proto_msgTypes[5]
+	mi := &file_internal_protocol_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -344,7 +398,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_protocol_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ClusterStatus) GetHealthy() bool {
@@ -406,7 +460,11 @@ const file_internal_protocol_cluster_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\rR\n" +
 	"partitions\"<\n" +
 	"\x11GetRoutesResponse\x12'\n" +
-	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\"6\n" +
+	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\"Q\n" +
+	"\n" +
+	"RouteTable\x12)\n" +
+	"\x06stores\x18\x01 \x03(\v2\x11.cowstore.ReplicaR\x06stores\x12\x18\n" +
+	"\amembers\x18\x02 \x03(\rR\amembers\"6\n" +
 	"\x12SetSettingsRequest\x12 \n" +
 	"\vassignments\x18\x01 \x03(\tR\vassignments\"M\n" +
 	"\x05Alert\x12\x12\n" +
@@ -444,25 +502,28 @@ func file_internal_protocol_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_protocol_cluster_proto_rawDescData
 }
 
-var file_internal_protocol_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_protocol_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_protocol_cluster_proto_goTypes = []any{
 	(*GetRoutesRequest)(nil),   // 0: cowstore.GetRoutesRequest
 	(*GetRoutesResponse)(nil),  // 1: cowstore.GetRoutesResponse
-	(*SetSettingsRequest)(nil), // 2: cowstore.SetSettingsRequest
-	(*Alert)(nil),              // 3: cowstore.Alert
-	(*NodeStatus)(nil),         // 4: cowstore.NodeStatus
-	(*ClusterStatus)(nil),      // 5: cowstore.ClusterStatus
-	(*Route)(nil),              // 6: cowstore.Route
+	(*RouteTable)(nil),         // 2: cowstore.RouteTable
+	(*SetSettingsRequest)(nil), // 3: cowstore.SetSettingsRequest
+	(*Alert)(nil),              // 4: cowstore.Alert
+	(*NodeStatus)(nil),         // 5: cowstore.NodeStatus
+	(*ClusterStatus)(nil),      // 6: cowstore.ClusterStatus
+	(*Route)(nil),              // 7: cowstore.Route
+	(*Replica)(nil),            // 8: cowstore.Replica
 }
 var file_internal_protocol_cluster_proto_depIdxs = []int32{
-	6, // 0: cowstore.GetRoutesResponse.routes:type_name -> cowstore.Route
-	3, // 1: cowstore.ClusterStatus.alerts:type_name -> cowstore.Alert
-	4, // 2: cowstore.ClusterStatus.nodes:type_name -> cowstore.NodeStatus
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	7, // 0: cowstore.GetRoutesResponse.routes:type_name -> cowstore.Route
+	8, // 1: cowstore.RouteTable.stores:type_name -> cowstore.Replica
+	4, // 2: cowstore.ClusterStatus.alerts:type_name -> cowstore.Alert
+	5, // 3: cowstore.ClusterStatus.nodes:type_name -> cowstore.NodeStatus
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_protocol_cluster_proto_init() }
@@ -477,7 +538,7 @@ func file_internal_protocol_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_protocol_cluster_proto_rawDesc), len(file_internal_protocol_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -308,6 +308,7 @@ type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// A hint that merges on this path have lately raced with other commits, so that a strict commit would probably lose.
+	// Only the leader sets it.
 	Contended bool `protobuf:"varint,2,opt,name=contended,proto3" json:"contended,omitempty"`
 	// No version in the cluster is higher, and every later commit gets a higher one.
 	LatestVersion uint64 `protobuf:"varint,3,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`

@@ -31,8 +31,10 @@ type LeaseGrant struct {
 	Writable *WritablePartitions    `protobuf:"bytes,5,opt,name=writable,proto3" json:"writable,omitempty"`
 	// The renewal was refused because observed_epoch is more than lease_ttl old.
 	ObservedEpochTooOld bool `protobuf:"varint,6,opt,name=observed_epoch_too_old,json=observedEpochTooOld,proto3" json:"observed_epoch_too_old,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// An estimate of the number of live leases, which is too low just after an election.
+	LeaseCount    uint64 `protobuf:"varint,7,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LeaseGrant) Reset() {
@@ -105,6 +107,13 @@ func (x *LeaseGrant) GetObservedEpochTooOld() bool {
 		return x.ObservedEpochTooOld
 	}
 	return false
+}
+
+func (x *LeaseGrant) GetLeaseCount() uint64 {
+	if x != nil {
+		return x.LeaseCount
+	}
+	return 0
 }
 
 type WritablePartitions struct {
@@ -348,7 +357,7 @@ var File_internal_protocol_leases_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_leases_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/protocol/leases.proto\x12\bcowstore\x1a\x1einternal/protocol/common.proto\"\xed\x01\n" +
+	"\x1einternal/protocol/leases.proto\x12\bcowstore\x1a\x1einternal/protocol/common.proto\"\x8e\x02\n" +
 	"\n" +
 	"LeaseGrant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
@@ -356,7 +365,9 @@ const file_internal_protocol_leases_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12.\n" +
 	"\bsettings\x18\x04 \x01(\v2\x12.cowstore.SettingsR\bsettings\x128\n" +
 	"\bwritable\x18\x05 \x01(\v2\x1c.cowstore.WritablePartitionsR\bwritable\x123\n" +
-	"\x16observed_epoch_too_old\x18\x06 \x01(\bR\x13observedEpochTooOld\"d\n" +
+	"\x16observed_epoch_too_old\x18\x06 \x01(\bR\x13observedEpochTooOld\x12\x1f\n" +
+	"\vlease_count\x18\a \x01(\x04R\n" +
+	"leaseCount\"d\n" +
 	"\x12WritablePartitions\x12'\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\"\x81\x02\n" +

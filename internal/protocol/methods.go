@@ -41,7 +41,17 @@ var (
 	GetSettings           = rpc.NewMethod[Empty, Settings](52, "GetSettings", rpc.RoleUser)
 	SetSettings           = rpc.NewMethod[SetSettingsRequest, Settings](53, "SetSettings", rpc.RoleAdmin)
 	GetStatus             = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser)
+	GetRouteTable         = rpc.NewMethod[Empty, RouteTable](56, "GetRouteTable", rpc.RoleUser)
 )
+
+// IsServedByFollowers reports whether method is one of the leader's reads that a follower answers too, with the same guarantees.
+func IsServedByFollowers(method *rpc.Descriptor) bool {
+	switch method {
+	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor, GetRoutes.Descriptor, GetRouteTable.Descriptor:
+		return true
+	}
+	return false
+}
 
 // GetReplicaStatus is answered by any catalog replica from its own state. It explains why there is no leader.
 var GetReplicaStatus = rpc.NewMethod[Empty, ClusterStatus](55, "GetReplicaStatus", rpc.RoleUser)

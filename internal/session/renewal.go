@@ -179,6 +179,7 @@ func (s *Session) adoptGrant(held *lease, grant *protocol.LeaseGrant, sentAt ins
 	held.epoch = max(held.epoch, grant.GetEpoch())
 	s.settings = settings.Decode(grant.GetSettings())
 	s.options.SetWritable(grant.GetWritable())
+	s.options.Catalog.ObserveClientCount(grant.GetLeaseCount())
 	held.renewalDeadline = sentAt.monotonic + s.getLeaseTTL()/renewalsPerTTL
 	held.confirmedAt = sentAt
 	held.isSuspect = false

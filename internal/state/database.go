@@ -9,7 +9,8 @@ import (
 type Log interface {
 	// Propose returns the result that Machine.Apply returned for command.
 	Propose(ctx context.Context, command []byte) (any, error)
-	// ReadBarrier returns once the machine has applied every command that was committed before the call.
+	// ReadBarrier returns once the machine has applied every command that was committed before the call. It fails
+	// on a follower, unless IsFollowerReadAllowed(ctx).
 	ReadBarrier(ctx context.Context) error
 }
 

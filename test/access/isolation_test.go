@@ -95,7 +95,7 @@ func requireOnlyUserMethods(t *testing.T, cluster *clustertest.Cluster, caller *
 		protocol.Lookup.ID, protocol.ListDirectory.ID, protocol.ListHistory.ID,
 		protocol.Commit.ID, protocol.Merge.ID, protocol.CloneDirectory.ID, protocol.ResolveTransaction.ID, protocol.WaitForTurn.ID,
 		protocol.GetRoutes.ID, protocol.GetWritablePartitions.ID, protocol.GetSettings.ID, protocol.GetStatus.ID, protocol.GetReplicaStatus.ID,
-		protocol.GetGCStatus.ID, protocol.ListCatalogReplicas.ID, protocol.RenewCertificate.ID, protocol.ListQuotas.ID,
+		protocol.GetGCStatus.ID, protocol.ListCatalogReplicas.ID, protocol.RenewCertificate.ID, protocol.ListQuotas.ID, protocol.GetRouteTable.ID,
 	}
 	for _, node := range listNodes(t, cluster) {
 		for id := range uint16(256) {

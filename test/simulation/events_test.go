@@ -20,6 +20,7 @@ var (
 	eventDeposedLeaderRan      = declareRace("log: a deposed leader keeps running")
 	eventLogReplayed           = declareRace("log: a restarted replica lacks entries")
 	eventSnapshotInstalled     = declareRace("log: a replica installs a snapshot")
+	eventFollowerRead          = declareRace("log: a follower that lacks entries serves a read")
 	eventMerged                = declareRace("commit: merged with a concurrent commit")
 	eventRebased               = declareRace("commit: rebased onto a concurrent commit")
 	eventPatchesCombined       = declareRace("commit: several patches in one version")

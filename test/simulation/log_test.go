@@ -17,6 +17,9 @@ import (
 // firstLogIndex follows the entry with which openMachine initializes a state.
 const firstLogIndex = 2
 
+// readRefusalProbability is how often the leader claims to be overloaded, which sends the client to the followers.
+const readRefusalProbability = 0.2
+
 // replicatedLog stands in for Raft, which has its own simulation. It keeps one sequence of committed entries, and shows
 // the catalog services every behaviour that catalogserver.Log permits.
 type replicatedLog struct {
@@ -225,8 +228,30 @@ func (r *logReplica) Propose(ctx context.Context, command []byte) (any, error) {
 }
 
 func (r *logReplica) ReadBarrier(ctx context.Context) error {
+	switch {
+	case !state.IsFollowerReadAllowed(ctx):
+	case r.ownTerm == nil:
+		return r.readAsFollower()
+	case r.DrawBool(readRefusalProbability):
+		return errcode.Overloaded
+	}
 	if _, err := r.Propose(ctx, nil); err != nil {
 		return r.newRefusal()
+	}
+	return nil
+}
+
+// readAsFollower gets the commit index from the newest leader, and applies no entry beyond it.
+func (r *logReplica) readAsFollower() error {
+	newest, readIndex := r.newestTerm, r.getLastIndex()
+	r.process.Sleep(r.network.DrawLatency())
+	if newest == nil || newest != r.newestTerm || newest.hasEnded || newest.leader == r || !newest.leader.hasQuorum() ||
+		!r.network.IsConnected(r.process.Name, newest.leader.process.Name) {
+		return r.newRefusal()
+	}
+	if appliedIndex, _ := r.machine.GetApplied(); appliedIndex < readIndex {
+		applyBatch(r.machine, appliedIndex+1, r.entries[appliedIndex+1-firstLogIndex:readIndex+1-firstLogIndex])
+		r.countEvent(eventFollowerRead)
 	}
 	return nil
 }

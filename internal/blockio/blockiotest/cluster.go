@@ -64,7 +64,7 @@ func (c *Cluster) NewClient(options blockio.Options) *blockio.Client {
 	return blockio.New(options)
 }
 
-// RegisterCatalogHandlers serves GetRoutes and GetWritablePartitions on mux.
+// RegisterCatalogHandlers serves GetRoutes, GetRouteTable and GetWritablePartitions on mux.
 func (c *Cluster) RegisterCatalogHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetRoutes, func(_ context.Context, request *protocol.GetRoutesRequest) (*protocol.GetRoutesResponse, error) {
 		response := new(protocol.GetRoutesResponse)
@@ -74,6 +74,9 @@ func (c *Cluster) RegisterCatalogHandlers(mux *rpc.Mux) {
 			}
 		}
 		return response, nil
+	})
+	rpc.Handle(mux, protocol.GetRouteTable, func(context.Context, *protocol.Empty) (*protocol.RouteTable, error) {
+		return protocol.EncodeRouteTable(c.GetWritablePartitions().Routes), nil
 	})
 	rpc.Handle(mux, protocol.GetWritablePartitions, func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
 		return c.GetWritablePartitions(), nil

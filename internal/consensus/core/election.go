@@ -107,17 +107,19 @@ func (n *Node) observeDurableVote(vote uint64, writeLatency time.Duration) {
 
 func (n *Node) observeRole(state raft.SoftState) {
 	e := &n.election
-	wasLeader := n.isLeader()
-	if state.Lead != e.leaderID && state.Lead != raft.None {
+	wasLeader, hasLeaderChanged := n.isLeader(), state.Lead != e.leaderID
+	if hasLeaderChanged && state.Lead != raft.None {
 		n.statistics.LeaderChangeCount++
 		n.config.Logger.Info("catalog has a leader", "leader", n.storage.membership.FindByRaftID(state.Lead).GetName(), "term", n.state.Term)
 	}
 	e.role, e.leaderID = state.RaftState, state.Lead
+	if hasLeaderChanged {
+		n.abortReads()
+	}
 	if wasLeader && !n.isLeader() {
 		n.config.Logger.Info("stopped leading", "term", n.state.Term)
 		e.hasHeardLeader = true // The successor gets a whole timeout.
 		n.proposals.expiryTick = n.tickCount + proposalExpiryTicks
-		n.abortReads()
 		n.monitor.observeStepDown(n.env.Now())
 	} else if !wasLeader && n.isLeader() {
 		n.abandonProposals()

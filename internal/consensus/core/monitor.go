@@ -19,6 +19,8 @@ const (
 type monitor struct {
 	periodStart               time.Duration
 	lastTickTime, lastCPUTime time.Duration
+	// inputDelay is the delay of the last probe.
+	inputDelay time.Duration
 
 	// These cover the current period.
 	writeLatencies, tickDelays []time.Duration
@@ -49,10 +51,13 @@ type peerHealth struct {
 
 func (m *monitor) getEarlierCommit() uint64 { return m.commitHistory[0] }
 
+// ReceiveProbe handles a message that this process sent to itself at sendTime, through the queues that envelopes pass.
+func (n *Node) ReceiveProbe(sendTime time.Duration) { n.monitor.inputDelay = n.env.Now() - sendTime }
+
 func (n *Node) tickMonitor(cpuTime time.Duration) {
 	m, now := &n.monitor, n.env.Now()
 	delay := now - m.lastTickTime - TickInterval
-	m.tickDelays = append(m.tickDelays, delay.Abs())
+	m.tickDelays = append(m.tickDelays, max(delay.Abs(), m.inputDelay))
 	// A delay during which the process used the CPU comes from its own load, which would follow the leadership.
 	m.stallTime += max(0, delay-(cpuTime-m.lastCPUTime))
 	m.lastTickTime, m.lastCPUTime = now, cpuTime

@@ -100,6 +100,7 @@ func NewNode(config Config, contents raftlog.Contents) (*Node, error) {
 	}
 	n := &Node{config: config, env: config.Environment, storage: storage, state: storage.state}
 	n.processID, n.unusedRaftID = n.drawID(), n.drawID()
+	n.reads.requestID = n.processID
 	n.truncation = truncation{checkpoints: []uint64{storage.applied.index}, appliedSize: storage.measureAppliedEntries()}
 	n.monitor.lastTickTime, n.monitor.periodStart = n.env.Now(), n.env.Now()
 	switch {
@@ -184,6 +185,8 @@ func (n *Node) retryOperations() {
 		n.advanceMembership()
 	case n.raft != nil && n.election.leaderID == raft.None:
 		n.pollForReplacement()
+	default:
+		n.expireReads()
 	}
 }
 

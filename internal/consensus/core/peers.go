@@ -36,6 +36,8 @@ type peer struct {
 		term, index, tick uint64
 		hasEntries        bool
 	}
+	// awaitedCommit is the commit index that the peer's reads need and that it has not been sent, or 0.
+	awaitedCommit uint64
 	// imageIndex is the end of the last image that the peer fetched, until it has caught up.
 	imageIndex uint64
 	health     peerHealth
@@ -127,6 +129,9 @@ func (n *Node) handleRaftMessage(p *peer, message *raftpb.Message) {
 		n.fetchSnapshot(p, message)
 		return
 	}
+	if kind == raftpb.MsgReadIndex && !n.admitReadRequest(p) {
+		return
+	}
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= n.state.Term {
 		n.election.hasHeardLeader = true
 	}
@@ -153,7 +158,7 @@ func (n *Node) ReportUnreachable(address string) {
 
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	p := n.findPeer(message.GetTo())
-	if p != nil && (message.GetType() != raftpb.MsgApp || p.admitAppend(message, n.tickCount)) {
+	if p != nil && (p.takeAwaitedCommit(message) || message.GetType() != raftpb.MsgApp || p.admitAppend(message, n.tickCount)) {
 		n.sendEnvelope(p, &consensuspb.Header{}, message)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 )
 
 // readBatch is the reads that share one ReadIndex request.
@@ -17,14 +18,16 @@ func (b readBatch) complete(err error) {
 }
 
 type confirmedBatch struct {
-	reads readBatch
-	index uint64
+	reads       readBatch
+	index       uint64
+	requestTick uint64
 }
 
 // readQueue keeps one ReadIndex request in flight. A read never joins a request that was sent before it arrived.
 type readQueue struct {
 	waiting readBatch
-	// requested waits for the response to the request with requestID.
+	// requested waits for the response to the request with requestID. IDs start at the random process ID, because a
+	// leader may send this process the response to an earlier one.
 	requested   readBatch
 	requestID   uint64
 	requestTick uint64
@@ -32,37 +35,81 @@ type readQueue struct {
 	confirmed []confirmedBatch
 }
 
-// Read calls complete with nil once the state machine has every command that was committed before this call.
-// complete is called once, and must not block.
+// Read calls complete with nil once the state machine has every command that was committed before this call. A
+// follower asks its leader for that commit index. complete is called once, and must not block.
 func (n *Node) Read(complete func(error)) { n.reads.waiting = append(n.reads.waiting, complete) }
+
+// ReadAsLeader is Read, except that success also shows that this replica led after the call.
+func (n *Node) ReadAsLeader(complete func(error)) {
+	if n.isLeader() {
+		n.Read(complete) // Stepping down aborts it.
+	} else {
+		complete(n.newNotLeaderError())
+	}
+}
 
 func (n *Node) flushReads() {
 	q := &n.reads
 	if len(q.waiting) == 0 {
 		return
 	}
-	if err := n.checkLeadership(); err != nil {
-		q.waiting.complete(err)
-		q.waiting = nil
-	} else if len(q.requested) == 0 && n.GetServingTerm() != 0 {
+	isFollowing := !n.isLeader() && n.election.leaderID != raft.None
+	if !isFollowing {
+		if err := n.checkLeadership(); err != nil {
+			q.waiting.complete(err)
+			q.waiting = nil
+			return
+		}
+	}
+	if len(q.requested) == 0 && (isFollowing || n.GetServingTerm() != 0) {
 		q.requested, q.waiting, q.requestTick = q.waiting, nil, n.tickCount
 		q.requestID++
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.requestID))
 	}
 }
 
-// retryReads repeats a request that the library may have dropped without notice.
+// retryReads repeats a leader's request that the library may have dropped without notice.
 func (n *Node) retryReads() {
 	if q := &n.reads; n.tickCount >= q.requestTick+checkQuorumTicks {
 		q.waiting, q.requested = append(q.requested, q.waiting...), nil
 	}
 }
 
+// expireReads bounds the reads of a follower whose request was lost, or whose state machine is far behind.
+func (n *Node) expireReads() {
+	q := &n.reads
+	oldestTick := q.requestTick
+	if len(q.confirmed) > 0 {
+		oldestTick = q.confirmed[0].requestTick
+	}
+	if len(q.requested)+len(q.confirmed) > 0 && n.tickCount >= oldestTick+checkQuorumTicks {
+		n.abortReads()
+	}
+}
+
+// admitReadRequest reports whether Raft may handle a follower's MsgReadIndex.
+func (n *Node) admitReadRequest(p *peer) bool {
+	status := n.raft.BasicStatus()
+	p.awaitedCommit = status.GetCommit()
+	// A follower would forward the request under its sender's Raft ID. A sole voter would answer it before it has
+	// committed an entry of its term, with a commit index that may be too low.
+	return status.RaftState == raft.StateLeader && (n.GetServingTerm() != 0 || !n.storage.membership.HasQuorum(n.isSelf))
+}
+
+// takeAwaitedCommit reports whether message is the first to carry the commit index that the peer's reads wait for.
+func (p *peer) takeAwaitedCommit(message *raftpb.Message) bool {
+	if p.awaitedCommit == 0 || message.GetCommit() < p.awaitedCommit {
+		return false
+	}
+	p.awaitedCommit = 0
+	return true
+}
+
 func (n *Node) confirmReads(states []raft.ReadState) {
 	q := &n.reads
 	for _, state := range states {
 		if binary.LittleEndian.Uint64(state.RequestCtx) == q.requestID {
-			q.confirmed, q.requested = append(q.confirmed, confirmedBatch{q.requested, state.Index}), nil
+			q.confirmed, q.requested = append(q.confirmed, confirmedBatch{q.requested, state.Index, q.requestTick}), nil
 			n.completeReads()
 		}
 	}
@@ -76,12 +123,13 @@ func (n *Node) completeReads() {
 	q.confirmed = slices.Delete(q.confirmed, 0, count)
 }
 
-// abortReads redirects the reads of a former leader, whose state machine may have stalled.
+// abortReads redirects every pending read to the leader.
 func (n *Node) abortReads() {
 	q, err := &n.reads, n.newNotLeaderError()
+	q.waiting.complete(err)
 	q.requested.complete(err)
 	for _, batch := range q.confirmed {
 		batch.reads.complete(err)
 	}
-	q.requested, q.confirmed = nil, nil
+	q.waiting, q.requested, q.confirmed = nil, nil, nil
 }

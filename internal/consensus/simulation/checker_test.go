@@ -104,12 +104,17 @@ func (w *world) propose(r *replica, onComplete func(*request)) *request {
 	return proposal
 }
 
-// read checks linearizability: a successful read sees every entry that any replica had applied when it began.
-func (w *world) read(r *replica) *request {
+func (w *world) read(r *replica) *request { return w.startRead(r, (*core.Node).Read) }
+
+// startRead checks linearizability: a successful read sees every entry that any replica had applied when it began.
+func (w *world) startRead(r *replica, method func(*core.Node, func(error))) *request {
 	read, requiredIndex := &request{}, w.history.getLastIndex()
 	r.callNode(func(node *core.Node) {
-		node.Read(func(err error) {
+		method(node, func(err error) {
 			w.completeRequest(read, "read", err)
+			if err == nil && node.GetServingTerm() == 0 {
+				w.counts["follower read"]++
+			}
 			if index := r.machine.getState().Index; err == nil && index < requiredIndex {
 				w.failf("%s serves a read at index=%d that began after index=%d was applied", r.name, index, requiredIndex)
 			}
@@ -168,11 +173,22 @@ func (w *world) hasCaughtUp(r *replica, index uint64) bool {
 // requireNoService sends proposals and reads to every replica for duration, and requires all to be refused.
 func (w *world) requireNoService(duration time.Duration) {
 	w.t.Helper()
+	// A follower holds a read until it forgets its leader.
+	var reads []*request
 	for deadline := w.now + duration; w.now < deadline; w.runFor(50 * time.Millisecond) {
 		for _, r := range w.replicas {
-			if r.process != nil && (!w.propose(r, nil).isRefused() || !w.read(r).isRefused()) {
+			if r.process == nil {
+				continue
+			}
+			reads = append(reads, w.read(r))
+			if !w.propose(r, nil).isRefused() || !w.startRead(r, (*core.Node).ReadAsLeader).isRefused() {
 				w.failf("%s accepts a request", r.name)
 			}
+		}
+	}
+	for _, read := range reads {
+		if !read.isRefused() {
+			w.failf("a read is not refused: %+v", read)
 		}
 	}
 }

@@ -42,7 +42,7 @@ func TestRandomFaults(t *testing.T) {
 		return
 	}
 	for _, name := range []string{
-		"EIO", "ENOSPC", "corruption", "disk replacement", "leadership transfer", "log copy", "member added", "member removed",
+		"EIO", "ENOSPC", "corruption", "disk replacement", "follower read", "leadership transfer", "log copy", "member added", "member removed",
 		"proposal with unknown outcome", "read acknowledged", "reboot", "rejoin", "snapshot",
 	} {
 		require.Positive(t, totals[name], "no run had the event %q", name)
@@ -127,6 +127,9 @@ func (f *faultInjector) runStep() {
 		// Every replica that believes that it leads gets requests, so a deposed leader does too.
 		for (r.getStatistics().IsLeader || f.drawEvent(0.05)) && f.drawEvent(f.requestRate) {
 			f.propose(r, nil)
+			f.read(r)
+		}
+		if f.drawEvent(f.requestRate) {
 			f.read(r)
 		}
 		f.trackCatchUp(r)

@@ -169,6 +169,17 @@ func TestSaturatedLeaderStaysUnlessItBecomesSlow(t *testing.T) {
 	}
 }
 
+func TestLeaderThatMeasuresItsOwnQueueingNeverTransfers(t *testing.T) {
+	w, a, _, _ := startThree(t)
+	w.startLoad()
+	w.saturateLeader()
+	for range 1000 {
+		a.callNode(func(node *core.Node) { node.ReceiveProbe(a.process.Now() - a.queueDelay) })
+		w.runFor(core.TickInterval)
+	}
+	require.EqualValues(t, 1, w.counts["election"])
+}
+
 func TestNewLeaderStaysWhileItsPredecessorDrainsItsLoad(t *testing.T) {
 	w := startWorld(t, 5)
 	for range 4 {

@@ -1,0 +1,59 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestFollowerReadWaitsForNoHeartbeat(t *testing.T) {
+	w, a, _, c := startThree(t)
+	c.syncDelay = 2 * time.Millisecond
+	for range 50 {
+		var read *request
+		w.propose(a, func(*request) { read = w.read(c) })
+		w.runFor(15 * time.Millisecond)
+		require.True(t, read.isAcknowledged())
+	}
+}
+
+func TestFollowerWithStalledStateMachineRefusesReads(t *testing.T) {
+	w, _, b, c := startThree(t)
+	c.isApplyStalled = true
+	w.commitWithin(time.Second)
+	healthyRead, stalledRead := w.read(b), w.read(c)
+	w.runFor(1500 * time.Millisecond)
+	require.True(t, healthyRead.isAcknowledged())
+	require.True(t, stalledRead.isRefused())
+}
+
+func TestFollowerIgnoresReadIndexOfItsEarlierProcess(t *testing.T) {
+	w, a, _, c := startThree(t)
+	isReadResponse := func(p packet) bool { return p.hasType(raftpb.MsgReadIndexResp) }
+	w.blockPackets(isReadResponse)
+	w.read(c)
+	w.runFor(10 * time.Millisecond)
+	earlier := w.blockPackets(nil)[0]
+	c.kill()
+	c.start()
+	w.runFor(time.Second)
+
+	w.blockPackets(func(p packet) bool { return p.to == c && p.hasType(raftpb.MsgApp, raftpb.MsgReadIndexResp) })
+	w.commitWithin(time.Second)
+	read := w.read(c)
+	w.runFor(10 * time.Millisecond)
+	// A leader that confirms the earlier request only now addresses the response to the new process.
+	responseCount := 0
+	for _, p := range w.connectOnly(a) {
+		if isReadResponse(p) {
+			responseCount++
+			p.Message.Index, p.Message.Entries = earlier.Message.Index, earlier.Message.Entries
+			w.deliverPackets([]packet{p})
+		}
+	}
+	w.runFor(10 * time.Millisecond)
+	require.Equal(t, 1, responseCount)
+	require.False(t, read.isComplete)
+}
