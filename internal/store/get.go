@@ -28,13 +28,8 @@ func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffe
 func (s *Store) GetCached(family block.FamilyID, pointer block.Pointer) (content *buffer.Buffer) {
 	_ = s.runOperation(func() error {
 		row := s.index.GetCachedRow(block.Key{Family: family, ID: pointer.ID})
-		if row.Status != index.Present || !hasDigest(row, &pointer.Digest) {
-			return nil
-		}
-		content = newRecordBuffer(row)
-		if !s.files.ReadCached(row.Segment, content.Bytes, row.Offset) || s.extractContent(content, row) != nil {
-			content.Release()
-			content = nil
+		if row.Status == index.Present && hasDigest(row, &pointer.Digest) {
+			content = s.readCachedRecord(row)
 		}
 		return nil
 	})
@@ -143,6 +138,9 @@ func (s *Store) newAbsentBlockError(key block.Key) error {
 // readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record is lost, and
 // another error if only this attempt failed, for example for lack of file descriptors.
 func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error) {
+	if content := s.readCachedRecord(row); content != nil {
+		return content, nil
+	}
 	content := newRecordBuffer(row)
 	isOpened := false
 	err := s.files.Read(row.Segment, func(file io.ReaderAt) error {
@@ -161,6 +159,27 @@ func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error)
 		return nil, err
 	}
 	return content, nil
+}
+
+// readCachedRecord returns nil unless the record is in the page cache and intact. Unlike a read that may block, it wakes
+// no other thread.
+func (s *Store) readCachedRecord(row index.Row) *buffer.Buffer {
+	content := newRecordBuffer(row)
+	if !s.files.ReadCached(row.Segment, content.Bytes, row.Offset) || s.extractContent(content, row) != nil {
+		content.Release()
+		return nil
+	}
+	return content
+}
+
+// cacheRows lets GetCached serve the first read of the blocks that expect reads.
+func (s *Store) cacheRows(blocks []Block) {
+	for _, b := range blocks {
+		if b.ExpectsReads {
+			// A failed lookup takes the store offline.
+			_, _ = s.index.LoadRow(b.Key())
+		}
+	}
 }
 
 func newRecordBuffer(row index.Row) *buffer.Buffer {

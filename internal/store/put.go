@@ -85,7 +85,10 @@ func (s *Store) writeBlocks(partition block.PartitionID, request *writeRequest) 
 			return err
 		}
 	}
-	return s.runOperation(func() error { return s.submitWrite(request) })
+	return s.runOperation(func() error {
+		defer s.cacheRows(request.blocks)
+		return s.submitWrite(request)
+	})
 }
 
 // admitBlock decides whether a record of b may replace row. A block that is not admitted and has no error is no longer
