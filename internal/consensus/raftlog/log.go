@@ -8,13 +8,18 @@ package raftlog
 import (
 	"errors"
 	"io"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-const directoryMode = 0o700
+const (
+	directoryMode = 0o700
+	// Linux sizes a page cache folio by the write that creates it, and each later write and fdatasync visits all of its blocks.
+	maxWriteSize = 32 << 10
+)
 
 // Options locates a log.
 type Options struct {
@@ -143,8 +148,11 @@ func (l *Log) Close() error {
 }
 
 func writeDurably(file vfs.File, content []byte, offset int) error {
-	if _, err := file.WriteAt(content, int64(offset)); err != nil {
-		return err
+	for part := range slices.Chunk(content, maxWriteSize) {
+		if _, err := file.WriteAt(part, int64(offset)); err != nil {
+			return err
+		}
+		offset += len(part)
 	}
 	return file.SyncData()
 }
