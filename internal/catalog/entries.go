@@ -47,14 +47,15 @@ func resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
 	directory := uint64(rootInode)
 	for index, name := range names {
 		resolved.ancestors = append(resolved.ancestors, directory)
-		file := entries.Get(reader, newEntryKey(directory, name))
 		if index == len(names)-1 {
-			resolved.file = file
-		}
-		if file.GetType() != directoryType {
+			resolved.file = entries.Get(reader, newEntryKey(directory, name))
 			break
 		}
-		directory = file.Inode
+		header := entryHeaders.Get(reader, newEntryKey(directory, name))
+		if header.GetType() != directoryType {
+			break
+		}
+		directory = header.Inode
 	}
 	return resolved, nil
 }

@@ -13,6 +13,8 @@ var (
 	entries   = state.NewTable[protocol.FileInfo](1)    // directory inode, name
 	trash     = state.NewTable[catalogpb.TrashEntry](2) // see newTrashKey
 	locations = state.NewTable[catalogpb.Location](3)   // inode
+	// entryHeaders is a read-only view of entries that is cheaper to decode.
+	entryHeaders = state.NewTable[catalogpb.EntryHeader](1)
 
 	versions     = state.NewTable[catalogpb.Version](4)     // version
 	versionRoots = state.NewTable[catalogpb.VersionRoot](5) // family, version

@@ -110,7 +110,8 @@ func encodeStored(message any) []byte {
 
 func decodeStored[Message any](encoded []byte) *Message {
 	message := new(Message)
-	checkStorage(proto.Unmarshal(encoded, any(message).(proto.Message)))
+	// Merge omits the reset of a message that is already empty.
+	checkStorage(proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(encoded, any(message).(proto.Message)))
 	return message
 }
 

@@ -81,7 +81,60 @@ func (x Task_Kind) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Task_Kind.Descriptor instead.
 func (Task_Kind) EnumDescriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{10, 0}
+}
+
+// EntryHeader has the fields of an entry's FileInfo that following a path needs.
+type EntryHeader struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Type          protocol.FileType      `protobuf:"varint,2,opt,name=type,proto3,enum=cowstore.FileType" json:"type,omitempty"`
+	Inode         uint64                 `protobuf:"varint,3,opt,name=inode,proto3" json:"inode,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryHeader) Reset() {
+	*x = EntryHeader{}
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryHeader) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryHeader) ProtoMessage() {}
+
+func (x *EntryHeader) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryHeader.ProtoReflect.Descriptor instead.
+func (*EntryHeader) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *EntryHeader) GetType() protocol.FileType {
+	if x != nil {
+		return x.Type
+	}
+	return protocol.FileType(0)
+}
+
+func (x *EntryHeader) GetInode() uint64 {
+	if x != nil {
+		return x.Inode
+	}
+	return 0
 }
 
 // Location is an inode's parent pointer. A deleted inode keeps its last one until it is purged.
@@ -95,7 +148,7 @@ type Location struct {
 
 func (x *Location) Reset() {
 	*x = Location{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[0]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +160,7 @@ func (x *Location) String() string {
 func (*Location) ProtoMessage() {}
 
 func (x *Location) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[0]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +173,7 @@ func (x *Location) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Location.ProtoReflect.Descriptor instead.
 func (*Location) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{0}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *Location) GetParent() uint64 {
@@ -148,7 +201,7 @@ type TrashEntry struct {
 
 func (x *TrashEntry) Reset() {
 	*x = TrashEntry{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[1]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +213,7 @@ func (x *TrashEntry) String() string {
 func (*TrashEntry) ProtoMessage() {}
 
 func (x *TrashEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[1]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +226,7 @@ func (x *TrashEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrashEntry.ProtoReflect.Descriptor instead.
 func (*TrashEntry) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{1}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *TrashEntry) GetFile() *protocol.FileInfo {
@@ -211,7 +264,7 @@ type Version struct {
 
 func (x *Version) Reset() {
 	*x = Version{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[2]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +276,7 @@ func (x *Version) String() string {
 func (*Version) ProtoMessage() {}
 
 func (x *Version) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[2]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +289,7 @@ func (x *Version) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Version.ProtoReflect.Descriptor instead.
 func (*Version) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Version) GetFamily() uint64 {
@@ -309,7 +362,7 @@ type VersionRoot struct {
 
 func (x *VersionRoot) Reset() {
 	*x = VersionRoot{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +374,7 @@ func (x *VersionRoot) String() string {
 func (*VersionRoot) ProtoMessage() {}
 
 func (x *VersionRoot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[3]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +387,7 @@ func (x *VersionRoot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionRoot.ProtoReflect.Descriptor instead.
 func (*VersionRoot) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VersionRoot) GetRoot() *protocol.Root {
@@ -378,7 +431,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -390,7 +443,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[4]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -403,7 +456,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lease) GetUser() string {
@@ -465,7 +518,7 @@ type Pins struct {
 
 func (x *Pins) Reset() {
 	*x = Pins{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +530,7 @@ func (x *Pins) String() string {
 func (*Pins) ProtoMessage() {}
 
 func (x *Pins) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[5]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +543,7 @@ func (x *Pins) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pins.ProtoReflect.Descriptor instead.
 func (*Pins) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Pins) GetVersions() []uint64 {
@@ -511,7 +564,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -523,7 +576,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[6]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -536,7 +589,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Result) GetAttempt() uint32 {
@@ -563,7 +616,7 @@ type Retirement struct {
 
 func (x *Retirement) Reset() {
 	*x = Retirement{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +628,7 @@ func (x *Retirement) String() string {
 func (*Retirement) ProtoMessage() {}
 
 func (x *Retirement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[7]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +641,7 @@ func (x *Retirement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Retirement.ProtoReflect.Descriptor instead.
 func (*Retirement) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Retirement) GetRetiredBefore() uint64 {
@@ -611,7 +664,7 @@ type DirectoryClone struct {
 
 func (x *DirectoryClone) Reset() {
 	*x = DirectoryClone{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -623,7 +676,7 @@ func (x *DirectoryClone) String() string {
 func (*DirectoryClone) ProtoMessage() {}
 
 func (x *DirectoryClone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[8]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -636,7 +689,7 @@ func (x *DirectoryClone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryClone.ProtoReflect.Descriptor instead.
 func (*DirectoryClone) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DirectoryClone) GetUser() string {
@@ -672,7 +725,7 @@ type Task struct {
 
 func (x *Task) Reset() {
 	*x = Task{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +737,7 @@ func (x *Task) String() string {
 func (*Task) ProtoMessage() {}
 
 func (x *Task) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[9]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +750,7 @@ func (x *Task) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Task.ProtoReflect.Descriptor instead.
 func (*Task) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Task) GetKind() Task_Kind {
@@ -724,7 +777,7 @@ type Cursor struct {
 
 func (x *Cursor) Reset() {
 	*x = Cursor{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +789,7 @@ func (x *Cursor) String() string {
 func (*Cursor) ProtoMessage() {}
 
 func (x *Cursor) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[10]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +802,7 @@ func (x *Cursor) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cursor.ProtoReflect.Descriptor instead.
 func (*Cursor) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Cursor) GetKey() []byte {
@@ -769,7 +822,7 @@ type Usage struct {
 
 func (x *Usage) Reset() {
 	*x = Usage{}
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -781,7 +834,7 @@ func (x *Usage) String() string {
 func (*Usage) ProtoMessage() {}
 
 func (x *Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[11]
+	mi := &file_internal_catalog_catalogpb_rows_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -794,7 +847,7 @@ func (x *Usage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Usage.ProtoReflect.Descriptor instead.
 func (*Usage) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_catalogpb_rows_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Usage) GetLogicalBytes() uint64 {
@@ -808,7 +861,10 @@ var File_internal_catalog_catalogpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_catalogpb_rows_proto_rawDesc = "" +
 	"\n" +
-	"%internal/catalog/catalogpb/rows.proto\x12\x10cowstore.catalog\x1a\x1finternal/protocol/commits.proto\x1a\x1einternal/protocol/common.proto\x1a\x1dinternal/protocol/files.proto\"6\n" +
+	"%internal/catalog/catalogpb/rows.proto\x12\x10cowstore.catalog\x1a\x1finternal/protocol/commits.proto\x1a\x1einternal/protocol/common.proto\x1a\x1dinternal/protocol/files.proto\"K\n" +
+	"\vEntryHeader\x12&\n" +
+	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"6\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"Y\n" +
@@ -879,37 +935,40 @@ func file_internal_catalog_catalogpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_catalogpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_catalog_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_catalog_catalogpb_rows_proto_goTypes = []any{
 	(Task_Kind)(0),                // 0: cowstore.catalog.Task.Kind
-	(*Location)(nil),              // 1: cowstore.catalog.Location
-	(*TrashEntry)(nil),            // 2: cowstore.catalog.TrashEntry
-	(*Version)(nil),               // 3: cowstore.catalog.Version
-	(*VersionRoot)(nil),           // 4: cowstore.catalog.VersionRoot
-	(*Lease)(nil),                 // 5: cowstore.catalog.Lease
-	(*Pins)(nil),                  // 6: cowstore.catalog.Pins
-	(*Result)(nil),                // 7: cowstore.catalog.Result
-	(*Retirement)(nil),            // 8: cowstore.catalog.Retirement
-	(*DirectoryClone)(nil),        // 9: cowstore.catalog.DirectoryClone
-	(*Task)(nil),                  // 10: cowstore.catalog.Task
-	(*Cursor)(nil),                // 11: cowstore.catalog.Cursor
-	(*Usage)(nil),                 // 12: cowstore.catalog.Usage
-	(*protocol.FileInfo)(nil),     // 13: cowstore.FileInfo
-	(*protocol.Root)(nil),         // 14: cowstore.Root
-	(*protocol.CommitResult)(nil), // 15: cowstore.CommitResult
-	(*protocol.Attempt)(nil),      // 16: cowstore.Attempt
+	(*EntryHeader)(nil),           // 1: cowstore.catalog.EntryHeader
+	(*Location)(nil),              // 2: cowstore.catalog.Location
+	(*TrashEntry)(nil),            // 3: cowstore.catalog.TrashEntry
+	(*Version)(nil),               // 4: cowstore.catalog.Version
+	(*VersionRoot)(nil),           // 5: cowstore.catalog.VersionRoot
+	(*Lease)(nil),                 // 6: cowstore.catalog.Lease
+	(*Pins)(nil),                  // 7: cowstore.catalog.Pins
+	(*Result)(nil),                // 8: cowstore.catalog.Result
+	(*Retirement)(nil),            // 9: cowstore.catalog.Retirement
+	(*DirectoryClone)(nil),        // 10: cowstore.catalog.DirectoryClone
+	(*Task)(nil),                  // 11: cowstore.catalog.Task
+	(*Cursor)(nil),                // 12: cowstore.catalog.Cursor
+	(*Usage)(nil),                 // 13: cowstore.catalog.Usage
+	(protocol.FileType)(0),        // 14: cowstore.FileType
+	(*protocol.FileInfo)(nil),     // 15: cowstore.FileInfo
+	(*protocol.Root)(nil),         // 16: cowstore.Root
+	(*protocol.CommitResult)(nil), // 17: cowstore.CommitResult
+	(*protocol.Attempt)(nil),      // 18: cowstore.Attempt
 }
 var file_internal_catalog_catalogpb_rows_proto_depIdxs = []int32{
-	13, // 0: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
-	14, // 1: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
-	15, // 2: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
-	16, // 3: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
-	0,  // 4: cowstore.catalog.Task.kind:type_name -> cowstore.catalog.Task.Kind
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	14, // 0: cowstore.catalog.EntryHeader.type:type_name -> cowstore.FileType
+	15, // 1: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
+	16, // 2: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
+	17, // 3: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
+	18, // 4: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
+	0,  // 5: cowstore.catalog.Task.kind:type_name -> cowstore.catalog.Task.Kind
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_catalogpb_rows_proto_init() }
@@ -923,7 +982,7 @@ func file_internal_catalog_catalogpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_catalogpb_rows_proto_rawDesc), len(file_internal_catalog_catalogpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
