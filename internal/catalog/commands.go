@@ -41,6 +41,7 @@ func RegisterCommands(machine *state.Machine) {
 	renewLeaseCommand.Register(machine, applyRenewLease)
 	releaseLeaseCommand.Register(machine, applyReleaseLease)
 	commitCommand.Register(machine, applyCommit)
+	commitCommand.RegisterPrefetch(machine, prefetchCommit)
 	commitPatchesCommand.Register(machine, applyCommitPatches)
 	resolveCommand.Register(machine, applyResolveTransaction)
 	beginCloneCommand.Register(machine, applyBeginDirectoryClone)

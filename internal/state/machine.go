@@ -42,10 +42,11 @@ type Options struct {
 
 // Machine is one replica's copy of the state.
 type Machine struct {
-	writer    *batchWriter
-	dbOptions *pebble.Options
-	directory string
-	handlers  map[uint8]func(*Tx, []byte) result
+	writer     *batchWriter
+	dbOptions  *pebble.Options
+	directory  string
+	handlers   map[uint8]func(*Tx, []byte) result
+	prefetcher *prefetcher
 	// flushErrors receives the error of a failed flush, which Pebble itself only retries.
 	flushErrors chan error
 	// tx is reused by every Apply.
@@ -84,14 +85,17 @@ func Open(options Options) (*Machine, error) {
 		return nil, errors.Join(newVersionError("catalog state in "+options.Directory, header[0]), db.Close())
 	}
 	writer := &batchWriter{db: db}
-	return &Machine{
+	machine := &Machine{
 		writer:      writer,
 		dbOptions:   dbOptions,
 		directory:   options.Directory,
 		handlers:    map[uint8]func(*Tx, []byte) result{},
 		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/32)), writer: writer},
 		flushErrors: flushErrors,
-	}, nil
+		prefetcher:  startPrefetcher(),
+	}
+	machine.adjustPrefetch()
+	return machine, nil
 }
 
 func newPebbleOptions(options Options) *pebble.Options {
@@ -120,6 +124,7 @@ func newVersionError(subject string, version byte) error {
 
 // Close releases the machine without syncing it. No read or snapshot may be open.
 func (m *Machine) Close() error {
+	m.prefetcher.stopWorkers()
 	m.checkpoint.Swap(nil).Close()
 	return m.writer.awaitDatabase().Close()
 }
@@ -185,6 +190,7 @@ func (m *Machine) Sync() error {
 	}
 	select {
 	case <-flushed:
+		m.adjustPrefetch()
 		return nil
 	case err := <-m.flushErrors:
 		return fmt.Errorf("flush catalog state in %s: %w", m.directory, err)

@@ -21,15 +21,17 @@ type Reader interface {
 
 type snapshotReader struct{ snapshot *pebble.Snapshot }
 
-func (r snapshotReader) Revision() uint64 {
-	index, _ := decodeHeader(r.get(headerKey))
-	return index
-}
+func (r snapshotReader) Revision() uint64 { return readAppliedIndex(r) }
 
 func (r snapshotReader) get(key string) ([]byte, bool) { return getValue(r.snapshot, key) }
 
 func (r snapshotReader) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return scanValues(r.snapshot, lower, upper)
+}
+
+func readAppliedIndex(reader Reader) uint64 {
+	index, _ := decodeHeader(reader.get(headerKey))
+	return index
 }
 
 func getValue(source pebble.Reader, key string) ([]byte, bool) {

@@ -83,6 +83,7 @@ func (m *Machine) InstallSnapshot() error {
 	}
 	paths := m.stagedFiles
 	m.stagedFiles = nil
+	defer m.adjustPrefetch()
 	defer m.tx.cache.reset()
 	return m.writer.awaitDatabase().Ingest(context.Background(), paths)
 }

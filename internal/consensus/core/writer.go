@@ -65,8 +65,11 @@ func (n *Node) enqueueAppend(message *raftpb.Message, mustSync bool) {
 		n.lastIndex = w.base.index
 		n.applier.restart(*w.base, metadata.Membership)
 	}
-	if len(w.entries) > 0 {
-		n.lastIndex = w.entries[len(w.entries)-1].GetIndex()
+	for _, entry := range w.entries {
+		n.lastIndex = entry.GetIndex()
+		if entry.GetType() == raftpb.EntryNormal {
+			n.config.Machine.Prefetch(entry.Data)
+		}
 	}
 	if w.mustSync || len(w.messages) > 0 {
 		n.enqueueWrite(w)

@@ -33,6 +33,8 @@ func (m *machine) crash() *machine {
 	return &machine{replica: m.replica, states: []machineState{pickValue(w, m.states[0], pickValue(w, m.states...))}}
 }
 
+func (m *machine) Prefetch([]byte) {}
+
 func (m *machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
 	w, state := m.replica.world, m.getState()
 	if firstIndex != state.Index+1 {

@@ -1,0 +1,74 @@
+package state
+
+import (
+	"iter"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	prefetchWorkerCount = 8
+	prefetchQueueLength = 4096
+)
+
+// RegisterPrefetch sets a function that reads the rows which the command will probably need. It only fills the row
+// cache, and cannot change a result. It runs concurrently with Apply, so its rows may come from different revisions.
+func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func(Reader, *Request)) {
+	machine.prefetcher.handlers[c.id] = func(encoded []byte) { read(prefetchReader{machine.tx.cache}, decodeStored[Request](encoded)) }
+}
+
+// Prefetch starts to load the rows of a command that will probably be applied. It does not block.
+func (m *Machine) Prefetch(command []byte) {
+	if p := m.prefetcher; p.isEnabled.Load() && len(command) > 0 && p.handlers[command[0]] != nil {
+		select {
+		case p.commands <- command:
+		default:
+		}
+	}
+}
+
+// adjustPrefetch enables the prefetch for a state that may not fit in the block cache. For a smaller one, it costs more CPU
+// time than it saves (journal/metadata-scale.md).
+func (m *Machine) adjustPrefetch() {
+	m.prefetcher.isEnabled.Store(m.writer.db.Metrics().Total().TablesSize > m.dbOptions.CacheSize/4)
+}
+
+// prefetcher reads rows in parallel while the log replicates their commands. Commands apply one at a time, so each would
+// otherwise wait for the reads of all before it.
+type prefetcher struct {
+	handlers  map[uint8]func(encoded []byte)
+	isEnabled atomic.Bool
+	commands  chan []byte
+	workers   sync.WaitGroup
+}
+
+func startPrefetcher() *prefetcher {
+	p := &prefetcher{handlers: map[uint8]func([]byte){}, commands: make(chan []byte, prefetchQueueLength)}
+	for range prefetchWorkerCount {
+		p.workers.Go(func() {
+			for command := range p.commands {
+				p.handlers[command[0]](command[1:])
+			}
+		})
+	}
+	return p
+}
+
+func (p *prefetcher) stopWorkers() {
+	close(p.commands)
+	p.workers.Wait()
+}
+
+// prefetchReader reads the latest value of each row.
+type prefetchReader struct{ cache *rowCache }
+
+func (r prefetchReader) Revision() uint64 { return readAppliedIndex(r) }
+
+func (r prefetchReader) get(key string) ([]byte, bool) {
+	found := r.cache.getRow(key)
+	return found.value, found.exists
+}
+
+func (r prefetchReader) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
+	return scanValues(r.cache.stored, lower, upper)
+}
