@@ -22,7 +22,8 @@ func (e *environment) FetchImage(address string, request *consensuspb.ImageReque
 	if err != nil {
 		return nil, err
 	}
-	reader := &imageReader{environment: e, address: address, streamID: response.StreamId}
+	reader := &imageReader{environment: e, address: address, streamID: response.StreamId, nextChunk: make(chan chunkResult, 1)}
+	go reader.fetchChunk(0)
 	encoded := make([]byte, response.EntriesSize)
 	if _, err := io.ReadFull(reader, encoded); err != nil {
 		return nil, err
@@ -34,43 +35,58 @@ func (e *environment) FetchImage(address string, request *consensuspb.ImageReque
 	return &core.Image{Header: response.Header, Entries: entries, Snapshot: io.NopCloser(reader)}, nil
 }
 
-// imageReader reads a remote stream one chunk at a time.
+// imageReader reads a remote stream one chunk ahead, so that the sender works while the receiver does.
 type imageReader struct {
 	environment      *environment
 	address          string
 	streamID, offset uint64
 	chunk            *buffer.Buffer
 	// unread is the rest of chunk.
-	unread      []byte
-	isLastChunk bool
+	unread []byte
+	// nextChunk receives the result of the call in progress.
+	nextChunk chan chunkResult
+	// err follows unread. No call is in progress once it is set.
+	err error
+}
+
+type chunkResult struct {
+	chunk *buffer.Buffer
+	err   error
 }
 
 func (r *imageReader) Read(destination []byte) (int, error) {
 	for len(r.unread) == 0 {
-		if r.isLastChunk {
-			return 0, io.EOF
+		if r.err != nil {
+			return 0, r.err
 		}
-		if err := r.fetchChunk(); err != nil {
-			return 0, err
-		}
+		r.err = r.receiveChunk()
 	}
 	size := copy(destination, r.unread)
 	r.unread = r.unread[size:]
 	return size, nil
 }
 
-func (r *imageReader) fetchChunk() (err error) {
-	ctx, cancel := context.WithTimeout(r.environment.ctx, imageCallTimeout)
-	defer cancel()
+func (r *imageReader) receiveChunk() error {
 	r.chunk.Release()
-	request := &consensuspb.ReadImageRequest{StreamId: r.streamID, Offset: r.offset}
-	if _, r.chunk, err = readImage.CallWithPayload(ctx, r.environment.caller, r.address, request, nil); err != nil {
-		return err
+	result := <-r.nextChunk
+	if result.err != nil {
+		return result.err
 	}
-	if r.chunk != nil {
+	if r.chunk = result.chunk; r.chunk != nil {
 		r.unread = r.chunk.Bytes
 	}
+	if len(r.unread) < imageChunkSize {
+		return io.EOF
+	}
 	r.offset += uint64(len(r.unread))
-	r.isLastChunk = len(r.unread) < imageChunkSize
+	go r.fetchChunk(r.offset)
 	return nil
+}
+
+func (r *imageReader) fetchChunk(offset uint64) {
+	ctx, cancel := context.WithTimeout(r.environment.ctx, imageCallTimeout)
+	defer cancel()
+	request := &consensuspb.ReadImageRequest{StreamId: r.streamID, Offset: offset}
+	_, chunk, err := readImage.CallWithPayload(ctx, r.environment.caller, r.address, request, nil)
+	r.nextChunk <- chunkResult{chunk, err}
 }

@@ -1,19 +1,12 @@
 package state
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"iter"
-
-	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-const stagedFileSize = 128 << 20
 
 // keySpaceEnd is above every key.
 var keySpaceEnd = []byte{0xff}
@@ -61,12 +54,12 @@ func (m *Machine) ComputeHash() (index uint64, digest []byte) {
 // StageSnapshot verifies a stream from OpenSnapshot and stores it beside the state, replacing any staged before.
 func (m *Machine) StageSnapshot(content io.Reader) error {
 	fileSystem := m.dbOptions.FS
-	stager := snapshotStager{machine: m, directory: fileSystem.PathJoin(m.directory, "staged")}
+	stager := m.newStager("staged")
 	m.stagedFiles = nil
 	if err := errors.Join(fileSystem.RemoveAll(stager.directory), fileSystem.MkdirAll(stager.directory, 0o700)); err != nil {
 		return err
 	}
-	if err := errors.Join(readSnapshot(content, stager.addRow), stager.finishFile(keySpaceEnd)); err != nil {
+	if err := errors.Join(readSnapshot(content, stager.addRow), stager.finishFiles(keySpaceEnd)); err != nil {
 		return errors.Join(err, fileSystem.RemoveAll(stager.directory))
 	}
 	m.stagedFiles = stager.paths
@@ -92,62 +85,17 @@ func (m *Machine) InstallSnapshot() error {
 // cache, so it is only for generating a state before any command is applied. Imports of different tables may overlap.
 func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
 	fileSystem := machine.dbOptions.FS
-	stager := snapshotStager{machine: machine, directory: fileSystem.PathJoin(machine.directory, fmt.Sprint("import-", t.prefix))}
+	stager := machine.newStager(fmt.Sprint("import-", t.prefix))
 	if err := fileSystem.MkdirAll(stager.directory, 0o700); err != nil {
 		return err
 	}
 	for key, value := range rows {
 		if err := stager.addRow([]byte(t.encodeKey(key)), encodeStored(value)); err != nil {
-			return errors.Join(err, stager.finishFile(keySpaceEnd))
+			return errors.Join(err, stager.finishFiles(keySpaceEnd))
 		}
 	}
-	if err := stager.finishFile([]byte{t.prefix + 1}); err != nil {
+	if err := stager.finishFiles([]byte{t.prefix + 1}); err != nil {
 		return err
 	}
 	return errors.Join(machine.writer.awaitDatabase().Ingest(context.Background(), stager.paths), fileSystem.RemoveAll(stager.directory))
-}
-
-// snapshotStager writes rows to sstables whose range tombstones together cover one range of keys.
-type snapshotStager struct {
-	machine   *Machine
-	directory string
-	paths     []string
-	writer    *sstable.Writer
-	firstKey  []byte
-	fileSize  int
-}
-
-func (s *snapshotStager) addRow(key, value []byte) error {
-	if s.writer == nil || s.fileSize >= stagedFileSize {
-		if err := s.startFile(key); err != nil {
-			return err
-		}
-	}
-	s.fileSize += len(key) + len(value)
-	return s.writer.Set(key, value)
-}
-
-func (s *snapshotStager) startFile(firstKey []byte) error {
-	if err := s.finishFile(firstKey); err != nil {
-		return err
-	}
-	options := s.machine.dbOptions
-	path := options.FS.PathJoin(s.directory, fmt.Sprintf("%06d.sst", len(s.paths)))
-	file, err := options.FS.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	writerOptions := options.MakeWriterOptions(0, s.machine.writer.db.TableFormat())
-	s.writer = sstable.NewWriter(objstorageprovider.NewFileWritable(file), writerOptions)
-	s.paths, s.firstKey, s.fileSize = append(s.paths, path), bytes.Clone(firstKey), 0
-	return nil
-}
-
-func (s *snapshotStager) finishFile(endKey []byte) error {
-	writer := s.writer
-	if writer == nil {
-		return nil
-	}
-	s.writer = nil
-	return errors.Join(writer.DeleteRange(s.firstKey, endKey), writer.Close())
 }

@@ -50,6 +50,17 @@ func appendRow(output, key, value []byte) []byte {
 	return append(append(output, key...), value...)
 }
 
+func decodeRowHeader(input []byte) (keyLength, valueLength int) {
+	return int(binary.BigEndian.Uint32(input)), int(binary.BigEndian.Uint32(input[4:]))
+}
+
+// cutRow is the inverse of appendRow.
+func cutRow(input []byte) (key, value, rest []byte) {
+	keyLength, valueLength := decodeRowHeader(input)
+	content := input[rowHeaderSize:]
+	return content[:keyLength], content[keyLength:][:valueLength], content[keyLength+valueLength:]
+}
+
 // readSnapshot passes each row to visit. The rows are trustworthy only if it returns nil.
 func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
 	hash := sha256.New()
@@ -77,7 +88,7 @@ func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
 		if err := readField(rowHeaderSize); err != nil {
 			return err
 		}
-		keyLength, valueLength := int(binary.BigEndian.Uint32(field)), int(binary.BigEndian.Uint32(field[4:]))
+		keyLength, valueLength := decodeRowHeader(field)
 		if keyLength == 0 {
 			break
 		}
