@@ -86,6 +86,7 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 	if err != nil {
 		return CommitResult{}, file.describeFlushError(ctx, err)
 	}
+	patch.AllowsGrowth = patch.AllowsGrowth && file.options.allowsGrowth
 	result, err := t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		patch.Attempt, patch.Path, patch.BaseVersion = request.Attempt, file.options.path, file.base.File.Version
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Merge, patch)

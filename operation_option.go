@@ -67,6 +67,13 @@ func Recursive() OperationOption { return OperationOption{name: "Recursive", kin
 // the only operation of its transaction, and sets no attributes. IfVersion then selects the base version.
 func Merge() OperationOption { return OperationOption{name: "Merge", kind: kindMerge} }
 
+// MergeAppends is Merge for a file to which other writers append. An edit that keeps the size also commits if the file
+// has grown. An edit that only appends, at most 1 MiB, is committed after the concurrent appends, as with O_APPEND:
+// CommitResult.AppendShift says how far it moved. Any other edit, and any with Truncate, has the condition of Merge.
+func MergeAppends() OperationOption {
+	return OperationOption{"MergeAppends", kindMerge, func(o *operationOptions) { o.allowsGrowth = true }}
+}
+
 // Rebase makes Commit retry an edit that lost to a concurrent commit, under the same condition as Merge. Commit waits
 // for its turn among the file's other writers and reapplies the edit to the current version, reusing the uploaded
 // data. It is slower than Merge under contention, but works in a transaction with several operations.
@@ -126,6 +133,7 @@ type operationOptions struct {
 	kinds           optionKind
 	expectedVersion Version
 	force           bool
+	allowsGrowth    bool
 	sourceVersion   Version
 	attributeEdits  []attributeEdit
 }

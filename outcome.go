@@ -13,6 +13,8 @@ import (
 type CommitResult struct {
 	// Files has, for each operation in order, the entry that it wrote or removed.
 	Files []FileInfo
+	// AppendShift is how far past their written offset the appended bytes of a MergeAppends edit were committed.
+	AppendShift int64
 }
 
 // Resolve settles a commit that ended in ErrOutcomeUnknown. Any client of the same user may call it, also after the
@@ -48,7 +50,7 @@ func decodeOutcome(transaction TransactionID, path string, result *protocol.Comm
 	for index, file := range result.Files {
 		files[index] = decodeFileInfo(file)
 	}
-	return CommitResult{Files: files}, nil
+	return CommitResult{Files: files, AppendShift: result.AppendShift}, nil
 }
 
 func newConflictError(path string, current *protocol.FileInfo, message string) error {

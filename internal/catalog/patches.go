@@ -33,8 +33,8 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 			// Unconditional: the patch has committed even if closing an earlier one has just ended its lease.
 			owner := loadLease(tx, block.TransactionID(patch.Attempt.Transaction).Lease())
 			owner.closeTransactions(patch.Attempt.Transaction)
-			owner.cacheResult(tx, patch.Attempt, response.Result)
-			outcome.Result = response.Result
+			outcome.Result = &protocol.CommitResult{Files: response.Result.Files, AppendShift: patch.AppendShift}
+			owner.cacheResult(tx, patch.Attempt, outcome.Result)
 			auditChange(tx, &catalogpb.Caller{User: patch.User, Time: command.Caller.Time}, "merge", "", response.Result.Files[0])
 		default:
 			outcome = GetOutcome(tx, patch.User, patch.Attempt)

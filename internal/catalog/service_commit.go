@@ -35,6 +35,8 @@ type Patch struct {
 	User string
 	// Refusal is the result to log, or nil if the patch is folded into the batch's commit.
 	Refusal *protocol.CommitResult
+	// AppendShift is added to the result of a folded patch.
+	AppendShift int64
 }
 
 // CommitPatches commits the combiner's write together with the transactions of the folded patches, and logs the
@@ -48,7 +50,9 @@ func (s *Service) CommitPatches(
 	}
 	command := &catalogpb.CommitPatches{Caller: s.newCaller(ctx), Request: commit}
 	for _, patch := range patches {
-		command.Patches = append(command.Patches, &catalogpb.Patch{Attempt: patch.Attempt, User: patch.User, Refusal: patch.Refusal})
+		command.Patches = append(command.Patches, &catalogpb.Patch{
+			Attempt: patch.Attempt, User: patch.User, Refusal: patch.Refusal, AppendShift: patch.AppendShift,
+		})
 	}
 	response, err := commitPatchesCommand.Propose(ctx, s.options.Database, command)
 	if err != nil {

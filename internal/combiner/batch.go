@@ -23,8 +23,9 @@ type batch struct {
 	current *session.Pin
 	// folded and refused are the patches of the log entry.
 	folded, refused []*patch
-	// transaction owns the tree nodes of root.
+	// transaction owns the blocks that fold uploads.
 	transaction *session.Transaction
+	fold        *content.Fold
 	root        *protocol.Root
 }
 
@@ -51,9 +52,11 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 	if err != nil && !errors.Is(err, errcode.NotFound) {
 		return err
 	}
-	undecided, bases := b.readCatalog(patches)
-	if fold := b.foldPatches(undecided, bases); len(b.folded) > 0 {
-		if err := b.uploadNodes(fold); err != nil {
+	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
+		return err
+	}
+	if b.foldPatches(b.readCatalog(patches)); len(b.folded) > 0 {
+		if err := b.uploadNodes(); err != nil {
 			return err
 		}
 	}
@@ -82,11 +85,10 @@ func (b *batch) readCatalog(patches []*patch) (undecided []*patch, bases []*prot
 }
 
 // foldPatches tests each patch against the tree folded so far.
-func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) *content.Fold {
-	fold, err := b.startFold(patches)
-	if err != nil {
+func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) {
+	if err := b.startFold(patches); err != nil {
 		b.refusePatches(err, patches...)
-		return nil
+		return
 	}
 	for index, next := range patches {
 		if next.refusal != nil {
@@ -96,7 +98,7 @@ func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) *content.F
 		if len(b.folded) > 0 && (next.isIsolated || b.folded[0].isIsolated) {
 			continue
 		}
-		switch err := b.applyPatch(fold, next.request, bases[index]); {
+		switch err := b.applyPatch(next, bases[index]); {
 		case err == nil:
 			b.folded = append(b.folded, next)
 		case errors.Is(err, errcode.Conflict) && len(b.folded) > 0:
@@ -106,33 +108,33 @@ func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) *content.F
 			b.refusePatches(err, next)
 		}
 	}
-	return fold
 }
 
-func (b *batch) startFold(patches []*patch) (*content.Fold, error) {
+func (b *batch) startFold(patches []*patch) (err error) {
 	if b.current == nil || b.current.File.Root == nil {
-		return nil, errcode.Conflict.Errorf("%q is no longer a file", b.path)
+		return errcode.Conflict.Errorf("%q is no longer a file", b.path)
 	}
-	fold, err := b.content.NewFold(b.current.File.Root)
+	b.fold, err = b.content.NewFold(b.blocks.NewUpload(b.transaction.ID, b.transaction.LeaseToken), b.current.File.Root)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	requests := make([]*protocol.MergeRequest, len(patches))
 	for index, next := range patches {
 		requests[index] = next.request
 	}
-	fold.Prefetch(b.ctx, requests)
-	return fold, nil
+	b.fold.Prefetch(b.ctx, requests)
+	return nil
 }
 
-func (b *batch) applyPatch(fold *content.Fold, request *protocol.MergeRequest, base *protocol.Root) error {
+func (b *batch) applyPatch(applied *patch, base *protocol.Root) (err error) {
+	request := applied.request
 	if request.BaseVersion != b.current.File.Version || len(b.folded) > 0 {
 		b.contention.addPath(b.path)
 	}
 	if base == nil {
 		return errcode.Conflict.Errorf("base version %d of the patch for %q no longer exists", request.BaseVersion, b.path)
 	}
-	if err := fold.Apply(b.ctx, base, request); err != nil {
+	if applied.appendShift, err = b.fold.Apply(b.ctx, base, request); err != nil {
 		return fmt.Errorf("merge into %q: %w", b.path, err)
 	}
 	return nil
@@ -152,17 +154,26 @@ func (b *batch) refusePatches(cause error, patches ...*patch) {
 	b.refused = append(b.refused, patches...)
 }
 
-func (b *batch) uploadNodes(fold *content.Fold) (err error) {
-	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
-		return err
-	}
-	b.root, err = fold.Flush(b.ctx, b.blocks.NewUpload(b.transaction.ID, b.transaction.LeaseToken))
+func (b *batch) uploadNodes() (err error) {
+	b.root, err = b.fold.Flush(b.ctx)
 	if err == nil || isCombinerFailure(err) {
 		return err
 	}
-	b.refusePatches(fmt.Errorf("upload tree nodes of %q: %w", b.path, err), b.folded...)
+	b.failFolded(fmt.Errorf("upload tree nodes of %q: %w", b.path, err))
 	b.folded = nil
 	return nil
+}
+
+// failFolded refuses the folded patches, unless cause may be due to just one of them: it exceeds a quota, or has an
+// unreadable block that a moved append continues. Only a commit of its own then shows which one.
+func (b *batch) failFolded(cause error) {
+	if code := errcode.Classify(cause); len(b.folded) == 1 || code != errcode.QuotaExceeded && code != errcode.Corrupt {
+		b.refusePatches(cause, b.folded...)
+		return
+	}
+	for _, folded := range b.folded {
+		folded.isIsolated = true
+	}
 }
 
 // proposeEntry logs the refusals and commits the folded patches. If that commit is refused, they stay undecided.
@@ -170,7 +181,9 @@ func (b *batch) proposeEntry() {
 	patches := slices.Concat(b.refused, b.folded)
 	encoded := make([]catalog.Patch, len(patches))
 	for index, next := range patches {
-		encoded[index] = catalog.Patch{Attempt: next.request.Attempt, User: next.sender.GetPrincipal(), Refusal: next.refusal}
+		encoded[index] = catalog.Patch{
+			Attempt: next.request.Attempt, User: next.sender.GetPrincipal(), Refusal: next.refusal, AppendShift: next.appendShift,
+		}
 	}
 	result, outcomes, err := b.commitPatches(encoded)
 	if err != nil {
@@ -178,14 +191,9 @@ func (b *batch) proposeEntry() {
 		failPatches(patches, err)
 		return
 	}
-	if cause := result.GetRefusal().Decode(); errors.Is(cause, errcode.QuotaExceeded) && len(b.folded) > 1 {
-		// Only a commit of its own shows which patch does not fit.
-		for _, folded := range b.folded {
-			folded.isIsolated = true
-		}
-	} else if cause != nil && !isCombinerFailure(cause) {
-		// Folding again would fail the same way, so the next batch logs this refusal.
-		b.refusePatches(cause, b.folded...)
+	if cause := result.GetRefusal().Decode(); cause != nil && !isCombinerFailure(cause) {
+		// Folding again would fail the same way, so the next batch logs the refusals.
+		b.failFolded(cause)
 	}
 	b.batchCount.Add(1)
 	for index, next := range patches {
@@ -214,6 +222,9 @@ func (b *batch) commitPatches(patches []catalog.Patch) (result *protocol.CommitR
 }
 
 func (b *batch) releaseResources() {
+	if b.fold != nil {
+		b.fold.Close()
+	}
 	b.current.Release()
 	if b.transaction != nil {
 		b.transaction.Abandon()

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore"
@@ -283,5 +284,34 @@ func TestQuotaRefusalSparesTheOtherPatchesOfABatch(t *testing.T) {
 		require.ErrorIs(t, waitForAppend(), errcode.QuotaExceeded)
 		require.NoError(t, errors.Join(waitForFirst(), waitForEarlier(), waitForLater()))
 		client.RequireContent("/a", patchA, patchA, patchB, original[3*blockSize:])
+	})
+}
+
+func TestConcurrentAppendsAllCommitAndReportTheirShift(t *testing.T) {
+	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		const length = blockSize + 7
+		appended := clienttest.GenerateBlocks(3, 16)
+		transactions := make([]*cowstore.Transaction, 10)
+		for index := range transactions {
+			transactions[index], _ = client.BeginEdit("/a", len(original)/blockSize, appended[index*length:][:length], cowstore.MergeAppends())
+		}
+		tolerant, _ := client.BeginEdit("/a", 0, patchA, cowstore.MergeAppends())
+		plain, _ := client.BeginEdit("/a", 1, patchB, cowstore.Merge())
+
+		expected := make([]byte, len(transactions)*length)
+		var commits errgroup.Group
+		for index, transaction := range transactions {
+			commits.Go(func() error {
+				result, err := transaction.Commit(t.Context())
+				copy(expected[result.AppendShift:], appended[index*length:][:length])
+				return err
+			})
+		}
+		require.NoError(t, commits.Wait())
+		outcomes := clienttest.StartCommits(t, tolerant, plain)()
+		require.NoError(t, outcomes[0])
+		require.ErrorIs(t, outcomes[1], cowstore.ErrConflict)
+		cluster.CollectGarbage(t)
+		client.RequireContent("/a", patchA, original[blockSize:], expected)
 	})
 }

@@ -20,8 +20,10 @@ const (
 type patch struct {
 	request *protocol.MergeRequest
 	sender  rpc.Peer
-	// isIsolated is set after a batch with this patch has exceeded a quota. The patch is then folded with no other.
+	// isIsolated is set after a batch with this patch has failed as a whole. The patch is then folded with no other.
 	isIsolated bool
+	// appendShift is how far the latest fold moved the appended bytes.
+	appendShift int64
 	// refusal is set once the patch is known to fail. It is reported only after the catalog has logged it, because a
 	// duplicate of the request could otherwise still commit (R7).
 	refusal  *protocol.CommitResult

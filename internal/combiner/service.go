@@ -96,6 +96,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 	options := s.options
 	blocks := blockio.New(blockio.Options{
 		Scheduler: options.Scheduler, Caller: options.Caller, Catalog: options.CatalogClient, Timeout: requestTimeout,
+		CacheSize: content.FoldCacheSize,
 	})
 	defer blocks.Close()
 	term := &leader{

@@ -22,6 +22,19 @@ func (h *harness) createPatch(base *protocol.Root, mutations ...mutation) *proto
 	return h.closeWithPatch(writer)
 }
 
+func (h *harness) openFold(current *protocol.Root) *Fold {
+	fold, err := h.NewFold(h.beginUpload(), current)
+	require.NoError(h.t, err)
+	return fold
+}
+
+// applyPlainMerge applies patch without AllowsGrowth.
+func applyPlainMerge(fold *Fold, base *protocol.Root, patch *protocol.MergeRequest) error {
+	patch.AllowsGrowth = false
+	_, err := fold.Apply(ctx, base, patch)
+	return err
+}
+
 // Both patches have the same base. The first is either in the same fold or already committed.
 func TestFoldDetectsConflicts(t *testing.T) {
 	const size = 8 * testBlockSize
@@ -48,14 +61,11 @@ func TestFoldDetectsConflicts(t *testing.T) {
 		{"write of a removed block", cutAndExtend(4 * testBlockSize), []mutation{writeBlock(5)}, errcode.Conflict},
 		{"two truncations", cutAndExtend(7 * testBlockSize), cutAndExtend(testBlockSize), errcode.Conflict},
 	} {
-		pending, err := h.NewFold(base)
-		require.NoError(t, err)
-		flushed, err := h.NewFold(base)
-		require.NoError(t, err)
+		pending, flushed := h.openFold(base), h.openFold(base)
 		first, second := h.createPatch(base, test.first...), h.createPatch(base, test.second...)
-		require.NoError(t, pending.Apply(ctx, base, first))
-		require.NoError(t, flushed.Apply(ctx, base, first))
-		_, err = flushed.Flush(ctx, h.beginUpload())
+		require.NoError(t, applyPlainMerge(pending, base, first))
+		require.NoError(t, applyPlainMerge(flushed, base, first))
+		_, err := flushed.Flush(ctx)
 		require.NoError(t, err)
 
 		expected := applyMutations(content, test.first...)
@@ -63,8 +73,8 @@ func TestFoldDetectsConflicts(t *testing.T) {
 			expected = applyMutations(expected, test.second...)
 		}
 		for _, fold := range []*Fold{pending, flushed} {
-			require.ErrorIs(t, fold.Apply(ctx, base, second), test.expected, test.name)
-			root, err := fold.Flush(ctx, h.beginUpload())
+			require.ErrorIs(t, applyPlainMerge(fold, base, second), test.expected, test.name)
+			root, err := fold.Flush(ctx)
 			require.NoError(t, err)
 			h.requireContent(expected, root)
 		}
@@ -74,17 +84,15 @@ func TestFoldDetectsConflicts(t *testing.T) {
 func TestFoldRefusesPatchOfAnotherFamily(t *testing.T) {
 	h := newHarness(t, defaultMemoryLimits)
 	base := h.createFile(nil)
-	fold, err := h.NewFold(h.createFile(nil))
-	require.NoError(t, err)
-	require.ErrorIs(t, fold.Apply(ctx, base, h.createPatch(base, mutation{0, []byte{1}})), errcode.Conflict)
+	fold := h.openFold(h.createFile(nil))
+	require.ErrorIs(t, applyPlainMerge(fold, base, h.createPatch(base, mutation{0, []byte{1}})), errcode.Conflict)
 }
 
 func TestFoldRefusesMalformedPatch(t *testing.T) {
 	h := newHarness(t, defaultMemoryLimits)
 	base := h.createFile(h.generateBytes(4 * testBlockSize))
 	valid := h.createPatch(base, mutation{0, h.generateBytes(2 * testBlockSize)})
-	fold, err := h.NewFold(base)
-	require.NoError(t, err)
+	fold := h.openFold(base)
 	for name, damagePatch := range map[string]func(*protocol.MergeRequest){
 		"foreign block":       func(p *protocol.MergeRequest) { p.Attempt.Transaction++ },
 		"no attempt":          func(p *protocol.MergeRequest) { p.Attempt = nil },
@@ -98,7 +106,36 @@ func TestFoldRefusesMalformedPatch(t *testing.T) {
 	} {
 		patch := proto.CloneOf(valid)
 		damagePatch(patch)
-		require.ErrorIs(t, fold.Apply(ctx, base, patch), errcode.InvalidArgument, name)
+		require.ErrorIs(t, applyPlainMerge(fold, base, patch), errcode.InvalidArgument, name)
 	}
-	require.NoError(t, fold.Apply(ctx, base, valid))
+	require.NoError(t, applyPlainMerge(fold, base, valid))
+}
+
+func TestFoldMovesOnlyPureAppendsOfBoundedSize(t *testing.T) {
+	const size = testBlockSize + 100
+	h := newHarness(t, defaultMemoryLimits)
+	content, first, second := h.generateBytes(size), h.generateBytes(50), h.generateBytes(2*testBlockSize)
+	base := h.createFile(content)
+	unreadable := h.createPatch(base, mutation{size, first})
+	unreadable.Changes[0].Pointer[8] += 100 // The sequence number.
+	fold := h.openFold(h.patchFile(base, first, size))
+	for _, test := range []struct {
+		name     string
+		patch    *protocol.MergeRequest
+		expected error
+	}{
+		{"unreadable append", unreadable, errcode.Corrupt},
+		{"append", h.createPatch(base, mutation{size, second}), nil},
+		{"large append", h.createPatch(base, mutation{size + maxMovedSize, first}), errcode.Conflict},
+		{"write and append", h.createPatch(base, mutation{0, first}, mutation{size, first}), errcode.Conflict},
+		{"extension by truncation", h.createPatch(base, mutation{offset: 2 * size}), errcode.Conflict},
+		{"write of the last block", h.createPatch(base, mutation{testBlockSize, first}), errcode.Conflict},
+		{"write of the first block", h.createPatch(base, mutation{0, first}), nil},
+	} {
+		_, err := fold.Apply(ctx, base, test.patch)
+		require.ErrorIs(t, err, test.expected, test.name)
+	}
+	root, err := fold.Flush(ctx)
+	require.NoError(t, err)
+	h.requireContent(slices.Concat(first, content[len(first):], first, second), root)
 }

@@ -256,23 +256,30 @@ func TestFoldMatchesModel(t *testing.T) {
 		history := []version{{h.patchFile(h.drawEmptyVersion(t).root, content, 0), content}}
 		for range 3 {
 			current := history[len(history)-1]
-			fold, err := h.NewFold(current.root)
-			require.NoError(t, err)
-			combiner := h.beginUpload()
-			model, transactions := current.model, []block.TransactionID{combiner.Transaction()}
+			fold := h.openFold(current.root)
+			model, transactions := current.model, []block.TransactionID{fold.writer.buffer.upload.Transaction()}
 			for range 4 {
 				base := history[rapid.IntRange(0, len(history)-1).Draw(t, "base")]
 				patch, mutations := h.drawPatch(t, base)
+				patch.AllowsGrowth = patch.AllowsGrowth && rapid.IntRange(0, 3).Draw(t, "mode") < 3
 				fold.Prefetch(ctx, []*protocol.MergeRequest{patch})
-				err := fold.Apply(ctx, base.root, patch)
+				shift, err := fold.Apply(ctx, base.root, patch)
 				if errors.Is(err, errcode.Conflict) && (base.root != current.root || len(transactions) > 1) {
 					continue
 				}
 				require.NoError(t, err)
-				requireNoLostUpdate(t, base.model, model, mutations)
+				if patch.AllowsGrowth && patch.Size > base.root.Size {
+					require.EqualValues(t, len(model)-len(base.model), shift)
+					for index := range mutations {
+						mutations[index].offset += int(shift)
+					}
+				} else {
+					require.True(t, len(model) == len(base.model) || len(model) > len(base.model) && patch.AllowsGrowth)
+					requireNoLostUpdate(t, base.model, model, mutations)
+				}
 				model, transactions = applyMutations(model, mutations...), append(transactions, block.TransactionID(patch.Attempt.Transaction))
 			}
-			root, err := fold.Flush(ctx, combiner)
+			root, err := fold.Flush(ctx)
 			require.NoError(t, err)
 			h.requireProtected(root, current.root, transactions...)
 			h.requireContent(model, root)
@@ -283,6 +290,10 @@ func TestFoldMatchesModel(t *testing.T) {
 
 // drawPatch often restores the base's size, so that patches with truncations can be merged with later ones.
 func (h *harness) drawPatch(t *rapid.T, base version) (*protocol.MergeRequest, []mutation) {
+	if rapid.IntRange(0, 2).Draw(t, "kind") == 2 {
+		appended := mutation{len(base.model) + drawOffset(t, 1), h.generateBytes(1 + drawOffset(t, 3))}
+		return h.createPatch(base.root, appended), []mutation{appended}
+	}
 	writer, mutations := h.drawMutations(t, base)
 	if rapid.Bool().Draw(t, "restores_size") {
 		require.NoError(t, writer.Truncate(ctx, int64(len(base.model))))
@@ -300,7 +311,6 @@ func (h *harness) closeWithPatch(writer *Writer) *protocol.MergeRequest {
 }
 
 func requireNoLostUpdate(t *rapid.T, base, current []byte, mutations []mutation) {
-	require.Equal(t, len(base), len(current))
 	for _, m := range mutations {
 		start, end := min(m.offset, len(base)), min(m.offset+len(m.content), len(base))
 		if m.content == nil {

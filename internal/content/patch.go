@@ -14,6 +14,7 @@ const maxPatchBlocks = 1 << 17
 
 // FlushPatch makes the written data blocks durable, and returns the Changes, Size and MinimumSize of a merge. Blocks
 // that were written with their old content are included, because a concurrent change to them is a conflict.
+// AllowsGrowth is set if the patch is eligible for it.
 func (w *Writer) FlushPatch(ctx context.Context) (*protocol.MergeRequest, error) {
 	if err := w.acquireLock(ctx); err != nil {
 		return nil, err
@@ -28,6 +29,7 @@ func (w *Writer) FlushPatch(ctx context.Context) (*protocol.MergeRequest, error)
 	}
 	base := w.buffer.base
 	patch := &protocol.MergeRequest{Size: uint64(w.Size()), MinimumSize: uint64(min(w.truncatedSize, base.Size))}
+	patch.AllowsGrowth = w.truncatedSize == notTruncated && (w.Size() == base.Size || w.written[0].Offset >= base.Size)
 	for _, index := range indexes {
 		previous, baseError := base.Lookup(ctx, index)
 		pointer, draftError := w.buffer.draft.lookupPointer(ctx, index)

@@ -775,7 +775,9 @@ type CommitResult struct {
 	// If refused because of one operation, its index.
 	FailedOperation uint32 `protobuf:"varint,3,opt,name=failed_operation,json=failedOperation,proto3" json:"failed_operation,omitempty"`
 	// After a conflict, the current entry at that operation's path, if there is one.
-	Current       *FileInfo `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
+	Current *FileInfo `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
+	// After a merge, how far its appended bytes were moved toward the end of the file.
+	AppendShift   int64 `protobuf:"varint,5,opt,name=append_shift,json=appendShift,proto3" json:"append_shift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -836,6 +838,13 @@ func (x *CommitResult) GetCurrent() *FileInfo {
 		return x.Current
 	}
 	return nil
+}
+
+func (x *CommitResult) GetAppendShift() int64 {
+	if x != nil {
+		return x.AppendShift
+	}
+	return 0
 }
 
 // BlockChange replaces one data block. Pointers are encoded block.Pointer values; empty is a hole.
@@ -912,7 +921,9 @@ type MergeRequest struct {
 	// The file size after the patch.
 	Size uint64 `protobuf:"varint,5,opt,name=size,proto3" json:"size,omitempty"`
 	// The smallest size that the file had during the patch. Base blocks past it are removed before changes apply.
-	MinimumSize   uint64 `protobuf:"varint,6,opt,name=minimum_size,json=minimumSize,proto3" json:"minimum_size,omitempty"`
+	MinimumSize uint64 `protobuf:"varint,6,opt,name=minimum_size,json=minimumSize,proto3" json:"minimum_size,omitempty"`
+	// The patch also applies if the file has grown. It truncates nothing, and either keeps the size or only appends.
+	AllowsGrowth  bool `protobuf:"varint,7,opt,name=allows_growth,json=allowsGrowth,proto3" json:"allows_growth,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -987,6 +998,13 @@ func (x *MergeRequest) GetMinimumSize() uint64 {
 		return x.MinimumSize
 	}
 	return 0
+}
+
+func (x *MergeRequest) GetAllowsGrowth() bool {
+	if x != nil {
+		return x.AllowsGrowth
+	}
+	return false
 }
 
 // CloneDirectoryRequest copies a directory as of one catalog revision. The destination must be absent.
@@ -1152,23 +1170,25 @@ const file_internal_protocol_commits_proto_rawDesc = "" +
 	"\x17additional_transactions\x18\x02 \x03(\x04R\x16additionalTransactions\x123\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x13.cowstore.OperationR\n" +
-	"operations\"\xbc\x01\n" +
+	"operations\"\xdf\x01\n" +
 	"\fCommitResult\x12)\n" +
 	"\arefusal\x18\x01 \x01(\v2\x0f.cowstore.ErrorR\arefusal\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12)\n" +
 	"\x10failed_operation\x18\x03 \x01(\rR\x0ffailedOperation\x12,\n" +
-	"\acurrent\x18\x04 \x01(\v2\x12.cowstore.FileInfoR\acurrent\"Y\n" +
+	"\acurrent\x18\x04 \x01(\v2\x12.cowstore.FileInfoR\acurrent\x12!\n" +
+	"\fappend_shift\x18\x05 \x01(\x03R\vappendShift\"Y\n" +
 	"\vBlockChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x18\n" +
-	"\apointer\x18\x03 \x01(\fR\apointer\"\xda\x01\n" +
+	"\apointer\x18\x03 \x01(\fR\apointer\"\xff\x01\n" +
 	"\fMergeRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12!\n" +
 	"\fbase_version\x18\x03 \x01(\x04R\vbaseVersion\x12/\n" +
 	"\achanges\x18\x04 \x03(\v2\x15.cowstore.BlockChangeR\achanges\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12!\n" +
-	"\fminimum_size\x18\x06 \x01(\x04R\vminimumSize\"y\n" +
+	"\fminimum_size\x18\x06 \x01(\x04R\vminimumSize\x12#\n" +
+	"\rallows_growth\x18\a \x01(\bR\fallowsGrowth\"y\n" +
 	"\x15CloneDirectoryRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x1f\n" +
 	"\vsource_path\x18\x02 \x01(\tR\n" +

@@ -108,8 +108,12 @@ func drawEdits(random *rand.Rand, size int64) []edit {
 		if edits[index].offset = offset; random.IntN(8) == 0 {
 			continue
 		}
-		pattern := binary.LittleEndian.AppendUint64(nil, pickRandom(random, 0, random.Uint64(), random.Uint64(), random.Uint64()))
-		edits[index].data = bytes.Repeat(pattern, pickRandom(random, 1, 2, 4, 8, blockSize/8, 1+random.IntN(6*blockSize/8)))
+		edits[index].data = drawData(random)
 	}
 	return edits
+}
+
+func drawData(random *rand.Rand) []byte {
+	pattern := binary.LittleEndian.AppendUint64(nil, pickRandom(random, 0, random.Uint64(), random.Uint64(), random.Uint64()))
+	return bytes.Repeat(pattern, pickRandom(random, 1, 2, 4, 8, blockSize/8, 1+random.IntN(6*blockSize/8)))
 }

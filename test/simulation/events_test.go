@@ -25,6 +25,7 @@ var (
 	eventRebased               = declareRace("commit: rebased onto a concurrent commit")
 	eventPatchesCombined       = declareRace("commit: several patches in one version")
 	eventMergeConflict         = declareRace("commit: the combiner refuses a conflict")
+	eventAppendMoved           = declareRace("commit: the combiner moves an append")
 	eventTruncationMerged      = declareRace("commit: the combiner applies a truncation")
 	eventDeepTree              = declareRace("commit: a tree of height 3 or more")
 	eventUnknownCommitted      = declareRace("commit: unknown outcome resolves to committed")

@@ -218,6 +218,26 @@ func (c *commit) editConcurrently(mode cowstore.OperationOption, event string) e
 	return c.writeEdits(file, edits)
 }
 
+// appendWithMerge expects its bytes at the end of whichever version it commits on.
+func (c *commit) appendWithMerge() error {
+	path := c.pickPath("/")
+	file, err := c.transaction.Edit(c.ctx, path, cowstore.MergeAppends())
+	if err != nil {
+		return err
+	}
+	base, data := c.pinBase(file), drawData(c.Random)
+	c.expectEffect(func(files namespace) error {
+		current, exists := files[path]
+		if !exists || current.content.size < base.content.size {
+			return fmt.Errorf("%s was removed or truncated since base version %d", path, base.id)
+		}
+		c.countEventIf(current.content.size > base.content.size, eventAppendMoved)
+		files[path] = fileState{content: current.content.applyEdits([]edit{{current.content.size, data}})}
+		return nil
+	})
+	return c.writeEdits(file, []edit{{base.content.size, data}})
+}
+
 func (c *commit) renameFile() error {
 	source, destination := c.pickPath(workDirectory), c.pickWorkPath()
 	c.expectEffect(func(files namespace) error {

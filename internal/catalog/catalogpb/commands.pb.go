@@ -307,6 +307,7 @@ type Patch struct {
 	User    string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
 	// Absent if the patch is folded into the commit.
 	Refusal       *protocol.CommitResult `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	AppendShift   int64                  `protobuf:"varint,4,opt,name=append_shift,json=appendShift,proto3" json:"append_shift,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -360,6 +361,13 @@ func (x *Patch) GetRefusal() *protocol.CommitResult {
 		return x.Refusal
 	}
 	return nil
+}
+
+func (x *Patch) GetAppendShift() int64 {
+	if x != nil {
+		return x.AppendShift
+	}
+	return 0
 }
 
 type CommitPatches struct {
@@ -1078,11 +1086,12 @@ const file_internal_catalog_catalogpb_commands_proto_rawDesc = "" +
 	"\arequest\x18\x02 \x01(\v2\x17.cowstore.CommitRequestR\arequest\"h\n" +
 	"\x12ResolveTransaction\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\"z\n" +
+	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\"\x9d\x01\n" +
 	"\x05Patch\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x120\n" +
-	"\arefusal\x18\x03 \x01(\v2\x16.cowstore.CommitResultR\arefusal\"\xa7\x01\n" +
+	"\arefusal\x18\x03 \x01(\v2\x16.cowstore.CommitResultR\arefusal\x12!\n" +
+	"\fappend_shift\x18\x04 \x01(\x03R\vappendShift\"\xa7\x01\n" +
 	"\rCommitPatches\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.cowstore.CommitRequestR\arequest\x121\n" +
