@@ -44,7 +44,7 @@ func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operatio
 		// Only a write adds blocks to a family. Every other new version repeats the root of a version that is not purged,
 		// whose own write has already made a cycle mark those blocks (R10).
 		MarkDirty(e.tx, block.FamilyID(kind.Write.Root.Family))
-		return e.writeContent(target, &protocol.FileInfo{Root: kind.Write.Root, Mode: defaultModes[fileType]})
+		return e.writeContent(target, &protocol.FileInfo{Root: kind.Write.Root, Mode: defaultModes[fileType], IsContended: kind.Write.IsContended})
 	case *protocol.Operation_Clone:
 		return e.cloneFile(target, precondition, kind.Clone)
 	case *protocol.Operation_Rename:
@@ -110,6 +110,7 @@ func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo) e
 		return e.replaceEntry(target, e.newInode(source))
 	}
 	e.addVersion(target.file, source.Root)
+	target.file.IsContended = source.IsContended
 	return nil
 }
 

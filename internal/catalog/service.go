@@ -25,8 +25,6 @@ type Options struct {
 	GetWritablePartitions func() *protocol.WritablePartitions
 	// GateCommit, if set, may delay a valid Commit request before it is proposed. done is called when it has an answer.
 	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
-	// IsContended, if set, supplies the hint in each LookupResponse.
-	IsContended func(path string) bool
 }
 
 // Service answers the catalog's RPCs. Its handlers may be called directly, with a context that carries an rpc.Peer.

@@ -34,8 +34,7 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 			return nil, err
 		}
 		file.Path = path.String()
-		isContended := s.options.IsContended != nil && s.options.IsContended(file.Path)
-		return &protocol.LookupResponse{File: file, Contended: isContended, LatestVersion: lastID.Get(reader)}, nil
+		return &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}, nil
 	})
 }
 

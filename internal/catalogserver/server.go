@@ -107,7 +107,6 @@ func New(options Options) *Server {
 		TokenKey:              options.TokenKey,
 		GetWritablePartitions: server.Placement.GetWritablePartitions,
 		GateCommit:            server.turns.GateCommit,
-		IsContended:           func(path string) bool { return server.Combiner.IsContended(path) },
 	})
 	server.Backups = backup.NewService(backup.Options{Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID})
 	server.StateCheck = statecheck.NewService(statecheck.Options{

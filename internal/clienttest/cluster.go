@@ -72,7 +72,6 @@ func NewCluster() *Cluster {
 	service := catalog.NewService(catalog.Options{
 		Scheduler: c.Scheduler, Database: c.Database, Logger: logger, TokenKey: leasetoken.Key("test key"),
 		GetWritablePartitions: c.Blocks.GetWritablePartitions, GateCommit: turns.GateCommit,
-		IsContended: func(path string) bool { return c.Combiner.IsContended(path) },
 	})
 	identity := rpc.Peer{Name: catalogAddress, Role: rpc.RoleServer}
 	c.CombinerLink = c.newLink(identity)

@@ -23,6 +23,8 @@ type batch struct {
 	current *session.Pin
 	// folded and refused are the patches of the log entry.
 	folded, refused []*patch
+	// isContended means that a patch raced with another commit. Writers on the new version then skip their strict attempt.
+	isContended bool
 	// transaction owns the blocks that fold uploads.
 	transaction *session.Transaction
 	fold        *content.Fold
@@ -128,9 +130,7 @@ func (b *batch) startFold(patches []*patch) (err error) {
 
 func (b *batch) applyPatch(applied *patch, base *protocol.Root) (err error) {
 	request := applied.request
-	if request.BaseVersion != b.current.File.Version || len(b.folded) > 0 {
-		b.contention.addPath(b.path)
-	}
+	b.isContended = b.isContended || request.BaseVersion != b.current.File.Version || len(b.folded) > 0
 	if base == nil {
 		return errcode.Conflict.Errorf("base version %d of the patch for %q no longer exists", request.BaseVersion, b.path)
 	}
@@ -213,7 +213,7 @@ func (b *batch) commitPatches(patches []catalog.Patch) (result *protocol.CommitR
 		commit.Operations = []*protocol.Operation{{
 			Path:         b.path,
 			Precondition: &protocol.Precondition{Version: version},
-			Kind:         &protocol.Operation_Write{Write: &protocol.WriteFile{Root: b.root, BaseVersion: version}},
+			Kind:         &protocol.Operation_Write{Write: &protocol.WriteFile{Root: b.root, BaseVersion: version, IsContended: b.isContended}},
 		}}
 		result, outcomes, err = b.options.Catalog.CommitPatches(b.ctx, commit, patches)
 		return result, err

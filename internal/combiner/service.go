@@ -58,7 +58,6 @@ type Service struct {
 	options Options
 	// leader is nil unless RunLeader is running.
 	leader     atomic.Pointer[leader]
-	contention contentionTable
 	batchCount atomic.Uint64
 	patchCount atomic.Uint64
 }
@@ -76,12 +75,8 @@ type leader struct {
 
 // NewService returns a Service that refuses patches until RunLeader is called.
 func NewService(options Options) *Service {
-	return &Service{options: options, contention: contentionTable{scheduler: options.Scheduler}}
+	return &Service{options: options}
 }
-
-// IsContended reports whether merges on path have lately raced with other commits. Clients send a merge to the combiner
-// only then, or after a strict attempt has lost: without contention, that attempt saves an upload round.
-func (s *Service) IsContended(path string) bool { return s.contention.containsPath(path) }
 
 // RegisterHandlers adds Merge to mux.
 func (s *Service) RegisterHandlers(mux *rpc.Mux) { rpc.Handle(mux, protocol.Merge, s.mergePatch) }

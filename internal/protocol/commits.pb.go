@@ -354,7 +354,9 @@ type WriteFile struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Root  *Root                  `protobuf:"bytes,1,opt,name=root,proto3" json:"root,omitempty"`
 	// The version that root derives from. If 0, root.family must be a transaction of this commit.
-	BaseVersion   uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
+	// Sets FileInfo.is_contended.
+	IsContended   bool `protobuf:"varint,3,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +403,13 @@ func (x *WriteFile) GetBaseVersion() uint64 {
 		return x.BaseVersion
 	}
 	return 0
+}
+
+func (x *WriteFile) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
+	}
+	return false
 }
 
 type CloneFile struct {
@@ -1143,10 +1152,11 @@ const file_internal_protocol_commits_proto_rawDesc = "" +
 	"\x0eset_attributes\x18\n" +
 	" \x01(\v2\x0f.cowstore.EmptyH\x00R\rsetAttributes\x12-\n" +
 	"\arestore\x18\v \x01(\v2\x11.cowstore.RestoreH\x00R\arestoreB\x06\n" +
-	"\x04kind\"R\n" +
+	"\x04kind\"u\n" +
 	"\tWriteFile\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12!\n" +
-	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\"S\n" +
+	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12!\n" +
+	"\fis_contended\x18\x03 \x01(\bR\visContended\"S\n" +
 	"\tCloneFile\x12\x1f\n" +
 	"\vsource_path\x18\x01 \x01(\tR\n" +
 	"sourcePath\x12%\n" +

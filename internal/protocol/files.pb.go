@@ -88,8 +88,10 @@ type FileInfo struct {
 	SymlinkTarget string `protobuf:"bytes,10,opt,name=symlink_target,json=symlinkTarget,proto3" json:"symlink_target,omitempty"`
 	// Sorted by name. Filled by Lookup only.
 	ExtendedAttributes []*ExtendedAttribute `protobuf:"bytes,11,rep,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// A hint that this version came from a merge that raced with another commit, so a strict commit would probably lose.
+	IsContended   bool `protobuf:"varint,12,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FileInfo) Reset() {
@@ -197,6 +199,13 @@ func (x *FileInfo) GetExtendedAttributes() []*ExtendedAttribute {
 		return x.ExtendedAttributes
 	}
 	return nil
+}
+
+func (x *FileInfo) GetIsContended() bool {
+	if x != nil {
+		return x.IsContended
+	}
+	return false
 }
 
 type ExtendedAttribute struct {
@@ -307,9 +316,6 @@ func (x *LookupRequest) GetVersion() uint64 {
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	// A hint that merges on this path have lately raced with other commits, so that a strict commit would probably lose.
-	// Only the leader sets it.
-	Contended bool `protobuf:"varint,2,opt,name=contended,proto3" json:"contended,omitempty"`
 	// No version in the cluster is higher, and every later commit gets a higher one.
 	LatestVersion uint64 `protobuf:"varint,3,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -351,13 +357,6 @@ func (x *LookupResponse) GetFile() *FileInfo {
 		return x.File
 	}
 	return nil
-}
-
-func (x *LookupResponse) GetContended() bool {
-	if x != nil {
-		return x.Contended
-	}
-	return false
 }
 
 func (x *LookupResponse) GetLatestVersion() uint64 {
@@ -530,7 +529,7 @@ var File_internal_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_files_proto_rawDesc = "" +
 	"\n" +
-	"\x1dinternal/protocol/files.proto\x12\bcowstore\x1a\x1einternal/protocol/common.proto\"\xf6\x02\n" +
+	"\x1dinternal/protocol/files.proto\x12\bcowstore\x1a\x1einternal/protocol/common.proto\"\x99\x03\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
@@ -543,16 +542,16 @@ const file_internal_protocol_files_proto_rawDesc = "" +
 	"\x06author\x18\t \x01(\tR\x06author\x12%\n" +
 	"\x0esymlink_target\x18\n" +
 	" \x01(\tR\rsymlinkTarget\x12L\n" +
-	"\x13extended_attributes\x18\v \x03(\v2\x1b.cowstore.ExtendedAttributeR\x12extendedAttributes\"=\n" +
+	"\x13extended_attributes\x18\v \x03(\v2\x1b.cowstore.ExtendedAttributeR\x12extendedAttributes\x12!\n" +
+	"\fis_contended\x18\f \x01(\bR\visContended\"=\n" +
 	"\x11ExtendedAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"=\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"}\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\"_\n" +
 	"\x0eLookupResponse\x12&\n" +
-	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12\x1c\n" +
-	"\tcontended\x18\x02 \x01(\bR\tcontended\x12%\n" +
+	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
 	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"@\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +

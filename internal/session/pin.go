@@ -47,7 +47,7 @@ func (s *Session) OpenVersion(ctx context.Context, lookup func() (*protocol.Look
 				"version %d of %q cannot be pinned: the limit is %d open versions for each client",
 				pin.File.GetVersion(), pin.File.GetPath(), limits.MaxPinsPerLease)
 		}
-		pin.IsUncontended = !response.Contended
+		pin.IsUncontended = !response.File.GetIsContended()
 		return pin, nil
 	}
 }
