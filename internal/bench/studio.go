@@ -83,7 +83,7 @@ func (s *studio) patchInPlace(ctx context.Context, worker *load.Worker, target *
 		return 0, err
 	}
 	defer transaction.Abort()
-	output, err := transaction.Edit(ctx, target.path, cowstore.Merge())
+	output, err := transaction.Edit(ctx, target.path, cowstore.MergeAppends())
 	if err != nil {
 		return 0, err
 	}

@@ -52,6 +52,8 @@ func (f *trackedFile) trackCommit(base cowstore.Version, writes []synthetic.Writ
 		f.hasUnknownOutcome = f.hasUnknownOutcome || errors.Is(err, cowstore.ErrOutcomeUnknown)
 		return err
 	}
+	// Only an append has a shift, and it has one write.
+	writes[0].Offset, writes[0].Shift = writes[0].Offset+result.AppendShift, result.AppendShift
 	version := result.Files[0].Version
 	index := f.countWrites(version)
 	f.writes = slices.Insert(f.writes, index, writes...)

@@ -27,10 +27,13 @@ var generator, _ = aes.NewCipher(make([]byte, 16))
 type Write struct {
 	Seed           uint64
 	Offset, Length int64
+	// Shift is how far the range has moved since its bytes were generated.
+	Shift int64
 }
 
 // Fill generates the bytes that start at the given file offset.
 func (w Write) Fill(output []byte, offset int64) {
+	offset -= w.Shift
 	var counter, skipped [aes.BlockSize]byte
 	binary.BigEndian.PutUint64(counter[:], w.Seed)
 	binary.BigEndian.PutUint64(counter[8:], uint64(offset/aes.BlockSize))
