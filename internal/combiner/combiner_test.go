@@ -166,7 +166,7 @@ func TestPatchesSurviveAChangeOfLeader(t *testing.T) {
 		require.NoError(t, errors.Join(waitForFolded(), waitForQueued()))
 
 		time.Sleep(2 * clienttest.LeaseTTL)
-		require.Equal(t, 64+3, cluster.CollectGarbage(t), "the data blocks, two leaves of fanout 32 and the root remain")
+		require.Equal(t, 64+1, cluster.CollectGarbage(t), "the data blocks and their node remain")
 		client.RequireContent("/a", patchA, patchB, original[2*blockSize:])
 	})
 }
