@@ -30,6 +30,8 @@ type Options struct {
 	CacheSize int64
 	// NodeCacheSize is the capacity of the tree node cache in bytes. 0 means 16 MiB, and a negative size disables it.
 	NodeCacheSize int64
+	// ReadsWrittenNodes lets written nodes fill the whole node cache, for a client that keeps editing its own trees.
+	ReadsWrittenNodes bool
 	// Timeout bounds one get or put with its retries. 0 means 30 seconds.
 	Timeout time.Duration
 }
@@ -79,7 +81,7 @@ func New(options Options) *Client {
 		writable:  &writableSet{lifetime: lifetime, scheduler: options.Scheduler, catalog: options.Catalog},
 		health:    newHealthTable(lifetime, options.Scheduler, options.Caller),
 		loads:     newLoadTable(options.CacheSize),
-		nodes:     newNodeCache(cmp.Or(options.NodeCacheSize, defaultNodeCacheSize)),
+		nodes:     newNodeCache(cmp.Or(options.NodeCacheSize, defaultNodeCacheSize), options.ReadsWrittenNodes),
 		hedges:    retryBudget{successesPerToken: getsPerHedge},
 		rewrites:  retryBudget{successesPerToken: putsPerRewrite},
 	}

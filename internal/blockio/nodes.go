@@ -20,7 +20,11 @@ type nodeCache struct {
 	read, written *weightedCache[blockKey, tree.Node]
 }
 
-func newNodeCache(capacity int64) *nodeCache {
+func newNodeCache(capacity int64, readsWrittenNodes bool) *nodeCache {
+	if readsWrittenNodes {
+		shared := newWeightedCache[blockKey, tree.Node](capacity, nil)
+		return &nodeCache{read: shared, written: shared}
+	}
 	return &nodeCache{
 		read:    newWeightedCache[blockKey, tree.Node](capacity-capacity/writtenNodeShare, nil),
 		written: newWeightedCache[blockKey, tree.Node](capacity/writtenNodeShare, nil),

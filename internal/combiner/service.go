@@ -91,7 +91,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 	options := s.options
 	blocks := blockio.New(blockio.Options{
 		Scheduler: options.Scheduler, Caller: options.Caller, Catalog: options.CatalogClient, Timeout: requestTimeout,
-		CacheSize: content.FoldCacheSize,
+		CacheSize: content.FoldCacheSize, ReadsWrittenNodes: true,
 	})
 	defer blocks.Close()
 	term := &leader{
