@@ -21,6 +21,7 @@ type gcReport struct {
 	Paused              bool          `json:"paused"`
 	MarkRate            uint64        `json:"mark_rate"`
 	LastCycleAgeSeconds float64       `json:"last_cycle_age_seconds"`
+	GarbageAgeSeconds   float64       `json:"garbage_age_seconds"`
 	ReleasedCycle       uint64        `json:"released_cycle"`
 	SweptCycle          uint64        `json:"swept_cycle"`
 	SkippedFamilies     uint64        `json:"skipped_families"`
@@ -94,6 +95,7 @@ func (a *application) printGCStatus(status *protocol.GCStatus) error {
 		Paused:              status.Paused,
 		MarkRate:            status.MarkRate,
 		LastCycleAgeSeconds: time.Duration(status.LastCycleAge).Seconds(),
+		GarbageAgeSeconds:   time.Duration(status.GarbageAge).Seconds(),
 		ReleasedCycle:       status.ReleasedCycle,
 		SweptCycle:          status.SweptCycle,
 		SkippedFamilies:     status.SkippedFamilyCount,
