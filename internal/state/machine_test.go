@@ -199,16 +199,19 @@ func TestUnknownStateVersionIsRefusedByName(t *testing.T) {
 	require.ErrorContains(t, err, "format version 99")
 }
 
-func TestImportReplacesOnlyItsTableFromTheFirstKey(t *testing.T) {
+func TestImportReplacesOnlyItsRangeOfKeys(t *testing.T) {
 	machine := openMachine(t, vfs.NewMem())
 	machine.Rewrite(1, func(tx *Tx) {
 		numbers.Put(tx, NewKey(1), &number{Value: 10})
 		numbers.Put(tx, NewKey(3), &number{Value: 30})
+		numbers.Put(tx, NewKey(5), &number{Value: 50})
 		neighbours.Put(tx, NewKey(1), &number{})
 	})
-	require.NoError(t, numbers.Import(machine, func(yield func(Key, *number) bool) { yield(NewKey(2), &number{Value: 20}) }))
+	require.NoError(t, numbers.Import(machine, func(yield func(Key, *number) bool) {
+		_ = yield(NewKey(2), &number{Value: 20}) && yield(NewKey(4), &number{Value: 40})
+	}))
 	require.NoError(t, NewDatabase(machine, nil).ReadLocal(func(reader Reader) error {
-		require.Equal(t, map[uint64]uint64{1: 10, 2: 20}, readNumbers(reader))
+		require.Equal(t, map[uint64]uint64{1: 10, 2: 20, 4: 40, 5: 50}, readNumbers(reader))
 		require.True(t, neighbours.Has(reader, NewKey(1)))
 		return nil
 	}))

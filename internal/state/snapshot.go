@@ -2,8 +2,8 @@ package state
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
-	"fmt"
 	"io"
 	"iter"
 )
@@ -81,20 +81,22 @@ func (m *Machine) InstallSnapshot() error {
 	return m.writer.awaitDatabase().Ingest(context.Background(), paths)
 }
 
-// Import replaces the table's rows from the first key of rows on. The keys must ascend. It bypasses the log and the row
-// cache, so it is only for generating a state before any command is applied. Imports of different tables may overlap.
+// Import replaces the table's rows from the first key of rows to the last. The keys must ascend. It bypasses the log and the
+// row cache, so it is only for generating a state before any command is applied. Imports of disjoint ranges may be concurrent.
 func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
 	fileSystem := machine.dbOptions.FS
-	stager := machine.newStager(fmt.Sprint("import-", t.prefix))
+	stager := machine.newStager("import-" + rand.Text())
 	if err := fileSystem.MkdirAll(stager.directory, 0o700); err != nil {
 		return err
 	}
+	var lastKey []byte
 	for key, value := range rows {
-		if err := stager.addRow([]byte(t.encodeKey(key)), encodeStored(value)); err != nil {
+		lastKey = append(lastKey[:0], t.encodeKey(key)...)
+		if err := stager.addRow(lastKey, encodeStored(value)); err != nil {
 			return errors.Join(err, stager.finishFiles(keySpaceEnd))
 		}
 	}
-	if err := stager.finishFiles([]byte{t.prefix + 1}); err != nil {
+	if err := stager.finishFiles(append(lastKey, 0)); err != nil {
 		return err
 	}
 	return errors.Join(machine.writer.awaitDatabase().Ingest(context.Background(), stager.paths), fileSystem.RemoveAll(stager.directory))

@@ -2,6 +2,7 @@ package scale_test
 
 import (
 	"fmt"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -94,40 +95,47 @@ func newVersionRow(index uint64) (state.Key, *catalogpb.Version) {
 func (n namespace) importFiles(b *testing.B, machine *state.Machine) {
 	entryCount, versionCount := directoryCount+n.countFiles(), versionsPerFile*n.countFiles()
 	var group errgroup.Group
-	group.Go(newImport(machine, entries, entryCount, func(index uint64) (state.Key, *protocol.FileInfo) {
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	importRows(&group, machine, entries, entryCount, func(index uint64) (state.Key, *protocol.FileInfo) {
 		location, file := n.newEntry(index)
 		return state.NewKey(location.Parent).AppendText(location.Name), file
-	}))
-	group.Go(newImport(machine, locations, entryCount, func(index uint64) (state.Key, *catalogpb.Location) {
+	})
+	importRows(&group, machine, locations, entryCount, func(index uint64) (state.Key, *catalogpb.Location) {
 		location, file := n.newEntry(index)
 		return state.NewKey(file.Inode), location
-	}))
-	group.Go(newImport(machine, versions, versionCount, newVersionRow))
-	group.Go(newImport(machine, versionRoots, versionCount, func(index uint64) (state.Key, *catalogpb.VersionRoot) {
+	})
+	importRows(&group, machine, versions, versionCount, newVersionRow)
+	importRows(&group, machine, versionRoots, versionCount, func(index uint64) (state.Key, *catalogpb.VersionRoot) {
 		version := firstFileInode + index
 		return state.NewKey(getFamily(index/versionsPerFile), version), &catalogpb.VersionRoot{Root: newRoot(0, version), CreatedRevision: 1}
-	}))
-	group.Go(newImport(machine, directoryUsage, directoryCount, func(index uint64) (state.Key, *catalogpb.Usage) {
+	})
+	importRows(&group, machine, directoryUsage, directoryCount, func(index uint64) (state.Key, *catalogpb.Usage) {
 		return state.NewKey(firstDirectoryInode + index), &catalogpb.Usage{LogicalBytes: n.filesPerDirectory * fileSize}
-	}))
+	})
 	const supersededPerFile = versionsPerFile - 1
-	group.Go(newImport(machine, purgeQueue, supersededPerFile*n.countFiles(), func(index uint64) (state.Key, *catalogpb.Task) {
+	importRows(&group, machine, purgeQueue, supersededPerFile*n.countFiles(), func(index uint64) (state.Key, *catalogpb.Task) {
 		return state.NewKey(supersededEpoch, getInode(index/supersededPerFile)+index%supersededPerFile), &catalogpb.Task{Kind: catalogpb.Task_PURGE_VERSION}
-	}))
+	})
 	require.NoError(b, group.Wait())
 	appliedIndex, _ := machine.GetApplied()
 	machine.Rewrite(appliedIndex, func(tx *state.Tx) { lastID.Set(tx, firstFileInode+versionCount) })
 	require.NoError(b, machine.Sync())
 }
 
-func newImport[Row any](machine *state.Machine, table state.Table[Row], rowCount uint64, newRow func(index uint64) (state.Key, *Row)) func() error {
-	return func() error {
-		return table.Import(machine, func(yield func(state.Key, *Row) bool) {
-			for index := range rowCount {
-				if !yield(newRow(index)) {
-					return
+// importRows generates a table in shards, which use all cores.
+func importRows[Row any](
+	group *errgroup.Group, machine *state.Machine, table state.Table[Row], rowCount uint64, newRow func(index uint64) (state.Key, *Row),
+) {
+	const shardRowCount = 2_000_000
+	for first := uint64(0); first < rowCount; first += shardRowCount {
+		group.Go(func() error {
+			return table.Import(machine, func(yield func(state.Key, *Row) bool) {
+				for offset := range min(shardRowCount, rowCount-first) {
+					if !yield(newRow(first + offset)) {
+						return
+					}
 				}
-			}
+			})
 		})
 	}
 }
