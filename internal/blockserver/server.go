@@ -67,6 +67,7 @@ func New(options Options) *Server {
 		Catalog:         options.Catalog,
 		Stores:          options.Stores,
 		Address:         options.Address,
+		ListSweptRows:   server.Repair.ListSweptRows,
 		MaxBufferedKeys: options.MaxBufferedKeys,
 		MaxChunkSize:    options.MaxChunkSize,
 	})

@@ -24,7 +24,8 @@ type Breaker struct {
 
 	mutex sync.Mutex
 	// retryTimes has an entry for every server that did not answer some call.
-	retryTimes map[string]time.Duration
+	retryTimes    map[string]time.Duration
+	downAddresses []string
 }
 
 // New returns a Breaker that stops retrying a call after timeout.
@@ -37,7 +38,7 @@ func New(scheduler sched.Scheduler, timeout time.Duration) *Breaker {
 func (b *Breaker) CallServer(ctx context.Context, address string, call func(context.Context) error) error {
 	startTime := b.scheduler.Now()
 	if b.isAvoided(address, startTime) {
-		return errcode.Unreachable.Errorf("%s did not answer an earlier request", address)
+		return errcode.Unreachable.Errorf("%s is down or did not answer an earlier request", address)
 	}
 	var err error
 	isDone := backoff.Retry(ctx, b.scheduler, b.timeout, func() bool {
@@ -54,6 +55,13 @@ func (b *Breaker) CallServer(ctx context.Context, address string, call func(cont
 	return err
 }
 
+// SetDownAddresses replaces the servers that are avoided without a failed call, because another source knows them to be down.
+func (b *Breaker) SetDownAddresses(addresses []string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.downAddresses = addresses
+}
+
 func (b *Breaker) avoidUntil(address string, retryTime time.Duration) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -64,7 +72,7 @@ func (b *Breaker) isAvoided(address string, now time.Duration) bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	retryTime, ok := b.retryTimes[address]
-	return ok && now < retryTime
+	return ok && now < retryTime || slices.Contains(b.downAddresses, address)
 }
 
 // ListUnreachable returns the sorted addresses of the servers that ever failed to answer.

@@ -74,7 +74,7 @@ func (s *Service) getNextPassTime(previousStart time.Duration) time.Duration {
 func (s *Service) endTerm() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.detector.isLeading, s.detector.downServers = false, nil
+	s.detector.isLeading, s.detector.downServers, s.detector.downAddresses = false, nil, nil
 	s.summary = nil
 	clear(s.sessions)
 	for _, server := range s.clusterMap.servers {
@@ -93,6 +93,7 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		cluster, routes := s.buildSnapshot(), s.clusterMap.listRoutes()
 		formerMemberUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores, eraBaseCounter.Get(reader))
 		serverUpdates, adoptions := s.planServerUpdates(now), s.clusterMap.planAdoptions()
+		s.fills.annotateCluster(cluster, now, s.settings.CycleInterval)
 		unlock()
 
 		s.writable.Store(findWritableRoutes(cluster, routes))

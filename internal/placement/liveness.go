@@ -28,8 +28,8 @@ type failureDetector struct {
 	listeningSince time.Duration
 	// inheritedDowntimes are the outages that earlier leaders had recorded by listeningSince.
 	inheritedDowntimes map[*serverEntry]time.Duration
-	// downServers is sorted, and is replaced and never modified.
-	downServers []string
+	// downServers has sorted names. It and downAddresses are replaced and never modified.
+	downServers, downAddresses []string
 }
 
 func (d *failureDetector) getTimeout() time.Duration {
@@ -69,12 +69,12 @@ func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {
 }
 
 func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Duration) {
-	var names []string
+	var names, addresses []string
 	for _, server := range servers {
 		if liveness, _ := d.getLiveness(server, now); liveness == policy.Down && len(server.stores) > 0 {
-			names = append(names, server.row.Registration.Name)
+			names, addresses = append(names, server.row.Registration.Name), append(addresses, server.row.Registration.Address)
 		}
 	}
 	slices.Sort(names)
-	d.downServers = names
+	d.downServers, d.downAddresses = names, addresses
 }

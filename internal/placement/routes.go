@@ -106,6 +106,7 @@ func (s *Service) handleGetRouteTable(ctx context.Context, _ *protocol.Empty) (t
 func (s *Service) handleListRoutes(ctx context.Context, request *protocol.ListRoutesRequest) (*protocol.ListRoutesResponse, error) {
 	response := &protocol.ListRoutesResponse{Version: request.SinceVersion}
 	return response, s.readMap(ctx, func(reader state.Reader) error {
+		response.DownAddresses = s.detector.downAddresses
 		for key, change := range changeTable.Scan(reader, state.NewKey(request.SinceVersion+1), nil) {
 			if len(response.Routes) == maxRouteCount {
 				response.HasMore = true

@@ -62,6 +62,7 @@ type Service struct {
 	// growthDeadline is the time until which further new stores are expected.
 	growthDeadline time.Duration
 	moves          moveHistory
+	fills          fillHistory
 	// summary is nil or the latest result of computeSummary.
 	summary    *summary
 	statistics Statistics

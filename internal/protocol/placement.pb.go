@@ -993,10 +993,12 @@ func (x *ListRoutesRequest) GetSinceVersion() uint64 {
 }
 
 type ListRoutesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Routes        []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	HasMore       bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Routes  []*Route               `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
+	Version uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	HasMore bool                   `protobuf:"varint,3,opt,name=has_more,json=hasMore,proto3" json:"has_more,omitempty"`
+	// The addresses of the block servers whose heartbeats have stopped.
+	DownAddresses []string `protobuf:"bytes,4,rep,name=down_addresses,json=downAddresses,proto3" json:"down_addresses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1050,6 +1052,13 @@ func (x *ListRoutesResponse) GetHasMore() bool {
 		return x.HasMore
 	}
 	return false
+}
+
+func (x *ListRoutesResponse) GetDownAddresses() []string {
+	if x != nil {
+		return x.DownAddresses
+	}
+	return nil
 }
 
 type SetServerStateRequest struct {
@@ -1479,11 +1488,12 @@ const file_internal_protocol_placement_proto_rawDesc = "" +
 	"\x11InitialSweepState\x12\x18\n" +
 	"\aencoded\x18\x01 \x01(\fR\aencoded\"8\n" +
 	"\x11ListRoutesRequest\x12#\n" +
-	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"r\n" +
+	"\rsince_version\x18\x01 \x01(\x04R\fsinceVersion\"\x99\x01\n" +
 	"\x12ListRoutesResponse\x12'\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
-	"\bhas_more\x18\x03 \x01(\bR\ahasMore\"X\n" +
+	"\bhas_more\x18\x03 \x01(\bR\ahasMore\x12%\n" +
+	"\x0edown_addresses\x18\x04 \x03(\tR\rdownAddresses\"X\n" +
 	"\x15SetServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xe1\x02\n" +

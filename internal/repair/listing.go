@@ -20,6 +20,8 @@ type listing struct {
 	hasCopy, isSynced, isUnaudited bool
 	// sweepState is that of the first page. It stays valid for later pages, because a sweep removes only dead rows.
 	sweepState frontier.SweepState
+	// lastPageCycle is the peer's swept cycle at the last page.
+	lastPageCycle uint64
 	// omitsCoveredRows means that the rows that sweepState covers equal the local ones, and are not in rows.
 	omitsCoveredRows bool
 	// rows is sorted by key.
@@ -43,6 +45,11 @@ func (l *listing) isDead(key block.Key) bool {
 	return !hasRow
 }
 
+// isAtCycle reports whether the peer's swept cycle was cycle throughout the listing.
+func (l *listing) isAtCycle(cycle uint64) bool {
+	return l.sweepState.Cycle == cycle && l.lastPageCycle == cycle
+}
+
 // mayHold reports whether the peer may have the content of a block that has a local row.
 func (l *listing) mayHold(key block.Key) bool {
 	if row, hasRow := l.findRow(key); hasRow {
@@ -55,6 +62,10 @@ func isDeadOnAnyPeer(listings []*listing, key block.Key) bool {
 	return slices.ContainsFunc(listings, func(listed *listing) bool { return listed.isDead(key) })
 }
 
+func (t target) newListRequest(peer *protocol.PartitionAssignment_Peer) *protocol.ListPartitionRequest {
+	return &protocol.ListPartitionRequest{Store: peer.Store, Partition: t.Partition, Generation: t.Generation}
+}
+
 // listPeers is step 1 of a sync. It returns the listings that succeeded, and the first error of the others.
 func (r *replica) listPeers(ctx context.Context, current target) ([]*listing, error) {
 	digest, digestCycle, err := r.computeDigest()
@@ -65,9 +76,9 @@ func (r *replica) listPeers(ctx context.Context, current target) ([]*listing, er
 	group := sched.NewGroup(r.service.options.Scheduler, 0)
 	for index, peer := range current.upPeers {
 		group.Go(func() (err error) {
-			listings[index], err = r.listPeer(ctx, peer, &protocol.ListPartitionRequest{
-				Store: peer.Store, Partition: current.Partition, Generation: current.Generation, Digest: digest, DigestCycle: digestCycle,
-			})
+			request := current.newListRequest(peer)
+			request.Digest, request.DigestCycle = digest, digestCycle
+			listings[index], err = r.listPeer(ctx, peer, request)
 			if err != nil {
 				return fmt.Errorf("list block server %q: %w", peer.Server, err)
 			}
@@ -109,6 +120,7 @@ func (r *replica) listPeer(ctx context.Context, peer *protocol.PartitionAssignme
 			request.After = row
 		}
 		if !page.HasMore {
+			result.lastPageCycle = page.SweptCycle
 			return result, nil
 		}
 		if page, err = r.requestPage(ctx, peer, request); err != nil {

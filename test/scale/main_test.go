@@ -61,7 +61,7 @@ func readCounter(b *testing.B, node devcluster.Node, name string) float64 {
 	defer response.Body.Close()
 	body, err := io.ReadAll(response.Body)
 	require.NoError(b, err)
-	match := regexp.MustCompile(`(?m)^` + name + ` (.*)$`).FindSubmatch(body)
+	match := regexp.MustCompile(`(?m)^` + name + `(?:\{.*\})? (.*)$`).FindSubmatch(body)
 	require.NotNil(b, match, "%s has no metric %s", node.Name, name)
 	value, err := strconv.ParseFloat(string(match[1]), 64)
 	require.NoError(b, err)

@@ -41,6 +41,8 @@ type Options struct {
 	// ServerCount is 0, for a test that acts as the workers itself, or at least 3.
 	ServerCount      int
 	MaxShardVersions int
+	// CanListPeers lets a replica that has no result of a cycle take the live keys from a peer.
+	CanListPeers bool
 	// Settings override the test defaults, under which a cycle begins only on request.
 	Settings []string
 }
@@ -51,14 +53,15 @@ type Cluster struct {
 	Caller  rpc.Caller
 	Servers []*Server
 
-	t           *testing.T
-	options     Options
-	network     *rpctest.Network
-	database    *state.Database
-	coordinator *coordinator.Service
-	stopLeader  func()
-	routes      []*protocol.Route
-	interceptor atomic.Pointer[Interceptor]
+	t             *testing.T
+	options       Options
+	network       *rpctest.Network
+	database      *state.Database
+	coordinator   *coordinator.Service
+	stopLeader    func()
+	routes        []*protocol.Route
+	interceptor   atomic.Pointer[Interceptor]
+	downAddresses atomic.Value
 }
 
 // Run calls test with a new cluster, on the virtual clock of testing/synctest.
@@ -114,7 +117,8 @@ func (c *Cluster) ChangeLeader() {
 	names.RegisterHandlers(mux)
 	c.coordinator.RegisterHandlers(mux)
 	rpc.Handle(mux, protocol.ListRoutes, func(context.Context, *protocol.ListRoutesRequest) (*protocol.ListRoutesResponse, error) {
-		return &protocol.ListRoutesResponse{Routes: c.routes, Version: 1}, nil
+		downAddresses, _ := c.downAddresses.Load().([]string)
+		return &protocol.ListRoutesResponse{Routes: c.routes, Version: 1, DownAddresses: downAddresses}, nil
 	})
 	rpc.Handle(mux, protocol.GetRoutes, func(context.Context, *protocol.GetRoutesRequest) (*protocol.GetRoutesResponse, error) {
 		return &protocol.GetRoutesResponse{Routes: c.routes}, nil
@@ -136,6 +140,9 @@ type Interceptor func(context.Context, Request) error
 
 // SetInterceptor applies interceptor to every later request. nil removes it.
 func (c *Cluster) SetInterceptor(interceptor Interceptor) { c.interceptor.Store(&interceptor) }
+
+// SetDownAddresses makes the catalog report those servers as down.
+func (c *Cluster) SetDownAddresses(addresses []string) { c.downAddresses.Store(addresses) }
 
 type caller struct {
 	cluster *Cluster

@@ -9,6 +9,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/buffer"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/frontier"
 	"github.com/timbrel-animation/cowstore/internal/gc/worker"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
@@ -76,6 +77,7 @@ func (s *Server) Start(extraStores ...*store.Store) {
 		Scheduler: sched.System, Logger: newLogger(s.cluster.t).With("server", s.Address), Address: s.Address,
 		Stores: append(extraStores, s.Store), Catalog: catalog, Caller: caller,
 		MaxBufferedKeys: maxBufferedKeys, MaxChunkSize: MaxChunkSize,
+		ListSweptRows: s.listSweptRows,
 	})
 	mux := &rpc.Mux{}
 	s.Worker.RegisterHandlers(mux)
@@ -90,6 +92,18 @@ func (s *Server) Stop() {
 	s.cluster.network.Detach(s.Address)
 	s.isRunning = false
 	s.stopWorker()
+}
+
+func (s *Server) listSweptRows(_ context.Context, _ block.StoreID, partition block.PartitionID, cycle uint64) ([]store.Row, error) {
+	if !s.cluster.options.CanListPeers {
+		return nil, errcode.NotFound
+	}
+	for _, peer := range s.cluster.ListMembers(partition) {
+		if page, err := peer.Store.ListRows(partition, store.AllRows, block.Key{}, math.MaxInt); page.Replica.SweepState.Cycle == cycle {
+			return page.Rows, err
+		}
+	}
+	return nil, errcode.NotFound
 }
 
 func (s *Server) readBlock(_ context.Context, request *protocol.GetBlockRequest, _ []byte) (*protocol.Empty, *buffer.Buffer, error) {

@@ -41,7 +41,7 @@ func (f *fetcher) FetchNodes(ctx context.Context, references []mark.Reference) (
 	contents := slices.Repeat([]mark.Content{noReplica}, len(references))
 	f.tryHolders(ctx, references, contents)
 	if hasUnreadNode(contents) {
-		if err := f.worker.updateRoutes(ctx); err != nil {
+		if err := f.worker.updateRoutes(ctx, f.servers); err != nil {
 			return nil, err
 		}
 		f.tryHolders(ctx, references, contents)
@@ -87,7 +87,9 @@ func hasUnreadNode(contents []mark.Content) bool {
 }
 
 // probeServers lets the breaker find all silent servers within one timeout. Otherwise each would stall a round of its own.
+// The leader names those that are down, which leaves to the probes the servers that only this worker cannot reach.
 func (f *fetcher) probeServers(ctx context.Context) {
+	_ = f.worker.updateRoutes(ctx, f.servers) // Without an answer, the probes find all of them.
 	group := sched.NewGroup(f.worker.options.Scheduler, maxConcurrentCalls)
 	for _, address := range slices.Sorted(maps.Keys(f.worker.routes.groupByServer())) {
 		group.Go(func() error {

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/breaker"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
 
@@ -19,7 +20,8 @@ type routeTable struct {
 	partitions map[string][]block.PartitionID
 }
 
-func (w *Worker) updateRoutes(ctx context.Context) error {
+// updateRoutes also tells servers which addresses the leader knows to be down.
+func (w *Worker) updateRoutes(ctx context.Context, servers *breaker.Breaker) error {
 	table := &w.routes
 	if table.holders == nil {
 		table.holders = map[block.PartitionID][]*protocol.Replica{}
@@ -35,6 +37,7 @@ func (w *Worker) updateRoutes(ctx context.Context) error {
 		}
 		table.version = page.Version
 		if !page.HasMore {
+			servers.SetDownAddresses(page.DownAddresses)
 			return nil
 		}
 	}

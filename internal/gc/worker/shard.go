@@ -65,10 +65,10 @@ type shardEnvironment struct {
 
 // markShard sends the trailers, which make the results usable, only after the last page was marked (R9).
 func (w *Worker) markShard(ctx context.Context, shard *protocol.ShardID) (*protocol.ShardOutcome, error) {
-	if err := w.updateRoutes(ctx); err != nil {
+	servers := breaker.New(w.options.Scheduler, max(timeoutPollCount*w.getPollInterval(), minCallTimeout))
+	if err := w.updateRoutes(ctx, servers); err != nil {
 		return nil, err
 	}
-	servers := breaker.New(w.options.Scheduler, max(timeoutPollCount*w.getPollInterval(), minCallTimeout))
 	results := newDelivery(w, servers, shard)
 	pass := w.marker.StartPass(shard.Cycle.GetNumber(), shardEnvironment{
 		&fetcher{w, servers}, results, &rateLimiter{worker: w, updateTime: w.options.Scheduler.Now()},

@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"iter"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/frontier"
-	"github.com/timbrel-animation/cowstore/internal/gc/spool"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/store"
@@ -42,7 +42,8 @@ func (w *Worker) listReplicas() []localReplica {
 
 type sweepResult struct {
 	blockCount, byteCount uint64
-	// omittedReplicaCount counts the replicas that have to wait for a later cycle, and firstFailure says why.
+	sweptReplicaCount     int
+	// omittedReplicaCount counts the replicas that were not swept, and firstFailure says why.
 	omittedReplicaCount int
 	firstFailure        error
 }
@@ -51,13 +52,16 @@ type sweepResult struct {
 type cycleSweep struct {
 	plan            store.SweepPlan
 	catalogRevision uint64
-	live            *spool.LiveSet
-	// spoolStore is the store from whose disk live reads.
-	spoolStore *store.Store
+	// readKeys returns the ascending live keys of a replica's partition. It reads from the disks of sourceStores.
+	readKeys     func(localReplica) (iter.Seq2[block.Key, error], error)
+	sourceStores []*store.Store
 }
 
+// sourceOpener completes a cycleSweep with a source of live keys.
+type sourceOpener func(*cycleSweep, *protocol.SweepPlan) error
+
 // sweepCycle sweeps every replica that is behind cycle. An error means that trying the same cycle again may succeed.
-func (w *Worker) sweepCycle(ctx context.Context, cycle uint64) (sweepResult, error) {
+func (w *Worker) sweepCycle(ctx context.Context, cycle uint64, openSource sourceOpener) (sweepResult, error) {
 	// The replicas are listed before the plan is requested, because heartbeats keep raising the stores' revisions.
 	replicas := slices.DeleteFunc(w.listReplicas(), func(replica localReplica) bool { return replica.sweptCycle >= cycle })
 	if len(replicas) == 0 {
@@ -66,7 +70,7 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64) (sweepResult, err
 	var sweep *cycleSweep
 	plan, err := catalogclient.Call(ctx, w.options.Catalog, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: cycle})
 	if err == nil {
-		sweep, err = w.prepareSweep(plan)
+		sweep, err = prepareSweep(plan, openSource)
 	} else if !errors.Is(err, errcode.NotFound) {
 		return sweepResult{}, err
 	}
@@ -75,6 +79,9 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64) (sweepResult, err
 	}
 	slices.SortStableFunc(replicas, func(left, right localReplica) int { return cmp.Compare(left.partition, right.partition) })
 	result, err := w.sweepReplicas(ctx, sweep, replicas)
+	if result.sweptReplicaCount == 0 {
+		return result, err
+	}
 	for _, disk := range w.options.Stores {
 		if disk.Err() == nil {
 			result.firstFailure = cmp.Or(result.firstFailure, disk.Flush())
@@ -83,18 +90,15 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64) (sweepResult, err
 	return result, err
 }
 
-func (w *Worker) prepareSweep(plan *protocol.SweepPlan) (*cycleSweep, error) {
-	closed, closedError := frontier.Decode(plan.Closed)
-	sinceClosed, sinceError := frontier.Decode(plan.SinceClosed)
-	skipped := appendFamilies(nil, plan.SkippedFamilies...)
-	live, spoolStore, liveError := w.spools.openLiveSet(plan, skipped)
-	if err := errors.Join(closedError, sinceError, liveError); err != nil {
+func prepareSweep(plan *protocol.SweepPlan, openSource sourceOpener) (*cycleSweep, error) {
+	closed, err := frontier.Decode(plan.Closed)
+	if err != nil {
 		return nil, err
 	}
-	return &cycleSweep{catalogRevision: plan.CatalogRevision, live: live, spoolStore: spoolStore, plan: store.SweepPlan{
-		Cycle: plan.Cycle.GetNumber(), SinceCycle: plan.SinceCycle, Closed: closed, SinceClosed: sinceClosed,
-		Marked: live.Marked, Skipped: skipped, DryRun: plan.DryRun,
-	}}, nil
+	sweep := &cycleSweep{catalogRevision: plan.CatalogRevision, plan: store.SweepPlan{
+		Cycle: plan.Cycle.GetNumber(), Closed: closed, Skipped: appendFamilies(nil, plan.SkippedFamilies...), DryRun: plan.DryRun,
+	}}
+	return sweep, openSource(sweep, plan)
 }
 
 func (w *Worker) sweepReplicas(ctx context.Context, sweep *cycleSweep, replicas []localReplica) (sweepResult, error) {
@@ -106,12 +110,13 @@ func (w *Worker) sweepReplicas(ctx context.Context, sweep *cycleSweep, replicas 
 		err := w.runBackgroundStep(ctx, replica.store, func() error {
 			freed, err := runUnlessOffline(w.options.Scheduler, func() (store.SweepResult, error) {
 				return sweep.sweepReplica(replica)
-			}, replica.store, sweep.spoolStore)
+			}, append([]*store.Store{replica.store}, sweep.sourceStores...)...)
 			if err != nil {
 				result.omittedReplicaCount++
 				result.firstFailure = cmp.Or(result.firstFailure, err)
 				return nil
 			}
+			result.sweptReplicaCount++
 			result.blockCount += uint64(freed.FreedCount)
 			result.byteCount += uint64(freed.FreedBytes)
 			if !sweep.plan.DryRun {
@@ -162,7 +167,7 @@ func (s *cycleSweep) sweepReplica(replica localReplica) (store.SweepResult, erro
 		return store.SweepResult{}, errcode.Conflict.Errorf("the catalog is at revision=%d, and the store has seen revision=%d",
 			s.catalogRevision, replica.seenRevision)
 	}
-	keys, err := s.live.ReadKeys(replica.partition)
+	keys, err := s.readKeys(replica)
 	if err != nil {
 		return store.SweepResult{}, err
 	}

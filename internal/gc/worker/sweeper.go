@@ -40,6 +40,11 @@ func (s *sweeper) followDirective(ctx context.Context) (hasProgress bool) {
 	if directive.ReleasedCycle != s.handledCycle && !directive.Paused {
 		hasProgress, err = true, errors.Join(err, s.sweepReleasedCycles(ctx, directive.ReleasedCycle))
 	}
+	if err == nil && !directive.Paused {
+		var hasCaughtUp bool
+		hasCaughtUp, err = s.catchUpReplicas(ctx)
+		hasProgress = hasProgress || hasCaughtUp
+	}
 	if err != nil && ctx.Err() == nil {
 		s.worker.options.Logger.Info("sweep is postponed", "error", err)
 	}
@@ -47,7 +52,7 @@ func (s *sweeper) followDirective(ctx context.Context) (hasProgress bool) {
 }
 
 func (s *sweeper) evaluateDryRun(ctx context.Context, cycle uint64) error {
-	result, err := s.worker.sweepCycle(ctx, cycle)
+	result, err := s.worker.sweepFromSpool(ctx, cycle)
 	if err != nil {
 		return err
 	}
@@ -63,14 +68,14 @@ func (s *sweeper) evaluateDryRun(ctx context.Context, cycle uint64) error {
 // sweepReleasedCycles starts with the newest cycle, which subsumes the older ones. Those still serve the replicas that
 // the newest could not.
 func (s *sweeper) sweepReleasedCycles(ctx context.Context, newest uint64) error {
-	result, err := s.worker.sweepCycle(ctx, newest)
+	result, err := s.worker.sweepFromSpool(ctx, newest)
 	if err != nil {
 		return err
 	}
 	s.recordFailure(newest, result)
 	for _, cycle := range slices.Backward(s.worker.spools.listCycles()) {
 		if cycle < newest {
-			if _, err := s.worker.sweepCycle(ctx, cycle); err != nil {
+			if _, err := s.worker.sweepFromSpool(ctx, cycle); err != nil {
 				return err
 			}
 		}
@@ -82,12 +87,22 @@ func (s *sweeper) sweepReleasedCycles(ctx context.Context, newest uint64) error 
 	return nil
 }
 
+// catchUpReplicas sweeps the replicas that are still behind handledCycle, and reports whether it swept the last of them.
+func (s *sweeper) catchUpReplicas(ctx context.Context) (bool, error) {
+	result, err := s.worker.sweepFromPeers(ctx, s.handledCycle)
+	hasCaughtUp := err == nil && result.sweptReplicaCount > 0 && result.omittedReplicaCount == 0
+	if hasCaughtUp {
+		s.recordFailure(s.handledCycle, result)
+	}
+	return hasCaughtUp, err
+}
+
 func (s *sweeper) recordFailure(cycle uint64, result sweepResult) {
 	failure := ""
 	if result.firstFailure != nil {
 		failure = fmt.Sprintf("%d partition replicas did not sweep cycle %d: %s",
 			result.omittedReplicaCount, cycle, errcode.Convert(result.firstFailure).Message)
-		s.worker.options.Logger.Warn("replicas wait for a later cycle",
+		s.worker.options.Logger.Warn("replicas wait for a peer or a later cycle",
 			"cycle", cycle, "replica_count", result.omittedReplicaCount, "error", result.firstFailure)
 	}
 	s.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/buffer"
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/gc/mark"
@@ -40,6 +41,8 @@ type Options struct {
 	Catalog *catalogclient.Client
 	// Caller reaches every block server, this one included.
 	Caller rpc.Caller
+	// ListSweptRows returns the ascending rows of a partition from a peer of the local store whose swept cycle equals cycle.
+	ListSweptRows func(ctx context.Context, local block.StoreID, partition block.PartitionID, cycle uint64) ([]store.Row, error)
 	// MaxBufferedKeys is the number of live keys that are sorted and delivered together. 0 means 1<<20.
 	MaxBufferedKeys int
 	// MaxChunkSize bounds the keys in one message, in bytes. 0 means 1 MiB.

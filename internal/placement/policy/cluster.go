@@ -32,6 +32,17 @@ type Cluster struct {
 	MinFreeBytes int64
 	// IsGrowing means that a store has just been added, so that more are likely to follow.
 	IsGrowing bool
+	// Fluctuation is the range of ComputeFill over the last GC cycles.
+	Fluctuation float64
+}
+
+// ComputeFill returns the fraction of the stores' total capacity that is in use.
+func (c *Cluster) ComputeFill() float64 {
+	var usedBytes, capacity float64
+	for _, store := range c.Stores {
+		usedBytes, capacity = usedBytes+float64(store.UsedBytes), capacity+store.getCapacity()
+	}
+	return usedBytes / max(capacity, 1)
 }
 
 // HasUnknownLiveness reports whether the leader still expects the first heartbeat of a store.
@@ -102,10 +113,13 @@ func (m Member) isUp() bool { return m.Store.Liveness == Up }
 
 func (m Member) isSettled() bool { return m.isUp() && m.IsComplete }
 
+func (p *Partition) hasSettledMembers() bool {
+	return countFunc(p.Members, Member.isSettled) == block.ReplicaCount
+}
+
 // isSettled reports whether the partition has three complete members and no move in progress.
 func (p *Partition) isSettled() bool {
-	return countFunc(p.Members, Member.isSettled) == block.ReplicaCount &&
-		!slices.ContainsFunc(p.FormerMembers, FormerMember.isReadable)
+	return p.hasSettledMembers() && !slices.ContainsFunc(p.FormerMembers, FormerMember.isReadable)
 }
 
 // IsMoving reports whether a former member provides the third copy while its successor is being filled.

@@ -101,23 +101,27 @@ func countRacks(partition Partition) int {
 
 // upload writes percent of the cluster's capacity to sampled partitions.
 func (m *model) upload(percent int) {
+	for range percent {
+		m.uploadSamples(0.01, 1+len(m.Partitions)/maxSampleSize)
+	}
+}
+
+// uploadSamples writes fraction of the cluster's capacity evenly to sampleCount samples of the writable partitions.
+func (m *model) uploadSamples(fraction float64, sampleCount int) {
 	var capacity float64
 	for _, store := range m.Stores {
 		capacity += store.getCapacity()
 	}
-	for range percent {
-		writable, err := FindWritable(&m.Cluster)
-		require.NoError(m.t, err)
-		sampleCount := 1 + len(m.Partitions)/maxSampleSize
-		for range sampleCount {
-			sample := writable.Sample(m.random)
-			byteCount := int64(capacity / 100 / block.ReplicaCount / float64(sampleCount*len(sample)))
-			for _, id := range sample {
-				partition := &m.Partitions[id-1]
-				partition.Bytes += byteCount
-				for _, member := range partition.Members {
-					addBytes(member.Store, byteCount)
-				}
+	writable, err := FindWritable(&m.Cluster)
+	require.NoError(m.t, err)
+	for range sampleCount {
+		sample := writable.Sample(m.random)
+		byteCount := int64(capacity * fraction / block.ReplicaCount / float64(sampleCount*len(sample)))
+		for _, id := range sample {
+			partition := &m.Partitions[id-1]
+			partition.Bytes += byteCount
+			for _, member := range partition.Members {
+				addBytes(member.Store, byteCount)
 			}
 		}
 	}

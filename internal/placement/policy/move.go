@@ -16,6 +16,10 @@ const (
 	// reversalFactor widens the tolerance for a move that reverses a store's recent one. Uploads and sweeps make loads
 	// fluctuate, and following each fluctuation would copy garbage back and forth.
 	reversalFactor = 5
+	// Uploads and sweeps reach the stores unevenly. While they change the cluster's fill quickly, the tolerance grows by
+	// fluctuationFactor times that change, up to maxFluctuationTolerance.
+	fluctuationFactor       = 2
+	maxFluctuationTolerance = 0.4
 	// maxGapFraction is the share of the difference in load that one move may add to the destination. It is below 1 so
 	// that the reverse move is never an improvement.
 	maxGapFraction = 0.8
@@ -65,14 +69,15 @@ func (p *planner) planRebalancing() {
 	})
 	slices.SortFunc(sources, compareLoads)
 	for _, destination := range slices.SortedFunc(slices.Values(p.destinations), compareLoads) {
-		if p.allocations[destination.Index].incomingCount >= maxMovesPerStore {
+		// A store that has returned looks empty until its former memberships are reinstated or released.
+		if allocated := p.allocations[destination.Index]; allocated.incomingCount >= maxMovesPerStore || allocated.outgoingCount > 0 {
 			continue
 		}
 		for index := len(sources) - 1; index >= max(0, len(sources)-maxSourcesPerDestination); index-- {
 			source := sources[index]
 			gap := p.getLoad(source) - p.getLoad(destination)
 			tolerance := min(maxTolerance, relativeTolerance*p.getLoad(source))
-			if gap <= tolerance {
+			if gap <= tolerance+min(fluctuationFactor*p.Fluctuation, maxFluctuationTolerance) {
 				break
 			}
 			if (source.RecentMove == Incoming || destination.RecentMove == Outgoing) && gap <= reversalFactor*tolerance {

@@ -26,13 +26,16 @@ const (
 	MemberLost     Reason = "member_lost"
 	MemberDown     Reason = "member_down"
 	MemberReturned Reason = "member_returned"
+	CopyReused     Reason = "copy_reused"
 	Drain          Reason = "drain"
 	RackSpread     Reason = "rack_spread"
 	Rebalance      Reason = "rebalance"
 )
 
 // IsPlanned reports whether the replaced member is up and complete.
-func (r Reason) IsPlanned() bool { return r == Drain || r == RackSpread || r == Rebalance }
+func (r Reason) IsPlanned() bool {
+	return r == CopyReused || r == Drain || r == RackSpread || r == Rebalance
+}
 
 // Replacement changes one member of a partition.
 type Replacement struct {

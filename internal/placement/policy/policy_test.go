@@ -157,3 +157,20 @@ func TestOnlyALargeImbalanceReversesARecentMove(t *testing.T) {
 		require.Equal(t, test.isMoved, isMoved, "%+v", test)
 	}
 }
+
+// Fifty clients fill 1,200 stores by 4% per lease renewal, so each partition is in about one client's sample at a time.
+func TestFastFillMovesFewPartitions(t *testing.T) {
+	const clientCount, fillPerRenewal, renewalCount = 50, 0.04, 18
+	m := newBalancedModel(t, 150, 8, 10)
+	m.moveCount = 0
+	for renewal := range renewalCount {
+		m.uploadSamples(fillPerRenewal, clientCount)
+		m.Fluctuation = fillPerRenewal * float64(min(renewal+1, 4))
+		m.converge()
+	}
+	m.Fluctuation = 0
+	m.converge()
+	t.Logf("move_count=%d spread=%.3f", m.moveCount, m.getFillSpread())
+	require.Less(t, m.moveCount, len(m.Stores)/10)
+	require.Less(t, m.getFillSpread(), 0.05)
+}

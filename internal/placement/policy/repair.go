@@ -43,19 +43,31 @@ func (p *planner) findExpiredMember(partition *Partition) *Store {
 	return nil
 }
 
-// planReinstatement makes a returned store a member again if its substitute has not finished.
+// planReinstatement makes a returned store a member again if its substitute has not finished, or has a higher load.
 func (p *planner) planReinstatement(partition *Partition) bool {
 	for _, former := range partition.FormerMembers {
 		for _, member := range partition.Members {
+			switch {
+			case member.Store.ID != former.Substitute || !former.canRejoin(partition.listOtherStores(member.Store)):
 			// The returned store's restart makes every member sync again, so IsComplete is false for a finished one too.
-			isUnfinished := !member.isUp() || !member.AcceptsPuts || member.MissingCount > 0
-			if member.Store.ID == former.Substitute && isUnfinished && former.canRejoin(partition.listOtherStores(member.Store)) {
+			case !member.isUp() || !member.AcceptsPuts || member.MissingCount > 0:
 				p.replace(partition, member.Store, former.Store, MemberReturned)
+				return true
+			case p.shouldReuseCopy(partition, member.Store, former.Store):
+				p.replace(partition, member.Store, former.Store, CopyReused)
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// shouldReuseCopy reports whether to release the substitute's copy instead of the returned store's, which rebalancing would
+// otherwise fill again. A release also needs three settled members, and yields to a replacement in the same plan.
+func (p *planner) shouldReuseCopy(partition *Partition, substitute, returned *Store) bool {
+	others := partition.listOtherStores(substitute)
+	return partition.hasSettledMembers() && p.getLoad(returned) < p.getLoad(substitute) &&
+		p.getRackPenalty(partition, others, returned.Rack) <= p.getRackPenalty(partition, others, substitute.Rack)
 }
 
 func (f FormerMember) canRejoin(others []*Store) bool {

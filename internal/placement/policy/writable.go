@@ -13,6 +13,10 @@ const (
 	maxSampleSize = 256
 	// samplesPerPartition lets a small cluster express weights by repetition.
 	samplesPerPartition = 4
+	// A partition's weight halves for each halvingFill by which its members together exceed the cluster's fill, and doubles
+	// likewise, so uploads correct an imbalance before it needs a move. The bounds keep the traffic spread over all stores.
+	halvingFill                  = 0.015
+	minCorrection, maxCorrection = 0.25, 2
 )
 
 // Writable is the set of partitions that accept uploads, weighted by free space. It is immutable.
@@ -43,10 +47,11 @@ func (p *Partition) isStandby() bool {
 func collectWritable(cluster *Cluster, shares []float64, isStandby bool) Writable {
 	var writable Writable
 	var totalWeight float64
+	fill := cluster.ComputeFill()
 	for index := range cluster.Partitions {
 		partition := &cluster.Partitions[index]
 		if weight := computeWriteWeight(partition, shares); weight > 0 && partition.isStandby() == isStandby {
-			totalWeight += weight
+			totalWeight += weight * computeCorrection(partition, fill)
 			writable.partitions = append(writable.partitions, partition.ID)
 			writable.cumulativeWeights = append(writable.cumulativeWeights, totalWeight)
 		}
@@ -90,6 +95,14 @@ func computeWriteWeight(partition *Partition, shares []float64) float64 {
 		weight = min(weight, shares[member.Store.Index])
 	}
 	return weight
+}
+
+func computeCorrection(partition *Partition, clusterFill float64) float64 {
+	var excess float64
+	for _, member := range partition.Members {
+		excess += float64(member.Store.UsedBytes)/member.Store.getCapacity() - clusterFill
+	}
+	return min(max(math.Exp2(-excess/halvingFill), minCorrection), maxCorrection)
 }
 
 func explainUnwritable(cluster *Cluster) error {
