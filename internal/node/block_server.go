@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -74,7 +75,10 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	})
 	httpTask := newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metrics.NewBlockServerSource(server, storesByDirectory))
 	saveTask := newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) })
-	return serveNode(ctx, node.Node, &mux, httpTask, saveTask, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
+	cacheSize := cmp.Or(int64(node.CacheSize), store.DefaultCacheSize*int64(len(node.Stores)))
+	limitTask := newInfallibleTask(func(ctx context.Context) { limitMemory(ctx, baseMemoryBudget+cacheSize) })
+	return serveNode(ctx, node.Node, &mux, httpTask, saveTask, limitTask,
+		newInfallibleTask(releaseIdleMemory), newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
 }
 
 func openStore(node config.BlockServer, disk config.Store) (*store.Store, error) {

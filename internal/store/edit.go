@@ -84,7 +84,7 @@ func (e *edit) replaceRow(key block.Key, oldRow, newRow index.Row) {
 		r.recentFamilies[key.Family] = struct{}{}
 	}
 	if newRow.Status == index.Absent {
-		s.isIndexMaintenanceDue = true
+		s.maintenanceEdit = s.editCount
 	}
 	if s.scan != nil && s.scan.partition == key.Partition {
 		s.scan.recordChange(key, oldRow, newRow)

@@ -155,14 +155,16 @@ func (s *Store) removeSegment(state *segmentState) error {
 // maintainIndex returns the space of deleted rows, and retries a flush that found the file system full.
 func (s *Store) maintainIndex() error {
 	s.mutex.Lock()
-	isDue, rowCount := s.isIndexMaintenanceDue, s.totals.rowCount
-	s.isIndexMaintenanceDue = false
+	isDue, isDurable, rowCount := s.maintenanceEdit != 0, s.maintenanceEdit <= s.durableEditCount, s.totals.rowCount
+	s.maintenanceEdit = 0
 	s.mutex.Unlock()
 	if !isDue {
 		return nil
 	}
-	if err := s.flushIndex(); err != nil {
-		return err
+	if !isDurable {
+		if err := s.flushIndex(); err != nil {
+			return err
+		}
 	}
 	return s.index.Shrink(rowCount)
 }

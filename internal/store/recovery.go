@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -42,7 +43,7 @@ func (s *Store) recoverIndex() error {
 	if err := s.markLostSegments(ids); err != nil {
 		return err
 	}
-	if err := s.applyEdit(func(*edit) { s.isRebuilding = false }); err != nil {
+	if err := s.applyEdit(func(*edit) { s.isRebuilding, s.maintenanceEdit = false, s.editCount }); err != nil {
 		return err
 	}
 	// A store on a full file system still serves reads. What this flush would have stored is replayed again.
@@ -57,7 +58,7 @@ func (s *Store) openIndex() (_ index.Metadata, err error) {
 		FS:           s.options.FS,
 		Directory:    s.options.getPath(indexDirectoryName),
 		Logger:       s.options.Logger,
-		CacheSize:    s.options.CacheSize,
+		CacheSize:    cmp.Or(s.options.CacheSize, DefaultCacheSize),
 		ReleaseSpace: s.ballast.release,
 	})
 	if err != nil {
@@ -82,7 +83,6 @@ func (s *Store) loadMetadata(metadata index.Metadata) {
 	if s.isRebuilding = metadata.Header == nil; !s.isRebuilding {
 		s.header = *metadata.Header
 	}
-	s.isIndexMaintenanceDue = true
 	for digest, state := range metadata.SweepStates {
 		s.sweepStates[digest] = &sharedSweepState{SweepState: state}
 	}

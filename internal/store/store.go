@@ -35,6 +35,9 @@ const (
 	segmentDirectoryName = "segments"
 )
 
+// DefaultCacheSize is the default of Options.CacheSize.
+const DefaultCacheSize = 32 << 20
+
 // Options configures Open.
 type Options struct {
 	FS        vfs.FS
@@ -42,7 +45,7 @@ type Options struct {
 	ClusterID string
 	// Capacity limits the allocated bytes. 0 means the size of the file system.
 	Capacity int64
-	// CacheSize is the memory for caching the index. 0 selects 32 MiB. Content is cached by the kernel.
+	// CacheSize is the memory for caching the index. 0 selects DefaultCacheSize. Content is cached by the kernel.
 	CacheSize int64
 	// Random draws the store ID and the boot ID.
 	Random rand.Source
@@ -92,8 +95,9 @@ type Store struct {
 	scan *partitionScan
 	// reclaimQueue holds the segments that have new dead extents.
 	reclaimQueue []*segmentState
-	// isIndexMaintenanceDue means that rows were deleted or a flush failed since the last maintainIndex.
-	isIndexMaintenanceDue bool
+	// maintenanceEdit numbers the edit that maintainIndex must make durable: the latest that deleted a row or whose flush
+	// failed. It is 0 if there was none since the last maintainIndex.
+	maintenanceEdit uint64
 	// editCount numbers the committed edits, and those up to durableEditCount are durable.
 	editCount, durableEditCount uint64
 	// lastDamageEdit numbers the latest edit that turned a damaged block into a missing row.
@@ -242,7 +246,7 @@ func (s *Store) flushIndex() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if err != nil {
-		s.isIndexMaintenanceDue = true
+		s.maintenanceEdit = s.editCount
 		return err
 	}
 	s.durableEditCount = max(s.durableEditCount, editCount)

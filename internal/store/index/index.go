@@ -5,7 +5,6 @@
 package index
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -28,7 +27,6 @@ const (
 	// corruptionMarker is the file that makes Open refuse an index in which an earlier process found damage.
 	corruptionMarker = "CORRUPT"
 	memTableSize     = 4 << 20
-	defaultCacheSize = 32 << 20
 	// The row cache gets 1/rowCacheDivisor of the cache size, and Pebble the rest.
 	rowCacheDivisor = 4
 	// compactionSlack is the size below which the index is never compacted only to save space.
@@ -40,7 +38,7 @@ type Options struct {
 	FS        vfs.FS
 	Directory string
 	Logger    *slog.Logger
-	// CacheSize is the memory for caching the index. 0 selects 32 MiB.
+	// CacheSize is the memory for caching the index.
 	CacheSize int64
 	// ReleaseSpace is called when the file system is full, before the write is retried.
 	ReleaseSpace func()
@@ -58,10 +56,10 @@ func Open(options Options) (*Index, error) {
 	if _, err := options.FS.Stat(options.FS.PathJoin(options.Directory, corruptionMarker)); err == nil {
 		return nil, errcode.Corrupt.Errorf("index %s was found damaged while in use", options.Directory)
 	}
-	cacheSize := cmp.Or(options.CacheSize, defaultCacheSize)
-	x := &Index{guard: newGuardedFS(options), cache: newRowCache(cacheSize / rowCacheDivisor)}
+	rowCacheSize := options.CacheSize / rowCacheDivisor
+	x := &Index{guard: newGuardedFS(options), cache: newRowCache(rowCacheSize)}
 	var err error
-	x.db, err = pebble.Open(options.Directory, x.buildPebbleOptions(cacheSize-cacheSize/rowCacheDivisor))
+	x.db, err = pebble.Open(options.Directory, x.buildPebbleOptions(options.CacheSize-rowCacheSize))
 	if failure := x.Err(); failure != nil {
 		if err == nil {
 			x.db.Close()
