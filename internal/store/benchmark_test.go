@@ -42,23 +42,36 @@ func runOnStores(b *testing.B, prepare func(*fixture), operation func(f *fixture
 	b.ReportMetric(float64(cputime.Read()-start)/float64(b.N), "cpu-ns/op")
 }
 
+// newPublishBlocks returns the data blocks and tree nodes of one publish.
+func newPublishBlocks() []store.Block {
+	return slices.Concat(newBlocks(1, 4, 64<<10), newBlocks(1, 3, 10<<10))
+}
+
+func countContentBytes(blocks []store.Block) (size int64) {
+	for _, entry := range blocks {
+		size += int64(len(entry.Data))
+	}
+	return size
+}
+
+// assignTransaction returns the content of template under the IDs of transaction.
+func assignTransaction(template []store.Block, transaction block.TransactionID) []store.Block {
+	blocks := slices.Clone(template)
+	for sequence := range blocks {
+		blocks[sequence].Pointer.ID = newKey(1, 1, transaction, uint32(sequence)).ID
+	}
+	return blocks
+}
+
 func BenchmarkPut(b *testing.B) {
 	for name, template := range map[string][]store.Block{
-		"publish": slices.Concat(newBlocks(1, 4, 64<<10), newBlocks(1, 3, 10<<10)),
+		"publish": newPublishBlocks(),
 		"4MiB":    newBlocks(1, 1, 4<<20),
 	} {
 		b.Run(name, func(b *testing.B) {
-			var size int64
-			for _, entry := range template {
-				size += int64(len(entry.Data))
-			}
-			b.SetBytes(size)
+			b.SetBytes(countContentBytes(template))
 			runOnStores(b, func(*fixture) {}, func(f *fixture, number uint64) error {
-				blocks := slices.Clone(template)
-				for sequence := range blocks {
-					blocks[sequence].Pointer.ID = newKey(1, 1, block.TransactionID(number), uint32(sequence)).ID
-				}
-				return f.Put(1, generation, blocks)
+				return f.Put(1, generation, assignTransaction(template, block.TransactionID(number)))
 			})
 		})
 	}
