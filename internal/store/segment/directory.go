@@ -35,6 +35,7 @@ type Directory struct {
 	openMutex sync.Mutex
 	mutex     sync.Mutex
 	readers   map[ID]*sharedFile
+	spares    []spare
 }
 
 // sharedFile is closed when neither the cache nor a read references it.
