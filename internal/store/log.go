@@ -113,7 +113,7 @@ func (s *Store) prepareActiveSegment() error {
 }
 
 func (s *Store) sealActiveSegment(fileLength int64) error {
-	active, fileLength := s.log.active, max(fileLength, s.log.writer.InitialLength)
+	active := s.log.active
 	// Every acknowledged record has been synced, so an error on closing loses nothing.
 	s.log.writer.Close()
 	s.log.active, s.log.writer = nil, nil

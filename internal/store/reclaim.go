@@ -40,21 +40,9 @@ func (s *Store) Reclaim() (hasMore bool, err error) {
 		}
 		hasMore = false
 		s.restoreBallast()
-		return errors.Join(s.removeIdleSpares(), s.maintainIndex())
+		return s.maintainIndex()
 	})
 	return hasMore && err == nil, err
-}
-
-// removeIdleSpares unlinks the recycled segments of a store that takes no more writes.
-func (s *Store) removeIdleSpares() error {
-	const maxIdleReclaimCount = 4
-	if groupCount := s.counters.groupSyncs.Load(); groupCount != s.reclaimedGroupCount {
-		s.idleReclaimCount, s.reclaimedGroupCount = 0, groupCount
-	}
-	if s.idleReclaimCount++; s.idleReclaimCount <= maxIdleReclaimCount {
-		return nil
-	}
-	return s.files.RemoveSpares()
 }
 
 // enqueueForReclaim requires s.mutex.
@@ -157,12 +145,7 @@ func (s *Store) removeSegment(state *segmentState) error {
 		return s.index.Fail(fmt.Errorf("invariant violated: removal of segment=%d with used_bytes=%d is_sealed=%t",
 			state.id, space.UsedBytes, space.IsSealed))
 	}
-	if space.CountAllocatedBytes() >= s.limits.segmentSize {
-		err = s.files.Recycle(state.id, space.Length)
-	} else {
-		err = s.files.Remove(state.id)
-	}
-	if err != nil {
+	if err := s.files.Remove(state.id); err != nil {
 		return s.classifyWriteError(err)
 	}
 	s.counters.removedSegments.Add(1)

@@ -75,8 +75,6 @@ type Store struct {
 
 	// reclaimMutex serializes Reclaim.
 	reclaimMutex sync.Mutex
-	// idleReclaimCount counts the calls of Reclaim since the store's group count reached reclaimedGroupCount.
-	idleReclaimCount, reclaimedGroupCount int64
 	// maintenanceMutex serializes the operations that create, sweep, extend or drop a whole replica.
 	maintenanceMutex sync.Mutex
 

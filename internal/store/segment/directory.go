@@ -35,7 +35,6 @@ type Directory struct {
 	openMutex sync.Mutex
 	mutex     sync.Mutex
 	readers   map[ID]*sharedFile
-	spares    []spare
 }
 
 // sharedFile is closed when neither the cache nor a read references it.

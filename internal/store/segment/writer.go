@@ -11,9 +11,6 @@ const maxWriteSize = 4<<20 + 128<<10
 
 // Writer appends whole pages to a new segment. No page is written twice, so a torn write cannot damage earlier ones.
 type Writer struct {
-	// InitialLength is the length of the spare that the Writer overwrites, or 0.
-	InitialLength int64
-
 	directory      *Directory
 	file           vfs.File
 	isEntryDurable bool
@@ -22,10 +19,6 @@ type Writer struct {
 
 // Create creates an empty segment. Only one Writer of a Directory may be in use at a time.
 func (d *Directory) Create(id ID) (*Writer, error) {
-	if taken := d.takeSpare(); taken.id != 0 {
-		file, err := d.fs.ReuseForWrite(d.getPath(taken.id), d.getPath(id), vfs.WriteCategoryUnspecified)
-		return &Writer{InitialLength: taken.length, directory: d, file: file}, err
-	}
 	file, err := d.fs.Create(d.getPath(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
