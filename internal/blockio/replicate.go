@@ -65,7 +65,7 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) []putFai
 
 func (r *replication) sendRequests(ctx context.Context) {
 	route, upload, headers := r.batch.route, r.batch.upload, r.batch.encodeHeaders()
-	preferred := findPreferredMember(route, upload.transaction)
+	preferred := route.FindPreferredMember(upload.transaction)
 	for index, member := range route.Members {
 		r.scheduler.Go(func() {
 			request := &protocol.PutBlocksRequest{

@@ -3,7 +3,6 @@ package blockio
 import (
 	"context"
 	"fmt"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -166,11 +165,4 @@ func (r *routeCache) takeRequest() *routeRequest {
 	request := r.next
 	r.next, r.isFetching = nil, request != nil
 	return request
-}
-
-// findPreferredMember returns the index of the member that every reader asks first for a transaction's blocks. Only that
-// member then caches them. Hedging and avoidance spread the load if it is slow.
-func findPreferredMember(route *protocol.Route, transaction block.TransactionID) int {
-	hash := rand.NewPCG(uint64(transaction), uint64(route.Partition)).Uint64()
-	return int(hash % uint64(max(len(route.Members), 1)))
 }

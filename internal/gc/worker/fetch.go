@@ -102,14 +102,14 @@ func (f *fetcher) probeServers(ctx context.Context) {
 	_ = group.Wait() // The breaker records each failure.
 }
 
-// chooseHolder spreads the first round over the replicas. It returns nil once every holder has had its round.
+// chooseHolder starts with the member that has the node in its page cache. It returns nil once every holder has had its round.
 func (f *fetcher) chooseHolder(id block.ID, round int) *protocol.Replica {
-	holders := f.worker.routes.holders[id.Partition]
+	route := f.worker.routes.routes[id.Partition]
+	holders := listHolders(route)
 	if round >= len(holders) {
 		return nil
 	}
-	first := int(uint64(id.Transaction) % uint64(len(holders)))
-	return holders[(first+round)%len(holders)]
+	return holders[(route.FindPreferredMember(id.Transaction)+round)%len(holders)]
 }
 
 func (f *fetcher) readBatch(ctx context.Context, address string, reads []nodeRead) {
