@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/frontier"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/store"
@@ -118,6 +119,10 @@ func (r *replica) addMissingRows(current target, listings []*listing) error {
 }
 
 func (r *replica) joinPartition(current target, listings []*listing) error {
+	if !hasSource(listings) && len(listings) < len(current.Peers) {
+		// Joining now would report the partition as lost until the next sweep, even after the peer has returned.
+		return errcode.Unavailable.Errorf("only peers that are down may have a copy of partition=%d", r.partition)
+	}
 	var newest frontier.SweepState
 	for _, listed := range listings {
 		if listed.sweepState.Cycle > newest.Cycle {
