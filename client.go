@@ -16,8 +16,8 @@ import (
 
 // Reads and commits that take longer than these lower the Client's concurrency limit.
 const (
-	targetReadLatency   = 50 * time.Millisecond
-	targetCommitLatency = 250 * time.Millisecond
+	targetReadLatency   = 100 * time.Millisecond
+	targetCommitLatency = 500 * time.Millisecond
 )
 
 // Client is a connection to one cluster. It is safe for concurrent use, and shares nothing with other Clients.

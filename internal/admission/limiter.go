@@ -18,6 +18,8 @@ import (
 const (
 	// minLimit operations may always be in progress.
 	minLimit = 16
+	// The limit rises by 1 after this many fast operations. Fast reads must not outweigh the fewer commits that are slow.
+	fastCountPerIncrease = 16
 	// An operation is refused if maxQueueLength others wait, the first for longer than maxQueueDelay. The length spares a
 	// program with a fixed number of workers, and the delay spares a burst.
 	maxQueueLength = 256
@@ -30,8 +32,8 @@ const (
 )
 
 // Limiter is an adaptive concurrency limit with one FIFO queue, so all kinds of operations are refused in proportion to
-// their arrivals. It has no limit until an operation is slow. Each slow one lowers the limit by 1, and each fast one
-// raises it by 1. It is safe for concurrent use.
+// their arrivals. It has no limit until an operation is slow. Each slow one lowers the limit, and fast ones
+// raise it gradually. It is safe for concurrent use.
 type Limiter struct {
 	scheduler sched.Scheduler
 	timeout   time.Duration
@@ -39,6 +41,7 @@ type Limiter struct {
 	mutex       sync.Mutex
 	limit       int
 	activeCount int
+	fastCount   int
 	// progressedAt is when an operation was last admitted or ended.
 	progressedAt time.Duration
 	// waiting and reserved list *Permit values, oldest first.
@@ -92,8 +95,8 @@ func (p *Permit) Finish(targetLatency time.Duration, err error) {
 	l.updateState(func(now time.Duration) {
 		// A timeout indicates an outage, which the waiting operations should report by their own errors.
 		if now-p.startedAt > targetLatency && !errcode.IsTransient(err) {
-			l.limit = max(minLimit, min(l.limit-1, 2*l.activeCount))
-		} else {
+			l.limit = max(minLimit, min(l.limit-1, l.activeCount-1+minLimit))
+		} else if l.fastCount++; l.fastCount%fastCountPerIncrease == 0 {
 			l.limit++
 		}
 		l.progressedAt = now

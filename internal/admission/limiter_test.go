@@ -134,3 +134,22 @@ func TestWaiterLeavesTheQueueOnCancellationAndTimeout(t *testing.T) {
 		require.Equal(t, minLimit, s.activeCount)
 	})
 }
+
+func TestMinorityOfSlowOperationsLowersTheLimit(t *testing.T) {
+	runServer(t, time.Minute, func(t *testing.T, s *server) {
+		runOperations := func(slowPeriod int) {
+			for index := range 1000 {
+				permit, err := s.Acquire(t.Context())
+				require.NoError(t, err)
+				if index%slowPeriod == 0 {
+					time.Sleep(2 * targetLatency)
+				}
+				permit.Finish(targetLatency, nil)
+			}
+		}
+		runOperations(1000)
+		require.Equal(t, minLimit+1000/fastCountPerIncrease, s.limit)
+		runOperations(9)
+		require.Equal(t, minLimit, s.limit)
+	})
+}
