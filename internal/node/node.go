@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"net"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -38,7 +37,7 @@ func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...fun
 	if err != nil {
 		return err
 	}
-	listener, err := net.Listen("tcp", node.ListenAddress)
+	listener, err := transport.Listen(ctx, node.ListenAddress)
 	if err != nil {
 		return fmt.Errorf("listen_address=%s: %w", node.ListenAddress, err)
 	}

@@ -4,38 +4,12 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
-	"net"
 	"sync"
-	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 )
-
-const (
-	connectTimeout = 2500 * time.Millisecond
-	// acknowledgementTimeout ends a connection across a network partition. Otherwise TCP's exponential backoff would
-	// keep it silent long after the partition has healed.
-	acknowledgementTimeout = 10 * time.Second
-)
-
-var dialer = net.Dialer{
-	Timeout: connectTimeout,
-	Control: func(_, _ string, socket syscall.RawConn) error {
-		var optionError error
-		err := socket.Control(func(descriptor uintptr) {
-			optionError = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT,
-				int(acknowledgementTimeout.Milliseconds()))
-		})
-		return errors.Join(err, optionError)
-	},
-}
-
-// DialSocket opens every outgoing connection. Only the fault tool replaces it, before it creates a Client.
-var DialSocket = dialer.DialContext
 
 // connection multiplexes a client's calls to one address.
 type connection struct {

@@ -1,0 +1,135 @@
+// Command roofline measures the least that `cowstore bench read` can cost over TCP on this machine. Six server processes
+// send ranges of a cached file, and the workers check the CRC and the content. There is no index, tree, multiplexing,
+// timeout or failover.
+package main
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"flag"
+	"fmt"
+	"io"
+	"log"
+	"net"
+	"os"
+	"os/exec"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/load"
+	"github.com/timbrel-animation/cowstore/internal/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/transport"
+)
+
+const (
+	serverCount = 6
+	fileSize    = 1 << 30
+)
+
+var (
+	blockSize   = flag.Int64("block-size", 64<<10, "bytes of each read")
+	concurrency = flag.Int("concurrency", 64, "number of workers")
+	duration    = flag.Duration("duration", 5*time.Second, "length of the run")
+	servedPath  = flag.String("serve", "", "run as one of the servers, for this file")
+
+	content = synthetic.Content{{Length: fileSize}}
+)
+
+func main() {
+	flag.Parse()
+	run := measureReads
+	if *servedPath != "" {
+		run = serveFile
+	}
+	if err := run(context.Background()); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func serveFile(ctx context.Context) error {
+	listener, err := transport.Listen(ctx, "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	fmt.Println(listener.Addr())
+	for {
+		connection, err := listener.Accept()
+		if err != nil {
+			return err
+		}
+		go serveConnection(connection)
+	}
+}
+
+func serveConnection(connection net.Conn) {
+	defer connection.Close()
+	file, err := os.Open(*servedPath)
+	for offset := int64(0); err == nil && binary.Read(connection, binary.LittleEndian, &offset) == nil; {
+		if _, err = file.Seek(offset, io.SeekStart); err == nil {
+			// This is sendfile.
+			_, err = io.CopyN(connection, file, *blockSize)
+		}
+	}
+}
+
+func measureReads(ctx context.Context) error {
+	ctx, stopServers := context.WithCancel(ctx)
+	defer stopServers()
+	file, err := os.CreateTemp("", "roofline")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	if _, err := bufio.NewReaderSize(content.NewReader(), 4<<20).WriteTo(struct{ io.Writer }{file}); err != nil {
+		return err
+	}
+	workers := make([]reader, *concurrency)
+	for range serverCount {
+		server := exec.CommandContext(ctx, os.Args[0], append(os.Args[1:], "-serve", file.Name())...)
+		if err := connectReaders(ctx, server, workers); err != nil {
+			return err
+		}
+		defer server.Process.Kill()
+	}
+	read := func(_ context.Context, worker *load.Worker) (int64, error) {
+		return *blockSize, workers[worker.Index].readBlock(worker.Random.Int64N(fileSize / *blockSize))
+	}
+	return json.NewEncoder(os.Stdout).Encode(load.Run(ctx, load.Workload{Read: read}, load.Options{Duration: *duration, Concurrency: *concurrency}))
+}
+
+// connectReaders starts server and gives each reader a connection to it.
+func connectReaders(ctx context.Context, server *exec.Cmd, readers []reader) error {
+	var address string
+	output, err := server.StdoutPipe()
+	if err == nil {
+		err = server.Start()
+	}
+	if err == nil {
+		_, err = fmt.Fscanln(output, &address)
+	}
+	for index := 0; index < len(readers) && err == nil; index++ {
+		var connection net.Conn
+		connection, err = transport.DialSocket(ctx, "tcp", address)
+		readers[index] = reader{append(readers[index].connections, connection), make([]byte, *blockSize)}
+	}
+	return err
+}
+
+type reader struct {
+	connections []net.Conn
+	data        []byte
+}
+
+func (r reader) readBlock(index int64) error {
+	connection, offset := r.connections[index%serverCount], index**blockSize
+	if err := binary.Write(connection, binary.LittleEndian, offset); err != nil {
+		return err
+	}
+	if _, err := io.ReadFull(connection, r.data); err != nil {
+		return err
+	}
+	_ = block.ExtendCRC(0, r.data)
+	return content.Verify(r.data, offset)
+}

@@ -1,0 +1,55 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/netip"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	connectTimeout = 2500 * time.Millisecond
+	// acknowledgementTimeout ends a connection across a network partition. Otherwise TCP's exponential backoff would
+	// keep it silent long after the partition has healed.
+	acknowledgementTimeout = 10 * time.Second
+	// keepAliveTime exceeds idleTimeout, so that probes are sent only if a peer has vanished or a call lasts that long.
+	keepAliveTime = 2 * idleTimeout
+)
+
+var dialer = net.Dialer{
+	Timeout:   connectTimeout,
+	KeepAlive: keepAliveTime,
+	Control: func(network, address string, socket syscall.RawConn) error {
+		return errors.Join(disableLoopbackPacing(network, address, socket), configureSocket(socket, func(descriptor int) error {
+			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
+		}))
+	},
+}
+
+// DialSocket opens every outgoing connection. Only the fault tool replaces it, before it creates a Client.
+var DialSocket = dialer.DialContext
+
+// Listen returns a listener for Server.Serve.
+func Listen(ctx context.Context, address string) (net.Listener, error) {
+	return (&net.ListenConfig{KeepAlive: keepAliveTime, Control: disableLoopbackPacing}).Listen(ctx, "tcp", address)
+}
+
+// disableLoopbackPacing selects Reno, which every kernel has, where there is no network to congest. A host that defaults
+// to BBR otherwise sets a timer for each segment (journal/read-path.md).
+func disableLoopbackPacing(_, address string, socket syscall.RawConn) error {
+	if endpoint, _ := netip.ParseAddrPort(address); !endpoint.Addr().IsLoopback() {
+		return nil
+	}
+	return configureSocket(socket, func(descriptor int) error {
+		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+	})
+}
+
+func configureSocket(socket syscall.RawConn, setOption func(descriptor int) error) (optionError error) {
+	err := socket.Control(func(descriptor uintptr) { optionError = setOption(int(descriptor)) })
+	return errors.Join(err, optionError)
+}
