@@ -79,6 +79,9 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 		return fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",
 			options.Directory, strings.TrimSpace(err.Error()))
 	}
+	if err := fs.raiseReadAhead(); err != nil {
+		options.Logger.Debug("keeping the kernel's default read-ahead", "error", err)
+	}
 	unmounted := make(chan struct{})
 	go func() {
 		defer close(unmounted)
@@ -131,6 +134,16 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each WRITE. For DIRECT_IO_ALLOW_MMAP, see fillOpen.
 		ExtraCapabilities: fuse.CAP_ATOMIC_O_TRUNC | fuse.CAP_HANDLE_KILLPRIV_V2 | fuse.CAP_DIRECT_IO_ALLOW_MMAP,
 	}
+}
+
+// raiseReadAhead lets the kernel read maxRequestSize ahead on this mount instead of 128 KiB, which only root may do.
+func (fs *fileSystem) raiseReadAhead() error {
+	device, err := fs.getDevice()
+	if err != nil {
+		return err
+	}
+	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
+	return os.WriteFile(setting, fmt.Append(nil, maxRequestSize>>10), 0)
 }
 
 // prepareMountPoint checks directory, and removes the disconnected mount that a killed process has left there.
