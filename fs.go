@@ -25,6 +25,16 @@ type fileSystem struct {
 }
 
 func (f *fileSystem) Open(name string) (fs.File, error) {
+	// A regular file that is reached without a link needs only this lookup.
+	if fs.ValidPath(name) {
+		reader, err := f.client.Open(f.ctx, path.Join("/", name))
+		if err == nil {
+			return &openFile{Reader: reader, name: path.Base(name)}, nil
+		}
+		if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrInvalid) && !errors.Is(err, ErrIsDirectory) {
+			return nil, &fs.PathError{Op: "open", Path: name, Err: err}
+		}
+	}
 	return useEntry(f, "open", name, true, func(entry entryInfo) (fs.File, error) {
 		if entry.IsDir() {
 			children, err := f.listChildren(entry)
