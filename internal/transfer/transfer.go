@@ -10,11 +10,11 @@ import (
 	"github.com/timbrel-animation/cowstore"
 )
 
-// Each file in transit holds a share of memoryBudget, so that 128 small files run at once, but only two large ones,
+// Each file in transit holds a share of memoryBudget, so that 64 small files run at once, but only two large ones,
 // which are parallel internally.
 const (
 	memoryBudget       = 128 << 20
-	minFileMemory      = 1 << 20
+	minFileMemory      = 2 << 20
 	maxFileMemory      = 64 << 20
 	maxConcurrentFiles = memoryBudget / minFileMemory
 )
