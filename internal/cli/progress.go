@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,8 +65,13 @@ func (a *application) startTransfer(client *cowstore.Client) (copier *transfer.C
 	}
 }
 
+// treeMemoryLimit keeps a tree transfer below the client's limit of 256 MiB. The transfer bounds its live buffers, but
+// the Go runtime would let the heap grow to twice their size.
+const treeMemoryLimit = 192 << 20
+
 // transferTree runs copyTree with a progress bar, and prints its summary.
 func (a *application) transferTree(client *cowstore.Client, copyTree func(*transfer.Copier) (transfer.Summary, error)) error {
+	debug.SetMemoryLimit(treeMemoryLimit)
 	copier, stopProgress := a.startTransfer(client)
 	summary, err := copyTree(copier)
 	stopProgress()

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/buffer"
 )
 
 // listLocalExtents returns the ranges of the first size bytes of file that are not holes.
@@ -103,11 +104,12 @@ func (c *Copier) isContentEqual(localPath string, reader *cowstore.Reader) (bool
 	// A block that is a hole on both sides needs no comparison.
 	extents := append(localExtents, storedExtents...)
 	slices.SortFunc(extents, func(a, b cowstore.Range) int { return cmp.Compare(a.Offset, b.Offset) })
-	buffer := make([]byte, min(blockSize, size))
+	localBlock := buffer.Get(int(min(blockSize, size)))
+	defer localBlock.Release()
 	var index int64
 	for _, extent := range extents {
 		for index = max(index, extent.Offset/blockSize); index*blockSize < extent.Offset+extent.Length; index++ {
-			content := buffer[:min(blockSize, size-index*blockSize)]
+			content := localBlock.Bytes[:min(blockSize, size-index*blockSize)]
 			if _, err := file.ReadAt(content, index*blockSize); err != nil {
 				return false, err
 			}
