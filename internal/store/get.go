@@ -16,8 +16,8 @@ import (
 // Get returns the verified content of a block in a Buffer that the caller owns.
 //
 // It returns errcode.PermissionDenied unless pointer has the block's digest. A damaged copy becomes a missing row and
-// returns errcode.Corrupt. Only a synced replica returns errcode.NotFound; any other lack of the block is
-// errcode.Unavailable, or errcode.StaleRoute if the store has no replica of the partition.
+// returns errcode.Corrupt. Without a present row, a synced replica returns errcode.NotFound and any other
+// errcode.Unavailable. The error is errcode.StaleRoute if the store has no replica of the partition.
 func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
 	_, content, err := s.serveBlock(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
 	return content, err
@@ -109,10 +109,8 @@ func (s *Store) findPresentRow(key block.Key, capability *block.Digest) (index.R
 	row, err := getRow(key)
 	switch {
 	case err != nil:
-	case row.Status == index.Absent:
+	case row.Status != index.Present:
 		err = s.newAbsentBlockError(key)
-	case row.Status == index.Missing:
-		err = errcode.Unavailable.Errorf("block %s awaits repair on store %016x", key, uint64(s.ID()))
 	case capability != nil && !hasDigest(row, capability):
 		err = errcode.PermissionDenied.Errorf("the request does not have the digest of block %s", key)
 	}
@@ -132,7 +130,7 @@ func (s *Store) newAbsentBlockError(key block.Key) error {
 	case replica.IsUnaudited:
 		return errcode.Unavailable.Errorf("store %016x lacks block %s, which may be on a disk that is offline", uint64(s.ID()), key)
 	}
-	return errcode.NotFound.Errorf("store %016x has no block %s", uint64(s.ID()), key)
+	return errcode.NotFound.Errorf("store %016x has no intact copy of block %s", uint64(s.ID()), key)
 }
 
 // readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record is lost, and
