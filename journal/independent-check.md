@@ -111,3 +111,12 @@ Both were reviewed at commit 7877a31 by someone who wrote neither. Each test pas
   outage, although go-library.md gives `ErrCorrupt` for a block with no intact copy. The client's error was not tested here.
 - **`TestPatchesSurviveAChangeOfLeader`, 65 to 67 blocks (8b10f67).** It is equally strict: the count is exact, and the content check is
   unchanged. By formats/tree.md, 4 KiB blocks get fanout 32, so 64 data blocks need two leaves and a root.
+
+## Two later checks of the failure table
+
+- **A lost block read as an outage.** The suspicion above was right. The first read of a damaged copy turns its row into `missing`, which
+  answered `Unavailable`, so the client never counted three denials. A synced replica now answers `NotFound` for such a row. The client
+  still reports loss only if every member and former member of a fresh route says so three times.
+- **Four stores and three catalog replicas on one ext4 file system of 868 MiB.** Filled by uploads, they refused clearly, served reads and
+  recovered after a delete. Filled to the last byte by another program, they freed nothing in 25 cycles: the spool could not store a
+  mark result, and only the index released the ballast. The spool now does too. `status` counts such a file system once for each store.

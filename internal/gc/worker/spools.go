@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/gc/spool"
@@ -37,13 +38,22 @@ func (s *spoolSet) appendChunk(chunk []byte) (err error) {
 	for range s.spools {
 		index := s.activeIndex.Load()
 		if err = s.options.Stores[index].Err(); err == nil {
-			if err = s.spools[index].AppendChunk(chunk); !errors.Is(err, spool.ErrWrite) {
+			if err = s.appendToSpool(int(index), chunk); !errors.Is(err, spool.ErrWrite) {
 				return err
 			}
 		}
 		s.activeIndex.CompareAndSwap(index, (index+1)%int64(len(s.spools)))
 	}
 	return err
+}
+
+// appendToSpool uses the store's ballast on a full file system, because no space is freed without a result.
+func (s *spoolSet) appendToSpool(index int, chunk []byte) error {
+	if err := s.spools[index].AppendChunk(chunk); !errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	s.options.Stores[index].ReleaseBallast()
+	return s.spools[index].AppendChunk(chunk)
 }
 
 // openLiveSet returns the results of plan's cycle and the store that has them, or else the active spool's error. It searches
