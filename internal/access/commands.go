@@ -1,11 +1,15 @@
 package access
 
 import (
+	"slices"
+
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/limits"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
+
+const initialAdminCredentialID = 0
 
 var (
 	users       = state.NewTable[protocol.User](140)           // name
@@ -59,11 +63,16 @@ func applyAddUser(tx *state.Tx, user *protocol.User) (*protocol.Empty, error) {
 
 func applyRevokeUser(tx *state.Tx, request *protocol.RevokeUserRequest) (*protocol.Empty, error) {
 	user, err := loadUser(tx, request.Name)
-	if err != nil {
+	if request.Name == InitialAdminName {
+		user = &protocol.User{CredentialId: initialAdminCredentialID}
+	} else if err != nil {
 		return nil, err
 	}
-	users.Delete(tx, newUserKey(user.Name))
+	users.Delete(tx, newUserKey(request.Name))
 	extendRevocations(tx, &protocol.RevocationList{CredentialIds: []uint64{user.CredentialId}})
+	if loadRevocations(tx).IsRevoked(initialAdminCredentialID) && !slices.ContainsFunc(listUsers(tx), (*protocol.User).GetAdmin) {
+		return nil, errcode.Conflict.Errorf("user %q is the last administrator: run `cowstore user add --admin` first", request.Name)
+	}
 	return &protocol.Empty{}, nil
 }
 

@@ -21,7 +21,7 @@ type Permissions struct {
 
 // LoadPermissions returns what peer may do. A user who is not registered with peer's credential ID has no grants.
 func LoadPermissions(reader state.Reader, peer rpc.Peer) Permissions {
-	if peer.Role >= rpc.RoleAdmin && !peer.IsRevocable() {
+	if peer.Role >= rpc.RoleAdmin && !peer.IsRegistered() {
 		return Permissions{user: peer.Name, isAdmin: true}
 	}
 	user := users.Get(reader, newUserKey(peer.Name))

@@ -57,7 +57,7 @@ func (s *Service) AddUser(ctx context.Context, user *protocol.User) (*protocol.K
 		return nil, errcode.InvalidArgument.Errorf("%w", err)
 	case user.Name == InitialAdminName:
 		return nil, errcode.Conflict.Errorf("name %q is reserved for the initial administrator", user.Name)
-	case !peer.IsRevocable():
+	case !peer.IsRegistered():
 		return nil, errcode.InvalidArgument.Errorf("user %q has no credential_id", user.Name)
 	}
 	issued, err := s.issueCertificate(peer)

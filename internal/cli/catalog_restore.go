@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"time"
 
@@ -13,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/connection"
 	"github.com/timbrel-animation/cowstore/internal/provision"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
 )
 
 // maxRestorePollTimeout keeps machines that no longer exist from delaying a restore.
@@ -21,19 +21,6 @@ const maxRestorePollTimeout = 10 * time.Second
 func newCatalogRestoreCommand(app *application) *cobra.Command {
 	var directory string
 	var options provision.RestoreOptions
-	restore := app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
-		authority, err := provision.Open(directory)
-		if err != nil {
-			return err
-		}
-		options.BackupPath = arguments[0]
-		options.Client = backup.Client{Caller: cluster.Caller, Timeout: min(app.timeout, maxRestorePollTimeout)}
-		result, err := authority.RestoreCatalog(ctx, options)
-		if err != nil {
-			return err
-		}
-		return app.printRestoreResult(directory, authority.Members, result)
-	})
 	command := &cobra.Command{
 		Use:   "restore BACKUP --dir DIRECTORY",
 		Short: "Rebuild every catalog replica from a backup",
@@ -42,13 +29,36 @@ func newCatalogRestoreCommand(app *application) *cobra.Command {
 			"The catalog replicas must be stopped, and the block servers running.",
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			app.configPath = filepath.Join(directory, provision.AdminFileName)
-			return restore(command, arguments)
+			options.BackupPath = arguments[0]
+			return app.restoreCatalog(command.Context(), directory, options)
 		},
 	}
 	registerDirectoryFlag(command, &directory)
 	command.Flags().BoolVar(&options.Force, "force", false, "continue although half or more of the backup's block servers do not answer")
 	return command
+}
+
+func (a *application) restoreCatalog(ctx context.Context, directory string, options provision.RestoreOptions) error {
+	authority, err := provision.Open(directory)
+	if err != nil {
+		return err
+	}
+	// A block server that has started without a catalog refuses every identity that may have been revoked.
+	identity, err := authority.IssueClient(rpc.Peer{Name: "restore", Role: rpc.RoleServer})
+	if err != nil {
+		return err
+	}
+	cluster, err := connection.Open(identity, a.timeout)
+	if err != nil {
+		return err
+	}
+	defer cluster.Close()
+	options.Client = backup.Client{Caller: cluster.Caller, Timeout: min(a.timeout, maxRestorePollTimeout)}
+	result, err := authority.RestoreCatalog(ctx, options)
+	if err != nil {
+		return err
+	}
+	return a.printRestoreResult(directory, authority.Members, result)
 }
 
 func (a *application) printRestoreResult(directory string, members []config.Member, result provision.RestoreResult) error {

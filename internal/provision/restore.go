@@ -17,7 +17,7 @@ import (
 // RestoreOptions describes a restore of the catalog.
 type RestoreOptions struct {
 	BackupPath string
-	// Client has the administrator's identity.
+	// Client has the server role.
 	Client backup.Client
 	// Force accepts a survey that half or more of the block servers did not answer.
 	Force bool

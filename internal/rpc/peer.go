@@ -38,8 +38,11 @@ type Peer struct {
 	CredentialID uint64
 }
 
-// IsRevocable reports whether the identity was issued to a registered user.
-func (p Peer) IsRevocable() bool { return p.CredentialID != 0 }
+// IsRegistered reports whether the identity was issued to a registered user.
+func (p Peer) IsRegistered() bool { return p.CredentialID != 0 }
+
+// IsRevocable reports whether the identity is a registered user's or the initial administrator's.
+func (p Peer) IsRevocable() bool { return p.IsRegistered() || p.Role == RoleAdmin }
 
 // GetPrincipal returns the name under which the caller owns leases. A server's has a character that no user name may have.
 func (p Peer) GetPrincipal() string {

@@ -14,8 +14,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/provision"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
@@ -71,6 +73,12 @@ func (f *fixture) listNodes(role string) []devcluster.Node {
 	nodes, err := f.ListNodes()
 	require.NoError(f.t, err)
 	return slices.DeleteFunc(nodes, func(listed devcluster.Node) bool { return listed.Role != role })
+}
+
+func (f *fixture) loadReplicaConfig(name string) config.Catalog {
+	replica, err := config.LoadCatalog(provision.GetNodeConfigPath(filepath.Dir(f.AdminConfigPath()), name))
+	require.NoError(f.t, err)
+	return replica
 }
 
 func (f *fixture) startNodes(nodes ...devcluster.Node) {

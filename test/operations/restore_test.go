@@ -6,12 +6,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/connection"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
@@ -30,6 +33,19 @@ func (f *fixture) newRestoreArguments(backupPath string) []string {
 func (f *fixture) restoreCatalog(backupPath string) {
 	f.MustRun(f.t, f.newRestoreArguments(backupPath)...)
 	require.NoError(f.t, f.Up(f.t.Context()))
+}
+
+// waitForSavedRevocation asks every block server as a restore does, with a node's identity.
+func (f *fixture) waitForSavedRevocation() {
+	cluster, err := connection.Open(f.loadReplicaConfig(f.listNodes(catalogRole)[0].Name).Client, clustertest.Timeout)
+	require.NoError(f.t, err)
+	defer cluster.Close()
+	for _, server := range f.listNodes(blockServerRole) {
+		waitUntil(f.t, server.Name+" has saved the revocation", func() bool {
+			saved, _ := protocol.GetSavedRevocations.Call(f.t.Context(), cluster.Caller, server.Address, &protocol.Empty{})
+			return len(saved.GetCredentialIds()) == 1
+		})
+	}
 }
 
 func (f *fixture) downloadBackup() string {
@@ -153,24 +169,13 @@ func TestRestoreReadmitsNoUser(t *testing.T) {
 	f.MustRun(t, "grant", "restricted", "none", "/file")
 	addAdmin("added")
 	f.MustRun(t, "user", "revoke", "revoked")
-	admin, err := f.OpenConnection()
-	require.NoError(t, err)
-	defer admin.Close()
-	servers := f.listNodes(blockServerRole)
-	waitUntilSaved := func() {
-		for _, server := range servers {
-			waitUntil(t, server.Name+" has saved the revocation", func() bool {
-				saved, _ := protocol.GetSavedRevocations.Call(t.Context(), admin.Caller, server.Address, &protocol.Empty{})
-				return len(saved.GetCredentialIds()) == 1
-			})
-		}
-	}
-	waitUntilSaved()
+	f.waitForSavedRevocation()
 
+	servers := f.listNodes(blockServerRole)
 	f.destroyCatalog()
 	f.killNodes(servers...)
 	f.startNodes(servers...)
-	waitUntilSaved()
+	f.waitForSavedRevocation()
 	f.restoreCatalog(backupPath)
 
 	for _, name := range []string{"revoked", "added"} {
@@ -280,4 +285,24 @@ func TestRestoreRefusesBadInputAndKeepsOldDisksOut(t *testing.T) {
 	f.startNodes(replicas...)
 	require.True(t, hasAlert("catalog_restored")(f.WaitUntilHealthy(t)))
 	f.requireContent("/file")
+}
+
+func TestRevokedInitialAdminStaysRevokedAfterARestore(t *testing.T) {
+	f := startFixture(t, 3)
+	backupPath, namedPath := f.downloadBackup(), filepath.Join(t.TempDir(), "named.toml")
+	require.Contains(t, f.MustFail(t, exitConflict, "user", "revoke", "admin"), "last administrator")
+	f.MustRun(t, "user", "add", "named", "--admin", "--output", namedPath)
+	f.MustRun(t, "user", "revoke", "admin")
+	require.Contains(t, f.MustFail(t, exitConflict, "user", "revoke", "named", "--config", namedPath), "last administrator")
+	isAdminRevoked := func() bool { return strings.Contains(f.Run(t, "user", "ls").Stderr, "are revoked") }
+	waitUntil(t, "admin is revoked", isAdminRevoked)
+
+	// A node's identity remains for an operator without any other.
+	require.NoError(t, config.Save(namedPath, f.loadReplicaConfig(f.listNodes(catalogRole)[0].Name).Client))
+	f.waitForSavedRevocation()
+	f.destroyCatalog()
+	f.MustRun(t, f.newRestoreArguments(backupPath)...)
+	f.startNodes(f.listNodes(catalogRole)...)
+	f.MustRun(t, "user", "add", "next", "--admin", "--output", namedPath+".next", "--config", namedPath)
+	require.True(t, isAdminRevoked())
 }
