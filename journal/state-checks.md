@@ -22,4 +22,24 @@ leader sends the range and not the request alone.
 
 One confirmation is required, not a majority: a learner that is catching up would otherwise stop GC.
 
-A divergent replica is not stopped or wiped automatically. If a defect made the majority wrong, that would destroy the only right copy.
+## Recovery
+
+At first a divergent replica was only reported, because wiping it would destroy the only right copy if a defect had made the majority
+wrong. But it kept answering, and could lead. Moving its directory aside answers both concerns. A mode that refuses clients and keeps
+voting was not built: it needs checks in elections, transfers, reads and snapshots, whereas an empty disk is a case that R14 already
+handles. Every entry that the replica acknowledged is also on a member of the majority that agreed.
+
+The first test of this on a running cluster replaces each of three replicas in turn, and the second a leader.
+
+## A disputed cycle
+
+After the upgrade in many-machines.md, a cycle stayed in its mark although the states matched again. From the code, replicas that
+purge a version at different revisions disagree on whether it is a root, and R8 keeps that row until marking ends. So the wait cannot
+end by itself. `AbandonCycle` deletes the cycle's row, as a restore does. It can then be neither swept nor chosen as `S`, and its dirty
+rows lie between any later cycle's `S` and `N`, so R8 to R10 are unchanged. Only a contradiction abandons a cycle, never silence.
+
+## Before a release
+
+That upgrade changed what an existing log entry does. The format archive could not notice, because it checks only that an old cluster
+still works. `TestRecordedLogs` replays the log of a real cluster and compares a hash after each entry. It sees only what the log
+reaches: a limit above the size of its workload, as that batch of 1,024 rows was, must still be put into the entry by its author.

@@ -49,6 +49,8 @@ type Options struct {
 	TokenKey leasetoken.Key
 	// Authority signs certificates. It is zero in an insecure cluster.
 	Authority pki.KeyPair
+	// HasQuarantinedState is that of statecheck.Options.
+	HasQuarantinedState func() bool
 	// The following options override the defaults of placement and garbage collection if nonzero.
 	PollInterval     time.Duration
 	MaxShardVersions int
@@ -110,14 +112,15 @@ func New(options Options) *Server {
 	})
 	server.Backups = backup.NewService(backup.Options{Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID})
 	server.StateCheck = statecheck.NewService(statecheck.Options{
-		Scheduler:      scheduler,
-		Logger:         logger,
-		Machine:        options.Machine,
-		Database:       database,
-		Caller:         options.Caller,
-		Name:           options.Identity.Name,
-		ReportReplicas: options.Log.ReportStatus,
-		GetSettings:    catalog.GetSettings,
+		Scheduler:           scheduler,
+		Logger:              logger,
+		Machine:             options.Machine,
+		Database:            database,
+		Caller:              options.Caller,
+		Name:                options.Identity.Name,
+		ReportReplicas:      options.Log.ReportStatus,
+		HasQuarantinedState: options.HasQuarantinedState,
+		GetSettings:         catalog.GetSettings,
 	})
 	server.Collector = coordinator.NewService(coordinator.Options{
 		Scheduler:        scheduler,

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -22,6 +23,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/settings"
 	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/statecheck"
 )
 
 // Names inside a replica's data directory.
@@ -61,8 +63,24 @@ func bootstrapCatalog(node config.Catalog, prepare func(*state.Machine, *state.D
 	return consensus.Bootstrap(newConsensusOptions(node, machine, nil), members)
 }
 
-// RunCatalog runs a catalog replica until ctx ends or the replica fails.
+// RunCatalog runs a catalog replica until ctx ends or the replica fails. A replica whose state has diverged closes its
+// connections, and starts again with an empty disk.
 func RunCatalog(ctx context.Context, node config.Catalog) error {
+	for {
+		if err := getQuarantine(node).finishMove(); err != nil {
+			return fmt.Errorf("move the divergent catalog state away: %w", err)
+		}
+		err := runReplica(ctx, node)
+		if !errors.Is(err, statecheck.ErrDivergent) {
+			return err
+		}
+		if moveError := getQuarantine(node).beginMove(); moveError != nil {
+			return errors.Join(err, moveError)
+		}
+	}
+}
+
+func runReplica(ctx context.Context, node config.Catalog) error {
 	machine, err := openMachine(node)
 	if err != nil {
 		return err
@@ -95,13 +113,16 @@ func RunCatalog(ctx context.Context, node config.Catalog) error {
 		Catalog:   catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout),
 		TokenKey:  leasetoken.Key(node.TokenKey),
 		Authority: pki.KeyPair{Certificate: node.CA, Key: node.CAKey},
+
+		HasQuarantinedState: getQuarantine(node).hasState,
 	})
 	var mux rpc.Mux
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
 	filter := revocation.InstallFilter(&mux, server.Access.ListLocalRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
-	return serveNode(ctx, node.Node, &mux, httpTask, replica.Run, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
+	return serveNode(ctx, node.Node, &mux,
+		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
 }
 
 func openMachine(node config.Catalog) (*state.Machine, error) {

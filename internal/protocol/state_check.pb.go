@@ -78,9 +78,11 @@ type StateHash struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Digest []byte                 `protobuf:"bytes,1,opt,name=digest,proto3" json:"digest,omitempty"`
 	// For a StateRange, the first key that digest does not cover. Empty at the end of the state.
-	NextKey       []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	// For a StateRange, whether the replica keeps a divergent state that it has replaced.
+	HasQuarantinedState bool `protobuf:"varint,3,opt,name=has_quarantined_state,json=hasQuarantinedState,proto3" json:"has_quarantined_state,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *StateHash) Reset() {
@@ -125,6 +127,13 @@ func (x *StateHash) GetNextKey() []byte {
 		return x.NextKey
 	}
 	return nil
+}
+
+func (x *StateHash) GetHasQuarantinedState() bool {
+	if x != nil {
+		return x.HasQuarantinedState
+	}
+	return false
 }
 
 // GCInput names something that the leader supplies to workers, and that is equal at every log index at which it exists.
@@ -271,10 +280,11 @@ const file_internal_protocol_state_check_proto_rawDesc = "" +
 	"\n" +
 	"StateRange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
-	"\tstart_key\x18\x02 \x01(\fR\bstartKey\">\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"r\n" +
 	"\tStateHash\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x19\n" +
-	"\bnext_key\x18\x02 \x01(\fR\anextKey\"\xe9\x01\n" +
+	"\bnext_key\x18\x02 \x01(\fR\anextKey\x122\n" +
+	"\x15has_quarantined_state\x18\x03 \x01(\bR\x13hasQuarantinedState\"\xe9\x01\n" +
 	"\aGCInput\x12/\n" +
 	"\x05roots\x18\x01 \x01(\v2\x17.cowstore.GCInput.RootsH\x00R\x05roots\x12>\n" +
 	"\n" +

@@ -51,7 +51,8 @@ func (s *Service) compareRange(ctx context.Context, startKey []byte) (nextKey []
 	replicas := s.listReplicas()
 	hashes := make([]*protocol.StateHash, len(replicas))
 	// After any error, a hash stays nil, which makes its replica's result Unknown.
-	if compared, err := checkpointCommand.Propose(ctx, s.options.Database, &protocol.StateRange{StartKey: startKey}); err == nil {
+	compared, err := checkpointCommand.Propose(ctx, s.options.Database, &protocol.StateRange{StartKey: startKey})
+	if err == nil {
 		scheduler := s.options.Scheduler
 		group := sched.NewGroup(scheduler, 0)
 		for index, replica := range replicas {
@@ -69,6 +70,7 @@ func (s *Service) compareRange(ctx context.Context, startKey []byte) (nextKey []
 	}
 	agreed := s.recordResults(replicas, hashes)
 	if agreed == nil {
+		s.reportDivergence(ctx, compared, replicas, hashes)
 		return startKey, hashingTime
 	}
 	if len(agreed.NextKey) == 0 {
@@ -79,7 +81,7 @@ func (s *Service) compareRange(ctx context.Context, startKey []byte) (nextKey []
 
 // recordResults returns the majority's hash, or nil if there is none or a replica has a mismatch.
 func (s *Service) recordResults(replicas []*protocol.NodeStatus, hashes []*protocol.StateHash) *protocol.StateHash {
-	results, hasMismatch := map[string]string{}, false
+	results, hasMismatch := map[string]replicaResult{}, false
 	var agreed *protocol.StateHash
 	for index, replica := range replicas {
 		previous, result := s.getResult(replica.Name), classifyHash(hashes[index], hashes)
@@ -91,7 +93,8 @@ func (s *Service) recordResults(replicas []*protocol.NodeStatus, hashes []*proto
 		case isMismatch(result) && result != previous:
 			s.options.Logger.Error("catalog replicas differ in state", "replica", replica.Name, "result", result)
 		}
-		results[replica.Name], hasMismatch = result, hasMismatch || isMismatch(result)
+		results[replica.Name] = replicaResult{result, hashes[index].GetHasQuarantinedState()}
+		hasMismatch = hasMismatch || isMismatch(result)
 	}
 	s.results.Store(&results)
 	if hasMismatch {
@@ -142,7 +145,8 @@ func requestHash[Request any](
 }
 
 // ConfirmGCInput returns nil once another replica has derived the expected hash for input, or if the catalog has no other
-// replica. It is called on the leader.
+// replica. It returns errcode.Corrupt if the states differ, and errcode.Unavailable if no replica answers. It is called on
+// the leader.
 func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, expected *protocol.StateHash) error {
 	replicas := s.listReplicas()
 	if isMismatch(s.getResult(s.options.Name)) {
@@ -154,20 +158,28 @@ func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, e
 	// All are asked at once, so that a slow follower costs nothing.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var isConfirmed atomic.Bool
+	var isConfirmed, isContradicted atomic.Bool
 	group := sched.NewGroup(s.options.Scheduler, 0)
 	for _, replica := range replicas {
 		group.Go(func() error {
-			if replica.Name != s.options.Name && proto.Equal(requestHash(ctx, s, protocol.HashGCInput, replica, input), expected) {
+			if replica.Name == s.options.Name {
+				return nil
+			}
+			if hash := requestHash(ctx, s, protocol.HashGCInput, replica, input); proto.Equal(hash, expected) {
 				isConfirmed.Store(true)
 				cancel()
+			} else if hash != nil {
+				isContradicted.Store(true)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // The tasks return no errors.
-	if !isConfirmed.Load() {
-		return errcode.Unavailable.Errorf("no other catalog replica confirms the garbage collection input of leader %s", s.options.Name)
+	switch {
+	case isConfirmed.Load():
+		return nil
+	case isContradicted.Load():
+		return errcode.Corrupt.Errorf("the garbage collection input of catalog leader %s differs from another replica's", s.options.Name)
 	}
-	return nil
+	return errcode.Unavailable.Errorf("no other catalog replica confirms the garbage collection input of leader %s", s.options.Name)
 }

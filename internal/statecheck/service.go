@@ -3,6 +3,7 @@
 //
 // The leader logs a command at which every replica saves a checkpoint, then asks each for the hash of one range of its
 // checkpoint. Successive comparisons cover the whole state. Hashing runs outside the apply loop, so it delays no commit.
+// A replica that the majority contradicts is told to replace its state.
 package statecheck
 
 import (
@@ -63,6 +64,8 @@ type Options struct {
 	// ReportReplicas adds the catalog replicas to a status.
 	ReportReplicas func(*protocol.ClusterStatus)
 	GetSettings    func(state.Reader) settings.Settings
+	// HasQuarantinedState reports whether this replica keeps a divergent state that it has replaced. It may be nil.
+	HasQuarantinedState func() bool
 	// RangeSize is the number of bytes in one comparison, and must be equal on all replicas. 0 selects 64 MiB.
 	RangeSize int
 }
@@ -77,18 +80,29 @@ type Statistics struct {
 type Service struct {
 	options Options
 	// results maps replica names to their results in this term. It is replaced and never modified.
-	results   atomic.Pointer[map[string]string]
+	results   atomic.Pointer[map[string]replicaResult]
 	passCount atomic.Uint64
+	// hashedIndex is that of the last checkpoint that this process hashed.
+	hashedIndex atomic.Uint64
+	diverged    sched.Signal
+}
+
+type replicaResult struct {
+	stateCheck          string
+	hasQuarantinedState bool
 }
 
 // NewService returns a Service. The state machine must have RegisterCommands applied.
 func NewService(options Options) *Service {
 	options.RangeSize = cmp.Or(options.RangeSize, defaultRangeSize)
-	return &Service{options: options}
+	return &Service{options: options, diverged: sched.NewSignal()}
 }
 
-// RegisterHandlers adds the method that the leader calls to mux.
-func (s *Service) RegisterHandlers(mux *rpc.Mux) { rpc.Handle(mux, protocol.HashState, s.hashState) }
+// RegisterHandlers adds the methods that the leader calls to mux.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.HashState, s.hashState)
+	rpc.Handle(mux, protocol.ReportDivergence, s.handleDivergence)
+}
 
 // Statistics returns the service's counters.
 func (s *Service) Statistics() Statistics { return Statistics{PassCount: s.passCount.Load()} }
@@ -100,7 +114,9 @@ func (s *Service) hashState(_ context.Context, compared *protocol.StateRange) (*
 	}
 	defer checkpoint.Close()
 	digest, nextKey := checkpoint.HashRange(compared.StartKey, s.options.RangeSize)
-	return &protocol.StateHash{Digest: digest, NextKey: nextKey}, nil
+	s.hashedIndex.Store(compared.Index)
+	hasQuarantinedState := s.options.HasQuarantinedState != nil && s.options.HasQuarantinedState()
+	return &protocol.StateHash{Digest: digest, NextKey: nextKey, HasQuarantinedState: hasQuarantinedState}, nil
 }
 
 func (s *Service) listReplicas() []*protocol.NodeStatus {
@@ -109,20 +125,31 @@ func (s *Service) listReplicas() []*protocol.NodeStatus {
 	return status.Nodes
 }
 
-func (s *Service) getResult(name string) string {
+func (s *Service) getReplicaResult(name string) replicaResult {
 	if results := s.results.Load(); results != nil {
-		return cmp.Or((*results)[name], Unknown)
+		return (*results)[name]
 	}
-	return Unknown
+	return replicaResult{}
+}
+
+func (s *Service) getResult(name string) string {
+	return cmp.Or(s.getReplicaResult(name).stateCheck, Unknown)
 }
 
 func isMismatch(result string) bool { return result == Divergent || result == Disputed }
 
-// ReportStatus adds each catalog replica's result to status, and an alert for each mismatch.
+// ReportStatus adds each catalog replica's result to status, and an alert for each present or repaired mismatch.
 func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 	for _, replica := range status.Nodes {
 		if replica.Role != "catalog" {
 			continue
+		}
+		if s.getReplicaResult(replica.Name).hasQuarantinedState {
+			status.Alerts = append(status.Alerts, &protocol.Alert{
+				Name:    "catalog_state_replaced",
+				Message: fmt.Sprintf("catalog replica %s has replaced a state that differed from the majority's", replica.Name),
+				Remedy:  "check that machine's memory and disk, run `cowstore verify`, and delete `divergent` in the replica's data directory",
+			})
 		}
 		if replica.StateCheck = s.getResult(replica.Name); !isMismatch(replica.StateCheck) {
 			continue
@@ -130,7 +157,7 @@ func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 		alert := &protocol.Alert{
 			Name:    "catalog_state_mismatch",
 			Message: fmt.Sprintf("the state of catalog replica %s differs from the majority's", replica.Name),
-			Remedy:  fmt.Sprintf("stop %s, move its data directory away, and start it: it copies the state from the others", replica.Name),
+			Remedy:  fmt.Sprintf("%s replaces its state by itself; if this alert lasts, stop it, move its data directory away, and start it", replica.Name),
 		}
 		if replica.StateCheck == Disputed {
 			alert.Message = fmt.Sprintf("the state of catalog replica %s differs from another's, and neither has a majority", replica.Name)

@@ -31,6 +31,7 @@ var (
 type testGroup struct {
 	network  *rpctest.Network
 	machines []*state.Machine
+	services []*Service
 	leader   *Service
 	// gcDigests are the replicas' answers to HashGCInput.
 	gcDigests [3]byte
@@ -55,6 +56,7 @@ func newTestGroup(t *testing.T) *testGroup {
 			return &protocol.StateHash{Digest: []byte{g.gcDigests[index]}}, nil
 		})
 		g.network.Attach(fmt.Sprint(index), &mux)
+		g.services = append(g.services, service)
 		g.machines, g.leader = append(g.machines, machine), cmp.Or(g.leader, service)
 	}
 	return g
@@ -151,7 +153,27 @@ func TestGCInputNeedsAnotherReplica(t *testing.T) {
 	g.gcDigests[1] = 1
 	require.NoError(t, g.confirmInput())
 	g.gcDigests[2] = 1
+	require.ErrorIs(t, g.confirmInput(), errcode.Corrupt)
+	g.network.Detach("1")
+	g.network.Detach("2")
 	require.ErrorIs(t, g.confirmInput(), errcode.Unavailable)
+}
+
+func TestOnlyAReplicaThatAMajorityContradictsStops(t *testing.T) {
+	ended, cancel := context.WithCancel(t.Context())
+	cancel()
+	for values, expected := range map[[3]uint64][3]error{{1, 0, 0}: {0: ErrDivergent}, {0, 0, 1}: {2: ErrDivergent}, {0, 1, 2}: {}} {
+		g := newTestGroup(t)
+		for index, value := range values {
+			g.setRow(index, value)
+		}
+		g.compareRanges(10)
+		for index, service := range g.services {
+			_, err := service.handleDivergence(t.Context(), &protocol.StateRange{Index: 1})
+			require.ErrorIs(t, err, errcode.Conflict)
+			require.Equal(t, expected[index], service.WaitForDivergence(ended), "values=%v", values)
+		}
+	}
 }
 
 // BenchmarkComparison measures both parts of a comparison on 2 million rows of 75 bytes, the size of a version's root.

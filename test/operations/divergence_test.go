@@ -53,40 +53,56 @@ func (f *fixture) replaceDisk(replica devcluster.Node) {
 	f.WaitUntilHealthy(f.t)
 }
 
-func TestDivergentReplicaIsReportedAndSuppliesNoRoots(t *testing.T) {
+func TestDivergentReplicaReplacesItsState(t *testing.T) {
 	f := startFixture(t, 3)
 	f.putFile("/file", 20)
-	damaged := f.listNodes(catalogRole)[0]
-	f.killNodes(damaged)
+	replicas := f.listNodes(catalogRole)
+	f.killNodes(replicas[0])
 	f.waitForStateChecks(statecheck.Unknown, statecheck.Match, statecheck.Match)
+
+	// After the last round, every replica has a state that it copied by itself.
+	for _, damaged := range replicas {
+		f.replaceDisk(damaged)
+		f.killNodes(damaged)
+		deleteRoots(t, damaged)
+		f.startNodes(damaged)
+		f.MustRun(t, "gc", "run", "--full", "--wait")
+		f.WaitUntil(t, hasAlert("catalog_state_replaced"))
+		f.waitForStateChecks(statecheck.Match, statecheck.Match, statecheck.Match)
+		f.WaitUntilHealthy(t)
+
+		quarantine := filepath.Join(damaged.DataDirectory, "divergent")
+		require.DirExists(t, filepath.Join(quarantine, "state"))
+		require.NoError(t, os.RemoveAll(quarantine))
+		f.WaitUntil(t, func(status *protocol.ClusterStatus) bool { return !hasAlert("catalog_state_replaced")(status) })
+	}
+	f.MustRun(t, "gc", "run", "--full", "--wait")
+	f.requireContent("/file")
+}
+
+func TestDivergentLeaderSuppliesNoRootsAndReplacesItsState(t *testing.T) {
+	f := startFixture(t, 3)
+	f.putFile("/file", 20)
+	replicas := f.listNodes(catalogRole)
+	damaged := replicas[0]
 	f.replaceDisk(damaged)
 
-	f.killNodes(damaged)
+	// The second replica misses an entry, so that only the damaged one can win the election.
+	f.killNodes(replicas[1])
+	f.openLease()
+	f.killNodes(replicas[2], damaged)
 	deleteRoots(t, damaged)
-	f.startNodes(damaged)
-	for {
-		status := f.waitForStateChecks(statecheck.Divergent, statecheck.Match, statecheck.Match)
-		require.False(t, status.Healthy)
-		if status.Leader == damaged.Name {
-			break
-		}
-		// The follower misses an entry, so that only the damaged replica can win the election.
-		others := f.listNodes(catalogRole)[1:]
-		if others[0].Name == status.Leader {
-			slices.Reverse(others)
-		}
-		f.killNodes(others[0])
-		f.openLease()
-		f.killNodes(others[1])
-		f.startNodes(others[0])
-		f.openLease()
-		f.startNodes(others[1])
-	}
-	require.Contains(t, f.MustRun(t, "status"), "stop "+damaged.Name)
-
+	f.startNodes(damaged, replicas[1])
+	status := f.waitForStateChecks(statecheck.Disputed, statecheck.Disputed, statecheck.Unknown)
+	require.Equal(t, damaged.Name, status.Leader)
+	require.True(t, hasAlert("catalog_state_mismatch")(status))
 	f.MustRun(t, "gc", "run", "--full")
 	waitUntil(t, "marking is refused", func() bool { return strings.Contains(f.MustRun(t, "gc", "status"), "differs from another replica") })
-	f.replaceDisk(damaged)
+
+	f.startNodes(replicas[2])
+	f.WaitUntil(t, hasAlert("catalog_state_replaced"))
+	f.waitForStateChecks(statecheck.Match, statecheck.Match, statecheck.Match)
+	require.DirExists(t, filepath.Join(damaged.DataDirectory, "divergent"))
 	f.MustRun(t, "gc", "run", "--full", "--wait")
 	f.requireContent("/file")
 }

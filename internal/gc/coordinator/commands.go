@@ -19,6 +19,7 @@ var (
 	configureCommand          = state.NewCommand[protocol.ConfigureGCRequest, gcpb.Control](69, "ConfigureGC")
 	requestCycleCommand       = state.NewCommand[protocol.RunGCRequest, gcpb.Control](70, "RequestCycle")
 	recordVerificationCommand = state.NewCommand[protocol.Empty, gcpb.Control](71, "RecordVerification")
+	abandonCycleCommand       = state.NewCommand[protocol.CycleID, gcpb.Control](72, "AbandonCycle")
 )
 
 // RegisterCommands adds the collector's commands to the catalog state machine.
@@ -31,6 +32,7 @@ func RegisterCommands(machine *state.Machine) {
 	registerCommand(machine, configureCommand, applyConfiguration)
 	registerCommand(machine, requestCycleCommand, requestCycle)
 	registerCommand(machine, recordVerificationCommand, recordVerification)
+	registerCommand(machine, abandonCycleCommand, abandonCycle)
 }
 
 // registerCommand loads the control row before apply and stores it afterwards.

@@ -121,6 +121,25 @@ func recordShard(tx *state.Tx, control *gcpb.Control, request *gcpb.RecordShard)
 	return nil
 }
 
+// abandonCycle ends the marking cycle without a result, and requests another. With its row deleted, the cycle can neither be
+// swept nor serve as S. Its dirty rows stay, so every later cycle that follows an older S marks those families (R10).
+func abandonCycle(tx *state.Tx, control *gcpb.Control, id *protocol.CycleID) error {
+	cycle := getMarkingCycle(tx, control)
+	if cycle == nil || !proto.Equal(cycle.Id, id) {
+		return errcode.Conflict.Errorf("cycle=%d is not being marked", id.GetNumber())
+	}
+	for _, shard := range listUnfinishedShards(tx) {
+		shardTable.Delete(tx, makeShardKey(shard))
+	}
+	deleteCycle(tx, id.Number)
+	catalog.SetMarkingRevision(tx, 0)
+	control.MarkedCycle = id.Number
+	if control.Request == nil && (cycle.DryRun || !control.Paused) {
+		return requestCycle(tx, control, &protocol.RunGCRequest{DryRun: cycle.DryRun, Full: cycle.SinceCycle == 0})
+	}
+	return nil
+}
+
 // listReleasableCycles returns the cycles that have finished marking, whose grace period has passed and that wait for no
 // backup, oldest first.
 func listReleasableCycles(reader state.Reader, control *gcpb.Control) []*gcpb.Cycle {
@@ -168,12 +187,7 @@ func trimCycles(tx *state.Tx, control *gcpb.Control) {
 		return
 	}
 	for _, cycle := range cycleTable.Scan(tx, state.NewKey(control.TrimmedCycle+1), state.NewKey(firstKept)) {
-		number := cycle.Id.Number
-		for _, family := range listSkippedFamilies(tx, number) {
-			skippedTable.Delete(tx, state.NewKey(number, uint64(family)))
-		}
-		frontierTable.Delete(tx, state.NewKey(number))
-		cycleTable.Delete(tx, state.NewKey(number))
+		deleteCycle(tx, cycle.Id.Number)
 	}
 	catalog.TrimDirty(tx, firstKept)
 	control.TrimmedCycle = firstKept - 1

@@ -54,6 +54,14 @@ func putCycle(tx *state.Tx, cycle *gcpb.Cycle) {
 	cycleTable.Put(tx, state.NewKey(cycle.Id.Number), cycle)
 }
 
+func deleteCycle(tx *state.Tx, number uint64) {
+	for _, family := range listSkippedFamilies(tx, number) {
+		skippedTable.Delete(tx, state.NewKey(number, uint64(family)))
+	}
+	frontierTable.Delete(tx, state.NewKey(number))
+	cycleTable.Delete(tx, state.NewKey(number))
+}
+
 // getMarkingCycle returns the one cycle that is marking, or nil.
 func getMarkingCycle(reader state.Reader, control *gcpb.Control) *gcpb.Cycle {
 	if control.LastCycle == control.MarkedCycle {

@@ -43,6 +43,8 @@ type Options struct {
 	MaxShardVersions int
 	// CanListPeers lets a replica that has no result of a cycle take the live keys from a peer.
 	CanListPeers bool
+	// ConfirmInput is that of coordinator.Options.
+	ConfirmInput func(context.Context, *protocol.GCInput, *protocol.StateHash) error
 	// Settings override the test defaults, under which a cycle begins only on request.
 	Settings []string
 }
@@ -112,6 +114,7 @@ func (c *Cluster) ChangeLeader() {
 	})
 	c.coordinator = coordinator.NewService(coordinator.Options{
 		Scheduler: sched.System, Database: c.database, Logger: newLogger(c.t), MaxShardVersions: c.options.MaxShardVersions,
+		ConfirmInput: c.options.ConfirmInput,
 	})
 	mux := &rpc.Mux{}
 	names.RegisterHandlers(mux)
