@@ -30,7 +30,7 @@ release:
 # Writes the archive that tests the current stored formats. Once a format is released, its archive never changes.
 FORMAT_ARCHIVE ?= version1
 format-archive:
-	go test ./test/operations -count 1 -run TestStoredFormats -write-archive $(FORMAT_ARCHIVE)
+	go test ./test/operations -count 1 -run 'TestStoredFormats|TestRecordedLogs' -write-archive $(FORMAT_ARCHIVE)
 
 lint:
 	$(TOOL) golangci-lint run ./...

@@ -1,0 +1,195 @@
+package operations_test
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/catalog"
+	"github.com/timbrel-animation/cowstore/internal/catalogserver"
+	"github.com/timbrel-animation/cowstore/internal/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/gc/gcpb"
+	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/settings"
+	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
+)
+
+const (
+	recordedLogSuffix = ".log.json.gz"
+
+	beginCycleID   = 64
+	abandonCycleID = 72
+	// recordVerificationID has an effect only after a restore, which is not a log entry. TestStoredFormats covers it.
+	recordVerificationID = 71
+)
+
+// recordedEntry is a command of a catalog's log, and the hash of the state that the recording release derived from it.
+type recordedEntry struct {
+	Index     uint64
+	Command   []byte
+	StateHash string
+}
+
+// Replicas of two releases apply the same entries during an upgrade, so the effect of a released entry must never change.
+func TestRecordedLogs(t *testing.T) {
+	if *newArchiveName != "" {
+		f := startFixture(t, 4, "retention=0")
+		writeRecordedLog(t, filepath.Join(archiveDirectory, *newArchiveName+recordedLogSuffix), replayEntries(t, f.recordEntries()))
+	}
+	paths, err := filepath.Glob(filepath.Join(archiveDirectory, "*"+recordedLogSuffix))
+	require.NoError(t, err)
+	var hasChangedState [math.MaxUint8 + 1]bool
+	for _, path := range paths {
+		expected := readRecordedLog(t, path)
+		for offset, entry := range replayEntries(t, expected) {
+			require.Equal(t, expected[offset].StateHash, entry.StateHash,
+				"%s: command id=%d at index=%d has another effect than when it was recorded. Put the new behavior behind a new field "+
+					"or command; only if this format is unreleased, run `make format-archive`", path, entry.Command[0], entry.Index)
+			if offset == 0 || entry.StateHash != expected[offset-1].StateHash {
+				hasChangedState[entry.Command[0]] = true
+			}
+		}
+	}
+	machine := openEmptyMachine(t)
+	for id, isCovered := range hasChangedState {
+		if !isCovered && id != recordVerificationID {
+			// Register panics for an ID that is in use.
+			require.NotPanics(t, func() { state.NewCommand[protocol.Empty, protocol.Empty](uint8(id), "Unused").Register(machine, nil) },
+				"command id=%d changes the state in no recorded log: extend runEveryCommand, and record a log", id)
+		}
+	}
+}
+
+func openEmptyMachine(t *testing.T) *state.Machine {
+	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state"})
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, machine.Close()) })
+	catalogserver.RegisterCommands(machine)
+	return machine
+}
+
+// replayEntries returns entries with the hashes that this build derives.
+func replayEntries(t *testing.T, entries []recordedEntry) (replayed []recordedEntry) {
+	machine := openEmptyMachine(t)
+	for _, entry := range entries {
+		machine.Apply(entry.Index, [][]byte{entry.Command}, nil)
+		machine.Rewrite(entry.Index, machine.SaveCheckpoint)
+		checkpoint := machine.TakeCheckpoint(entry.Index)
+		digest, _ := checkpoint.HashRange(nil, math.MaxInt)
+		checkpoint.Close()
+		entry.StateHash = fmt.Sprintf("%.8x", digest)
+		replayed = append(replayed, entry)
+	}
+	return replayed
+}
+
+func readRecordedLog(t *testing.T, path string) (entries []recordedEntry) {
+	input, err := gzip.NewReader(strings.NewReader(readText(t, path)))
+	require.NoError(t, err)
+	require.NoError(t, json.NewDecoder(input).Decode(&entries))
+	return entries
+}
+
+func writeRecordedLog(t *testing.T, path string, entries []recordedEntry) {
+	var content bytes.Buffer
+	output := gzip.NewWriter(&content)
+	require.NoError(t, errors.Join(json.NewEncoder(output).Encode(entries), output.Close()))
+	require.NoError(t, os.WriteFile(path, content.Bytes(), 0o644))
+}
+
+// recordingLog captures the commands that `cowstore init` applies before there is a Raft log.
+type recordingLog struct {
+	state.Log
+	entries []recordedEntry
+}
+
+func (l *recordingLog) Propose(ctx context.Context, command []byte) (any, error) {
+	l.entries = append(l.entries, recordedEntry{Index: uint64(len(l.entries) + 1), Command: command})
+	return l.Log.Propose(ctx, command)
+}
+
+// recordEntries runs every kind of command, kills the leader and returns its log.
+func (f *fixture) recordEntries() []recordedEntry {
+	machine := openEmptyMachine(f.t)
+	recording := &recordingLog{Log: state.NewLocalLog(machine)}
+	initial := settings.Decode(callCatalog(f, protocol.GetSettings, &protocol.Empty{}))
+	require.NoError(f.t, catalog.Initialize(f.t.Context(), state.NewDatabase(machine, recording), initial))
+
+	f.runEveryCommand()
+	leader := f.loadReplicaConfig(callCatalog(f, protocol.GetStatus, &protocol.Empty{}).Leader)
+	require.NoError(f.t, f.KillNode(f.t.Context(), leader.Name))
+	log, contents, err := raftlog.Open(raftlog.Options{
+		FS: vfs.Default, Directory: filepath.Join(leader.DataDirectory, "raft"),
+		MarkerFS: vfs.NewMem(), Owner: raftlog.NewOwner(leader.ClusterID, leader.Name),
+	})
+	require.NoError(f.t, err)
+	defer log.Close()
+	require.LessOrEqual(f.t, contents.FirstIndex, uint64(3), "the log was truncated")
+	for _, entry := range contents.Entries {
+		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
+			recording.entries = append(recording.entries, recordedEntry{Index: entry.GetIndex(), Command: entry.Data})
+		}
+	}
+	return insertAbandonment(f.t, recording.entries)
+}
+
+func (f *fixture) runEveryCommand() {
+	directory := f.t.TempDir()
+	require.NoError(f.t, os.WriteFile(directory+"/patch", []byte("patch"), 0o600))
+	replacer := strings.NewReplacer("DIRECTORY", directory, "VERSION", fmt.Sprint(f.putFile("/show/a", 40)))
+	runCommands := func(commandLines ...string) {
+		for _, commandLine := range commandLines {
+			f.MustRun(f.t, strings.Fields(replacer.Replace(commandLine))...)
+		}
+	}
+	pinned, err := f.Dial(f.t).Open(f.t.Context(), "/show/a")
+	require.NoError(f.t, err)
+	defer pinned.Close()
+	expiring := callCatalog(f, protocol.OpenLease, &protocol.Empty{})
+	transaction, _ := block.LeaseID(expiring.Lease).Transactions()
+	f.MustFail(f.t, exitRefused, "resolve", fmt.Sprint(uint64(transaction)))
+	runCommands(
+		"config set retention=1h", "user add alice --output DIRECTORY/alice.toml", "grant alice write /show", "quota set /show 1GiB",
+		"clone /show/a /show/b --config DIRECTORY/alice.toml", "grant alice read /show", "user revoke alice",
+		"patch /show/a --write 0=DIRECTORY/patch", "patch /show/a --write 1MiB=DIRECTORY/patch --merge --if-version VERSION",
+		"mkdir /show/empty", "clone -r /show /copy", "mv /show/b /show/a --force", "rm -r /copy", "restore -r /copy", "rm /copy/a",
+		"gc pause", "gc run --dry-run", "gc resume", "catalog backup-schedule --directory DIRECTORY", "config set retention=0",
+	)
+	f.MustFail(f.t, exitConflict, "mv", "/show/a", "/copy/b")
+	server := f.listNodes(blockServerRole)[0]
+	f.killNodes(server)
+	f.WaitUntil(f.t, func(status *protocol.ClusterStatus) bool { return !status.Healthy })
+	f.WaitUntil(f.t, func(status *protocol.ClusterStatus) bool { return status.UnderReplicatedBlocks == 0 })
+	f.startNodes(server)
+	f.putFile("/deleted", 4)
+	runCommands("server drain "+server.Name, "rm /deleted")
+	waitUntil(f.t, "blocks are freed", func() bool { return f.getGCStatus().FreedBytes >= 12*clustertest.BlockSize })
+	runCommands("gc run --wait")
+}
+
+// insertAbandonment abandons the last cycle right after it began. A running cluster does that only with differing replicas.
+func insertAbandonment(t *testing.T, entries []recordedEntry) []recordedEntry {
+	for entries[len(entries)-1].Command[0] != beginCycleID {
+		entries = entries[:len(entries)-1]
+	}
+	last, begin := entries[len(entries)-1], &gcpb.BeginCycle{}
+	require.NoError(t, proto.Unmarshal(last.Command[1:], begin))
+	command, err := proto.MarshalOptions{}.MarshalAppend([]byte{abandonCycleID}, begin.Id)
+	require.NoError(t, err)
+	return append(entries, recordedEntry{Index: last.Index + 1, Command: command})
+}
