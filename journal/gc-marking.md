@@ -49,3 +49,31 @@ A mark of a billion references, and marking from hard disks. The largest run was
 
 A dirty family is always marked whole. When one family has more versions than the cache holds, the rest are fetched
 again in every cycle.
+
+## Servers that are down
+
+On 1,200 servers a mark waited for machines that were cut off (many-machines.md). We reproduced it with 40 servers on a virtual
+clock, four of which drop every packet (`TestMarkDoesNotWaitForServersThatTheLeaderReportsDown`). The probe does end the stall, but a
+cycle of one shard took 18 s, against 2 to 6 s when healthy: each shard has its own breaker, and pays the timeouts again. The leader
+knows after 1.5 s which servers are down, so its routes now name them, and the same cycle takes 2 s. The probe stays for servers that
+only the worker cannot reach.
+
+## A replica that missed the mark
+
+Results go to the holders at the start of each shard, so a replica that joined later, or was away, kept its garbage for another cycle.
+
+| option | outcome |
+| --- | --- |
+| start no move during a mark | rejected by argument: repair cannot wait, and marks may follow each other without a gap |
+| copy a peer's spooled results | rejected by argument: peers delete them after their sweep, and do not know who still needs them |
+| sweep from the index of a peer that has swept the cycle | chosen |
+
+This extends R9. After sweeping cycle N, a replica has a row for a block of a closed transaction and an unskipped family exactly if
+the block is not dead, which is R11. Its index is thus the live set of a full pass for N, and the store applies R10 to it unchanged.
+A joining replica and a release already trust the same listing. The plan still comes from the catalog, so the cycle is released and
+the revision is checked. The peer must be at N on its first and last page, in one boot. The cost is one listing per late replica.
+
+## Which replica the marker reads
+
+The marker chose a holder by its own rule, while only the member that readers prefer has a new node in its page cache. Two of three
+node reads therefore went to a disk. It now asks the same member as the clients.

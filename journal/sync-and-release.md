@@ -47,3 +47,9 @@ One run at default timers, with 6 block servers and 128 to 160 MiB in 64 KiB blo
 | two servers started with empty disks, until healthy | 1.2 s |
 | one server started with an old disk, until healthy | 0.7 s |
 | drain of one of seven servers | 4.6 s |
+
+## A false `partitions_lost`
+
+A change in the timing of rebalancing made `TestScenario09PlacementRevertedDuringStaggeredRestarts` fail in 9 of 30 runs. All servers
+stopped just after a move began, and the new member restarted first. With no peer to list, it joined as if every disk were lost, and
+the alert stayed until the next sweep. A member now waits while a peer that is down may have a copy. 20 of 20 runs passed.

@@ -1,6 +1,8 @@
 package placement
 
 import (
+	"cmp"
+
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/placement/policy"
 )
@@ -62,6 +64,9 @@ func (p *partitionEntry) getFacts() *memberFacts {
 		}
 		facts.partition.BlockCount = max(facts.partition.BlockCount, report.GetBlockCount()+report.GetMissingCount())
 		facts.partition.Bytes = max(facts.partition.Bytes, report.GetLiveBytes())
+		if report.GetSync() != nil && report.MissingCount == 0 {
+			facts.members[index].Bytes = report.LiveBytes
+		}
 		facts.unavailableCount = max(facts.unavailableCount, report.GetUnavailableCount())
 		facts.isUnaudited = facts.isUnaudited || report.GetIsUnaudited()
 		facts.hasSkippedPeers = facts.hasSkippedPeers || report.GetSync().GetHasSkippedPeers()
@@ -86,6 +91,7 @@ func (p *partitionEntry) buildSnapshot(stores []*policy.Store, memberBuffer []po
 		snapshot.BlockCount = max(snapshot.BlockCount, former.report.GetBlockCount())
 		snapshot.Bytes = max(snapshot.Bytes, former.report.GetLiveBytes())
 	}
+	snapshot.Bytes = cmp.Or(snapshot.MeasureUpMembers(), snapshot.Bytes)
 	return snapshot
 }
 

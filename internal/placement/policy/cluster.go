@@ -83,6 +83,8 @@ type Member struct {
 	// IsComplete means that the member has synced in this generation and copied every block that has a source.
 	IsComplete   bool
 	MissingCount int64
+	// Bytes is the size of the member's copy, or 0 if it has never synced or lacks a block.
+	Bytes int64
 }
 
 // FormerMember is a store that may hold a copy of a partition of which it is not a member.
@@ -103,7 +105,7 @@ type Partition struct {
 	Members       []Member
 	FormerMembers []FormerMember
 	ExcludedRack  string
-	// BlockCount and Bytes are those of the largest replica.
+	// BlockCount is that of the largest replica, and Bytes is what a new member would copy.
 	BlockCount, Bytes int64
 }
 
@@ -120,6 +122,17 @@ func (p *Partition) hasSettledMembers() bool {
 // isSettled reports whether the partition has three complete members and no move in progress.
 func (p *Partition) isSettled() bool {
 	return p.hasSettledMembers() && !slices.ContainsFunc(p.FormerMembers, FormerMember.isReadable)
+}
+
+// MeasureUpMembers returns the largest Bytes of the members that are up. Other replicas have missed sweeps, and a move would
+// not copy their garbage.
+func (p *Partition) MeasureUpMembers() (byteCount int64) {
+	for _, member := range p.Members {
+		if member.isUp() {
+			byteCount = max(byteCount, member.Bytes)
+		}
+	}
+	return byteCount
 }
 
 // IsMoving reports whether a former member provides the third copy while its successor is being filled.

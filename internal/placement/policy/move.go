@@ -20,6 +20,8 @@ const (
 	// fluctuationFactor times that change, up to maxFluctuationTolerance.
 	fluctuationFactor       = 2
 	maxFluctuationTolerance = 0.4
+	// maxSizeDifference is the share of a partition's weight by which its members may differ when it is rebalanced.
+	maxSizeDifference = 0.2
 	// maxGapFraction is the share of the difference in load that one move may add to the destination. It is below 1 so
 	// that the reverse move is never an improvement.
 	maxGapFraction = 0.8
@@ -98,7 +100,7 @@ func (p *planner) choosePartition(source, destination *Store, maxLoad float64) *
 	maxWeight, offset := maxLoad*destination.getCapacity(), p.random.IntN(max(len(partitions), 1))
 	for index := range partitions {
 		partition := partitions[(offset+index)%len(partitions)]
-		if p.getWeight(partition) > maxWeight || p.isReplaced[partition.ID] || !partition.isSettled() {
+		if p.getWeight(partition) > maxWeight || p.isReplaced[partition.ID] || !partition.isSettled() || p.isBeingSwept(partition) {
 			continue
 		}
 		others := partition.listOtherStores(source)
@@ -108,4 +110,11 @@ func (p *planner) choosePartition(source, destination *Store, maxLoad float64) *
 		}
 	}
 	return nil
+}
+
+// isBeingSwept reports whether one member has freed much of what another still holds, whose load is thus about to fall.
+func (p *planner) isBeingSwept(partition *Partition) bool {
+	return slices.ContainsFunc(partition.Members, func(member Member) bool {
+		return member.Bytes > 0 && float64(partition.Bytes-member.Bytes) > maxSizeDifference*p.getWeight(partition)
+	})
 }
