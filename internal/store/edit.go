@@ -75,6 +75,8 @@ func (e *edit) replaceRow(key block.Key, oldRow, newRow index.Row) {
 	s := e.store
 	r := s.replicas[key.Partition]
 	e.batch.SetRow(key, newRow)
+	r.bounds.includeKey(key)
+	s.header.HighestTransaction = max(s.header.HighestTransaction, key.Transaction)
 	e.countRow(r, oldRow, -1)
 	e.countRow(r, newRow, +1)
 	if oldRow.Status == index.Present {

@@ -135,15 +135,15 @@ func (s *Store) checkMembership(request *writeRequest, partition block.Partition
 	return nil
 }
 
-// rowCache reads rows for a sequence of writes, each of which must see the ones before it.
+// rowCache reads rows for a sequence of writes, each of which must see the ones before it. It requires Store.mutex.
 type rowCache struct {
-	index *index.Index
+	store *Store
 	// stored caches the index, and staged overrides it with rows that are not committed.
 	stored, staged map[block.Key]index.Row
 }
 
 func (s *Store) newRowCache() *rowCache {
-	return &rowCache{index: s.index, stored: map[block.Key]index.Row{}, staged: map[block.Key]index.Row{}}
+	return &rowCache{store: s, stored: map[block.Key]index.Row{}, staged: map[block.Key]index.Row{}}
 }
 
 func (c *rowCache) getRow(key block.Key) (index.Row, error) {
@@ -153,7 +153,10 @@ func (c *rowCache) getRow(key block.Key) (index.Row, error) {
 	if row, ok := c.stored[key]; ok {
 		return row, nil
 	}
-	row, err := c.index.GetRow(key)
+	if r := c.store.replicas[key.Partition]; r != nil && r.bounds.excludesKey(key) {
+		return index.Row{}, nil
+	}
+	row, err := c.store.index.GetRow(key)
 	if err == nil {
 		c.stored[key] = row
 	}

@@ -88,7 +88,7 @@ func (s *Store) loadMetadata(metadata index.Metadata) {
 	}
 	for _, partition := range slices.Sorted(maps.Keys(metadata.Replicas)) {
 		r := s.registerReplica(partition)
-		r.Replica = metadata.Replicas[partition]
+		r.Replica, r.bounds.initial = metadata.Replicas[partition], s.header.HighestTransaction
 		r.state = s.sweepStates[r.StateDigest]
 		r.state.referenceCount++
 		s.totals.rowCount += r.BlockCount + r.MissingCount

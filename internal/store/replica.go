@@ -35,6 +35,7 @@ type role struct {
 // replica is the store's view of one partition replica. Store.mutex guards it.
 type replica struct {
 	index.Replica
+	bounds      transactionBounds
 	partition   block.PartitionID
 	incarnation uint64
 	state       *sharedSweepState

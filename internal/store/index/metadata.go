@@ -28,6 +28,8 @@ type Header struct {
 	LastSegment segment.ID
 	// Revision is the highest catalog revision seen.
 	Revision uint64
+	// HighestTransaction is at least the transaction of every row.
+	HighestTransaction block.TransactionID
 	// ScrubPosition is the key after which periodic scrubbing continues.
 	ScrubPosition block.Key
 }
@@ -77,7 +79,10 @@ func (m *Metadata) decodeEntry(key, value []byte) error {
 	d := decoder{input: bytes.NewReader(value)}
 	switch key[0] {
 	case headerPrefix:
-		m.Header = &Header{LastSegment: segment.ID(d.readNumber()), Revision: uint64(d.readNumber()), ScrubPosition: d.readOptionalKey()}
+		m.Header = &Header{
+			LastSegment: segment.ID(d.readNumber()), Revision: uint64(d.readNumber()),
+			HighestTransaction: block.TransactionID(d.readNumber()), ScrubPosition: d.readOptionalKey(),
+		}
 	case replicaPrefix:
 		m.Replicas[block.PartitionID(binary.BigEndian.Uint64(key[1:]))] = Replica{
 			StateDigest: d.readDigest(), BlockCount: d.readNumber(), MissingCount: d.readNumber(), LiveBytes: d.readNumber(),
