@@ -77,6 +77,8 @@ type Node struct {
 	storage *storage
 	// lastIndex is the end of Raft's log, including entries that are not durable.
 	lastIndex uint64
+	// tickCommit is the commit index at the last tick.
+	tickCommit uint64
 	// peers is a slice so that iteration is deterministic.
 	peers []*peer
 
@@ -160,6 +162,7 @@ func (n *Node) startRaft() {
 func (n *Node) Tick(cpuTime time.Duration) {
 	n.processReady()
 	n.tickCount++
+	n.tickCommit = n.state.Commit
 	n.tickMonitor(cpuTime)
 	if n.isLeader() {
 		n.raft.Tick()

@@ -158,8 +158,22 @@ func (n *Node) ReportUnreachable(address string) {
 
 func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	p := n.findPeer(message.GetTo())
-	if p != nil && (p.takeAwaitedCommit(message) || message.GetType() != raftpb.MsgApp || p.admitAppend(message, n.tickCount)) {
+	switch {
+	case p == nil:
+	case p.takeAwaitedCommit(message) || message.GetType() != raftpb.MsgApp:
 		n.sendEnvelope(p, &consensuspb.Header{}, message)
+	case p.admitAppend(message, n.tickCount):
+		n.delayCommit(message)
+		n.sendEnvelope(p, &consensuspb.Header{}, message)
+	}
+}
+
+// delayCommit lowers the commit index that accompanies entries to that of the last tick. A follower then applies one batch
+// per tick, which takes less CPU time than many small ones. Raft's elections require that a follower with a membership change
+// in its log knows the previous one to be committed, so the commit of such a change is never delayed.
+func (n *Node) delayCommit(message *raftpb.Message) {
+	if len(message.Entries) > 0 && n.GetServingTerm() != 0 && n.tickCommit >= n.storage.membership.GetIndex() {
+		message.Commit = new(min(message.GetCommit(), n.tickCommit))
 	}
 }
 
