@@ -54,7 +54,7 @@ func (e *environment) runSender(address string, s *sender) {
 		case envelope := <-s.envelopes:
 			if e.Now() >= redialTime && e.transmitEnvelope(address, envelope) != nil {
 				redialTime = e.Now() + redialInterval
-				e.inputs.push(func() { e.reportUnreachable(address) })
+				e.executeInput(func() { e.reportUnreachable(address) })
 			}
 			s.queuedBytes.Add(-int64(envelope.MeasureEntries()))
 		}
@@ -84,6 +84,6 @@ func (r *Replica) handleEnvelope(_ context.Context, header *consensuspb.Header, 
 			return nil, nil, errcode.InvalidArgument.Errorf("decode Raft message from %q: %w", header.FromAddress, err)
 		}
 	}
-	r.inputs.push(func() { r.node.Receive(envelope) })
+	r.executeInput(func() { r.node.Receive(envelope) })
 	return nil, nil, nil
 }

@@ -12,8 +12,8 @@ import (
 // environment implements core.Environment with goroutines and RPCs.
 type environment struct {
 	caller rpc.Caller
-	// inputs receives task completions and calls of reportUnreachable.
-	inputs            *queue[func()]
+	// executeInput receives task completions and calls of reportUnreachable.
+	executeInput      func(func())
 	reportUnreachable func(address string)
 	startTime         time.Time
 
@@ -26,8 +26,10 @@ type environment struct {
 	senders map[string]*sender
 }
 
-func newEnvironment(caller rpc.Caller, inputs *queue[func()], reportUnreachable func(string)) *environment {
-	e := &environment{caller: caller, inputs: inputs, reportUnreachable: reportUnreachable, startTime: time.Now(), senders: map[string]*sender{}}
+func newEnvironment(caller rpc.Caller, executeInput func(func()), reportUnreachable func(string)) *environment {
+	e := &environment{
+		caller: caller, executeInput: executeInput, reportUnreachable: reportUnreachable, startTime: time.Now(), senders: map[string]*sender{},
+	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	for index := range e.tasks {
 		e.tasks[index] = newQueue[core.Task]()
@@ -60,5 +62,5 @@ func (e *environment) runTask(task core.Task) {
 	startTime := e.Now()
 	err := task.Run()
 	elapsed := e.Now() - startTime
-	e.inputs.push(func() { task.Complete(err, elapsed) })
+	e.executeInput(func() { task.Complete(err, elapsed) })
 }

@@ -1,7 +1,7 @@
 // Package consensus replicates the catalog's state machine with Raft.
 //
 // Package core holds the protocol logic, and package raftlog the durable log. This package runs them: one goroutine
-// feeds the core, one executes each of its task queues, and one sends to each peer.
+// feeds the core ticks and requests, one executes each of its task queues, and one sends to each peer.
 package consensus
 
 import (
@@ -36,6 +36,8 @@ type Replica struct {
 	mutex      sync.Mutex // guards the fields below
 	node       *core.Node
 	leadership leadership
+	// isRunning is true from the start of Run until the node fails or stops.
+	isRunning bool
 }
 
 // Open loads a replica, which Run then starts. With an empty directory, it copies the catalog from options.Peers.
@@ -49,7 +51,7 @@ func Open(options Options) (*Replica, error) {
 		name: options.Name, log: log, inputs: newQueue[func()](), images: newImageServer(),
 		logHandler: newAsyncHandler(options.Logger.Handler()), leadership: newLeadership(0),
 	}
-	r.environment = newEnvironment(options.Caller, r.inputs, func(address string) { r.node.ReportUnreachable(address) })
+	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) { r.node.ReportUnreachable(address) })
 	r.node, err = core.NewNode(core.Config{
 		Name: options.Name, Address: options.Address, Peers: options.Peers,
 		Environment: r.environment, Log: log, Machine: options.Machine,
@@ -70,6 +72,7 @@ func (r *Replica) Run(ctx context.Context) error {
 	err := r.processInputs(ctx)
 
 	r.mutex.Lock()
+	r.isRunning = false
 	r.node.Stop()
 	r.setLeadership(stoppedTerm)
 	r.mutex.Unlock()
@@ -121,7 +124,25 @@ func (r *Replica) executeInputs(inputs []func()) error {
 	for _, input := range inputs {
 		input()
 	}
+	return r.flushNode()
+}
+
+// executeInput runs input in the calling goroutine, which saves a wake-up at each step of a commit. Client requests use
+// the queue instead, where they form batches.
+func (r *Replica) executeInput(input func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isRunning {
+		r.inputs.push(input)
+		return
+	}
+	input()
+	_ = r.flushNode() // The node returns the same error to Run at the next tick.
+}
+
+func (r *Replica) flushNode() error {
 	err := r.node.Flush()
+	r.isRunning = err == nil
 	r.setLeadership(r.node.GetServingTerm())
 	return err
 }
