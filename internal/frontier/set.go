@@ -2,6 +2,7 @@
 package frontier
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sort"
@@ -21,7 +22,7 @@ type Set struct {
 // NewSet returns the union of ranges, which may overlap and be in any order.
 func NewSet(ranges ...Range) Set {
 	sorted := slices.Clone(ranges)
-	sort.Slice(sorted, func(i, j int) bool { return sorted[i].First < sorted[j].First })
+	slices.SortFunc(sorted, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
 	var merged []Range
 	for _, next := range sorted {
 		switch last := len(merged) - 1; {

@@ -9,6 +9,8 @@ import (
 const (
 	prefetchWorkerCount = 8
 	prefetchQueueLength = 4096
+	// A large command delays all others, so it is prefetched in a state of any size.
+	largeCommandSize = 32 << 10
 )
 
 // RegisterPrefetch sets a function that reads the rows which the command will probably need. It only fills the row
@@ -19,7 +21,8 @@ func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func
 
 // Prefetch starts to load the rows of a command that will probably be applied. It does not block.
 func (m *Machine) Prefetch(command []byte) {
-	if p := m.prefetcher; p.isEnabled.Load() && len(command) > 0 && p.handlers[command[0]] != nil {
+	p := m.prefetcher
+	if (p.isEnabled.Load() || len(command) >= largeCommandSize) && len(command) > 0 && p.handlers[command[0]] != nil {
 		select {
 		case p.commands <- command:
 		default:
