@@ -51,4 +51,4 @@ no space was freed for the remaining 10 minutes. We did not try the recovery of 
 The batch size is now in the log entry. Nothing yet detects such a change between releases before it is deployed.
 
 **Rebalancing delays sweeps.** A replica that moves during a mark is not covered by it, and waits for the next cycle. With small stores
-filling at 12 GB/s, about 850 partitions moved in the first seven minutes.
+filling at 12 GB/s, about 850 partitions moved in the first seven minutes. placement-policy.md and gc-marking.md have the fixes.

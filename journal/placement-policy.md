@@ -70,3 +70,35 @@ the drain took its copies off the map. Now that happens only if it has sent no h
 Checking liveness at the removal would miss a server that was killed less than 1.5 s before. The cost of waiting for a heartbeat is
 that a server that stops within one heartbeat interval after the command counts as already stopped. The flag is in the leader's memory,
 so no log entry changes its meaning, and a new leader waits for `repair_delay`.
+
+## Needless copies on 1,200 servers
+
+That run moved 850 partitions while it filled, and copied 128 GB after an outage that needed 57 (many-machines.md).
+
+**The fill.** `TestFastFillMovesFewPartitions` models it: 50 clients write 4% of the capacity between two samples of the writable
+partitions, so a store's share is noisy, and rebalancing followed the noise. Weighting by free space barely corrects a store that is 3%
+too full. We tried two changes:
+
+| | moves | final spread |
+| --- | --- | --- |
+| neither | 1,564 | 4.5% |
+| the tolerance grows while the cluster's fill changes | 365 | 4.7% |
+| upload weights fall steeply with a store's excess fill | 1,280 | 4.0% |
+| both (chosen) | 20 | 3.6% |
+
+At 600 TB a day in 80 PB, the first adds about 0.25% to the tolerance.
+
+**The outage.** `BenchmarkOutage` in test/scale runs 40 servers of 96 MiB, stops two with SIGSTOP for twice `repair_delay`, and deletes
+half of the data. About 63 MB must be copied. Each row is one run on an 8-core VM shared with other work, and includes the rows above.
+
+| change | copied in the fill, MB | copied after it, MB |
+| --- | --- | --- |
+| none | 53 | 167 |
+| the two above, and a returned store takes its partitions back even if the repair has finished | 7 | 113 |
+| rebalancing sends nothing to a store that still has former memberships | 13 | 90 |
+| a partition's size is that of its smallest complete member (not kept) | 6 | 79 |
+| instead, that of its largest member that is up, and it does not move while its members differ by 20% | 5 | 77 |
+
+The main cause was that a returned store dropped all its copies, and rebalancing then filled it again. The smallest member was a wrong
+guess: the first store to sweep looks empty before the cluster's fill has changed, and that run ended with fills from 23% to 34%.
+The 14 MB that remain are rebalancing, mostly after the deletion, which leaves stores this small uneven.
