@@ -5,6 +5,10 @@
 #   fleet.sh generate COWSTORE FLEET_DIRECTORY DATA_DIRECTORY CAPACITY [INIT_FLAG]... <INVENTORY
 #   fleet.sh start COWSTORE FLEET_DIRECTORY DATA_DIRECTORY HOST      starts that host's nodes
 #   fleet.sh signal DATA_DIRECTORY SIGNAL                            signals the nodes that "start" started
+#   fleet.sh load COWSTORE FLEET_DIRECTORY OUTPUT_PREFIX PROCESS_COUNT BENCH_ARGUMENT...
+#                                                                    runs `cowstore bench` into OUTPUT_PREFIX-N.json and .log,
+#                                                                    starting a process every START_INTERVAL (0) seconds
+#   fleet.sh sample SECONDS                                          prints this machine's resource use and request rates
 #
 # Each inventory line is "catalog HOST" or "block-server HOST RACK SERVER_COUNT". DATA_DIRECTORY is the same absolute path
 # on every machine, and CAPACITY limits each block server. A machine uses the ports from FIRST_PORT (7400) upwards, and
@@ -16,7 +20,7 @@ generate_fleet() {
   local cowstore=$1 fleet=$2 data=$3 capacity=$4 inventory catalogs
   inventory=$(tr -d '\r')
   mapfile -t catalogs < <(awk -v port="$first_port" '$1 == "catalog" { print "--catalog=" $2 "-0=" $2 ":" port }' <<<"$inventory")
-  "$cowstore" init --dir "$fleet" "${catalogs[@]}" "${@:5}" >/dev/null
+  "$cowstore" init --dir "$fleet" "${catalogs[@]}" --metrics-address "127.0.0.1:$((first_port + 100))" "${@:5}" >/dev/null
   awk -v port="$first_port" -v data="$data" -v capacity="$capacity" '$1 == "block-server" {
     for (i = 1; i <= $4; i++)
       print $2 "-" i, "--address=" $2 ":" port + i, "--metrics-address=127.0.0.1:" port + 100 + i, "--rack=" $3,
@@ -44,9 +48,44 @@ signal_nodes() {
   done
 }
 
+# Each process has its own limit on file descriptors, and its own seed, so that arrivals are independent.
+run_load() {
+  local cowstore=$1 fleet=$2 prefix=$3 index
+  for index in $(seq "$4"); do
+    "$cowstore" bench --config "$fleet/admin.toml" --json --seed "$SRANDOM" "${@:5}" >"$prefix-$index.json" 2>"$prefix-$index.log" &
+    sleep "${START_INTERVAL:-0}"
+  done
+  wait
+}
+
+read_counters() {
+  local port
+  awk -v tick_rate="$(getconf CLK_TCK)" '
+    $1 == "cpu" { printf "machine_cores %f\n", ($2 + $3 + $4 + $7 + $8) / tick_rate }
+    $2 ~ /^\(cowstore/ { printf "cowstore_cores %f\n", ($14 + $15) / tick_rate }
+    $1 == "Tcp:" && $6 ~ /^[0-9]/ { print "dials", $6; print "accepts", $7 }
+  ' <(cat /proc/stat /proc/net/snmp /proc/[0-9]*/stat 2>/dev/null)
+  for port in $(seq $((first_port + 100)) $((first_port + 199))); do
+    echo "url=http://127.0.0.1:$port/metrics"
+  done | { curl --no-progress-meter --silent --parallel --max-time 5 --config - || true; } | sed -nE '
+    s/^cowstore_request_duration_seconds_count.*method="(\w+)".* /\1 /p
+    s/^cowstore_request_errors_total.*"overloaded".* /refusals /p'
+}
+
+sample_machine() {
+  { read_counters; echo start "$EPOCHREALTIME"; sleep "$1"; read_counters; echo end "$EPOCHREALTIME"; } | awk '
+    $1 == "start" || $1 == "end" { times[$1] = $2; next }
+    { deltas[$1] += "start" in times ? $2 : -$2 }
+    END { for (name in deltas) if (deltas[name] > 0) printf "%s=%.1f\n", name, deltas[name] / (times["end"] - times["start"]) }
+  ' | sort | tr '\n' ' '
+  awk '$1 == "TCP:" { printf "sockets=%d ", $3 } $1 == "AnonPages:" { printf "memory_mib=%d\n", $2 / 1024 }' /proc/net/sockstat /proc/meminfo
+}
+
 case ${1:-} in
   generate) generate_fleet "${@:2}" ;;
   start) start_nodes "${@:2}" ;;
   signal) signal_nodes "${@:2}" ;;
+  load) run_load "${@:2}" ;;
+  sample) sample_machine "${@:2}" ;;
   *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

@@ -61,6 +61,7 @@ type Client struct {
 	health   *healthTable
 	loads    *loadTable
 	nodes    *nodeCache
+	affinity partitionAffinity
 
 	getLatency, putLatency latencyTracker
 	hedges, rewrites       retryBudget

@@ -165,7 +165,7 @@ func (d *download) startRound(round int) error {
 // listSources returns the members from the preferred one on, then the former members.
 // A source keeps its state across rounds.
 func (d *download) listSources(route *protocol.Route) []*source {
-	preferred := route.FindPreferredMember(d.key.pointer.ID.Transaction)
+	preferred := d.client.chooseFirstMember(route, d.key.pointer.ID.Transaction)
 	replicas := slices.Concat(route.Members[preferred:], route.Members[:preferred], route.FormerMembers)
 	sources := make([]*source, len(replicas))
 	for i, replica := range replicas {

@@ -108,7 +108,7 @@ func (f *failover) chooseRoute() *protocol.Route {
 	routes := f.client.writable.getSnapshot().routes
 	var best *protocol.Route
 	bestCount := block.ReplicaCount + 1
-	first := int(f.client.scheduler.Uint64() % uint64(max(len(routes), 1)))
+	first := f.client.affinity.drawIndex(f.client.scheduler, len(routes))
 	for i := 0; i < len(routes) && bestCount > 0; i++ {
 		route := routes[(first+i)%len(routes)]
 		if !isUsable(route, f.failures) {

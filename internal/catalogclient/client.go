@@ -51,7 +51,9 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 // ObserveClientCount records an estimate of how many clients share the catalog. A lower estimate takes effect gradually,
 // because a new leader's is too low.
 func (c *Client) ObserveClientCount(count uint64) {
-	c.clientCount.Store(max(count, c.clientCount.Load()/2))
+	count = max(count, c.clientCount.Load()/2)
+	c.clientCount.Store(count)
+	c.leader.probeDelay.Store(int64(count) * int64(probeDelayPerClient))
 }
 
 func (c *Client) hasManyPeers() bool { return c.clientCount.Load() >= largeClientCount }
@@ -87,7 +89,7 @@ func callWithRetries[Request, Response any](
 	start := client.scheduler.Now()
 	for tryCount := 1; ; tryCount++ {
 		if protocol.IsServedByFollowers(method.Descriptor) {
-			err = client.tryRead(ctx, start+client.timeout, send)
+			err = client.tryRead(ctx, start, send)
 		} else {
 			err = client.tryLeader(ctx, start+client.timeout, send)
 		}
@@ -126,28 +128,37 @@ func (c *Client) tryLeader(ctx context.Context, deadline time.Duration, send sen
 	return err
 }
 
-// tryRead asks followers first if the leader is, or is likely to be, busy.
-func (c *Client) tryRead(ctx context.Context, deadline time.Duration, send sendFunc) error {
-	for tryIndex := 0; tryIndex < followerTryCount && (c.hasManyPeers() || c.followers.isDiverting()); tryIndex++ {
+// tryRead asks followers if the leader is, or is likely to be, busy.
+func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc) error {
+	if c.hasManyPeers() || c.followers.isDiverting() {
+		err := c.tryFollowers(ctx, start+c.timeout, send)
+		// Followers fail together when the leader is saturated, so falling back at once would send it every read.
+		isOverdue := c.scheduler.Now()-start >= min(leaderFallbackDelay, c.timeout/4)
+		if code := errcode.Classify(err); isAnswer(err) || code == errcode.Overloaded || code != errcode.Unreachable && !isOverdue {
+			return err
+		}
+	}
+	err := c.tryLeader(ctx, start+c.timeout, send)
+	if errors.Is(err, errcode.Overloaded) {
+		c.followers.startDiversion()
+	}
+	return err
+}
+
+func (c *Client) tryFollowers(ctx context.Context, deadline time.Duration, send sendFunc) error {
+	var err error = errcode.Unreachable
+	for tryIndex := 0; tryIndex < followerTryCount && !isAnswer(err) && !errors.Is(err, errcode.Overloaded); tryIndex++ {
 		address, timeout := c.followers.selectFollower(c.leader.getAddress(), tryIndex)
 		if address == "" {
 			break
 		}
 		start := c.scheduler.Now()
 		tryContext, cancel := c.scheduler.WithTimeout(ctx, min(timeout, (deadline-start)/2))
-		err := send(tryContext, address)
-		cancel()
-		if ctx.Err() != nil {
-			return err
+		err = send(tryContext, address)
+		if cancel(); ctx.Err() != nil {
+			return ctx.Err()
 		}
 		c.followers.recordTry(address, c.scheduler.Now()-start, isAnswer(err))
-		if isAnswer(err) {
-			return err
-		}
-	}
-	err := c.tryLeader(ctx, deadline, send)
-	if errors.Is(err, errcode.Overloaded) {
-		c.followers.startDiversion()
 	}
 	return err
 }

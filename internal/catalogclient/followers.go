@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// followerTryCount followers are asked before the leader, so that one slow follower adds no load to the leader.
+	// followerTryCount followers are asked without a backoff between them.
 	followerTryCount = 2
+	// leaderFallbackDelay is how long reachable followers may fail before a read goes to the leader.
+	leaderFallbackDelay = 5 * time.Second
 	// The first follower's timeout is followerTimeoutFactor times the mean latency, within these bounds.
 	minimumFollowerTimeout = 40 * time.Millisecond
 	maximumFollowerTimeout = time.Second
@@ -28,7 +30,7 @@ type followerSelector struct {
 	mutex sync.Mutex
 	// address is empty after a failure of failedAddress.
 	address, failedAddress string
-	// meanLatency includes the tries that timed out, so the timeout grows if every follower is slow.
+	// meanLatency includes the tries that timed out, so the timeout grows if every follower is slow. It is 0 before the first try.
 	meanLatency  time.Duration
 	diversionEnd time.Duration
 }
@@ -43,7 +45,8 @@ func (f *followerSelector) selectFollower(leader string, tryIndex int) (address 
 			f.address = candidates[f.scheduler.Uint64()%uint64(len(candidates))]
 		}
 	}
-	if tryIndex > 0 {
+	// The first read may wait for a handshake, among those of many other clients.
+	if tryIndex > 0 || f.meanLatency == 0 {
 		return f.address, maximumFollowerTimeout
 	}
 	return f.address, min(max(followerTimeoutFactor*f.meanLatency, minimumFollowerTimeout), maximumFollowerTimeout)
@@ -52,7 +55,7 @@ func (f *followerSelector) selectFollower(leader string, tryIndex int) (address 
 func (f *followerSelector) recordTry(address string, latency time.Duration, isAnswered bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.meanLatency += (latency - f.meanLatency) / 8
+	f.meanLatency = max(f.meanLatency+(latency-f.meanLatency)/8, 1)
 	if !isAnswered && address == f.address {
 		f.address, f.failedAddress = "", address
 	}

@@ -100,13 +100,24 @@ func TestReadsAreNotDuplicatedIfAllFollowersAreSlow(t *testing.T) {
 	})
 }
 
-func TestLeaderServesReadsIfNoFollowerDoes(t *testing.T) {
+func TestLeaderServesReadsIfNoFollowerIsReachable(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
 		client := group.newClient(largeClientCount)
 		for _, address := range client.leader.addresses[1:] {
 			group.failures[address] = errcode.Unreachable
 		}
 		require.Zero(t, sendLookups(t, client, 10))
+	})
+}
+
+func TestReadsSpareTheLeaderWhileFollowersRefuseThem(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		client := group.newClient(largeClientCount)
+		for _, address := range client.leader.addresses[1:] {
+			group.failures[address] = errcode.NotLeader
+		}
+		require.GreaterOrEqual(t, sendLookups(t, client, 1), leaderFallbackDelay)
+		require.Equal(t, 1, group.callCounts["a"])
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -18,6 +19,8 @@ const (
 	silenceThreshold     = 250 * time.Millisecond
 	minimumProbeInterval = 50 * time.Millisecond
 	probeTimeout         = 500 * time.Millisecond
+	// probeDelayPerClient bounds the probes, and their handshakes, that all clients send when a busy leader hesitates.
+	probeDelayPerClient = 75 * time.Microsecond
 )
 
 // leaderTracker chooses the replica for each try.
@@ -28,6 +31,8 @@ type leaderTracker struct {
 	scheduler sched.Scheduler
 	caller    rpc.Caller
 	addresses []string
+	// probeDelay is a time.Duration that is added to silenceThreshold and to the interval between probes.
+	probeDelay atomic.Int64
 
 	mutex sync.Mutex
 	// address is the presumed leader. It may be a replica that was added after addresses were configured.
@@ -93,8 +98,8 @@ func (l *leaderTracker) watchTries() {
 		if !ok {
 			return
 		}
-		if silence < silenceThreshold {
-			delay = silenceThreshold - silence
+		probeDelay := time.Duration(l.probeDelay.Load())
+		if delay = silenceThreshold + probeDelay - silence; delay > 0 {
 			continue
 		}
 		if probed = l.getNextAddress(probed); probed == silentAddress {
@@ -103,7 +108,7 @@ func (l *leaderTracker) watchTries() {
 		if leader := l.askForLeader(probed); leader != "" && leader != silentAddress {
 			l.switchLeader(leader)
 		}
-		delay = max(silence/8, minimumProbeInterval)
+		delay = max(silence/8, minimumProbeInterval) + probeDelay
 	}
 }
 

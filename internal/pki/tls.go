@@ -25,6 +25,8 @@ func NewClientTLS(ca string, identity KeyPair) (*tls.Config, error) {
 		Certificates: []tls.Certificate{certificate},
 		RootCAs:      roots,
 		ServerName:   serverName,
+		// The default adds ML-KEM, which makes each connection a third more expensive (journal/many-clients.md).
+		CurvePreferences: []tls.CurveID{tls.X25519},
 		// A message is useless until it is complete, so small initial records would only add system calls.
 		DynamicRecordSizingDisabled: true,
 	}, nil

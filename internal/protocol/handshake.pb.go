@@ -27,9 +27,11 @@ type Hello struct {
 	ProtocolVersion uint32                 `protobuf:"varint,1,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	ClusterId       string                 `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The claimed identity. A server with TLS ignores it and reads the certificate.
-	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	Role          string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
-	CredentialId  uint64 `protobuf:"fixed64,5,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	Name         string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	Role         string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
+	CredentialId uint64 `protobuf:"fixed64,5,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	// Requests follow at once, and the server replies to this message only to refuse it.
+	IsPipelined   bool `protobuf:"varint,6,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -99,18 +101,26 @@ func (x *Hello) GetCredentialId() uint64 {
 	return 0
 }
 
+func (x *Hello) GetIsPipelined() bool {
+	if x != nil {
+		return x.IsPipelined
+	}
+	return false
+}
+
 var File_internal_protocol_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_protocol_handshake_proto_rawDesc = "" +
 	"\n" +
-	"!internal/protocol/handshake.proto\x12\bcowstore\"\x9e\x01\n" +
+	"!internal/protocol/handshake.proto\x12\bcowstore\"\xc1\x01\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12#\n" +
-	"\rcredential_id\x18\x05 \x01(\x06R\fcredentialIdB9Z7github.com/timbrel-animation/cowstore/internal/protocolb\x06proto3"
+	"\rcredential_id\x18\x05 \x01(\x06R\fcredentialId\x12!\n" +
+	"\fis_pipelined\x18\x06 \x01(\bR\visPipelinedB9Z7github.com/timbrel-animation/cowstore/internal/protocolb\x06proto3"
 
 var (
 	file_internal_protocol_handshake_proto_rawDescOnce sync.Once

@@ -3,7 +3,10 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"math"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -14,8 +17,20 @@ const (
 	// defaultMaxConnections lets a busy client stay connected to every block server. A quiet one holds few, because
 	// idle connections are closed.
 	defaultMaxConnections = 4096
-	idleTimeout           = 30 * time.Second
+	idleTimeout           = time.Minute
 )
+
+var (
+	// processConnectionCount counts the pooled connections of all Clients, which share the process's file descriptors.
+	processConnectionCount atomic.Int64
+	maxProcessConnections  = readDescriptorLimit() * 3 / 4
+)
+
+func readDescriptorLimit() int64 {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	return int64(min(limit.Cur, math.MaxInt32))
+}
 
 // ClientOptions configure a Client.
 type ClientOptions struct {
@@ -25,7 +40,11 @@ type ClientOptions struct {
 	Identity  rpc.Peer
 	ClusterID string
 	// MaxConnections bounds the open connections, except that none is closed while a call uses it. 0 selects 4,096.
+	// All Clients together are also bounded to three quarters of the process's file descriptors.
 	MaxConnections int
+
+	// hasKnownCredentials lets one connection send requests without waiting for the reply to its hello.
+	hasKnownCredentials bool
 }
 
 // Client is an rpc.Caller that keeps one connection to each address in use.
@@ -34,6 +53,8 @@ type Client struct {
 	// lifetime ends when the client is closed.
 	lifetime context.Context
 	cancel   context.CancelFunc
+	// hasSucceeded is set by the first call that succeeds.
+	hasSucceeded atomic.Bool
 
 	mutex       sync.Mutex
 	connections map[string]*pooledConnection
@@ -68,15 +89,40 @@ func (c *Client) Call(ctx context.Context, address string, method *rpc.Descripto
 	}
 	pooled := c.acquireConnection(address)
 	defer c.releaseConnection(pooled)
-	return pooled.call(ctx, method, body, payload)
+	message, err := pooled.call(ctx, method, body, payload)
+	if err == nil {
+		c.hasSucceeded.CompareAndSwap(false, true)
+	}
+	return message, err
+}
+
+// CountConnections returns the number of addresses that were called recently.
+func (c *Client) CountConnections() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.connections)
+}
+
+// IsConnected reports whether a call to address would use an existing connection.
+func (c *Client) IsConnected(address string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pooled := c.connections[address]
+	return pooled != nil && pooled.lifetime.Err() == nil
 }
 
 func (c *Client) acquireConnection(address string) *pooledConnection {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	pooled := c.connections[address]
+	if pooled == nil {
+		processConnectionCount.Add(1)
+	}
 	if pooled == nil || pooled.lifetime.Err() != nil {
-		pooled = &pooledConnection{connection: startConnection(c.lifetime, address, c.options)}
+		options := c.options
+		// The failure of the previous connection may have been a refusal, which only the reply reports as such.
+		options.hasKnownCredentials = pooled == nil && c.hasSucceeded.Load()
+		pooled = &pooledConnection{connection: startConnection(c.lifetime, address, options)}
 		c.connections[address] = pooled
 	}
 	pooled.userCount++
@@ -87,8 +133,14 @@ func (c *Client) releaseConnection(released *pooledConnection) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	released.userCount--
+	// Only a new connection displaces one for the sake of the process, so no Client loses its last ones to the others.
+	isNew := released.lastUse.IsZero()
+	if released.userCount > 0 {
+		return
+	}
 	released.lastUse = time.Now()
-	if len(c.connections) <= c.options.MaxConnections || released.userCount > 0 {
+	isOverLimit := len(c.connections) > c.options.MaxConnections || isNew && processConnectionCount.Load() > maxProcessConnections
+	if !isOverLimit && c.lifetime.Err() == nil {
 		return
 	}
 	oldest := released
@@ -105,20 +157,21 @@ func (c *Client) removeConnection(pooled *pooledConnection) {
 	// A connection that failed earlier may have been replaced.
 	if c.connections[pooled.address] == pooled {
 		delete(c.connections, pooled.address)
+		processConnectionCount.Add(-1)
 	}
 }
 
 func (c *Client) closeIdleConnections() {
 	ticks := time.Tick(idleTimeout / 6)
-	for {
+	for isClosed := false; !isClosed; {
 		select {
 		case <-c.lifetime.Done():
-			return
+			isClosed = true
 		case <-ticks:
 		}
 		c.mutex.Lock()
 		for _, pooled := range c.connections {
-			if pooled.userCount == 0 && time.Since(pooled.lastUse) >= idleTimeout {
+			if isClosed || pooled.userCount == 0 && time.Since(pooled.lastUse) >= idleTimeout {
 				c.removeConnection(pooled)
 			}
 		}

@@ -1,10 +1,14 @@
 package transport
 
 import (
+	"bytes"
 	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/pki"
 )
 
 // The last call on a failed connection may end after the pool has replaced that connection. If the replacement left the
@@ -29,4 +33,30 @@ func TestReleasingAFailedConnectionKeepsItsReplacementInThePool(t *testing.T) {
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	require.True(t, client.connections[address] == replacement, "the replacement is no longer in the pool")
+}
+
+// The first connection waits for the reply to its hello, and later ones do not.
+func TestPipelinedHelloCarriesTheFirstRequest(t *testing.T) {
+	server := startServer(t, true)
+	client := NewClient(ClientOptions{TLS: server.issueTLS(t, artist, pki.NewClientTLS), ClusterID: "test"})
+	defer client.Close()
+	sendEcho := func(payload []byte) error {
+		_, echo, err := echoMethod.CallWithPayload(t.Context(), client, server.address, nil, [][]byte{payload})
+		if err == nil {
+			require.Equal(t, payload, echo.Bytes)
+			require.True(t, client.IsConnected(server.address))
+			client.mutex.Lock()
+			defer client.mutex.Unlock()
+			client.removeConnection(client.connections[server.address])
+		}
+		return err
+	}
+	for _, size := range []int{1, 1, 4 * maximumBatchSize} {
+		require.NoError(t, sendEcho(bytes.Repeat([]byte("x"), size)))
+		require.False(t, client.IsConnected(server.address))
+	}
+
+	client.options.ClusterID = "other"
+	require.Error(t, sendEcho([]byte("x")))
+	require.ErrorIs(t, sendEcho([]byte("x")), errcode.PermissionDenied)
 }

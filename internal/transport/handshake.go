@@ -21,28 +21,29 @@ const ProtocolVersion = 1
 const (
 	handshakeTimeout = 10 * time.Second
 	maximumHelloSize = 4 << 10
+	// helloFlushDelay is how long a pipelined hello waits for a request, whose call may have been cancelled.
+	helloFlushDelay = time.Second
 )
 
 // sendHello performs the client's side of the handshake. A refusal that retrying cannot change has its own error code;
 // every other failure is errcode.Unreachable.
 func (s *stream) sendHello(ctx context.Context, options ClientOptions) error {
 	defer context.AfterFunc(ctx, s.close)()
+	// Without TLS, only the reply shows that the server is not paused.
+	isPipelined := s.secure != nil && options.hasKnownCredentials
 	body, err := proto.Marshal(&protocol.Hello{
 		ProtocolVersion: ProtocolVersion,
 		ClusterId:       options.ClusterID,
 		Name:            options.Identity.Name,
 		Role:            options.Identity.Role.String(),
 		CredentialId:    options.Identity.CredentialID,
+		IsPipelined:     isPipelined,
 	})
-	if err == nil && s.secure != nil {
-		err = s.secure.Handshake()
-	}
-	if err == nil {
-		err = s.sendFrame(ctx, frameHeader{kind: kindHello}, body, nil)
-	}
 	var reply response
-	if err == nil {
-		_, reply, err = s.readResponse()
+	if err == nil && isPipelined {
+		err = s.pipelineHello(body)
+	} else if err == nil {
+		reply, err = s.exchangeHello(ctx, body)
 	}
 	switch {
 	case isCredentialError(err):
@@ -52,6 +53,30 @@ func (s *stream) sendHello(ctx context.Context, options ClientOptions) error {
 		return errcode.Unreachable.Errorf("handshake with %s (tls=%t): %s", s.socket.RemoteAddr(), s.secure != nil, err.Error())
 	}
 	return reply.failure
+}
+
+func (s *stream) exchangeHello(ctx context.Context, body []byte) (reply response, err error) {
+	if s.secure != nil {
+		err = s.secure.Handshake()
+	}
+	if err == nil {
+		err = s.sendFrame(ctx, frameHeader{kind: kindHello}, body, nil)
+	}
+	if err == nil {
+		_, reply, err = s.readResponse()
+	}
+	return reply, err
+}
+
+// pipelineHello leaves the end of the TLS handshake and the hello in a batch, which the first request completes.
+func (s *stream) pipelineHello(body []byte) error {
+	s.records.beginBatch(maximumHelloSize)
+	s.records.flushesBeforeRead = true
+	_, err := s.secure.Write(encodeFrameHead(frameHeader{kind: kindHello}, body, 0))
+	s.records.flushesBeforeRead = false
+	// A failure reaches the reader too.
+	time.AfterFunc(helloFlushDelay, func() { _ = s.records.flushBatch() })
+	return err
 }
 
 func isCredentialError(err error) bool {
@@ -79,15 +104,18 @@ func (s *stream) acceptHello(ctx context.Context, clusterID string) (rpc.Peer, e
 	if err != nil {
 		return rpc.Peer{}, err
 	}
-	peer, err := s.identifyPeer(message.Body, clusterID)
+	var hello protocol.Hello
+	if err := proto.Unmarshal(message.Body, &hello); err != nil {
+		return rpc.Peer{}, errcode.Corrupt.Errorf("decode hello: %w", err)
+	}
+	peer, err := s.identifyPeer(&hello, clusterID)
+	if err == nil && hello.IsPipelined {
+		return peer, nil
+	}
 	return peer, errors.Join(err, s.sendResponse(ctx, 0, rpc.Message{}, err))
 }
 
-func (s *stream) identifyPeer(body []byte, clusterID string) (rpc.Peer, error) {
-	var hello protocol.Hello
-	if err := proto.Unmarshal(body, &hello); err != nil {
-		return rpc.Peer{}, errcode.InvalidArgument.Errorf("decode hello: %w", err)
-	}
+func (s *stream) identifyPeer(hello *protocol.Hello, clusterID string) (rpc.Peer, error) {
 	if hello.ProtocolVersion != ProtocolVersion {
 		return rpc.Peer{}, errcode.UnsupportedVersion.Errorf("the client uses protocol version %d, and the node at %s "+
 			"supports version %d: upgrade the older one", hello.ProtocolVersion, s.socket.LocalAddr(), ProtocolVersion)

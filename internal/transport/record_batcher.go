@@ -21,6 +21,8 @@ type recordBatcher struct {
 	input *buffer.Buffer
 	// moreExpected is set when the last read filled its destination.
 	moreExpected bool
+	// flushesBeforeRead is set while a batch spans a handshake, whose peer waits for what was written.
+	flushesBeforeRead bool
 
 	// writeMutex is needed because crypto/tls also writes alerts and key updates from the reading goroutine.
 	writeMutex sync.Mutex
@@ -29,6 +31,11 @@ type recordBatcher struct {
 }
 
 func (r *recordBatcher) Read(destination []byte) (int, error) {
+	if r.flushesBeforeRead {
+		if err := r.flushBatch(); err != nil {
+			return 0, err
+		}
+	}
 	if r.input == nil {
 		if !r.moreExpected {
 			return r.readSocket(destination)
@@ -72,11 +79,28 @@ func (r *recordBatcher) Write(record []byte) (int, error) {
 	return len(record), nil
 }
 
+// beginBatch takes over the records of a batch that has not ended.
 func (r *recordBatcher) beginBatch(plaintextSize int) {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
-	r.output = buffer.Get(min(plaintextSize+recordHeadroom, maximumBatchSize))
-	r.output.Bytes = r.output.Bytes[:0]
+	var pending []byte
+	if r.output != nil {
+		defer r.output.Release()
+		pending = r.output.Bytes
+	}
+	r.output = buffer.Get(min(len(pending)+plaintextSize+recordHeadroom, maximumBatchSize))
+	r.output.Bytes = append(r.output.Bytes[:0], pending...)
+}
+
+func (r *recordBatcher) flushBatch() error {
+	r.writeMutex.Lock()
+	defer r.writeMutex.Unlock()
+	if r.output == nil {
+		return nil
+	}
+	pending := r.output.Bytes
+	r.output.Bytes = pending[:0]
+	return r.writeAll(pending)
 }
 
 func (r *recordBatcher) endBatch() error {

@@ -7,10 +7,12 @@ import (
 	"io"
 	"log/slog"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
 
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/rpc"
@@ -25,7 +27,11 @@ const (
 	// admissionTimeout is how long a request waits for memory before it is refused.
 	admissionTimeout = time.Second
 	// transferTimeout bounds the transfer of one frame, so that a stalled client cannot hold memory.
-	transferTimeout  = 30 * time.Second
+	transferTimeout = 30 * time.Second
+	// acceptsPerCore bounds the handshakes per second. Thousands at once would starve the open connections, and so
+	// depose a catalog leader. The others wait in the kernel's backlog.
+	acceptsPerCore   = 250
+	acceptBurst      = 64
 	acceptRetryDelay = 50 * time.Millisecond
 	workerLifetime   = 5 * time.Second
 )
@@ -72,7 +78,9 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
 	defer cancel()
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	s.goroutines.Go(func() { s.evictStalledClients(ctx) })
+	limiter := rate.NewLimiter(rate.Limit(acceptsPerCore*runtime.GOMAXPROCS(0)), acceptBurst)
 	for {
+		time.Sleep(limiter.Reserve().Delay())
 		socket, err := listener.Accept()
 		switch {
 		case err == nil:

@@ -24,10 +24,18 @@ var dialer = net.Dialer{
 	Timeout:   connectTimeout,
 	KeepAlive: keepAliveTime,
 	Control: func(network, address string, socket syscall.RawConn) error {
-		return errors.Join(disableLoopbackPacing(network, address, socket), configureSocket(socket, func(descriptor int) error {
-			return unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds()))
-		}))
+		return errors.Join(disableLoopbackPacing(network, address, socket), configureSocket(socket, setClientOptions))
 	},
+}
+
+func setClientOptions(descriptor int) error {
+	return errors.Join(
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds())),
+		// The acknowledgements of the handshake travel with its messages.
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
+		// Closing takes one packet instead of three, and frees the port at once.
+		unix.SetsockoptLinger(descriptor, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}),
+	)
 }
 
 // DialSocket opens every outgoing connection. Only the fault tool replaces it, before it creates a Client.

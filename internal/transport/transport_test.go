@@ -163,7 +163,7 @@ func TestGarbageAndUnknownVersionsAreRefused(t *testing.T) {
 	hello, err := proto.Marshal(&protocol.Hello{ProtocolVersion: 99})
 	require.NoError(t, err)
 	for input, expected := range map[string]string{
-		"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n":                       "",
+		"GET / HTTP/1.1\r\nHost: localhost\r\n\r\n":                     "",
 		string(encodeFrameHead(frameHeader{kind: kindHello}, hello, 0)): "protocol version 99",
 	} {
 		socket, err := net.Dial("tcp", server.address)

@@ -30,6 +30,7 @@ type monitor struct {
 	report          *consensuspb.Health
 	hasWritten      bool
 	schedulingDelay time.Duration
+	saturationEnd   time.Duration
 	// commitHistory holds the commit index at the ends of the last periods, oldest first.
 	commitHistory [commitHistoryLength]uint64
 
@@ -82,6 +83,9 @@ func (n *Node) finishPeriod(now time.Duration) {
 	var writeLatency time.Duration
 	writeLatency, m.hasWritten = n.measureWriteLatency(now)
 	m.schedulingDelay = computeMedian(m.tickDelays)
+	if m.schedulingDelay >= saturationDelay {
+		m.saturationEnd = now + saturationTimeout
+	}
 	m.report = n.describeState()
 	m.report.WriteLatency = int64(writeLatency)
 	m.report.RoundTripTime = int64(n.measureQuorumRoundTrip(now))

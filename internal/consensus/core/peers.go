@@ -129,7 +129,8 @@ func (n *Node) handleRaftMessage(p *peer, message *raftpb.Message) {
 		n.fetchSnapshot(p, message)
 		return
 	}
-	if kind == raftpb.MsgReadIndex && !n.admitReadRequest(p) {
+	if kind == raftpb.MsgReadIndex {
+		n.handleReadRequest(p, message)
 		return
 	}
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= n.state.Term {

@@ -87,13 +87,25 @@ func (n *Node) expireReads() {
 	}
 }
 
-// admitReadRequest reports whether Raft may handle a follower's MsgReadIndex.
-func (n *Node) admitReadRequest(p *peer) bool {
-	status := n.raft.BasicStatus()
-	p.awaitedCommit = status.GetCommit()
-	// A follower would forward the request under its sender's Raft ID. A sole voter would answer it before it has
-	// committed an entry of its term, with a commit index that may be too low.
-	return status.RaftState == raft.StateLeader && (n.GetServingTerm() != 0 || !n.storage.membership.HasQuorum(n.isSelf))
+// handleReadRequest answers a follower's MsgReadIndex as part of the leader's own batch of reads. The library would send
+// a round of heartbeats for each request.
+func (n *Node) handleReadRequest(p *peer, request *raftpb.Message) {
+	n.processReady()
+	// A new leader's commit index may be too low until it has applied an entry of its term.
+	index, isIndexCurrent := n.state.Commit, n.GetServingTerm() != 0
+	p.awaitedCommit = index
+	n.ReadAsLeader(func(err error) {
+		if err != nil {
+			return // The follower learns of the next leader, or its reads expire.
+		}
+		if !isIndexCurrent {
+			index = n.storage.applied.index
+		}
+		n.sendRaftMessage(&raftpb.Message{
+			Type: raftpb.MsgReadIndexResp.Enum(), From: request.To, To: request.From, Term: new(n.state.Term),
+			Index: &index, Entries: request.Entries,
+		})
+	})
 }
 
 // takeAwaitedCommit reports whether message is the first to carry the commit index that the peer's reads wait for.

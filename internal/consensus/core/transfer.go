@@ -13,6 +13,9 @@ const (
 	transferInterval = 10 * time.Second
 	latencyMargin    = 5 * time.Millisecond
 	stallMargin      = healthPeriod / 8
+	// A process whose inputs wait for saturationDelay distrusts its latencies for saturationTimeout.
+	saturationDelay   = 60 * time.Millisecond
+	saturationTimeout = 2 * time.Second
 )
 
 // replaceSlowLeader runs at the end of each health period.
@@ -46,9 +49,9 @@ func (m *monitor) isSlowerThan(other *consensuspb.Health) bool {
 	}
 	// Every measurement of a busy process includes time in its run queue, which says nothing about its disk or link.
 	margin := int64(latencyMargin + 2*m.schedulingDelay)
-	hasSlowResource := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin ||
-		own.RoundTripTime > max(other.RoundTripTime*2+margin, m.backoff.toleratedRoundTrip) ||
-		own.StallTime > other.StallTime*3+int64(stallMargin)
+	hasHighLatency := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin ||
+		own.RoundTripTime > max(other.RoundTripTime*2+margin, m.backoff.toleratedRoundTrip)
+	hasSlowResource := hasHighLatency && m.periodStart >= m.saturationEnd || own.StallTime > other.StallTime*3+int64(stallMargin)
 	return hasSlowResource && sumDelays(own) > sumDelays(other)
 }
 
