@@ -22,7 +22,7 @@ const (
 
 // Client is a connection to one cluster. It is safe for concurrent use, and shares nothing with other Clients.
 //
-// While the cluster is slow, Begin and Reader.ReadAt wait for earlier commits and reads. They fail at once with
+// While the cluster is slow, Begin and the reads of a Reader wait for earlier commits and reads. They fail at once with
 // ErrOverloaded if 256 calls are waiting, the first for over a second.
 type Client struct {
 	options clientOptions

@@ -7,6 +7,7 @@ import (
 	"iter"
 	"sync/atomic"
 
+	"github.com/timbrel-animation/cowstore/internal/admission"
 	"github.com/timbrel-animation/cowstore/internal/content"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/session"
@@ -107,7 +108,34 @@ func (r *Reader) WriteTo(w io.Writer) (int64, error) {
 
 // WriteRangeTo writes length bytes from offset to w, or fewer if the file ends first. It fetches blocks in parallel.
 func (r *Reader) WriteRangeTo(w io.Writer, offset, length int64) (int64, error) {
-	return readVersion(r, func() (int64, error) { return r.content.WriteRange(r.ctx, w, offset, length) })
+	return readVersion(r, func() (int64, error) {
+		permit, err := r.client.limiter.Acquire(r.ctx)
+		if err != nil {
+			return 0, err
+		}
+		output := &admittedWriter{w, permit}
+		count, err := r.content.WriteRange(r.ctx, output, offset, length)
+		output.finishPermit(err)
+		return count, err
+	})
+}
+
+// admittedWriter finishes the permit of a streaming read at its first byte. From then on the consumer sets the pace.
+type admittedWriter struct {
+	output io.Writer
+	permit *admission.Permit
+}
+
+func (w *admittedWriter) Write(p []byte) (int, error) {
+	w.finishPermit(nil)
+	return w.output.Write(p)
+}
+
+func (w *admittedWriter) finishPermit(err error) {
+	if w.permit != nil {
+		w.permit.Finish(targetReadLatency, err)
+		w.permit = nil
+	}
 }
 
 // ListExtents returns the ranges that are not holes, in order. It reads no file data.

@@ -5,7 +5,6 @@ import (
 	"fmt"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/buffer"
 	"github.com/timbrel-animation/cowstore/internal/synthetic"
 )
 
@@ -44,15 +43,13 @@ func verifyFile(ctx context.Context, client *cowstore.Client, expected file) err
 	return describeRead(reader, expected.content.VerifyStream(reader))
 }
 
-// verifyBlock reads the block that starts at offset.
+// verifyBlock reads the block that starts at offset. It has no buffer of its own, which every queued read would hold.
 func verifyBlock(reader *cowstore.Reader, expected synthetic.Content, offset, blockSize int64) (byteCount int64, err error) {
-	data := buffer.Get(int(min(blockSize, reader.Size()-offset)))
-	defer data.Release()
-	count, err := reader.ReadAt(data.Bytes, offset)
-	if count == len(data.Bytes) {
-		err = expected.Verify(data.Bytes, offset)
+	byteCount, err = reader.WriteRangeTo(expected.NewVerifier(offset), offset, blockSize)
+	if length := min(blockSize, reader.Size()-offset); err == nil && byteCount != length {
+		err = fmt.Errorf("%w: got %d bytes at offset=%d, expected %d", synthetic.ErrMismatch, byteCount, offset, length)
 	}
-	return int64(count), describeRead(reader, err)
+	return byteCount, describeRead(reader, err)
 }
 
 func describeRead(reader *cowstore.Reader, err error) error {

@@ -101,12 +101,15 @@ func (c Content) Verify(actual []byte, offset int64) error {
 
 // VerifyStream returns ErrMismatch unless source writes exactly the whole file.
 func (c Content) VerifyStream(source io.WriterTo) error {
-	size, err := source.WriteTo(io.NewOffsetWriter(verifier{c}, 0))
+	size, err := source.WriteTo(c.NewVerifier(0))
 	if err == nil && size != c.Size() {
 		return fmt.Errorf("%w: size=%d, expected %d", ErrMismatch, size, c.Size())
 	}
 	return err
 }
+
+// NewVerifier returns a Writer that fails with ErrMismatch unless it receives the file's bytes from offset on.
+func (c Content) NewVerifier(offset int64) io.Writer { return io.NewOffsetWriter(verifier{c}, offset) }
 
 type verifier struct{ expected Content }
 
