@@ -24,7 +24,7 @@ concurrent reads: 187,000 cached 64 KiB gets a second, at 40 µs of CPU each. Th
 **Wrong guess.** The shared buffer pool looked right for staging. Groups come in so many sizes that it allocated about
 100 KB per put; with one buffer per store it is 18 KB.
 
-**Not tried yet.** Recycled segments; a second group in flight; reusing one index iterator for a group's lookups.
+**Not tried yet.** A second group in flight.
 Filling a store with millions of 1-byte blocks took 20 to 25 µs a row, which has not been profiled.
 
 ## One replica buffered, two direct
@@ -48,3 +48,37 @@ Commit 6591944, which the next one reverts, never punches and keeps the same bou
 with TLS each: compaction alone gave 563 publishes/s at a p99 of 234 ms, punching 583 at 173 ms, and paused GC 669 at
 153 ms. The first two rates are within the noise, and 15 s is short of a steady state. Punching stays because it copies
 nothing and needs no free space.
+
+## Recycled segments, and punching again
+
+Commit 70dcded, which the next one reverts, keeps up to 16 empty segments and overwrites them. `BenchmarkChurn` writes 7 GB of publishes
+to six stores that sweep and reclaim meanwhile, on 8 cores of a quiet 32-core VM. Either every put dies at its first sweep, or a quarter
+survives three more. The runs alternated, and the figures are MB/s of puts.
+
+| segments | reclamation | none survives | a quarter survives | CPU per put in that case, µs |
+| --- | --- | --- | --- | --- |
+| growing (chosen) | punching (chosen) | 1,649; 1,242; 1,232 | 1,445; 1,194; 1,057 | 236 to 264 |
+| recycled | punching | 1,561; 1,676; 1,658 | 1,198; 1,033; 1,027 | 235 to 258 |
+| growing | compaction alone | nothing to compact | 750; 646; 690 | 555 to 578 |
+| recycled | compaction alone | nothing to compact | 964; 876; 825 | 521 to 555 |
+
+Recycling gains a third in the median when whole segments die, probably because this disk's discards compete with writes. Versions die
+one by one, though, and a punched segment has nothing left to recycle. To have spares, a store must compact, which copied half a byte
+for each byte put and doubled the CPU time. Spares also hold 1 GiB per store, and overwriting would break the reads that are sent
+straight from the page cache. `publish` deletes nothing, so it would never have a spare.
+
+## Why `publish` slows down after 10 GB
+
+It is the VM's disk. `fio` alone shows it: six writers of direct 1 MiB with `fdatasync`, in this order on one 32-core VM.
+
+| pattern | MB/s in intervals of 2 s |
+| --- | --- |
+| overwriting 1.5 GB, 45 GB in all | 1,781, then 2,223 to 3,050 |
+| growing files | 1,908; 2,146; 2,027; then 430 to 523 for 24 s |
+| overwriting 18 GB of those files in place | 2,374; 2,774; 1,217; then 551 to 860 |
+| growing files, after deleting everything | 2,215; 2,742; 1,995; then 512 to 555 |
+| growing and unlinking 256 MiB files | 1,209 to 1,397 throughout |
+
+The rate falls after 12 to 14 GB of distinct blocks, whether they are new or reused. That fits a write-back cache of this size on the
+host, in front of a device of 0.5 GB/s. The guest's page cache is not involved, and its ext4 has no journal. So the sustained limit of
+`publish` here is about 620 a second, and reusing space helps only a working set that fits in that cache.
