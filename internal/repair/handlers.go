@@ -18,7 +18,7 @@ const (
 	// pageSize is the number of rows in one page of a listing.
 	pageSize = 8192
 	// batchSize is the number of bytes after which a copy or scrub step ends, and foreground requests get the disk.
-	batchSize = 4 << 20
+	batchSize = 1 << 20
 	// adoptionTimeout bounds a listing's wait for this server to read the caller's generation.
 	adoptionTimeout = 2 * time.Second
 )

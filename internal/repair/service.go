@@ -87,10 +87,10 @@ func newDisk(blockStore *store.Store, options Options) *disk {
 	d := &disk{Store: blockStore, settingsChanged: sched.NewSignal(), replicas: map[block.PartitionID]*replica{}}
 	d.throttle = &throttle{
 		scheduler: options.Scheduler, bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond),
-		nextStart: options.Scheduler.Now(),
-		countForegroundBlocks: func() int64 {
+		nextStart: options.Scheduler.Now(), lastEnd: options.Scheduler.Now(),
+		countForegroundBlocks: func() (putCount, readCount int64) {
 			statistics := d.Statistics()
-			return statistics.PutBlocks - d.filledBlockCount.Load() + statistics.ReadBlocks
+			return statistics.PutBlocks - d.filledBlockCount.Load(), statistics.ReadBlocks
 		},
 	}
 	return d

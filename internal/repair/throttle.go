@@ -20,22 +20,31 @@ const (
 	scrubPriority        priority = block.ReplicaCount + 1
 	// Every fairTurnPeriod-th turn goes to the longest waiter, which gives each priority a minimum share.
 	fairTurnPeriod = 16
+	// A step delays every put that overlaps it. The pause after it is its own duration for each busyPutRate blocks per second
+	// that clients put, and at most maxPauseFactor times that duration. A hard disk never reaches busyPutRate with 4 MiB blocks.
+	busyPutRate    = 100
+	maxPauseFactor = 7
+	// maxExtendedPause keeps a step that waited for a slow peer from being multiplied.
+	maxExtendedPause = 500 * time.Millisecond
 )
 
 // throttle runs the background steps of one disk one at a time, by priority, within a rate limit.
 type throttle struct {
 	scheduler      sched.Scheduler
 	bytesPerSecond int64
-	// countForegroundBlocks returns a counter that grows while clients use the disk.
-	countForegroundBlocks func() int64
+	// countForegroundBlocks returns counters that grow while clients use the disk.
+	countForegroundBlocks func() (putCount, readCount int64)
 
 	mutex     sync.Mutex
 	isBusy    bool
 	turnCount int
 	// waiters is in order of arrival.
 	waiters []*waiter
-	// nextStart is the earliest time of the next step. Only the holder of the turn uses it.
+	// Only the holder of the turn uses the remaining fields. nextStart is the earliest time of the next step.
 	nextStart time.Duration
+	// lastPutCount was read at lastEnd, the end of the previous step.
+	lastEnd      time.Duration
+	lastPutCount int64
 }
 
 type waiter struct {
@@ -44,7 +53,7 @@ type waiter struct {
 }
 
 // run waits for its turn and calls step, which returns the number of bytes that it moved. While clients use the disk,
-// the turn is followed by a pause as long as the step, unless the step saved a last copy.
+// the turn is followed by a pause at least as long as the step, unless the step saved a last copy.
 func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64, error)) error {
 	if !t.acquireTurn(ctx, urgency) {
 		return ctx.Err()
@@ -53,14 +62,24 @@ func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64
 	if err := sched.Sleep(ctx, t.scheduler, t.nextStart-t.scheduler.Now()); err != nil {
 		return err
 	}
-	start, foregroundCount := t.scheduler.Now(), t.countForegroundBlocks()
+	start := t.scheduler.Now()
+	_, startReadCount := t.countForegroundBlocks()
 	byteCount, err := step()
+	end := t.scheduler.Now()
+	putCount, readCount := t.countForegroundBlocks()
+	putRate := float64(putCount-t.lastPutCount) / max(end-t.lastEnd, 1).Seconds()
 	period := time.Duration(byteCount * int64(time.Second) / t.bytesPerSecond)
-	if err == nil && urgency > lastCopyPriority && t.countForegroundBlocks() != foregroundCount {
-		period = max(period, 2*(t.scheduler.Now()-start))
+	if err == nil && urgency > lastCopyPriority && (putRate > 0 || readCount > startReadCount) {
+		period = max(period, end-start+computePause(end-start, putRate))
 	}
-	t.nextStart = start + period
+	t.nextStart, t.lastEnd, t.lastPutCount = start+period, end, putCount
 	return err
+}
+
+// computePause returns the pause after a step of stepDuration on a disk to which clients put putRate blocks per second.
+func computePause(stepDuration time.Duration, putRate float64) time.Duration {
+	extended := time.Duration(min(putRate/busyPutRate, maxPauseFactor) * float64(stepDuration))
+	return max(stepDuration, min(extended, maxExtendedPause))
 }
 
 // acquireTurn returns false if ctx ended first.
