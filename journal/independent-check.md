@@ -120,3 +120,11 @@ Both were reviewed at commit 7877a31 by someone who wrote neither. Each test pas
 - **Four stores and three catalog replicas on one ext4 file system of 868 MiB.** Filled by uploads, they refused clearly, served reads and
   recovered after a delete. Filled to the last byte by another program, they freed nothing in 25 cycles: the spool could not store a
   mark result, and only the index released the ballast. The spool now does too. `status` counts such a file system once for each store.
+  The new test then failed in 2 of 20 runs, at `verify --data` on a healthy cluster. A rebalance was under way, and `verify` did not count
+  the former member's copy. It does now.
+
+## Timeouts of the deployment test
+
+The test had timed out at load averages of 47 to 68. We could not reproduce that: 4 runs of the package and 20 of the guide alone passed,
+the latter at load averages of 54 to 100. They took 29 to 110 s of the 180 s allowed, the longest at the highest load, and the slowest steps were
+those that unpack the archive. CPU starvation is therefore the likely cause, but is not proven. The test now prints the time of each command.

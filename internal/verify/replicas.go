@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -62,7 +63,7 @@ func (c *replicaChecker) LoadNode(ctx context.Context, family block.FamilyID, po
 }
 
 // askReplicas reports whether call succeeded on some replica. It returns an error if none did or, with requireAll, if
-// it failed on a member. Only a failure under a fresh route counts, because repair may have moved the partition.
+// fewer than three did. Only a failure under a fresh route counts, because repair may have moved the partition.
 func (c *replicaChecker) askReplicas(
 	ctx context.Context, family block.FamilyID, pointer block.Pointer, requireAll bool, call replicaCall,
 ) (isReadable bool, err error) {
@@ -86,24 +87,20 @@ func (c *replicaChecker) askReplicas(
 	return askRoute(route, requireAll, askReplica)
 }
 
+// askRoute also counts the copies of former members, which hold the third one while a partition moves.
 func askRoute(route *protocol.Route, requireAll bool, askReplica func(*protocol.Replica) error) (isReadable bool, err error) {
 	if len(route.Members) < block.ReplicaCount {
 		err = fmt.Errorf("partition %d has %d of its %d members", route.Partition, len(route.Members), block.ReplicaCount)
 	}
-	for index, replica := range slices.Concat(route.Members, route.FormerMembers) {
-		if isReadable && index >= len(route.Members) {
-			break
-		}
-		switch replicaError := askReplica(replica); {
-		case replicaError == nil && !requireAll:
+	copyCount := 0
+	for _, replica := range slices.Concat(route.Members, route.FormerMembers) {
+		if replicaError := askReplica(replica); replicaError != nil {
+			err = cmp.Or(err, replicaError)
+		} else if copyCount++; !requireAll || copyCount == block.ReplicaCount {
 			return true, nil
-		case replicaError == nil:
-			isReadable = true
-		case err == nil:
-			err = replicaError
 		}
 	}
-	return isReadable, err
+	return copyCount > 0, err
 }
 
 func (c *replicaChecker) refreshRoute(ctx context.Context, partition block.PartitionID) (*protocol.Route, error) {
