@@ -45,3 +45,17 @@ does a status from 129 to 159, because shells and crash handlers report signals 
 
 A program that catches SIGTERM and closes its half-written file cannot be told from one that has finished. Neither can
 `killed | cat > file`. The previous version is then in the history.
+
+## A save that the cluster cannot store
+
+The mount discarded the data on a full cluster, over a quota, after an expiry past the grace period, and when stopped in an outage.
+
+| option | result |
+| --- | --- |
+| keep the draft and retry | not built: it holds the write budget of all files, and takes the space that an operator frees |
+| read the draft back into a local file when it fails | not built: in the last two cases its uploaded blocks are freed or unreachable |
+| repeat every write in an unnamed local file, and name it on failure | chosen: one mechanism for all four, and nothing to clean up after a crash |
+
+Three alternating saves of 400 MiB, on an 8-core VM shared with other work, ran at 394, 352 and 339 MB/s without the local file, and
+at 376, 372 and 302 MB/s with it. The mount's CPU time went from a mean of 1.41 s to 1.71 s. Those files stayed in the page cache;
+a larger save also waits for the local disk, which was not measured.

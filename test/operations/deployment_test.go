@@ -52,7 +52,8 @@ func TestDeploymentGuide(t *testing.T) {
 	if output, err := probe.CombinedOutput(); err != nil {
 		t.Skipf("this test needs root, namespaces and FUSE: %s", output)
 	}
-	directory, script := t.TempDir(), ""
+	// The time of each command tells a hang from a slow machine.
+	directory, script := t.TempDir(), "PS4='+ ${SECONDS}s '\n"
 	for _, match := range shellBlockPattern.FindAllStringSubmatch(readText(t, repositoryRoot+"/docs/deployment.md"), -1) {
 		script += match[1]
 	}

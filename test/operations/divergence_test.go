@@ -20,7 +20,7 @@ import (
 const versionRootsPrefix = 5
 
 // deleteRoots damages the state of a stopped replica in a way that no checksum detects.
-func deleteRoots(t *testing.T, replica devcluster.Node) {
+func deleteRoots(t *testing.T, replica devcluster.Node, deletedCount int) {
 	machine, err := state.Open(state.Options{FS: vfs.Default, Directory: filepath.Join(replica.DataDirectory, "state")})
 	require.NoError(t, err)
 	defer machine.Close()
@@ -28,11 +28,12 @@ func deleteRoots(t *testing.T, replica devcluster.Node) {
 	roots, rootCount := state.NewTable[protocol.Empty](versionRootsPrefix), 0
 	machine.Rewrite(index, func(tx *state.Tx) {
 		for key := range roots.Scan(tx, nil, nil) {
-			roots.Delete(tx, key)
-			rootCount++
+			if rootCount++; rootCount <= deletedCount {
+				roots.Delete(tx, key)
+			}
 		}
 	})
-	require.Positive(t, rootCount)
+	require.GreaterOrEqual(t, rootCount, deletedCount)
 	require.NoError(t, machine.Sync())
 }
 
@@ -64,7 +65,7 @@ func TestDivergentReplicaReplacesItsState(t *testing.T) {
 	for _, damaged := range replicas {
 		f.replaceDisk(damaged)
 		f.killNodes(damaged)
-		deleteRoots(t, damaged)
+		deleteRoots(t, damaged, 1)
 		f.startNodes(damaged)
 		f.MustRun(t, "gc", "run", "--full", "--wait")
 		f.WaitUntil(t, hasAlert("catalog_state_replaced"))
@@ -91,7 +92,7 @@ func TestDivergentLeaderSuppliesNoRootsAndReplacesItsState(t *testing.T) {
 	f.killNodes(replicas[1])
 	f.openLease()
 	f.killNodes(replicas[2], damaged)
-	deleteRoots(t, damaged)
+	deleteRoots(t, damaged, 1)
 	f.startNodes(damaged, replicas[1])
 	status := f.waitForStateChecks(statecheck.Disputed, statecheck.Disputed, statecheck.Unknown)
 	require.Equal(t, damaged.Name, status.Leader)
@@ -105,4 +106,33 @@ func TestDivergentLeaderSuppliesNoRootsAndReplacesItsState(t *testing.T) {
 	require.DirExists(t, filepath.Join(damaged.DataDirectory, "divergent"))
 	f.MustRun(t, "gc", "run", "--full", "--wait")
 	f.requireContent("/file")
+}
+
+func TestEmptyingAFollowerSettlesADisputeOfAllReplicas(t *testing.T) {
+	f := startFixture(t, 3)
+	f.putFile("/first", 20)
+	f.putFile("/second", 20)
+	leaderName := f.WaitUntilHealthy(t).Leader
+	followers := slices.DeleteFunc(f.listNodes(catalogRole), func(replica devcluster.Node) bool { return replica.Name == leaderName })
+	for _, follower := range followers {
+		f.replaceDisk(follower)
+	}
+	f.killNodes(followers...)
+	for index, follower := range followers {
+		deleteRoots(t, follower, index+1)
+	}
+	f.startNodes(followers...)
+	for {
+		status := f.waitForStateChecks(statecheck.Disputed, statecheck.Disputed, statecheck.Disputed)
+		if status.Leader == leaderName {
+			break
+		}
+		f.killNodes(devcluster.Node{Name: status.Leader})
+		f.startNodes(devcluster.Node{Name: status.Leader})
+	}
+
+	f.replaceDisk(followers[0])
+	f.MustRun(t, "gc", "run", "--full", "--wait")
+	f.requireContent("/first")
+	f.requireContent("/second")
 }
