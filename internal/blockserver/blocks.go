@@ -24,7 +24,9 @@ func (s *Server) putBlocks(ctx context.Context, request *protocol.PutBlocksReque
 	if err := s.checkOwnership(rpc.GetPeer(ctx), blocks, request.LeaseToken); err != nil {
 		return nil, nil, err
 	}
+	start := s.scheduler.Now()
 	err = target.Put(block.PartitionID(request.Partition), request.Generation, blocks)
+	s.Repair.RecordPutLatency(target.ID(), s.scheduler.Now()-start)
 	if errors.Is(err, errcode.StaleRoute) || errors.Is(err, errcode.Unavailable) {
 		s.Repair.RequestMapUpdate()
 	}

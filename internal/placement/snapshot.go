@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/placement/policy"
@@ -24,6 +25,7 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 				Machine: server.row.Registration.Machine, Rack: server.row.Registration.Rack,
 				Liveness: liveness, Downtime: downtime, IsDraining: !isActive(server.row),
 				UsedBytes: store.usage.GetUsedBytes(), FreeBytes: store.usage.GetFreeBytes(),
+				PutLatency: time.Duration(store.usage.GetPutLatency()),
 			})
 		}
 	}

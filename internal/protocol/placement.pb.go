@@ -209,7 +209,9 @@ type StoreUsage struct {
 	CapacityBytes int64                  `protobuf:"varint,2,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	UsedBytes     int64                  `protobuf:"varint,3,opt,name=used_bytes,json=usedBytes,proto3" json:"used_bytes,omitempty"`
 	// What uploads may still use.
-	FreeBytes     int64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	FreeBytes int64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	// The recent mean latency of puts, in nanoseconds.
+	PutLatency    int64 `protobuf:"varint,5,opt,name=put_latency,json=putLatency,proto3" json:"put_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -268,6 +270,13 @@ func (x *StoreUsage) GetUsedBytes() int64 {
 func (x *StoreUsage) GetFreeBytes() int64 {
 	if x != nil {
 		return x.FreeBytes
+	}
+	return 0
+}
+
+func (x *StoreUsage) GetPutLatency() int64 {
+	if x != nil {
+		return x.PutLatency
 	}
 	return 0
 }
@@ -1400,7 +1409,7 @@ const file_internal_protocol_placement_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\".cowstore.ServerRegistration.StoreR\x06stores\x1a0\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\x87\x01\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xa8\x01\n" +
 	"\n" +
 	"StoreUsage\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12%\n" +
@@ -1408,7 +1417,9 @@ const file_internal_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"used_bytes\x18\x03 \x01(\x03R\tusedBytes\x12\x1d\n" +
 	"\n" +
-	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\"\xa0\x01\n" +
+	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x12\x1f\n" +
+	"\vput_latency\x18\x05 \x01(\x03R\n" +
+	"putLatency\"\xa0\x01\n" +
 	"\x13ReleaseConfirmation\x12!\n" +
 	"\fformer_store\x18\x01 \x01(\x06R\vformerStore\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +

@@ -81,6 +81,7 @@ type disk struct {
 	replicas map[block.PartitionID]*replica
 	// filledBlockCount is the part of the store's PutBlocks counter that is due to repair.
 	filledBlockCount atomic.Int64
+	putLatency       latencyAverage
 }
 
 func newDisk(blockStore *store.Store, options Options) *disk {

@@ -63,6 +63,8 @@ type Store struct {
 	UsedBytes, FreeBytes int64
 	// RecentMove is the direction of the store's last rebalancing move, or 0.
 	RecentMove Direction
+	// PutLatency is the recent mean, or near 0 if the store has had no puts.
+	PutLatency time.Duration
 }
 
 // Direction tells whether a store sent or received a partition.

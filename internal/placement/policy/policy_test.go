@@ -67,6 +67,21 @@ func TestUploadsSpanBothOfTwoRacksWhileBothAreUp(t *testing.T) {
 	}
 }
 
+func TestSlowStoreGetsFewUploadsUnlessAllAreSlow(t *testing.T) {
+	m := newBalancedModel(t, 20, 1, 1)
+	measureShare := func() float64 {
+		before := m.Stores[0].UsedBytes
+		m.uploadSamples(0.01, 10)
+		return float64(m.Stores[0].UsedBytes-before) / (0.01 * m.Stores[0].getCapacity())
+	}
+	m.Stores[0].PutLatency = time.Second
+	require.InDelta(t, 0.08, measureShare(), 0.07)
+	for _, store := range m.Stores {
+		store.PutLatency = time.Second
+	}
+	require.InDelta(t, 1, measureShare(), 0.3)
+}
+
 func TestAnyThreeMachinesBecomeWritable(t *testing.T) {
 	m := newBalancedModel(t, 40, 1, 1)
 	for _, store := range m.Stores[3:] {

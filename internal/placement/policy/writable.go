@@ -4,6 +4,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
@@ -13,6 +14,11 @@ const (
 	maxSampleSize = 256
 	// samplesPerPartition lets a small cluster express weights by repetition.
 	samplesPerPartition = 4
+	// A store is slow if its puts take longer than minSlowLatency and slowLatencyFactor times the median store's.
+	minSlowLatency    = 25 * time.Millisecond
+	slowLatencyFactor = 3
+	// minSlowShare keeps the partitions of slow stores in use, in case the others fail.
+	minSlowShare = 0.05
 	// A partition's weight halves for each halvingFill by which its members together exceed the cluster's fill, and doubles
 	// likewise, so uploads correct an imbalance before it needs a move. The bounds keep the traffic spread over all stores.
 	halvingFill                  = 0.015
@@ -29,6 +35,7 @@ type Writable struct {
 // A store of Unknown liveness counts as writable, so that a change of leader interrupts no upload.
 func FindWritable(cluster *Cluster) (Writable, error) {
 	shares := computeFreeShares(cluster)
+	reduceSlowShares(cluster, shares)
 	for _, isStandby := range []bool{false, true} {
 		if writable := collectWritable(cluster, shares, isStandby); len(writable.partitions) > 0 {
 			return writable, nil
@@ -81,6 +88,21 @@ func computeFreeShares(cluster *Cluster) []float64 {
 		}
 	}
 	return shares
+}
+
+// reduceSlowShares steers uploads away from slow stores. A busy client avoids them by itself, but each of thousands of
+// quiet ones would have to wait for every slow store once.
+func reduceSlowShares(cluster *Cluster, shares []float64) {
+	var latencies []time.Duration
+	for _, store := range cluster.Stores {
+		latencies = append(latencies, store.PutLatency)
+	}
+	slices.Sort(latencies)
+	for index, store := range cluster.Stores {
+		if limit := max(minSlowLatency, slowLatencyFactor*latencies[len(latencies)/2]); store.PutLatency > limit {
+			shares[index] *= max(minSlowShare, float64(limit)/float64(store.PutLatency))
+		}
+	}
 }
 
 func computeWriteWeight(partition *Partition, shares []float64) float64 {
