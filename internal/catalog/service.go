@@ -3,6 +3,7 @@ package catalog
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
@@ -14,6 +15,13 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
+// From largeLeaseCount leases on, a grant has only smallSampleSize partitions, because encoding a full sample costs more
+// than a commit. A client that runs out of them requests a full one.
+const (
+	largeLeaseCount = 1024
+	smallSampleSize = 32
+)
+
 // Options are the inputs of a Service.
 type Options struct {
 	Scheduler sched.Scheduler
@@ -21,7 +29,7 @@ type Options struct {
 	Logger    *slog.Logger
 	// TokenKey signs the lease tokens that block servers check.
 	TokenKey leasetoken.Key
-	// GetWritablePartitions supplies the partitions of each lease grant.
+	// GetWritablePartitions supplies a new sample of partitions for each lease grant.
 	GetWritablePartitions func() *protocol.WritablePartitions
 	// GateCommit, if set, may delay a valid Commit request before it is proposed. done is called when it has an answer.
 	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
@@ -93,6 +101,10 @@ func (s *Service) completeGrant(ctx context.Context, grant *protocol.LeaseGrant)
 	grant.Token = s.options.TokenKey.Sign(rpc.GetPeer(ctx).GetPrincipal(), block.LeaseID(grant.Lease))
 	grant.Writable = s.options.GetWritablePartitions()
 	grant.LeaseCount = s.counters.liveLeases.Load()
+	if routes := grant.Writable.GetRoutes(); grant.LeaseCount >= largeLeaseCount && len(routes) > smallSampleSize {
+		rand.New(s.options.Scheduler).Shuffle(len(routes), func(i, j int) { routes[i], routes[j] = routes[j], routes[i] })
+		grant.Writable.Routes = routes[:smallSampleSize]
+	}
 }
 
 // ReleaseLease ends a lease, which closes its transactions and releases its pins. It is idempotent.

@@ -86,9 +86,9 @@ func callWithRetries[Request, Response any](
 		response, err = method.Call(ctx, client.caller, address, request)
 		return err
 	}
-	start := client.scheduler.Now()
+	start, isRead := client.scheduler.Now(), protocol.IsServedByFollowers(method.Descriptor)
 	for tryCount := 1; ; tryCount++ {
-		if protocol.IsServedByFollowers(method.Descriptor) {
+		if isRead {
 			err = client.tryRead(ctx, start, send)
 		} else {
 			err = client.tryLeader(ctx, start+client.timeout, send)
@@ -99,7 +99,9 @@ func callWithRetries[Request, Response any](
 			client.overload.recordAnswer()
 			return response, ambiguous, err
 		}
-		if !client.waitForRetry(ctx, start, tryCount, err) {
+		// Giving up on a mutation that may have taken effect would only make its caller resolve it.
+		isOverBudget := code == errcode.Overloaded && (isRead || !ambiguous) && !client.overload.allowRetry(client.scheduler.Now())
+		if isOverBudget || !client.waitForRetry(ctx, start, tryCount, err) {
 			return nil, ambiguous, client.describeFailure(ctx, method.Name, err)
 		}
 	}
@@ -163,14 +165,10 @@ func (c *Client) tryFollowers(ctx context.Context, deadline time.Duration, send 
 	return err
 }
 
-// waitForRetry reports whether there is time and budget for another try after lastError.
+// waitForRetry reports whether there is time for another try after lastError.
 func (c *Client) waitForRetry(ctx context.Context, start time.Duration, tryCount int, lastError error) bool {
-	now := c.scheduler.Now()
-	if errors.Is(lastError, errcode.Overloaded) && !c.overload.allowRetry(now) {
-		return false
-	}
 	if delay := c.drawRetryDelay(tryCount, errcode.Convert(lastError)); delay > 0 {
-		if sched.Sleep(ctx, c.scheduler, min(delay, start+c.timeout-now)) != nil {
+		if sched.Sleep(ctx, c.scheduler, min(delay, start+c.timeout-c.scheduler.Now())) != nil {
 			return false
 		}
 	}

@@ -6,6 +6,8 @@ const (
 	// A former leader whose round-trip time falls within predecessorRecoveryTimeout was loaded, and has no slow link.
 	predecessorRecoveryTimeout = 3 * time.Second
 	roundTripBackoffDuration   = 2 * time.Minute
+	// reconnectionTime is how long the clients of a failed leader may flood its successor with handshakes and retries.
+	reconnectionTime = 5 * time.Second
 	// loadVariationFactor exceeds the ratio between the round-trip times of successive saturated leaders.
 	loadVariationFactor = 4
 )
@@ -16,6 +18,7 @@ type roundTripBackoff struct {
 	predecessor          *peer
 	predecessorRoundTrip int64
 	lastFollowTime       time.Duration
+	hasPredecessorFailed bool
 	// toleratedRoundTrip is the round-trip time up to which this replica does not count as slow. It is 0 after endTime.
 	toleratedRoundTrip int64
 	endTime            time.Duration
@@ -28,6 +31,9 @@ func (n *Node) updateRoundTripBackoff(now time.Duration) {
 		b.toleratedRoundTrip = 0
 	}
 	if n.isLeader() {
+		if b.hasPredecessorFailed {
+			n.monitor.saturationEnd = max(n.monitor.saturationEnd, b.lastFollowTime+reconnectionTime)
+		}
 		if b.hasPredecessorRecovered(now) {
 			b.toleratedRoundTrip, b.endTime = loadVariationFactor*b.predecessorRoundTrip, now+roundTripBackoffDuration
 		} else if now-b.lastFollowTime < transferInterval {
@@ -37,6 +43,7 @@ func (n *Node) updateRoundTripBackoff(now time.Duration) {
 	} else if leader := n.storage.membership.FindByRaftID(n.election.leaderID); leader != nil && !n.isSelf(leader) {
 		b.predecessor, b.lastFollowTime = n.getPeer(leader.Address), now
 		b.predecessorRoundTrip = b.predecessor.health.report.GetRoundTripTime()
+		b.hasPredecessorFailed = n.election.silentTicks > leaderTimeoutTicks/2
 	}
 }
 

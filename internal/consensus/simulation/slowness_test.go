@@ -180,6 +180,16 @@ func TestLeaderThatMeasuresItsOwnQueueingNeverTransfers(t *testing.T) {
 	require.EqualValues(t, 1, w.counts["election"])
 }
 
+func TestSuccessorOfAFailedLeaderStaysWhileClientsReconnect(t *testing.T) {
+	w := startWorld(t, 5)
+	w.runFor(time.Second)
+	w.findLeader().kill()
+	w.commitWithin(time.Second)
+	w.findLeader().queueDelay = 80 * time.Millisecond
+	w.runFor(4 * time.Second)
+	require.EqualValues(t, 2, w.counts["election"])
+}
+
 func TestNewLeaderStaysWhileItsPredecessorDrainsItsLoad(t *testing.T) {
 	w := startWorld(t, 5)
 	for range 4 {
