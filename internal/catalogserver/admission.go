@@ -12,12 +12,11 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
-// The delays are about half of the latencies that publishes and reads must stay within.
 const (
-	maximumCommitDelay = 200 * time.Millisecond
-	maximumReadDelay   = 50 * time.Millisecond
-	// minimumConcurrency requests are always admitted. That fills the batches of the log, and absorbs bursts.
-	minimumConcurrency = 1024
+	// maximumDelay bounds the mean latency of the admitted requests of one method.
+	maximumDelay = 200 * time.Millisecond
+	// minimumConcurrency requests are always admitted. That fills the batches of the log, and absorbs short pauses.
+	minimumConcurrency = 2048
 )
 
 // wrapHandler adds admission control to the methods whose rate follows the clients' load, and lets followers serve reads.
@@ -25,18 +24,18 @@ const (
 func (s *Server) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 	switch {
 	case protocol.IsServedByFollowers(method):
-		return limitDelay(s.scheduler, maximumReadDelay, func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+		return limitDelay(s.scheduler, func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 			return next(state.AllowFollowerRead(ctx), body, payload)
 		})
 	case method == protocol.Commit.Descriptor || method == protocol.Merge.Descriptor:
-		return limitDelay(s.scheduler, maximumCommitDelay, next)
+		return limitDelay(s.scheduler, next)
 	}
 	return next
 }
 
 // limitDelay refuses a request, before decoding it, if those in progress will take longer than maximumDelay.
-func limitDelay(scheduler sched.Scheduler, maximumDelay time.Duration, next rpc.Handler) rpc.Handler {
-	limiter := &concurrencyLimiter{period: maximumDelay, periodStart: scheduler.Now()}
+func limitDelay(scheduler sched.Scheduler, next rpc.Handler) rpc.Handler {
+	limiter := &concurrencyLimiter{periodStart: scheduler.Now()}
 	refusal := errcode.Overloaded.Errorf("the catalog is overloaded: it has more than %s of requests in progress", maximumDelay)
 	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 		if !limiter.admitRequest() {
@@ -47,11 +46,9 @@ func limitDelay(scheduler sched.Scheduler, maximumDelay time.Duration, next rpc.
 	}
 }
 
-// concurrencyLimiter admits as many concurrent requests as lately finished in one period. By Little's law, that bounds
-// their mean latency to the period on any hardware.
+// concurrencyLimiter admits as many concurrent requests as lately finished in maximumDelay. By Little's law, that bounds
+// their mean latency on any hardware.
 type concurrencyLimiter struct {
-	period time.Duration
-
 	mutex               sync.Mutex
 	runningCount, limit int
 	// finishedCount counts from periodStart.
@@ -74,8 +71,8 @@ func (l *concurrencyLimiter) finishRequest(now time.Duration) {
 	defer l.mutex.Unlock()
 	l.runningCount--
 	l.finishedCount++
-	if elapsed := now - l.periodStart; elapsed >= l.period {
-		l.limit = int(time.Duration(l.finishedCount) * l.period / elapsed)
+	if elapsed := now - l.periodStart; elapsed >= maximumDelay {
+		l.limit = int(time.Duration(l.finishedCount) * maximumDelay / elapsed)
 		l.finishedCount, l.periodStart = 0, now
 	}
 }

@@ -21,7 +21,7 @@ func TestOverloadKeepsThroughputAndBoundsDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		workers := sched.NewSemaphore(sched.System, 10)
 		var executedCount atomic.Int64
-		handler := limitDelay(sched.System, maximumCommitDelay, func(ctx context.Context, _, _ []byte) (rpc.Message, error) {
+		handler := limitDelay(sched.System, func(ctx context.Context, _, _ []byte) (rpc.Message, error) {
 			err := workers.Acquire(ctx)
 			defer workers.Release()
 			time.Sleep(time.Millisecond)
@@ -37,7 +37,7 @@ func TestOverloadKeepsThroughputAndBoundsDelay(t *testing.T) {
 					assert.ErrorIs(t, err, errcode.Overloaded)
 					assert.Zero(t, time.Since(start))
 				}
-				assert.Less(t, time.Since(start), maximumCommitDelay*11/10)
+				assert.Less(t, time.Since(start), maximumDelay*11/10)
 			})
 		}
 		require.InEpsilon(t, 20_000, executedCount.Load(), 0.01)

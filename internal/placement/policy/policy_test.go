@@ -79,7 +79,7 @@ func TestSlowStoreGetsFewUploadsUnlessAllAreSlow(t *testing.T) {
 	for _, store := range m.Stores {
 		store.PutLatency = time.Second
 	}
-	require.InDelta(t, 1, measureShare(), 0.3)
+	require.Greater(t, measureShare(), 0.7)
 }
 
 func TestAnyThreeMachinesBecomeWritable(t *testing.T) {
