@@ -37,4 +37,4 @@ ends, one run each on a shared 8-core VM:
 | X25519 with session resumption | 0.93 ms |
 
 We kept the default. At the target load that is about 0.06 core on each of 1,200 servers. The savings would cost the post-quantum key
-exchange, and a ticket key shared by all servers.
+exchange, and a ticket key shared by all servers. many-clients.md revisits this.

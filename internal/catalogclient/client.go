@@ -16,7 +16,7 @@ import (
 var (
 	// leaderBackoff grows slowly, so that the end of an election is noticed quickly and a long outage causes little traffic.
 	leaderBackoff   = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 700 * time.Millisecond, Factor: 1.07}
-	overloadBackoff = sched.Backoff{Initial: 50 * time.Millisecond, Limit: 2 * time.Second}
+	overloadBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: 2 * time.Second, Factor: 4}
 )
 
 const (

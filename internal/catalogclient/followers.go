@@ -12,7 +12,7 @@ const (
 	// followerTryCount followers are asked without a backoff between them.
 	followerTryCount = 2
 	// leaderFallbackDelay is how long reachable followers may fail before a read goes to the leader.
-	leaderFallbackDelay = 5 * time.Second
+	leaderFallbackDelay = 3 * time.Second
 	// The first follower's timeout is followerTimeoutFactor times the mean latency, within these bounds.
 	minimumFollowerTimeout = 40 * time.Millisecond
 	maximumFollowerTimeout = time.Second

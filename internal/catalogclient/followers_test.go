@@ -129,7 +129,7 @@ func TestLastingOverloadEndsRetries(t *testing.T) {
 			_, err := CallMutation(t.Context(), client, protocol.Commit, &protocol.CommitRequest{})
 			require.ErrorIs(t, err, errcode.Overloaded)
 		}
-		require.InDelta(t, 112, group.callCounts["a"], 8)
+		require.InDelta(t, 107, group.callCounts["a"], 3)
 		require.WithinRange(t, time.Now(), start.Add(transientOverload), start.Add(2*transientOverload))
 	})
 }

@@ -3,8 +3,6 @@ package node
 import (
 	"context"
 	"math"
-	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -24,11 +22,6 @@ const (
 	idleAllocationBytes = 16 << 20
 	// idleMemoryBudget is the memory that an idle process keeps without a forced collection.
 	idleMemoryBudget = 24 << 20
-
-	// A process with busyGoroutineCount goroutines, one for each connection, allocates busyHeapHeadroom between collections.
-	busyGoroutineCount = 2000
-	busyHeapHeadroom   = 2 << 30
-	headroomInterval   = 2 * time.Second
 )
 
 func readRuntimeBytes(name string) int64 {
@@ -56,22 +49,6 @@ func limitMemory(ctx context.Context, budget int64) {
 		if next := computeMemoryLimit(budget, liveBytes); next != limit {
 			limit = next
 			debug.SetMemoryLimit(limit)
-		}
-	}
-}
-
-// spaceCollections makes garbage collections rare while there are many connections, until ctx ends, unless GOGC is set.
-// Each then delays requests by about 100 ms, which must concern less than 1% of them (journal/many-clients.md).
-func spaceCollections(ctx context.Context) {
-	const defaultPercent = 100
-	for percent := defaultPercent; os.Getenv("GOGC") == "" && sched.Sleep(ctx, sched.System, headroomInterval) == nil; {
-		next := defaultPercent
-		if runtime.NumGoroutine() >= busyGoroutineCount {
-			next *= int(max(busyHeapHeadroom/max(readRuntimeBytes("/gc/heap/live"), baseMemoryBudget), 1))
-		}
-		if next != percent {
-			percent = next
-			debug.SetGCPercent(percent)
 		}
 	}
 }
