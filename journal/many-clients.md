@@ -32,6 +32,13 @@ strict commit before a merge.
 - **Wrong: let the library answer followers.** It sends a round of heartbeats for each request. They now join the leader's own batch.
 - Request IDs start at the process ID. Otherwise a restarted follower could take the answer to its predecessor's request.
 
+| deliberate mistake | test that failed |
+| --- | --- |
+| request IDs start at 0 | `TestFollowerIgnoresReadIndexOfItsEarlierProcess` |
+| the follower waits for no index | `TestRandomFaults` of the consensus simulation |
+| a new leader answers with the commit index that it had at the request | the same |
+| the leader sends the awaited commit index only with the next heartbeat | `TestFollowerReadWaitsForNoHeartbeat` |
+
 ## Routes
 
 Fetching pages would repeat the store table in each. The whole map is about 6 bytes a partition plus the stores: by arithmetic 1.4 MB for
