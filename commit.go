@@ -31,7 +31,8 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	if err != nil {
 		return CommitResult{}, err
 	}
-	permit := t.client.limiter.Redeem(t.reservation)
+	permit := t.client.limiter.ForceAcquire()
+	t.reservation.Release()
 	result, err := t.commitOperations(ctx)
 	permit.Finish(targetCommitLatency, err)
 

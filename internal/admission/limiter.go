@@ -16,8 +16,11 @@ import (
 )
 
 const (
-	// minLimit operations may always be in progress.
-	minLimit = 16
+	// Slow operations lower the limit to minLimit, which keeps a distant or slow cluster busy. Only those that take
+	// severeFactor times their target, as large blocks do under overload, lower it to severeMinLimit.
+	minLimit       = 16
+	severeMinLimit = 4
+	severeFactor   = 4
 	// The limit rises by 1 after this many fast operations. Fast reads must not outweigh the fewer commits that are slow.
 	fastCountPerIncrease = 16
 	// An operation is refused if maxQueueLength others wait, the first for longer than maxQueueDelay. The length spares a
@@ -78,12 +81,11 @@ func (l *Limiter) Reserve(ctx context.Context) (*Permit, error) {
 	return l.waitForPermit(ctx, &Permit{limiter: l, isReservation: true})
 }
 
-// Redeem exchanges a reservation, even an expired one, for a Permit that does not expire. It never waits.
-func (l *Limiter) Redeem(reservation *Permit) *Permit {
+// ForceAcquire returns a Permit without waiting, for a later step of an operation that was admitted by Reserve.
+func (l *Limiter) ForceAcquire() *Permit {
 	permit := &Permit{limiter: l}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.removePermit(reservation)
 	l.activatePermit(permit, l.scheduler.Now())
 	return permit
 }
@@ -94,8 +96,8 @@ func (p *Permit) Finish(targetLatency time.Duration, err error) {
 	l := p.limiter
 	l.updateState(func(now time.Duration) {
 		// A timeout indicates an outage, which the waiting operations should report by their own errors.
-		if now-p.startedAt > targetLatency && !errcode.IsTransient(err) {
-			l.limit = max(minLimit, min(l.limit-1, l.activeCount-1+minLimit))
+		if latency := now - p.startedAt; latency > targetLatency && !errcode.IsTransient(err) {
+			l.lowerLimit(latency > severeFactor*targetLatency)
 		} else if l.fastCount++; l.fastCount%fastCountPerIncrease == 0 {
 			l.limit++
 		}
@@ -107,6 +109,16 @@ func (p *Permit) Finish(targetLatency time.Duration, err error) {
 // Release ends the Permit without adapting the limit. It is idempotent.
 func (p *Permit) Release() {
 	p.limiter.updateState(func(time.Duration) { p.limiter.removePermit(p) })
+}
+
+// lowerLimit first drops a limit that is far above the operations in progress. It leaves room beside them, because they
+// may all be waiting for one failed server.
+func (l *Limiter) lowerLimit(isSevere bool) {
+	floor := min(l.limit, minLimit)
+	if isSevere {
+		floor = severeMinLimit
+	}
+	l.limit = max(floor, min(l.limit, l.activeCount+minLimit)-1)
 }
 
 func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, error) {

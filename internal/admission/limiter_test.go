@@ -35,7 +35,8 @@ func (s *server) runOperation(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer s.Redeem(reservation).Finish(targetLatency, nil)
+	defer s.ForceAcquire().Finish(targetLatency, nil)
+	reservation.Release()
 	s.busy <- struct{}{}
 	time.Sleep(serviceTime)
 	<-s.busy
@@ -137,19 +138,21 @@ func TestWaiterLeavesTheQueueOnCancellationAndTimeout(t *testing.T) {
 
 func TestMinorityOfSlowOperationsLowersTheLimit(t *testing.T) {
 	runServer(t, time.Minute, func(t *testing.T, s *server) {
-		runOperations := func(slowPeriod int) {
+		runOperations := func(slowPeriod int, slowLatency time.Duration) {
 			for index := range 1000 {
 				permit, err := s.Acquire(t.Context())
 				require.NoError(t, err)
 				if index%slowPeriod == 0 {
-					time.Sleep(2 * targetLatency)
+					time.Sleep(slowLatency)
 				}
 				permit.Finish(targetLatency, nil)
 			}
 		}
-		runOperations(1000)
+		runOperations(1000, 2*targetLatency)
 		require.Equal(t, minLimit+1000/fastCountPerIncrease, s.limit)
-		runOperations(9)
+		runOperations(9, 2*targetLatency)
 		require.Equal(t, minLimit, s.limit)
+		runOperations(9, 2*severeFactor*targetLatency)
+		require.Equal(t, severeMinLimit, s.limit)
 	})
 }
