@@ -124,7 +124,7 @@ func (c *Cluster) startNode(ctx context.Context, node Node) error {
 	if c.ExitWithParent {
 		command.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	}
-	return node.pidFile.startProcess(command)
+	return startWithBatchPolicy(func() error { return node.pidFile.startProcess(command) })
 }
 
 func stopNode(ctx context.Context, node Node) error {
