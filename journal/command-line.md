@@ -10,8 +10,8 @@ A rerun must skip identical files and report differing ones as a conflict.
 | start a replacement and see whether it changed anything | not built: it uploads the differing blocks before the conflict is known |
 | hash local blocks and compare them with the digests in the tree | chosen: it reads the local file, and downloads only tree nodes |
 
-Exit code 4 promises that nothing changed, so the whole tree is listed and compared before the first commit. The cost is
-one entry in memory for each file. Commits hold up to 256 files or 64 MiB.
+Exit code 4 promises that nothing changed, so the whole tree is listed and compared before the first commit. The cost was
+one entry in memory for each file, until [the plan moved to a file](large-inputs.md). Commits hold up to 256 files or 64 MiB.
 
 Single runs on an 8-core VM shared with other work (load average 48), with 3 catalog replicas, 6 block servers, TLS and
 4 MiB blocks. The local files were in the page cache.
@@ -50,6 +50,7 @@ and the operator moves them. A second copy of such a directory is only an old di
 entries, because it held the entries and several copies of their text. It now prints 10,000 entries at a time, and gives
 the same bytes with 50 MiB. The table went from 95 to 44 MiB, and its columns are aligned within each page only.
 
-The slowest command is `get -r` of 100,000 files into one directory: 93 and 133 s on an overloaded 8-core VM. With 10,000
+The slowest command was `get -r` of 100,000 files into one directory: 93 and 133 s on an overloaded 8-core VM. With 10,000
 files, 70% of its CPU time is in the kernel. The guess was that removing each temporary name after its rename contends
 for the directory's lock. Without that call it took 7.3 and 10.4 s, against 8.9 and 9.0 s, so the change was dropped.
+[Later measurements](large-inputs.md) used an idle machine.
