@@ -38,6 +38,10 @@ strict commit before a merge.
 | the follower waits for no index | `TestRandomFaults` of the consensus simulation |
 | a new leader answers with the commit index that it had at the request | the same |
 | the leader sends the awaited commit index only with the next heartbeat | `TestFollowerReadWaitsForNoHeartbeat` |
+| the simulated follower answers without catching up | `TestCampaign`, seeds 1 and 2 |
+
+On an 8-core VM shared with other work, 600 clients ran `studio` for 14 s while a follower was paused for 5 s. At 100 publishes/s nothing
+failed, and the read p99 was 611 and 155 ms. One run at 200/s, at a load average of 28, reached 129/s with 3,526 failures; we did not find out why.
 
 ## Routes
 

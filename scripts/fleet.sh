@@ -6,13 +6,14 @@
 #   fleet.sh start COWSTORE FLEET_DIRECTORY DATA_DIRECTORY HOST      starts that host's nodes
 #   fleet.sh signal DATA_DIRECTORY SIGNAL                            signals the nodes that "start" started
 #   fleet.sh load COWSTORE FLEET_DIRECTORY OUTPUT_PREFIX PROCESS_COUNT BENCH_ARGUMENT...
-#                                                                    runs `cowstore bench` into OUTPUT_PREFIX-N.json and .log,
-#                                                                    starting a process every START_INTERVAL (0) seconds
 #   fleet.sh sample SECONDS                                          prints this machine's resource use and request rates
 #
 # Each inventory line is "catalog HOST" or "block-server HOST RACK SERVER_COUNT". DATA_DIRECTORY is the same absolute path
 # on every machine, and CAPACITY limits each block server. A machine uses the ports from FIRST_PORT (7400) upwards, and
 # serves each node's metrics on loopback 100 ports higher.
+#
+# "load" runs `cowstore bench` into OUTPUT_PREFIX-N.json and .log. The timed parts start at random within RAMP_SECONDS (1)
+# of the Unix time START_TIME (now), or as soon after that as their files are ready.
 set -euo pipefail
 first_port=${FIRST_PORT:-7400}
 
@@ -50,10 +51,11 @@ signal_nodes() {
 
 # Each process has its own limit on file descriptors, and its own seed, so that arrivals are independent.
 run_load() {
-  local cowstore=$1 fleet=$2 prefix=$3 index
+  local cowstore=$1 fleet=$2 prefix=$3 index start
   for index in $(seq "$4"); do
-    "$cowstore" bench --config "$fleet/admin.toml" --json --seed "$SRANDOM" "${@:5}" >"$prefix-$index.json" 2>"$prefix-$index.log" &
-    sleep "${START_INTERVAL:-0}"
+    start=$(date --iso-8601=seconds --date "@$((${START_TIME:-$EPOCHSECONDS} + RANDOM % ${RAMP_SECONDS:-1}))")
+    "$cowstore" bench --config "$fleet/admin.toml" --json --seed "$SRANDOM" --start-at "$start" "${@:5}" \
+      >"$prefix-$index.json" 2>"$prefix-$index.log" &
   done
   wait
 }

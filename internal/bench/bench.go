@@ -10,10 +10,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/load"
+	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
 // Options configure a run.
@@ -27,6 +29,8 @@ type Options struct {
 	ClientCount int
 	// Strict makes hot-file use compare-and-swap with retries instead of merge mode.
 	Strict bool
+	// StartTime is the earliest start of the timed part.
+	StartTime time.Time
 	// Dial returns a new client without a data cache.
 	Dial func(context.Context) (*cowstore.Client, error)
 	// OnLoadStarted is called when the files are ready and the timed part begins.
@@ -75,6 +79,9 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 	operations, err := workload.prepare(ctx, current)
 	if err != nil {
 		return report, fmt.Errorf("create the files of workload %s: %w", options.Workload, err)
+	}
+	if err := sched.Sleep(ctx, sched.System, time.Until(options.StartTime)); err != nil {
+		return report, err
 	}
 	options.OnLoadStarted()
 	report = load.Run(ctx, operations, options.Options)
