@@ -17,7 +17,7 @@ type Checkpoint struct {
 
 // SaveCheckpoint keeps the state that tx sees, in place of the previous checkpoint. It copies no stored row.
 func (m *Machine) SaveCheckpoint(tx *Tx) {
-	snapshot := m.writer.awaitDatabase().NewSnapshot()
+	snapshot := m.db.NewSnapshot()
 	m.checkpoint.Swap(&Checkpoint{tx.revision, snapshot, tx.pending.clone()}).Close()
 }
 

@@ -33,7 +33,7 @@ func (d *Database) Read(ctx context.Context, read func(Reader) error) error {
 
 // ReadLocal calls read with a snapshot of this replica, which may be stale.
 func (d *Database) ReadLocal(read func(Reader) error) error {
-	snapshot := d.machine.writer.awaitDatabase().NewSnapshot()
+	snapshot := d.machine.db.NewSnapshot()
 	defer snapshot.Close()
 	return read(snapshotReader{snapshot})
 }

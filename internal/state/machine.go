@@ -42,7 +42,7 @@ type Options struct {
 
 // Machine is one replica's copy of the state.
 type Machine struct {
-	writer     *batchWriter
+	db         *pebble.DB
 	dbOptions  *pebble.Options
 	directory  string
 	handlers   map[uint8]func(*Tx, []byte) result
@@ -84,13 +84,12 @@ func Open(options Options) (*Machine, error) {
 	if header, ok := getValue(db, headerKey); ok && header[0] != FormatVersion {
 		return nil, errors.Join(newVersionError("catalog state in "+options.Directory, header[0]), db.Close())
 	}
-	writer := &batchWriter{db: db}
 	machine := &Machine{
-		writer:      writer,
+		db:          db,
 		dbOptions:   dbOptions,
 		directory:   options.Directory,
 		handlers:    map[uint8]func(*Tx, []byte) result{},
-		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/32)), writer: writer},
+		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/32))},
 		flushErrors: flushErrors,
 		prefetcher:  startPrefetcher(),
 	}
@@ -126,7 +125,7 @@ func newVersionError(subject string, version byte) error {
 func (m *Machine) Close() error {
 	m.prefetcher.stopWorkers()
 	m.checkpoint.Swap(nil).Close()
-	return m.writer.awaitDatabase().Close()
+	return m.db.Close()
 }
 
 // Apply executes the consecutive log entries that start at firstIndex, in one atomic batch, and returns a result for
@@ -163,12 +162,12 @@ func (m *Machine) commitBatch(lastIndex uint64, metadata []byte) {
 	}
 	header := binary.BigEndian.AppendUint64([]byte{FormatVersion}, lastIndex)
 	tx.pending.writeRow(headerKey, row{append(header, metadata...), true})
-	tx.commit()
+	tx.commit(m.db)
 }
 
 // GetApplied returns the index of the last applied entry and the metadata stored with it.
 func (m *Machine) GetApplied() (index uint64, metadata []byte) {
-	return decodeHeader(getValue(m.writer.awaitDatabase(), headerKey))
+	return decodeHeader(getValue(m.db, headerKey))
 }
 
 func decodeHeader(header []byte, exists bool) (index uint64, metadata []byte) {
@@ -184,7 +183,7 @@ func (m *Machine) Sync() error {
 	case <-m.flushErrors: //nolint:errcheck // The cause of an earlier error may have passed.
 	default:
 	}
-	flushed, err := m.writer.awaitDatabase().AsyncFlush()
+	flushed, err := m.db.AsyncFlush()
 	if err != nil {
 		return err
 	}

@@ -193,7 +193,7 @@ func TestUnknownStateVersionIsRefusedByName(t *testing.T) {
 	options := Options{FS: vfs.NewMem(), Directory: "state"}
 	machine, err := Open(options)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(machine.writer.awaitDatabase().Set([]byte(headerKey), []byte{99}, pebble.NoSync), machine.Sync(), machine.Close()))
+	require.NoError(t, errors.Join(machine.db.Set([]byte(headerKey), []byte{99}, pebble.NoSync), machine.Sync(), machine.Close()))
 	_, err = Open(options)
 	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 	require.ErrorContains(t, err, "format version 99")

@@ -17,8 +17,6 @@ type rowCache struct {
 	mutex             sync.Mutex // guards the fields below
 	currentSize       int
 	current, previous map[string]row
-	// lastBatch holds the only writes that stored may lack.
-	lastBatch map[string]row
 	// isTableRead is indexed by prefix. The writes to other tables, such as the audit log, are not cached.
 	isTableRead [256]bool
 }
@@ -36,12 +34,9 @@ func (c *rowCache) getRow(key string) row {
 	}
 	c.isTableRead[key[0]] = true
 	generation := c.current
-	if found, ok = c.lastBatch[key]; !ok {
-		found, ok = c.previous[key]
-	}
-	if !ok {
+	if found, ok = c.previous[key]; !ok {
 		found = c.loadRow(key)
-		// A write during the load is in generation, or in a later one, which hides and outlives it.
+		// A write that the load missed goes to generation, or to a later one, which hides and outlives it.
 		if written, ok := generation[key]; ok {
 			return written
 		}
@@ -65,11 +60,10 @@ func (c *rowCache) insertRow(generation map[string]row, key string, next row) {
 	}
 }
 
-// addBatch precedes the write of rows to stored, and follows that of the previous batch.
+// addBatch follows the write of rows to stored.
 func (c *rowCache) addBatch(rows map[string]row) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.lastBatch = rows
 	for key, next := range rows {
 		if c.isTableRead[key[0]] {
 			c.insertRow(c.current, key, next)
@@ -81,5 +75,5 @@ func (c *rowCache) addBatch(rows map[string]row) {
 func (c *rowCache) reset() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.current, c.previous, c.lastBatch = map[string]row{}, nil, nil
+	c.current, c.previous = map[string]row{}, nil
 }

@@ -13,7 +13,7 @@ var keySpaceEnd = []byte{0xff}
 
 // OpenSnapshot returns the current state as a stream, which the caller must close.
 func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.ReadCloser) {
-	snapshot := m.writer.awaitDatabase().NewSnapshot()
+	snapshot := m.db.NewSnapshot()
 	index, metadata = decodeHeader(getValue(snapshot, headerKey))
 	reader, writer := io.Pipe()
 	stream := snapshotStream{reader, make(chan error, 1)}
@@ -44,7 +44,7 @@ func (s snapshotStream) Close() error {
 
 // ComputeHash returns a digest of the whole state. Replicas at the same index have the same digest.
 func (m *Machine) ComputeHash() (index uint64, digest []byte) {
-	snapshot := m.writer.awaitDatabase().NewSnapshot()
+	snapshot := m.db.NewSnapshot()
 	defer snapshot.Close()
 	digest, err := writeSnapshot(io.Discard, scanValues(snapshot, nil, nil))
 	checkStorage(err)
@@ -78,7 +78,7 @@ func (m *Machine) InstallSnapshot() error {
 	m.stagedFiles = nil
 	defer m.adjustPrefetch()
 	defer m.tx.cache.reset()
-	return m.writer.awaitDatabase().Ingest(context.Background(), paths)
+	return m.db.Ingest(context.Background(), paths)
 }
 
 // Import replaces the table's rows from the first key of rows to the last. The keys must ascend. It bypasses the log and the
@@ -99,5 +99,5 @@ func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
 	if err := stager.finishFiles(append(lastKey, 0)); err != nil {
 		return err
 	}
-	return errors.Join(machine.writer.awaitDatabase().Ingest(context.Background(), stager.paths), fileSystem.RemoveAll(stager.directory))
+	return errors.Join(machine.db.Ingest(context.Background(), stager.paths), fileSystem.RemoveAll(stager.directory))
 }

@@ -2,6 +2,8 @@ package state
 
 import (
 	"iter"
+	"maps"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -11,7 +13,6 @@ type Tx struct {
 	revision uint64
 	pending  pendingRows
 	cache    *rowCache
-	writer   *batchWriter
 }
 
 // Revision returns the log index of the command.
@@ -36,14 +37,24 @@ func (t *Tx) get(key string) ([]byte, bool) {
 }
 
 func (t *Tx) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
-	return scanMerged(t.writer.awaitDatabase(), &t.pending, lower, upper)
+	return scanMerged(t.cache.stored, &t.pending, lower, upper)
 }
 
-func (t *Tx) commit() {
-	rows := t.pending.takeRows()
-	t.writer.awaitDatabase()
+func (t *Tx) commit(db *pebble.DB) {
+	batch, rows := db.NewBatch(), t.pending.takeRows()
+	// The memtable searches for each key from the position of the previous one.
+	keys := slices.AppendSeq(make([]string, 0, len(rows)), maps.Keys(rows))
+	slices.Sort(keys)
+	for _, key := range keys {
+		if next := rows[key]; next.exists {
+			checkStorage(batch.Set([]byte(key), next.value, nil))
+		} else {
+			checkStorage(batch.Delete([]byte(key), nil))
+		}
+	}
+	checkStorage(batch.Commit(pebble.NoSync))
+	checkStorage(batch.Close())
 	t.cache.addBatch(rows)
-	t.writer.submitBatch(rows)
 }
 
 // scanMerged merges the stored rows with the pending ones. It looks up the next pending row after each yield, so it sees
