@@ -31,7 +31,7 @@ Go runtime's monitor thread and 10% the Pebble lookup. Copies and CRCs were 8%.
   move `studio` (535 to 580 before, 529 to 580 after).
 - Stack growth was 4 to 5% of the client's profile, so a new goroutine now grows its stack once. Not timed by itself.
 
-`sendfile` was not built, because the server could no longer check the CRC of what it sends.
+`sendfile` was rejected at first, because the server could no longer check the CRC of what it sends. See below.
 
 **Memory.** Only requests were counted, so read-ahead with 4 MiB blocks took 1.1 GB on a server. A get now reserves its
 response first: 96 MiB for a server and 8 MiB for a connection. `get` peaks at 247 MiB and runs at 5.8 GB/s.
@@ -54,3 +54,43 @@ of all processes for each publish of `studio` (80/s offered, 200 files of 128 Mi
 
 `GOGC=300` may save a tenth, but the ranges overlap and the quiet VM showed no gain at 400. The runs may be too short to
 fill the node cache.
+
+## Second pass: a measured roofline
+
+The estimate of 170,000 reads/s in roofline.md was wrong by a factor of 2.4. `bench/roofline` is the least that a read can be: a
+connection for each worker and server, an 8-byte request, `sendfile`, one CRC and the check of the content. On 8 cores of a quiet 32-core VM it
+gives 67,684, 72,339 and 70,444 reads/s of 64 KiB, and 9.9, 10.7 and 11.1 GB/s with 4 MiB. Three times the peer is about 85% of that.
+
+Runs of 2 to 4 s without TLS, in turn. Only the figures of one VM are comparable.
+
+| VM | build | `read`, per s | `get`, GB/s |
+| --- | --- | --- | --- |
+| 1 | before (eb16845) | 31,487; 30,642; 28,406 | 4.8; 5.1; 4.7 |
+| 1 | `sendfile`, later hedges, first reads inline, write timeouts armed on demand (82a9ed3) | 37,226; 39,666; 35,665 | 6.2; 6.9; 6.6 |
+| 2 | and no pacing on loopback | 41,128; 40,205; 46,104 | 7.8; 10.0; 10.3 |
+| 2 | and nodes under `SCHED_BATCH` | 43,228; 47,712; 51,536 | |
+
+- **`sendfile`** applies to cached blocks over 256 KiB, so it accounts for the gain of `get` in the second row, and the other three changes for
+  that of `read`. They were not timed apart. The client checks the CRC anyway, and now reports a mismatch to the server. Small blocks keep the copy:
+  `sendfile` may block, and announcing it to the Go scheduler costs more than it saves. With TLS the range is encrypted in pieces of 128 KiB.
+- **Hedging was feeding on itself.** At saturation one get in 20 was hedged, to a replica that had to read the disk. If the hedge won, the client
+  avoided the only replica with a warm cache for 100 ms. Meanwhile a starved server lost its whole penalty at its first success. Hedges now go at
+  twice the 95th percentile, one slow get earns no penalty, and it takes 16 successes to undo a step of it.
+- **Pacing.** A third of the servers' time in `get` was timers under `tcp_write_xmit`: these kernels default to BBR. Loopback connections now use Reno.
+  This gains nothing between machines, and the peer would gain from the same setting; docs/performance.md gives that comparison too.
+- **`SCHED_BATCH`** stops each message from preempting its sender. It is set only for development clusters, whose nodes share cores. On a third VM,
+  with TLS, `publish` went from 1,663, 1,826 and 1,689 to 1,937, 2,014 and 1,840 a second, and `studio` from 662, 817 and 642 to 780, 825 and 820. `clone` lost 3%.
+
+| tried and dropped | result |
+| --- | --- |
+| huge pages for 4 MiB buffers | `get` 7.8; 8.7; 9.7 GB/s: no gain |
+| `sendfile` without announcing it | `get` 8.7; 9.3; 10.5 GB/s: within the noise, and a stalled disk could stop the process |
+| huge pages for the whole heap | `read` 42,063; 43,138; 44,901: within the noise |
+| checking the content in 16 KiB pieces | `read` 39,215; 43,874; 45,894: within the noise |
+| nodes at `GOMAXPROCS=3` | `read` 6% faster, `publish` and `studio` 11% slower |
+| 300 µs of timer slack | no gain |
+| CRC32C with AVX-512 | not timed: the one library that has it disables it as no faster |
+
+**What remains in `read`.** A read costs about 153 µs of CPU time against the bare program's 105. In the client's profile, the difference is spread over the tree
+lookup, the detection of sequential access, the shared load with its goroutine, the hedge timer, the timeout and the multiplexing, none of them above 4%.
+An asynchronous call interface would remove the goroutine and one wait, by that profile about 15 µs. That would not reach the target, and is 3% of `studio`, so it was not built.

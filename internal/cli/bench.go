@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 	"time"
 
@@ -23,6 +24,7 @@ func newBenchCommand(app *application) *cobra.Command {
 			return app.dialClient(ctx, cowstore.WithCacheSize(0))
 		},
 	}
+	var latencyLogPath string
 	command := &cobra.Command{
 		Use:       "bench WORKLOAD",
 		Short:     "Measure a workload: " + strings.Join(bench.ListWorkloads(), ", "),
@@ -30,7 +32,7 @@ func newBenchCommand(app *application) *cobra.Command {
 		ValidArgs: bench.ListWorkloads(),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			options.Workload = arguments[0]
-			report, err := bench.Run(command.Context(), options)
+			report, err := runBench(command.Context(), options, latencyLogPath)
 			if report.DurationSeconds > 0 {
 				err = errors.Join(err, printBenchReport(app, report))
 			}
@@ -51,8 +53,22 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.BoolVar(&options.Strict, "strict", false, "hot-file: compare-and-swap with retries instead of merge mode")
 	flags.TimeVar(&options.StartTime, "start-at", time.Time{}, []string{time.RFC3339},
 		"wait with the timed part until this RFC 3339 `TIME`, so that other processes can create their files")
+	flags.StringVar(&latencyLogPath, "latency-log", "", "append a CSV line for each operation to `FILE`: end_unix_ms,kind,latency_us,succeeded")
 	command.MarkFlagsMutuallyExclusive("rate", "concurrency")
 	return command
+}
+
+func runBench(ctx context.Context, options bench.Options, latencyLogPath string) (load.Report, error) {
+	if latencyLogPath == "" {
+		return bench.Run(ctx, options)
+	}
+	latencyLog, err := os.OpenFile(latencyLogPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o666)
+	if err != nil {
+		return load.Report{}, err
+	}
+	options.LatencyLog = latencyLog
+	report, err := bench.Run(ctx, options)
+	return report, errors.Join(err, latencyLog.Close())
 }
 
 func printBenchReport(app *application, report load.Report) error {

@@ -4,6 +4,7 @@ package load
 import (
 	"context"
 	"errors"
+	"io"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -28,6 +29,8 @@ const (
 	kindCount
 )
 
+var kindNames = [kindCount]string{"publish", "read"}
+
 // Worker is the state of one operation at a time.
 type Worker struct {
 	// Index is below Options.CountWorkers and unique among the operations of one kind in flight.
@@ -50,6 +53,9 @@ type Options struct {
 	// Concurrency is the number of workers of a closed loop.
 	Concurrency int
 	Seed        uint64
+	// LatencyLog, if not nil, gets a CSV line for each operation: the Unix time of its end in milliseconds, its kind, its
+	// latency in microseconds, and whether it succeeded. Unlike percentiles, the logs of many processes can be combined.
+	LatencyLog io.Writer
 }
 
 // CountWorkers returns the bound on Worker.Index.
@@ -70,7 +76,7 @@ type generator struct {
 
 // Run starts operations for options.Duration or until ctx ends, and waits for the ones in flight.
 func Run(ctx context.Context, workload Workload, options Options) Report {
-	g := &generator{options: options, operations: [...]Operation{workload.Publish, workload.Read}, recorder: newRecorder()}
+	g := &generator{options: options, operations: [...]Operation{workload.Publish, workload.Read}, recorder: newRecorder(options.LatencyLog)}
 	g.end = g.recorder.start.Add(options.Duration)
 	if options.Rate > 0 {
 		readRate := options.Rate

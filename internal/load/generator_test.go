@@ -3,6 +3,7 @@ package load
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -38,7 +39,10 @@ func TestFailuresAreNotThroughput(t *testing.T) {
 			time.Sleep(100 * time.Millisecond)
 			return 1, []error{nil, errors.New("refused"), synthetic.ErrMismatch}[callCount.Add(1)%3]
 		}
-		report := Run(t.Context(), Workload{Read: failing}, Options{Duration: time.Second, Concurrency: 3})
+		var latencyLog strings.Builder
+		report := Run(t.Context(), Workload{Read: failing}, Options{Duration: time.Second, Concurrency: 3, LatencyLog: &latencyLog})
+		require.Equal(t, 10, strings.Count(latencyLog.String(), ",read,100000,true\n"))
+		require.Equal(t, 20, strings.Count(latencyLog.String(), ",read,100000,false\n"))
 		require.Equal(t, []float64{10, 10}, []float64{report.ReadsPerSecond, report.BytesPerSecond})
 		require.Equal(t, []int64{10, 10}, []int64{report.ErrorCount, report.MismatchCount})
 	})

@@ -2,6 +2,8 @@ package load
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"sync"
 	"time"
 
@@ -52,7 +54,8 @@ func (r *Report) AddFailure(err error) {
 type recorder struct {
 	start time.Time
 
-	mutex sync.Mutex
+	mutex      sync.Mutex
+	latencyLog io.Writer
 	// latencies are in microseconds.
 	latencies      [kindCount]*hdrhistogram.Histogram
 	errorLatencies *hdrhistogram.Histogram
@@ -62,9 +65,9 @@ type recorder struct {
 	report         Report
 }
 
-func newRecorder() *recorder {
+func newRecorder(latencyLog io.Writer) *recorder {
 	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, maximumLatency.Microseconds(), 3) }
-	r := &recorder{start: time.Now(), errorLatencies: newHistogram()}
+	r := &recorder{start: time.Now(), latencyLog: latencyLog, errorLatencies: newHistogram()}
 	for kind := range r.latencies {
 		r.latencies[kind] = newHistogram()
 	}
@@ -75,6 +78,10 @@ func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byte
 	latency := min(time.Since(scheduled), maximumLatency)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if r.latencyLog != nil {
+		_, logError := fmt.Fprintf(r.latencyLog, "%d,%s,%d,%t\n", time.Now().UnixMilli(), kindNames[kind], latency.Microseconds(), err == nil)
+		err = errors.Join(err, logError)
+	}
 	if err == nil {
 		err = r.latencies[kind].RecordValue(latency.Microseconds())
 	}
