@@ -39,6 +39,11 @@ func readPageCache(descriptor uintptr, destination []byte, offset int64) bool {
 	if descriptor == vfs.InvalidFd {
 		return false
 	}
+	// On a miss, recent kernels submit the disk read despite RWF_NOWAIT, and wait if the disk's queue is full. Those that
+	// predate cachestat do not.
+	if isCached, errno := queryPageCache(descriptor, offset, len(destination)); !isCached && errno != unix.ENOSYS {
+		return false
+	}
 	vector := unix.Iovec{Base: unsafe.SliceData(destination)}
 	vector.SetLen(len(destination))
 	// A 64-bit kernel ignores the argument for the upper half of the offset.
@@ -49,8 +54,16 @@ func readPageCache(descriptor uintptr, destination []byte, offset int64) bool {
 
 // isInPageCache is always false before Linux 6.5.
 func isInPageCache(descriptor uintptr, offset int64, length int) bool {
+	isCached, _ := queryPageCache(descriptor, offset, length)
+	return isCached
+}
+
+// queryPageCache reports whether every page of a range is cached. It never starts I/O.
+func queryPageCache(descriptor uintptr, offset int64, length int) (bool, syscall.Errno) {
 	var statistics unix.Cachestat_t
-	err := unix.Cachestat(uint(descriptor), &unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}, &statistics, 0)
+	queried := unix.CachestatRange{Off: uint64(offset), Len: uint64(length)}
+	_, _, errno := syscall.RawSyscall6(unix.SYS_CACHESTAT, descriptor,
+		uintptr(unsafe.Pointer(&queried)), uintptr(unsafe.Pointer(&statistics)), 0, 0, 0)
 	pageSize := int64(unix.Getpagesize())
-	return err == nil && int64(statistics.Cache)*pageSize >= offset%pageSize+int64(length)
+	return errno == 0 && int64(statistics.Cache)*pageSize >= offset%pageSize+int64(length), errno
 }
