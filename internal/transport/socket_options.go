@@ -53,7 +53,9 @@ func disableLoopbackPacing(_, address string, socket syscall.RawConn) error {
 		return nil
 	}
 	return configureSocket(socket, func(descriptor int) error {
-		return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		// net.ipv4.tcp_allowed_congestion_control may exclude Reno, and the host's default works too.
+		_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		return nil
 	})
 }
 
