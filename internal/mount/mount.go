@@ -162,8 +162,8 @@ func checkRecoveryDirectory(options Options) error {
 	if options.RecoveryDirectory == "" {
 		return nil
 	}
-	mountPoint, mountError := filepath.Abs(options.Directory)
-	directory, err := filepath.Abs(options.RecoveryDirectory)
+	mountPoint, mountError := resolveLocalPath(options.Directory)
+	directory, err := resolveLocalPath(options.RecoveryDirectory)
 	if err := cmp.Or(mountError, err); err != nil {
 		return err
 	}
@@ -175,6 +175,15 @@ func checkRecoveryDirectory(options Options) error {
 		return err
 	}
 	return file.Close()
+}
+
+// resolveLocalPath returns an absolute path without symlinks.
+func resolveLocalPath(path string) (string, error) {
+	path, err := filepath.Abs(path)
+	if err != nil {
+		return "", err
+	}
+	return filepath.EvalSymlinks(path)
 }
 
 // detachMount unmounts directory even if it is in use, which fuse.Server.Unmount cannot.

@@ -16,7 +16,8 @@ import (
 )
 
 const (
-	// A spool leaves minLocalFreeSize bytes to other programs, which it checks once in each spaceCheckInterval bytes.
+	// A spool leaves minLocalFreeSize bytes to other programs, which it checks at its first write and then once in each
+	// spaceCheckInterval bytes.
 	minLocalFreeSize   = 1 << 30
 	spaceCheckInterval = 16 << 20
 	// maxSpoolRangeCount bounds the memory of a spool at 16 MiB.
@@ -33,7 +34,8 @@ var errSpoolDisabled = errors.New("the recovery directory is not set")
 //
 // A failure of the spool does not affect the save.
 type spool struct {
-	directory string
+	directory   string
+	minFreeSize int64
 	// The bytes below baseSize that are not in ranges are those of base.
 	base     cowstore.FileInfo
 	baseSize int64
@@ -46,7 +48,7 @@ type spool struct {
 }
 
 func newSpool(directory string, base cowstore.FileInfo) spool {
-	s := spool{directory: directory, base: base, baseSize: base.Size, sizeUntilNextCheck: spaceCheckInterval}
+	s := spool{directory: directory, minFreeSize: minLocalFreeSize, base: base, baseSize: base.Size}
 	if directory == "" {
 		s.failure = errSpoolDisabled
 	}
@@ -90,10 +92,10 @@ func openUnnamedFile(directory string) (*os.File, error) {
 
 func (s *spool) checkFreeSpace() error {
 	var usage unix.Statfs_t
-	if err := unix.Statfs(s.directory, &usage); err != nil || int64(usage.Bavail)*usage.Bsize >= minLocalFreeSize {
+	if err := unix.Statfs(s.directory, &usage); err != nil || int64(usage.Bavail)*usage.Bsize >= s.minFreeSize {
 		return err
 	}
-	return fmt.Errorf("%s has less than %s free", s.directory, units.FormatSize(minLocalFreeSize))
+	return fmt.Errorf("%s has less than %s free", s.directory, units.FormatSize(s.minFreeSize))
 }
 
 func (s *spool) truncate(size int64) {
@@ -134,7 +136,16 @@ func (s *spool) saveCopy(name string, size int64) (string, error) {
 	}
 	return savedPath, errors.Join(err, s.file.Truncate(size),
 		unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", s.file.Fd()), unix.AT_FDCWD, dataPath, unix.AT_SYMLINK_FOLLOW),
-		s.file.Sync())
+		s.file.Sync(), syncDirectory(directory), syncDirectory(s.directory))
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	return directory.Sync()
 }
 
 func (s *spool) writePatchScript(output io.Writer, size int64) error {
