@@ -97,6 +97,7 @@ func TestDivergentLeaderSuppliesNoRootsAndReplacesItsState(t *testing.T) {
 	status := f.waitForStateChecks(statecheck.Disputed, statecheck.Disputed, statecheck.Unknown)
 	require.Equal(t, damaged.Name, status.Leader)
 	require.True(t, hasAlert("catalog_state_mismatch")(status))
+	require.False(t, status.Healthy)
 	f.MustRun(t, "gc", "run", "--full")
 	waitUntil(t, "marking is refused", func() bool { return strings.Contains(f.MustRun(t, "gc", "status"), "differs from another replica") })
 
