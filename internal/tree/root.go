@@ -14,8 +14,11 @@ import (
 )
 
 const (
-	// DefaultFanout is the fanout of new families (journal/tree-format.md). Each root records its own, so it can change.
+	// DefaultFanout is the fanout of new families with large blocks. Each root records its own, so it can change.
 	DefaultFanout = 256
+	// A new family has one pointer per node for this many bytes of block size, and at least minNewFanout.
+	blockBytesPerPointer = 1 << 10
+	minNewFanout         = 64
 	// MaxFanout bounds the number of pointers in a node.
 	MaxFanout = 1024
 	// MaxFileSize bounds Root.Size, so that no index or offset computation overflows.
@@ -32,9 +35,11 @@ type Root struct {
 	Family    block.FamilyID
 }
 
-// NewRoot returns the root of an empty file.
+// NewRoot returns the root of an empty file. Small blocks get small nodes, so that the nodes which a patch rewrites stay
+// a few percent of its bytes (journal/tree-format.md).
 func NewRoot(family block.FamilyID, blockSize int) Root {
-	return Root{BlockSize: blockSize, Fanout: DefaultFanout, Family: family}
+	fanout := min(max(blockSize/blockBytesPerPointer, minNewFanout), DefaultFanout)
+	return Root{BlockSize: blockSize, Fanout: fanout, Family: family}
 }
 
 // DecodeRoot validates an untrusted root. Its errors are errcode.InvalidArgument.
