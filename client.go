@@ -23,7 +23,7 @@ const (
 // Client is a connection to one cluster. It is safe for concurrent use, and shares nothing with other Clients.
 //
 // While the cluster is slow, Begin and the reads of a Reader wait for earlier commits and reads. They fail at once with
-// ErrOverloaded if 256 calls are waiting, the first for over a second.
+// ErrOverloaded if 256 calls are waiting, the first for over 500 ms.
 type Client struct {
 	options clientOptions
 	// connection is nil if WithRuntime supplied the network.

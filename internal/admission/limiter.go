@@ -26,7 +26,7 @@ const (
 	// An operation is refused if maxQueueLength others wait, the first for longer than maxQueueDelay. The length spares a
 	// program with a fixed number of workers, and the delay spares a burst.
 	maxQueueLength = 256
-	maxQueueDelay  = time.Second
+	maxQueueDelay  = 500 * time.Millisecond
 	// stallTimeout without any progress indicates an outage and not saturation. The operations in progress then use no
 	// resources, and must not block those that do not depend on the failed server.
 	stallTimeout = time.Second
