@@ -35,7 +35,7 @@ We built only the last option.
 | always try strict first | on a busy file every merge wastes a log entry, and each attempt that wins voids the batch in flight |
 | each client remembers its conflicts | fails for 10,000 clients that each write rarely |
 | guess from the base's modification time | needs synchronized clocks, and takes a lone writer in a loop for contention |
-| the combiner marks a path for 1 s when a patch raced, and lookups return the mark | chosen: shared by all clients, one atomic load per lookup |
+| the combiner marks a path for 1 s when a patch raced, and lookups return the mark | chosen at first: shared by all clients, one atomic load per lookup |
 
 This also moves the tree work of uncontended merges from the leader to the clients.
 
@@ -56,3 +56,33 @@ combiner needs no table of duplicates, and loses nothing with a change of leader
 | test only the combiner's own transaction | `TestPatchClosedAfterFoldingIsLeftOutAndCausesNoConflict` |
 | report a conflict without logging it | `TestDuplicateOfARefusedPatchNeverCommits` |
 | take no turn | `TestMergesDoNotStarveAStrictWriter` |
+
+## The mark moved into the version
+
+Once followers answered lookups, the leader's table of paths no longer reached every client. The combiner now flags a
+version whose batch had a race, and the flag ends with the first batch that has none. In `studio` with 64 workers, merges
+per publish went from 0.27 and 0.31 to 0.18 and 0.22. Those runs also have the change below; the two were not measured apart.
+
+## Appends
+
+A merge requires an unchanged size, so each append refuses every edit in progress, and a file takes one append per client
+round trip. The most popular file of `studio` gets 0.9% of all publishes as appends: 54 a second at the target rate.
+
+| option | assessment |
+| --- | --- |
+| appends take turns | saves the uploads, but keeps one append per round trip |
+| pad each append to a block boundary, and move only pointers | leaves zeros in the user's file |
+| drop the size condition from `Merge` | wrong for a program whose edit depends on the size |
+| `MergeAppends`: an edit tolerates growth, and the combiner copies a racing append to the end | chosen, and the only one built |
+
+The cost is that file data passes through the leader, so only appends of up to 1 MiB move. With 4 MiB blocks most of
+`studio`'s appends are larger, and still retry. `studio` now uses the option. Before, it repeated each refused edit on the
+newest version, so figures from before and after db81ed7 differ by this as well. Alternating runs of one build:
+
+| `studio`, 64 KiB | `Merge` and retries | `MergeAppends` |
+| --- | --- | --- |
+| 8 cores of a quiet 32-core VM, limited by its disk, 128 workers: publishes/s | 370, 356, 415 | 403, 480, 458 |
+| publish p99, ms | 2,685, 2,812, 1,789 | 634, 784, 577 |
+| shared 8-core VM, 256 workers, 512 MiB files: conflicts per publish | 0.40, 0.37 | 0.05, 0.05 |
+| puts per publish | 4.35, 4.42 | 3.62, 3.69 |
+| KB written per publish | 1,091, 1,099 | 879, 897 |

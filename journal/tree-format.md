@@ -37,7 +37,23 @@ stored in each root so that the default, 256 when this was measured, can change 
 On a cluster (`studio` with TLS, 8 cores of a 32-core VM, alternating 12 s runs), fanout 256 gave 371, 570 and 354
 publishes/s, and 32 gave 487, 372 and 367: no difference beyond the noise. At 32 the 16 clients needed 271 to 341 MiB
 instead of 416 to 548, and a block server about 20 MiB more. `publish` is limited by the disk's bytes, so 64 KiB blocks
-now get 32. Blocks of 512 KiB and more keep 256, where nodes are negligible and a mark reads an eighth as many.
+got 32. Large blocks keep 256, where nodes are negligible and a mark reads an eighth as many.
+
+We tried 256 again (ace6ae4), because node gets were half of `studio`'s gets. At fanout 32 a 2 GiB file exactly fills three
+levels, and its first append adds a fourth. Default files, runs of 7 to 9 s from cold node caches:
+
+| fanout | height | gets per publish, of which about 10.5 are data | KB written per publish | publishes/s, 8 cores of a quiet 32-core VM |
+| --- | --- | --- | --- | --- |
+| 32 | 3 or 4 | 24.0 † | 854 † | 523, 722, 724 |
+| 64 | 3 | 20.2 | 828 | not measured |
+| 256 | 2 | 16.6 †, 15.1 | 942 †, 899 | 403, 480, 458 |
+
+† Before `MergeAppends`.
+
+We expected 256 to win, and it lost all three alternating rounds. The gap overstates its cost: those runs left 2 to 4 cores
+idle, apparently behind a throttled disk, while the last two at 32 saturated the CPU. But the CPU time per publish, 9 to
+10 ms in the last two rounds, hardly differed. 64 KiB blocks now get 64, which avoids the fourth level for 3% more bytes. Many
+quiet clients, for which each level can mean a new connection, may still do better with 256. That was not measured.
 
 ## Hash library
 
