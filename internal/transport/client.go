@@ -42,9 +42,6 @@ type ClientOptions struct {
 	// MaxConnections bounds the open connections, except that none is closed while a call uses it. 0 selects 4,096.
 	// All Clients together are also bounded to three quarters of the process's file descriptors.
 	MaxConnections int
-
-	// hasKnownCredentials lets one connection send requests without waiting for the reply to its hello.
-	hasKnownCredentials bool
 }
 
 // Client is an rpc.Caller that keeps one connection to each address in use.
@@ -119,10 +116,9 @@ func (c *Client) acquireConnection(address string) *pooledConnection {
 		processConnectionCount.Add(1)
 	}
 	if pooled == nil || pooled.lifetime.Err() != nil {
-		options := c.options
 		// The failure of the previous connection may have been a refusal, which only the reply reports as such.
-		options.hasKnownCredentials = pooled == nil && c.hasSucceeded.Load()
-		pooled = &pooledConnection{connection: startConnection(c.lifetime, address, options)}
+		mayPipeline := pooled == nil && c.hasSucceeded.Load()
+		pooled = &pooledConnection{connection: startConnection(c.lifetime, address, c.options, mayPipeline)}
 		c.connections[address] = pooled
 	}
 	pooled.userCount++

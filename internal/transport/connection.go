@@ -29,11 +29,12 @@ type connection struct {
 	waiters map[uint32]chan response
 }
 
-func startConnection(ctx context.Context, address string, options ClientOptions) *connection {
+// startConnection dials in the background. With mayPipeline, requests need not wait for the reply to the hello.
+func startConnection(ctx context.Context, address string, options ClientOptions, mayPipeline bool) *connection {
 	c := &connection{address: address, ready: make(chan struct{}), waiters: map[uint32]chan response{}}
 	c.lifetime, c.fail = context.WithCancelCause(ctx)
 	go func() {
-		if c.dialError = c.dial(options); c.dialError != nil {
+		if c.dialError = c.dial(options, mayPipeline); c.dialError != nil {
 			c.fail(c.dialError)
 		}
 		close(c.ready)
@@ -45,7 +46,7 @@ func startConnection(ctx context.Context, address string, options ClientOptions)
 	return c
 }
 
-func (c *connection) dial(options ClientOptions) error {
+func (c *connection) dial(options ClientOptions, mayPipeline bool) error {
 	ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
 	defer cancel()
 	socket, err := DialSocket(ctx, "tcp", c.address)
@@ -54,7 +55,7 @@ func (c *connection) dial(options ClientOptions) error {
 	}
 	c.stream = newStream(socket, options.TLS, tls.Client)
 	context.AfterFunc(c.lifetime, c.stream.close)
-	return c.stream.sendHello(ctx, options)
+	return c.stream.sendHello(ctx, options, mayPipeline)
 }
 
 func (c *connection) call(ctx context.Context, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {

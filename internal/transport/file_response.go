@@ -41,7 +41,8 @@ func (s *stream) copyFile(source buffer.FileRange) error {
 	chunk := buffer.Get(fileChunkSize)
 	defer chunk.Release()
 	for position := 0; position < source.Length; {
-		count, err := unix.Pread(source.Descriptor, chunk.Bytes[:min(fileChunkSize, source.Length-position)], source.Offset+int64(position))
+		length := min(fileChunkSize, source.Length-position)
+		count, err := unix.Pread(source.Descriptor, chunk.Bytes[:length], source.Offset+int64(position))
 		if count <= 0 {
 			return os.NewSyscallError("pread", cmp.Or(err, io.ErrUnexpectedEOF))
 		}
@@ -57,9 +58,11 @@ func (s *rawSocket) sendFile(source buffer.FileRange) (sendError error) {
 	end := source.Offset + int64(source.Length)
 	pollError := s.raw.Write(func(socket uintptr) bool {
 		for source.Offset < end && sendError == nil {
-			switch count, err := unix.Sendfile(int(socket), source.Descriptor, &source.Offset, int(end-source.Offset)); {
+			count, err := unix.Sendfile(int(socket), source.Descriptor, &source.Offset, int(end-source.Offset))
+			switch {
 			case errors.Is(err, unix.EAGAIN):
-				return s.recordReadiness(false)
+				s.recordReadiness(false)
+				return false
 			case count > 0:
 				s.recordReadiness(true)
 			case !errors.Is(err, unix.EINTR):

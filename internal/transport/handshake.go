@@ -27,10 +27,10 @@ const (
 
 // sendHello performs the client's side of the handshake. A refusal that retrying cannot change has its own error code;
 // every other failure is errcode.Unreachable.
-func (s *stream) sendHello(ctx context.Context, options ClientOptions) error {
+func (s *stream) sendHello(ctx context.Context, options ClientOptions, mayPipeline bool) error {
 	defer context.AfterFunc(ctx, s.close)()
 	// Without TLS, only the reply shows that the server is not paused.
-	isPipelined := s.secure != nil && options.hasKnownCredentials
+	isPipelined := s.secure != nil && mayPipeline
 	body, err := proto.Marshal(&protocol.Hello{
 		ProtocolVersion: ProtocolVersion,
 		ClusterId:       options.ClusterID,
@@ -55,16 +55,16 @@ func (s *stream) sendHello(ctx context.Context, options ClientOptions) error {
 	return reply.failure
 }
 
-func (s *stream) exchangeHello(ctx context.Context, body []byte) (reply response, err error) {
+func (s *stream) exchangeHello(ctx context.Context, body []byte) (response, error) {
 	if s.secure != nil {
-		err = s.secure.Handshake()
+		if err := s.secure.Handshake(); err != nil {
+			return response{}, err
+		}
 	}
-	if err == nil {
-		err = s.sendFrame(ctx, frameHeader{kind: kindHello}, body, nil)
+	if err := s.sendFrame(ctx, frameHeader{kind: kindHello}, body, nil); err != nil {
+		return response{}, err
 	}
-	if err == nil {
-		_, reply, err = s.readResponse()
-	}
+	_, reply, err := s.readResponse()
 	return reply, err
 }
 

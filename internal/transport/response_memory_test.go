@@ -39,7 +39,7 @@ func connectStalledClient(t *testing.T, address string) *stream {
 	require.NoError(t, err)
 	client := newStream(socket, nil, nil)
 	t.Cleanup(client.close)
-	require.NoError(t, client.sendHello(t.Context(), ClientOptions{Identity: artist, ClusterID: "test"}))
+	require.NoError(t, client.sendHello(t.Context(), ClientOptions{Identity: artist, ClusterID: "test"}, false))
 	for index := range uint32(unreadResponseCount) {
 		header := frameHeader{kind: kindRequest, method: echoMethod.ID, requestID: index + 1, timeout: maximumTimeout}
 		require.NoError(t, client.sendFrame(t.Context(), header, nil, nil))

@@ -46,9 +46,19 @@ type transfer struct {
 func newRawSocket(connection net.Conn, onWriteBlocked func()) *rawSocket {
 	// SyscallConn fails only for a nil connection.
 	raw, _ := connection.(syscall.Conn).SyscallConn()
-	s := &rawSocket{Conn: connection, raw: raw, input: transfer{trap: unix.SYS_READV}, output: transfer{trap: unix.SYS_WRITEV}}
-	s.input.callback, s.onWriteBlocked = s.input.invoke, onWriteBlocked
-	s.output.callback = func(descriptor uintptr) bool { return s.recordReadiness(s.output.invoke(descriptor)) }
+	s := &rawSocket{
+		Conn:           connection,
+		raw:            raw,
+		input:          transfer{trap: unix.SYS_READV},
+		output:         transfer{trap: unix.SYS_WRITEV},
+		onWriteBlocked: onWriteBlocked,
+	}
+	s.input.callback = s.input.invoke
+	s.output.callback = func(descriptor uintptr) bool {
+		isReady := s.output.invoke(descriptor)
+		s.recordReadiness(isReady)
+		return isReady
+	}
 	return s
 }
 
@@ -100,15 +110,14 @@ func (t *transfer) invoke(descriptor uintptr) bool {
 	return t.errno != unix.EAGAIN
 }
 
-// recordReadiness takes whether the socket accepted a write, and returns it.
-func (s *rawSocket) recordReadiness(isReady bool) bool {
+// recordReadiness takes whether the socket accepted a write.
+func (s *rawSocket) recordReadiness(isReady bool) {
 	if isReady {
 		s.blockedSince.Store(nil)
 	} else {
 		s.blockedSince.CompareAndSwap(nil, new(time.Now()))
 		s.onWriteBlocked()
 	}
-	return isReady
 }
 
 // isWriteStalled reports whether a write has made no progress for longer than timeout.
