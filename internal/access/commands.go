@@ -61,6 +61,11 @@ func applyAddUser(tx *state.Tx, user *protocol.User) (*protocol.Empty, error) {
 	return &protocol.Empty{}, nil
 }
 
+func hasAdministrator(reader state.Reader) bool {
+	return !loadRevocations(reader).IsRevoked(initialAdminCredentialID) ||
+		slices.ContainsFunc(listUsers(reader), (*protocol.User).GetAdmin)
+}
+
 func applyRevokeUser(tx *state.Tx, request *protocol.RevokeUserRequest) (*protocol.Empty, error) {
 	user, err := loadUser(tx, request.Name)
 	if request.Name == InitialAdminName {
@@ -70,7 +75,7 @@ func applyRevokeUser(tx *state.Tx, request *protocol.RevokeUserRequest) (*protoc
 	}
 	users.Delete(tx, newUserKey(request.Name))
 	extendRevocations(tx, &protocol.RevocationList{CredentialIds: []uint64{user.CredentialId}})
-	if loadRevocations(tx).IsRevoked(initialAdminCredentialID) && !slices.ContainsFunc(listUsers(tx), (*protocol.User).GetAdmin) {
+	if !hasAdministrator(tx) {
 		return nil, errcode.Conflict.Errorf("user %q is the last administrator: run `cowstore user add --admin` first", request.Name)
 	}
 	return &protocol.Empty{}, nil

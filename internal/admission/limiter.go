@@ -98,8 +98,8 @@ func (p *Permit) Finish(targetLatency time.Duration, err error) {
 		// A timeout indicates an outage, which the waiting operations should report by their own errors.
 		if latency := now - p.startedAt; latency > targetLatency && !errcode.IsTransient(err) {
 			l.lowerLimit(latency > severeFactor*targetLatency)
-		} else if l.fastCount++; l.fastCount%fastCountPerIncrease == 0 {
-			l.limit++
+		} else {
+			l.recordFastOperation()
 		}
 		l.progressedAt = now
 		l.removePermit(p)
@@ -109,6 +109,13 @@ func (p *Permit) Finish(targetLatency time.Duration, err error) {
 // Release ends the Permit without adapting the limit. It is idempotent.
 func (p *Permit) Release() {
 	p.limiter.updateState(func(time.Duration) { p.limiter.removePermit(p) })
+}
+
+func (l *Limiter) recordFastOperation() {
+	l.fastCount++
+	if l.fastCount%fastCountPerIncrease == 0 {
+		l.limit++
+	}
 }
 
 // lowerLimit first drops a limit that is far above the operations in progress. It leaves room beside them, because they
@@ -126,10 +133,7 @@ func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, e
 	l.updateState(func(now time.Duration) { err = l.addPermit(permit, now) })
 	for err == nil && permit.granted != nil && !l.scheduler.Wait(ctx, permit.granted, reservationTimeout) {
 		l.updateState(func(now time.Duration) {
-			if err = ctx.Err(); err == nil && l.timeout != sched.NoTimeout && now-permit.startedAt >= l.timeout {
-				err = l.newOverloadError(l.timeout)
-			}
-			if err != nil {
+			if err = l.checkWaiter(ctx, now-permit.startedAt); err != nil {
 				l.removePermit(permit)
 			}
 		})
@@ -140,20 +144,28 @@ func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, e
 	return permit, nil
 }
 
+// checkWaiter returns the error that ends a wait which has lasted queueDelay, or nil.
+func (l *Limiter) checkWaiter(ctx context.Context, queueDelay time.Duration) error {
+	if ctx.Err() == nil && l.timeout != sched.NoTimeout && queueDelay >= l.timeout {
+		return l.newOverloadError(l.timeout)
+	}
+	return ctx.Err()
+}
+
 // updateState runs change under the mutex. It then applies the timeouts, and admits the waiters that fit the limit.
 func (l *Limiter) updateState(change func(now time.Duration)) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	now := l.scheduler.Now()
 	change(now)
-	for l.reserved.Len() > 0 && now-getFirst(&l.reserved).startedAt >= reservationTimeout {
-		l.removePermit(getFirst(&l.reserved))
+	for l.reserved.Len() > 0 && now-getOldest(&l.reserved).startedAt >= reservationTimeout {
+		l.removePermit(getOldest(&l.reserved))
 	}
 	if l.waiting.Len() > 0 && now-l.progressedAt >= stallTimeout {
 		l.limit = max(l.limit, 2*l.activeCount)
 	}
 	for l.waiting.Len() > 0 && l.activeCount < l.limit {
-		next := getFirst(&l.waiting)
+		next := getOldest(&l.waiting)
 		l.removePermit(next)
 		l.activatePermit(next, now)
 		close(next.granted)
@@ -166,7 +178,8 @@ func (l *Limiter) addPermit(permit *Permit, now time.Duration) error {
 		l.activatePermit(permit, now)
 		return nil
 	}
-	if l.timeout != sched.NoTimeout && l.waiting.Len() >= maxQueueLength && now-getFirst(&l.waiting).startedAt > maxQueueDelay {
+	isQueueFull := l.waiting.Len() >= maxQueueLength && now-getOldest(&l.waiting).startedAt > maxQueueDelay
+	if isQueueFull && l.timeout != sched.NoTimeout {
 		return l.newOverloadError(maxQueueDelay)
 	}
 	permit.granted, permit.startedAt, permit.element = make(chan struct{}), now, l.waiting.PushBack(permit)
@@ -200,4 +213,4 @@ func (l *Limiter) removePermit(permit *Permit) {
 	permit.isActive, permit.element = false, nil
 }
 
-func getFirst(permits *list.List) *Permit { return permits.Front().Value.(*Permit) }
+func getOldest(permits *list.List) *Permit { return permits.Front().Value.(*Permit) }

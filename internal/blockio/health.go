@@ -44,6 +44,9 @@ type penalty struct {
 	endsAt time.Duration
 }
 
+// computeMaxDebt returns the highest debt at which the next failure gets the given level of penaltyBackoff.
+func computeMaxDebt(level int) int { return (level+1)*successesPerLevel - 1 }
+
 // suspect is a server that has not answered since one of its requests failed or was slow.
 type suspect struct {
 	probeTimeout   time.Duration
@@ -96,7 +99,7 @@ func (h *healthTable) recordSuccess(replica *protocol.Replica, operation operati
 	defer h.mutex.Unlock()
 	key := penaltyKey{replica.Store, operation}
 	if current := h.penalties[key]; current.debt > 1 {
-		h.penalties[key] = penalty{current.debt - 1, current.endsAt}
+		h.penalties[key] = penalty{debt: current.debt - 1, endsAt: current.endsAt}
 	} else {
 		delete(h.penalties, key)
 	}
@@ -120,7 +123,7 @@ func (h *healthTable) recordSlowGet(replica *protocol.Replica, sentAt time.Durat
 	if _, ok := h.penalties[key]; ok {
 		h.raisePenalty(key, sentAt)
 	} else {
-		h.penalties[key] = penalty{successesPerLevel - 1, now}
+		h.penalties[key] = penalty{debt: computeMaxDebt(0), endsAt: now}
 	}
 	h.suspectServer(replica.Address, now-sentAt)
 }
@@ -130,7 +133,8 @@ func (h *healthTable) recordSlowGet(replica *protocol.Replica, sentAt time.Durat
 func (h *healthTable) raisePenalty(key penaltyKey, failedAt time.Duration) {
 	if previous, ok := h.penalties[key]; !ok || failedAt >= previous.endsAt {
 		level := min(previous.debt/successesPerLevel, maxPenaltyLevel)
-		h.penalties[key] = penalty{(level+2)*successesPerLevel - 1, h.scheduler.Now() + penaltyBackoff.ComputeDelay(level)}
+		endsAt := h.scheduler.Now() + penaltyBackoff.ComputeDelay(level)
+		h.penalties[key] = penalty{debt: computeMaxDebt(level + 1), endsAt: endsAt}
 	}
 }
 

@@ -127,6 +127,11 @@ func (f *failover) chooseRoute() *protocol.Route {
 	return best
 }
 
+// hasRouteWithout reports whether a route would remain usable if stragglers counted as failures.
+func (f *failover) hasRouteWithout(stragglers []putFailure) bool {
+	return hasUsableRoute(f.client.writable.getSnapshot().routes, slices.Concat(f.failures, stragglers))
+}
+
 // recordFailures returns an error if no other partition would accept the batch either.
 func (f *failover) recordFailures(failures []putFailure) error {
 	for _, failure := range failures {

@@ -2,7 +2,6 @@ package blockio
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/block"
@@ -95,37 +94,42 @@ func (r *replication) collectResults() []putFailure {
 
 // waitForMember returns the next result, or the remaining members if another partition is likely to be faster.
 func (r *replication) waitForMember() (memberResult, []putFailure) {
-	// Before the first answer, the client's own link may be what is slow.
-	if r.answerCount > 0 {
-		client := r.failover.client
-		delay := max(minStragglerDelay, peerFactor*r.getElapsed(), historyFactor*client.putLatency.estimateP95(r.batch.size))
-		// The delay doubles with each rewrite, so a put completes even if every partition has a slow member.
-		delay = sched.Backoff{Initial: delay, Limit: client.timeout}.ComputeDelay(r.failover.stragglerCount)
-		for _, limit := range []time.Duration{delay, exhaustedBudgetFactor * delay} {
-			if result, ok := r.receiveResult(max(0, limit-r.getElapsed())); ok {
-				return result, nil
-			}
-			stragglers := r.listStragglers(delay)
-			if hasUsableRoute(client.writable.getSnapshot().routes, slices.Concat(r.failover.failures, stragglers)) &&
-				(limit > delay || client.health.isUnresponsive(stragglers[0].member) || client.rewrites.takeToken()) {
-				return memberResult{}, stragglers
-			}
-		}
-		return r.waitForMemberOrNewRoute(delay)
+	if r.answerCount == 0 {
+		// Before the first answer, the client's own link may be what is slow.
+		result, _ := r.receiveResult(sched.NoTimeout)
+		return result, nil
 	}
-	result, _ := r.receiveResult(sched.NoTimeout)
-	return result, nil
+	client, delay := r.failover.client, r.computeStragglerDelay()
+	for _, limit := range []time.Duration{delay, exhaustedBudgetFactor * delay} {
+		if result, ok := r.receiveResult(max(0, limit-r.getElapsed())); ok {
+			return result, nil
+		}
+		stragglers := r.listStragglers(delay)
+		if r.failover.hasRouteWithout(stragglers) &&
+			(limit > delay || client.health.isUnresponsive(stragglers[0].member) || client.rewrites.takeToken()) {
+			return memberResult{}, stragglers
+		}
+	}
+	return r.waitForMemberOrNewRoute(delay)
+}
+
+// computeStragglerDelay doubles with each rewrite, so a put completes even if every partition has a slow member.
+func (r *replication) computeStragglerDelay() time.Duration {
+	client := r.failover.client
+	delay := max(minStragglerDelay, peerFactor*r.getElapsed(), historyFactor*client.putLatency.estimateP95(r.batch.size))
+	return sched.Backoff{Initial: delay, Limit: client.timeout}.ComputeDelay(r.failover.stragglerCount)
 }
 
 // waitForMemberOrNewRoute polls the catalog, which offers standby partitions only once it sees that a rack is down.
 func (r *replication) waitForMemberOrNewRoute(delay time.Duration) (memberResult, []putFailure) {
-	for writable := r.failover.client.writable; ; writable.startRefresh() {
+	for {
 		if result, ok := r.receiveResult(routePollInterval); ok {
 			return result, nil
 		}
-		if stragglers := r.listStragglers(delay); hasUsableRoute(writable.getSnapshot().routes, slices.Concat(r.failover.failures, stragglers)) {
+		if stragglers := r.listStragglers(delay); r.failover.hasRouteWithout(stragglers) {
 			return memberResult{}, stragglers
 		}
+		r.failover.client.writable.startRefresh()
 	}
 }
 

@@ -118,6 +118,11 @@ func isAnswer(err error) bool {
 	}
 }
 
+// isReplicaFailure reports whether err is a reason to ask another replica without a backoff.
+func isReplicaFailure(err error) bool {
+	return !isAnswer(err) && errcode.Classify(err) != errcode.Overloaded
+}
+
 // sendFunc sends one try of a request to address.
 type sendFunc func(ctx context.Context, address string) error
 
@@ -136,7 +141,8 @@ func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc
 		err := c.tryFollowers(ctx, start+c.timeout, send)
 		// Followers fail together when the leader is saturated, so falling back at once would send it every read.
 		isOverdue := c.scheduler.Now()-start >= min(leaderFallbackDelay, c.timeout/4)
-		if code := errcode.Classify(err); isAnswer(err) || code == errcode.Overloaded || code != errcode.Unreachable && !isOverdue {
+		mayFallBack := isOverdue || errcode.Classify(err) == errcode.Unreachable
+		if !isReplicaFailure(err) || !mayFallBack {
 			return err
 		}
 	}
@@ -149,7 +155,7 @@ func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc
 
 func (c *Client) tryFollowers(ctx context.Context, deadline time.Duration, send sendFunc) error {
 	var err error = errcode.Unreachable
-	for tryIndex := 0; tryIndex < followerTryCount && !isAnswer(err) && !errors.Is(err, errcode.Overloaded); tryIndex++ {
+	for tryIndex := 0; tryIndex < followerTryCount && isReplicaFailure(err); tryIndex++ {
 		address, timeout := c.followers.selectFollower(c.leader.getAddress(), tryIndex)
 		if address == "" {
 			break
