@@ -194,7 +194,8 @@ func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
 		}
 		d.clonedVersion = version
 	}
-	d.size, d.spool.base, d.spool.baseSize, d.spool.ranges = size, source.Info(), size, nil
+	d.size = size
+	d.spool.replaceBase(source.Info(), size)
 	return nil
 }
 

@@ -1,7 +1,6 @@
 package mount
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -156,25 +155,6 @@ func prepareMountPoint(directory string) error {
 		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
 	}
 	return opened.Close()
-}
-
-func checkRecoveryDirectory(options Options) error {
-	if options.RecoveryDirectory == "" {
-		return nil
-	}
-	mountPoint, mountError := resolveLocalPath(options.Directory)
-	directory, err := resolveLocalPath(options.RecoveryDirectory)
-	if err := cmp.Or(mountError, err); err != nil {
-		return err
-	}
-	if strings.HasPrefix(directory+"/", mountPoint+"/") {
-		return fmt.Errorf("%q is under the mount point", directory)
-	}
-	file, err := openUnnamedFile(directory)
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }
 
 // resolveLocalPath returns an absolute path without symlinks.

@@ -103,7 +103,8 @@ func findWritableDescriptor(processID int, file fileIdentity) (flags int, err er
 		}
 		// An error means that the descriptor has just been closed.
 		info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", processID, descriptor.Name()))
-		if _, err := fmt.Sscanf(string(info), "pos: %d\nflags: %o", new(int64), &flags); err == nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
+		_, scanError := fmt.Sscanf(string(info), "pos: %d\nflags: %o", new(int64), &flags)
+		if scanError == nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
 			return flags, nil
 		}
 	}

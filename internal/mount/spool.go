@@ -2,11 +2,13 @@ package mount
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"golang.org/x/sys/unix"
 
@@ -73,18 +75,35 @@ func (s *spool) tryWrite(p []byte, offset int64) (err error) {
 			return err
 		}
 	}
-	switch last := len(s.ranges) - 1; {
-	case s.baseSize == 0:
-	case last >= 0 && s.ranges[last].Offset+s.ranges[last].Length == offset:
-		s.ranges[last].Length += int64(len(p))
-	case len(s.ranges) == maxSpoolRangeCount:
-		return fmt.Errorf("the file has more than %d scattered writes since its last commit", maxSpoolRangeCount)
-	default:
-		s.ranges = append(s.ranges, cowstore.Range{Offset: offset, Length: int64(len(p))})
+	// Without a base, the file is the whole content.
+	if s.baseSize > 0 {
+		if err := s.addRange(offset, int64(len(p))); err != nil {
+			return err
+		}
 	}
 	_, err = s.file.WriteAt(p, offset)
 	return err
 }
+
+func (s *spool) addRange(offset, length int64) error {
+	switch last := len(s.ranges) - 1; {
+	case last >= 0 && s.ranges[last].Offset+s.ranges[last].Length == offset:
+		s.ranges[last].Length += length
+	case len(s.ranges) == maxSpoolRangeCount:
+		return fmt.Errorf("the file has more than %d scattered writes since its last commit", maxSpoolRangeCount)
+	default:
+		s.ranges = append(s.ranges, cowstore.Range{Offset: offset, Length: length})
+	}
+	return nil
+}
+
+// replaceBase makes the content the first size bytes of base.
+func (s *spool) replaceBase(base cowstore.FileInfo, size int64) {
+	s.base, s.baseSize, s.ranges = base, size, nil
+}
+
+// isUnused reports whether the spool is known to have had no write.
+func (s *spool) isUnused() bool { return s.file == nil && s.failure == nil }
 
 func openUnnamedFile(directory string) (*os.File, error) {
 	return os.OpenFile(directory, os.O_WRONLY|unix.O_TMPFILE, 0o600)
@@ -169,7 +188,7 @@ done <<END
 // saveLocalCopy keeps the writes of n's draft, which the cluster could not store. It requires n's mutex.
 func (fs *fileSystem) saveLocalCopy(n *node, cause error) {
 	d := n.draft
-	if d == nil || d.size == 0 || n.isUnlinked || d.spool.file == nil && d.spool.failure == nil {
+	if d == nil || d.size == 0 || n.isUnlinked || d.spool.isUnused() {
 		return
 	}
 	_, name := fs.nodes.getLocation(n)
@@ -179,4 +198,23 @@ func (fs *fileSystem) saveLocalCopy(n *node, cause error) {
 	} else {
 		logger.Warn("saved on the local disk", "saved_as", savedPath)
 	}
+}
+
+func checkRecoveryDirectory(options Options) error {
+	if options.RecoveryDirectory == "" {
+		return nil
+	}
+	mountPoint, mountError := resolveLocalPath(options.Directory)
+	directory, err := resolveLocalPath(options.RecoveryDirectory)
+	if err := cmp.Or(mountError, err); err != nil {
+		return err
+	}
+	if strings.HasPrefix(directory+"/", mountPoint+"/") {
+		return fmt.Errorf("%q is under the mount point", directory)
+	}
+	file, err := openUnnamedFile(directory)
+	if err != nil {
+		return err
+	}
+	return file.Close()
 }
