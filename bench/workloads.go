@@ -40,11 +40,15 @@ func (s *assembledStore) prepareWorkload(ctx context.Context) (load.Workload, er
 	for index := range uint64(s.fileSize) / uint64(s.blockSize) {
 		w.allIndexes = append(w.allIndexes, index)
 	}
-	for index := 0; index < s.fileCount && slices.Contains([]string{"publish", "read", "mix", "get"}, s.workload); index++ {
-		if err := s.publishFile(ctx, strconv.Itoa(index), s.newTree(block.Pointer{}), w.allIndexes, uint64(index)); err != nil {
+	if !slices.Contains([]string{"publish", "read", "mix", "get"}, s.workload) {
+		return workload, nil
+	}
+	for index := range s.fileCount {
+		name := strconv.Itoa(index)
+		if err := s.publishFile(ctx, name, s.newTree(block.Pointer{}), w.allIndexes, uint64(index)); err != nil {
 			return workload, err
 		}
-		file, err := s.openFile(ctx, strconv.Itoa(index))
+		file, err := s.openFile(ctx, name)
 		if err != nil {
 			return workload, err
 		}
@@ -103,7 +107,8 @@ func (w *workloads) swapSharedKey(ctx context.Context, _ *load.Worker) (int64, e
 		if err != nil {
 			return 0, err
 		}
-		if swapped, err := w.roots.compareAndSwap(ctx, "hot", revision, make([]byte, block.PointerSize)); swapped || err != nil {
+		swapped, err := w.roots.compareAndSwap(ctx, "hot", revision, make([]byte, block.PointerSize))
+		if swapped || err != nil {
 			return 0, err
 		}
 	}

@@ -66,12 +66,22 @@ func serveFile(ctx context.Context) error {
 func serveConnection(connection net.Conn) {
 	defer connection.Close()
 	file, err := os.Open(*servedPath)
-	for offset := int64(0); err == nil && binary.Read(connection, binary.LittleEndian, &offset) == nil; {
-		if _, err = file.Seek(offset, io.SeekStart); err == nil {
-			// This is sendfile.
-			_, err = io.CopyN(connection, file, *blockSize)
-		}
+	for err == nil {
+		err = serveBlock(connection, file)
 	}
+}
+
+func serveBlock(connection net.Conn, file *os.File) error {
+	var offset int64
+	if err := binary.Read(connection, binary.LittleEndian, &offset); err != nil {
+		return err
+	}
+	if _, err := file.Seek(offset, io.SeekStart); err != nil {
+		return err
+	}
+	// This is sendfile.
+	_, err := io.CopyN(connection, file, *blockSize)
+	return err
 }
 
 func measureReads(ctx context.Context) error {
@@ -86,6 +96,9 @@ func measureReads(ctx context.Context) error {
 		return err
 	}
 	workers := make([]reader, *concurrency)
+	for index := range workers {
+		workers[index].data = make([]byte, *blockSize)
+	}
 	for range serverCount {
 		server := exec.CommandContext(ctx, os.Args[0], append(os.Args[1:], "-serve", file.Name())...)
 		if err := connectReaders(ctx, server, workers); err != nil {
@@ -96,25 +109,31 @@ func measureReads(ctx context.Context) error {
 	read := func(_ context.Context, worker *load.Worker) (int64, error) {
 		return *blockSize, workers[worker.Index].readBlock(worker.Random.Int64N(fileSize / *blockSize))
 	}
-	return json.NewEncoder(os.Stdout).Encode(load.Run(ctx, load.Workload{Read: read}, load.Options{Duration: *duration, Concurrency: *concurrency}))
+	report := load.Run(ctx, load.Workload{Read: read}, load.Options{Duration: *duration, Concurrency: *concurrency})
+	return json.NewEncoder(os.Stdout).Encode(report)
 }
 
 // connectReaders starts server and gives each reader a connection to it.
 func connectReaders(ctx context.Context, server *exec.Cmd, readers []reader) error {
-	var address string
 	output, err := server.StdoutPipe()
-	if err == nil {
-		err = server.Start()
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		_, err = fmt.Fscanln(output, &address)
+	if err := server.Start(); err != nil {
+		return err
 	}
-	for index := 0; index < len(readers) && err == nil; index++ {
-		var connection net.Conn
-		connection, err = transport.DialSocket(ctx, "tcp", address)
-		readers[index] = reader{append(readers[index].connections, connection), make([]byte, *blockSize)}
+	var address string
+	if _, err := fmt.Fscanln(output, &address); err != nil {
+		return err
 	}
-	return err
+	for index := range readers {
+		connection, err := transport.DialSocket(ctx, "tcp", address)
+		if err != nil {
+			return err
+		}
+		readers[index].connections = append(readers[index].connections, connection)
+	}
+	return nil
 }
 
 type reader struct {
@@ -123,7 +142,8 @@ type reader struct {
 }
 
 func (r reader) readBlock(index int64) error {
-	connection, offset := r.connections[index%serverCount], index**blockSize
+	connection := r.connections[index%serverCount]
+	offset := index * *blockSize
 	if err := binary.Write(connection, binary.LittleEndian, offset); err != nil {
 		return err
 	}

@@ -32,15 +32,21 @@ func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedB
 	return requestedBlock{source, block.FamilyID(request.Family), pointer}, err
 }
 
-func (s *Server) getBlock(ctx context.Context, request *protocol.GetBlockRequest, _ []byte) (_ *protocol.Empty, content *buffer.Buffer, err error) {
+func (s *Server) getBlock(
+	ctx context.Context, request *protocol.GetBlockRequest, _ []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
 	requested, err := s.decodeGetRequest(request)
-	switch {
-	case err != nil:
-	case rpc.IsInline(ctx):
-		content, err = readBlockInline(requested)
-	case !attachCachedBlock(ctx, requested):
-		content, err = s.readBlock(ctx, requested)
+	if err != nil {
+		return nil, nil, err
 	}
+	if rpc.IsInline(ctx) {
+		content, err := readBlockInline(requested)
+		return nil, content, err
+	}
+	if attachCachedBlock(ctx, requested) {
+		return nil, nil, nil
+	}
+	content, err := s.readBlock(ctx, requested)
 	return nil, content, err
 }
 

@@ -122,8 +122,8 @@ func newCatalogTrustDiskCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "trust-disk NAME",
 		Short: "Start a replica that is waiting for replicas that will never return",
-		Long: `After a reboot or the loss of its disk, a replica waits until it has compared its log with those of all the others.
-This command makes it start with the longest log among the replicas that answer.
+		Long: `After a reboot or the loss of its disk, a replica waits until it has compared its log with those of
+all the others. This command makes it start with the longest log among the replicas that answer.
 
 Commits that only the silent replicas hold are lost. If this replica's disk is intact, it loses none of its own.
 Start the silent replicas instead whenever that is possible.`,

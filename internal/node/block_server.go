@@ -73,12 +73,16 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	filter := revocation.InstallFilter(&mux, func(ctx context.Context, request *protocol.ListRevocationsRequest) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
 	})
-	httpTask := newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metrics.NewBlockServerSource(server, storesByDirectory))
-	saveTask := newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) })
+	metricSource := metrics.NewBlockServerSource(server, storesByDirectory)
 	cacheSize := cmp.Or(int64(node.CacheSize), store.DefaultCacheSize*int64(len(node.Stores)))
-	limitTask := newInfallibleTask(func(ctx context.Context) { limitMemory(ctx, baseMemoryBudget+cacheSize) })
-	return serveNode(ctx, node.Node, &mux, httpTask, saveTask, limitTask,
-		newInfallibleTask(releaseIdleMemory), newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
+	return serveNode(ctx, node.Node, &mux,
+		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
+		newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) }),
+		newInfallibleTask(func(ctx context.Context) { limitMemory(ctx, baseMemoryBudget+cacheSize) }),
+		newInfallibleTask(releaseIdleMemory),
+		newInfallibleTask(server.Run),
+		newInfallibleTask(filter.Run),
+	)
 }
 
 func openStore(node config.BlockServer, disk config.Store) (*store.Store, error) {

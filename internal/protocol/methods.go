@@ -47,8 +47,8 @@ var (
 // IsServedByFollowers reports whether method is one of the leader's reads that a follower answers too, with the same guarantees.
 func IsServedByFollowers(method *rpc.Descriptor) bool {
 	switch method {
-	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor, GetRoutes.Descriptor, GetRouteTable.Descriptor,
-		ListRevocations.Descriptor:
+	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
+		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor:
 		return true
 	}
 	return false

@@ -1,7 +1,9 @@
 package protocol
 
+import "github.com/timbrel-animation/cowstore/internal/block"
+
 // routeTableWidth is the number of members that a RouteTable has for each partition.
-const routeTableWidth = 3
+const routeTableWidth = block.ReplicaCount
 
 // EncodeRouteTable compacts routes, which is indexed by partition ID minus 1.
 func EncodeRouteTable(routes []*Route) *RouteTable {

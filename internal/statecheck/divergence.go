@@ -36,11 +36,12 @@ func (s *Service) reportDivergence(ctx context.Context, compared *protocol.State
 	defer cancel()
 	isLeaderDivergent := false
 	for index, replica := range replicas {
-		switch {
-		case classifyHash(hashes[index], hashes) != Divergent:
-		case replica.Name == s.options.Name:
+		if classifyHash(hashes[index], hashes) != Divergent {
+			continue
+		}
+		if replica.Name == s.options.Name {
 			isLeaderDivergent = true
-		default:
+		} else {
 			_, _ = protocol.ReportDivergence.Call(ctx, s.options.Caller, replica.Address, compared)
 		}
 	}

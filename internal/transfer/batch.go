@@ -36,7 +36,8 @@ func forEachBatch(ctx context.Context, entries iter.Seq2[*entry, error], maxEntr
 			group.Go(func() error { return err })
 			return group.Wait()
 		}
-		batch, byteCount = append(batch, next), byteCount+next.Info.Size
+		batch = append(batch, next)
+		byteCount += next.Info.Size
 		if len(batch) >= maxEntries || byteCount >= maxBatchBytes {
 			startTask()
 		}

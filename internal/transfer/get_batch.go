@@ -76,7 +76,8 @@ func (c *Copier) downloadFile(ctx context.Context, file *entry, partials *partia
 
 func writeSymlink(link *entry) error {
 	target, err := os.Readlink(link.LocalPath)
-	if link.IsIdentical = err == nil && target == link.Info.SymlinkTarget; !link.IsIdentical {
+	link.IsIdentical = err == nil && target == link.Info.SymlinkTarget
+	if !link.IsIdentical {
 		partialPath := generatePartialPath(link.LocalPath)
 		if err := os.Symlink(link.Info.SymlinkTarget, partialPath); err != nil {
 			return err

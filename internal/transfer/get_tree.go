@@ -61,7 +61,8 @@ func (c *Copier) listStoredTree(ctx context.Context, plan *listing, root *entry)
 		if err != nil {
 			return err
 		}
-		if err := c.listStoredTree(ctx, plan, &entry{LocalPath: filepath.Join(root.LocalPath, path.Base(info.Path)), Info: info}); err != nil {
+		child := &entry{LocalPath: filepath.Join(root.LocalPath, path.Base(info.Path)), Info: info}
+		if err := c.listStoredTree(ctx, plan, child); err != nil {
 			return err
 		}
 	}

@@ -119,5 +119,6 @@ func compareMetadata(ctx context.Context, client *cowstore.Client, source *entry
 }
 
 func (e *entry) recordDestination(existing cowstore.FileInfo) {
-	e.Exists, e.hasSameAttributes = true, existing.Mode == e.Info.Mode && existing.ModifiedTime.Equal(e.Info.ModifiedTime)
+	e.Exists = true
+	e.hasSameAttributes = existing.Mode == e.Info.Mode && existing.ModifiedTime.Equal(e.Info.ModifiedTime)
 }

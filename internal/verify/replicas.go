@@ -96,7 +96,10 @@ func askRoute(route *protocol.Route, requireAll bool, askReplica func(*protocol.
 	for _, replica := range slices.Concat(route.Members, route.FormerMembers) {
 		if replicaError := askReplica(replica); replicaError != nil {
 			err = cmp.Or(err, replicaError)
-		} else if copyCount++; !requireAll || copyCount == block.ReplicaCount {
+			continue
+		}
+		copyCount++
+		if !requireAll || copyCount == block.ReplicaCount {
 			return true, nil
 		}
 	}

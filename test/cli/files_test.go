@@ -200,7 +200,9 @@ func testDirectories(t *testing.T, cluster *clustertest.Cluster) {
 	for _, info := range runJSON[[]fileInfo](t, cluster, "ls", "-r", "/tree/b") {
 		entries = append(entries, info.Type+" "+info.Path)
 	}
-	require.Equal(t, []string{"directory /tree/b/empty", "symlink /tree/b/latest", "directory /tree/b/shot", "file /tree/b/shot/scene"}, entries)
+	require.Equal(t, []string{
+		"directory /tree/b/empty", "symlink /tree/b/latest", "directory /tree/b/shot", "file /tree/b/shot/scene",
+	}, entries)
 	require.EqualValues(t, 5, runJSON[map[string]any](t, cluster, "du", "/tree")["logical_bytes"])
 	cluster.MustRun(t, "get", "-r", "/tree/b", destination)
 	content, err := os.ReadFile(filepath.Join(destination, "latest"))

@@ -32,12 +32,14 @@ cowstore status | grep '4 of 4 up'
 # Every catalog machine loses its directory, and is restored as docs/backup.md describes.
 cowstore catalog backup-schedule --directory /mnt/backup/cowstore
 grep ^catalog nodes.txt | while read -r role name host rack; do
-  ssh -n "root@$host" "systemctl stop cowstore-catalog@$name && rm -r /var/lib/cowstore/$name && tar -C /mnt -c backup" | tar -x
+  ssh -n "root@$host" "systemctl stop cowstore-catalog@$name && rm -r /var/lib/cowstore/$name &&
+    tar -C /mnt -c backup" | tar -x
 done
 cowstore catalog restore "$(ls backup/cowstore/*.backup | tail -n 1)" --dir studio
 grep ^catalog nodes.txt | while read -r role name host rack; do
   tar -C studio -c "$name" | ssh "root@$host" \
-    "tar -C /var/lib/cowstore -x && chown -R cowstore: /var/lib/cowstore && systemctl enable --now cowstore-catalog@$name"
+    "tar -C /var/lib/cowstore -x && chown -R cowstore: /var/lib/cowstore &&
+    systemctl enable --now cowstore-catalog@$name"
 done
 cowstore status --wait --timeout 2m
 cowstore verify --data

@@ -119,8 +119,8 @@ func (c *client) startOperation(run func(*operation)) {
 // checkError fails the run on an error that no injected fault justifies.
 func (o *operation) checkError(err error) {
 	switch errcode.Classify(err) {
-	case 0, errcode.Conflict, errcode.NotFound, errcode.NoQuorum, errcode.OutcomeUnknown, errcode.Unavailable, errcode.NoSpace, errcode.Aborted,
-		errcode.Overloaded:
+	case 0, errcode.Conflict, errcode.NotFound, errcode.NoQuorum, errcode.OutcomeUnknown, errcode.Unavailable,
+		errcode.NoSpace, errcode.Aborted, errcode.Overloaded:
 	case errcode.LeaseExpired:
 		if o.oracle.protection.refresh(); !o.oracle.protection.hasLostLease(o.pin) {
 			o.Failf("%s has lost no lease, and got: %w", o.process.Name, err)

@@ -28,6 +28,13 @@ type indexEntry struct {
 	root *protocol.Root
 }
 
+func newIndexEntry(version catalog.VersionRoot, cycle *gcpb.Cycle) indexEntry {
+	if !version.IsRootAt(cycle.Revision) {
+		return indexEntry{key: version.VersionKey}
+	}
+	return indexEntry{key: version.VersionKey, root: version.Root}
+}
+
 // isFamilyStart relies on version IDs being positive. The entry falls into exactly one shard, so a marked family is
 // reported even if it has no version left.
 func (e indexEntry) isFamilyStart() bool { return e.key.Version == 0 }
@@ -61,21 +68,19 @@ func scanMarkedFamilies(reader state.Reader, cycle *gcpb.Cycle, from block.Famil
 // scanEntries yields the entries of the cycle's marked families, starting at from. A full pass marks every family with
 // a version and yields no family starts, because its sweep tests every block.
 func scanEntries(reader state.Reader, cycle *gcpb.Cycle, from catalog.VersionKey) iter.Seq[indexEntry] {
-	makeEntry := func(version catalog.VersionRoot) indexEntry {
-		if !version.IsRootAt(cycle.Revision) {
-			return indexEntry{key: version.VersionKey}
-		}
-		return indexEntry{key: version.VersionKey, root: version.Root}
+	if cycle.SinceCycle != 0 {
+		return scanMarkedEntries(reader, cycle, from)
 	}
-	if cycle.SinceCycle == 0 {
-		return func(yield func(indexEntry) bool) {
-			for version := range catalog.ScanVersions(reader, from) {
-				if !yield(makeEntry(version)) {
-					return
-				}
+	return func(yield func(indexEntry) bool) {
+		for version := range catalog.ScanVersions(reader, from) {
+			if !yield(newIndexEntry(version, cycle)) {
+				return
 			}
 		}
 	}
+}
+
+func scanMarkedEntries(reader state.Reader, cycle *gcpb.Cycle, from catalog.VersionKey) iter.Seq[indexEntry] {
 	return func(yield func(indexEntry) bool) {
 		for family := range scanMarkedFamilies(reader, cycle, from.Family) {
 			start := catalog.VersionKey{Family: family}
@@ -88,7 +93,7 @@ func scanEntries(reader state.Reader, cycle *gcpb.Cycle, from catalog.VersionKey
 				if version.Family != family {
 					break
 				}
-				if !yield(makeEntry(version)) {
+				if !yield(newIndexEntry(version, cycle)) {
 					return
 				}
 			}
