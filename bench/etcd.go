@@ -58,7 +58,9 @@ func (s rootStore) getValue(ctx context.Context, name string) (value []byte, rev
 	return response.Kvs[0].Value, response.Kvs[0].ModRevision, nil
 }
 
-func (s rootStore) compareAndSwap(ctx context.Context, name string, revision int64, value []byte) (swapped bool, err error) {
+func (s rootStore) compareAndSwap(
+	ctx context.Context, name string, revision int64, value []byte,
+) (swapped bool, err error) {
 	response, err := s.client.Txn(ctx).If(etcd.Compare(etcd.ModRevision(name), "=", revision)).
 		Then(etcd.OpPut(name, string(value))).Commit()
 	return err == nil && response.Succeeded, err

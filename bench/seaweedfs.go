@@ -43,12 +43,15 @@ func startSeaweedFS(ctx context.Context, servers *processGroup) (*blockStore, er
 			fmt.Sprint("-port=", port), fmt.Sprint("-port.grpc=", port+grpcPortOffset)}, arguments...)...)
 	}
 	store := &blockStore{
-		client:    &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1024, DisableCompression: true, WriteBufferSize: 128 << 10}},
+		client: &http.Client{
+			Transport: &http.Transport{MaxIdleConnsPerHost: 1024, DisableCompression: true, WriteBufferSize: 128 << 10},
+		},
 		locations: map[block.PartitionID][]string{},
 	}
 	err := startServer("master", masterPort, "-mdir=.", "-peers=none", "-telemetry=false")
 	for index := 0; index < volumeServerCount && err == nil; index++ {
-		err = startServer("volume", volumePort+index, "-dir=.", fmt.Sprint("-max=", volumeCount*block.ReplicaCount/volumeServerCount+2),
+		err = startServer("volume", volumePort+index, "-dir=.",
+			fmt.Sprint("-max=", volumeCount*block.ReplicaCount/volumeServerCount+2),
 			fmt.Sprintf("-master=%s.%d", masterAddress, masterPort+grpcPortOffset))
 	}
 	if err == nil {
@@ -95,7 +98,9 @@ func (s *blockStore) queryMaster(ctx context.Context, path string, result any) e
 	})
 }
 
-func (s *blockStore) sendRequest(ctx context.Context, method, target string, content []byte, readBody func(io.Reader) error) error {
+func (s *blockStore) sendRequest(
+	ctx context.Context, method, target string, content []byte, readBody func(io.Reader) error,
+) error {
 	request, err := http.NewRequestWithContext(ctx, method, "http://"+target, bytes.NewReader(content))
 	if err != nil {
 		return err

@@ -24,7 +24,9 @@ type assembledStore struct {
 
 func (s *assembledStore) newTree(root block.Pointer) tree.Tree {
 	// The widest fanout that cowstore's design proposes gives the peer the fewest requests.
-	return tree.Tree{Root: tree.Root{Pointer: root, Size: s.fileSize, BlockSize: s.blockSize, Fanout: 256, Family: 1}, Loader: s.blocks}
+	return tree.Tree{
+		Root: tree.Root{Pointer: root, Size: s.fileSize, BlockSize: s.blockSize, Fanout: 256, Family: 1}, Loader: s.blocks,
+	}
 }
 
 func (s *assembledStore) openFile(ctx context.Context, name string) (tree.Tree, error) {
@@ -37,7 +39,9 @@ func (s *assembledStore) openFile(ctx context.Context, name string) (tree.Tree, 
 }
 
 // publishFile creates name from base, with the blocks at the sorted indexes taken from the stream of seed.
-func (s *assembledStore) publishFile(ctx context.Context, name string, base tree.Tree, indexes []uint64, seed uint64) error {
+func (s *assembledStore) publishFile(
+	ctx context.Context, name string, base tree.Tree, indexes []uint64, seed uint64,
+) error {
 	var uploads errgroup.Group
 	uploads.SetLimit(transferConcurrency)
 	edit := tree.Edit{KeepCount: tree.KeepAll, Size: s.fileSize}

@@ -74,7 +74,8 @@ func (w *workloads) publishPatch(ctx context.Context, worker *load.Worker) (int6
 
 func (w *workloads) readBlock(ctx context.Context, worker *load.Worker) (int64, error) {
 	index := worker.PickPopular(w.fileCount)
-	return int64(w.blockSize), w.verifyBlock(ctx, w.files[index], worker.Random.Uint64N(w.files[index].BlockCount()), uint64(index))
+	return int64(w.blockSize), w.verifyBlock(ctx, w.files[index],
+		worker.Random.Uint64N(w.files[index].BlockCount()), uint64(index))
 }
 
 func (w *workloads) putFile(ctx context.Context, worker *load.Worker) (int64, error) {

@@ -1,6 +1,6 @@
-// Command roofline measures the least that `cowstore bench read` can cost over TCP on this machine. Six server processes
-// send ranges of a cached file, and the workers check the CRC and the content. There is no index, tree, multiplexing,
-// timeout or failover.
+// Command roofline measures the least that `cowstore bench read` can cost over TCP on this machine. Six server
+// processes send ranges of a cached file, and the workers check the CRC and the content. There is no index, tree,
+// multiplexing, timeout or failover.
 package main
 
 import (

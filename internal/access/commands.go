@@ -56,7 +56,8 @@ func applyAddUser(tx *state.Tx, user *protocol.User) (*protocol.Empty, error) {
 		users.Put(tx, key, user)
 		extendRevocations(tx, &protocol.RevocationList{ValidCredentialIds: []uint64{user.CredentialId}})
 	} else if existing.CredentialId != user.CredentialId || existing.Admin != user.Admin {
-		return nil, errcode.Conflict.Errorf("user %q already exists: to replace the credentials, revoke the user first", user.Name)
+		return nil, errcode.Conflict.Errorf("user %q already exists: to replace the credentials, revoke the user first",
+			user.Name)
 	}
 	return &protocol.Empty{}, nil
 }
@@ -76,7 +77,8 @@ func applyRevokeUser(tx *state.Tx, request *protocol.RevokeUserRequest) (*protoc
 	users.Delete(tx, newUserKey(request.Name))
 	extendRevocations(tx, &protocol.RevocationList{CredentialIds: []uint64{user.CredentialId}})
 	if !hasAdministrator(tx) {
-		return nil, errcode.Conflict.Errorf("user %q is the last administrator: run `cowstore user add --admin` first", request.Name)
+		return nil, errcode.Conflict.Errorf("user %q is the last administrator: run `cowstore user add --admin` first",
+			request.Name)
 	}
 	return &protocol.Empty{}, nil
 }

@@ -85,7 +85,9 @@ func isRestriction(grants []*protocol.Grant, added *protocol.Grant) bool {
 
 // replaceGrants gives the whole subtree of added its level. It stores no grant that repeats the inherited level.
 func replaceGrants(grants []*protocol.Grant, added *protocol.Grant) []*protocol.Grant {
-	grants = slices.DeleteFunc(grants, func(grant *protocol.Grant) bool { return pathname.Contains(added.Path, grant.Path) })
+	grants = slices.DeleteFunc(grants, func(grant *protocol.Grant) bool {
+		return pathname.Contains(added.Path, grant.Path)
+	})
 	if findLevel(grants, added.Path) != added.Level {
 		grants = append(grants, added)
 	}

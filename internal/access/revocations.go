@@ -17,14 +17,17 @@ func extendRevocations(tx *state.Tx, added *protocol.RevocationList) {
 }
 
 func newRestrictionList(tx *state.Tx, user *protocol.User) *protocol.RevocationList {
-	return &protocol.RevocationList{Restrictions: []*protocol.Restriction{{CredentialId: user.CredentialId, Revision: tx.Revision()}}}
+	return &protocol.RevocationList{
+		Restrictions: []*protocol.Restriction{{CredentialId: user.CredentialId, Revision: tx.Revision()}},
+	}
 }
 
 // MergeRevocations returns the sorted union of two lists, which may be nil. A revoked credential is not valid, and a
 // credential keeps only its newest restriction.
 func MergeRevocations(first, second *protocol.RevocationList) *protocol.RevocationList {
 	union := &protocol.RevocationList{CredentialIds: mergeIDs(first.GetCredentialIds(), second.GetCredentialIds())}
-	union.ValidCredentialIds = slices.DeleteFunc(mergeIDs(first.GetValidCredentialIds(), second.GetValidCredentialIds()), union.IsRevoked)
+	union.ValidCredentialIds = slices.DeleteFunc(
+		mergeIDs(first.GetValidCredentialIds(), second.GetValidCredentialIds()), union.IsRevoked)
 	restrictions := slices.Concat(first.GetRestrictions(), second.GetRestrictions())
 	slices.SortFunc(restrictions, func(left, right *protocol.Restriction) int {
 		return cmp.Or(cmp.Compare(left.CredentialId, right.CredentialId), cmp.Compare(right.Revision, left.Revision))
@@ -55,6 +58,8 @@ func RestoreRevocations(tx *state.Tx, backupRevision uint64, saved *protocol.Rev
 			users.Put(tx, newUserKey(user.Name), user)
 		}
 	}
-	unregisteredIDs := slices.DeleteFunc(slices.Clone(saved.GetValidCredentialIds()), func(id uint64) bool { return isRegistered[id] })
+	unregisteredIDs := slices.DeleteFunc(slices.Clone(saved.GetValidCredentialIds()), func(id uint64) bool {
+		return isRegistered[id]
+	})
 	extendRevocations(tx, MergeRevocations(saved, &protocol.RevocationList{CredentialIds: unregisteredIDs}))
 }

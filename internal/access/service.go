@@ -106,7 +106,9 @@ func (s *Service) SetGrant(ctx context.Context, request *protocol.SetGrantReques
 }
 
 // listRevocations answers on the leader only, so that a block server never keeps polling a partitioned replica.
-func (s *Service) listRevocations(ctx context.Context, request *protocol.ListRevocationsRequest) (*protocol.RevocationList, error) {
+func (s *Service) listRevocations(
+	ctx context.Context, request *protocol.ListRevocationsRequest,
+) (*protocol.RevocationList, error) {
 	if err := s.database.Read(ctx, func(state.Reader) error { return nil }); err != nil {
 		return nil, err
 	}
@@ -114,7 +116,9 @@ func (s *Service) listRevocations(ctx context.Context, request *protocol.ListRev
 }
 
 // ListLocalRevocations answers ListRevocations from this replica's state, which may be stale.
-func (s *Service) ListLocalRevocations(_ context.Context, request *protocol.ListRevocationsRequest) (*protocol.RevocationList, error) {
+func (s *Service) ListLocalRevocations(
+	_ context.Context, request *protocol.ListRevocationsRequest,
+) (*protocol.RevocationList, error) {
 	list := &protocol.RevocationList{}
 	return list, s.database.ReadLocal(func(reader state.Reader) error {
 		if current := loadRevocations(reader); current.ComputeFingerprint() != request.Fingerprint {

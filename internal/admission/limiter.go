@@ -188,12 +188,15 @@ func (l *Limiter) addPermit(permit *Permit, now time.Duration) error {
 
 func (l *Limiter) newOverloadError(queueDelay time.Duration) error {
 	return errcode.Overloaded.Errorf(
-		"the cluster is too slow for this client's load: %d operations are in progress and %d are queued, the first for at least %s",
+		"the cluster is too slow for this client's load: %d operations are in progress and %d are queued, the first "+
+			"for at least %s",
 		l.activeCount, l.waiting.Len(), queueDelay)
 }
 
 func (l *Limiter) activatePermit(permit *Permit, now time.Duration) {
-	permit.isActive, permit.startedAt, l.progressedAt = true, now, now
+	permit.isActive = true
+	permit.startedAt = now
+	l.progressedAt = now
 	l.activeCount++
 	if permit.isReservation {
 		permit.element = l.reserved.PushBack(permit)

@@ -11,7 +11,9 @@ import (
 
 func TestBlockedOutputDropsAndCountsRecords(t *testing.T) {
 	reader, blockedOutput := io.Pipe()
-	logger, stop := NewLogger(blockedOutput, func(output io.Writer) slog.Handler { return slog.NewJSONHandler(output, nil) })
+	logger, stop := NewLogger(blockedOutput, func(output io.Writer) slog.Handler {
+		return slog.NewJSONHandler(output, nil)
+	})
 	defer stop()
 	const loggedCount = 2 * queueLength
 	for range loggedCount {

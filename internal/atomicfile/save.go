@@ -18,7 +18,8 @@ func Save(path string, write func(io.Writer) error) error {
 		return err
 	}
 	defer directory.Close()
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()), renameio.WithStaticPermissions(0o600))
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()),
+		renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return err
 	}

@@ -52,7 +52,8 @@ func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *p
 	first, firstInRing := newest-min(remainingCount, newest)+1, newest-min(capacity, newest)+1
 	page := &protocol.AuditPage{NewestSequence: newest}
 	for _, record := range administrativeRecords.Scan(reader, state.NewKey(first), state.NewKey(firstInRing)) {
-		if page.Records = append(page.Records, record); len(page.Records) == pageRecordCount {
+		page.Records = append(page.Records, record)
+		if len(page.Records) == pageRecordCount {
 			break
 		}
 	}

@@ -25,7 +25,8 @@ func TestFullLogReplacesItsOldestRecords(t *testing.T) {
 		page = readPage(tx, &protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
 		return &protocol.Empty{}, nil
 	})
-	_, err = appendCommand.Propose(t.Context(), state.NewDatabase(machine, state.NewLocalLog(machine)), &protocol.AuditRecord{})
+	_, err = appendCommand.Propose(t.Context(), state.NewDatabase(machine, state.NewLocalLog(machine)),
+		&protocol.AuditRecord{})
 	require.NoError(t, err)
 	require.Len(t, page.Records, pageRecordCount)
 	for index, record := range page.Records {

@@ -54,7 +54,8 @@ func isAudited(method *rpc.Descriptor) bool {
 		// It is called when there is no quorum that could store a record.
 		return false
 	}
-	return method.Role == rpc.RoleAdmin && !strings.HasPrefix(method.Name, "Get") && !strings.HasPrefix(method.Name, "List")
+	return method.Role == rpc.RoleAdmin && !strings.HasPrefix(method.Name, "Get") &&
+		!strings.HasPrefix(method.Name, "List")
 }
 
 // recordCall commits the record before the call executes, so that no crash leaves an effect without a record.
@@ -72,11 +73,16 @@ func (s *Service) recordCall(ctx context.Context, method *rpc.Descriptor, body [
 	})
 	if errors.Is(err, errcode.OutcomeUnknown) {
 		// Only the record's outcome is unknown.
-		return errcode.Unavailable.Errorf("%s was not executed, because its audit record was not confirmed: %s", method.Name, err.Error())
+		return errcode.Unavailable.Errorf("%s was not executed, because its audit record was not confirmed: %s",
+			method.Name, err.Error())
 	}
 	return err
 }
 
-func (s *Service) listRecords(ctx context.Context, request *protocol.ListAuditRecordsRequest) (*protocol.AuditPage, error) {
-	return state.Query(ctx, s.database, func(reader state.Reader) (*protocol.AuditPage, error) { return readPage(reader, request), nil })
+func (s *Service) listRecords(
+	ctx context.Context, request *protocol.ListAuditRecordsRequest,
+) (*protocol.AuditPage, error) {
+	return state.Query(ctx, s.database, func(reader state.Reader) (*protocol.AuditPage, error) {
+		return readPage(reader, request), nil
+	})
 }

@@ -23,7 +23,8 @@ const (
 	downloadIdleTimeout = 5 * time.Minute
 )
 
-// download is a backup that is being produced as its client reads it. It holds a snapshot of the state until it is closed.
+// download is a backup that is being produced as its client reads it.
+// It holds a snapshot of the state until it is closed.
 type download struct {
 	id, offset uint64
 	// idleDeadline is a time.Duration on the scheduler's clock.
@@ -64,22 +65,27 @@ func (s *Service) startDownload(ctx context.Context, id uint64) *download {
 	return started
 }
 
-// takeDownload gives the caller exclusive use of the download that request starts or continues. A new one ends the previous.
+// takeDownload gives the caller exclusive use of the download that request starts or continues.
+// A new one ends the previous.
 func (s *Service) takeDownload(ctx context.Context, request *protocol.ReadBackupRequest) (*download, error) {
 	if request.Offset == 0 {
 		return s.startDownload(ctx, request.Download), nil
 	}
-	if current := s.download.Load(); current != nil && current.id == request.Download && s.download.CompareAndSwap(current, nil) {
+	current := s.download.Load()
+	if current != nil && current.id == request.Download && s.download.CompareAndSwap(current, nil) {
 		if current.offset == request.Offset {
 			return current, nil
 		}
 		current.close()
 	}
-	return nil, errcode.Conflict.Errorf("the backup was interrupted at offset=%d by another one or by a change of leader: run the command again",
+	return nil, errcode.Conflict.Errorf(
+		"the backup was interrupted at offset=%d by another one or by a change of leader: run the command again",
 		request.Offset)
 }
 
-func (s *Service) handleRead(ctx context.Context, request *protocol.ReadBackupRequest, _ []byte) (*protocol.Empty, *buffer.Buffer, error) {
+func (s *Service) handleRead(
+	ctx context.Context, request *protocol.ReadBackupRequest, _ []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
 	current, err := s.takeDownload(ctx, request)
 	if err != nil {
 		return nil, nil, err
@@ -99,7 +105,8 @@ func (s *Service) handleRead(ctx context.Context, request *protocol.ReadBackupRe
 
 func (s *Service) closeIdleDownload() {
 	current := s.download.Load()
-	if current != nil && int64(s.options.Scheduler.Now()) > current.idleDeadline.Load() && s.download.CompareAndSwap(current, nil) {
+	if current != nil && int64(s.options.Scheduler.Now()) > current.idleDeadline.Load() &&
+		s.download.CompareAndSwap(current, nil) {
 		current.close()
 	}
 }

@@ -32,7 +32,8 @@ func (s *Service) writeBackup(ctx context.Context, output io.Writer, reader stat
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
 		return err
 	}
-	compressor, err := zstd.NewWriter(cancelableWriter{ctx, output}, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
+	compressor, err := zstd.NewWriter(cancelableWriter{ctx, output}, zstd.WithEncoderLevel(zstd.SpeedFastest),
+		zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
@@ -83,7 +84,8 @@ func readHeader(input *bufio.Reader) (*protocol.BackupHeader, error) {
 	}
 	if version[0] != formatVersion {
 		return nil, errcode.UnsupportedVersion.Errorf(
-			"catalog backup has format version %d, and this release supports version %d: upgrade cowstore", version[0], formatVersion)
+			"catalog backup has format version %d, and this release supports version %d: upgrade cowstore",
+			version[0], formatVersion)
 	}
 	header := &protocol.BackupHeader{}
 	if err := protodelim.UnmarshalFrom(input, header); err != nil {

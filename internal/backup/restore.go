@@ -67,7 +67,8 @@ func BeginEra(machine *state.Machine, survey Survey) error {
 	revision, _ := machine.GetApplied()
 	era := block.GetEra(max(revision, survey.SeenRevision)) + 1
 	if era > block.MaxEra {
-		return errcode.LimitExceeded.Errorf("this would be restore number %d of the cluster, the limit is %d", era, block.MaxEra)
+		return errcode.LimitExceeded.Errorf("this would be restore number %d of the cluster, the limit is %d",
+			era, block.MaxEra)
 	}
 	eraCount := era - block.GetEra(revision)
 	machine.Rewrite(revision+eraCount*block.RevisionStride, func(tx *state.Tx) {

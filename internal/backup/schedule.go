@@ -44,18 +44,23 @@ func (s *Service) RunLeader(ctx context.Context) {
 	}
 }
 
-// writeDueBackup also writes a backup when a GC cycle waits for one, so that a long interval does not delay reclamation.
+// writeDueBackup also writes a backup when a GC cycle waits for one, so that a long interval does not
+// delay reclamation.
 func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error {
 	status := s.GetStatus(reader)
 	schedule := status.Schedule
-	if schedule == nil || status.Newest != nil && status.Age < schedule.Interval && !coordinator.IsWaitingForBackup(reader) {
+	if schedule == nil ||
+		status.Newest != nil && status.Age < schedule.Interval && !coordinator.IsWaitingForBackup(reader) {
 		return nil
 	}
 	// Names sort by revision, whatever the clocks did.
 	name := fmt.Sprintf("%s%020d-%s%s", s.getFilePrefix(), reader.Revision(),
 		s.options.Scheduler.WallTime().UTC().Format("20060102T150405Z"), fileSuffix)
-	written := &protocol.BackupRecord{Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: catalog.GetEpoch(reader)}
-	if err := atomicfile.Save(written.Path, func(output io.Writer) error { return s.writeBackup(ctx, output, reader) }); err != nil {
+	written := &protocol.BackupRecord{
+		Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: catalog.GetEpoch(reader),
+	}
+	err := atomicfile.Save(written.Path, func(output io.Writer) error { return s.writeBackup(ctx, output, reader) })
+	if err != nil {
 		return err
 	}
 	if _, err := recordBackupCommand.Propose(ctx, s.options.Database, written); err != nil {

@@ -1,7 +1,8 @@
-// Package backup copies the catalog to files, on a schedule and on request, and restores it after the loss of every replica.
+// Package backup copies the catalog to files, on a schedule and on request, and restores it after the loss of
+// every replica.
 //
-// While backups are scheduled, a GC cycle is released only once a backup at or after its revision is durable, so the newest
-// backup never references a swept block. docs/backup.md describes the procedures.
+// While backups are scheduled, a GC cycle is released only once a backup at or after its revision is durable, so the
+// newest backup never references a swept block. docs/backup.md describes the procedures.
 package backup
 
 import (
@@ -67,24 +68,31 @@ func (s *Service) handleSetSchedule(ctx context.Context, schedule *protocol.Back
 // validateSchedule does not create the directory: if a mount is missing, backups must not go to the disk beneath it.
 func validateSchedule(schedule *protocol.BackupSchedule) error {
 	if schedule.Interval <= 0 || schedule.KeepCount == 0 {
-		return errcode.InvalidArgument.Errorf("backup interval=%s and keep=%d must be above 0", time.Duration(schedule.Interval), schedule.KeepCount)
+		return errcode.InvalidArgument.Errorf("backup interval=%s and keep=%d must be above 0",
+			time.Duration(schedule.Interval), schedule.KeepCount)
 	}
 	if !filepath.IsAbs(schedule.Directory) {
-		return errcode.InvalidArgument.Errorf("backup directory=%q must be an absolute path on the catalog machines", schedule.Directory)
+		return errcode.InvalidArgument.Errorf("backup directory=%q must be an absolute path on the catalog machines",
+			schedule.Directory)
 	}
 	if _, err := os.ReadDir(schedule.Directory); err != nil {
-		return errcode.InvalidArgument.Errorf("create or mount the backup directory on every catalog machine: %s", err.Error())
+		return errcode.InvalidArgument.Errorf("create or mount the backup directory on every catalog machine: %s",
+			err.Error())
 	}
 	return nil
 }
 
 func (s *Service) handleGetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.BackupStatus, error) {
-	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.BackupStatus, error) { return s.GetStatus(reader), nil })
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.BackupStatus, error) {
+		return s.GetStatus(reader), nil
+	})
 }
 
 // GetStatus describes the schedule and its newest backup. A failure is known to the leader only.
 func (s *Service) GetStatus(reader state.Reader) *protocol.BackupStatus {
-	status := &protocol.BackupStatus{Schedule: scheduleTable.Get(reader, singletonKey), Newest: newestTable.Get(reader, singletonKey)}
+	status := &protocol.BackupStatus{
+		Schedule: scheduleTable.Get(reader, singletonKey), Newest: newestTable.Get(reader, singletonKey),
+	}
 	if status.Newest != nil {
 		status.Age = int64(catalog.GetEpoch(reader)-status.Newest.Epoch) * int64(catalog.GetSettings(reader).EpochInterval)
 	}
@@ -100,7 +108,8 @@ func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterSta
 		cluster.Alerts = append(cluster.Alerts, &protocol.Alert{
 			Name:    "backup_failed",
 			Message: "the catalog backup failed, and deleted space does not return until one succeeds: " + status.Failure,
-			Remedy: fmt.Sprintf("make %s writable on every catalog machine, or run: cowstore catalog backup-schedule --directory DIRECTORY",
+			Remedy: fmt.Sprintf(
+				"make %s writable on every catalog machine, or run: cowstore catalog backup-schedule --directory DIRECTORY",
 				status.Schedule.Directory),
 		})
 	}

@@ -1,7 +1,7 @@
 package block
 
-// An era is the life of a cluster between two restores of its catalog from a backup. A restore does not know which numbers
-// were issued after the backup, so it adds one stride for each era to every counter.
+// An era is the life of a cluster between two restores of its catalog from a backup. A restore does not know which
+// numbers were issued after the backup, so it adds one stride for each era to every counter.
 const (
 	// RevisionStride applies to revisions, inodes and versions. At 6,000 a second, it lasts for 5 years after a backup.
 	RevisionStride = 1 << 40

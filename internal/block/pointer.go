@@ -108,7 +108,8 @@ func DecodePointer(field []byte) (Pointer, error) {
 	}
 	pointer := ReadPointer(field)
 	if pointer.IsHole() || pointer.Length == 0 || pointer.Length > MaxSize {
-		return Pointer{}, errcode.InvalidArgument.Errorf("block pointer with id=%s length=%d is invalid", pointer.ID, pointer.Length)
+		return Pointer{}, errcode.InvalidArgument.Errorf("block pointer with id=%s length=%d is invalid",
+			pointer.ID, pointer.Length)
 	}
 	return pointer, nil
 }

@@ -15,7 +15,8 @@ const (
 	// largePoolSize is the number of open connections from which a get avoids opening another. Below it, a client soon has
 	// a connection to every server, and leaving the preferred member would only waste cache space.
 	largePoolSize = 32
-	// A put that starts at least quietPutInterval after the previous one reuses its partition, up to maxPartitionUseCount times.
+	// A put that starts at least quietPutInterval after the previous one reuses its partition,
+	// up to maxPartitionUseCount times.
 	quietPutInterval     = 250 * time.Millisecond
 	maxPartitionUseCount = 16
 )

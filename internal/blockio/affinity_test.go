@@ -25,7 +25,9 @@ type fakePool struct {
 func (p *fakePool) CountConnections() int           { return p.connectionCount }
 func (p *fakePool) IsConnected(address string) bool { return address == p.connectedAddress }
 
-func (p *fakePool) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (p *fakePool) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	if method == protocol.GetBlock.Descriptor {
 		p.lastGetAddress = address
 	}

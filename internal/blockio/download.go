@@ -128,7 +128,10 @@ func (d *download) takeSource() (chosen *source, round int) {
 	if chosen == nil || now >= d.getDeadline() {
 		return nil, d.round
 	}
-	chosen.isBusy, chosen.isTried, chosen.sentAt, d.lastSentAt = true, true, now, now
+	chosen.isBusy = true
+	chosen.isTried = true
+	chosen.sentAt = now
+	d.lastSentAt = now
 	if !d.isSent {
 		d.isSent, d.firstSentAt = true, now
 	}
@@ -203,7 +206,9 @@ func (d *download) checkExhausted() error {
 func (d *download) requestBlock(replica *protocol.Replica) (*buffer.Buffer, error) {
 	ctx, cancel := d.client.scheduler.WithTimeout(d.ctx, d.client.computeRequestTimeout(d.getDeadline()))
 	defer cancel()
-	request := &protocol.GetBlockRequest{Store: replica.Store, Family: uint64(d.key.family), Pointer: d.key.pointer.Encode()}
+	request := &protocol.GetBlockRequest{
+		Store: replica.Store, Family: uint64(d.key.family), Pointer: d.key.pointer.Encode(),
+	}
 	_, content, err := protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
 	if err != nil {
 		return nil, err

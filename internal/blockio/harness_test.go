@@ -54,7 +54,9 @@ func (h *harness) newClient(options blockio.Options) *blockio.Client {
 	return client
 }
 
-func (h *harness) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (h *harness) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	h.mutex.Lock()
 	h.callCounts[method]++
 	h.mutex.Unlock()

@@ -114,8 +114,8 @@ func (h *healthTable) recordFailure(replica *protocol.Replica, operation operati
 	h.suspectServer(replica.Address, probeTimeout)
 }
 
-// recordSlowGet is recordFailure for a get, sent at sentAt, that a hedge has overtaken. An isolated one earns no penalty:
-// healthy servers have them too, and the other replicas do not have this one's blocks cached.
+// recordSlowGet is recordFailure for a get, sent at sentAt, that a hedge has overtaken. An isolated one earns no
+// penalty: healthy servers have them too, and the other replicas do not have this one's blocks cached.
 func (h *healthTable) recordSlowGet(replica *protocol.Replica, sentAt time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

@@ -44,7 +44,9 @@ func newLoadModel(h *harness, clientCount int) *loadModel {
 	return m
 }
 
-func (m *loadModel) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (m *loadModel) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	if mean, usesDisk := meanServiceTimes[method]; usesDisk {
 		m.mutex.Lock()
 		delay := max(0, time.Until(m.busyUntil[address])) + time.Duration(m.random.ExpFloat64()*float64(mean))

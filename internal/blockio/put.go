@@ -195,7 +195,9 @@ func (f *failover) findSpaceError(snapshot writableSnapshot) error {
 	if errors.Is(snapshot.err, errcode.NoSpace) {
 		return snapshot.err
 	}
-	full := slices.DeleteFunc(slices.Clone(f.failures), func(failure putFailure) bool { return !errors.Is(failure.err, errcode.NoSpace) })
+	full := slices.DeleteFunc(slices.Clone(f.failures), func(failure putFailure) bool {
+		return !errors.Is(failure.err, errcode.NoSpace)
+	})
 	if len(full) == 0 || hasUsableRoute(snapshot.routes, full) {
 		return nil
 	}

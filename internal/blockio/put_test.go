@@ -125,9 +125,10 @@ func TestPutConfirmsNoSpaceWithTheCatalog(t *testing.T) {
 		h.putBlocks(1)
 
 		catalog := new(rpc.Mux)
-		rpc.Handle(catalog, protocol.GetWritablePartitions, func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
-			return full, nil
-		})
+		rpc.Handle(catalog, protocol.GetWritablePartitions,
+			func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
+				return full, nil
+			})
 		h.Network.Attach(blockiotest.CatalogAddress, catalog)
 		h.client.SetWritable(full)
 		_, err := putBlock(h.upload, "content")

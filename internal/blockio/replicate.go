@@ -63,7 +63,9 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) []putFai
 }
 
 func (r *replication) sendRequests(ctx context.Context) {
-	route, upload, headers := r.batch.route, r.batch.upload, r.batch.encodeHeaders()
+	route := r.batch.route
+	upload := r.batch.upload
+	headers := r.batch.encodeHeaders()
 	preferred := route.FindPreferredMember(upload.transaction)
 	for index, member := range route.Members {
 		r.scheduler.Go(func() {

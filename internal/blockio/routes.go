@@ -16,7 +16,8 @@ import (
 const (
 	// maxCachedRoutes bounds the route cache to about 16 MiB on a cluster of any size.
 	maxCachedRoutes = 32 << 10
-	// requestsPerTable GetRoutes calls show that a client reads widely enough to repay the download of the whole route table.
+	// requestsPerTable GetRoutes calls show that a client reads widely enough to repay the download of the
+	// whole route table.
 	requestsPerTable = 8
 	// tableRefreshInterval is the minimum time between two such downloads.
 	tableRefreshInterval = 10 * time.Minute
@@ -138,7 +139,8 @@ func (r *routeCache) fetchRoutes() {
 		for _, partition := range request.partitions {
 			delete(r.pending, block.PartitionID(partition))
 		}
-		if r.requestCount++; r.requestCount >= requestsPerTable && sentAt >= r.nextTableTime {
+		r.requestCount++
+		if r.requestCount >= requestsPerTable && sentAt >= r.nextTableTime {
 			r.requestCount, r.nextTableTime = 0, sentAt+tableRefreshInterval
 			r.scheduler.Go(r.fetchTable)
 		}

@@ -12,7 +12,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/store"
 )
 
-func (s *Server) putBlocks(ctx context.Context, request *protocol.PutBlocksRequest, payload []byte) (*protocol.Empty, *buffer.Buffer, error) {
+func (s *Server) putBlocks(
+	ctx context.Context, request *protocol.PutBlocksRequest, payload []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
 	target, err := s.findStore(request.Store)
 	if err != nil {
 		return nil, nil, err
@@ -42,14 +44,19 @@ func splitPayload(request *protocol.PutBlocksRequest, payload []byte) ([]store.B
 			return nil, err
 		}
 		start := end
-		if end += int(pointer.Length); end <= len(payload) {
+		end += int(pointer.Length)
+		if end <= len(payload) {
 			blocks[index] = store.Block{
-				Family: block.FamilyID(header.Family), Pointer: pointer, Data: payload[start:end], ExpectsReads: request.ExpectsReads,
+				Family:       block.FamilyID(header.Family),
+				Pointer:      pointer,
+				Data:         payload[start:end],
+				ExpectsReads: request.ExpectsReads,
 			}
 		}
 	}
 	if end != len(payload) {
-		return nil, errcode.InvalidArgument.Errorf("payload has %d bytes, and its block headers describe %d", len(payload), end)
+		return nil, errcode.InvalidArgument.Errorf("payload has %d bytes, and its block headers describe %d",
+			len(payload), end)
 	}
 	return blocks, nil
 }

@@ -55,7 +55,8 @@ func (b *Breaker) CallServer(ctx context.Context, address string, call func(cont
 	return err
 }
 
-// SetDownAddresses replaces the servers that are avoided without a failed call, because another source knows them to be down.
+// SetDownAddresses replaces the servers that are avoided without a failed call,
+// because another source knows them to be down.
 func (b *Breaker) SetDownAddresses(addresses []string) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()

@@ -112,7 +112,9 @@ type commitRecord struct {
 	result      cowstore.CommitResult
 }
 
-func (s *server) resolveTransaction(ctx context.Context, transaction cowstore.TransactionID) (cowstore.CommitResult, error) {
+func (s *server) resolveTransaction(
+	ctx context.Context, transaction cowstore.TransactionID,
+) (cowstore.CommitResult, error) {
 	for _, object := range s.objects.Range {
 		if record, ok := object.(commitRecord); ok && record.transaction == transaction {
 			return record.result, nil

@@ -53,7 +53,8 @@ func Serve(ctx context.Context, controlSocket *os.File) error {
 
 func dialCluster(ctx context.Context, greeting hello) (*cowstore.Client, error) {
 	if greeting.ProtocolVersion != protocolVersion {
-		return nil, errcode.UnsupportedVersion.Errorf("bridge protocol version %d is not supported; this binary has version %d",
+		return nil, errcode.UnsupportedVersion.Errorf(
+			"bridge protocol version %d is not supported; this binary has version %d",
 			greeting.ProtocolVersion, protocolVersion)
 	}
 	config, err := cowstore.LoadConfig(greeting.ConfigPath)

@@ -1,4 +1,5 @@
-// Package catalogclient sends requests to whichever catalog replica leads, and reads to a follower if the leader is busy.
+// Package catalogclient sends requests to whichever catalog replica leads, and reads to a follower if the
+// leader is busy.
 package catalogclient
 
 import (
@@ -14,7 +15,8 @@ import (
 )
 
 var (
-	// leaderBackoff grows slowly, so that the end of an election is noticed quickly and a long outage causes little traffic.
+	// leaderBackoff grows slowly, so that the end of an election is noticed quickly and a long outage causes
+	// little traffic.
 	leaderBackoff   = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 700 * time.Millisecond, Factor: 1.07}
 	overloadBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: 2 * time.Second, Factor: 4}
 )
@@ -22,8 +24,8 @@ var (
 const (
 	// backoffPerClient bounds the retries of all clients together while there is no leader.
 	backoffPerClient = 30 * time.Microsecond
-	// largeClientCount is the number of clients from which they spare the leader. With fewer, reading from the leader saves
-	// a round trip between replicas.
+	// largeClientCount is the number of clients from which they spare the leader. With fewer, reading from the leader
+	// saves a round trip between replicas.
 	largeClientCount = 512
 )
 
@@ -45,11 +47,13 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 	leader.lastResponse = scheduler.Now()
 	followers := &followerSelector{scheduler: scheduler, addresses: addresses, diversionEnd: scheduler.Now()}
 	overload := &overloadBudget{endTime: scheduler.Now()}
-	return &Client{scheduler: scheduler, caller: caller, timeout: timeout, leader: leader, followers: followers, overload: overload}
+	return &Client{
+		scheduler: scheduler, caller: caller, timeout: timeout, leader: leader, followers: followers, overload: overload,
+	}
 }
 
-// ObserveClientCount records an estimate of how many clients share the catalog. A lower estimate takes effect gradually,
-// because a new leader's is too low.
+// ObserveClientCount records an estimate of how many clients share the catalog. A lower estimate takes effect
+// gradually, because a new leader's is too low.
 func (c *Client) ObserveClientCount(count uint64) {
 	count = max(count, c.clientCount.Load()/2)
 	c.clientCount.Store(count)
@@ -100,7 +104,8 @@ func callWithRetries[Request, Response any](
 			return response, ambiguous, err
 		}
 		// Giving up on a mutation that may have taken effect would only make its caller resolve it.
-		isOverBudget := code == errcode.Overloaded && (isRead || !ambiguous) && !client.overload.allowRetry(client.scheduler.Now())
+		isOverBudget := code == errcode.Overloaded && (isRead || !ambiguous) &&
+			!client.overload.allowRetry(client.scheduler.Now())
 		if isOverBudget || !client.waitForRetry(ctx, start, tryCount, err) {
 			return nil, ambiguous, client.describeFailure(ctx, method.Name, err)
 		}
@@ -163,7 +168,8 @@ func (c *Client) tryFollowers(ctx context.Context, deadline time.Duration, send 
 		start := c.scheduler.Now()
 		tryContext, cancel := c.scheduler.WithTimeout(ctx, min(timeout, (deadline-start)/2))
 		err = send(tryContext, address)
-		if cancel(); ctx.Err() != nil {
+		cancel()
+		if ctx.Err() != nil {
 			return ctx.Err()
 		}
 		c.followers.recordTry(address, c.scheduler.Now()-start, isAnswer(err))
@@ -181,7 +187,8 @@ func (c *Client) waitForRetry(ctx context.Context, start time.Duration, tryCount
 	return ctx.Err() == nil && c.scheduler.Now()-start < c.timeout
 }
 
-// drawRetryDelay returns 0 for the first try of each replica, unless many clients would search for the leader without a hint.
+// drawRetryDelay returns 0 for the first try of each replica, unless many clients would search for the leader
+// without a hint.
 func (c *Client) drawRetryDelay(tryCount int, lastError *errcode.Error) time.Duration {
 	retryCount := tryCount - len(c.leader.addresses)
 	switch {

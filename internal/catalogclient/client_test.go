@@ -17,7 +17,9 @@ import (
 
 type replicaFunc func(ctx context.Context, address string, method *rpc.Descriptor) error
 
-func (f replicaFunc) Call(ctx context.Context, address string, method *rpc.Descriptor, _ []byte, _ [][]byte) (rpc.Message, error) {
+func (f replicaFunc) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, _ []byte, _ [][]byte,
+) (rpc.Message, error) {
 	return rpc.Message{}, f(ctx, address, method)
 }
 

@@ -30,18 +30,23 @@ type followerSelector struct {
 	mutex sync.Mutex
 	// address is empty after a failure of failedAddress.
 	address, failedAddress string
-	// meanLatency includes the tries that timed out, so the timeout grows if every follower is slow. It is 0 before the first try.
+	// meanLatency includes the tries that timed out, so the timeout grows if every follower is slow.
+	// It is 0 before the first try.
 	meanLatency  time.Duration
 	diversionEnd time.Duration
 }
 
-// selectFollower returns the address and the timeout of a read's try number tryIndex. The address is empty if there is no follower.
+// selectFollower returns the address and the timeout of a read's try number tryIndex.
+// The address is empty if there is no follower.
 func (f *followerSelector) selectFollower(leader string, tryIndex int) (address string, timeout time.Duration) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.address == "" || f.address == leader {
-		candidates := slices.DeleteFunc(slices.Clone(f.addresses), func(other string) bool { return other == leader || other == f.failedAddress })
-		if f.address, f.failedAddress = "", ""; len(candidates) > 0 {
+		candidates := slices.DeleteFunc(slices.Clone(f.addresses), func(other string) bool {
+			return other == leader || other == f.failedAddress
+		})
+		f.address, f.failedAddress = "", ""
+		if len(candidates) > 0 {
 			f.address = candidates[f.scheduler.Uint64()%uint64(len(candidates))]
 		}
 	}

@@ -77,7 +77,8 @@ func (l *leaderTracker) endTry(ended *try, err error) {
 	}
 	switch errcode.Classify(err) {
 	case errcode.NotLeader, errcode.NoQuorum, errcode.Unreachable, errcode.NoResponse, errcode.Unavailable:
-		if l.address = errcode.Convert(err).LeaderAddress; l.address == "" {
+		l.address = errcode.Convert(err).LeaderAddress
+		if l.address == "" {
 			l.address = l.getNextAddress(ended.address)
 		}
 	default:
@@ -116,7 +117,8 @@ func (l *leaderTracker) watchTries() {
 func (l *leaderTracker) measureSilence() (address string, silence time.Duration, ok bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.watching = l.tries.Len() > 0; !l.watching {
+	l.watching = l.tries.Len() > 0
+	if !l.watching {
 		return "", 0, false
 	}
 	oldest := l.tries.Front().Value.(*try)

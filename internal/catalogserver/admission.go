@@ -19,8 +19,8 @@ const (
 	minimumConcurrency = 2048
 )
 
-// wrapHandler adds admission control to the methods whose rate follows the clients' load, and lets followers serve reads.
-// Renewals, resolutions, heartbeats and consensus are never refused, because losing them creates more work.
+// wrapHandler adds admission control to the methods whose rate follows the clients' load, and lets followers serve
+// reads. Renewals, resolutions, heartbeats and consensus are never refused, because losing them creates more work.
 func (s *Server) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 	switch {
 	case protocol.IsServedByFollowers(method):
@@ -36,7 +36,8 @@ func (s *Server) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handl
 // limitDelay refuses a request, before decoding it, if those in progress will take longer than maximumDelay.
 func limitDelay(scheduler sched.Scheduler, next rpc.Handler) rpc.Handler {
 	limiter := &concurrencyLimiter{periodStart: scheduler.Now()}
-	refusal := errcode.Overloaded.Errorf("the catalog is overloaded: it has more than %s of requests in progress", maximumDelay)
+	refusal := errcode.Overloaded.Errorf("the catalog is overloaded: it has more than %s of requests in progress",
+		maximumDelay)
 	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 		if !limiter.admitRequest() {
 			return rpc.Message{}, refusal
@@ -46,8 +47,8 @@ func limitDelay(scheduler sched.Scheduler, next rpc.Handler) rpc.Handler {
 	}
 }
 
-// concurrencyLimiter admits as many concurrent requests as lately finished in maximumDelay. By Little's law, that bounds
-// their mean latency on any hardware.
+// concurrencyLimiter admits as many concurrent requests as lately finished in maximumDelay. By Little's law, that
+// bounds their mean latency on any hardware.
 type concurrencyLimiter struct {
 	mutex               sync.Mutex
 	runningCount, limit int

@@ -90,7 +90,13 @@ func RegisterCommands(machine *state.Machine) {
 func New(options Options) *Server {
 	scheduler, logger := options.Scheduler, options.Logger
 	database := state.NewDatabase(options.Machine, options.Log)
-	server := &Server{Database: database, name: options.Identity.Name, scheduler: scheduler, log: options.Log, turns: turnqueue.New(scheduler, catalog.NewWriteAuthorizer(database))}
+	server := &Server{
+		Database:  database,
+		name:      options.Identity.Name,
+		scheduler: scheduler,
+		log:       options.Log,
+		turns:     turnqueue.New(scheduler, catalog.NewWriteAuthorizer(database)),
+	}
 	server.Access = access.NewService(database, options.Authority)
 	server.Audit = audit.NewService(scheduler, database)
 	server.Placement = placement.NewService(placement.Options{
@@ -110,7 +116,9 @@ func New(options Options) *Server {
 		GetWritablePartitions: server.Placement.GetWritablePartitions,
 		GateCommit:            server.turns.GateCommit,
 	})
-	server.Backups = backup.NewService(backup.Options{Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID})
+	server.Backups = backup.NewService(backup.Options{
+		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
+	})
 	server.StateCheck = statecheck.NewService(statecheck.Options{
 		Scheduler:           scheduler,
 		Logger:              logger,
@@ -163,7 +171,8 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 // Run performs the leader's duties whenever this replica leads, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
 	duties := []func(context.Context){
-		s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader, s.Backups.RunLeader, s.StateCheck.RunLeader,
+		s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader, s.Backups.RunLeader,
+		s.StateCheck.RunLeader,
 	}
 	for {
 		term, err := s.log.WaitForLeadership(ctx)

@@ -51,7 +51,9 @@ func (s *Server) CheckReadiness() error {
 	if status.Leader == "" {
 		return errors.New("this replica knows no leader")
 	}
-	if !slices.ContainsFunc(status.Nodes, func(replica *protocol.NodeStatus) bool { return replica.Name == s.name && replica.Current }) {
+	if !slices.ContainsFunc(status.Nodes, func(replica *protocol.NodeStatus) bool {
+		return replica.Name == s.name && replica.Current
+	}) {
 		return errors.New("this replica has not caught up")
 	}
 	return nil

@@ -34,7 +34,8 @@ type runFunc = func(*cobra.Command, []string) error
 func (a *application) getConfigPath() (string, error) {
 	path := cmp.Or(a.configPath, os.Getenv(configVariable))
 	if path == "" {
-		return "", newUsageError("no configuration: pass --config FILE or set %s (`cowstore dev up --dir D` writes D/admin.toml)",
+		return "", newUsageError(
+			"no configuration: pass --config FILE or set %s (`cowstore dev up --dir D` writes D/admin.toml)",
 			configVariable)
 	}
 	return path, nil

@@ -55,7 +55,8 @@ func fetchAuditRecords(
 			return records, err
 		}
 		records = append(records, page.Records...)
-		if request.AfterSequence = &records[len(records)-1].Sequence; *request.AfterSequence == page.NewestSequence {
+		request.AfterSequence = &records[len(records)-1].Sequence
+		if *request.AfterSequence == page.NewestSequence {
 			break
 		}
 	}
@@ -70,9 +71,12 @@ func (a *application) printAuditRecords(records []*protocol.AuditRecord) error {
 		if record.Version != 0 {
 			version = fmt.Sprint(record.Version)
 		}
-		reports = append(reports, auditReport{record.Sequence, recordTime, record.User, record.Action, record.Path, record.Version, record.Detail})
+		reports = append(reports, auditReport{
+			record.Sequence, recordTime, record.User, record.Action, record.Path, record.Version, record.Detail,
+		})
 		rows = append(rows, []string{
-			fmt.Sprint(record.Sequence), recordTime.Format(time.RFC3339), record.User, record.Action, record.Path, version, record.Detail,
+			fmt.Sprint(record.Sequence), recordTime.Format(time.RFC3339), record.User, record.Action, record.Path, version,
+			record.Detail,
 		})
 	}
 	return a.printTable(reports, rows)

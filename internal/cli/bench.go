@@ -44,16 +44,19 @@ func newBenchCommand(app *application) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.Var((*durationFlag)(&options.Duration), "duration", "length of the timed part")
-	flags.Float64Var(&options.Rate, "rate", 0, "open loop: publishes per second plus reads in proportion, or reads per second for read and get")
+	flags.Float64Var(&options.Rate, "rate", 0,
+		"open loop: publishes per second plus reads in proportion, or reads per second for read and get")
 	flags.IntVar(&options.Concurrency, "concurrency", 64, "closed loop: operations in flight")
 	flags.IntVar(&options.ClientCount, "clients", 16, "independent clients that share the operations")
-	flags.IntVar(&options.FileCount, "files", 0, "number of files (default: 1000 for studio, 1 for hot-file, otherwise 16)")
+	flags.IntVar(&options.FileCount, "files", 0,
+		"number of files (default: 1000 for studio, 1 for hot-file, otherwise 16)")
 	flags.Var((*sizeFlag)(&options.FileSize), "file-size", "size of each file (default: 2GiB for studio, otherwise 64MiB)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the access pattern")
 	flags.BoolVar(&options.Strict, "strict", false, "hot-file: compare-and-swap with retries instead of merge mode")
 	flags.TimeVar(&options.StartTime, "start-at", time.Time{}, []string{time.RFC3339},
 		"wait with the timed part until this RFC 3339 `TIME`, so that other processes can create their files")
-	flags.StringVar(&latencyLogPath, "latency-log", "", "append a CSV line for each operation to `FILE`: end_unix_ms,kind,latency_us,succeeded")
+	flags.StringVar(&latencyLogPath, "latency-log", "",
+		"append a CSV line for each operation to `FILE`: end_unix_ms,kind,latency_us,succeeded")
 	command.MarkFlagsMutuallyExclusive("rate", "concurrency")
 	return command
 }
@@ -74,7 +77,10 @@ func runBench(ctx context.Context, options bench.Options, latencyLogPath string)
 func printBenchReport(app *application, report load.Report) error {
 	const rateFormat = "%.1f/s, p50 %.2f ms, p99 %.2f ms"
 	rows := [][]string{
-		{"publishes", fmt.Sprintf(rateFormat, report.PublishesPerSecond, report.PublishP50Milliseconds, report.PublishP99Milliseconds)},
+		{
+			"publishes",
+			fmt.Sprintf(rateFormat, report.PublishesPerSecond, report.PublishP50Milliseconds, report.PublishP99Milliseconds),
+		},
 		{"reads", fmt.Sprintf(rateFormat, report.ReadsPerSecond, report.ReadP50Milliseconds, report.ReadP99Milliseconds)},
 		{"data", units.FormatSize(int64(report.BytesPerSecond)) + "/s"},
 		{"longest commit gap", fmt.Sprintf("%.0f ms", report.MaxGapMilliseconds)},

@@ -37,7 +37,9 @@ func newCatalogBackupCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			leaderIndex := slices.IndexFunc(status.Nodes, func(replica *protocol.NodeStatus) bool { return replica.Name == status.Leader })
+			leaderIndex := slices.IndexFunc(status.Nodes, func(replica *protocol.NodeStatus) bool {
+				return replica.Name == status.Leader
+			})
 			if leaderIndex < 0 {
 				return errcode.NoQuorum.Errorf("the catalog is electing a leader: run the command again")
 			}
@@ -77,7 +79,8 @@ func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
 		}
 		return app.printBackupStatus(ctx, cluster, isEnabling)
 	})
-	flags.StringVar(&schedule.Directory, "directory", "", "absolute path of an existing `DIRECTORY` on the catalog machines")
+	flags.StringVar(&schedule.Directory, "directory", "",
+		"absolute path of an existing `DIRECTORY` on the catalog machines")
 	flags.Var((*durationFlag)(&schedule.Interval), "interval", "longest time between backups")
 	flags.Uint32Var(&schedule.KeepCount, "keep", defaultBackupKeepCount, "`COUNT` of backups to keep")
 	flags.BoolVar(&disable, "disable", false, "stop writing backups")
@@ -85,7 +88,9 @@ func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
 	return command
 }
 
-func (a *application) printBackupStatus(ctx context.Context, cluster *connection.Connection, waitsForBackup bool) error {
+func (a *application) printBackupStatus(
+	ctx context.Context, cluster *connection.Connection, waitsForBackup bool,
+) error {
 	return sched.Poll(ctx, sched.System, backupPollInterval, func() (bool, error) {
 		status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetBackupStatus, &protocol.Empty{})
 		switch {
@@ -122,7 +127,9 @@ func formatBackupStatus(status *protocol.BackupStatus) [][]string {
 		{"Keep:", fmt.Sprint(schedule.KeepCount)},
 	}
 	if status.Newest != nil {
-		rows = append(rows, []string{"Newest:", status.Newest.Path}, []string{"Age:", units.FormatDuration(time.Duration(status.Age))})
+		rows = append(rows, []string{"Newest:", status.Newest.Path}, []string{
+			"Age:", units.FormatDuration(time.Duration(status.Age)),
+		})
 	}
 	if status.Failure != "" {
 		rows = append(rows, []string{"Failure:", status.Failure})

@@ -41,7 +41,9 @@ func newCatalogListCommand(app *application) *cobra.Command {
 			}
 			reports, rows := []replicaReport{}, [][]string{{"NAME", "ADDRESS", "ROLE", "STATE", "APPLIED INDEX"}}
 			for _, replica := range replicas {
-				reports = append(reports, replicaReport{replica.Name, replica.Address, replica.Role, replica.Up, replica.Current, replica.AppliedIndex})
+				reports = append(reports, replicaReport{
+					replica.Name, replica.Address, replica.Role, replica.Up, replica.Current, replica.AppliedIndex,
+				})
 				state, appliedIndex := "current", strconv.FormatUint(replica.AppliedIndex, 10)
 				if !replica.Up {
 					state, appliedIndex = "down", "-"
@@ -81,7 +83,8 @@ func listCatalogReplicas(ctx context.Context, cluster *connection.Connection) ([
 		}
 	}
 	if best == nil {
-		return nil, errors.Join(errcode.Unreachable.Errorf("no catalog replica at %v knows the members", addresses), errors.Join(failures...))
+		return nil, errors.Join(errcode.Unreachable.Errorf("no catalog replica at %v knows the members", addresses),
+			errors.Join(failures...))
 	}
 	return best.Replicas, nil
 }
@@ -113,7 +116,8 @@ func newCatalogRemoveCommand(app *application) *cobra.Command {
 			if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.RemoveCatalogReplica, request); err != nil {
 				return err
 			}
-			return app.printMessage(request, "Removed %s. Stop its process, and delete its address from the configurations.", request.Name)
+			return app.printMessage(request, "Removed %s. Stop its process, and delete its address from the configurations.",
+				request.Name)
 		}),
 	}
 }
@@ -134,7 +138,9 @@ Start the silent replicas instead whenever that is possible.`,
 				return err
 			}
 			request := &protocol.CatalogReplicaRequest{Name: arguments[0]}
-			index := slices.IndexFunc(replicas, func(replica *protocol.CatalogReplica) bool { return replica.Name == request.Name })
+			index := slices.IndexFunc(replicas, func(replica *protocol.CatalogReplica) bool {
+				return replica.Name == request.Name
+			})
 			if index < 0 {
 				return errcode.NotFound.Errorf("the catalog has no replica with name=%q", request.Name)
 			}

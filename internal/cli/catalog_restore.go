@@ -34,7 +34,8 @@ func newCatalogRestoreCommand(app *application) *cobra.Command {
 		},
 	}
 	registerDirectoryFlag(command, &directory)
-	command.Flags().BoolVar(&options.Force, "force", false, "continue although half or more of the backup's block servers do not answer")
+	command.Flags().BoolVar(&options.Force, "force", false,
+		"continue although half or more of the backup's block servers do not answer")
 	return command
 }
 
@@ -61,12 +62,17 @@ func (a *application) restoreCatalog(ctx context.Context, directory string, opti
 	return a.printRestoreResult(directory, authority.Members, result)
 }
 
-func (a *application) printRestoreResult(directory string, members []config.Member, result provision.RestoreResult) error {
+func (a *application) printRestoreResult(
+	directory string, members []config.Member, result provision.RestoreResult,
+) error {
 	backupTime, survey := time.Unix(0, result.Header.CreatedTime), result.Survey
 	nodePaths, nodeRows := listCatalogConfigs(directory, members)
 	rows := slices.Concat([][]string{
 		{"Backup:", fmt.Sprintf("revision %d, written %s", result.Header.Revision, backupTime.Format(time.RFC3339))},
-		{"Block servers:", fmt.Sprintf("%d of %d answered", survey.ServerCount-len(survey.SilentAddresses), survey.ServerCount)},
+		{
+			"Block servers:",
+			fmt.Sprintf("%d of %d answered", survey.ServerCount-len(survey.SilentAddresses), survey.ServerCount),
+		},
 	}, nodeRows, [][]string{
 		{"Next:", "start every replica on its machine; run `cowstore verify`, then `cowstore gc resume`"},
 	})

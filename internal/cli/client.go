@@ -40,7 +40,9 @@ func (a *application) dialClient(ctx context.Context, options ...cowstore.Option
 }
 
 // commitFile commits the one operation that stage adds, and prints the entry that it wrote.
-func (a *application) commitFile(ctx context.Context, client *cowstore.Client, stage func(*cowstore.Transaction) error) error {
+func (a *application) commitFile(
+	ctx context.Context, client *cowstore.Client, stage func(*cowstore.Transaction) error,
+) error {
 	result, err := client.Update(ctx, stage)
 	if err != nil {
 		return err

@@ -38,11 +38,14 @@ With -r, PATH must be absent and becomes a copy of the directory as it was at on
 	}
 	options.register(command)
 	registerRecursiveFlag(command, &options.recursive, "clone a directory tree")
-	command.Flags().Var((*versionFlag)(&options.version), "version", "clone this version of SOURCE instead of the current one")
+	command.Flags().Var((*versionFlag)(&options.version), "version",
+		"clone this version of SOURCE instead of the current one")
 	return command
 }
 
-func (a *application) cloneDirectory(ctx context.Context, client *cowstore.Client, source, path string, options cloneOptions) error {
+func (a *application) cloneDirectory(
+	ctx context.Context, client *cowstore.Client, source, path string, options cloneOptions,
+) error {
 	if options != (cloneOptions{recursive: true}) {
 		return newUsageError("%q is a directory, and --version, --if-version and --force apply only to files", source)
 	}

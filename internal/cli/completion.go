@@ -34,7 +34,9 @@ func (a *application) registerPathCompletions(root *cobra.Command) {
 		if !hasStoredPaths {
 			continue
 		}
-		command.ValidArgsFunction = func(command *cobra.Command, arguments []string, prefix string) ([]string, cobra.ShellCompDirective) {
+		command.ValidArgsFunction = func(
+			command *cobra.Command, arguments []string, prefix string,
+		) ([]string, cobra.ShellCompDirective) {
 			if indexes != nil && !slices.Contains(indexes, len(arguments)) {
 				return nil, cobra.ShellCompDirectiveDefault
 			}
@@ -47,8 +49,8 @@ func (a *application) registerPathCompletions(root *cobra.Command) {
 	}
 }
 
-// listPathsWithPrefix returns the entries of one directory, subdirectories with a trailing slash. After an error, which a
-// shell could not show, it returns those found so far.
+// listPathsWithPrefix returns the entries of one directory, subdirectories with a trailing slash. After an error, which
+// a shell could not show, it returns those found so far.
 func (a *application) listPathsWithPrefix(ctx context.Context, prefix string) (paths []string) {
 	a.timeout = completionTimeout
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
@@ -75,5 +77,6 @@ func (a *application) listPathsWithPrefix(ctx context.Context, prefix string) (p
 }
 
 func needsShellQuoting(character rune) bool {
-	return !unicode.In(character, unicode.Letter, unicode.Digit, unicode.Mark) && !strings.ContainsRune("/._-+,@", character)
+	return !unicode.In(character, unicode.Letter, unicode.Digit, unicode.Mark) &&
+		!strings.ContainsRune("/._-+,@", character)
 }

@@ -46,7 +46,9 @@ func newDevCommand(app *application) *cobra.Command {
 	return group
 }
 
-func (d *devCommands) newNodeCommand(use, short string, operation func(*devcluster.Cluster, context.Context, string) error) *cobra.Command {
+func (d *devCommands) newNodeCommand(
+	use, short string, operation func(*devcluster.Cluster, context.Context, string) error,
+) *cobra.Command {
 	return &cobra.Command{
 		Use:   use,
 		Short: short,
@@ -82,7 +84,8 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 			if err := d.printNodes(cluster); err != nil || d.jsonOutput {
 				return err
 			}
-			return d.printMessage(nil, "The cluster is serving. Set %s or --config to %s", configVariable, cluster.AdminConfigPath())
+			return d.printMessage(nil, "The cluster is serving. Set %s or --config to %s",
+				configVariable, cluster.AdminConfigPath())
 		},
 	}
 	command.Flags().IntVar(&options.CatalogCount, "catalogs", 3, "number of catalog replicas")
@@ -93,7 +96,9 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 }
 
 // openOrCreateCluster refuses a flag that contradicts an existing cluster, instead of ignoring it.
-func (d *devCommands) openOrCreateCluster(command *cobra.Command, options devcluster.Options) (*devcluster.Cluster, error) {
+func (d *devCommands) openOrCreateCluster(
+	command *cobra.Command, options devcluster.Options,
+) (*devcluster.Cluster, error) {
 	executable, err := os.Executable()
 	if err != nil {
 		return nil, err
@@ -112,7 +117,8 @@ func (d *devCommands) openOrCreateCluster(command *cobra.Command, options devclu
 		"insecure":      options.Insecure == cluster.Options.Insecure,
 	} {
 		if command.Flags().Changed(name) && !isEqual {
-			return nil, newUsageError("the cluster in %s was created with another --%s; pass only --dir, or choose a new directory",
+			return nil, newUsageError(
+				"the cluster in %s was created with another --%s; pass only --dir, or choose a new directory",
 				d.directory, name)
 		}
 	}

@@ -44,7 +44,8 @@ func newUsageCommand(app *application) *cobra.Command {
 			return app.printMessage(report, "%s", message)
 		}),
 	}
-	command.Flags().BoolVar(&countsDistinctBytes, "distinct", false, "also sum the stored bytes, counting each shared block once")
+	command.Flags().BoolVar(&countsDistinctBytes, "distinct", false,
+		"also sum the stored bytes, counting each shared block once")
 	return command
 }
 
@@ -54,7 +55,9 @@ func (a *application) measureDistinctBytes(ctx context.Context, path string) (in
 		return 0, err
 	}
 	defer cluster.Close()
-	blocks := blockio.New(blockio.Options{Scheduler: sched.System, Caller: cluster.Caller, Catalog: cluster.Catalog, Timeout: a.timeout})
+	blocks := blockio.New(blockio.Options{
+		Scheduler: sched.System, Caller: cluster.Caller, Catalog: cluster.Catalog, Timeout: a.timeout,
+	})
 	defer blocks.Close()
 	return diskusage.MeasureDistinctBytes(ctx, cluster.Catalog, blocks, path)
 }

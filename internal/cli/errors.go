@@ -34,20 +34,28 @@ type failure struct {
 const statusRemedy = "Run `cowstore status` to see which nodes are down, then try again."
 
 var failures = map[errcode.Code]failure{
-	errcode.Conflict:           {exitConflict, "Nothing changed. Check the current state, then try again."},
-	errcode.PermissionDenied:   {exitRefused, "Check that the configuration file belongs to this cluster, or ask an administrator for access."},
-	errcode.NotLeader:          {exitRefused, statusRemedy},
-	errcode.NoQuorum:           {exitRefused, statusRemedy},
-	errcode.Unreachable:        {exitRefused, statusRemedy},
-	errcode.NoResponse:         {exitRefused, statusRemedy},
-	errcode.Unavailable:        {exitRefused, statusRemedy},
-	errcode.StaleRoute:         {exitRefused, statusRemedy},
-	errcode.Overloaded:         {exitRefused, "Try again later, or with a longer --timeout."},
-	errcode.LeaseExpired:       {exitRefused, "Run the command again."},
-	errcode.Aborted:            {exitRefused, "The transaction did not commit and never will. Run the original command again."},
-	errcode.NoSpace:            {exitRefused, "Delete files and wait for garbage collection (`cowstore gc status`), or add a block server."},
-	errcode.QuotaExceeded:      {exitRefused, "Delete files, or ask an administrator to run `cowstore quota set`."},
-	errcode.OutcomeUnknown:     {exitOutcomeUnknown, "The change may still take effect. Check for it once `cowstore status` shows a leader."},
+	errcode.Conflict: {exitConflict, "Nothing changed. Check the current state, then try again."},
+	errcode.PermissionDenied: {
+		exitRefused, "Check that the configuration file belongs to this cluster, or ask an administrator for access.",
+	},
+	errcode.NotLeader:    {exitRefused, statusRemedy},
+	errcode.NoQuorum:     {exitRefused, statusRemedy},
+	errcode.Unreachable:  {exitRefused, statusRemedy},
+	errcode.NoResponse:   {exitRefused, statusRemedy},
+	errcode.Unavailable:  {exitRefused, statusRemedy},
+	errcode.StaleRoute:   {exitRefused, statusRemedy},
+	errcode.Overloaded:   {exitRefused, "Try again later, or with a longer --timeout."},
+	errcode.LeaseExpired: {exitRefused, "Run the command again."},
+	errcode.Aborted: {
+		exitRefused, "The transaction did not commit and never will. Run the original command again.",
+	},
+	errcode.NoSpace: {
+		exitRefused, "Delete files and wait for garbage collection (`cowstore gc status`), or add a block server.",
+	},
+	errcode.QuotaExceeded: {exitRefused, "Delete files, or ask an administrator to run `cowstore quota set`."},
+	errcode.OutcomeUnknown: {
+		exitOutcomeUnknown, "The change may still take effect. Check for it once `cowstore status` shows a leader.",
+	},
 	errcode.LimitExceeded:      {exitUsage, "Reduce the request to within the limit."},
 	errcode.Corrupt:            {exitFailure, "Run `cowstore verify --data` to find the damaged files."},
 	errcode.UnsupportedVersion: {exitFailure, "Use a cowstore release that supports this version (`cowstore version`)."},
@@ -82,12 +90,18 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 	conflict, _ := errors.AsType[*cowstore.ConflictError](err)
 	switch {
 	case isResolvable:
-		return failure{exitOutcomeUnknown, fmt.Sprintf("The commit may still take effect. To settle it, run: cowstore resolve %d", unknown.Transaction)}
+		return failure{
+			exitOutcomeUnknown,
+			fmt.Sprintf("The commit may still take effect. To settle it, run: cowstore resolve %d", unknown.Transaction),
+		}
 	case ctx.Err() != nil && code != errcode.OutcomeUnknown:
 		return failure{exitFailure, "The command was interrupted. Run it again to finish."}
 	case errors.Is(err, transfer.ErrPartialUpload):
 		// The exit codes of a conflict and a refusal promise that nothing changed.
-		return failure{exitFailure, "Each committed file is complete. Correct the cause and run the command again, which skips those files."}
+		return failure{
+			exitFailure,
+			"Each committed file is complete. Correct the cause and run the command again, which skips those files.",
+		}
 	case code == errcode.NotFound:
 		return failure{exitNotFound, suggestListing(command)}
 	case code == errcode.InvalidArgument:
@@ -107,7 +121,8 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 // acceptsForce reports whether the command line would be valid with --force added.
 func acceptsForce(command *cobra.Command) bool {
 	flags := command.Flags()
-	return command.Flag("force") != nil && !flags.Changed("if-version") && (command.Flag("to") == nil || flags.Changed("to"))
+	return command.Flag("force") != nil && !flags.Changed("if-version") &&
+		(command.Flag("to") == nil || flags.Changed("to"))
 }
 
 // suggestListing names the command that lists valid arguments of command.

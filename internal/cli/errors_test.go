@@ -21,7 +21,10 @@ func TestFailureDependsOnTheCommandAndItsProgress(t *testing.T) {
 		{"catalog remove", errcode.NotFound, failure{exitNotFound, "`cowstore catalog ls`"}},
 		{"verify", errcode.NotFound, failure{exitNotFound, "`cowstore verify --help`"}},
 		{"put", errcode.QuotaExceeded, failure{exitRefused, "quota"}},
-		{"put", fmt.Errorf("%w: %w", transfer.ErrPartialUpload, errcode.QuotaExceeded), failure{exitFailure, "run the command again"}},
+		{
+			"put", fmt.Errorf("%w: %w", transfer.ErrPartialUpload, errcode.QuotaExceeded),
+			failure{exitFailure, "run the command again"},
+		},
 	} {
 		command, _, err := newRootCommand(new(application)).Find(strings.Fields(test.command))
 		require.NoError(t, err)

@@ -33,7 +33,8 @@ type preconditionFlags struct {
 }
 
 func (f *preconditionFlags) register(command *cobra.Command) {
-	command.Flags().Var((*versionFlag)(&f.ifVersion), "if-version", "replace the destination only if it is at this version")
+	command.Flags().Var((*versionFlag)(&f.ifVersion), "if-version",
+		"replace the destination only if it is at this version")
 	command.Flags().BoolVarP(&f.force, "force", "f", false, "replace the destination at any version")
 	command.MarkFlagsMutuallyExclusive("if-version", "force")
 }

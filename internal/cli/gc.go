@@ -80,7 +80,9 @@ func newGCPauseCommand(app *application, use, short string, paused bool) *cobra.
 	}
 }
 
-func (a *application) configureGC(ctx context.Context, cluster *connection.Connection, request *protocol.ConfigureGCRequest) error {
+func (a *application) configureGC(
+	ctx context.Context, cluster *connection.Connection, request *protocol.ConfigureGCRequest,
+) error {
 	status, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.ConfigureGC, request)
 	if err != nil {
 		return err
@@ -124,14 +126,17 @@ func formatGCStatus(status *protocol.GCStatus) [][]string {
 		{"Freed:", units.FormatSize(int64(status.FreedBytes))},
 	}
 	if status.CompletedCycles > 0 {
-		rows = append(rows, []string{"Last release:", fmt.Sprintf("cycle %d, %s ago; every reachable replica has swept cycle %d",
-			status.ReleasedCycle, units.FormatDuration(time.Duration(status.LastCycleAge)), status.SweptCycle)})
+		rows = append(rows,
+			[]string{"Last release:", fmt.Sprintf("cycle %d, %s ago; every reachable replica has swept cycle %d",
+				status.ReleasedCycle, units.FormatDuration(time.Duration(status.LastCycleAge)), status.SweptCycle)})
 	}
 	if status.MarkRate > 0 {
 		rows = append(rows, []string{"Mark limit:", fmt.Sprintf("%d tree nodes per second for each worker", status.MarkRate)})
 	}
 	if status.SkippedFamilyCount > 0 {
-		rows = append(rows, []string{"Skipped families:", fmt.Sprintf("%d; `cowstore status` names the files", status.SkippedFamilyCount)})
+		rows = append(rows, []string{
+			"Skipped families:", fmt.Sprintf("%d; `cowstore status` names the files", status.SkippedFamilyCount),
+		})
 	}
 	for _, cycle := range status.PendingCycles {
 		rows = append(rows, []string{fmt.Sprintf("Cycle %d:", cycle.Number), formatPendingCycle(cycle)})

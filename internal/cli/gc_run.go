@@ -39,7 +39,9 @@ func newGCRunCommand(app *application) *cobra.Command {
 			case request.DryRun:
 				return app.printDryRun(ctx, cluster, requested.Cycle)
 			case shouldWait:
-				_, err = waitForGCStatus(ctx, cluster, func(status *protocol.GCStatus) bool { return status.SweptCycle >= requested.Cycle })
+				_, err = waitForGCStatus(ctx, cluster, func(status *protocol.GCStatus) bool {
+					return status.SweptCycle >= requested.Cycle
+				})
 				if err != nil {
 					return err
 				}
@@ -50,13 +52,16 @@ func newGCRunCommand(app *application) *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.BoolVar(&request.Full, "full", false, "mark every family, not only those that changed")
-	flags.BoolVar(&request.DryRun, "dry-run", false, "wait for the mark and print what a sweep would free; works while paused")
+	flags.BoolVar(&request.DryRun, "dry-run", false,
+		"wait for the mark and print what a sweep would free; works while paused")
 	flags.BoolVar(&shouldWait, "wait", false, "wait until the cycle is swept, which takes at least grace_period")
 	return command
 }
 
 func (a *application) printDryRun(ctx context.Context, cluster *connection.Connection, cycle uint64) error {
-	status, err := waitForGCStatus(ctx, cluster, func(status *protocol.GCStatus) bool { return status.DryRun.GetCycle() >= cycle })
+	status, err := waitForGCStatus(ctx, cluster, func(status *protocol.GCStatus) bool {
+		return status.DryRun.GetCycle() >= cycle
+	})
 	if err != nil {
 		return err
 	}
@@ -64,13 +69,16 @@ func (a *application) printDryRun(ctx context.Context, cluster *connection.Conne
 	rows := [][]string{{fmt.Sprintf("A sweep would free %d block copies (%s). Nothing was freed.",
 		result.BlockCount, units.FormatSize(int64(result.ByteCount)))}}
 	if result.OmittedReplicaCount > 0 || status.SkippedFamilyCount > 0 {
-		rows = append(rows, []string{fmt.Sprintf("Not counted: %d partition replicas without a complete result, and %d skipped families.",
-			result.OmittedReplicaCount, status.SkippedFamilyCount)})
+		rows = append(rows,
+			[]string{fmt.Sprintf("Not counted: %d partition replicas without a complete result, and %d skipped families.",
+				result.OmittedReplicaCount, status.SkippedFamilyCount)})
 	}
 	return a.printTable(dryRunReport{result.Cycle, result.BlockCount, result.ByteCount, result.OmittedReplicaCount}, rows)
 }
 
-func waitForGCStatus(ctx context.Context, cluster *connection.Connection, isDone func(*protocol.GCStatus) bool) (*protocol.GCStatus, error) {
+func waitForGCStatus(
+	ctx context.Context, cluster *connection.Connection, isDone func(*protocol.GCStatus) bool,
+) (*protocol.GCStatus, error) {
 	var status *protocol.GCStatus
 	err := sched.Poll(ctx, sched.System, gcStatusPollInterval, func() (_ bool, err error) {
 		status, err = catalogclient.Call(ctx, cluster.Catalog, protocol.GetGCStatus, &protocol.Empty{})

@@ -44,7 +44,8 @@ With -r, LOCAL is the copy itself, and running the command again skips identical
 	registerRecursiveFlag(command, &options.recursive, "download a directory tree")
 	command.Flags().Var((*versionFlag)(&options.version), "version", "read this version instead of the current one")
 	command.Flags().Var((*sizeFlag)(&options.selection.Offset), "offset", "start at this byte")
-	command.Flags().Var((*sizeFlag)(&options.selection.Length), "length", "read at most this many bytes (default: to the end)")
+	command.Flags().Var((*sizeFlag)(&options.selection.Length), "length",
+		"read at most this many bytes (default: to the end)")
 	options.selection.Length = math.MaxInt64
 	for _, name := range []string{"version", "offset", "length"} {
 		command.MarkFlagsMutuallyExclusive("recursive", name)
@@ -52,7 +53,9 @@ With -r, LOCAL is the copy itself, and running the command again skips identical
 	return command
 }
 
-func (a *application) getFile(ctx context.Context, client *cowstore.Client, path, local string, options getOptions) error {
+func (a *application) getFile(
+	ctx context.Context, client *cowstore.Client, path, local string, options getOptions,
+) error {
 	reader, err := client.OpenVersion(ctx, path, options.version)
 	if err != nil {
 		return err

@@ -18,16 +18,21 @@ func newGrantCommand(app *application) *cobra.Command {
 		Long:  "Set a user's access to PATH and everything below it, replacing the user's grants there. write includes read.",
 		Args:  cobra.ExactArgs(3),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
-			name, levelName, path := arguments[0], arguments[1], arguments[2]
+			name := arguments[0]
+			levelName := arguments[1]
+			path := arguments[2]
 			level, ok := protocol.Grant_Level_value[strings.ToUpper(levelName)]
 			if !ok {
 				return newUsageError("level %q is not read, write or none", levelName)
 			}
-			request := &protocol.SetGrantRequest{Name: name, Grant: &protocol.Grant{Path: path, Level: protocol.Grant_Level(level)}}
+			request := &protocol.SetGrantRequest{
+				Name: name, Grant: &protocol.Grant{Path: path, Level: protocol.Grant_Level(level)},
+			}
 			if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetGrant, request); err != nil {
 				return err
 			}
-			return app.printMessage(map[string]string{"name": name, "level": levelName, "path": path}, "%s: %s %s", name, levelName, path)
+			return app.printMessage(map[string]string{"name": name, "level": levelName, "path": path},
+				"%s: %s %s", name, levelName, path)
 		}),
 	}
 }

@@ -51,20 +51,22 @@ func newInitCommand(app *application) *cobra.Command {
 
 Move each NAME/ to its machine and run ` + "`cowstore catalog run --config NAME/node.toml`" + ` there.
 Then add block servers with ` + "`cowstore init block-server`.",
-		Example: "  cowstore init --dir studio --catalog c1=10.0.0.1:7400 --catalog c2=10.0.0.2:7400 --catalog c3=10.0.0.3:7400",
-		Args:    cobra.NoArgs,
-		RunE:    func(*cobra.Command, []string) error { return app.createCluster(directory, options) },
+		Example: "  cowstore init --dir studio --catalog c1=10.0.0.1:7400 --catalog c2=10.0.0.2:7400 --catalog " +
+			"c3=10.0.0.3:7400",
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error { return app.createCluster(directory, options) },
 	}
 	registerDirectoryFlag(command, &directory)
 	registerCreationFlags(command, &options.Settings, &options.Insecure)
-	command.Flags().Func("catalog", "a catalog replica, as `NAME=HOST:PORT` (repeatable; use 3 or 5)", func(text string) error {
-		name, address, isValid := strings.Cut(text, "=")
-		if !isValid {
-			return errors.New("expected NAME=HOST:PORT")
-		}
-		options.Catalogs = append(options.Catalogs, provision.NodeOptions{Name: name, Address: address})
-		return nil
-	})
+	command.Flags().Func("catalog", "a catalog replica, as `NAME=HOST:PORT` (repeatable; use 3 or 5)",
+		func(text string) error {
+			name, address, isValid := strings.Cut(text, "=")
+			if !isValid {
+				return errors.New("expected NAME=HOST:PORT")
+			}
+			options.Catalogs = append(options.Catalogs, provision.NodeOptions{Name: name, Address: address})
+			return nil
+		})
 	_ = command.MarkFlagRequired("catalog")
 	registerMetricsFlag(command, &options.MetricsAddress)
 	command.AddCommand(newInitBlockServerCommand(app, &directory), newInitCatalogCommand(app, &directory))
@@ -83,7 +85,9 @@ func (a *application) createCluster(directory string, options provision.ClusterO
 	adminPath := filepath.Join(directory, provision.AdminFileName)
 	nodePaths, nodeRows := listCatalogConfigs(directory, authority.Members)
 	rows := append([][]string{{"Cluster ID:", authority.ClusterID}, {"Administrator:", adminPath}}, nodeRows...)
-	return a.printTable(map[string]any{"cluster_id": authority.ClusterID, "admin_config": adminPath, "node_configs": nodePaths}, rows)
+	return a.printTable(map[string]any{
+		"cluster_id": authority.ClusterID, "admin_config": adminPath, "node_configs": nodePaths,
+	}, rows)
 }
 
 // listCatalogConfigs returns the paths of the members' configurations, by name and as table rows.
@@ -105,7 +109,9 @@ func newInitCatalogCommand(app *application, directory *string) *cobra.Command {
 
 func newInitBlockServerCommand(app *application, directory *string) *cobra.Command {
 	var server config.BlockServer
-	command := newInitNodeCommand(app, directory, func(authority *provision.Authority, options provision.NodeOptions) error {
+	command := newInitNodeCommand(app, directory, func(
+		authority *provision.Authority, options provision.NodeOptions,
+	) error {
 		// Servers on one host share a failure domain by default, so that a block's copies never share a machine.
 		host, _, _ := net.SplitHostPort(options.Address)
 		server.Machine = cmp.Or(server.Machine, host, options.Name)
@@ -113,7 +119,8 @@ func newInitBlockServerCommand(app *application, directory *string) *cobra.Comma
 	})
 	command.Use = "block-server NAME --address HOST:PORT --store DIRECTORY..."
 	command.Short = "Write the configuration of a block server, which joins the cluster when it starts"
-	command.Example = "  cowstore init block-server b1 --dir studio --address 10.0.1.1:7410 --rack r1 --store /srv/disk1 --store /srv/disk2"
+	command.Example = "  cowstore init block-server b1 --dir studio --address 10.0.1.1:7410 --rack r1 --store " +
+		"/srv/disk1 --store /srv/disk2"
 	flags := command.Flags()
 	flags.StringVar(&server.Machine, "machine", "", "`NAME` of the machine (default: the host of --address)")
 	flags.StringVar(&server.Rack, "rack", "", "`NAME` of the rack")
@@ -128,7 +135,9 @@ func newInitBlockServerCommand(app *application, directory *string) *cobra.Comma
 	return command
 }
 
-func newInitNodeCommand(app *application, directory *string, addNode func(*provision.Authority, provision.NodeOptions) error) *cobra.Command {
+func newInitNodeCommand(
+	app *application, directory *string, addNode func(*provision.Authority, provision.NodeOptions) error,
+) *cobra.Command {
 	var options provision.NodeOptions
 	command := &cobra.Command{
 		Args: cobra.ExactArgs(1),

@@ -42,7 +42,9 @@ func newListCommand(app *application) *cobra.Command {
 }
 
 // listFiles yields the entries of root, or root itself if it is not a directory.
-func listFiles(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, recursive bool) iter.Seq2[cowstore.FileInfo, error] {
+func listFiles(
+	ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, recursive bool,
+) iter.Seq2[cowstore.FileInfo, error] {
 	switch {
 	case root.Type != cowstore.TypeDirectory:
 		return func(yield func(cowstore.FileInfo, error) bool) { yield(root, nil) }
@@ -107,6 +109,8 @@ func formatFiles(files []cowstore.FileInfo, hasHeader bool) (rows [][]string) {
 	return rows
 }
 
-var typeModes = map[cowstore.FileType]fs.FileMode{cowstore.TypeDirectory: fs.ModeDir, cowstore.TypeSymlink: fs.ModeSymlink}
+var typeModes = map[cowstore.FileType]fs.FileMode{
+	cowstore.TypeDirectory: fs.ModeDir, cowstore.TypeSymlink: fs.ModeSymlink,
+}
 
 func formatMode(info cowstore.FileInfo) string { return (typeModes[info.Type] | info.Mode).String() }

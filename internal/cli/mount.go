@@ -31,11 +31,13 @@ func newMountCommand(app *application) *cobra.Command {
 			traffic := client.Statistics()
 			uploaded, downloaded := int64(traffic.UploadedBytes), int64(traffic.DownloadedBytes)
 			return app.printMessage(map[string]int64{"uploaded_bytes": uploaded, "downloaded_bytes": downloaded},
-				"unmounted %s: uploaded %s, downloaded %s", options.Directory, units.FormatSize(uploaded), units.FormatSize(downloaded))
+				"unmounted %s: uploaded %s, downloaded %s",
+				options.Directory, units.FormatSize(uploaded), units.FormatSize(downloaded))
 		},
 	}
 	command.Flags().StringVar(&options.Root, "root", "/", "the directory `PATH` of the store to mount")
-	command.Flags().Var((*sizeFlag)(&cacheSize), "cache-size", "`SIZE` of the block cache, in addition to the kernel's page cache")
+	command.Flags().Var((*sizeFlag)(&cacheSize), "cache-size",
+		"`SIZE` of the block cache, in addition to the kernel's page cache")
 	command.Flags().StringVar(&options.RecoveryDirectory, "recovery-directory", "/var/tmp",
 		"local `DIRECTORY` that keeps a save which the cluster cannot store; if empty, such a save is discarded")
 	return command

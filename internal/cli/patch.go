@@ -59,7 +59,8 @@ With --to, PATH stays as it is, and --if-version names the current version of PA
 	}
 	options.register(command)
 	flags := command.Flags()
-	flags.Func("write", "write a local file, or stdin (-), at a byte offset: `OFFSET=LOCAL` (repeatable)", options.parseWrite)
+	flags.Func("write", "write a local file, or stdin (-), at a byte offset: `OFFSET=LOCAL` (repeatable)",
+		options.parseWrite)
 	flags.Var((*sizeFlag)(&options.size), "truncate", "shorten or extend the file to this size")
 	options.size = noTruncation
 	flags.StringVar(&options.destination, "to", "", "commit the result to this `PATH`")
@@ -85,7 +86,9 @@ func (o *patchOptions) parseWrite(text string) error {
 }
 
 // openFile returns the file to write to, with the base and the precondition that the flags select.
-func (o *patchOptions) openFile(ctx context.Context, client *cowstore.Client, transaction *cowstore.Transaction, source string) (*cowstore.File, error) {
+func (o *patchOptions) openFile(
+	ctx context.Context, client *cowstore.Client, transaction *cowstore.Transaction, source string,
+) (*cowstore.File, error) {
 	if o.merge {
 		return transaction.Edit(ctx, source, cowstore.IfVersion(o.ifVersion), cowstore.Merge())
 	}
@@ -106,7 +109,9 @@ func (o *patchOptions) openFile(ctx context.Context, client *cowstore.Client, tr
 	return transaction.CloneReader(base, o.destination, precondition)
 }
 
-func (a *application) applyPatch(ctx context.Context, client *cowstore.Client, file *cowstore.File, options patchOptions) error {
+func (a *application) applyPatch(
+	ctx context.Context, client *cowstore.Client, file *cowstore.File, options patchOptions,
+) error {
 	copier, stopProgress := a.startTransfer(client)
 	defer stopProgress()
 	for _, write := range options.writes {
@@ -120,7 +125,9 @@ func (a *application) applyPatch(ctx context.Context, client *cowstore.Client, f
 	return file.Truncate(options.size)
 }
 
-func (a *application) applyWrite(ctx context.Context, copier *transfer.Copier, file *cowstore.File, write patchWrite) (err error) {
+func (a *application) applyWrite(
+	ctx context.Context, copier *transfer.Copier, file *cowstore.File, write patchWrite,
+) (err error) {
 	var source io.ReadCloser
 	if write.local == streamArgument {
 		source = a.openStdin(ctx)

@@ -70,7 +70,9 @@ func (a *application) startTransfer(client *cowstore.Client) (copier *transfer.C
 const treeMemoryLimit = 192 << 20
 
 // transferTree runs copyTree with a progress bar, and prints its summary.
-func (a *application) transferTree(client *cowstore.Client, copyTree func(*transfer.Copier) (transfer.Summary, error)) error {
+func (a *application) transferTree(
+	client *cowstore.Client, copyTree func(*transfer.Copier) (transfer.Summary, error),
+) error {
 	debug.SetMemoryLimit(treeMemoryLimit)
 	copier, stopProgress := a.startTransfer(client)
 	summary, err := copyTree(copier)

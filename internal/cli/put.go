@@ -40,7 +40,9 @@ With -r, PATH is the copy itself, and running the command again skips identical 
 	return command
 }
 
-func (a *application) putFile(ctx context.Context, client *cowstore.Client, local, path string, precondition cowstore.OperationOption) (err error) {
+func (a *application) putFile(
+	ctx context.Context, client *cowstore.Client, local, path string, precondition cowstore.OperationOption,
+) (err error) {
 	if strings.HasSuffix(path, "/") {
 		return newUsageError("PATH %q ends with /; name the file itself", path)
 	}

@@ -25,7 +25,9 @@ func newQuotaCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(2),
 		RunE:  app.withCluster(app.setQuota),
 	}
-	list := &cobra.Command{Use: "ls", Short: "List the quotas and their usage", Args: cobra.NoArgs, RunE: app.withCluster(app.listQuotas)}
+	list := &cobra.Command{
+		Use: "ls", Short: "List the quotas and their usage", Args: cobra.NoArgs, RunE: app.withCluster(app.listQuotas),
+	}
 	return newGroupCommand("quota", "Set and list directory quotas", set, list)
 }
 
@@ -41,7 +43,8 @@ func (a *application) setQuota(ctx context.Context, cluster *connection.Connecti
 	if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetQuota, quota); err != nil {
 		return err
 	}
-	return a.printMessage(map[string]any{"path": quota.Path, "limit_bytes": quota.LimitBytes}, "%s: quota %s", quota.Path, limit)
+	return a.printMessage(map[string]any{"path": quota.Path, "limit_bytes": quota.LimitBytes},
+		"%s: quota %s", quota.Path, limit)
 }
 
 func (a *application) listQuotas(ctx context.Context, cluster *connection.Connection, _ []string) error {
@@ -52,8 +55,12 @@ func (a *application) listQuotas(ctx context.Context, cluster *connection.Connec
 	reports := []quotaReport{}
 	rows := [][]string{{"PATH", "USED", "LIMIT"}}
 	for _, quota := range response.Quotas {
-		reports = append(reports, quotaReport{Path: quota.Path, LimitBytes: quota.GetLimitBytes(), UsedBytes: quota.UsedBytes})
-		rows = append(rows, []string{quota.Path, units.FormatSize(int64(quota.UsedBytes)), units.FormatSize(int64(quota.GetLimitBytes()))})
+		reports = append(reports, quotaReport{
+			Path: quota.Path, LimitBytes: quota.GetLimitBytes(), UsedBytes: quota.UsedBytes,
+		})
+		rows = append(rows, []string{
+			quota.Path, units.FormatSize(int64(quota.UsedBytes)), units.FormatSize(int64(quota.GetLimitBytes())),
+		})
 	}
 	return a.printTable(reports, rows)
 }

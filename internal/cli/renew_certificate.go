@@ -14,7 +14,8 @@ func newRenewCertificateCommand(app *application) *cobra.Command {
 	return &cobra.Command{
 		Use:   "renew-certificate",
 		Short: "Replace the key and certificate in a user's or a node's configuration file",
-		Long: "Replace the key and certificate in the file that --config names. Run it as the file's owner, before the certificate expires.\n" +
+		Long: "Replace the key and certificate in the file that --config names. Run it as the file's owner, before the " +
+			"certificate expires.\n" +
 			"A running node presents the new certificate from its next connection on.",
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

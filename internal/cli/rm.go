@@ -14,8 +14,9 @@ func newRemoveCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "rm PATH...",
 		Short: "Delete files or directories, all of them or none",
-		Long:  "Delete files or directories, all of them or none. `cowstore restore` brings them back until `retention` has passed.",
-		Args:  cobra.MinimumNArgs(1),
+		Long: "Delete files or directories, all of them or none. `cowstore restore` brings them back until " +
+			"`retention` has passed.",
+		Args: cobra.MinimumNArgs(1),
 		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, paths []string) error {
 			if ifVersion != 0 && len(paths) > 1 {
 				return newUsageError("--if-version applies to one PATH, received %d", len(paths))

@@ -13,20 +13,24 @@ import (
 )
 
 func newBlockServerCommand(app *application) *cobra.Command {
-	return newGroupCommand("block-server", "Run a block server", newRunCommand(app, config.LoadBlockServer, node.RunBlockServer))
+	return newGroupCommand("block-server", "Run a block server",
+		newRunCommand(app, config.LoadBlockServer, node.RunBlockServer))
 }
 
 func newCatalogRunCommand(app *application) *cobra.Command {
 	return newRunCommand(app, config.LoadCatalog, node.RunCatalog)
 }
 
-func newRunCommand[Config any](app *application, load func(string) (Config, error), run func(context.Context, Config) error) *cobra.Command {
+func newRunCommand[Config any](
+	app *application, load func(string) (Config, error), run func(context.Context, Config) error,
+) *cobra.Command {
 	var level slog.Level
 	command := &cobra.Command{
 		Use:   "run --config FILE",
 		Short: "Run the node in the foreground until SIGINT or SIGTERM",
-		Long:  "Run the node in the foreground until SIGINT or SIGTERM. FILE is a node.toml from `cowstore init`.\nThe log goes to stderr, as JSON lines with --json.",
-		Args:  cobra.NoArgs,
+		Long: "Run the node in the foreground until SIGINT or SIGTERM. FILE is a node.toml from `cowstore init`.\nThe " +
+			"log goes to stderr, as JSON lines with --json.",
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			path, err := app.getConfigPath()
 			if err != nil {

@@ -54,7 +54,9 @@ func newServerListCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			rows := [][]string{{"NAME", "ADDRESS", "MACHINE", "RACK", "STATE", "HEALTH", "STORES", "REPLICAS", "FORMER", "USED", "CAPACITY"}}
+			rows := [][]string{
+				{"NAME", "ADDRESS", "MACHINE", "RACK", "STATE", "HEALTH", "STORES", "REPLICAS", "FORMER", "USED", "CAPACITY"},
+			}
 			for _, server := range servers {
 				rows = append(rows, []string{
 					server.Name, server.Address, server.Machine, server.Rack, server.State, server.describeHealth(),
@@ -72,8 +74,9 @@ func newServerDrainCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "drain NAME",
 		Short: "Move a block server's data to the other servers",
-		Long:  "Move a block server's data to the other servers, and wait until it has none.\nInterrupting the command does not stop the move.",
-		Args:  cobra.ExactArgs(1),
+		Long: "Move a block server's data to the other servers, and wait until it has none.\nInterrupting the command " +
+			"does not stop the move.",
+		Args: cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			if cancel {
 				return app.setServerState(ctx, cluster, arguments[0], protocol.ServerState_SERVER_STATE_ACTIVE, false)
@@ -105,7 +108,9 @@ func newServerRemoveCommand(app *application) *cobra.Command {
 func (a *application) setServerState(
 	ctx context.Context, cluster *connection.Connection, name string, state protocol.ServerState, shouldWait bool,
 ) error {
-	_, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{Name: name, State: state})
+	_, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
+		Name: name, State: state,
+	})
 	if err != nil {
 		return err
 	}
@@ -116,7 +121,8 @@ func (a *application) setServerState(
 	if err := a.waitUntilDrained(ctx, cluster, name); err != nil {
 		return err
 	}
-	return a.printMessage(result, "%s has no partition left; keep its disks until `cowstore status` shows no under-replicated block", name)
+	return a.printMessage(result,
+		"%s has no partition left; keep its disks until `cowstore status` shows no under-replicated block", name)
 }
 
 func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.Connection, name string) error {
@@ -128,7 +134,8 @@ func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.
 		}
 		remainingCount := countUndrainedReplicas(servers, name)
 		if remainingCount > 0 && elapsed%drainProgressInterval == 0 {
-			fmt.Fprintf(a.stderr, "%d partitions to move; each needs free space elsewhere and its other two servers up\n", remainingCount)
+			fmt.Fprintf(a.stderr, "%d partitions to move; each needs free space elsewhere and its other two servers up\n",
+				remainingCount)
 		}
 		elapsed += drainPollInterval
 		return remainingCount == 0, nil

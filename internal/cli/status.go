@@ -50,8 +50,9 @@ func newStatusCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the cluster's health, and how to fix what is wrong",
-		Long:  "Show the cluster's health, and how to fix what is wrong.\nThe exit code is 0 if any catalog replica answered, also when the cluster is unhealthy.",
-		Args:  cobra.NoArgs,
+		Long: "Show the cluster's health, and how to fix what is wrong.\nThe exit code is 0 if any catalog replica " +
+			"answered, also when the cluster is unhealthy.",
+		Args: cobra.NoArgs,
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, _ []string) error {
 			status, err := app.getStatus(ctx, cluster, waitsUntilHealthy)
 			if status == nil {
@@ -60,11 +61,14 @@ func newStatusCommand(app *application) *cobra.Command {
 			return cmp.Or(app.printTable(newStatusReport(status), formatStatus(status)), err)
 		}),
 	}
-	command.Flags().BoolVar(&waitsUntilHealthy, "wait", false, "wait until the cluster is healthy, and exit 1 if it is not within --timeout")
+	command.Flags().BoolVar(&waitsUntilHealthy, "wait", false,
+		"wait until the cluster is healthy, and exit 1 if it is not within --timeout")
 	return command
 }
 
-func (a *application) getStatus(ctx context.Context, cluster *connection.Connection, waitsUntilHealthy bool) (*protocol.ClusterStatus, error) {
+func (a *application) getStatus(
+	ctx context.Context, cluster *connection.Connection, waitsUntilHealthy bool,
+) (*protocol.ClusterStatus, error) {
 	if !waitsUntilHealthy {
 		return cluster.GetStatus(ctx)
 	}
@@ -88,7 +92,9 @@ func newStatusReport(status *protocol.ClusterStatus) statusReport {
 		Nodes:                 []nodeReport{},
 	}
 	for _, node := range status.Nodes {
-		report.Nodes = append(report.Nodes, nodeReport{node.Name, node.Role, node.Address, node.Up, node.Current, node.StateCheck})
+		report.Nodes = append(report.Nodes, nodeReport{
+			node.Name, node.Role, node.Address, node.Up, node.Current, node.StateCheck,
+		})
 	}
 	return report
 }
@@ -105,7 +111,11 @@ func formatStatus(status *protocol.ClusterStatus) [][]string {
 		rows = append(rows, []string{"  state check:", formatStateChecks(status.Nodes)})
 		rows = append(rows, formatNodes("Block servers:", "block-server", status.Nodes)...)
 		rows = append(rows,
-			[]string{"Space:", fmt.Sprintf("%s of %s used", units.FormatSize(int64(status.UsedBytes)), units.FormatSize(int64(status.CapacityBytes)))},
+			[]string{
+				"Space:",
+				fmt.Sprintf("%s of %s used", units.FormatSize(int64(status.UsedBytes)),
+					units.FormatSize(int64(status.CapacityBytes))),
+			},
 			[]string{"Under-replicated:", fmt.Sprintf("%d blocks", status.UnderReplicatedBlocks)})
 	}
 	return append(rows, formatAlerts(status.Alerts)...)
@@ -161,7 +171,8 @@ func formatAlerts(alerts []*protocol.Alert) [][]string {
 	var firstAlerts []*protocol.Alert
 	countByName := map[string]int{}
 	for _, alert := range alerts {
-		if countByName[alert.Name]++; countByName[alert.Name] == 1 {
+		countByName[alert.Name]++
+		if countByName[alert.Name] == 1 {
 			firstAlerts = append(firstAlerts, alert)
 		}
 	}

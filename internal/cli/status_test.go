@@ -20,7 +20,9 @@ func TestStatusOfALargeOutageFitsOnOneScreen(t *testing.T) {
 		})
 	}
 	for index := range 1200 {
-		server := &protocol.NodeStatus{Name: fmt.Sprint("b", index), Role: "block-server", Up: index%2 == 0, Current: index%4 == 0}
+		server := &protocol.NodeStatus{
+			Name: fmt.Sprint("b", index), Role: "block-server", Up: index%2 == 0, Current: index%4 == 0,
+		}
 		if status.Nodes = append(status.Nodes, server); !server.Up {
 			addAlert("block_server_down", server.Name+" is down")
 		}

@@ -19,14 +19,17 @@ func newVerifyCommand(app *application) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify [PATH]",
 		Short: "Check that every current and retained version can be read",
-		Long: "Check that each block of every current and retained version at or below PATH (default /) has an intact copy.\n" +
+		Long: "Check that each block of every current and retained version at or below PATH (default /) has " +
+			"an intact copy.\n" +
 			"With --data, all three copies must be intact. The exit code is 1 if a version fails the check.",
 		Args: cobra.MaximumNArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			if len(arguments) > 0 {
 				options.Path = arguments[0]
 			}
-			options.Catalog, options.Caller, options.Timeout = cluster.Catalog, cluster.Caller, app.timeout
+			options.Catalog = cluster.Catalog
+			options.Caller = cluster.Caller
+			options.Timeout = app.timeout
 			report, err := verify.Run(ctx, options)
 			if err != nil {
 				return err

@@ -15,8 +15,8 @@ import (
 // User is the name under which Dial connects.
 const User = "artist"
 
-// RunWithFile calls test with a new Cluster and the Client that has put content at path. They run on the virtual clock of
-// testing/synctest, where time.Sleep passes epochs and lease periods at once.
+// RunWithFile calls test with a new Cluster and the Client that has put content at path. They run on the virtual clock
+// of testing/synctest, where time.Sleep passes epochs and lease periods at once.
 func RunWithFile(t *testing.T, path string, content []byte, test func(*testing.T, *Cluster, *Client)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := NewCluster()
@@ -92,7 +92,9 @@ func (c *Client) BeginEdit(
 }
 
 // CommitEdit is BeginEdit followed by a commit.
-func (c *Client) CommitEdit(path string, blockIndex int, content []byte, options ...cowstore.OperationOption) cowstore.FileInfo {
+func (c *Client) CommitEdit(
+	path string, blockIndex int, content []byte, options ...cowstore.OperationOption,
+) cowstore.FileInfo {
 	c.t.Helper()
 	transaction, _ := c.BeginEdit(path, blockIndex, content, options...)
 	result, err := transaction.Commit(c.t.Context())

@@ -65,7 +65,10 @@ func NewCluster() *Cluster {
 		network:   rpctest.NewNetwork(),
 	}
 	initial := settings.Default()
-	initial.BlockSize, initial.EpochInterval, initial.LeaseTTL, initial.Retention = BlockSize, EpochInterval, LeaseTTL, 0
+	initial.BlockSize = BlockSize
+	initial.EpochInterval = EpochInterval
+	initial.LeaseTTL = LeaseTTL
+	initial.Retention = 0
 	panicOnError(catalog.Initialize(context.Background(), c.Database, initial))
 
 	turns := turnqueue.New(c.Scheduler, catalog.NewWriteAuthorizer(c.Database))

@@ -26,10 +26,11 @@ func (c *Cluster) CollectGarbage(t testing.TB) (blockCount int) {
 			}
 			root, err := tree.DecodeRoot(version.Root)
 			require.NoError(t, err)
-			require.NoError(t, tree.Tree{Root: root, Loader: loader}.Walk(t.Context(), func(pointer block.Pointer, _ int) (bool, error) {
-				reachable[block.Key{Family: root.Family, ID: pointer.ID}] = true
-				return true, nil
-			}))
+			require.NoError(t,
+				tree.Tree{Root: root, Loader: loader}.Walk(t.Context(), func(pointer block.Pointer, _ int) (bool, error) {
+					reachable[block.Key{Family: root.Family, ID: pointer.ID}] = true
+					return true, nil
+				}))
 		}
 		closed := catalog.GetFrontier(reader)
 		for _, key := range c.Blocks.ListBlocks() {

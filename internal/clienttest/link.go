@@ -41,7 +41,9 @@ type Link struct {
 }
 
 // Call implements rpc.Caller.
-func (l *Link) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (l *Link) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	l.mutex.Lock()
 	l.callCounts[method.Name]++
 	intercept := l.interceptors[method.ID]

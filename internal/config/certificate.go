@@ -69,7 +69,9 @@ func (n Node) enableReload(configuration *tls.Config, err error) (*tls.Config, e
 	}
 	configuration.Certificates = nil
 	configuration.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.GetCertificate(), nil }
-	configuration.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return n.GetCertificate(), nil }
+	configuration.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
+		return n.GetCertificate(), nil
+	}
 	return configuration, nil
 }
 

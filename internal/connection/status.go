@@ -31,7 +31,8 @@ func (c *Connection) GetStatus(ctx context.Context) (*protocol.ClusterStatus, er
 	leaderContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	status, err := catalogclient.Call(leaderContext, c.Catalog, protocol.GetStatus, &protocol.Empty{})
-	if code := errcode.Classify(err); err == nil || ctx.Err() != nil || code == errcode.PermissionDenied || code == errcode.UnsupportedVersion {
+	code := errcode.Classify(err)
+	if err == nil || ctx.Err() != nil || code == errcode.PermissionDenied || code == errcode.UnsupportedVersion {
 		return status, err
 	}
 	answers := c.pollReplicas(ctx, timeout)
@@ -41,7 +42,8 @@ func (c *Connection) GetStatus(ctx context.Context) (*protocol.ClusterStatus, er
 	return combineAnswers(answers), errcode.Unreachable.Errorf("no catalog replica answered at %v", c.Config.Catalogs)
 }
 
-// WaitForStatus returns the first status that satisfies condition, or, when ctx ends, the last status (if any) and ctx's error.
+// WaitForStatus returns the first status that satisfies condition, or, when ctx ends,
+// the last status (if any) and ctx's error.
 func (c *Connection) WaitForStatus(
 	ctx context.Context, pollInterval time.Duration, condition func(*protocol.ClusterStatus) bool,
 ) (*protocol.ClusterStatus, error) {
@@ -85,7 +87,9 @@ func combineAnswers(answers []replicaAnswer) *protocol.ClusterStatus {
 			nameByAddress[node.Address] = node.Name
 		}
 		for _, alert := range answer.status.GetAlerts() {
-			if !slices.ContainsFunc(combined.Alerts, func(other *protocol.Alert) bool { return other.Message == alert.Message }) {
+			if !slices.ContainsFunc(combined.Alerts, func(other *protocol.Alert) bool {
+				return other.Message == alert.Message
+			}) {
 				combined.Alerts = append(combined.Alerts, alert)
 			}
 		}

@@ -71,11 +71,14 @@ func (s *scenario) measureHealthyCluster(ctx context.Context, allocatedBytes *in
 		return "", err
 	}
 	*allocatedBytes, err = s.cluster.MeasureStores()
-	return fmt.Sprintf("healthy, led by %s; the stores occupy %s on disk", status.Leader, units.FormatSize(*allocatedBytes)), err
+	return fmt.Sprintf("healthy, led by %s; the stores occupy %s on disk",
+		status.Leader, units.FormatSize(*allocatedBytes)), err
 }
 
 // commitFile commits one operation, and checks that it uploaded no more than maxUploadedBytes.
-func (s *scenario) commitFile(ctx context.Context, maxUploadedBytes int64, stage func(*cowstore.Transaction) error) (string, error) {
+func (s *scenario) commitFile(
+	ctx context.Context, maxUploadedBytes int64, stage func(*cowstore.Transaction) error,
+) (string, error) {
 	before := s.client.Statistics().UploadedBytes
 	result, err := s.client.Update(ctx, stage)
 	if err != nil {
@@ -86,7 +89,8 @@ func (s *scenario) commitFile(ctx context.Context, maxUploadedBytes int64, stage
 		return "", fmt.Errorf("uploaded %d bytes, expected at most %d", uploadedBytes, maxUploadedBytes)
 	}
 	info := result.Files[0]
-	return fmt.Sprintf("version %d has %s; uploaded %s", info.Version, units.FormatSize(info.Size), units.FormatSize(uploadedBytes)), nil
+	return fmt.Sprintf("version %d has %s; uploaded %s",
+		info.Version, units.FormatSize(info.Size), units.FormatSize(uploadedBytes)), nil
 }
 
 func (s *scenario) putOriginal(ctx context.Context) (string, error) {
@@ -167,7 +171,8 @@ func (s *scenario) killNodes(ctx context.Context) (string, error) {
 		}
 	}
 	status, err = s.cluster.WaitForStatus(ctx, hasLeader)
-	return fmt.Sprintf("sent SIGKILL to %s and %s; %s leads now", s.killedNodes[0], s.killedNodes[1], status.GetLeader()), err
+	return fmt.Sprintf("sent SIGKILL to %s and %s; %s leads now",
+		s.killedNodes[0], s.killedNodes[1], status.GetLeader()), err
 }
 
 func (s *scenario) restartNodes(ctx context.Context) (string, error) {
@@ -178,7 +183,8 @@ func (s *scenario) restartNodes(ctx context.Context) (string, error) {
 	}
 	observation, err := s.measureHealthyCluster(ctx, &s.peakBytes)
 	if err == nil && s.peakBytes < copyCount*fileSize {
-		return "", fmt.Errorf("the stores occupy %d bytes, too few for %d copies of %d bytes", s.peakBytes, copyCount, fileSize)
+		return "", fmt.Errorf("the stores occupy %d bytes, too few for %d copies of %d bytes",
+			s.peakBytes, copyCount, fileSize)
 	}
 	return observation, err
 }
@@ -193,7 +199,8 @@ func (s *scenario) deleteFiles(ctx context.Context) (string, error) {
 	if _, err := s.client.Stat(ctx, clonePath); !errors.Is(err, fs.ErrNotExist) {
 		return "", cmp.Or(err, fmt.Errorf("%s still exists", clonePath))
 	}
-	return "the paths are gone, and the open reader still reads its whole version", checkContent(s.oldReader, s.originalContent)
+	return "the paths are gone, and the open reader still reads its whole version", checkContent(
+		s.oldReader, s.originalContent)
 }
 
 func (s *scenario) waitForSpace(ctx context.Context) (string, error) {
@@ -210,5 +217,6 @@ func (s *scenario) waitForSpace(ctx context.Context) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("the stores occupy %d bytes, expected at most %d: %w", allocatedBytes, limit, err)
 	}
-	return fmt.Sprintf("the stores shrank from %s to %s on disk", units.FormatSize(s.peakBytes), units.FormatSize(allocatedBytes)), nil
+	return fmt.Sprintf("the stores shrank from %s to %s on disk",
+		units.FormatSize(s.peakBytes), units.FormatSize(allocatedBytes)), nil
 }

@@ -23,7 +23,9 @@ func (c *Cluster) OpenConnection() (*connection.Connection, error) {
 }
 
 // WaitForStatus returns the first status that satisfies condition, or an error when ctx ends.
-func (c *Cluster) WaitForStatus(ctx context.Context, condition func(*protocol.ClusterStatus) bool) (*protocol.ClusterStatus, error) {
+func (c *Cluster) WaitForStatus(
+	ctx context.Context, condition func(*protocol.ClusterStatus) bool,
+) (*protocol.ClusterStatus, error) {
 	admin, err := c.OpenConnection()
 	if err != nil {
 		return nil, err

@@ -71,7 +71,8 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 		status, err := checkServing(ctx, admin)
 		switch {
 		case err != nil && time.Since(start) > startupTimeout:
-			return false, fmt.Errorf("cluster did not serve within %s (logs: %s/*/node.log): %w", startupTimeout, c.directory, err)
+			return false, fmt.Errorf("cluster did not serve within %s (logs: %s/*/node.log): %w",
+				startupTimeout, c.directory, err)
 		case err != nil:
 			lastFailure = time.Now()
 			return false, nil

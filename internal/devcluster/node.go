@@ -62,7 +62,8 @@ func (c *Cluster) GetNode(name string) (Node, error) {
 			return node, nil
 		}
 	}
-	return Node{}, errcode.InvalidArgument.Errorf("cluster %s has no node %q; `cowstore dev ls` lists its nodes", c.directory, name)
+	return Node{}, errcode.InvalidArgument.Errorf("cluster %s has no node %q; `cowstore dev ls` lists its nodes",
+		c.directory, name)
 }
 
 // StartNode starts the node's process unless it is running. It does not wait until the node serves.
@@ -95,7 +96,8 @@ func (c *Cluster) withNode(name string, operation func(Node) error) error {
 
 // withNodeLock excludes other operations on node, so that two callers never both start it.
 func (c *Cluster) withNodeLock(node Node, operation func(Node) error) error {
-	if err := withDirectoryLock(filepath.Join(c.directory, node.Name), func() error { return operation(node) }); err != nil {
+	err := withDirectoryLock(filepath.Join(c.directory, node.Name), func() error { return operation(node) })
+	if err != nil {
 		return fmt.Errorf("node %s: %w", node.Name, err)
 	}
 	return nil
@@ -117,7 +119,8 @@ func (c *Cluster) startNode(ctx context.Context, node Node) error {
 	if err := os.MkdirAll(node.DataDirectory, 0o700); err != nil {
 		return err
 	}
-	command := exec.Command(c.executable, node.Role, "run", "--config", provision.GetNodeConfigPath(c.directory, node.Name))
+	command := exec.Command(c.executable, node.Role, "run", "--config",
+		provision.GetNodeConfigPath(c.directory, node.Name))
 	command.Stdout, command.Stderr = log, log
 	// In its own session, the node gets no signal from the caller's terminal.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

@@ -16,7 +16,8 @@ const (
 	maxPortAttempts = 1000
 )
 
-// reservations maps each address that this process has allocated to its UDP socket, which a finalizer would otherwise close.
+// reservations maps each address that this process has allocated to its UDP socket,
+// which a finalizer would otherwise close.
 var reservations sync.Map
 
 // AddressSet holds the addresses that are assigned to nodes, whether or not those are listening.

@@ -6,9 +6,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// startWithBatchPolicy calls start on a thread whose children inherit SCHED_BATCH. The nodes share their cores with each
-// other and with the clients. Under the default policy each message preempts its sender, which costs a tenth of the
-// throughput (journal/read-path.md). The policy affects only speed, so failures to set it are ignored.
+// startWithBatchPolicy calls start on a thread whose children inherit SCHED_BATCH. The nodes share their cores with
+// each other and with the clients. Under the default policy each message preempts its sender, which costs a tenth of
+// the throughput (journal/read-path.md). The policy affects only speed, so failures to set it are ignored.
 func startWithBatchPolicy(start func() error) error {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()

@@ -17,7 +17,9 @@ const concurrentFamilyCount = 16
 
 // MeasureDistinctBytes sums the lengths of the distinct data blocks and tree nodes of the current versions at and below
 // path, counting one copy of each. It pins nothing, so it fails if a version is collected while it runs.
-func MeasureDistinctBytes(ctx context.Context, catalog *catalogclient.Client, loader tree.Loader, path string) (int64, error) {
+func MeasureDistinctBytes(
+	ctx context.Context, catalog *catalogclient.Client, loader tree.Loader, path string,
+) (int64, error) {
 	top, err := catalogclient.Call(ctx, catalog, protocol.Lookup, &protocol.LookupRequest{Path: path})
 	if err != nil {
 		return 0, err
@@ -42,7 +44,9 @@ func MeasureDistinctBytes(ctx context.Context, catalog *catalogclient.Client, lo
 }
 
 // collectRoots adds the roots at and below file to families.
-func collectRoots(ctx context.Context, catalog *catalogclient.Client, file *protocol.FileInfo, families map[uint64][]*protocol.Root) error {
+func collectRoots(
+	ctx context.Context, catalog *catalogclient.Client, file *protocol.FileInfo, families map[uint64][]*protocol.Root,
+) error {
 	if root := file.Root; root != nil {
 		families[root.Family] = append(families[root.Family], root)
 	}

@@ -18,7 +18,8 @@ func TestCycleWithDisputedRootsIsAbandonedAndItsFamiliesAreMarked(t *testing.T) 
 	var disputedCycle atomic.Uint64
 	options := gctest.Options{ServerCount: 4, MaxShardVersions: 1}
 	options.ConfirmInput = func(_ context.Context, input *protocol.GCInput, _ *protocol.StateHash) error {
-		if shard := input.GetRoots().GetRequest().GetShard(); shard.GetIndex() > 0 && shard.Cycle.Number == disputedCycle.Load() {
+		shard := input.GetRoots().GetRequest().GetShard()
+		if shard.GetIndex() > 0 && shard.Cycle.Number == disputedCycle.Load() {
 			return errcode.Corrupt.Errorf("injected dispute")
 		}
 		return nil
@@ -34,8 +35,10 @@ func TestCycleWithDisputedRootsIsAbandonedAndItsFamiliesAreMarked(t *testing.T) 
 		require.Equal(t, cycle, cluster.RequestCycle())
 		cluster.WaitForSweep(cycle + 1)
 		cluster.RequireBlocks(clean, patched, created)
-		require.Equal(t, cycle-1, gctest.CallCatalog(cluster, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: cycle + 1}).SinceCycle)
-		_, err := catalogclient.Call(t.Context(), cluster.Catalog, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: cycle})
+		require.Equal(t, cycle-1,
+			gctest.CallCatalog(cluster, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: cycle + 1}).SinceCycle)
+		_, err := catalogclient.Call(t.Context(), cluster.Catalog, protocol.GetSweepPlan,
+			&protocol.GetSweepPlanRequest{Cycle: cycle})
 		require.ErrorIs(t, err, errcode.NotFound)
 	})
 }

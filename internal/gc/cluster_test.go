@@ -46,7 +46,9 @@ func TestR10OpenTransactionIsKeptAndAbandonedOneIsFreed(t *testing.T) {
 }
 
 func TestFullPassKeepsFamiliesThatAreNotDirty(t *testing.T) {
-	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"cycle_interval=1s"}}, func(t *testing.T, cluster *gctest.Cluster) {
+	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"cycle_interval=1s"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
 		unchanged := cluster.CreateFile("/unchanged", 20)
 		cluster.WaitForSweep(40) // The dirty row of the file is trimmed by then.
 		cluster.WaitForSweep(gctest.CallCatalog(cluster, protocol.RunGC, &protocol.RunGCRequest{Full: true}).Cycle)
@@ -96,7 +98,9 @@ func TestCycleDoesNotWaitForSilentServer(t *testing.T) {
 }
 
 func TestWorkerThatCannotReachAServerIsReplaced(t *testing.T) {
-	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"cycle_interval=10s"}}, func(t *testing.T, cluster *gctest.Cluster) {
+	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"cycle_interval=10s"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
 		cluster.SetInterceptor(func(_ context.Context, request gctest.Request) error {
 			if request.Source == cluster.Servers[0].Address && request.Destination == cluster.Servers[3].Address {
 				return errcode.Unreachable
@@ -177,7 +181,9 @@ func TestSlowMarkAndCountersSurviveLeaderChanges(t *testing.T) {
 }
 
 func TestSpooledResultsSurviveRestartAndPause(t *testing.T) {
-	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"grace_period=1m"}}, func(t *testing.T, cluster *gctest.Cluster) {
+	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"grace_period=1m"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
 		garbage := createGarbage(cluster)
 		cycle := cluster.RequestCycle()
 		time.Sleep(59 * time.Second)
@@ -239,7 +245,9 @@ func TestSweepThatFreesNothingSurvivesACrash(t *testing.T) {
 }
 
 func TestLargeCycleDelaysTheNextPeriodicOne(t *testing.T) {
-	options := gctest.Options{ServerCount: 3, Settings: []string{"epoch_interval=100ms", "cycle_interval=200ms", "grace_period=100ms"}}
+	options := gctest.Options{
+		ServerCount: 3, Settings: []string{"epoch_interval=100ms", "cycle_interval=200ms", "grace_period=100ms"},
+	}
 	gctest.Run(t, options, func(t *testing.T, cluster *gctest.Cluster) {
 		countCycles := func(patched gctest.File) uint64 {
 			before := cluster.GetStatus().CompletedCycles

@@ -35,7 +35,9 @@ func countBlocks(cluster *gctest.Cluster) (blockCount int64) {
 }
 
 // decodeRequest returns nil for a request of another method.
-func decodeRequest[Request, Response any](t *testing.T, method rpc.Method[Request, Response], request gctest.Request) *Request {
+func decodeRequest[Request, Response any](
+	t *testing.T, method rpc.Method[Request, Response], request gctest.Request,
+) *Request {
 	if request.Method != method.Descriptor {
 		return nil
 	}
@@ -59,7 +61,9 @@ func requireAlert(t *testing.T, cluster *gctest.Cluster, name, messagePattern st
 // requireIntactReplicas reads every copy of every block of the current versions.
 func requireIntactReplicas(t *testing.T, cluster *gctest.Cluster) {
 	t.Helper()
-	options := verify.Options{Scheduler: sched.System, Catalog: cluster.Catalog, Caller: cluster.Caller, Path: "/", CheckData: true}
+	options := verify.Options{
+		Scheduler: sched.System, Catalog: cluster.Catalog, Caller: cluster.Caller, Path: "/", CheckData: true,
+	}
 	report, err := verify.Run(t.Context(), options)
 	require.NoError(t, err)
 	require.NotZero(t, report.BlockCount)
@@ -96,7 +100,9 @@ func pauseFirstRequest(cluster *gctest.Cluster, matches func(gctest.Request) boo
 func (p *pausedRequest) waitForSource() *gctest.Server {
 	p.cluster.WaitUntil(func() bool { return p.source.Load() != nil })
 	servers := p.cluster.Servers
-	return servers[slices.IndexFunc(servers, func(server *gctest.Server) bool { return server.Address == *p.source.Load() })]
+	return servers[slices.IndexFunc(servers, func(server *gctest.Server) bool {
+		return server.Address == *p.source.Load()
+	})]
 }
 
 func (p *pausedRequest) resumeRequest() { close(p.resumed) }

@@ -188,7 +188,8 @@ func TestScenario07DelayedResultsOfEarlierPass(t *testing.T) {
 		cluster.SetInterceptor(func(_ context.Context, request gctest.Request) error {
 			mutex.Lock()
 			defer mutex.Unlock()
-			if request.Method == protocol.DeliverChunk.Descriptor || decodeRequest(t, protocol.PollGC, request).GetOutcome() != nil {
+			if request.Method == protocol.DeliverChunk.Descriptor ||
+				decodeRequest(t, protocol.PollGC, request).GetOutcome() != nil {
 				recorded = append(recorded, request)
 			}
 			return nil
@@ -266,7 +267,9 @@ func TestScenario12LargeAndEmptyLiveSet(t *testing.T) {
 }
 
 func TestScenario13CyclesCompleteUnderLoad(t *testing.T) {
-	options := gctest.Options{ServerCount: 4, MaxShardVersions: 16, Settings: []string{"cycle_interval=2s", "grace_period=2s"}}
+	options := gctest.Options{
+		ServerCount: 4, MaxShardVersions: 16, Settings: []string{"cycle_interval=2s", "grace_period=2s"},
+	}
 	gctest.Run(t, options, func(t *testing.T, cluster *gctest.Cluster) {
 		files := slices.Repeat([]gctest.File{cluster.CreateFile("/0", 64), cluster.CreateFile("/1", 64)}, 5)
 		grant := gctest.CallCatalog(cluster, protocol.OpenLease, &protocol.Empty{})

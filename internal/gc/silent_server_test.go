@@ -55,7 +55,9 @@ func dropPackets(cluster *gctest.Cluster, addresses ...string) {
 }
 
 func TestMarkDoesNotWaitForServersThatTheLeaderReportsDown(t *testing.T) {
-	gctest.Run(t, gctest.Options{ServerCount: 40, Settings: []string{"grace_period=1s"}}, func(t *testing.T, cluster *gctest.Cluster) {
+	gctest.Run(t, gctest.Options{ServerCount: 40, Settings: []string{"grace_period=1s"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
 		for index := range 100 {
 			cluster.CreateFile(fmt.Sprint("/file-", index), 20)
 		}

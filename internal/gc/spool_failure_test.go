@@ -23,7 +23,9 @@ type spoolFixture struct {
 }
 
 func runWithSpoolStore(t *testing.T, test func(*testing.T, spoolFixture)) {
-	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"grace_period=1m"}}, func(t *testing.T, cluster *gctest.Cluster) {
+	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"grace_period=1m"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
 		disk := storetest.NewDisk()
 		fixture := spoolFixture{cluster, cluster.Servers[0], disk, storetest.Open(t, disk, 100)}
 		fixture.restartServer()

@@ -26,7 +26,8 @@ func NewBlockServerSource(server *blockserver.Server, storesByDirectory map[stri
 // addStore accepts a nil disk, for a store that could not be opened.
 func addStore(scrape Scrape, disk *store.Store) {
 	isOnline := disk != nil && disk.Err() == nil
-	if addFlag(scrape, "store_online", "Whether the store works.", isOnline); !isOnline {
+	addFlag(scrape, "store_online", "Whether the store works.", isOnline)
+	if !isOnline {
 		return
 	}
 	usage, work := disk.Usage(), disk.Statistics()

@@ -47,22 +47,28 @@ func addConsensus(scrape Scrape, raft consensus.Statistics) {
 // addLeaderCounters adds the counters that grow while the replica leads.
 func addLeaderCounters(scrape Scrape, server *catalogserver.Server) {
 	commits := server.Catalog.Statistics()
-	for outcome, count := range map[string]uint64{"committed": commits.Commits, "conflict": commits.Conflicts, "refused": commits.OtherRefusals} {
+	for outcome, count := range map[string]uint64{
+		"committed": commits.Commits, "conflict": commits.Conflicts, "refused": commits.OtherRefusals,
+	} {
 		addCounter(scrape.withLabels(prometheus.Labels{"outcome": outcome}), "commits_total", "Results of commits.", count)
 	}
 	addCounter(scrape, "catalog_task_rows_total", "Versions, entries and other rows that were purged.", commits.TaskRows)
 	merges := server.Combiner.Statistics()
 	addCounter(scrape, "merge_batches_total", "Log entries of merge commits.", merges.BatchCount)
 	addCounter(scrape, "merge_patches_total", "Patches that those entries decided.", merges.PatchCount)
-	addCounter(scrape, "partition_moves_total", "Replacements of a partition's member.", server.Placement.Statistics().ReplacementCount)
-	addCounter(scrape, "state_check_passes_total", "Comparisons of the whole catalog state.", server.StateCheck.Statistics().PassCount)
+	addCounter(scrape, "partition_moves_total", "Replacements of a partition's member.",
+		server.Placement.Statistics().ReplacementCount)
+	addCounter(scrape, "state_check_passes_total",
+		"Comparisons of the whole catalog state.", server.StateCheck.Statistics().PassCount)
 }
 
 func addCluster(scrape Scrape, status *protocol.ClusterStatus) {
-	addFlag(scrape, "cluster_healthy", "Whether every node is up and current, and every block has three copies.", status.Healthy)
+	addFlag(scrape, "cluster_healthy", "Whether every node is up and current, and every block has three copies.",
+		status.Healthy)
 	addGauge(scrape, "cluster_used_bytes", "Bytes allocated on all stores.", status.UsedBytes)
 	addGauge(scrape, "cluster_capacity_bytes", "Capacity of all stores.", status.CapacityBytes)
-	addGauge(scrape, "cluster_under_replicated_blocks", "Upper bound of the blocks with too few copies.", status.UnderReplicatedBlocks)
+	addGauge(scrape, "cluster_under_replicated_blocks",
+		"Upper bound of the blocks with too few copies.", status.UnderReplicatedBlocks)
 	for _, member := range status.Nodes {
 		labeled := scrape.withLabels(prometheus.Labels{"name": member.Name, "role": member.Role})
 		addFlag(labeled, "cluster_node_up", "Whether the leader hears from the node.", member.Up)
@@ -77,7 +83,8 @@ func addCluster(scrape Scrape, status *protocol.ClusterStatus) {
 		countByName[alert.Name]++
 	}
 	for name, count := range countByName {
-		addGauge(scrape.withLabels(prometheus.Labels{"alert": name}), "cluster_alerts", "Alerts that `cowstore status` shows.", count)
+		addGauge(scrape.withLabels(prometheus.Labels{"alert": name}), "cluster_alerts",
+			"Alerts that `cowstore status` shows.", count)
 	}
 }
 

@@ -22,7 +22,9 @@ func NewHandler(mux *rpc.Mux, checkReadiness func() error, sources ...Source) ht
 	instrumentRequests(registry, mux)
 
 	handler := http.NewServeMux()
-	handler.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{ErrorHandling: promhttp.ContinueOnError}))
+	handler.Handle("/metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{
+		ErrorHandling: promhttp.ContinueOnError,
+	}))
 	handler.Handle("/healthz", newCheckHandler(func() error { return nil }))
 	handler.Handle("/readyz", newCheckHandler(checkReadiness))
 	handler.HandleFunc("/debug/pprof/", pprof.Index)

@@ -1,7 +1,7 @@
 // Package metrics exposes a node's Prometheus metrics, health and profiles over HTTP.
 //
-// The services keep plain counters, which are read only when a scrape arrives. Requests are the one thing that this package
-// measures itself. docs/monitoring.md lists every metric.
+// The services keep plain counters, which are read only when a scrape arrives. Requests are the one thing that this
+// package measures itself. docs/monitoring.md lists every metric.
 package metrics
 
 import (
@@ -64,7 +64,8 @@ func NewNodeSource(name, role string, getCertificate func() *tls.Certificate) So
 		identity := scrape.withLabels(prometheus.Labels{"name": name, "role": role, "version": release.GetVersion()})
 		addFlag(identity, "node_info", "The node's name, role and release.", true)
 		if certificate := getCertificate(); certificate != nil {
-			addGauge(scrape, "certificate_expiry_timestamp_seconds", "When the node's certificate expires.", certificate.Leaf.NotAfter.Unix())
+			addGauge(scrape, "certificate_expiry_timestamp_seconds",
+				"When the node's certificate expires.", certificate.Leaf.NotAfter.Unix())
 		}
 	}
 }

@@ -92,7 +92,9 @@ func (fs *fileSystem) setSize(in *fuse.SetAttrIn, size int64) error {
 }
 
 // changeAttribute commits change, or adds it to n's draft. apply makes the same change to the node's own attributes.
-func (fs *fileSystem) changeAttribute(n *node, change cowstore.OperationOption, apply func(*cowstore.FileInfo) error) error {
+func (fs *fileSystem) changeAttribute(
+	n *node, change cowstore.OperationOption, apply func(*cowstore.FileInfo) error,
+) error {
 	if n.kind != kindEntry {
 		return syscall.EROFS
 	}

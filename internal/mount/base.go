@@ -42,7 +42,8 @@ func (fs *fileSystem) findBase(n *node, staged *stagingBuffer) *cowstore.Reader 
 	var group sync.WaitGroup
 	for _, c := range candidates {
 		group.Go(func() {
-			if c.reader, _ = fs.client.Open(fs.ctx, fs.nodes.getChildPath(parent, c.name)); c.reader != nil {
+			c.reader, _ = fs.client.Open(fs.ctx, fs.nodes.getChildPath(parent, c.name))
+			if c.reader != nil {
 				c.matchCount = countMatches(c.reader, getDigests())
 			}
 		})
@@ -74,7 +75,8 @@ func (fs *fileSystem) rankCandidates(parent *node, newName string) []*candidate 
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(b.nameScore, a.nameScore), b.openedAt.Compare(a.openedAt), b.info.ModifiedTime.Compare(a.info.ModifiedTime))
+		return cmp.Or(cmp.Compare(b.nameScore, a.nameScore), b.openedAt.Compare(a.openedAt),
+			b.info.ModifiedTime.Compare(a.info.ModifiedTime))
 	})
 	return candidates[:min(len(candidates), maxComparedCandidates)]
 }

@@ -10,8 +10,8 @@ import (
 
 var errUnmounted = errors.New("the file system was unmounted while the file was open")
 
-// Flush implements fuse.RawFileSystem. The kernel sends FLUSH for every close of a descriptor, and RELEASE after the last
-// one has returned. Only FLUSH can return an error or delay close(2), so it commits if it is provably the last.
+// Flush implements fuse.RawFileSystem. The kernel sends FLUSH for every close of a descriptor, and RELEASE after the
+// last one has returned. Only FLUSH can return an error or delay close(2), so it commits if it is provably the last.
 func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	handle := fs.files.getHandle(in.Fh)
 	if !handle.isWriter {
@@ -45,14 +45,15 @@ func (fs *fileSystem) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 func recordFlush(handle *fileHandle, closer threadState) (isProducer bool) {
 	handle.node.mutex.Lock()
 	defer handle.node.mutex.Unlock()
-	if handle.wasFlushed = true; handle.isDirty && closer.isKilled {
+	handle.wasFlushed = true
+	if handle.isDirty && closer.isKilled {
 		handle.recordKill(closer.processID)
 	}
 	return closer.processID == handle.opener.processID || slices.Contains(handle.listWriters(), closer.processID)
 }
 
-// addHandles adds and returns the handles that must all be closed for the draft to be complete. It returns none if one of
-// them is certainly open.
+// addHandles adds and returns the handles that must all be closed for the draft to be complete. It returns none if one
+// of them is certainly open.
 func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 	n := flushed.node
 	n.mutex.RLock()
@@ -74,11 +75,13 @@ func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 func (fs *fileSystem) finishFlush(flushed *fileHandle, handles []*fileHandle, result searchResult) error {
 	n := flushed.node
 	defer fs.lockPathAndNode(n)()
-	if flushed.mapperID = result.mapperID; result.isHeld {
+	flushed.mapperID = result.mapperID
+	if result.isHeld {
 		return n.getPendingError()
 	}
 	for _, handle := range handles {
-		if handle.isClosed = true; handle.isDirty {
+		handle.isClosed = true
+		if handle.isDirty {
 			handle.detectKills()
 		}
 	}
@@ -103,7 +106,8 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) (err error) {
 	n := handle.node
 	defer fs.nodes.releaseNode(n, 1)
 	defer fs.lockPathAndNode(n)()
-	if handle.isClosed = true; handle.isDirty {
+	handle.isClosed = true
+	if handle.isDirty {
 		if handle.mapperID != 0 {
 			handle.detectMapperKill()
 		}
@@ -111,7 +115,8 @@ func (fs *fileSystem) releaseHandle(handle *fileHandle) (err error) {
 	}
 	handle.isDirty = false
 	fs.nodes.countHandle(handle, -1)
-	if n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == handle }); len(n.handles) == 0 {
+	n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == handle })
+	if len(n.handles) == 0 {
 		n.dropDraft()
 		n.setReader(nil)
 	}

@@ -31,7 +31,8 @@ func (fs *fileSystem) lockPathAndNode(n *node) (unlock func()) {
 	}
 }
 
-// publishDraft is commitDraft, but returns nil only if all writes to n are stored under the name that the application used.
+// publishDraft is commitDraft, but returns nil only if all writes to n are stored under the name that the
+// application used.
 func (fs *fileSystem) publishDraft(n *node) error {
 	if err := fs.commitDraft(n); err != nil || n.diversion == nil {
 		return err
@@ -74,8 +75,8 @@ func (fs *fileSystem) commitDraft(n *node) error {
 	return nil
 }
 
-// failNode moves n's draft to the local disk. The kernel's pages of n then match no version, so its name gets a new node.
-// It requires n's mutex.
+// failNode moves n's draft to the local disk. The kernel's pages of n then match no version, so its name gets a new
+// node. It requires n's mutex.
 func (fs *fileSystem) failNode(n *node, cause error) {
 	n.failure = cmp.Or(n.failure, cause)
 	fs.saveLocalCopy(n, cause)

@@ -18,8 +18,8 @@ type directoryEntry struct {
 	info cowstore.FileInfo
 }
 
-// directoryHandle holds the listing that was taken when the directory was last read from its start. Offsets index it, so
-// concurrent changes make a reader neither skip nor repeat an entry.
+// directoryHandle holds the listing that was taken when the directory was last read from its start. Offsets index it,
+// so concurrent changes make a reader neither skip nor repeat an entry.
 type directoryHandle struct {
 	mutex    sync.Mutex
 	entries  []directoryEntry
@@ -87,13 +87,14 @@ func (fs *fileSystem) addEntry(out *fuse.DirEntryList, directory *node, entry di
 	return true
 }
 
-// acquireListedNode returns the node of entry with a reference, or nil if the name has a node of another version: only a
-// lookup can tell which of them is newer.
+// acquireListedNode returns the node of entry with a reference, or nil if the name has a node of another version: only
+// a lookup can tell which of them is newer.
 func (fs *fileSystem) acquireListedNode(directory *node, entry directoryEntry) *node {
 	known := fs.nodes.acquireChild(directory, entry.name)
 	if known == nil {
 		child := newNode(getChildKind(directory, entry.name), entry.info)
-		if child.isFromListing = true; fs.nodes.insertChild(directory, entry.name, nil, child) {
+		child.isFromListing = true
+		if fs.nodes.insertChild(directory, entry.name, nil, child) {
 			return child
 		}
 		return nil

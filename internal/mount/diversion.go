@@ -45,7 +45,8 @@ func formatDivertedName(name, label string) string {
 	}
 	hostName, _ := os.Hostname()
 	hostName, _, _ = strings.Cut(hostName, ".")
-	suffix := fmt.Sprintf(".%s-%s-%s-%06x%s", label, hostName, time.Now().Format("20060102-150405"), rand.N(1<<24), extension)
+	suffix := fmt.Sprintf(".%s-%s-%s-%06x%s", label, hostName, time.Now().Format("20060102-150405"),
+		rand.N(1<<24), extension)
 	stem := strings.TrimSuffix(name, extension)
 	return strings.ToValidUTF8(stem[:min(len(stem), limits.MaxNameLength-len(suffix))], "") + suffix
 }

@@ -75,7 +75,9 @@ func (d *draft) replaceFile(addFile func(*cowstore.Transaction) (*cowstore.File,
 	if d.transaction != nil {
 		d.transaction.Abort()
 	}
-	d.transaction, d.file, d.hasLostTransaction = transaction, file, false
+	d.transaction = transaction
+	d.file = file
+	d.hasLostTransaction = false
 	return nil
 }
 
@@ -145,7 +147,8 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	}
 	d.spool.writeAt(p, offset)
 	if d.file == nil {
-		if d.size = max(d.size, end); d.staged.tryWrite(p, offset) {
+		d.size = max(d.size, end)
+		if d.staged.tryWrite(p, offset) {
 			return nil
 		}
 	}
@@ -185,8 +188,8 @@ func (d *draft) truncate(size int64) error {
 	return d.file.Truncate(size)
 }
 
-// clonePrefix makes the first size bytes of source the draft's content. The rest of source stays in file, hidden, because
-// a large copy arrives as a series of growing prefixes.
+// clonePrefix makes the first size bytes of source the draft's content. The rest of source stays in file, hidden,
+// because a large copy arrives as a series of growing prefixes.
 func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
 	if version := source.Info().Version; d.clonedVersion != version {
 		if err := d.beginFile(source); err != nil {
@@ -217,7 +220,8 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	}
 	_, err := d.transaction.Commit(d.fs.ctx)
 	isUnknown := errors.Is(err, cowstore.ErrOutcomeUnknown)
-	if d.hasLostTransaction = isUnknown || isTransactionClosed(err); !isUnknown {
+	d.hasLostTransaction = isUnknown || isTransactionClosed(err)
+	if !isUnknown {
 		return d.file.Committed(), err
 	}
 	result, err := d.fs.client.Resolve(d.fs.ctx, d.transaction.ID())

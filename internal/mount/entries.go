@@ -18,7 +18,9 @@ func (fs *fileSystem) Mkdir(_ <-chan struct{}, in *fuse.MkdirIn, name string, ou
 }
 
 // Symlink implements fuse.RawFileSystem.
-func (fs *fileSystem) Symlink(_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
+func (fs *fileSystem) Symlink(
+	_ <-chan struct{}, header *fuse.InHeader, target, name string, out *fuse.EntryOut,
+) fuse.Status {
 	if !utf8.ValidString(target) {
 		return fuse.EINVAL
 	}
@@ -42,7 +44,9 @@ func (fs *fileSystem) Mknod(<-chan struct{}, *fuse.MknodIn, string, *fuse.EntryO
 	return fuse.EPERM
 }
 
-func (fs *fileSystem) createEntry(parentID uint64, name string, out *fuse.EntryOut, create func(*cowstore.Transaction, string) error) fuse.Status {
+func (fs *fileSystem) createEntry(
+	parentID uint64, name string, out *fuse.EntryOut, create func(*cowstore.Transaction, string) error,
+) fuse.Status {
 	fs.pathLock.RLock()
 	defer fs.pathLock.RUnlock()
 	parent := fs.nodes.getNode(parentID)

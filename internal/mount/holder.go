@@ -30,10 +30,13 @@ type opener struct {
 func identifyOpener(threadID int, flags uint32) (opener, error) {
 	state, err := inspectThread(threadID)
 	if err != nil {
-		return opener{}, fmt.Errorf("a writer must be visible in the /proc of the mount's process: thread %d: %s", threadID, err.Error())
+		return opener{}, fmt.Errorf("a writer must be visible in the /proc of the mount's process: thread %d: %s",
+			threadID, err.Error())
 	}
 	processes, err := listProcesses()
-	return opener{processID: state.processID, olderProcesses: processes, canMap: flags&syscall.O_ACCMODE == syscall.O_RDWR}, err
+	return opener{
+		processID: state.processID, olderProcesses: processes, canMap: flags&syscall.O_ACCMODE == syscall.O_RDWR,
+	}, err
 }
 
 // holderSearch looks for a process that can still write to a file through certain handles.
@@ -68,8 +71,8 @@ func (s *holderSearch) findHolder() searchResult {
 }
 
 // scanUntilStable requires two empty scans during which no FLUSH arrives. A scan is not atomic: it misses a descriptor
-// that moves, by dup or fork and then close, to where it has already looked. That close waits for its FLUSH, so a thread
-// cannot move it again during the second scan without being counted.
+// that moves, by dup or fork and then close, to where it has already looked. That close waits for its FLUSH, so a
+// thread cannot move it again during the second scan without being counted.
 func (s *holderSearch) scanUntilStable() searchResult {
 	for start := time.Now(); time.Since(start) < searchTimeout; time.Sleep(rescanInterval) {
 		flushCount := s.flushCount.Load()

@@ -57,7 +57,9 @@ func (fs *fileSystem) lookUpChild(parent *node, name string) (*node, error) {
 // resolveChild reconciles the node at name with the catalog's entry, which fetchEntry reads. It returns the node with a
 // reference. A node whose version another machine has superseded is detached, even if it has writers: they will
 // get a conflict.
-func (fs *fileSystem) resolveChild(parent *node, name string, fetchEntry func() (cowstore.FileInfo, error)) (*node, error) {
+func (fs *fileSystem) resolveChild(
+	parent *node, name string, fetchEntry func() (cowstore.FileInfo, error),
+) (*node, error) {
 	for {
 		known := fs.nodes.acquireChild(parent, name)
 		commitCount := known.getCommitCount()
@@ -88,7 +90,9 @@ func (fs *fileSystem) resolveChild(parent *node, name string, fetchEntry func() 
 
 // refreshNode compares n with an entry that was fetched after n's commitCount-th commit, and detaches n if it is
 // outdated. Neither result is true if n has left the name meanwhile, which makes the entry unreliable.
-func (fs *fileSystem) refreshNode(n, parent *node, name string, entry cowstore.FileInfo, commitCount uint64) (isCurrent, isOutdated bool) {
+func (fs *fileSystem) refreshNode(
+	n, parent *node, name string, entry cowstore.FileInfo, commitCount uint64,
+) (isCurrent, isOutdated bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	switch {

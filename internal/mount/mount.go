@@ -56,8 +56,8 @@ type fileSystem struct {
 	usage         usageCache
 }
 
-// Serve mounts the store and serves it until ctx ends or the directory is unmounted. Writes to files that are still open
-// then are saved under recovery names. client must have cowstore.WithResumableWrites.
+// Serve mounts the store and serves it until ctx ends or the directory is unmounted. Writes to files that are still
+// open then are saved under recovery names. client must have cowstore.WithResumableWrites.
 func Serve(ctx context.Context, client *cowstore.Client, options Options) error {
 	root, err := client.Stat(ctx, options.Root)
 	if err != nil {

@@ -117,7 +117,8 @@ func (t *nodeTable) countHandle(handle *fileHandle, delta int) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	number := handle.node.inodeNumber
-	if t.writerCounts[number] += delta; t.writerCounts[number] == 0 {
+	t.writerCounts[number] += delta
+	if t.writerCounts[number] == 0 {
 		delete(t.writerCounts, number)
 	}
 }
@@ -129,13 +130,15 @@ func (t *nodeTable) releaseNode(n *node, count uint64) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if n.link.referenceCount -= count; n.link.referenceCount == 0 {
+	n.link.referenceCount -= count
+	if n.link.referenceCount == 0 {
 		delete(t.byID, n.id)
 		removeLink(n)
 	}
 }
 
-// insertChild attaches a new node with one reference, provided that the node at name is still expected, which may be nil.
+// insertChild attaches a new node with one reference, provided that the node at name is still expected,
+// which may be nil.
 func (t *nodeTable) insertChild(parent *node, name string, expected, child *node) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

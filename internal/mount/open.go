@@ -43,7 +43,8 @@ func (fs *fileSystem) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 
 func (fs *fileSystem) fillOpen(handle *fileHandle, flags uint32, out *fuse.OpenOut) {
 	// Kernels with DIRECT_IO_ALLOW_MMAP write back the pages of other handles' mappings before a direct write.
-	handle.isDirect = flags&syscall.O_ACCMODE == syscall.O_WRONLY && fs.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	handle.isDirect = flags&syscall.O_ACCMODE == syscall.O_WRONLY &&
+		fs.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	out.Fh, out.OpenFlags = fs.files.addHandle(handle), fuse.FOPEN_KEEP_CACHE
 	if handle.isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
@@ -64,7 +65,9 @@ func (fs *fileSystem) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	if err != nil {
 		return nil, err
 	}
-	created := newNode(kindEntry, cowstore.FileInfo{Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now()})
+	created := newNode(kindEntry, cowstore.FileInfo{
+		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),
+	})
 	if created.provenance.startVersion, err = fs.client.GetLatestVersion(fs.ctx, fs.nodes.getPath(parent)); err != nil {
 		return nil, err
 	}

@@ -27,8 +27,8 @@ type threadState struct {
 	isExiting, isKilled bool
 }
 
-// inspectThread also accepts a process ID. An exiting thread records its exit code, drops its memory and then closes its
-// descriptors, waiting for each FLUSH, so the code is readable while the FLUSH is being served.
+// inspectThread also accepts a process ID. An exiting thread records its exit code, drops its memory and then closes
+// its descriptors, waiting for each FLUSH, so the code is readable while the FLUSH is being served.
 func inspectThread(threadID int) (threadState, error) {
 	thread, err := procfs.NewProc(threadID)
 	if err != nil {
@@ -46,7 +46,8 @@ func inspectThread(threadID int) (threadState, error) {
 	}
 	exitCode, err := strconv.Atoi(string(bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])[exitCodeIndex]))
 	exit := syscall.WaitStatus(exitCode)
-	state.isKilled = exit.Signaled() || exit.ExitStatus() > signalExitBase && exit.ExitStatus() <= signalExitBase+int(unix.SIGSYS)
+	state.isKilled = exit.Signaled() ||
+		exit.ExitStatus() > signalExitBase && exit.ExitStatus() <= signalExitBase+int(unix.SIGSYS)
 	return state, err
 }
 

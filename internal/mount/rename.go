@@ -136,8 +136,10 @@ func (fs *fileSystem) renameCommittedEntry(source, target operand, isBackup bool
 		if isBackup {
 			// The history of a removed file stays at its path, where the new file continues it.
 			info := source.getInfo()
-			options := append(listAttributeChanges(target.getInfo(), info), from, onto, cowstore.WithModifiedTime(info.ModifiedTime))
-			return cmp.Or(transaction.Copy(source.path, target.path, options...), transaction.Remove(source.path, cowstore.IfVersion(info.Version)))
+			options := append(listAttributeChanges(target.getInfo(), info), from, onto,
+				cowstore.WithModifiedTime(info.ModifiedTime))
+			return cmp.Or(transaction.Copy(source.path, target.path, options...),
+				transaction.Remove(source.path, cowstore.IfVersion(info.Version)))
 		}
 		return transaction.Rename(source.path, target.path, from, onto)
 	})

@@ -51,7 +51,8 @@ func (fs *fileSystem) divertSave(temporary, target operand) error {
 	if err != nil {
 		return err
 	}
-	conflict := fmt.Errorf("%s committed version %d during this save: %w", target.node.info.Author, target.getVersion(), cowstore.ErrConflict)
+	conflict := fmt.Errorf("%s committed version %d during this save: %w",
+		target.node.info.Author, target.getVersion(), cowstore.ErrConflict)
 	n.diversion = &diversion{name: name, cause: conflict}
 	fs.nodes.detachNode(n)
 	fs.logDiversion(target.path, path, conflict)
@@ -93,7 +94,8 @@ func (fs *fileSystem) divertOverwrittenSave(n *node) {
 // scene.blend to scene.blend1, rename scene.blend@ to scene.blend. The last step finds no target, so a conflict must be
 // detected here.
 func (fs *fileSystem) checkBackup(source, target operand) (isBackup bool, err error) {
-	if source.node.fileType != cowstore.TypeFile || source.parent != target.parent || !strings.HasPrefix(target.name, source.name) {
+	if source.node.fileType != cowstore.TypeFile || source.parent != target.parent ||
+		!strings.HasPrefix(target.name, source.name) {
 		return false, nil
 	}
 	for name, sibling := range fs.nodes.listChildren(source.parent) {
@@ -101,7 +103,8 @@ func (fs *fileSystem) checkBackup(source, target operand) (isBackup bool, err er
 			continue
 		}
 		current, _ := fs.lookUpChild(source.parent, name)
-		if fs.nodes.releaseNode(current, 1); current != sibling {
+		fs.nodes.releaseNode(current, 1)
+		if current != sibling {
 			return true, errTemporaryReplaced
 		}
 		defer lockNodes(sibling, source.node)()

@@ -8,8 +8,8 @@ import (
 // retryTimeout ends the reservation of a thread that did not repeat its open, for example because it was killed.
 const retryTimeout = 5 * time.Second
 
-// retry is an open that was answered with ESTALE. The kernel then looks the path up again and repeats the open, but only
-// once. The handle is therefore opened in advance, and the thread's lookup returns its node even if that has been
+// retry is an open that was answered with ESTALE. The kernel then looks the path up again and repeats the open, but
+// only once. The handle is therefore opened in advance, and the thread's lookup returns its node even if that has been
 // superseded in between.
 type retry struct {
 	staleNode *node
@@ -35,7 +35,8 @@ func (t *retryTable) takeRetry(threadID uint32, expected *retry) *retry {
 	return pending
 }
 
-// swapRetry returns the retry that it replaces. There can be one, because all threads of other PID namespaces have ID 0.
+// swapRetry returns the retry that it replaces. There can be one, because all threads of other PID
+// namespaces have ID 0.
 func (t *retryTable) swapRetry(threadID uint32, pending *retry) *retry {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

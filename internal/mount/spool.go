@@ -31,8 +31,8 @@ const (
 
 var errSpoolDisabled = errors.New("the recovery directory is not set")
 
-// spool repeats a draft's writes in an unnamed sparse file on the local disk, which gets a name if the cluster cannot store
-// the draft. Reading the draft back would not suffice: its uploaded blocks may be unreachable or freed by then.
+// spool repeats a draft's writes in an unnamed sparse file on the local disk, which gets a name if the cluster cannot
+// store the draft. Reading the draft back would not suffice: its uploaded blocks may be unreachable or freed by then.
 //
 // A failure of the spool does not affect the save.
 type spool struct {
@@ -69,7 +69,8 @@ func (s *spool) tryWrite(p []byte, offset int64) (err error) {
 			return err
 		}
 	}
-	if s.sizeUntilNextCheck -= len(p); s.sizeUntilNextCheck < 0 {
+	s.sizeUntilNextCheck -= len(p)
+	if s.sizeUntilNextCheck < 0 {
 		s.sizeUntilNextCheck = spaceCheckInterval
 		if err := s.checkFreeSpace(); err != nil {
 			return err
@@ -118,13 +119,15 @@ func (s *spool) checkFreeSpace() error {
 }
 
 func (s *spool) truncate(size int64) {
-	if s.baseSize = min(s.baseSize, size); s.file != nil {
+	s.baseSize = min(s.baseSize, size)
+	if s.file != nil {
 		s.recordError(s.file.Truncate(size))
 	}
 }
 
 func (s *spool) recordError(err error) {
-	if s.failure = err; err != nil {
+	s.failure = err
+	if err != nil {
 		s.close()
 	}
 }
@@ -154,7 +157,8 @@ func (s *spool) saveCopy(name string, size int64) (string, error) {
 		err = atomicfile.Save(savedPath, func(output io.Writer) error { return s.writePatchScript(output, size) })
 	}
 	return savedPath, errors.Join(err, s.file.Truncate(size),
-		unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", s.file.Fd()), unix.AT_FDCWD, dataPath, unix.AT_SYMLINK_FOLLOW),
+		unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", s.file.Fd()), unix.AT_FDCWD, dataPath,
+			unix.AT_SYMLINK_FOLLOW),
 		s.file.Sync(), syncDirectory(directory), syncDirectory(s.directory))
 }
 

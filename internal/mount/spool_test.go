@@ -46,6 +46,8 @@ func TestSmallSpoolChecksFreeSpace(t *testing.T) {
 func TestRecoveryDirectoryUnderALinkedMountPointIsRefused(t *testing.T) {
 	mountPoint, link := t.TempDir(), filepath.Join(t.TempDir(), "link")
 	require.NoError(t, os.Symlink(mountPoint, link))
-	require.ErrorContains(t, checkRecoveryDirectory(Options{Directory: mountPoint, RecoveryDirectory: link}), "under the mount point")
-	require.ErrorContains(t, checkRecoveryDirectory(Options{Directory: link, RecoveryDirectory: mountPoint}), "under the mount point")
+	require.ErrorContains(t, checkRecoveryDirectory(Options{Directory: mountPoint, RecoveryDirectory: link}),
+		"under the mount point")
+	require.ErrorContains(t, checkRecoveryDirectory(Options{Directory: link, RecoveryDirectory: mountPoint}),
+		"under the mount point")
 }

@@ -85,8 +85,8 @@ func describeVersionDirectory(subject cowstore.FileInfo) cowstore.FileInfo {
 	return cowstore.FileInfo{Type: cowstore.TypeDirectory, Mode: 0o755, ModifiedTime: subject.ModifiedTime}
 }
 
-// describeVersion gives a version an inode number of its own, so that cp does not take it for the current file. It keeps
-// the mode, so that a copy is writable; writes to the version fail with EROFS.
+// describeVersion gives a version an inode number of its own, so that cp does not take it for the current file. It
+// keeps the mode, so that a copy is writable; writes to the version fail with EROFS.
 func describeVersion(info cowstore.FileInfo) cowstore.FileInfo {
 	info.Inode = 0
 	return info

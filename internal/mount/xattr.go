@@ -19,7 +19,9 @@ import (
 const userNamespace = "user."
 
 // GetXAttr implements fuse.RawFileSystem.
-func (fs *fileSystem) GetXAttr(_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte) (uint32, fuse.Status) {
+func (fs *fileSystem) GetXAttr(
+	_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte,
+) (uint32, fuse.Status) {
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP
 	}
@@ -58,16 +60,17 @@ func copyReply(buffer, reply []byte) (uint32, fuse.Status) {
 
 // SetXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return fs.editExtendedAttributes(in.NodeId, name, cowstore.WithExtendedAttribute(name, value), func(attributes map[string][]byte) error {
-		switch _, exists := attributes[name]; {
-		case exists && in.Flags&unix.XATTR_CREATE != 0:
-			return syscall.EEXIST
-		case !exists && in.Flags&unix.XATTR_REPLACE != 0:
-			return syscall.ENODATA
-		}
-		attributes[name] = bytes.Clone(value)
-		return checkExtendedAttributes(attributes)
-	})
+	return fs.editExtendedAttributes(in.NodeId, name, cowstore.WithExtendedAttribute(name, value),
+		func(attributes map[string][]byte) error {
+			switch _, exists := attributes[name]; {
+			case exists && in.Flags&unix.XATTR_CREATE != 0:
+				return syscall.EEXIST
+			case !exists && in.Flags&unix.XATTR_REPLACE != 0:
+				return syscall.ENODATA
+			}
+			attributes[name] = bytes.Clone(value)
+			return checkExtendedAttributes(attributes)
+		})
 }
 
 // checkExtendedAttributes anticipates the catalog's checks, whose failure at close would cost the file's content.
@@ -87,17 +90,20 @@ func checkExtendedAttributes(attributes map[string][]byte) error {
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.editExtendedAttributes(header.NodeId, name, cowstore.WithoutExtendedAttribute(name), func(attributes map[string][]byte) error {
-		if _, exists := attributes[name]; !exists {
-			return syscall.ENODATA
-		}
-		delete(attributes, name)
-		return nil
-	})
+	return fs.editExtendedAttributes(header.NodeId, name, cowstore.WithoutExtendedAttribute(name),
+		func(attributes map[string][]byte) error {
+			if _, exists := attributes[name]; !exists {
+				return syscall.ENODATA
+			}
+			delete(attributes, name)
+			return nil
+		})
 }
 
 // editExtendedAttributes passes edit a copy of the node's attributes, because readers use the map without the mutex.
-func (fs *fileSystem) editExtendedAttributes(id uint64, name string, change cowstore.OperationOption, edit func(map[string][]byte) error) fuse.Status {
+func (fs *fileSystem) editExtendedAttributes(
+	id uint64, name string, change cowstore.OperationOption, edit func(map[string][]byte) error,
+) fuse.Status {
 	if !strings.HasPrefix(name, userNamespace) {
 		return fuse.ENOTSUP
 	}

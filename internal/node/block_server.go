@@ -70,7 +70,9 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
-	filter := revocation.InstallFilter(&mux, func(ctx context.Context, request *protocol.ListRevocationsRequest) (*protocol.RevocationList, error) {
+	filter := revocation.InstallFilter(&mux, func(
+		ctx context.Context, request *protocol.ListRevocationsRequest,
+	) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
 	})
 	metricSource := metrics.NewBlockServerSource(server, storesByDirectory)

@@ -122,7 +122,8 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 	filter := revocation.InstallFilter(&mux, server.Access.ListLocalRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
 	return serveNode(ctx, node.Node, &mux,
-		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run), newInfallibleTask(filter.Run))
+		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run),
+		newInfallibleTask(filter.Run))
 }
 
 func openMachine(node config.Catalog) (*state.Machine, error) {

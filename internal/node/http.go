@@ -24,7 +24,9 @@ const (
 )
 
 // newHTTPTask returns the task that serves the node's metrics, health and profiles. mux must have all of its handlers.
-func newHTTPTask(node config.Node, role string, mux *rpc.Mux, checkReadiness func() error, source metrics.Source) func(context.Context) error {
+func newHTTPTask(
+	node config.Node, role string, mux *rpc.Mux, checkReadiness func() error, source metrics.Source,
+) func(context.Context) error {
 	handler := metrics.NewHandler(mux, checkReadiness, source, metrics.NewNodeSource(node.Name, role, node.GetCertificate))
 	return func(ctx context.Context) error {
 		address := cmp.Or(node.MetricsAddress, getDefaultMetricsAddress(node))

@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// baseMemoryBudget is a block server's 256 MiB without the resident part of the executable, which the runtime does not count.
+	// baseMemoryBudget is a block server's 256 MiB without the resident part of the executable,
+	// which the runtime does not count.
 	baseMemoryBudget = 216 << 20
 	// A memory limit is a multiple of memoryLimitStep above the budget, because each change stops the world.
 	memoryLimitStep     = 16 << 20
@@ -30,15 +31,15 @@ func readRuntimeBytes(name string) int64 {
 	return int64(samples[0].Value.Uint64())
 }
 
-// computeMemoryLimit returns budget unless that leaves too little room beside liveBytes. Large blocks, marks and sweeps need
-// more than any fixed limit, under which the runtime would collect without pause.
+// computeMemoryLimit returns budget unless that leaves too little room beside liveBytes. Large blocks, marks and sweeps
+// need more than any fixed limit, under which the runtime would collect without pause.
 func computeMemoryLimit(budget, liveBytes int64) int64 {
 	shortfall := liveBytes + liveBytes/4 + memoryLimitStep - budget
 	return budget + max(shortfall+memoryLimitStep-1, 0)/memoryLimitStep*memoryLimitStep
 }
 
-// limitMemory keeps the runtime's soft memory limit at computeMemoryLimit until ctx ends, unless GOMEMLIMIT is set. Without a
-// limit, the heap grows to twice its live size.
+// limitMemory keeps the runtime's soft memory limit at computeMemoryLimit until ctx ends, unless GOMEMLIMIT is set.
+// Without a limit, the heap grows to twice its live size.
 func limitMemory(ctx context.Context, budget int64) {
 	limit := debug.SetMemoryLimit(-1)
 	if limit != math.MaxInt64 {
@@ -53,8 +54,8 @@ func limitMemory(ctx context.Context, budget int64) {
 	}
 }
 
-// releaseIdleMemory returns unused memory to the kernel while the process is idle, until ctx ends. The runtime alone takes over
-// four minutes: it collects every two, and a pooled buffer survives one collection.
+// releaseIdleMemory returns unused memory to the kernel while the process is idle, until ctx ends. The runtime alone
+// takes over four minutes: it collects every two, and a pooled buffer survives one collection.
 func releaseIdleMemory(ctx context.Context) {
 	var previousAllocatedBytes int64
 	for sched.Sleep(ctx, sched.System, idleInterval) == nil {

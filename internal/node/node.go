@@ -41,7 +41,9 @@ func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...fun
 	if err != nil {
 		return fmt.Errorf("listen_address=%s: %w", node.ListenAddress, err)
 	}
-	server := transport.NewServer(mux, transport.ServerOptions{TLS: tlsConfig, ClusterID: node.ClusterID, Logger: slog.Default()})
+	server := transport.NewServer(mux, transport.ServerOptions{
+		TLS: tlsConfig, ClusterID: node.ClusterID, Logger: slog.Default(),
+	})
 	slog.Info("node started", "name", node.Name, "address", node.Address)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -10,15 +10,16 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/config"
 )
 
-// quarantine is the directory that keeps a replica's last divergent state and log. They are not deleted, because a defect
-// may have made the majority wrong.
+// quarantine is the directory that keeps a replica's last divergent state and log. They are not deleted, because a
+// defect may have made the majority wrong.
 type quarantine string
 
 func getQuarantine(node config.Catalog) quarantine {
 	return quarantine(filepath.Join(node.DataDirectory, "divergent"))
 }
 
-// getPendingPath returns the directory whose existence means that a move has begun, so that a start after a crash finishes it.
+// getPendingPath returns the directory whose existence means that a move has begun,
+// so that a start after a crash finishes it.
 func (q quarantine) getPendingPath() string { return string(q) + ".pending" }
 
 func (q quarantine) beginMove() error { return os.Mkdir(q.getPendingPath(), 0o700) }

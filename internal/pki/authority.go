@@ -68,7 +68,9 @@ func IssueCertificate(authority KeyPair, peer rpc.Peer) (KeyPair, error) {
 
 func encodePeer(peer rpc.Peer) pkix.Name {
 	return pkix.Name{
-		CommonName: peer.Name, OrganizationalUnit: []string{peer.Role.String()}, SerialNumber: strconv.FormatUint(peer.CredentialID, 10),
+		CommonName:         peer.Name,
+		OrganizationalUnit: []string{peer.Role.String()},
+		SerialNumber:       strconv.FormatUint(peer.CredentialID, 10),
 	}
 }
 

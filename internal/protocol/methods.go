@@ -44,7 +44,8 @@ var (
 	GetRouteTable         = rpc.NewMethod[Empty, RouteTable](56, "GetRouteTable", rpc.RoleUser)
 )
 
-// IsServedByFollowers reports whether method is one of the leader's reads that a follower answers too, with the same guarantees.
+// IsServedByFollowers reports whether method is one of the leader's reads that a follower answers too,
+// with the same guarantees.
 func IsServedByFollowers(method *rpc.Descriptor) bool {
 	switch method {
 	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,

@@ -5,9 +5,11 @@ import "github.com/timbrel-animation/cowstore/internal/rpc"
 // Placement methods of the catalog leader.
 var (
 	// SendServerHeartbeat reports a block server's state and returns the changes to its part of the cluster map.
-	SendServerHeartbeat = rpc.NewMethod[ServerHeartbeatRequest, ServerHeartbeatResponse](60, "SendServerHeartbeat", rpc.RoleServer)
+	SendServerHeartbeat = rpc.NewMethod[ServerHeartbeatRequest, ServerHeartbeatResponse](60,
+		"SendServerHeartbeat", rpc.RoleServer)
 	// GetInitialSweepState returns the sweep state with which the first members of a partition create their replicas.
-	GetInitialSweepState = rpc.NewMethod[GetInitialSweepStateRequest, InitialSweepState](61, "GetInitialSweepState", rpc.RoleServer)
+	GetInitialSweepState = rpc.NewMethod[GetInitialSweepStateRequest, InitialSweepState](61,
+		"GetInitialSweepState", rpc.RoleServer)
 	// ListRoutes returns one page of the routes that changed after a map version.
 	ListRoutes     = rpc.NewMethod[ListRoutesRequest, ListRoutesResponse](62, "ListRoutes", rpc.RoleServer)
 	ListServers    = rpc.NewMethod[Empty, ListServersResponse](63, "ListServers", rpc.RoleAdmin)

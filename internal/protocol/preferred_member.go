@@ -6,8 +6,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/block"
 )
 
-// FindPreferredMember returns the index of the member that every reader asks first for a transaction's blocks. Only that
-// member then caches them. The choice is by rendezvous hashing, so replacing one member moves nothing between the other two.
+// FindPreferredMember returns the index of the member that every reader asks first for a transaction's blocks. Only
+// that member then caches them. The choice is by rendezvous hashing, so replacing one member moves nothing between
+// the other two.
 func (r *Route) FindPreferredMember(transaction block.TransactionID) (preferred int) {
 	var highestScore uint64
 	for index, member := range r.GetMembers() {

@@ -2,7 +2,8 @@ package protocol
 
 import "github.com/timbrel-animation/cowstore/internal/rpc"
 
-// Methods by which the leader compares its state with that of the other catalog replicas. Each answers from its own state.
+// Methods by which the leader compares its state with that of the other catalog replicas.
+// Each answers from its own state.
 var (
 	// HashState returns errcode.Unavailable unless the replica holds a checkpoint at the index.
 	HashState   = rpc.NewMethod[StateRange, StateHash](165, "HashState", rpc.RoleServer)

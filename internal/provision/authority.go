@@ -84,7 +84,9 @@ func (a *Authority) Validate() error {
 func (a *Authority) IssueClient(peer rpc.Peer) (config.Client, error) {
 	client := config.Client{
 		FormatVersion: config.FormatVersion,
-		Credentials:   config.Credentials{ClusterID: a.ClusterID, Insecure: a.Insecure, Name: peer.Name, Role: peer.Role.String()},
+		Credentials: config.Credentials{
+			ClusterID: a.ClusterID, Insecure: a.Insecure, Name: peer.Name, Role: peer.Role.String(),
+		},
 	}
 	for _, member := range a.Members {
 		client.Catalogs = append(client.Catalogs, member.Address)
@@ -93,7 +95,9 @@ func (a *Authority) IssueClient(peer rpc.Peer) (config.Client, error) {
 		return client, nil
 	}
 	identity, err := pki.IssueCertificate(pki.KeyPair{Certificate: a.CA, Key: a.CAKey}, peer)
-	client.CA, client.Certificate, client.Key = a.CA, identity.Certificate, identity.Key
+	client.CA = a.CA
+	client.Certificate = identity.Certificate
+	client.Key = identity.Key
 	return client, err
 }
 

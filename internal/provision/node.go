@@ -43,7 +43,9 @@ func (a *Authority) AddBlockServer(options NodeOptions, server config.BlockServe
 }
 
 func (a *Authority) writeCatalog(options NodeOptions) error {
-	catalog := config.Catalog{DataDirectory: DataDirectoryName, MarkerDirectory: a.getMarkerDirectory(), CAKey: a.CAKey, Members: a.Members}
+	catalog := config.Catalog{
+		DataDirectory: DataDirectoryName, MarkerDirectory: a.getMarkerDirectory(), CAKey: a.CAKey, Members: a.Members,
+	}
 	return a.writeNode(options, &catalog.Node, &catalog)
 }
 

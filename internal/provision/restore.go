@@ -29,8 +29,8 @@ type RestoreResult struct {
 	Survey *backup.Survey
 }
 
-// RestoreCatalog writes the directory of every catalog replica from a backup, with a new configuration where there is none.
-// It changes no data directory that has content, and leaves none behind if it fails.
+// RestoreCatalog writes the directory of every catalog replica from a backup, with a new configuration where there is
+// none. It changes no data directory that has content, and leaves none behind if it fails.
 func (a *Authority) RestoreCatalog(ctx context.Context, options RestoreOptions) (result RestoreResult, err error) {
 	replicas := make([]config.Catalog, len(a.Members))
 	for index, member := range a.Members {
@@ -59,11 +59,14 @@ func (a *Authority) RestoreCatalog(ctx context.Context, options RestoreOptions) 
 }
 
 // prepareRestore returns the configuration of a replica that is not running and has no data.
-func (a *Authority) prepareRestore(ctx context.Context, member config.Member, client backup.Client) (config.Catalog, error) {
+func (a *Authority) prepareRestore(
+	ctx context.Context, member config.Member, client backup.Client,
+) (config.Catalog, error) {
 	ctx, cancel := context.WithTimeout(ctx, client.Timeout)
 	defer cancel()
 	if _, err := protocol.GetReplicaStatus.Call(ctx, client.Caller, member.Address, &protocol.Empty{}); err == nil {
-		return config.Catalog{}, errcode.Conflict.Errorf("it is running at %s: stop every replica before a restore", member.Address)
+		return config.Catalog{}, errcode.Conflict.Errorf("it is running at %s: stop every replica before a restore",
+			member.Address)
 	}
 	path := GetNodeConfigPath(a.directory, member.Name)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
@@ -73,7 +76,8 @@ func (a *Authority) prepareRestore(ctx context.Context, member config.Member, cl
 	}
 	replica, err := config.LoadCatalog(path)
 	if entries, _ := os.ReadDir(replica.DataDirectory); len(entries) > 0 {
-		return replica, errcode.Conflict.Errorf("%s is not empty and may be newer than the backup: move it away first", replica.DataDirectory)
+		return replica, errcode.Conflict.Errorf("%s is not empty and may be newer than the backup: move it away first",
+			replica.DataDirectory)
 	}
 	// The file lists the members at the time when it was issued.
 	replica.Members = a.Members

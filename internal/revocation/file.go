@@ -22,7 +22,8 @@ const fileFormatVersion = 1
 // reads it. It never admits a user, because an old disk has an old list.
 type File string
 
-// RunSaver saves each new list of filter until ctx ends. It is a task of its own, so that a stalled disk delays no revocation.
+// RunSaver saves each new list of filter until ctx ends.
+// It is a task of its own, so that a stalled disk delays no revocation.
 func (f File) RunSaver(ctx context.Context, filter *Filter) {
 	for ctx.Err() == nil && sched.System.Wait(ctx, filter.changed, sched.NoTimeout) {
 		if err := f.saveList(filter.list.Load()); err != nil {
@@ -50,7 +51,8 @@ func (f File) LoadList(context.Context, *protocol.Empty) (*protocol.RevocationLi
 	case err != nil:
 		return nil, err
 	case len(content) == 0 || content[0] != fileFormatVersion:
-		return nil, errcode.UnsupportedVersion.Errorf("revocation file %s does not have format version %d", f, fileFormatVersion)
+		return nil, errcode.UnsupportedVersion.Errorf("revocation file %s does not have format version %d",
+			f, fileFormatVersion)
 	default:
 		return list, proto.Unmarshal(content[1:], list)
 	}

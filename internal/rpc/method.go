@@ -60,7 +60,9 @@ type Method[Request, Response any] struct{ *Descriptor }
 
 // NewMethod declares a method. Pointers to Request and Response must implement proto.Message.
 func NewMethod[Request, Response any](id uint16, name string, role Role) Method[Request, Response] {
-	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role, newRequest: func() any { return new(Request) }}}
+	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role, newRequest: func() any {
+		return new(Request)
+	}}}
 }
 
 // NewOneWayMethod declares a method whose calls return an empty Response as soon as the request is sent.
@@ -71,7 +73,9 @@ func NewOneWayMethod[Request, Response any](id uint16, name string, role Role) M
 }
 
 // Call calls a method that has no payloads.
-func (m Method[Request, Response]) Call(ctx context.Context, caller Caller, address string, request *Request) (*Response, error) {
+func (m Method[Request, Response]) Call(
+	ctx context.Context, caller Caller, address string, request *Request,
+) (*Response, error) {
 	response, payload, err := m.CallWithPayload(ctx, caller, address, request, nil)
 	payload.Release()
 	return response, err

@@ -28,7 +28,9 @@ type route struct {
 func Handle[Request, Response any](
 	mux *Mux, method Method[Request, Response], handler func(context.Context, *Request) (*Response, error),
 ) {
-	HandleWithPayload(mux, method, func(ctx context.Context, request *Request, _ []byte) (*Response, *buffer.Buffer, error) {
+	HandleWithPayload(mux, method, func(
+		ctx context.Context, request *Request, _ []byte,
+	) (*Response, *buffer.Buffer, error) {
 		response, err := handler(ctx, request)
 		return response, nil, err
 	})
@@ -46,7 +48,9 @@ func HandleWithPayload[Request, Response any](
 	if mux.routes == nil {
 		mux.routes = map[uint16]route{}
 	}
-	mux.routes[method.ID] = route{method: method.Descriptor, handler: func(ctx context.Context, body, payload []byte) (Message, error) {
+	mux.routes[method.ID] = route{method: method.Descriptor, handler: func(
+		ctx context.Context, body, payload []byte,
+	) (Message, error) {
 		request, err := method.DecodeRequest(body)
 		if err != nil {
 			return Message{}, err
@@ -92,7 +96,8 @@ func encodeBody(method *Descriptor, message proto.Message) ([]byte, error) {
 		return nil, errcode.InvalidArgument.Errorf("encode %s message: %w", method.Name, err)
 	}
 	if len(body) > MaxMessageSize {
-		return nil, errcode.LimitExceeded.Errorf("%s message has %d bytes, the limit is %d", method.Name, len(body), MaxMessageSize)
+		return nil, errcode.LimitExceeded.Errorf("%s message has %d bytes, the limit is %d",
+			method.Name, len(body), MaxMessageSize)
 	}
 	return body, nil
 }

@@ -44,7 +44,8 @@ func (p Peer) IsRegistered() bool { return p.CredentialID != 0 }
 // IsRevocable reports whether the identity is a registered user's or the initial administrator's.
 func (p Peer) IsRevocable() bool { return p.IsRegistered() || p.Role == RoleAdmin }
 
-// GetPrincipal returns the name under which the caller owns leases. A server's has a character that no user name may have.
+// GetPrincipal returns the name under which the caller owns leases.
+// A server's has a character that no user name may have.
 func (p Peer) GetPrincipal() string {
 	if p.Role == RoleServer {
 		return "server:" + p.Name

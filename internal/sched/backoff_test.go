@@ -11,7 +11,9 @@ import (
 
 func TestBackoffGrowsToItsLimit(t *testing.T) {
 	backoff := Backoff{Initial: time.Second, Limit: time.Minute}
-	for retryCount, expected := range map[int]time.Duration{0: time.Second, 3: 8 * time.Second, 6: time.Minute, 1 << 20: time.Minute} {
+	for retryCount, expected := range map[int]time.Duration{
+		0: time.Second, 3: 8 * time.Second, 6: time.Minute, 1 << 20: time.Minute,
+	} {
 		require.Equal(t, expected, backoff.ComputeDelay(retryCount))
 		require.InDelta(t, expected*3/4, backoff.DrawDelay(System, retryCount), float64(expected/4))
 	}

@@ -29,7 +29,9 @@ func (t *Transaction) ExplainError(ctx context.Context, base *Pin, err error) er
 
 // explainMissingBlocks returns expiryError if the blocks had lost their protection. It returns err, which reports data
 // loss, only if the catalog confirms that they had not.
-func (s *Session) explainMissingBlocks(ctx context.Context, err error, hasLostProtection func() bool, expiryError error) error {
+func (s *Session) explainMissingBlocks(
+	ctx context.Context, err error, hasLostProtection func() bool, expiryError error,
+) error {
 	// The session may not have noticed the expiry yet.
 	refreshError := s.refreshing.Acquire(ctx)
 	if refreshError == nil {

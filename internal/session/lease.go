@@ -70,7 +70,8 @@ func (l *lease) startCall() call {
 
 // end reports whether the call was protected throughout, as far as the session knows.
 func (c call) end() (wasProtected bool) {
-	if c.lease.callCounts[c.epoch]--; c.lease.callCounts[c.epoch] == 0 {
+	c.lease.callCounts[c.epoch]--
+	if c.lease.callCounts[c.epoch] == 0 {
 		delete(c.lease.callCounts, c.epoch)
 	}
 	return !c.lease.hasEnded && c.epoch >= c.lease.minimumEpoch

@@ -90,7 +90,8 @@ func (p *Pin) Release() {
 	p.session.mutex.Lock()
 	defer p.session.mutex.Unlock()
 	if p.isHeld() {
-		if p.shared.referenceCount--; p.shared.referenceCount == 0 {
+		p.shared.referenceCount--
+		if p.shared.referenceCount == 0 {
 			delete(p.session.pins, p.File.GetVersion())
 		}
 	}

@@ -58,12 +58,12 @@ func (t *Transaction) AllocateFamily() (block.FamilyID, error) {
 	return block.FamilyID(id), nil
 }
 
-// SendFunc completes and sends a request that has only its attempt and transactions. It returns errcode.OutcomeUnknown if
-// the attempt may still take effect; any other error is a refusal.
+// SendFunc completes and sends a request that has only its attempt and transactions. It returns errcode.OutcomeUnknown
+// if the attempt may still take effect; any other error is a refusal.
 type SendFunc func(*protocol.CommitRequest) (*protocol.CommitResult, error)
 
-// SubmitAttempt calls send with the transaction's next attempt, and records the outcome (R7). The committed versions are
-// protected until send returns, so send may pin them.
+// SubmitAttempt calls send with the transaction's next attempt, and records the outcome (R7). The committed versions
+// are protected until send returns, so send may pin them.
 //
 // After a refusal the transaction stays open. After an unknown outcome the session resolves it in the background.
 func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, error) {
@@ -97,7 +97,8 @@ func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, erro
 	return result, err
 }
 
-// Abandon gives up the transaction's blocks with the next renewal. It has no effect after a commit or an unknown outcome.
+// Abandon gives up the transaction's blocks with the next renewal.
+// It has no effect after a commit or an unknown outcome.
 func (t *Transaction) Abandon() {
 	if t.isFinished {
 		return
@@ -145,7 +146,8 @@ func (t *Transaction) CheckLease(ctx context.Context) error {
 	return errcode.LeaseExpired.Errorf("lease %d of transaction %d has ended", t.lease.id, t.ID)
 }
 
-// mayBeClosed reports whether the transaction may have stopped protecting its blocks, which can happen under a live lease.
+// mayBeClosed reports whether the transaction may have stopped protecting its blocks,
+// which can happen under a live lease.
 func (t *Transaction) mayBeClosed() bool {
 	t.session.mutex.Lock()
 	defer t.session.mutex.Unlock()

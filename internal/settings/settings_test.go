@@ -13,7 +13,10 @@ func TestAssignmentsAcceptUsualSpellings(t *testing.T) {
 	parsed, err := New([]string{"BLOCK_SIZE = 64 kib", "retention=0", "scrub_interval=7D", "lease_ttl=1m 30s"})
 	require.NoError(t, err)
 	expected := Default()
-	expected.BlockSize, expected.Retention, expected.ScrubInterval, expected.LeaseTTL = 65536, 0, 7*24*time.Hour, 90*time.Second
+	expected.BlockSize = 65536
+	expected.Retention = 0
+	expected.ScrubInterval = 7 * 24 * time.Hour
+	expected.LeaseTTL = 90 * time.Second
 	require.Equal(t, expected, Decode(parsed.Encode()))
 
 	var listed []string

@@ -40,13 +40,14 @@ func (s *Service) RunLeader(ctx context.Context) {
 		interval = max(intervalEpochCount*s.options.GetSettings(reader).EpochInterval, minInterval)
 		return nil
 	})
-	for pause := minInterval; sched.Sleep(ctx, s.options.Scheduler, pause) == nil; pause = max(interval, pauseFactor*hashingTime) {
+	for pause := minInterval; sched.Sleep(ctx, s.options.Scheduler, pause) == nil; pause = max(interval,
+		pauseFactor*hashingTime) {
 		startKey, hashingTime = s.compareRange(ctx, startKey)
 	}
 }
 
-// compareRange compares the range at startKey, and returns where the next comparison starts. A range is repeated until a
-// majority agrees and no replica is known to differ, so a mismatch is reported until it has been repaired.
+// compareRange compares the range at startKey, and returns where the next comparison starts. A range is repeated until
+// a majority agrees and no replica is known to differ, so a mismatch is reported until it has been repaired.
 func (s *Service) compareRange(ctx context.Context, startKey []byte) (nextKey []byte, hashingTime time.Duration) {
 	replicas := s.listReplicas()
 	hashes := make([]*protocol.StateHash, len(replicas))
@@ -103,7 +104,8 @@ func (s *Service) recordResults(replicas []*protocol.NodeStatus, hashes []*proto
 	return agreed
 }
 
-// classifyHash returns the result of the replica with hash. hashes has one element for each replica, nil if it did not answer.
+// classifyHash returns the result of the replica with hash.
+// hashes has one element for each replica, nil if it did not answer.
 func classifyHash(hash *protocol.StateHash, hashes []*protocol.StateHash) string {
 	if hash == nil {
 		return Unknown
@@ -128,7 +130,11 @@ func classifyHash(hash *protocol.StateHash, hashes []*protocol.StateHash) string
 
 // requestHash returns nil if the replica is down, or does not catch up in time.
 func requestHash[Request any](
-	ctx context.Context, s *Service, method rpc.Method[Request, protocol.StateHash], replica *protocol.NodeStatus, request *Request,
+	ctx context.Context,
+	s *Service,
+	method rpc.Method[Request, protocol.StateHash],
+	replica *protocol.NodeStatus,
+	request *Request,
 ) *protocol.StateHash {
 	if !replica.Up {
 		return nil
@@ -144,13 +150,14 @@ func requestHash[Request any](
 	return hash
 }
 
-// ConfirmGCInput returns nil once another replica has derived the expected hash for input, or if the catalog has no other
-// replica. It returns errcode.Corrupt if the states differ, and errcode.Unavailable if no replica answers. It is called on
-// the leader.
+// ConfirmGCInput returns nil once another replica has derived the expected hash for input, or if the catalog has no
+// other replica. It returns errcode.Corrupt if the states differ, and errcode.Unavailable if no replica answers. It is
+// called on the leader.
 func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, expected *protocol.StateHash) error {
 	replicas := s.listReplicas()
 	if isMismatch(s.getResult(s.options.Name)) {
-		return errcode.Corrupt.Errorf("the state of catalog leader %s differs from another replica's: see `cowstore status`", s.options.Name)
+		return errcode.Corrupt.Errorf("the state of catalog leader %s differs from another replica's: see `cowstore status`",
+			s.options.Name)
 	}
 	if len(replicas) <= 1 {
 		return nil
@@ -179,7 +186,9 @@ func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, e
 	case isConfirmed.Load():
 		return nil
 	case isContradicted.Load():
-		return errcode.Corrupt.Errorf("the garbage collection input of catalog leader %s differs from another replica's", s.options.Name)
+		return errcode.Corrupt.Errorf("the garbage collection input of catalog leader %s differs from another replica's",
+			s.options.Name)
 	}
-	return errcode.Unavailable.Errorf("no other catalog replica confirms the garbage collection input of leader %s", s.options.Name)
+	return errcode.Unavailable.Errorf("no other catalog replica confirms the garbage collection input of leader %s",
+		s.options.Name)
 }

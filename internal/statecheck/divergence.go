@@ -12,8 +12,8 @@ import (
 // ErrDivergent means that a majority of the replicas has contradicted this replica's state.
 var ErrDivergent = errors.New("the state of this catalog replica differs from the majority's")
 
-// WaitForDivergence returns ErrDivergent, or nil once ctx has ended. After ErrDivergent the caller must stop the replica,
-// and start it again only with an empty disk, which R14 then recovers.
+// WaitForDivergence returns ErrDivergent, or nil once ctx has ended. After ErrDivergent the caller must stop the
+// replica, and start it again only with an empty disk, which R14 then recovers.
 func (s *Service) WaitForDivergence(ctx context.Context) error {
 	if s.options.Scheduler.Wait(ctx, s.diverged, sched.NoTimeout) {
 		return ErrDivergent
@@ -21,7 +21,8 @@ func (s *Service) WaitForDivergence(ctx context.Context) error {
 	return nil
 }
 
-// handleDivergence accepts only a report about this process's last hash, so a delayed one cannot discard a repaired state.
+// handleDivergence accepts only a report about this process's last hash, so a delayed one cannot discard a
+// repaired state.
 func (s *Service) handleDivergence(_ context.Context, compared *protocol.StateRange) (*protocol.Empty, error) {
 	if compared.Index == 0 || compared.Index != s.hashedIndex.Load() {
 		return nil, errcode.Conflict.Errorf("the last comparison of this replica was not at index=%d", compared.Index)
@@ -31,7 +32,9 @@ func (s *Service) handleDivergence(_ context.Context, compared *protocol.StateRa
 }
 
 // reportDivergence tells each replica that the majority has contradicted. The next comparison repeats a lost report.
-func (s *Service) reportDivergence(ctx context.Context, compared *protocol.StateRange, replicas []*protocol.NodeStatus, hashes []*protocol.StateHash) {
+func (s *Service) reportDivergence(
+	ctx context.Context, compared *protocol.StateRange, replicas []*protocol.NodeStatus, hashes []*protocol.StateHash,
+) {
 	ctx, cancel := s.options.Scheduler.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	isLeaderDivergent := false

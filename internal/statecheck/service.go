@@ -2,8 +2,8 @@
 // that no checksum covers.
 //
 // The leader logs a command at which every replica saves a checkpoint, then asks each for the hash of one range of its
-// checkpoint. Successive comparisons cover the whole state. Hashing runs outside the apply loop, so it delays no commit.
-// A replica that the majority contradicts is told to replace its state.
+// checkpoint. Successive comparisons cover the whole state. Hashing runs outside the apply loop, so it delays no
+// commit. A replica that the majority contradicts is told to replace its state.
 package statecheck
 
 import (
@@ -148,19 +148,24 @@ func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 			status.Alerts = append(status.Alerts, &protocol.Alert{
 				Name:    "catalog_state_replaced",
 				Message: fmt.Sprintf("catalog replica %s has replaced a state that differed from the majority's", replica.Name),
-				Remedy:  "check that machine's memory and disk, run `cowstore verify`, and delete `divergent` in the replica's data directory",
+				Remedy: "check that machine's memory and disk, run `cowstore verify`, and delete `divergent` in the " +
+					"replica's data directory",
 			})
 		}
-		if replica.StateCheck = s.getResult(replica.Name); !isMismatch(replica.StateCheck) {
+		replica.StateCheck = s.getResult(replica.Name)
+		if !isMismatch(replica.StateCheck) {
 			continue
 		}
 		alert := &protocol.Alert{
 			Name:    "catalog_state_mismatch",
 			Message: fmt.Sprintf("the state of catalog replica %s differs from the majority's", replica.Name),
-			Remedy:  fmt.Sprintf("%s replaces its state by itself; if this alert lasts, stop it, move its data directory away, and start it", replica.Name),
+			Remedy: fmt.Sprintf(
+				"%s replaces its state by itself; if this alert lasts, stop it, move its data directory away, and start it",
+				replica.Name),
 		}
 		if replica.StateCheck == Disputed {
-			alert.Message = fmt.Sprintf("the state of catalog replica %s differs from another's, and neither has a majority", replica.Name)
+			alert.Message = fmt.Sprintf("the state of catalog replica %s differs from another's, and neither has a majority",
+				replica.Name)
 			alert.Remedy = "run `cowstore gc pause`, and start every catalog replica so that a majority can decide"
 		}
 		status.Healthy, status.Alerts = false, append(status.Alerts, alert)

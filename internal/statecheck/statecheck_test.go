@@ -47,8 +47,14 @@ func newTestGroup(t *testing.T) *testGroup {
 			}
 		})
 		service := NewService(Options{
-			Scheduler: sched.System, Logger: slog.New(slog.DiscardHandler), Machine: machine, Database: state.NewDatabase(machine, g),
-			Caller: g.network.NewCaller(rpc.Peer{Role: rpc.RoleServer}), Name: fmt.Sprint(index), ReportReplicas: reportReplicas, RangeSize: 400,
+			Scheduler:      sched.System,
+			Logger:         slog.New(slog.DiscardHandler),
+			Machine:        machine,
+			Database:       state.NewDatabase(machine, g),
+			Caller:         g.network.NewCaller(rpc.Peer{Role: rpc.RoleServer}),
+			Name:           fmt.Sprint(index),
+			ReportReplicas: reportReplicas,
+			RangeSize:      400,
 		})
 		var mux rpc.Mux
 		service.RegisterHandlers(&mux)
@@ -162,7 +168,9 @@ func TestGCInputNeedsAnotherReplica(t *testing.T) {
 func TestOnlyAReplicaThatAMajorityContradictsStops(t *testing.T) {
 	ended, cancel := context.WithCancel(t.Context())
 	cancel()
-	for values, expected := range map[[3]uint64][3]error{{1, 0, 0}: {0: ErrDivergent}, {0, 0, 1}: {2: ErrDivergent}, {0, 1, 2}: {}} {
+	for values, expected := range map[[3]uint64][3]error{
+		{1, 0, 0}: {0: ErrDivergent}, {0, 0, 1}: {2: ErrDivergent}, {0, 1, 2}: {},
+	} {
 		g := newTestGroup(t)
 		for index, value := range values {
 			g.setRow(index, value)

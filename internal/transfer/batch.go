@@ -21,7 +21,9 @@ type batchTask func(context.Context) error
 
 // forEachBatch splits entries into batches of up to maxEntries, calls newTask for them in order, and runs the tasks
 // concurrently. It stops at the first error.
-func forEachBatch(ctx context.Context, entries iter.Seq2[*entry, error], maxEntries int, newTask func(batch []*entry) batchTask) error {
+func forEachBatch(
+	ctx context.Context, entries iter.Seq2[*entry, error], maxEntries int, newTask func(batch []*entry) batchTask,
+) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentBatches)
 	var batch []*entry

@@ -34,7 +34,8 @@ func listLocalExtents(file *os.File, size int64) ([]cowstore.Range, error) {
 // localBlockSize is the smallest hole of common file systems.
 const localBlockSize = 4096
 
-// writebackSize is how much a download writes before it starts the writeback, so that the disk works during the transfer.
+// writebackSize is how much a download writes before it starts the writeback,
+// so that the disk works during the transfer.
 const writebackSize = 8 << 20
 
 var zeroBlock [localBlockSize]byte
@@ -62,7 +63,8 @@ func (w *sparseWriter) Write(data []byte) (int, error) {
 	}
 	count, err := w.file.WriteAt(data[runStart:], w.offset+int64(runStart))
 	w.offset += int64(runStart + count)
-	if w.dirtyBytes += int64(runStart + count); w.dirtyBytes >= writebackSize {
+	w.dirtyBytes += int64(runStart + count)
+	if w.dirtyBytes >= writebackSize {
 		// This only starts the writes. The final sync waits for them and reports their errors.
 		_ = unix.SyncFileRange(int(w.file.Fd()), w.offset-w.dirtyBytes, w.dirtyBytes, unix.SYNC_FILE_RANGE_WRITE)
 		w.dirtyBytes = 0

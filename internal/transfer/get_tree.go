@@ -91,7 +91,8 @@ func prepareDirectory(directory *entry) error {
 	case err != nil:
 		return err
 	case !existing.IsDir():
-		return fmt.Errorf("%q is a directory but %q is not; move the local one away first", directory.Info.Path, directory.LocalPath)
+		return fmt.Errorf("%q is a directory but %q is not; move the local one away first",
+			directory.Info.Path, directory.LocalPath)
 	case existing.Mode()&ownerAccess != ownerAccess:
 		err = os.Chmod(directory.LocalPath, existing.Mode()|ownerAccess)
 	}

@@ -16,7 +16,9 @@ const storedModeBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeStic
 
 // PutFile commits the file at localPath to path, with its mode and modification time. It follows a symlink, and
 // streams a pipe or a device.
-func (c *Copier) PutFile(ctx context.Context, localPath, path string, precondition cowstore.OperationOption) (cowstore.FileInfo, error) {
+func (c *Copier) PutFile(
+	ctx context.Context, localPath, path string, precondition cowstore.OperationOption,
+) (cowstore.FileInfo, error) {
 	source, err := os.Open(localPath)
 	if err != nil {
 		return cowstore.FileInfo{}, err
@@ -37,7 +39,9 @@ func (c *Copier) PutFile(ctx context.Context, localPath, path string, preconditi
 }
 
 // PutStream commits everything that source yields to path.
-func (c *Copier) PutStream(ctx context.Context, source io.Reader, path string, precondition cowstore.OperationOption) (cowstore.FileInfo, error) {
+func (c *Copier) PutStream(
+	ctx context.Context, source io.Reader, path string, precondition cowstore.OperationOption,
+) (cowstore.FileInfo, error) {
 	return c.replaceFile(ctx, path, func(file *cowstore.File) error {
 		_, err := c.WriteStream(file, 0, source)
 		return err

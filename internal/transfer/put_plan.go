@@ -107,7 +107,8 @@ func compareMetadata(ctx context.Context, client *cowstore.Client, source *entry
 	case err != nil:
 		return err
 	case (source.Info.Type == cowstore.TypeDirectory) != (existing.Type == cowstore.TypeDirectory):
-		return errcode.Conflict.Errorf("%q is a %s but %q is a %s; remove it first", existing.Path, existing.Type, source.LocalPath, source.Info.Type)
+		return errcode.Conflict.Errorf("%q is a %s but %q is a %s; remove it first",
+			existing.Path, existing.Type, source.LocalPath, source.Info.Type)
 	}
 	if source.isRoot && existing.Type == cowstore.TypeDirectory {
 		// An existing destination, such as a show's directory, must not become accessible to more or fewer users.

@@ -38,7 +38,9 @@ func (c *Copier) commitBatches(ctx context.Context, plan *listing) error {
 			if err := waitForBatch(ctx, previous); err != nil {
 				return err
 			}
-			_, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error { return c.stageBatch(ctx, transaction, batch) })
+			_, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error {
+				return c.stageBatch(ctx, transaction, batch)
+			})
 			if err == nil || errors.Is(err, cowstore.ErrOutcomeUnknown) {
 				mayHaveCommitted.Store(true)
 			}

@@ -62,7 +62,8 @@ func describeTree(t *testing.T, root string) map[string]string {
 			content, err = os.ReadFile(path)
 		}
 		target, _ := os.Readlink(path)
-		descriptions[path[len(root):]] = fmt.Sprintf("%s %s %x %s", info.Mode(), info.ModTime(), sha256.Sum256(content), target)
+		descriptions[path[len(root):]] = fmt.Sprintf("%s %s %x %s", info.Mode(), info.ModTime(),
+			sha256.Sum256(content), target)
 		return err
 	}))
 	return descriptions
@@ -122,7 +123,8 @@ func TestPutTreeChangesNothingUnlessEveryFileIsAccepted(t *testing.T) {
 	require.NoError(t, os.Remove(invalidName))
 	summary, err := copier.PutTree(t.Context(), source, "/", true)
 	require.NoError(t, err)
-	require.Equal(t, Summary{CopiedFiles: 2, CopiedBytes: 8, SpecialFiles: []string{filepath.Join(source, "fifo")}}, summary)
+	require.Equal(t,
+		Summary{CopiedFiles: 2, CopiedBytes: 8, SpecialFiles: []string{filepath.Join(source, "fifo")}}, summary)
 	client.RequireContent("/changed", []byte("new"))
 }
 
@@ -214,7 +216,9 @@ func TestPutFileRefusesSourceThatChanges(t *testing.T) {
 func TestFailedGetKeepsTheExistingFile(t *testing.T) {
 	directory := t.TempDir()
 	local := writeFile(t, directory, "scene", []byte("previous"))
-	clienttest.RunWithFile(t, "/scene", clienttest.GenerateBlocks(1, 8), func(t *testing.T, cluster *clienttest.Cluster, _ *clienttest.Client) {
+	clienttest.RunWithFile(t, "/scene", clienttest.GenerateBlocks(1, 8), func(
+		t *testing.T, cluster *clienttest.Cluster, _ *clienttest.Client,
+	) {
 		client := cluster.Dial(t)
 		client.Link.SetInterceptor(protocol.GetBlock.Descriptor, clienttest.RefuseRequest)
 		require.Error(t, NewCopier(client.Client, new(testProgress)).GetFile(client.MustOpen("/scene"), wholeFile, local))
@@ -268,7 +272,9 @@ func TestTreeWithSeveralBatchesOfDirectoriesRoundTrips(t *testing.T) {
 
 func TestPutTreeComparesEveryPairOfTypes(t *testing.T) {
 	copier, client, _ := newTestCopier(t)
-	sources := map[cowstore.FileType]string{cowstore.TypeFile: t.TempDir(), cowstore.TypeSymlink: t.TempDir(), cowstore.TypeDirectory: t.TempDir()}
+	sources := map[cowstore.FileType]string{
+		cowstore.TypeFile: t.TempDir(), cowstore.TypeSymlink: t.TempDir(), cowstore.TypeDirectory: t.TempDir(),
+	}
 	writeFile(t, sources[cowstore.TypeFile], "entry", nil)
 	require.NoError(t, os.Symlink("target", filepath.Join(sources[cowstore.TypeSymlink], "entry")))
 	require.NoError(t, os.Mkdir(filepath.Join(sources[cowstore.TypeDirectory], "entry"), 0o700))

@@ -9,12 +9,16 @@ import (
 
 // ListDescendants yields each entry below root, parents first and in name order, and ends after an error. It does not
 // follow symlinks. The listing is not a snapshot: it fails if a subdirectory is removed before it is listed.
-func ListDescendants(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo) iter.Seq2[cowstore.FileInfo, error] {
+func ListDescendants(
+	ctx context.Context, client *cowstore.Client, root cowstore.FileInfo,
+) iter.Seq2[cowstore.FileInfo, error] {
 	return func(yield func(cowstore.FileInfo, error) bool) { yieldDescendants(ctx, client, root, yield) }
 }
 
 // yieldDescendants reports whether the listing continues.
-func yieldDescendants(ctx context.Context, client *cowstore.Client, parent cowstore.FileInfo, yield func(cowstore.FileInfo, error) bool) bool {
+func yieldDescendants(
+	ctx context.Context, client *cowstore.Client, parent cowstore.FileInfo, yield func(cowstore.FileInfo, error) bool,
+) bool {
 	if parent.Type != cowstore.TypeDirectory {
 		return true
 	}

@@ -80,9 +80,12 @@ func NewClient(options ClientOptions) *Client {
 func (c *Client) Close() { c.cancel() }
 
 // Call implements rpc.Caller.
-func (c *Client) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (c *Client) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	if size := sumLengths(payload); size > rpc.MaxPayloadSize {
-		return rpc.Message{}, errcode.LimitExceeded.Errorf("%s payload has %d bytes, the limit is %d", method.Name, size, rpc.MaxPayloadSize)
+		return rpc.Message{}, errcode.LimitExceeded.Errorf("%s payload has %d bytes, the limit is %d",
+			method.Name, size, rpc.MaxPayloadSize)
 	}
 	pooled := c.acquireConnection(address)
 	defer c.releaseConnection(pooled)
@@ -135,7 +138,8 @@ func (c *Client) releaseConnection(released *pooledConnection) {
 		return
 	}
 	released.lastUse = time.Now()
-	isOverLimit := len(c.connections) > c.options.MaxConnections || isNew && processConnectionCount.Load() > maxProcessConnections
+	isOverLimit := len(c.connections) > c.options.MaxConnections ||
+		isNew && processConnectionCount.Load() > maxProcessConnections
 	if !isOverLimit && c.lifetime.Err() == nil {
 		return
 	}

@@ -58,7 +58,9 @@ func (c *connection) dial(options ClientOptions, mayPipeline bool) error {
 	return c.stream.sendHello(ctx, options, mayPipeline)
 }
 
-func (c *connection) call(ctx context.Context, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (c *connection) call(
+	ctx context.Context, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	select {
 	case <-c.ready:
 	case <-ctx.Done():
@@ -100,7 +102,8 @@ func (c *connection) classifySendError(method *rpc.Descriptor, err error) error 
 	case err == nil:
 		return nil
 	case errors.Is(err, errNotSent):
-		return errcode.Unreachable.Errorf("%s was not sent to %s: the connection is blocked or closed", method.Name, c.address)
+		return errcode.Unreachable.Errorf("%s was not sent to %s: the connection is blocked or closed",
+			method.Name, c.address)
 	}
 	return errcode.NoResponse.Errorf("%s got no response from %s: %w", method.Name, c.address, err)
 }

@@ -37,7 +37,8 @@ func TestFileResponseHasTheRangeOrFails(t *testing.T) {
 		server := startServer(t, secure, func(mux *rpc.Mux) { rpc.Handle(mux, readMethod, attachRange) })
 		client := server.newClient(t, artist, "test")
 		for _, length := range []int{1, 8<<20 + 5, len(content), fileChunkSize} {
-			_, payload, err := readMethod.CallWithPayload(t.Context(), client, server.address, &protocol.Attempt{Number: uint32(length)}, nil)
+			_, payload, err := readMethod.CallWithPayload(t.Context(), client, server.address,
+				&protocol.Attempt{Number: uint32(length)}, nil)
 			<-released
 			if offset+length > len(content) {
 				require.ErrorIs(t, err, errcode.NoResponse)

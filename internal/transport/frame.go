@@ -77,7 +77,8 @@ func readFrameHeader(reader *bufio.Reader) (frameHeader, error) {
 		return frameHeader{}, errcode.Corrupt.Errorf("header=%x is not a cowstore frame", encoded)
 	}
 	if header.bodyLength > rpc.MaxMessageSize || header.payloadLength > rpc.MaxPayloadSize {
-		return frameHeader{}, errcode.LimitExceeded.Errorf("frame has body_length=%d payload_length=%d, the limits are %d and %d",
+		return frameHeader{}, errcode.LimitExceeded.Errorf(
+			"frame has body_length=%d payload_length=%d, the limits are %d and %d",
 			header.bodyLength, header.payloadLength, rpc.MaxMessageSize, rpc.MaxPayloadSize)
 	}
 	_, err = reader.Discard(frameHeaderSize)

@@ -50,7 +50,8 @@ func (s *stream) sendHello(ctx context.Context, options ClientOptions, mayPipeli
 		return errcode.PermissionDenied.Errorf("TLS handshake with %s: %w; check that the credentials in the "+
 			"configuration file belong to this cluster and have not expired", s.socket.RemoteAddr(), err)
 	case err != nil:
-		return errcode.Unreachable.Errorf("handshake with %s (tls=%t): %s", s.socket.RemoteAddr(), s.secure != nil, err.Error())
+		return errcode.Unreachable.Errorf("handshake with %s (tls=%t): %s",
+			s.socket.RemoteAddr(), s.secure != nil, err.Error())
 	}
 	return reply.failure
 }

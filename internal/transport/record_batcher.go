@@ -48,7 +48,8 @@ func (r *recordBatcher) Read(destination []byte) (int, error) {
 		r.input, input.Bytes = input, input.Bytes[:count]
 	}
 	count := copy(destination, r.input.Bytes)
-	if r.input.Bytes = r.input.Bytes[count:]; len(r.input.Bytes) == 0 {
+	r.input.Bytes = r.input.Bytes[count:]
+	if len(r.input.Bytes) == 0 {
 		r.input.Release()
 		r.input = nil
 	}

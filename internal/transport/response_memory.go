@@ -34,7 +34,8 @@ func (s *Server) evictStalledClients(ctx context.Context) {
 		}
 		for key := range s.clients.Range {
 			if client := key.(*stream); client.socket.isWriteStalled(stalledWriteTimeout) {
-				s.options.Logger.Warn("closing a stalled connection to free response memory", "remote_address", client.socket.RemoteAddr().String())
+				s.options.Logger.Warn("closing a stalled connection to free response memory",
+					"remote_address", client.socket.RemoteAddr().String())
 				client.close()
 			}
 		}
@@ -64,7 +65,8 @@ func (r *responseReservation) release() {
 
 func acquireBytes(ctx context.Context, memory *semaphore.Weighted, size int) (int64, error) {
 	if memory.Acquire(ctx, int64(size)) != nil {
-		return 0, errcode.Overloaded.Errorf("the node had no memory for a response of %d bytes before the request ended", size)
+		return 0, errcode.Overloaded.Errorf("the node had no memory for a response of %d bytes before the request ended",
+			size)
 	}
 	return int64(size), nil
 }

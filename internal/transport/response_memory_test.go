@@ -21,7 +21,9 @@ const (
 
 func serveLargeResponses(t *testing.T) (server *Server, address string) {
 	var mux rpc.Mux
-	rpc.HandleWithPayload(&mux, echoMethod, func(ctx context.Context, _ *protocol.Empty, _ []byte) (*protocol.Hello, *buffer.Buffer, error) {
+	rpc.HandleWithPayload(&mux, echoMethod, func(
+		ctx context.Context, _ *protocol.Empty, _ []byte,
+	) (*protocol.Hello, *buffer.Buffer, error) {
 		if err := rpc.ReserveResponse(ctx, largeResponseSize); err != nil {
 			return nil, nil, err
 		}

@@ -124,7 +124,9 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 }
 
 // receiveRequest reads one request. It returns the function that executes it, unless it has already been handled.
-func (s *Server) receiveRequest(ctx context.Context, client *stream, connectionMemory *semaphore.Weighted) (execute func(), err error) {
+func (s *Server) receiveRequest(
+	ctx context.Context, client *stream, connectionMemory *semaphore.Weighted,
+) (execute func(), err error) {
 	header, err := readFrameHeader(client.reader)
 	if err != nil {
 		return nil, err
@@ -162,7 +164,9 @@ func (s *Server) receiveRequest(ctx context.Context, client *stream, connectionM
 	}
 	return func() {
 		defer s.requestMemory.Release(cost)
-		responder := &responder{responseReservation: responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory}}
+		responder := &responder{
+			responseReservation: responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory},
+		}
 		defer responder.release()
 		requestContext, cancel := context.WithTimeout(ctx, header.timeout)
 		message, failure := s.dispatch(rpc.WithResponder(requestContext, responder), header, request)

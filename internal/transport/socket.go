@@ -28,7 +28,8 @@ type rawSocket struct {
 	input, output transfer
 	// onWriteBlocked is called by a write that has to wait for the peer.
 	onWriteBlocked func()
-	// blockedSince is when a write found the socket full, or nil if one has made progress since. Any goroutine may read it.
+	// blockedSince is when a write found the socket full, or nil if one has made progress since.
+	// Any goroutine may read it.
 	blockedSince atomic.Pointer[time.Time]
 }
 
@@ -105,7 +106,8 @@ func (t *transfer) run(poll func(func(uintptr) bool) error, parts [][]byte, offs
 // invoke makes the system call, and returns false if the socket is not ready.
 func (t *transfer) invoke(descriptor uintptr) bool {
 	for t.errno = unix.EINTR; t.errno == unix.EINTR; {
-		t.byteCount, _, t.errno = syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.vectors))), uintptr(len(t.vectors)))
+		t.byteCount, _, t.errno = syscall.RawSyscall(t.trap, descriptor, uintptr(unsafe.Pointer(unsafe.SliceData(t.vectors))),
+			uintptr(len(t.vectors)))
 	}
 	return t.errno != unix.EAGAIN
 }

@@ -46,8 +46,8 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 	return (&net.ListenConfig{KeepAlive: keepAliveTime, Control: disableLoopbackPacing}).Listen(ctx, "tcp", address)
 }
 
-// disableLoopbackPacing selects Reno, which every kernel has, where there is no network to congest. A host that defaults
-// to BBR otherwise sets a timer for each segment (journal/read-path.md).
+// disableLoopbackPacing selects Reno, which every kernel has, where there is no network to congest. A host that
+// defaults to BBR otherwise sets a timer for each segment (journal/read-path.md).
 func disableLoopbackPacing(_, address string, socket syscall.RawConn) error {
 	if endpoint, _ := netip.ParseAddrPort(address); !endpoint.Addr().IsLoopback() {
 		return nil

@@ -112,7 +112,8 @@ func (s *stream) takeQueuedOrRelease() []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	frames := s.queued
-	if s.queued = nil; frames == nil {
+	s.queued = nil
+	if frames == nil {
 		<-s.writePermit
 	}
 	return frames

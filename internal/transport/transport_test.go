@@ -60,7 +60,9 @@ func startServer(t testing.TB, secure bool, registrations ...func(*rpc.Mux)) *fi
 		options.TLS = f.issueTLS(t, serverPeer, pki.NewServerTLS)
 	}
 	var mux rpc.Mux
-	rpc.HandleWithPayload(&mux, echoMethod, func(ctx context.Context, _ *protocol.Empty, payload []byte) (*protocol.Hello, *buffer.Buffer, error) {
+	rpc.HandleWithPayload(&mux, echoMethod, func(
+		ctx context.Context, _ *protocol.Empty, payload []byte,
+	) (*protocol.Hello, *buffer.Buffer, error) {
 		echo := buffer.Get(len(payload))
 		copy(echo.Bytes, payload)
 		return &protocol.Hello{Name: rpc.GetPeer(ctx).Name}, echo, nil
@@ -84,7 +86,9 @@ func startServer(t testing.TB, secure bool, registrations ...func(*rpc.Mux)) *fi
 	return f
 }
 
-func (f *fixture) issueTLS(t testing.TB, peer rpc.Peer, configure func(string, pki.KeyPair) (*tls.Config, error)) *tls.Config {
+func (f *fixture) issueTLS(
+	t testing.TB, peer rpc.Peer, configure func(string, pki.KeyPair) (*tls.Config, error),
+) *tls.Config {
 	identity, err := pki.IssueCertificate(*f.authority, peer)
 	require.NoError(t, err)
 	config, err := configure(f.authority.Certificate, identity)
@@ -240,7 +244,8 @@ func BenchmarkEcho(b *testing.B) {
 	}
 }
 
-// BenchmarkConnect makes each call on a new connection, as a client does that uses more servers than it has connections.
+// BenchmarkConnect makes each call on a new connection, as a client does that uses more servers than it
+// has connections.
 func BenchmarkConnect(b *testing.B) {
 	server := startServer(b, true)
 	options := ClientOptions{TLS: server.issueTLS(b, artist, pki.NewClientTLS), ClusterID: "test"}

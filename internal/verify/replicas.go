@@ -44,9 +44,13 @@ func (c *replicaChecker) checkBlock(ctx context.Context, family block.FamilyID, 
 }
 
 // LoadNode implements tree.Loader.
-func (c *replicaChecker) LoadNode(ctx context.Context, family block.FamilyID, pointer block.Pointer) (tree.Node, error) {
+func (c *replicaChecker) LoadNode(
+	ctx context.Context, family block.FamilyID, pointer block.Pointer,
+) (tree.Node, error) {
 	var content []byte
-	_, err := c.askReplicas(ctx, family, pointer, false, func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
+	_, err := c.askReplicas(ctx, family, pointer, false, func(
+		ctx context.Context, address string, request *protocol.GetBlockRequest,
+	) error {
 		_, payload, err := protocol.GetBlock.CallWithPayload(ctx, c.options.Caller, address, request, nil)
 		if err != nil {
 			return err
@@ -69,7 +73,9 @@ func (c *replicaChecker) askReplicas(
 ) (isReadable bool, err error) {
 	askReplica := func(replica *protocol.Replica) error {
 		request := &protocol.GetBlockRequest{Store: replica.Store, Family: uint64(family), Pointer: pointer.Encode()}
-		err := c.servers.CallServer(ctx, replica.Address, func(ctx context.Context) error { return call(ctx, replica.Address, request) })
+		err := c.servers.CallServer(ctx, replica.Address, func(ctx context.Context) error {
+			return call(ctx, replica.Address, request)
+		})
 		if err != nil {
 			return fmt.Errorf("block %s on %s: %w", pointer.ID, replica.Address, err)
 		}
@@ -88,7 +94,9 @@ func (c *replicaChecker) askReplicas(
 }
 
 // askRoute also counts the copies of former members, which hold the third one while a partition moves.
-func askRoute(route *protocol.Route, requireAll bool, askReplica func(*protocol.Replica) error) (isReadable bool, err error) {
+func askRoute(
+	route *protocol.Route, requireAll bool, askReplica func(*protocol.Replica) error,
+) (isReadable bool, err error) {
 	if len(route.Members) < block.ReplicaCount {
 		err = fmt.Errorf("partition %d has %d of its %d members", route.Partition, len(route.Members), block.ReplicaCount)
 	}

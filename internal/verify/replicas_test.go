@@ -10,7 +10,9 @@ import (
 )
 
 func TestFormerMemberCountsAsACopy(t *testing.T) {
-	route := &protocol.Route{Members: []*protocol.Replica{{Store: 1}, {Store: 2}, {Store: 3}}, FormerMembers: []*protocol.Replica{{Store: 4}}}
+	route := &protocol.Route{
+		Members: []*protocol.Replica{{Store: 1}, {Store: 2}, {Store: 3}}, FormerMembers: []*protocol.Replica{{Store: 4}},
+	}
 	for emptyStoreCount, expected := range []error{nil, nil, errcode.NotFound} {
 		isReadable, err := askRoute(route, true, func(replica *protocol.Replica) error {
 			if replica.Store <= uint64(emptyStoreCount) {

@@ -73,8 +73,10 @@ type Report struct {
 // or is renamed while it runs. An error means that the check did not finish.
 func Run(ctx context.Context, options Options) (Report, error) {
 	trees := &walker{
-		replicas: &replicaChecker{options: options, servers: breaker.New(options.Scheduler, cmp.Or(options.Timeout, defaultTimeout))},
-		checks:   map[subtree]*check{},
+		replicas: &replicaChecker{
+			options: options, servers: breaker.New(options.Scheduler, cmp.Or(options.Timeout, defaultTimeout)),
+		},
+		checks: map[subtree]*check{},
 	}
 	report := Report{Damaged: []DamagedVersion{}}
 	var reportMutex sync.Mutex
@@ -114,13 +116,17 @@ func visitVersions(ctx context.Context, options Options, visit func(*protocol.Fi
 	return nil
 }
 
-func checkVersion(ctx context.Context, catalog *catalogclient.Client, trees *walker, file *protocol.FileInfo) (Damage, error) {
+func checkVersion(
+	ctx context.Context, catalog *catalogclient.Client, trees *walker, file *protocol.FileInfo,
+) (Damage, error) {
 	damage := trees.checkTree(ctx, file.Root)
 	if damage == (Damage{}) {
 		return damage, nil
 	}
 	// The version may have been collected since it was listed.
-	_, err := catalogclient.Call(ctx, catalog, protocol.Lookup, &protocol.LookupRequest{Path: file.Path, Version: file.Version})
+	_, err := catalogclient.Call(ctx, catalog, protocol.Lookup, &protocol.LookupRequest{
+		Path: file.Path, Version: file.Version,
+	})
 	if errors.Is(err, errcode.NotFound) {
 		return Damage{}, nil
 	}

@@ -21,7 +21,9 @@ func runCluster(t *testing.T, test func(*testing.T, *gctest.Cluster)) {
 }
 
 func newOptions(cluster *gctest.Cluster, path string, checkData bool) verify.Options {
-	return verify.Options{Scheduler: sched.System, Catalog: cluster.Catalog, Caller: cluster.Caller, Path: path, CheckData: checkData}
+	return verify.Options{
+		Scheduler: sched.System, Catalog: cluster.Catalog, Caller: cluster.Caller, Path: path, CheckData: checkData,
+	}
 }
 
 func verifyPath(t *testing.T, cluster *gctest.Cluster, path string, checkData bool) verify.Report {
@@ -35,7 +37,8 @@ func failCopies(cluster *gctest.Cluster, id block.ID, copyCount int) {
 	cluster.SetInterceptor(func(_ context.Context, request gctest.Request) error {
 		for _, server := range cluster.ListMembers(id.Partition)[:copyCount] {
 			var get protocol.GetBlockRequest
-			if request.Destination == server.Address && proto.Unmarshal(request.Body, &get) == nil && block.ReadID(get.Pointer) == id {
+			if request.Destination == server.Address && proto.Unmarshal(request.Body, &get) == nil &&
+				block.ReadID(get.Pointer) == id {
 				return errcode.Corrupt
 			}
 		}

@@ -17,7 +17,8 @@ const (
 	maxRememberedChecks = 1 << 19
 )
 
-// subtree holds everything that the result of a check depends on, so a malformed tree shares no result with a sound one.
+// subtree holds everything that the result of a check depends on, so a malformed tree shares no result
+// with a sound one.
 type subtree struct {
 	family                   block.FamilyID
 	pointer                  block.Pointer

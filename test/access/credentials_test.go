@@ -53,7 +53,8 @@ func TestRevocationReachesOpenConnectionsAndIsPermanent(t *testing.T) {
 			require.NoError(t, cluster.Down(t.Context()))
 			index := slices.IndexFunc(nodes, func(node devcluster.Node) bool { return node.Address == address })
 			require.NoError(t, cluster.StartNode(t.Context(), nodes[index].Name))
-			require.Eventually(t, func() bool { return errors.Is(revoked.getBlock(address, request), errcode.Unavailable) }, clustertest.Timeout, pollInterval)
+			require.Eventually(t, func() bool { return errors.Is(revoked.getBlock(address, request), errcode.Unavailable) },
+				clustertest.Timeout, pollInterval)
 			require.NoError(t, cluster.Up(t.Context()))
 			require.Eventually(t, isDenied, clustertest.Timeout, pollInterval)
 			successor.runCommand(0, "get", "/show/scene", "-")

@@ -26,9 +26,11 @@ func TestUserCannotReachAnotherShow(t *testing.T) {
 	other.runCommand(0, "patch", "/shows/open/scene", "--write", "1="+local, "--merge")
 
 	for _, line := range []string{
-		"get /shows/secret/scene -", "stat /shows/secret/scene", "stat /shows/secret/absent", "ls /shows/secret", "du /shows/secret",
+		"get /shows/secret/scene -", "stat /shows/secret/scene", "stat /shows/secret/absent", "ls /shows/secret",
+		"du /shows/secret",
 		"history /shows/secret/scene", "restore /shows/secret/scene", "diff /shows/open/scene /shows/secret/scene",
-		"clone /shows/secret/scene /shows/open/copy", "clone -r /shows /shows/open/copy", "mv /shows/secret/scene /shows/open/copy",
+		"clone /shows/secret/scene /shows/open/copy", "clone -r /shows /shows/open/copy",
+		"mv /shows/secret/scene /shows/open/copy",
 		"clone --force /shows/open/scene /shows/secret/scene", "mv --force /shows/open/scene /shows/secret/scene",
 		"rm /shows/secret/scene", "rm -r /shows", "mkdir /shows/opened", "patch /shows/secret/scene --truncate 0",
 		"verify", "audit", "user ls", "grant other write /", "quota set / 1", "gc pause", "config set retention=1h",
@@ -62,7 +64,9 @@ func requireIdentifiersAreUseless(t *testing.T, owner, other *user) {
 		requireDenied(other, protocol.Merge, &protocol.MergeRequest{Attempt: attempt, Path: path, BaseVersion: file.Version})
 	}
 	other.runCommand(3, "get", "/shows/open/scene", "-", "--version", fmt.Sprint(file.Version))
-	renewal := &protocol.RenewLeaseRequest{Lease: lease.Lease, Sequence: 1, ObservedEpoch: lease.Epoch, PinnedVersions: []uint64{file.Version}}
+	renewal := &protocol.RenewLeaseRequest{
+		Lease: lease.Lease, Sequence: 1, ObservedEpoch: lease.Epoch, PinnedVersions: []uint64{file.Version},
+	}
 	require.Equal(t, renewal.PinnedVersions, callCatalog(other, protocol.RenewLease, renewal).RejectedPins)
 
 	pointer, err := block.DecodePointer(request.Pointer)
@@ -73,13 +77,20 @@ func requireIdentifiersAreUseless(t *testing.T, owner, other *user) {
 
 	foreignAttempt, foreignLease := owner.beginAttempt()
 	requireDenied(other, protocol.Commit, &protocol.CommitRequest{Attempt: foreignAttempt})
-	requireDenied(other, protocol.Commit, &protocol.CommitRequest{Attempt: attempt, AdditionalTransactions: []uint64{foreignAttempt.Transaction}})
-	requireDenied(other, protocol.ResolveTransaction, &protocol.ResolveTransactionRequest{Transaction: foreignAttempt.Transaction})
+	requireDenied(other, protocol.Commit, &protocol.CommitRequest{
+		Attempt: attempt, AdditionalTransactions: []uint64{foreignAttempt.Transaction},
+	})
+	requireDenied(other, protocol.ResolveTransaction, &protocol.ResolveTransactionRequest{
+		Transaction: foreignAttempt.Transaction,
+	})
 	requireDenied(other, protocol.RenewLease, &protocol.RenewLeaseRequest{Lease: foreignLease.Lease})
-	requireDenied(other, protocol.RenewLease, &protocol.RenewLeaseRequest{Lease: lease.Lease, AbandonedTransactions: []uint64{foreignAttempt.Transaction}})
+	requireDenied(other, protocol.RenewLease, &protocol.RenewLeaseRequest{
+		Lease: lease.Lease, AbandonedTransactions: []uint64{foreignAttempt.Transaction},
+	})
 	requireDenied(other, protocol.ReleaseLease, &protocol.ReleaseLeaseRequest{Lease: foreignLease.Lease})
 	content := []byte("content")
-	pointer = block.NewPointer(block.ID{Transaction: block.TransactionID(foreignAttempt.Transaction), Partition: pointer.ID.Partition}, content)
+	pointer = block.NewPointer(
+		block.ID{Transaction: block.TransactionID(foreignAttempt.Transaction), Partition: pointer.ID.Partition}, content)
 	_, _, err = protocol.PutBlocks.CallWithPayload(t.Context(), other.Caller, address, &protocol.PutBlocksRequest{
 		Store: request.Store, LeaseToken: foreignLease.Token, Blocks: []*protocol.BlockHeader{{Pointer: pointer.Encode()}},
 	}, [][]byte{content})
@@ -93,15 +104,19 @@ func requireOnlyUserMethods(t *testing.T, cluster *clustertest.Cluster, caller *
 		protocol.PutBlocks.ID, protocol.GetBlock.ID, protocol.CheckBlock.ID, protocol.Ping.ID,
 		protocol.OpenLease.ID, protocol.RenewLease.ID, protocol.ReleaseLease.ID,
 		protocol.Lookup.ID, protocol.ListDirectory.ID, protocol.ListHistory.ID,
-		protocol.Commit.ID, protocol.Merge.ID, protocol.CloneDirectory.ID, protocol.ResolveTransaction.ID, protocol.WaitForTurn.ID,
-		protocol.GetRoutes.ID, protocol.GetWritablePartitions.ID, protocol.GetSettings.ID, protocol.GetStatus.ID, protocol.GetReplicaStatus.ID,
-		protocol.GetGCStatus.ID, protocol.ListCatalogReplicas.ID, protocol.RenewCertificate.ID, protocol.ListQuotas.ID, protocol.GetRouteTable.ID,
+		protocol.Commit.ID, protocol.Merge.ID, protocol.CloneDirectory.ID, protocol.ResolveTransaction.ID,
+		protocol.WaitForTurn.ID,
+		protocol.GetRoutes.ID, protocol.GetWritablePartitions.ID, protocol.GetSettings.ID, protocol.GetStatus.ID,
+		protocol.GetReplicaStatus.ID,
+		protocol.GetGCStatus.ID, protocol.ListCatalogReplicas.ID, protocol.RenewCertificate.ID, protocol.ListQuotas.ID,
+		protocol.GetRouteTable.ID,
 	}
 	for _, node := range listNodes(t, cluster) {
 		for id := range uint16(256) {
 			if !slices.Contains(userMethodIDs, id) {
 				_, err := caller.Caller.Call(t.Context(), node.Address, &rpc.Descriptor{ID: id}, nil, nil)
-				require.Contains(t, []errcode.Code{errcode.PermissionDenied, errcode.UnsupportedVersion}, errcode.Classify(err), "method id=%d", id)
+				require.Contains(t, []errcode.Code{errcode.PermissionDenied, errcode.UnsupportedVersion},
+					errcode.Classify(err), "method id=%d", id)
 			}
 		}
 	}

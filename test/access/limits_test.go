@@ -49,7 +49,9 @@ func TestInvalidInputHarmsNoNode(t *testing.T) {
 			}
 		}
 	}
-	for _, path := range []string{"/" + strings.Repeat("a", limits.MaxNameLength+1), strings.Repeat("/a", limits.MaxPathDepth+1)} {
+	for _, path := range []string{
+		"/" + strings.Repeat("a", limits.MaxNameLength+1), strings.Repeat("/a", limits.MaxPathDepth+1),
+	} {
 		require.Contains(t, cluster.Run(t, "mkdir", path).Stderr, "the limit is")
 	}
 	cluster.WaitUntilHealthy(t)
@@ -66,7 +68,8 @@ func TestBusyAndForeignDataDirectoriesAreRefusedUntouched(t *testing.T) {
 	// The first two nodes are the catalog replica and a block server.
 	nodes := listNodes(t, cluster)[:2]
 	for _, node := range nodes {
-		require.Contains(t, cluster.MustFail(t, exitConflict, node.Role, "run", "--config", getNodeConfigPath(cluster, node)), "another process")
+		require.Contains(t,
+			cluster.MustFail(t, exitConflict, node.Role, "run", "--config", getNodeConfigPath(cluster, node)), "another process")
 	}
 	require.NoError(t, cluster.Down(t.Context()))
 

@@ -82,7 +82,8 @@ func openUser(t *testing.T, configPath string) *user {
 
 func (u *user) runCommand(expectedExitCode int, arguments ...string) clustertest.Result {
 	u.t.Helper()
-	return clustertest.RequireExitCode(u.t, expectedExitCode, clustertest.NewCommand(u.t, append(arguments, "--config", u.configPath)...))
+	return clustertest.RequireExitCode(u.t, expectedExitCode,
+		clustertest.NewCommand(u.t, append(arguments, "--config", u.configPath)...))
 }
 
 func callCatalog[Request, Response any](u *user, method rpc.Method[Request, Response], request *Request) *Response {
@@ -114,8 +115,11 @@ func (u *user) locateRoot(path string) (*protocol.FileInfo, string, *protocol.Ge
 	file := callCatalog(u, protocol.Lookup, &protocol.LookupRequest{Path: path}).File
 	pointer, err := block.DecodePointer(file.Root.Pointer)
 	require.NoError(u.t, err)
-	replica := callCatalog(u, protocol.GetRoutes, &protocol.GetRoutesRequest{Partitions: []uint32{uint32(pointer.ID.Partition)}}).Routes[0].Members[0]
-	return file, replica.Address, &protocol.GetBlockRequest{Store: replica.Store, Family: file.Root.Family, Pointer: file.Root.Pointer}
+	replica := callCatalog(u, protocol.GetRoutes,
+		&protocol.GetRoutesRequest{Partitions: []uint32{uint32(pointer.ID.Partition)}}).Routes[0].Members[0]
+	return file, replica.Address, &protocol.GetBlockRequest{
+		Store: replica.Store, Family: file.Root.Family, Pointer: file.Root.Pointer,
+	}
 }
 
 func (u *user) getBlock(address string, request *protocol.GetBlockRequest) error {

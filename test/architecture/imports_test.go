@@ -46,7 +46,8 @@ func TestPackagesImportOnlyTheirOwnAndLowerLayers(t *testing.T) {
 		for _, imported := range imports {
 			if _, isLocal := graph[imported]; isLocal && !testSupportName.MatchString(name) {
 				require.NotRegexp(t, testSupportName, imported, "%s imports test support", name)
-				require.LessOrEqual(t, findRowIndex(name), findRowIndex(imported), "%s imports %s from a higher layer", name, imported)
+				require.LessOrEqual(t, findRowIndex(name), findRowIndex(imported),
+					"%s imports %s from a higher layer", name, imported)
 			}
 		}
 	}
@@ -69,7 +70,8 @@ func requireIndependence(t *testing.T, root string, forbidden ...string) {
 	for reached, index := []string{root}, 0; index < len(reached); index++ {
 		for _, imported := range graph[reached[index]] {
 			for _, prefix := range forbidden {
-				require.False(t, strings.HasPrefix(imported+"/", prefix+"/"), "%s depends on %s through %s", root, imported, reached[index])
+				require.False(t, strings.HasPrefix(imported+"/", prefix+"/"),
+					"%s depends on %s through %s", root, imported, reached[index])
 			}
 			if !slices.Contains(reached, imported) {
 				reached = append(reached, imported)
@@ -81,12 +83,13 @@ func requireIndependence(t *testing.T, root string, forbidden ...string) {
 // loadImportGraph maps each package of the product to its imports, without tests and the standard library.
 func loadImportGraph(t *testing.T) map[string][]string {
 	directories := []string{".", "cmd/cowstore"}
-	require.NoError(t, fs.WalkDir(os.DirFS(repositoryRoot), "internal", func(name string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			directories = append(directories, name)
-		}
-		return err
-	}))
+	require.NoError(t,
+		fs.WalkDir(os.DirFS(repositoryRoot), "internal", func(name string, entry fs.DirEntry, err error) error {
+			if err == nil && entry.IsDir() {
+				directories = append(directories, name)
+			}
+			return err
+		}))
 	graph := map[string][]string{}
 	for _, directory := range directories {
 		loaded, err := build.ImportDir(path.Join(repositoryRoot, directory), 0)

@@ -38,7 +38,9 @@ func (f *fixture) createFiles() []input {
 			f.commitPatchedClone(fmt.Sprint("/chain/", depth), fmt.Sprint("/chain/", depth+1))
 		}
 	}
-	return []input{{"1KB", "/small"}, {"large", "/large"}, {"sparse", "/sparse"}, {"first-clone", "/chain/1"}, {"last-clone", chainEnd}}
+	return []input{
+		{"1KB", "/small"}, {"large", "/large"}, {"sparse", "/sparse"}, {"first-clone", "/chain/1"}, {"last-clone", chainEnd},
+	}
 }
 
 func (f *fixture) createDirectories() []input {

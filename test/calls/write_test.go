@@ -36,7 +36,9 @@ var writeCalls = []call{
 			file, err := abandoned.Clone(f.Context(), path, generatePath())
 			require.NoError(f, err)
 			require.NoError(f, writePatch(file))
-			f.commitTransaction(func(transaction *cowstore.Transaction) error { return getError(transaction.Adopt(f.Context(), file)) })
+			f.commitTransaction(func(transaction *cowstore.Transaction) error {
+				return getError(transaction.Adopt(f.Context(), file))
+			})
 		})
 	}},
 	{"Edit+WriteAt", measureEdit(writePatch)},
@@ -72,7 +74,9 @@ var writeCalls = []call{
 }
 
 // measureChange commits change to a new copy of the input each time. The copy is not timed.
-func measureChange(change func(ctx context.Context, transaction *cowstore.Transaction, path string) error) func(*fixture, string) {
+func measureChange(
+	change func(ctx context.Context, transaction *cowstore.Transaction, path string) error,
+) func(*fixture, string) {
 	return func(f *fixture, source string) {
 		for f.Loop() {
 			f.StopTimer()

@@ -33,13 +33,16 @@ func TestDevLifecycle(t *testing.T) {
 	directory := filepath.Join(t.TempDir(), "dev cluster")
 	runWithoutConfig(t, exitUsage, "dev", "up", "--dir", directory, "--set", "block_size=1000")
 	require.NoDirExists(t, directory)
-	up := clustertest.RunCommand(t, clustertest.NewCommand(t, "dev", "up", "--dir", directory, "--block-servers", "3", "--capacity", "256MiB", "--insecure"))
+	up := clustertest.RunCommand(t, clustertest.NewCommand(t, "dev", "up", "--dir", directory, "--block-servers", "3",
+		"--capacity", "256MiB", "--insecure"))
 	cluster := clustertest.Open(t, directory)
 	require.Zero(t, up.ExitCode, up.Stderr)
 	listNodes := func() []devNode { return runJSON[[]devNode](t, cluster, "dev", "ls", "--dir", directory) }
 
 	status := runJSON[map[string]any](t, cluster, "status")
-	require.Subset(t, status, map[string]any{"healthy": true, "under_replicated_blocks": 0.0, "capacity_bytes": float64(3 * 256 << 20)})
+	require.Subset(t, status, map[string]any{
+		"healthy": true, "under_replicated_blocks": 0.0, "capacity_bytes": float64(3 * 256 << 20),
+	})
 	require.Contains(t, status, "used_bytes")
 	putContent(t, cluster, "/file", []byte("kept"))
 	cluster.MustFail(t, exitUsage, "dev", "up", "--dir", directory, "--catalogs", "5")
@@ -101,7 +104,9 @@ func TestUnknownOutcomeIsResolved(t *testing.T) {
 		}
 	}
 	command := cluster.NewCommand(t, "put", "-", "/file", "--timeout", "5s")
-	command.Stdin = io.MultiReader(bytes.NewReader(clustertest.GenerateContent(2<<20)), endOfInputHook(func() { signalCatalogs(syscall.SIGSTOP) }))
+	command.Stdin = io.MultiReader(bytes.NewReader(clustertest.GenerateContent(2<<20)), endOfInputHook(func() {
+		signalCatalogs(syscall.SIGSTOP)
+	}))
 	message := clustertest.RequireExitCode(t, exitOutcomeUnknown, command).Stderr
 	transaction := regexp.MustCompile(`cowstore resolve (\d+)`).FindStringSubmatch(message)
 	require.NotNil(t, transaction, message)
@@ -126,7 +131,9 @@ func TestStatusAndRefusalWithoutQuorum(t *testing.T) {
 	require.Equal(t, []any{}, runJSON[map[string]any](t, cluster, "status")["alerts"])
 	require.NoError(t, cluster.KillNode(t.Context(), "block-server-2"))
 	cluster.WaitUntil(t, func(status *protocol.ClusterStatus) bool {
-		return slices.ContainsFunc(status.Nodes, func(node *protocol.NodeStatus) bool { return node.Name == "block-server-2" && !node.Up })
+		return slices.ContainsFunc(status.Nodes, func(node *protocol.NodeStatus) bool {
+			return node.Name == "block-server-2" && !node.Up
+		})
 	})
 	require.Regexp(t, `(?s)UNHEALTHY.*down: .*block-server-2`, cluster.MustRun(t, "status"))
 

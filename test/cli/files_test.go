@@ -61,7 +61,8 @@ func testGet(t *testing.T, cluster *clustertest.Cluster) {
 	content := clustertest.GenerateContent(300*blockSize + 7)
 	putContent(t, cluster, "/get/file", content)
 	other := putContent(t, cluster, "/get/other", nil)
-	requireContent(t, cluster, content[blockSize:blockSize+4_000_000], "/get/file", "--offset", "64KiB", "--length", "4 MB")
+	requireContent(t, cluster, content[blockSize:blockSize+4_000_000], "/get/file", "--offset",
+		"64KiB", "--length", "4 MB")
 	requireContent(t, cluster, nil, "/get/file", "--length", "0")
 	requireContent(t, cluster, nil, "/get/file", "--offset", "1GiB")
 
@@ -111,7 +112,8 @@ func testCloneAndDiff(t *testing.T, cluster *clustertest.Cluster) {
 		cluster.MustRun(t, "diff", "/clone/a", "/clone/b", "--json"))
 	cluster.MustFail(t, exitConflict, "clone", "/clone/a", "/clone/b")
 	cluster.MustFail(t, exitNotFound, "clone", "/clone/a", "/clone/c", "--version", clone.formatVersion())
-	cluster.MustRun(t, "clone", "/clone/a", "/clone/b", "--version", original.formatVersion(), "--if-version", clone.formatVersion())
+	cluster.MustRun(t, "clone", "/clone/a", "/clone/b", "--version", original.formatVersion(),
+		"--if-version", clone.formatVersion())
 	requireContent(t, cluster, content, "/clone/b")
 }
 
@@ -148,7 +150,10 @@ func testPatchMerge(t *testing.T, cluster *clustertest.Cluster) {
 	base := putContent(t, cluster, "/merge", clustertest.GenerateContent(2*blockSize))
 	written := clustertest.GenerateContent(blockSize)
 	merge := func(offset string, content []byte) []string {
-		return []string{"patch", "/merge", "--merge", "--if-version", base.formatVersion(), "--write", offset + "=" + writeLocalFile(t, content)}
+		return []string{
+			"patch", "/merge", "--merge", "--if-version", base.formatVersion(), "--write",
+			offset + "=" + writeLocalFile(t, content),
+		}
 	}
 	cluster.MustRun(t, merge("0", written)...)
 	cluster.MustRun(t, merge("64KiB", written)...)
@@ -188,7 +193,8 @@ func testDirectories(t *testing.T, cluster *clustertest.Cluster) {
 	require.NoError(t, os.WriteFile(filepath.Join(source, "shot", "scene"), []byte("scene"), 0o644))
 	require.NoError(t, os.Symlink("shot/scene", filepath.Join(source, "latest")))
 	cluster.MustRun(t, "put", "-r", source, "/tree/a")
-	require.JSONEq(t, `{"copied_files": 0, "copied_bytes": 0, "skipped_files": 2}`, cluster.MustRun(t, "put", "-r", source, "/tree/a", "--json"))
+	require.JSONEq(t, `{"copied_files": 0, "copied_bytes": 0, "skipped_files": 2}`,
+		cluster.MustRun(t, "put", "-r", source, "/tree/a", "--json"))
 	cluster.MustRun(t, "mkdir", "/tree/a/empty")
 	cluster.MustRun(t, "clone", "-r", "/tree/a", "/tree/b")
 	cluster.MustFail(t, exitConflict, "clone", "-r", "/tree/a", "/tree/b")
@@ -221,8 +227,10 @@ func testControlCharacters(t *testing.T, cluster *clustertest.Cluster) {
 func testUsageErrors(t *testing.T, cluster *clustertest.Cluster) {
 	for _, commandLine := range []string{
 		"", "unknown", "dev", "dev unknown", "dev ls", "stat", "stat /a --unknown", "stat relative", "stat /a/../b",
-		"stat /a --timeout 0s", "put - /a --force --if-version 1", "put - /a/", "rm /a --if-version 0", "get /a - --offset -1",
-		"get /a - --json", "patch /a", "patch /a --write 5", "patch /a --write 0=- --write 1=-", "patch /a --truncate 1 --force",
+		"stat /a --timeout 0s", "put - /a --force --if-version 1", "put - /a/", "rm /a --if-version 0",
+		"get /a - --offset -1",
+		"get /a - --json", "patch /a", "patch /a --write 5", "patch /a --write 0=- --write 1=-",
+		"patch /a --truncate 1 --force",
 	} {
 		require.Contains(t, cluster.MustFail(t, exitUsage, strings.Fields(commandLine)...), "--help")
 	}

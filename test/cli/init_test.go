@@ -55,7 +55,8 @@ func (i installation) waitUntilHealthy(nodeCount int) {
 			Healthy bool
 			Nodes   []any
 		}
-		output = clustertest.RunCommand(i.t, clustertest.NewCommand(i.t, "status", "--json", "--config", filepath.Join(i.directory, "admin.toml")))
+		output = clustertest.RunCommand(i.t,
+			clustertest.NewCommand(i.t, "status", "--json", "--config", filepath.Join(i.directory, "admin.toml")))
 		require.NoError(i.t, json.Unmarshal([]byte(output.Stdout), &status), output.Stderr)
 		return status.Healthy && len(status.Nodes) == nodeCount
 	}, func() any { return "last status: " + output.Stdout })

@@ -1,4 +1,5 @@
-// Package cli_test checks the command line against clusters of real processes: names, flags, JSON fields and exit codes.
+// Package cli_test checks the command line against clusters of real processes: names, flags,
+// JSON fields and exit codes.
 package cli_test
 
 import (

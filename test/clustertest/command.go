@@ -36,7 +36,8 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(directory)
 	Executable = filepath.Join(directory, "cowstore")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", Executable, "github.com/timbrel-animation/cowstore/cmd/cowstore")
+	build := exec.Command("go", "build", "-buildvcs=false", "-o", Executable,
+		"github.com/timbrel-animation/cowstore/cmd/cowstore")
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return 1, fmt.Errorf("build cowstore: %w\n%s", err, output)
@@ -83,7 +84,8 @@ func RequirePrograms(t testing.TB, names ...string) {
 	t.Helper()
 	for _, name := range names {
 		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("%s is not installed; `make test-programs` installs the programs of the quick tests, as root on Debian", name)
+			t.Skipf("%s is not installed; `make test-programs` installs the programs of the quick tests, as root on Debian",
+				name)
 		}
 	}
 }

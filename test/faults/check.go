@@ -14,7 +14,9 @@ import (
 const maxPrintedViolations = 10
 
 func newCheckCommand() *cobra.Command {
-	command := &cobra.Command{Use: "check RECORD...", Short: "Check records against the promises", Args: cobra.MinimumNArgs(1)}
+	command := &cobra.Command{
+		Use: "check RECORD...", Short: "Check records against the promises", Args: cobra.MinimumNArgs(1),
+	}
 	requiredRaces := addRacesFlag(command)
 	command.RunE = func(_ *cobra.Command, paths []string) error {
 		var result checker.Result

@@ -39,7 +39,8 @@ func newNodeCommand(role string) *cobra.Command {
 	command.RunE = func(*cobra.Command, []string) error {
 		directory := filepath.Dir(*configPath)
 		conditionsPath := filepath.Join(filepath.Dir(directory), inject.FileName)
-		if err := inject.Install(conditionsPath, filepath.Base(directory), filepath.Join(directory, provision.DataDirectoryName)); err != nil {
+		err := inject.Install(conditionsPath, filepath.Base(directory), filepath.Join(directory, provision.DataDirectoryName))
+		if err != nil {
 			return err
 		}
 		if exitCode := cli.Run(os.Args[1:]); exitCode != 0 {

@@ -63,7 +63,9 @@ func runScenario(t *testing.T, cluster nemesis.Options, script func(*scenario)) 
 	t.Log("if this test fails, its records and logs are kept in", directory)
 	options := harness.Options{
 		Directory: directory, Cluster: cluster, RecorderCount: 1, Seed: 1, SpaceDeadline: testTimeout,
-		RecorderArguments: []string{"--rate", "6", "--groups", "8", "--clients", "2", "--slow-clients", "1", "--hold", "6s", "--timeout", "5s"},
+		RecorderArguments: []string{
+			"--rate", "6", "--groups", "8", "--clients", "2", "--slow-clients", "1", "--hold", "6s", "--timeout", "5s",
+		},
 	}
 	report, err := harness.Run(t.Context(), options, func(ctx context.Context, started *nemesis.Cluster) error {
 		s := &scenario{Cluster: started, Assertions: require.New(t), ctx: ctx}

@@ -30,7 +30,9 @@ func newMeasureCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		cases := slices.DeleteFunc(impact.ListCases(), func(listed impact.Case) bool { return !selector.MatchString(listed.Name) })
+		cases := slices.DeleteFunc(impact.ListCases(), func(listed impact.Case) bool {
+			return !selector.MatchString(listed.Name)
+		})
 		if len(cases) == 0 {
 			return fmt.Errorf("cases=%q matches no case", *pattern)
 		}

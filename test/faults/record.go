@@ -25,7 +25,8 @@ func newRecordCommand() *cobra.Command {
 		Args: cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
 			if processName != "" {
-				if err := inject.Install(filepath.Join(filepath.Dir(options.ConfigPath), inject.FileName), processName, ""); err != nil {
+				err := inject.Install(filepath.Join(filepath.Dir(options.ConfigPath), inject.FileName), processName, "")
+				if err != nil {
 					return err
 				}
 			}
@@ -37,14 +38,17 @@ func newRecordCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.StringVar(&options.ConfigPath, "config", os.Getenv("COWSTORE_CONFIG"), "client configuration `FILE`")
 	flags.DurationVar(&options.Duration, "duration", time.Minute, "length of the load")
-	flags.Float64Var(&options.Rate, "rate", 20, "publishes per second, with 20 reads to 3 publishes; 0 selects a closed loop")
+	flags.Float64Var(&options.Rate, "rate", 20,
+		"publishes per second, with 20 reads to 3 publishes; 0 selects a closed loop")
 	flags.IntVar(&options.Concurrency, "concurrency", 32, "workers of a closed loop")
 	flags.IntVar(&options.ClientCount, "clients", 4, "clients, each with its own lease and connections")
 	flags.IntVar(&options.GroupCount, "groups", 16, "pairs of files; each file holds about 32 blocks")
 	flags.IntVar(&options.SlowClientCount, "slow-clients", 3, "long readers, and as many slow writers")
-	flags.DurationVar(&options.HoldTime, "hold", 16*time.Second, "longest time for which a slow client keeps a version or a transaction open")
+	flags.DurationVar(&options.HoldTime, "hold", 16*time.Second,
+		"longest time for which a slow client keeps a version or a transaction open")
 	flags.DurationVar(&options.RequestTimeout, "timeout", 30*time.Second, "timeout of each request")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the operations and the data")
-	flags.StringVar(&processName, "process-name", "", "the `NAME` under which the run command injects faults into this process")
+	flags.StringVar(&processName, "process-name", "",
+		"the `NAME` under which the run command injects faults into this process")
 	return command
 }

@@ -64,7 +64,10 @@ func newRunCommand() *cobra.Command {
 			"A run that passes removes its directory. A run that fails keeps its records, logs and disks.",
 		Args: cobra.NoArgs,
 	}
-	run := randomRun{Options: harness.Options{Cluster: newClusterOptions(), SpaceDeadline: spaceDeadline}, requiredRaces: addRacesFlag(command)}
+	run := randomRun{
+		Options:       harness.Options{Cluster: newClusterOptions(), SpaceDeadline: spaceDeadline},
+		requiredRaces: addRacesFlag(command),
+	}
 	flags := command.Flags()
 	directory := addDirectoryFlag(command)
 	flags.Uint64Var(&run.Seed, "seed", 1, "seed of the first run")
@@ -119,7 +122,9 @@ func (r randomRun) runSeed(ctx context.Context, parentDirectory string, seed uin
 }
 
 // runSchedule logs the faults to nemesis.log in directory.
-func runSchedule(ctx context.Context, cluster *nemesis.Cluster, schedule nemesis.Schedule, directory string) (map[string]int, error) {
+func runSchedule(
+	ctx context.Context, cluster *nemesis.Cluster, schedule nemesis.Schedule, directory string,
+) (map[string]int, error) {
 	log, err := os.Create(filepath.Join(directory, "nemesis.log"))
 	if err != nil {
 		return nil, err

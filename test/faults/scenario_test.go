@@ -65,7 +65,9 @@ func (s *scenario) growLog(commitCount int) {
 func (s *scenario) requireNoQuorum() {
 	client := s.dialClient(5 * time.Second)
 	defer client.Close()
-	_, err := client.Update(s.ctx, func(transaction *cowstore.Transaction) error { return transaction.Remove(getTestPath("initial")) })
+	_, err := client.Update(s.ctx, func(transaction *cowstore.Transaction) error {
+		return transaction.Remove(getTestPath("initial"))
+	})
 	s.ErrorIs(err, cowstore.ErrNoQuorum)
 }
 
@@ -160,7 +162,9 @@ func TestScenario16SlowLeaderIsReplacedAndASlowCatalogServes(t *testing.T) {
 func TestScenario17FollowerThatStopsReadingCatchesUpFromASnapshot(t *testing.T) {
 	runScenario(t, newTestOptions(3), func(s *scenario) {
 		follower := s.listCatalogs()[1]
-		s.runDuring(nemesis.NewCondition(inject.Process{SyncDelay: 500 * time.Millisecond}), follower, func() { s.growLog(5) })
+		s.runDuring(nemesis.NewCondition(inject.Process{SyncDelay: 500 * time.Millisecond}), follower, func() {
+			s.growLog(5)
+		})
 		// This exceeds the 64 MiB of log that the leader keeps, plus what it has in flight.
 		s.runDuring(nemesis.Pause, follower, func() { s.growLog(120) })
 		s.NoError(s.WaitUntilHealthy(s.ctx))
@@ -213,7 +217,9 @@ func TestScenario21ResumedLeaderServesNoStaleLookup(t *testing.T) {
 		// The partition keeps the resumed leader from hearing of its successor.
 		s.runDuring(nemesis.NewPartition(names), names[0], func() {
 			s.runDuring(nemesis.Pause, names[0], func() { s.putFile("while-paused") })
-			_, err := protocol.Lookup.Call(s.ctx, s.Admin.Caller, s.getAddress(names[0]), &protocol.LookupRequest{Path: getTestPath("while-paused")})
+			_, err := protocol.Lookup.Call(s.ctx, s.Admin.Caller, s.getAddress(names[0]), &protocol.LookupRequest{
+				Path: getTestPath("while-paused"),
+			})
 			s.Contains([]errcode.Code{errcode.NotLeader, errcode.NoQuorum}, errcode.Classify(err), "error: %v", err)
 		})
 	})

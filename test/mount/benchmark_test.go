@@ -18,7 +18,8 @@ const chunkSize = 1 << 20
 
 var sequentialChunkCount = flag.Int("sequential-mib", 1024, "file size of BenchmarkSequential in MiB")
 
-// newChunkWriter returns a function that writes the same distinct chunks on each call, except those that isChanged selects.
+// newChunkWriter returns a function that writes the same distinct chunks on each call,
+// except those that isChanged selects.
 func newChunkWriter(chunkCount int) func(output io.Writer, isChanged func(index int) bool) error {
 	chunk := clustertest.GenerateContent(chunkSize)
 	return func(output io.Writer, isChanged func(int) bool) error {

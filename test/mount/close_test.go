@@ -73,7 +73,8 @@ var shells = []string{"bash", "sh"}
 
 func testRedirection(t *testing.T, m *mount) {
 	for _, shell := range shells {
-		m.runScript(shell + ` -c '/bin/echo 1 > $0; { /bin/echo 2; echo 3; /bin/echo 4; } > $0; sh -c "echo 5; exit 1" >> $0; true'`)
+		m.runScript(
+			shell + ` -c '/bin/echo 1 > $0; { /bin/echo 2; echo 3; /bin/echo 4; } > $0; sh -c "echo 5; exit 1" >> $0; true'`)
 		require.Equal(t, "2\n3\n4\n5\n", m.getContent(shell))
 		require.Equal(t, 3, m.countVersions(shell))
 		m.runScript(shell + ` -c ': > $0'`)
@@ -134,7 +135,8 @@ func testKilledWriter(t *testing.T, m *mount) {
 		for index, end := range []string{`kill -KILL \$\$`, `kill -TERM \$\$`, "exit 139"} {
 			name := fmt.Sprint(shell, index)
 			m.putContent(name+".usd", "old")
-			m.runScript(fmt.Sprintf(`%s -c 'sh -c "%s" > $0; sh -c "printf partial; %[2]s" > $0; true' %s.usd`, shell, end, name))
+			m.runScript(
+				fmt.Sprintf(`%s -c 'sh -c "%s" > $0; sh -c "printf partial; %[2]s" > $0; true' %s.usd`, shell, end, name))
 			require.Equal(t, "old", m.readFile(name+".usd"))
 			require.Equal(t, 1, m.countVersions(name+".usd"))
 			require.Equal(t, "partial", m.getSingleMatch(name+".recovered-*.usd"))

@@ -21,8 +21,8 @@ import (
 
 var exerciserSeed = flag.Uint64("seed", 1, "seed of the exerciser")
 
-// TestExerciser runs one seeded sequence of system calls on a mount and on a local directory, and compares every result.
-// After the first round, each runs with one node killed or paused while files are open. Garbage collection runs
+// TestExerciser runs one seeded sequence of system calls on a mount and on a local directory, and compares every
+// result. After the first round, each runs with one node killed or paused while files are open. Garbage collection runs
 // throughout, with no retention.
 func TestExerciser(t *testing.T) {
 	roundCount, stepCount := 4, 400

@@ -126,7 +126,8 @@ func testConcurrentSaves(t *testing.T, m *mount) {
 				if err := errors.Join(listError, err); err != nil {
 					return err
 				}
-				if number := len(content) / unitSize; number < int(minimum) || !bytes.Equal(content, bytes.Repeat([]byte{byte(number)}, number*unitSize)) {
+				number := len(content) / unitSize
+				if number < int(minimum) || !bytes.Equal(content, bytes.Repeat([]byte{byte(number)}, number*unitSize)) {
 					return fmt.Errorf("read %d bytes that are not a whole version from number %d on", len(content), minimum)
 				}
 			}

@@ -97,7 +97,8 @@ func (m *mount) startPeer() *mount {
 func (m *mount) newCommand(flags ...string) *exec.Cmd {
 	m.recoveryDirectory = m.t.TempDir()
 	arguments := []string{
-		"mount", m.directory, "--json", "--root", m.root, "--config", m.cluster.AdminConfigPath(), "--recovery-directory", m.recoveryDirectory,
+		"mount", m.directory, "--json", "--root", m.root, "--config", m.cluster.AdminConfigPath(), "--recovery-directory",
+		m.recoveryDirectory,
 	}
 	command := exec.Command(clustertest.Executable, append(arguments, flags...)...)
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}

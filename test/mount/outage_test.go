@@ -36,7 +36,9 @@ func TestBlockServerOutageLosesNoWrite(t *testing.T) {
 	old, large := string(clustertest.GenerateContent(3*blockSize)), string(clustertest.GenerateContent(40*blockSize+1))
 	m.putContent("patched", old)
 	m.putContent("closed", "old")
-	patched, closed, streamed := m.openFile("patched", os.O_WRONLY), m.beginSave("closed", "new"), m.beginSave("streamed", "")
+	patched := m.openFile("patched", os.O_WRONLY)
+	closed := m.beginSave("closed", "new")
+	streamed := m.beginSave("streamed", "")
 	m.runDuringOutage(devcluster.RoleBlockServer, func() {
 		for file, content := range map[*os.File]string{patched: "patch", streamed: large} {
 			_, err := file.WriteString(content)

@@ -32,7 +32,8 @@ func TestFileSystem(t *testing.T) {
 }
 
 func testDirectories(t *testing.T, m *mount) {
-	require.Equal(t, "text\na/b", m.runScript("mkdir -p a/b empty; echo text > a/b/f; ln -s a/b link; cat link/f; readlink link"))
+	require.Equal(t, "text\na/b",
+		m.runScript("mkdir -p a/b empty; echo text > a/b/f; ln -s a/b link; cat link/f; readlink link"))
 	require.ErrorIs(t, unix.Mkdir(m.getPath("a"), 0o755), unix.EEXIST)
 	require.ErrorIs(t, unix.Rmdir(m.getPath("a")), unix.ENOTEMPTY)
 	require.ErrorIs(t, unix.Rename(m.getPath("empty"), m.getPath("a")), unix.ENOTEMPTY)
@@ -46,7 +47,8 @@ func testDirectories(t *testing.T, m *mount) {
 }
 
 func testPrivilegeBits(t *testing.T, m *mount) {
-	require.Equal(t, "755\n2644", m.runScript("for mode in 6755 6644; do echo a > f; chmod $mode f; echo b >> f; stat -c %a f; done"))
+	require.Equal(t, "755\n2644",
+		m.runScript("for mode in 6755 6644; do echo a > f; chmod $mode f; echo b >> f; stat -c %a f; done"))
 }
 
 func (m *mount) createEmptyFiles(count int) {
@@ -81,7 +83,8 @@ func testAttributes(t *testing.T, m *mount) {
 			require.Equal(t, "1750 1500000000.123456789", viewer.runScript("stat -c '%a %.9Y' "+name))
 		}
 	}
-	require.Equal(t, "600", m.runScript("echo >> closed; test closed -nt open; umask 077; touch private; stat -c %a private"))
+	require.Equal(t, "600",
+		m.runScript("echo >> closed; test closed -nt open; umask 077; touch private; stat -c %a private"))
 	require.Equal(t, "text", m.runScript("cp /bin/echo .; ./echo text"))
 }
 
@@ -189,7 +192,9 @@ func testVersions(t *testing.T, m *mount) {
 
 func testBadArguments(t *testing.T, m *mount) {
 	m.putContent("a", "text")
-	require.Contains(t, m.cluster.MustFail(t, 1, "mount", path.Join(t.TempDir(), "absent")), "must be an existing directory")
+	require.Contains(t, m.cluster.MustFail(t, 1, "mount", path.Join(t.TempDir(), "absent")),
+		"must be an existing directory")
 	require.Contains(t, m.cluster.MustFail(t, 3, "mount", t.TempDir(), "--root", "/absent"), "does not exist")
-	require.Contains(t, m.cluster.MustFail(t, 1, "mount", t.TempDir(), "--root", path.Join(m.root, "a")), "not a directory")
+	require.Contains(t,
+		m.cluster.MustFail(t, 1, "mount", t.TempDir(), "--root", path.Join(m.root, "a")), "not a directory")
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
-// TestPrograms runs each script of testdata, which exits with an error if its programs fail or disagree with a local file
-// system. $PEER is a second mount, so that verification reads from the cluster and not from the page cache.
+// TestPrograms runs each script of testdata, which exits with an error if its programs fail or disagree with a local
+// file system. $PEER is a second mount, so that verification reads from the cluster and not from the page cache.
 func TestPrograms(t *testing.T) {
 	scenarios := map[string]func(*testing.T, *mount){"guide": testGuide}
 	for name, programs := range map[string][]string{

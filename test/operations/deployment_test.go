@@ -49,8 +49,10 @@ ssh -n alice@10.0.2.1 'cat cowstore/show/hello.txt' | grep hello
 
 // The test builds the release archive, and runs the guide's commands on machines that have only a private network.
 func TestDeploymentGuide(t *testing.T) {
-	clustertest.RequirePrograms(t, "unshare", "nsenter", "setpriv", "ip", "curl", "fusermount3", "systemd-analyze", "systemd-sysusers")
-	probe := exec.Command("unshare", append(namespaceFlags, "sh", "-c", "ip link add probe type bridge && : < /dev/fuse")...)
+	clustertest.RequirePrograms(t, "unshare", "nsenter", "setpriv", "ip", "curl", "fusermount3",
+		"systemd-analyze", "systemd-sysusers")
+	probe := exec.Command("unshare",
+		append(namespaceFlags, "sh", "-c", "ip link add probe type bridge && : < /dev/fuse")...)
 	if output, err := probe.CombinedOutput(); err != nil {
 		t.Skipf("this test needs root, namespaces and FUSE: %s", output)
 	}

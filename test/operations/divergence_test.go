@@ -39,7 +39,9 @@ func deleteRoots(t *testing.T, replica devcluster.Node, deletedCount int) {
 
 func (f *fixture) waitForStateChecks(expected ...string) *protocol.ClusterStatus {
 	return f.WaitUntil(f.t, func(status *protocol.ClusterStatus) bool {
-		return slices.EqualFunc(status.Nodes[:len(expected)], expected, func(replica *protocol.NodeStatus, result string) bool {
+		return slices.EqualFunc(status.Nodes[:len(expected)], expected, func(
+			replica *protocol.NodeStatus, result string,
+		) bool {
 			return replica.StateCheck == result
 		})
 	})
@@ -99,7 +101,9 @@ func TestDivergentLeaderSuppliesNoRootsAndReplacesItsState(t *testing.T) {
 	require.True(t, hasAlert("catalog_state_mismatch")(status))
 	require.False(t, status.Healthy)
 	f.MustRun(t, "gc", "run", "--full")
-	waitUntil(t, "marking is refused", func() bool { return strings.Contains(f.MustRun(t, "gc", "status"), "differs from another replica") })
+	waitUntil(t, "marking is refused", func() bool {
+		return strings.Contains(f.MustRun(t, "gc", "status"), "differs from another replica")
+	})
 
 	f.startNodes(replicas[2])
 	f.WaitUntil(t, hasAlert("catalog_state_replaced"))
@@ -114,7 +118,9 @@ func TestEmptyingAFollowerSettlesADisputeOfAllReplicas(t *testing.T) {
 	f.putFile("/first", 20)
 	f.putFile("/second", 20)
 	leaderName := f.WaitUntilHealthy(t).Leader
-	followers := slices.DeleteFunc(f.listNodes(catalogRole), func(replica devcluster.Node) bool { return replica.Name == leaderName })
+	followers := slices.DeleteFunc(f.listNodes(catalogRole), func(replica devcluster.Node) bool {
+		return replica.Name == leaderName
+	})
 	for _, follower := range followers {
 		f.replaceDisk(follower)
 	}

@@ -18,8 +18,9 @@ import (
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
-// An archive in testdata/formats holds a whole cluster as an earlier release left it: configuration files, a catalog replica's
-// state and log, three stores and a backup. A release that changes a stored format adds an archive and keeps the old ones.
+// An archive in testdata/formats holds a whole cluster as an earlier release left it: configuration files, a catalog
+// replica's state and log, three stores and a backup. A release that changes a stored format adds an archive and
+// keeps the old ones.
 const (
 	archiveDirectory = "testdata/formats"
 	// archiveHost is a loopback address that no other test uses. It is fixed, because a replica's log holds its address.
@@ -27,7 +28,8 @@ const (
 )
 
 var (
-	newArchiveName     = flag.String("write-archive", "", "write the current formats to "+archiveDirectory+"/`NAME`.tar.gz")
+	newArchiveName = flag.String("write-archive", "",
+		"write the current formats to "+archiveDirectory+"/`NAME`.tar.gz")
 	archiveServerNames = []string{"b1", "b2", "b3"}
 	archiveContent     = strings.Repeat("0123456789", 1000)
 )
@@ -95,7 +97,8 @@ func writeArchive(t *testing.T, path string) {
 	}
 	c.runWithNodes(func() {
 		c.runCommands("mkdir /show", "user add alice --output alice.toml", "grant alice read /show", "quota set /show 1GiB")
-		c.runCommands("put - /show/first", "put - /show/deleted", "rm /show/deleted", "gc run --wait", "catalog backup catalog.backup")
+		c.runCommands("put - /show/first", "put - /show/deleted", "rm /show/deleted", "gc run --wait",
+			"catalog backup catalog.backup")
 	})
 	// The restore puts the earlier changes into the state's tables. The later ones are only in the log.
 	c.restoreCatalog()

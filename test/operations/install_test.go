@@ -12,14 +12,15 @@ import (
 
 const modulePath = "github.com/timbrel-animation/cowstore"
 
-// The module's URL is redirected to a local repository, and its dependencies come from the module cache, so the test uses no
-// network.
+// The module's URL is redirected to a local repository, and its dependencies come from the module cache, so the test
+// uses no network.
 func TestGoInstallFromAGitURL(t *testing.T) {
 	clustertest.RequirePrograms(t, "git")
 	directory := t.TempDir()
 	install := exec.CommandContext(t.Context(), "testdata/go_install.sh", repositoryRoot, directory, modulePath, "v0.1.0")
 	runProgram(t, install)
-	require.Contains(t, runProgram(t, exec.Command(filepath.Join(directory, "bin", "cowstore"), "version")), "cowstore v0.1.0 ")
+	require.Contains(t,
+		runProgram(t, exec.Command(filepath.Join(directory, "bin", "cowstore"), "version")), "cowstore v0.1.0 ")
 }
 
 func TestShellCompletesStoredPaths(t *testing.T) {

@@ -107,7 +107,9 @@ func (f *fixture) getGCStatus() (status gcStatus) {
 
 func waitUntil(t *testing.T, description string, condition func() bool) {
 	t.Helper()
-	testwait.Until(t, clustertest.Timeout, 200*time.Millisecond, condition, func() any { return "expected: " + description })
+	testwait.Until(t, clustertest.Timeout, 200*time.Millisecond, condition, func() any {
+		return "expected: " + description
+	})
 }
 
 func hasAlert(name string) func(*protocol.ClusterStatus) bool {

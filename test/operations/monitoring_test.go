@@ -83,7 +83,8 @@ func (f *fixture) startPrometheus() string {
 	command := exec.CommandContext(f.t.Context(), "prometheus",
 		"--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 	command.Dir, command.SysProcAttr = f.t.TempDir(), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-	configuration := fmt.Appendf(nil, "scrape_configs: [{job_name: cowstore, scrape_interval: 2s, static_configs: [{targets: [%s]}]}]",
+	configuration := fmt.Appendf(nil,
+		"scrape_configs: [{job_name: cowstore, scrape_interval: 2s, static_configs: [{targets: [%s]}]}]",
 		strings.Join(targets, ", "))
 	require.NoError(f.t, os.WriteFile(filepath.Join(command.Dir, "prometheus.yml"), configuration, 0o600))
 	require.NoError(f.t, command.Start())

@@ -45,11 +45,13 @@ type recordedEntry struct {
 	StateHash string
 }
 
-// Replicas of two releases apply the same entries during an upgrade, so the effect of a released entry must never change.
+// Replicas of two releases apply the same entries during an upgrade, so the effect of a released entry
+// must never change.
 func TestRecordedLogs(t *testing.T) {
 	if *newArchiveName != "" {
 		f := startFixture(t, 4, "retention=0")
-		writeRecordedLog(t, filepath.Join(archiveDirectory, *newArchiveName+recordedLogSuffix), replayEntries(t, f.recordEntries()))
+		writeRecordedLog(t, filepath.Join(archiveDirectory, *newArchiveName+recordedLogSuffix),
+			replayEntries(t, f.recordEntries()))
 	}
 	paths, err := filepath.Glob(filepath.Join(archiveDirectory, "*"+recordedLogSuffix))
 	require.NoError(t, err)
@@ -58,7 +60,8 @@ func TestRecordedLogs(t *testing.T) {
 		expected := readRecordedLog(t, path)
 		for offset, entry := range replayEntries(t, expected) {
 			require.Equal(t, expected[offset].StateHash, entry.StateHash,
-				"%s: command id=%d at index=%d has another effect than when it was recorded. Put the new behavior behind a new field "+
+				"%s: command id=%d at index=%d has another effect than when it was recorded. Put the new behavior "+
+					"behind a new field "+
 					"or command; only if this format is unreleased, run `make format-archive`", path, entry.Command[0], entry.Index)
 			if offset == 0 || entry.StateHash != expected[offset-1].StateHash {
 				hasChangedState[entry.Command[0]] = true
@@ -69,7 +72,9 @@ func TestRecordedLogs(t *testing.T) {
 	for id, isCovered := range hasChangedState {
 		if !isCovered && id != recordVerificationID {
 			// Register panics for an ID that is in use.
-			require.NotPanics(t, func() { state.NewCommand[protocol.Empty, protocol.Empty](uint8(id), "Unused").Register(machine, nil) },
+			require.NotPanics(t, func() {
+				state.NewCommand[protocol.Empty, protocol.Empty](uint8(id), "Unused").Register(machine, nil)
+			},
 				"command id=%d changes the state in no recorded log: extend runEveryCommand, and record a log", id)
 		}
 	}
@@ -164,11 +169,14 @@ func (f *fixture) runEveryCommand() {
 	transaction, _ := block.LeaseID(expiring.Lease).Transactions()
 	f.MustFail(f.t, exitRefused, "resolve", fmt.Sprint(uint64(transaction)))
 	runCommands(
-		"config set retention=1h", "user add alice --output DIRECTORY/alice.toml", "grant alice write /show", "quota set /show 1GiB",
+		"config set retention=1h", "user add alice --output DIRECTORY/alice.toml",
+		"grant alice write /show", "quota set /show 1GiB",
 		"clone /show/a /show/b --config DIRECTORY/alice.toml", "grant alice read /show", "user revoke alice",
 		"patch /show/a --write 0=DIRECTORY/patch", "patch /show/a --write 1MiB=DIRECTORY/patch --merge --if-version VERSION",
-		"mkdir /show/empty", "clone -r /show /copy", "mv /show/b /show/a --force", "rm -r /copy", "restore -r /copy", "rm /copy/a",
-		"gc pause", "gc run --dry-run", "gc resume", "catalog backup-schedule --directory DIRECTORY", "config set retention=0",
+		"mkdir /show/empty", "clone -r /show /copy",
+		"mv /show/b /show/a --force", "rm -r /copy", "restore -r /copy", "rm /copy/a",
+		"gc pause", "gc run --dry-run", "gc resume",
+		"catalog backup-schedule --directory DIRECTORY", "config set retention=0",
 	)
 	f.MustFail(f.t, exitConflict, "mv", "/show/a", "/copy/b")
 	server := f.listNodes(blockServerRole)[0]
@@ -182,7 +190,8 @@ func (f *fixture) runEveryCommand() {
 	runCommands("gc run --wait")
 }
 
-// insertAbandonment abandons the last cycle right after it began. A running cluster does that only with differing replicas.
+// insertAbandonment abandons the last cycle right after it began.
+// A running cluster does that only with differing replicas.
 func insertAbandonment(t *testing.T, entries []recordedEntry) []recordedEntry {
 	for entries[len(entries)-1].Command[0] != beginCycleID {
 		entries = entries[:len(entries)-1]

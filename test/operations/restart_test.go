@@ -41,7 +41,9 @@ func TestRollingRestartUnderLoadFailsNoRequest(t *testing.T) {
 	for _, restarted := range slices.Concat(f.listNodes(catalogRole), f.listNodes(blockServerRole)) {
 		require.NoError(t, f.StopNode(t.Context(), restarted.Name))
 		targetCount := publishCount.Load() + 4*writerCount
-		waitUntil(t, "publishing continues without "+restarted.Name, func() bool { return publishCount.Load() >= targetCount || ctx.Err() != nil })
+		waitUntil(t, "publishing continues without "+restarted.Name, func() bool {
+			return publishCount.Load() >= targetCount || ctx.Err() != nil
+		})
 		f.startNodes(restarted)
 		waitForReadiness(t, restarted, http.StatusOK, "ok")
 	}

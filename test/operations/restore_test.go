@@ -73,7 +73,9 @@ func (f *fixture) listRoutes() []*protocol.Route {
 }
 
 func (f *fixture) waitUntilFreed(byteCount uint64) {
-	waitUntil(f.t, fmt.Sprintf("freed_bytes >= %d", byteCount), func() bool { return f.getGCStatus().FreedBytes >= byteCount })
+	waitUntil(f.t, fmt.Sprintf("freed_bytes >= %d", byteCount), func() bool {
+		return f.getGCStatus().FreedBytes >= byteCount
+	})
 }
 
 func listBackups(t *testing.T, directory string) []string {
@@ -82,8 +84,8 @@ func listBackups(t *testing.T, directory string) []string {
 	return paths
 }
 
-// After the backup, servers join, partitions are created and moved, and cycles run. The block servers and one client keep
-// running through the loss and the restore, with all that they have cached.
+// After the backup, servers join, partitions are created and moved, and cycles run. The block servers and one client
+// keep running through the loss and the restore, with all that they have cached.
 func TestRestoreAfterTheClusterChanged(t *testing.T) {
 	f := startFixture(t, 3)
 	f.putFile("/kept", 100)
@@ -141,9 +143,12 @@ func TestRestoringOneBackupTwiceReusesNoID(t *testing.T) {
 	f.destroyCatalog()
 	servers := f.listNodes(blockServerRole)
 	f.killNodes(servers...)
-	require.Contains(t, f.MustFail(t, exitRefused, f.newRestoreArguments(backupPath)...), "3 of the backup's 3 block servers did not answer")
+	require.Contains(t, f.MustFail(t, exitRefused, f.newRestoreArguments(backupPath)...),
+		"3 of the backup's 3 block servers did not answer")
 	f.startNodes(servers...)
-	waitUntil(t, "the restore succeeds", func() bool { return f.Run(t, f.newRestoreArguments(backupPath)...).ExitCode == 0 })
+	waitUntil(t, "the restore succeeds", func() bool {
+		return f.Run(t, f.newRestoreArguments(backupPath)...).ExitCode == 0
+	})
 	require.NoError(t, f.Up(t.Context()))
 
 	require.Greater(t, f.putFile("/file", 1), lostVersion+1000)
@@ -188,8 +193,8 @@ func TestRestoreReadmitsNoUser(t *testing.T) {
 	f.MustFail(t, exitRefused, "get", "/file", "-", "--config", getConfigPath("restricted"))
 }
 
-// Two replicas sweep a file that the backup references. By R11 its blocks are dead on them, so releasing the third replica
-// before a full pass would drop the last copy.
+// Two replicas sweep a file that the backup references. By R11 its blocks are dead on them, so releasing the third
+// replica before a full pass would drop the last copy.
 func TestRestoreOfAnOldBackupKeepsTheLastCopy(t *testing.T) {
 	const blockCount = 20
 	f := startFixture(t, 3)
@@ -208,7 +213,8 @@ func TestRestoreOfAnOldBackupKeepsTheLastCopy(t *testing.T) {
 	before := getHolder()
 	time.Sleep(3 * time.Second)
 	after := getHolder()
-	require.Equal(t, before.MemberCount+before.FormerMemberCount, after.MemberCount+after.FormerMemberCount, "released copies")
+	require.Equal(t, before.MemberCount+before.FormerMemberCount,
+		after.MemberCount+after.FormerMemberCount, "released copies")
 
 	f.MustRun(t, "verify")
 	f.MustRun(t, "gc", "resume")
@@ -293,7 +299,8 @@ func TestRevokedInitialAdminStaysRevokedAfterARestore(t *testing.T) {
 	require.Contains(t, f.MustFail(t, exitConflict, "user", "revoke", "admin"), "last administrator")
 	f.MustRun(t, "user", "add", "named", "--admin", "--output", namedPath)
 	f.MustRun(t, "user", "revoke", "admin")
-	require.Contains(t, f.MustFail(t, exitConflict, "user", "revoke", "named", "--config", namedPath), "last administrator")
+	require.Contains(t,
+		f.MustFail(t, exitConflict, "user", "revoke", "named", "--config", namedPath), "last administrator")
 	isAdminRevoked := func() bool { return strings.Contains(f.Run(t, "user", "ls").Stderr, "are revoked") }
 	waitUntil(t, "admin is revoked", isAdminRevoked)
 

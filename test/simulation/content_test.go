@@ -114,6 +114,7 @@ func drawEdits(random *rand.Rand, size int64) []edit {
 }
 
 func drawData(random *rand.Rand) []byte {
-	pattern := binary.LittleEndian.AppendUint64(nil, pickRandom(random, 0, random.Uint64(), random.Uint64(), random.Uint64()))
+	pattern := binary.LittleEndian.AppendUint64(nil,
+		pickRandom(random, 0, random.Uint64(), random.Uint64(), random.Uint64()))
 	return bytes.Repeat(pattern, pickRandom(random, 1, 2, 4, 8, blockSize/8, 1+random.IntN(6*blockSize/8)))
 }

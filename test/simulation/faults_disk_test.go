@@ -91,8 +91,8 @@ func (f *fault) restartServer(server *blockServer, changeDisks func()) {
 	server.startProcess()
 }
 
-// newDamageFault returns a fault that destroys data on one server. It counts as damage until each block that it destroyed
-// is on three members again.
+// newDamageFault returns a fault that destroys data on one server. It counts as damage until each block that it
+// destroyed is on three members again.
 func newDamageFault(destroyData func(*fault, *blockServer) bool) func(*fault) bool {
 	return func(f *fault) bool {
 		return len(f.oracle.storage.damages) < maxDamageCount && f.reserveServer(func(server *blockServer) bool {

@@ -49,11 +49,15 @@ func (f *fault) partitionNetwork(isTwoWay bool) bool {
 }
 
 func (f *fault) losePackets() bool {
-	return f.applyRule(f.drawRuleDuration(), &virtual.Rule{Matches: f.drawScope(), LossProbability: pickRandom(f.Random, 0.02, 0.1, 0.3)})
+	return f.applyRule(f.drawRuleDuration(), &virtual.Rule{
+		Matches: f.drawScope(), LossProbability: pickRandom(f.Random, 0.02, 0.1, 0.3),
+	})
 }
 
 func (f *fault) delayPackets() bool {
-	return f.applyRule(f.drawRuleDuration(), &virtual.Rule{Matches: f.drawScope(), MaxDelay: f.DrawDuration(100*time.Millisecond, 5*time.Hour)})
+	return f.applyRule(f.drawRuleDuration(), &virtual.Rule{
+		Matches: f.drawScope(), MaxDelay: f.DrawDuration(100*time.Millisecond, 5*time.Hour),
+	})
 }
 
 func (f *fault) duplicateRequests() bool {
@@ -62,9 +66,13 @@ func (f *fault) duplicateRequests() bool {
 
 // loseMethod stalls one step of a protocol while the others proceed.
 func (f *fault) loseMethod() bool {
-	method, isResponse, isInScope := cmp.Or(f.cause.Method, pickRandom(f.Random, criticalMethods...)), f.DrawBool(0.5), f.drawScope()
+	method := cmp.Or(f.cause.Method, pickRandom(f.Random, criticalMethods...))
+	isResponse := f.DrawBool(0.5)
+	isInScope := f.drawScope()
 	f.logf("lose method=%s is_response=%t", method.Name, isResponse)
-	return f.applyRule(f.drawRuleDuration(), &virtual.Rule{LossProbability: pickRandom(f.Random, 0.7, 1), Matches: func(packet virtual.Packet) bool {
+	return f.applyRule(f.drawRuleDuration(), &virtual.Rule{LossProbability: pickRandom(f.Random, 0.7, 1), Matches: func(
+		packet virtual.Packet,
+	) bool {
 		return packet.Method == method && packet.IsResponse == isResponse && isInScope(packet)
 	}})
 }
@@ -72,7 +80,9 @@ func (f *fault) loseMethod() bool {
 // slowMarking lets a mark begin, and then spreads its remaining shards over hours.
 func (f *fault) slowMarking() bool {
 	f.waitForRequest(protocol.ScanShard.Descriptor, 3*time.Hour)
-	return f.applyRule(f.DrawDuration(2*time.Hour, 9*time.Hour), &virtual.Rule{LossProbability: 0.995, Matches: func(packet virtual.Packet) bool {
+	return f.applyRule(f.DrawDuration(2*time.Hour, 9*time.Hour), &virtual.Rule{LossProbability: 0.995, Matches: func(
+		packet virtual.Packet,
+	) bool {
 		return packet.Method == protocol.ScanShard.Descriptor && !packet.IsResponse
 	}})
 }
@@ -81,9 +91,12 @@ func (f *fault) slowMarking() bool {
 // virtual time, so this is how a slow disk appears to others. The server's own heartbeats stay fast.
 func (f *fault) slowServerDisk() bool {
 	name := pickRandom(f.Random, f.blockServers...).name
-	return f.applyRule(f.drawRuleDuration(), &virtual.Rule{MaxDelay: f.DrawDuration(time.Second, 2*time.Minute), Matches: func(packet virtual.Packet) bool {
-		return packet.IsResponse && packet.Source == name || !packet.IsResponse && packet.Destination == name
-	}})
+	return f.applyRule(f.drawRuleDuration(),
+		&virtual.Rule{MaxDelay: f.DrawDuration(time.Second, 2*time.Minute), Matches: func(
+			packet virtual.Packet,
+		) bool {
+			return packet.IsResponse && packet.Source == name || !packet.IsResponse && packet.Destination == name
+		}})
 }
 
 func (f *fault) slowCatalogDisk() bool {

@@ -21,13 +21,23 @@ type fault struct {
 
 // faults undo themselves before they return, and report whether they had an effect.
 var faults = []action[func(*fault) bool]{
-	{"crash of a block server", 6, func(f *fault) bool { return f.crashHosts(f.pickHosts(f.listServerHosts(), 1), f.drawOutage()) }},
-	{"crash of a catalog replica", 4, func(f *fault) bool { return f.crashHosts(f.pickHosts(f.catalogs, 1), f.drawOutage()) }},
-	{"crash of a client", 1, func(f *fault) bool { return f.crashHosts(f.pickHosts(f.listClientHosts(), 1), time.Second) }},
-	{"crash of a catalog majority", 1, func(f *fault) bool { return f.crashHosts(f.pickHosts(f.catalogs, 2), f.drawOutage()) }},
+	{"crash of a block server", 6, func(f *fault) bool {
+		return f.crashHosts(f.pickHosts(f.listServerHosts(), 1), f.drawOutage())
+	}},
+	{"crash of a catalog replica", 4, func(f *fault) bool {
+		return f.crashHosts(f.pickHosts(f.catalogs, 1), f.drawOutage())
+	}},
+	{"crash of a client", 1, func(f *fault) bool {
+		return f.crashHosts(f.pickHosts(f.listClientHosts(), 1), time.Second)
+	}},
+	{"crash of a catalog majority", 1, func(f *fault) bool {
+		return f.crashHosts(f.pickHosts(f.catalogs, 2), f.drawOutage())
+	}},
 	{"power loss of all servers", 1, (*fault).crashAllServers},
 	{"2-hour outage", 2, func(f *fault) bool { return f.crashServerFor(2 * time.Hour) }},
-	{"outage past repair_delay", 2, func(f *fault) bool { return f.crashServerFor(f.DrawDuration(3*time.Hour, 10*time.Hour)) }},
+	{"outage past repair_delay", 2, func(f *fault) bool {
+		return f.crashServerFor(f.DrawDuration(3*time.Hour, 10*time.Hour))
+	}},
 	{"crash at a segment or spool write", 4, func(f *fault) bool { return f.crashAtOperation(storetest.Sync) }},
 	{"crash at a deallocation", 2, func(f *fault) bool {
 		return f.crashAtOperation(pickRandom(f.Random, storetest.Punch, storetest.Remove))
@@ -65,7 +75,8 @@ var faults = []action[func(*fault) bool]{
 // criticalMethods are the steps of commits, collection and repair. They trigger faults, and are lost selectively.
 var criticalMethods = []*rpc.Descriptor{
 	protocol.PutBlocks.Descriptor, protocol.Commit.Descriptor, protocol.Merge.Descriptor, protocol.Lookup.Descriptor,
-	protocol.RenewLease.Descriptor, protocol.ScanShard.Descriptor, protocol.ReadNodes.Descriptor, protocol.DeliverChunk.Descriptor,
+	protocol.RenewLease.Descriptor, protocol.ScanShard.Descriptor, protocol.ReadNodes.Descriptor,
+	protocol.DeliverChunk.Descriptor,
 	protocol.GetSweepPlan.Descriptor, protocol.ListPartition.Descriptor, protocol.CopyBlocks.Descriptor,
 }
 

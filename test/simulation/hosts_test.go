@@ -90,7 +90,8 @@ func openMachine(fileSystem vfs.FS) *state.Machine {
 	machine := mustSucceed(state.Open(state.Options{FS: fileSystem, Directory: "/state", CacheSize: 8 << 20}))
 	catalogserver.RegisterCommands(machine)
 	if index, _ := machine.GetApplied(); index == 0 {
-		panicOnError(catalog.Initialize(context.Background(), state.NewDatabase(machine, state.NewLocalLog(machine)), getSettings()))
+		panicOnError(
+			catalog.Initialize(context.Background(), state.NewDatabase(machine, state.NewLocalLog(machine)), getSettings()))
 	}
 	return machine
 }
@@ -114,7 +115,9 @@ type blockServer struct {
 
 func (s *simulation) addBlockServer() {
 	index := len(s.blockServers)
-	added := &blockServer{host: host{simulation: s, name: fmt.Sprintf("server-%d", index)}, rack: fmt.Sprintf("rack-%d", index%s.rackCount)}
+	added := &blockServer{
+		host: host{simulation: s, name: fmt.Sprintf("server-%d", index)}, rack: fmt.Sprintf("rack-%d", index%s.rackCount),
+	}
 	for range pickRandom(s.Random, 1, 1, 1, 2) {
 		added.disks = append(added.disks, newDisk(storetest.NewDisk()))
 		added.views = append(added.views, s.oracle.storage.addView(added.name))
@@ -129,7 +132,12 @@ func (b *blockServer) startServices() {
 	var stores []*store.Store
 	for _, mounted := range b.disks {
 		stores = append(stores, mustSucceed(store.Open(store.Options{
-			FS: mounted, Directory: storeDirectory, ClusterID: "simulation", Capacity: b.storeCapacity, Random: process, Logger: logger,
+			FS:        mounted,
+			Directory: storeDirectory,
+			ClusterID: "simulation",
+			Capacity:  b.storeCapacity,
+			Random:    process,
+			Logger:    logger,
 		})))
 	}
 	b.stores = stores

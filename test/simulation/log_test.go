@@ -76,13 +76,17 @@ func (l *replicatedLog) scheduleElection() {
 // electLeader starts a term if any replica has a quorum. The new leader inherits a random prefix of the uncommitted
 // entries. The previous leader is not told.
 func (l *replicatedLog) electLeader() bool {
-	candidates := slices.DeleteFunc(slices.Clone(l.replicas[:]), func(replica *logReplica) bool { return !replica.hasQuorum() })
+	candidates := slices.DeleteFunc(slices.Clone(l.replicas[:]), func(replica *logReplica) bool {
+		return !replica.hasQuorum()
+	})
 	if len(candidates) == 0 {
 		l.countEvent(eventNoQuorum)
 		return false
 	}
 	if previous := l.newestTerm; previous != nil {
-		tail := slices.DeleteFunc(slices.Clone(previous.uncommitted), func(entry *proposal) bool { return entry.command == nil })
+		tail := slices.DeleteFunc(slices.Clone(previous.uncommitted), func(entry *proposal) bool {
+			return entry.command == nil
+		})
 		inheritedCount := l.Random.IntN(len(tail) + 1)
 		l.commitProposals(tail[:inheritedCount])
 		l.countEventIf(inheritedCount > 0, eventEntryCommittedLate)
@@ -107,7 +111,9 @@ type logReplica struct {
 }
 
 func (l *replicatedLog) startReplica(index int, process *virtual.Process, machine *state.Machine) *logReplica {
-	replica := &logReplica{replicatedLog: l, process: process, machine: machine, wakeup: sched.NewSignal(), elected: sched.NewSignal()}
+	replica := &logReplica{
+		replicatedLog: l, process: process, machine: machine, wakeup: sched.NewSignal(), elected: sched.NewSignal(),
+	}
 	l.replicas[index] = replica
 	// What a crash preserves depends on Pebble's background flushes. An immediate replay hides that from the run.
 	appliedIndex, _ := machine.GetApplied()
@@ -128,7 +134,8 @@ func (r *logReplica) runRoles() {
 		if elected := r.newestTerm; elected != nil && elected.leader == r && !elected.hasEnded {
 			r.catchUp()
 			r.leadTerm(elected)
-		} else if !r.process.Wait(context.Background(), r.wakeup, r.DrawDuration(20*time.Minute, 4*time.Hour)) && r.hasQuorum() {
+		} else if !r.process.Wait(context.Background(), r.wakeup, r.DrawDuration(20*time.Minute, 4*time.Hour)) &&
+			r.hasQuorum() {
 			r.catchUp()
 		}
 	}
@@ -145,7 +152,8 @@ func (r *logReplica) catchUp() {
 	r.applyEntries(1 + r.Random.IntN(200))
 	index, digest := r.machine.ComputeHash()
 	if expectedIndex, expected := reference.ComputeHash(); !bytes.Equal(digest, expected) {
-		r.Failf("%s has state hash=%x at index=%d, expected %x at index=%d", r.process.Name, digest, index, expected, expectedIndex)
+		r.Failf("%s has state hash=%x at index=%d, expected %x at index=%d",
+			r.process.Name, digest, index, expected, expectedIndex)
 	}
 }
 

@@ -42,7 +42,8 @@ func (s *storageOracle) checkDurability(key block.Key) {
 		}
 	}
 	if len(servers) < block.ReplicaCount {
-		s.Failf("promise 1: reachable block %s is only on %v, and injected damage destroyed it on %v", key, holders, servers[len(holders):])
+		s.Failf("promise 1: reachable block %s is only on %v, and injected damage destroyed it on %v",
+			key, holders, servers[len(holders):])
 	}
 }
 
@@ -51,7 +52,8 @@ func (s *storageOracle) checkDurability(key block.Key) {
 func (s *storageOracle) isRepaired(damage *damageRecord, countMemberCopies func(block.Key) int) bool {
 	s.protection.refresh()
 	lacksCopy := func(record *blockRecord) bool {
-		return damage.lostKeys[record.key] && len(record.stores) >= block.ReplicaCount && countMemberCopies(record.key) < block.ReplicaCount
+		return damage.lostKeys[record.key] && len(record.stores) >= block.ReplicaCount &&
+			countMemberCopies(record.key) < block.ReplicaCount
 	}
 	for _, record := range s.protection.blocks {
 		if record.referenceCount > 0 && lacksCopy(record) {

@@ -97,7 +97,8 @@ func (n *namespaceOracle) checkEntry(attempts ...loggedAttempt) {
 		found, exists := actual[path]
 		if !exists || found.version != file.version && (file.version != 0 || !found.content.equals(file.content)) {
 			n.Failf("%s has version=%d size=%d blocks=%v, which is not the expected version=%d size=%d blocks=%v", path,
-				found.version, found.content.size, found.content.listIndexes(), file.version, file.content.size, file.content.listIndexes())
+				found.version, found.content.size, found.content.listIndexes(), file.version, file.content.size,
+				file.content.listIndexes())
 		}
 	}
 }
@@ -149,7 +150,9 @@ func (n *namespaceOracle) expectClone(source, destination string) effect {
 			expected[destination+"/"+name] = file
 		}
 		for _, files := range n.history[startIndex:] {
-			if maps.EqualFunc(files.selectDirectory(source), copied, func(a, b fileState) bool { return a.content.equals(b.content) }) {
+			if maps.EqualFunc(files.selectDirectory(source), copied, func(a, b fileState) bool {
+				return a.content.equals(b.content)
+			}) {
 				return nil
 			}
 		}

@@ -100,7 +100,8 @@ func (p *protectionOracle) openLease(user string) {
 func (p *protectionOracle) renewLease(request *protocol.RenewLeaseRequest) {
 	lease, current := p.leases[block.LeaseID(request.Lease)], getSettings()
 	isRecent := request.ObservedEpoch+current.CountEpochs(current.LeaseTTL) >= readReference(p.reference, catalog.GetEpoch)
-	if lease != nil && request.Sequence > lease.sequence && isRecent && !hasEnded(readReference(p.reference, catalog.GetFrontier), block.LeaseID(request.Lease)) {
+	if lease != nil && request.Sequence > lease.sequence && isRecent &&
+		!hasEnded(readReference(p.reference, catalog.GetFrontier), block.LeaseID(request.Lease)) {
 		lease.sequence, lease.renewalTime = request.Sequence, p.Now()
 	}
 }
@@ -127,7 +128,9 @@ func (p *protectionOracle) refresh() {
 	p.refreshIndex = index
 	closed := readReference(p.reference, catalog.GetFrontier)
 	p.refreshLeases(closed)
-	p.pendingBlocks = slices.DeleteFunc(p.pendingBlocks, func(record *blockRecord) bool { return closed.Contains(record.key.Transaction) })
+	p.pendingBlocks = slices.DeleteFunc(p.pendingBlocks, func(record *blockRecord) bool {
+		return closed.Contains(record.key.Transaction)
+	})
 	p.extendProtection(p.pendingBlocks)
 	p.namespace.extendRetention()
 	for _, root := range readReference(p.reference, listUnpurgedVersions) {
@@ -192,7 +195,9 @@ func (p *protectionOracle) loadVersion(id uint64, root *protocol.Root) *versionR
 }
 
 // walkTree adds a subtree to version. index is the subtree's position among those of its level.
-func (p *protectionOracle) walkTree(version *versionRecord, root *protocol.Root, pointer block.Pointer, level uint32, index int64) {
+func (p *protectionOracle) walkTree(
+	version *versionRecord, root *protocol.Root, pointer block.Pointer, level uint32, index int64,
+) {
 	if pointer.IsHole() {
 		return
 	}

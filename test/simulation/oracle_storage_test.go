@@ -74,7 +74,9 @@ func (s *storageOracle) inspectStores(views []*storeView, stores []*store.Store)
 }
 
 // replaceReplicas sets view.replicas to current, and returns the blocks of which the store has lost its copy.
-func (s *storageOracle) replaceReplicas(view *storeView, current map[block.PartitionID]*replicaView) (lostKeys []block.Key) {
+func (s *storageOracle) replaceReplicas(
+	view *storeView, current map[block.PartitionID]*replicaView,
+) (lostKeys []block.Key) {
 	previous := view.replicas
 	view.replicas = current
 	for partition, old := range previous {
@@ -93,7 +95,9 @@ func (s *storageOracle) replaceReplicas(view *storeView, current map[block.Parti
 }
 
 // inspectReplica returns old, which may be nil, if the replica has not changed.
-func (s *storageOracle) inspectReplica(server string, source *store.Store, replica store.Replica, old *replicaView) *replicaView {
+func (s *storageOracle) inspectReplica(
+	server string, source *store.Store, replica store.Replica, old *replicaView,
+) *replicaView {
 	summary := replicaSummary{replica.Incarnation, replica.SweepState.Cycle, replica.BlockCount, replica.MissingCount}
 	if old == nil {
 		old = &replicaView{freedCycles: map[block.Key]uint64{}}
@@ -138,7 +142,9 @@ func (s *storageOracle) recordFree(server string, key block.Key, replica *replic
 }
 
 // checkNotSwept checks a row against the sweeps of its own replica, and of all others up to the same cycle.
-func (s *storageOracle) checkNotSwept(server string, key block.Key, sweepState frontier.SweepState, replica *replicaView) {
+func (s *storageOracle) checkNotSwept(
+	server string, key block.Key, sweepState frontier.SweepState, replica *replicaView,
+) {
 	cycle, wasFreed := s.freedCycles[key]
 	if !wasFreed {
 		return
@@ -146,7 +152,8 @@ func (s *storageOracle) checkNotSwept(server string, key block.Key, sweepState f
 	_, wasFreedHere := replica.freedCycles[key]
 	_, isSkipped := sweepState.Skipped[key.Family]
 	if wasFreedHere || cycle <= sweepState.Cycle && !isSkipped {
-		s.Failf("R11: %s has a row at swept_cycle=%d for block %s, which cycle=%d freed", server, sweepState.Cycle, key, cycle)
+		s.Failf("R11: %s has a row at swept_cycle=%d for block %s, which cycle=%d freed",
+			server, sweepState.Cycle, key, cycle)
 	}
 }
 
@@ -181,7 +188,8 @@ func (s *storageOracle) compareWithNamespace() error {
 			rowCount += len(replica.rows)
 			for key := range replica.rows {
 				if !reachable[key] {
-					return fmt.Errorf("%s has a row for unreachable block %s at swept_cycle=%d", view.server, key, replica.summary.cycle)
+					return fmt.Errorf("%s has a row for unreachable block %s at swept_cycle=%d",
+						view.server, key, replica.summary.cycle)
 				}
 			}
 		}

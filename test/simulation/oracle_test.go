@@ -50,7 +50,11 @@ func newOracle(recorder *recorder) *oracle {
 	o.protection = newProtectionOracle(o)
 	o.storage = &storageOracle{oracle: o, freedCycles: map[block.Key]uint64{}, removals: map[string]*removalRecord{}}
 	o.namespace = &namespaceOracle{
-		oracle: o, history: []namespace{{}}, intents: map[uint64]*intent{}, clones: map[string]*intent{}, trash: map[string]namespace{},
+		oracle:  o,
+		history: []namespace{{}},
+		intents: map[uint64]*intent{},
+		clones:  map[string]*intent{},
+		trash:   map[string]namespace{},
 	}
 	return o
 }
@@ -76,7 +80,9 @@ func (o *oracle) applyEntry(index uint64, command []byte) {
 		o.namespace.checkEntry(attempts...)
 	case commandFinishClone:
 		clone := decodeMessage[catalogpb.FinishDirectoryClone](body)
-		o.namespace.checkEntry(loggedAttempt{clone.Caller.User, clone.Request.Attempt, o.namespace.clones[clone.Request.Path]})
+		o.namespace.checkEntry(loggedAttempt{
+			clone.Caller.User, clone.Request.Attempt, o.namespace.clones[clone.Request.Path],
+		})
 	case commandBeginCycle, commandRecordShard:
 		o.observeMarking()
 	}
@@ -110,7 +116,8 @@ func (o *oracle) observeExchange(exchange virtual.Exchange) {
 	case method == protocol.ScanShard.Descriptor:
 		o.countEventIf(errors.Is(exchange.Err, errcode.Conflict), eventLateScanRefused)
 	case method == protocol.Merge.Descriptor && exchange.Err == nil:
-		request, result := decodeMessage[protocol.MergeRequest](exchange.Body), decodeMessage[protocol.CommitResult](exchange.ResponseBody)
+		request, result := decodeMessage[protocol.MergeRequest](exchange.Body), decodeMessage[protocol.CommitResult](
+			exchange.ResponseBody)
 		o.countEventIf(errors.Is(result.Refusal.Decode(), errcode.Conflict), eventMergeConflict)
 		isTruncation := int64(request.MinimumSize) < o.protection.versions[request.BaseVersion].content.size
 		o.countEventIf(result.Refusal == nil && isTruncation, eventTruncationMerged)

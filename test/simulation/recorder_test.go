@@ -24,7 +24,9 @@ type recorder struct {
 }
 
 func newRecorder(seed uint64, logOutput io.Writer) *recorder {
-	return &recorder{World: virtual.NewWorld(seed), trace: fnv.New64a(), eventCounts: map[string]int{}, logOutput: logOutput}
+	return &recorder{
+		World: virtual.NewWorld(seed), trace: fnv.New64a(), eventCounts: map[string]int{}, logOutput: logOutput,
+	}
 }
 
 // countEvent records that a fault, an operation or a race has occurred.
@@ -42,13 +44,16 @@ func (r *recorder) countEventIf(condition bool, name string) {
 // traceExchange hashes only the length of a response, because protobuf encodes maps in random order.
 func (r *recorder) traceExchange(exchange virtual.Exchange) {
 	header := make([]byte, 0, 64)
-	for _, number := range []int{int(r.Now()), int(exchange.Method.ID), len(exchange.ResponseBody), int(errcode.Classify(exchange.Err))} {
+	for _, number := range []int{
+		int(r.Now()), int(exchange.Method.ID), len(exchange.ResponseBody), int(errcode.Classify(exchange.Err)),
+	} {
 		header = binary.AppendVarint(header, int64(number))
 	}
 	r.trace.Write(append(header, exchange.Destination...))
 	r.trace.Write(exchange.Body)
 	if r.logOutput != nil {
-		r.logf("%s -> %s %s error=%v trace=%016x", exchange.Source, exchange.Destination, exchange.Method.Name, exchange.Err, r.trace.Sum64())
+		r.logf("%s -> %s %s error=%v trace=%016x",
+			exchange.Source, exchange.Destination, exchange.Method.Name, exchange.Err, r.trace.Sum64())
 	}
 }
 
@@ -69,5 +74,6 @@ func (r *recorder) newLogger(process *virtual.Process) *slog.Logger {
 		}
 		return attribute
 	}
-	return slog.New(slog.NewTextHandler(r.logOutput, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With("process", process.Name)
+	return slog.New(slog.NewTextHandler(r.logOutput, &slog.HandlerOptions{ReplaceAttr: replaceTime})).With(
+		"process", process.Name)
 }

@@ -26,7 +26,8 @@ func (s *simulation) checkRecovery() {
 	s.control.Sleep(settlingTime)
 	for _, workstation := range s.clients {
 		if workstation.operationCount > 0 {
-			s.Failf("%d operations of %s have not returned %s after the last fault", workstation.operationCount, workstation.name, settlingTime)
+			s.Failf("%d operations of %s have not returned %s after the last fault",
+				workstation.operationCount, workstation.name, settlingTime)
 		}
 		workstation.requireSuccess("commit", newCommitOperation((*commit).createFile))
 	}
@@ -69,7 +70,8 @@ func (s *simulation) findDivergence() error {
 	}
 	for _, server := range s.blockServers {
 		for _, opened := range server.stores {
-			if usage := opened.Usage(); usage.AllocatedBytes > usage.LiveBytes*105/100+usage.BlockCount*blockOverhead+s.storeCapacity/slackDivisor {
+			usage := opened.Usage()
+			if usage.AllocatedBytes > usage.LiveBytes*105/100+usage.BlockCount*blockOverhead+s.storeCapacity/slackDivisor {
 				return fmt.Errorf("a store of %s has usage %+v", server.name, usage)
 			}
 		}

@@ -149,7 +149,8 @@ func (c *commit) cloneFile() error {
 		source, version = c.pickPath("/"), 0
 	}
 	path := c.pickWorkPath()
-	file, err := c.transaction.Clone(c.ctx, source, path, cowstore.SourceVersion(version), cowstore.Force(), cowstore.KeepOpen())
+	file, err := c.transaction.Clone(c.ctx, source, path, cowstore.SourceVersion(version),
+		cowstore.Force(), cowstore.KeepOpen())
 	if err != nil {
 		return err
 	}
@@ -307,7 +308,9 @@ func (c *commit) restoreDirectory() error {
 }
 
 func (c *commit) changeSeveralFiles() error {
-	steps := []func() error{c.createFile, c.createFile, c.cloneFile, c.editStrictly, c.editWithRebase, c.replaceFile, c.renameFile, c.removeFile}
+	steps := []func() error{
+		c.createFile, c.createFile, c.cloneFile, c.editStrictly, c.editWithRebase, c.replaceFile, c.renameFile, c.removeFile,
+	}
 	for _, index := range c.Random.Perm(len(steps))[:2+c.Random.IntN(3)] {
 		if err := steps[index](); err != nil {
 			return err

@@ -97,7 +97,8 @@ func (s *simulation) runWorkload(context.Context) {
 				started.checkError(err)
 			})
 		}
-		method := pickRandom(s.Random, protocol.ScanShard.Descriptor, protocol.GetSweepPlan.Descriptor, protocol.CopyBlocks.Descriptor)
+		method := pickRandom(s.Random, protocol.ScanShard.Descriptor, protocol.GetSweepPlan.Descriptor,
+			protocol.CopyBlocks.Descriptor)
 		s.control.Sleep(s.DrawDuration(time.Second, 10*time.Minute))
 		s.waitForRequest(method, s.DrawDuration(5*time.Minute, time.Hour))
 	}
@@ -173,7 +174,8 @@ func (s *simulation) pickWorkPath() string {
 // pickExistingPath returns a file whose path starts with prefix, if there is one.
 func (s *simulation) pickExistingPath(prefix string) string {
 	paths := slices.Sorted(maps.Keys(s.oracle.namespace.getCurrent()))
-	if paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasPrefix(path, prefix) }); len(paths) == 0 {
+	paths = slices.DeleteFunc(paths, func(path string) bool { return !strings.HasPrefix(path, prefix) })
+	if len(paths) == 0 {
 		return s.pickWorkPath()
 	}
 	return pickRandom(s.Random, paths...)

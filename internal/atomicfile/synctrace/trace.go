@@ -14,8 +14,8 @@ const childVariable = "COWSTORE_TRACED_TEST"
 
 var callPattern = regexp.MustCompile(`(fsync|rename)\w*\(`)
 
-// TraceCalls runs the test again under strace, up to the end of operation, and returns "fsync" or "rename" for each such
-// call. It skips the test on a machine without a working strace.
+// TraceCalls runs the test again under strace, up to the end of operation, and returns "fsync" or "rename" for each
+// such call. It skips the test on a machine without a working strace.
 func TraceCalls(t *testing.T, operation func() error) (calls []string) {
 	if os.Getenv(childVariable) != "" {
 		require.NoError(t, operation())

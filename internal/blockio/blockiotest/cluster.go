@@ -44,7 +44,9 @@ func NewCluster(serverCount int) *Cluster {
 		for j := range k {
 			for i := range j {
 				members := []*protocol.Replica{cluster.Servers[i].Replica, cluster.Servers[j].Replica, server.Replica}
-				cluster.routes = append(cluster.routes, &protocol.Route{Partition: uint32(len(cluster.routes) + 1), Generation: 1, Members: members})
+				cluster.routes = append(cluster.routes, &protocol.Route{
+					Partition: uint32(len(cluster.routes) + 1), Generation: 1, Members: members,
+				})
 			}
 		}
 	}
@@ -60,13 +62,16 @@ func (c *Cluster) NewClient(options blockio.Options) *blockio.Client {
 	if options.Caller == nil {
 		options.Caller = c
 	}
-	options.Catalog = catalogclient.New(options.Scheduler, options.Caller, []string{CatalogAddress}, cmp.Or(options.Timeout, 30*time.Second))
+	options.Catalog = catalogclient.New(options.Scheduler, options.Caller, []string{CatalogAddress},
+		cmp.Or(options.Timeout, 30*time.Second))
 	return blockio.New(options)
 }
 
 // RegisterCatalogHandlers serves GetRoutes, GetRouteTable and GetWritablePartitions on mux.
 func (c *Cluster) RegisterCatalogHandlers(mux *rpc.Mux) {
-	rpc.Handle(mux, protocol.GetRoutes, func(_ context.Context, request *protocol.GetRoutesRequest) (*protocol.GetRoutesResponse, error) {
+	rpc.Handle(mux, protocol.GetRoutes, func(
+		_ context.Context, request *protocol.GetRoutesRequest,
+	) (*protocol.GetRoutesResponse, error) {
 		response := new(protocol.GetRoutesResponse)
 		for _, partition := range request.Partitions {
 			if route := c.GetRoute(block.PartitionID(partition)); route != nil {
@@ -78,9 +83,10 @@ func (c *Cluster) RegisterCatalogHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetRouteTable, func(context.Context, *protocol.Empty) (*protocol.RouteTable, error) {
 		return protocol.EncodeRouteTable(c.GetWritablePartitions().Routes), nil
 	})
-	rpc.Handle(mux, protocol.GetWritablePartitions, func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
-		return c.GetWritablePartitions(), nil
-	})
+	rpc.Handle(mux, protocol.GetWritablePartitions,
+		func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
+			return c.GetWritablePartitions(), nil
+		})
 }
 
 // GetWritablePartitions returns every partition, whatever the servers' faults.

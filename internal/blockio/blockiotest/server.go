@@ -48,7 +48,9 @@ func newServer(cluster *Cluster, store uint64, address string) *Server {
 	rpc.HandleWithPayload(server.Mux, protocol.PutBlocks, server.handlePut)
 	rpc.HandleWithPayload(server.Mux, protocol.GetBlock, server.handleGet)
 	rpc.Handle(server.Mux, protocol.CheckBlock, server.handleCheck)
-	rpc.Handle(server.Mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
+	rpc.Handle(server.Mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) {
+		return nil, nil
+	})
 	server.Mux.Wrap(func(_ *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 			if err := server.injectFault(ctx); err != nil {
@@ -112,15 +114,19 @@ func (s *Server) injectFault(ctx context.Context) error {
 	return fault.Err
 }
 
-func (s *Server) handlePut(_ context.Context, request *protocol.PutBlocksRequest, payload []byte) (*protocol.Empty, *buffer.Buffer, error) {
+func (s *Server) handlePut(
+	_ context.Context, request *protocol.PutBlocksRequest, payload []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
 	partition := block.PartitionID(request.Partition)
 	if request.Store != s.Store || request.Generation != s.cluster.GetRoute(partition).GetGeneration() {
-		return nil, nil, errcode.StaleRoute.Errorf("store %d has no partition=%d at generation=%d", s.Store, partition, request.Generation)
+		return nil, nil, errcode.StaleRoute.Errorf("store %d has no partition=%d at generation=%d",
+			s.Store, partition, request.Generation)
 	}
 	for _, header := range request.Blocks {
 		pointer, err := block.DecodePointer(header.Pointer)
 		if err != nil || pointer.ID.Partition != partition || pointer.Verify(payload[:pointer.Length]) != nil {
-			return nil, nil, errcode.InvalidArgument.Errorf("block %s does not match its content or partition=%d", pointer.ID, partition)
+			return nil, nil, errcode.InvalidArgument.Errorf("block %s does not match its content or partition=%d",
+				pointer.ID, partition)
 		}
 		s.WriteBlock(block.Key{Family: block.FamilyID(header.Family), ID: pointer.ID}, payload[:pointer.Length])
 		payload = payload[pointer.Length:]
@@ -128,7 +134,9 @@ func (s *Server) handlePut(_ context.Context, request *protocol.PutBlocksRequest
 	return nil, nil, nil
 }
 
-func (s *Server) handleGet(_ context.Context, request *protocol.GetBlockRequest, _ []byte) (*protocol.Empty, *buffer.Buffer, error) {
+func (s *Server) handleGet(
+	_ context.Context, request *protocol.GetBlockRequest, _ []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
 	key := block.Key{Family: block.FamilyID(request.Family), ID: block.ReadID(request.Pointer)}
 	content := s.ReadBlock(key)
 	if content == nil {

@@ -37,7 +37,9 @@ func RegisterCommands(machine *state.Machine) {
 
 // registerCommand loads the control row before apply and stores it afterwards.
 func registerCommand[Request any](
-	machine *state.Machine, command state.Command[Request, gcpb.Control], apply func(*state.Tx, *gcpb.Control, *Request) error,
+	machine *state.Machine,
+	command state.Command[Request, gcpb.Control],
+	apply func(*state.Tx, *gcpb.Control, *Request) error,
 ) {
 	command.Register(machine, func(tx *state.Tx, request *Request) (*gcpb.Control, error) {
 		control := getControl(tx)

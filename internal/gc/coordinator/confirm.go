@@ -15,28 +15,33 @@ import (
 )
 
 // A replica whose state has diverged could omit a root or close an open transaction, and a sweep would then free live
-// blocks. So the leader supplies roots and sweep plans only after another replica has derived the same from its own state.
+// blocks. So the leader supplies roots and sweep plans only after another replica has derived the same from
+// its own state.
 
-// minAbandonEpochCount is the age from which a cycle with disputed roots is abandoned. It bounds the rate of new cycles while
-// the states keep differing.
+// minAbandonEpochCount is the age from which a cycle with disputed roots is abandoned. It bounds the rate of new cycles
+// while the states keep differing.
 const minAbandonEpochCount = 30
 
-func (s *Service) handleScanShard(ctx context.Context, request *protocol.ScanShardRequest) (*protocol.ScanShardResponse, error) {
+func (s *Service) handleScanShard(
+	ctx context.Context, request *protocol.ScanShardRequest,
+) (*protocol.ScanShardResponse, error) {
 	page, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ScanShardResponse, error) {
 		return scanShard(reader, request)
 	})
 	if err != nil {
 		return nil, err
 	}
-	input := &protocol.GCInput{Kind: &protocol.GCInput_Roots_{Roots: &protocol.GCInput_Roots{Request: request, End: page.Next}}}
+	input := &protocol.GCInput{
+		Kind: &protocol.GCInput_Roots_{Roots: &protocol.GCInput_Roots{Request: request, End: page.Next}},
+	}
 	if err = s.confirmInput(ctx, input, page); errors.Is(err, errcode.Corrupt) {
 		s.proposeAbandonment(ctx, request.Shard.Cycle, err)
 	}
 	return page, err
 }
 
-// proposeAbandonment ends a cycle whose roots are disputed. Waiting would not settle that: replicas that purged a version at
-// different revisions keep its row for as long as the cycle marks (R8).
+// proposeAbandonment ends a cycle whose roots are disputed. Waiting would not settle that: replicas that purged a
+// version at different revisions keep its row for as long as the cycle marks (R8).
 func (s *Service) proposeAbandonment(ctx context.Context, id *protocol.CycleID, cause error) {
 	isDue, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (bool, error) {
 		return catalog.GetEpoch(reader) >= getCycle(reader, id.Number).GetEpoch()+minAbandonEpochCount, nil
@@ -50,7 +55,9 @@ func (s *Service) proposeAbandonment(ctx context.Context, id *protocol.CycleID, 
 	}
 }
 
-func (s *Service) handleGetSweepPlan(ctx context.Context, request *protocol.GetSweepPlanRequest) (*protocol.SweepPlan, error) {
+func (s *Service) handleGetSweepPlan(
+	ctx context.Context, request *protocol.GetSweepPlanRequest,
+) (*protocol.SweepPlan, error) {
 	plan, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.SweepPlan, error) {
 		return buildSweepPlan(reader, request)
 	})

@@ -46,7 +46,9 @@ func (w *testWorker) beginCycle() (shard *protocol.ShardID) {
 }
 
 // markShards scans and finishes shard and the cycle's later ones.
-func (w *testWorker) markShards(shard *protocol.ShardID, skipped ...*protocol.SkippedFamily) (families, versions []uint64) {
+func (w *testWorker) markShards(
+	shard *protocol.ShardID, skipped ...*protocol.SkippedFamily,
+) (families, versions []uint64) {
 	for ; shard != nil; shard = w.sendPoll(shard, &protocol.ShardOutcome{Skipped: skipped}).Shard {
 		request := &protocol.ScanShardRequest{Shard: shard}
 		for hasMore := true; hasMore; hasMore = request.From != nil {
@@ -92,7 +94,8 @@ func TestR8RootsAndMarkedFamiliesAreFixedWhenTheCycleBegins(t *testing.T) {
 		require.Equal(t, []uint64{getFamily(emptied), getFamily(purgedLater)}, families)
 		require.Equal(t, []uint64{purgedLater.Version}, versions)
 
-		_, err := catalogclient.Call(t.Context(), worker.Catalog, protocol.ScanShard, &protocol.ScanShardRequest{Shard: shard})
+		_, err := catalogclient.Call(t.Context(), worker.Catalog, protocol.ScanShard,
+			&protocol.ScanShardRequest{Shard: shard})
 		require.ErrorIs(t, err, errcode.Conflict)
 	})
 }
@@ -126,30 +129,34 @@ func TestHashOfAPageDoesNotDependOnTheLogIndex(t *testing.T) {
 
 			encoded, err := proto.Marshal(page)
 			require.NoError(t, err)
-			input := &protocol.GCInput{Kind: &protocol.GCInput_Roots_{Roots: &protocol.GCInput_Roots{Request: request, End: page.Next}}}
-			require.Equal(t, sha256.Sum256(encoded), [sha256.Size]byte(gctest.CallCatalog(worker.Cluster, protocol.HashGCInput, input).Digest))
+			input := &protocol.GCInput{
+				Kind: &protocol.GCInput_Roots_{Roots: &protocol.GCInput_Roots{Request: request, End: page.Next}},
+			}
+			require.Equal(t, sha256.Sum256(encoded),
+				[sha256.Size]byte(gctest.CallCatalog(worker.Cluster, protocol.HashGCInput, input).Digest))
 			request.From = page.Next
 		}
 	})
 }
 
 func TestNoCycleBeginsOrIsReleasedWhileOneIsMarking(t *testing.T) {
-	runWorker(t, gctest.Options{MaxShardVersions: 1, Settings: []string{"cycle_interval=1s"}}, func(t *testing.T, worker *testWorker) {
-		worker.CloneFile(worker.CreateFile("/file", 0), "/clones", 1)
-		shard := worker.beginCycle()
-		for range 200 {
-			worker.RequestCycle()
-			worker.sendPoll(shard, &protocol.ShardOutcome{})
-			time.Sleep(time.Second)
-		}
-		pending := worker.GetStatus().PendingCycles
-		require.Len(t, pending, 1)
-		require.True(t, pending[0].Marking)
-		require.EqualValues(t, 1, pending[0].FinishedShardCount)
-		_, err := worker.getSweepPlan(shard.Cycle.Number)
-		require.ErrorIs(t, err, errcode.Conflict)
-		require.Equal(t, "gc_stalled", worker.ListAlerts()[0].Name)
-	})
+	runWorker(t, gctest.Options{MaxShardVersions: 1, Settings: []string{"cycle_interval=1s"}},
+		func(t *testing.T, worker *testWorker) {
+			worker.CloneFile(worker.CreateFile("/file", 0), "/clones", 1)
+			shard := worker.beginCycle()
+			for range 200 {
+				worker.RequestCycle()
+				worker.sendPoll(shard, &protocol.ShardOutcome{})
+				time.Sleep(time.Second)
+			}
+			pending := worker.GetStatus().PendingCycles
+			require.Len(t, pending, 1)
+			require.True(t, pending[0].Marking)
+			require.EqualValues(t, 1, pending[0].FinishedShardCount)
+			_, err := worker.getSweepPlan(shard.Cycle.Number)
+			require.ErrorIs(t, err, errcode.Conflict)
+			require.Equal(t, "gc_stalled", worker.ListAlerts()[0].Name)
+		})
 }
 
 func TestSinceCycleFollowsTheOldestReplicaWithinTheTable(t *testing.T) {
@@ -212,7 +219,8 @@ func TestR9SkippedFamilyStaysDirtyAndKeepsItsFrontier(t *testing.T) {
 func TestPauseRefusesRequestsAndSweepPlans(t *testing.T) {
 	runWorker(t, gctest.Options{}, func(t *testing.T, worker *testWorker) {
 		worker.completeCycle()
-		require.True(t, gctest.CallCatalog(worker.Cluster, protocol.ConfigureGC, &protocol.ConfigureGCRequest{Paused: new(true)}).Paused)
+		require.True(t,
+			gctest.CallCatalog(worker.Cluster, protocol.ConfigureGC, &protocol.ConfigureGCRequest{Paused: new(true)}).Paused)
 		_, err := catalogclient.Call(t.Context(), worker.Catalog, protocol.RunGC, &protocol.RunGCRequest{})
 		require.ErrorContains(t, err, "cowstore gc resume")
 		_, err = worker.getSweepPlan(1)

@@ -35,7 +35,8 @@ func isCycleDue(reader state.Reader, control *gcpb.Control) bool {
 		return false
 	}
 	settings := catalog.GetSettings(reader)
-	return control.Request != nil || catalog.GetEpoch(reader) >= control.BeginEpoch+settings.CountEpochs(settings.CycleInterval)
+	return control.Request != nil ||
+		catalog.GetEpoch(reader) >= control.BeginEpoch+settings.CountEpochs(settings.CycleInterval)
 }
 
 // beginCycle fixes the roots, the frontier and the dirty rows in one log entry, so all three describe one revision.
@@ -70,7 +71,8 @@ func chooseSinceCycle(reader state.Reader, control *gcpb.Control, oldestSweptCyc
 	since := min(oldestSweptCycle, control.ReleasedCycle)
 	row := getCycle(reader, since)
 	isUsable := row != nil && !row.DryRun && since+retainedCycleCount >= control.ReleasedCycle
-	isAuditDue := catalog.GetEpoch(reader) >= control.FullPassEpoch+catalog.GetSettings(reader).CountEpochs(fullPassInterval)
+	isAuditDue := catalog.GetEpoch(reader) >= control.FullPassEpoch+catalog.GetSettings(reader).CountEpochs(
+		fullPassInterval)
 	if !isUsable || isAuditDue || control.Request.GetFull() {
 		return 0
 	}
@@ -121,8 +123,9 @@ func recordShard(tx *state.Tx, control *gcpb.Control, request *gcpb.RecordShard)
 	return nil
 }
 
-// abandonCycle ends the marking cycle without a result, and requests another. With its row deleted, the cycle can neither be
-// swept nor serve as S. Its dirty rows stay, so every later cycle that follows an older S marks those families (R10).
+// abandonCycle ends the marking cycle without a result, and requests another. With its row deleted, the cycle can
+// neither be swept nor serve as S. Its dirty rows stay, so every later cycle that follows an older S marks those
+// families (R10).
 func abandonCycle(tx *state.Tx, control *gcpb.Control, id *protocol.CycleID) error {
 	cycle := getMarkingCycle(tx, control)
 	if cycle == nil || !proto.Equal(cycle.Id, id) {
@@ -140,8 +143,8 @@ func abandonCycle(tx *state.Tx, control *gcpb.Control, id *protocol.CycleID) err
 	return nil
 }
 
-// listReleasableCycles returns the cycles that have finished marking, whose grace period has passed and that wait for no
-// backup, oldest first.
+// listReleasableCycles returns the cycles that have finished marking, whose grace period has passed and that wait for
+// no backup, oldest first.
 func listReleasableCycles(reader state.Reader, control *gcpb.Control) []*gcpb.Cycle {
 	if control.Paused {
 		return nil
@@ -207,7 +210,8 @@ func buildSweepPlan(reader state.Reader, request *protocol.GetSweepPlanRequest) 
 	sinceClosed := frontierTable.Get(reader, state.NewKey(cycle.SinceCycle))
 	if sinceClosed == nil && cycle.SinceCycle != 0 {
 		// An empty frontier in its place would free every family that was not marked.
-		return nil, errcode.NotFound.Errorf("since_cycle=%d of cycle=%d is not in the cycles table", cycle.SinceCycle, request.Cycle)
+		return nil, errcode.NotFound.Errorf("since_cycle=%d of cycle=%d is not in the cycles table",
+			cycle.SinceCycle, request.Cycle)
 	}
 	plan := &protocol.SweepPlan{
 		Cycle:           cycle.Id,

@@ -18,7 +18,8 @@ const (
 	// A new leader waits warmUpPollCount poll intervals to learn the swept cycles and the shards in progress.
 	warmUpPollCount = 2
 	// A dirty family is marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
-	// periodic cycle therefore waits delayPerRoot for each root of this one. maxCycleDelay bounds how much later space returns.
+	// periodic cycle therefore waits delayPerRoot for each root of this one.
+	// maxCycleDelay bounds how much later space returns.
 	delayPerRoot  = 200 * time.Microsecond
 	maxCycleDelay = 8 * time.Second
 )
@@ -89,7 +90,8 @@ func (s *Service) proposePlan(ctx context.Context, reader state.Reader) error {
 		return err
 	}
 	s.earliestBeginTime.Store(int64(s.options.Scheduler.Now() + min(time.Duration(rootCount)*delayPerRoot, maxCycleDelay)))
-	s.options.Logger.Debug("marking", "cycle", cycle.Id.Number, "since_cycle", cycle.SinceCycle, "shard_count", len(boundaries)+1)
+	s.options.Logger.Debug("marking", "cycle", cycle.Id.Number, "since_cycle", cycle.SinceCycle,
+		"shard_count", len(boundaries)+1)
 	_, err = planCycleCommand.Propose(ctx, s.options.Database, &gcpb.PlanCycle{Id: cycle.Id, Boundaries: boundaries})
 	return err
 }

@@ -25,8 +25,8 @@ const (
 	awaitingResume
 )
 
-// SetReleaseLimit holds back the cycles that began after revision, so that a backup of that revision references no swept
-// block. 0 removes the limit.
+// SetReleaseLimit holds back the cycles that began after revision, so that a backup of that revision references no
+// swept block. 0 removes the limit.
 func SetReleaseLimit(tx *state.Tx, revision uint64) { releaseLimit.Set(tx, revision) }
 
 func exceedsReleaseLimit(reader state.Reader, cycle *gcpb.Cycle) bool {
@@ -41,8 +41,8 @@ func IsWaitingForBackup(reader state.Reader) bool {
 	})
 }
 
-// ResetAfterRestore pauses the collector of a catalog that was loaded from a backup. It deletes every cycle, so that none
-// can be swept or serve as S, and the next one is a full pass.
+// ResetAfterRestore pauses the collector of a catalog that was loaded from a backup. It deletes every cycle, so that
+// none can be swept or serve as S, and the next one is a full pass.
 func ResetAfterRestore(tx *state.Tx) {
 	cycleTable.DeleteAll(tx)
 	frontierTable.DeleteAll(tx)
@@ -50,7 +50,10 @@ func ResetAfterRestore(tx *state.Tx) {
 	skippedTable.DeleteAll(tx)
 	catalog.SetMarkingRevision(tx, 0)
 	control := getControl(tx)
-	control.Paused, control.Request, control.DryRunCycle, control.MarkedCycle = true, nil, 0, control.LastCycle
+	control.Paused = true
+	control.Request = nil
+	control.DryRunCycle = 0
+	control.MarkedCycle = control.LastCycle
 	controlTable.Put(tx, singletonKey, control)
 	restorePhase.Set(tx, awaitingVerification)
 }
@@ -70,7 +73,8 @@ func (s *Service) handleRecordVerification(ctx context.Context, request *protoco
 // finishRestore is part of resuming.
 func finishRestore(tx *state.Tx) error {
 	if restorePhase.Get(tx) == awaitingVerification {
-		return errcode.Conflict.Errorf("the catalog was restored from a backup: run `cowstore verify` before resuming garbage collection")
+		return errcode.Conflict.Errorf(
+			"the catalog was restored from a backup: run `cowstore verify` before resuming garbage collection")
 	}
 	restorePhase.Set(tx, notRestored)
 	return nil

@@ -142,7 +142,8 @@ func scanShard(reader state.Reader, request *protocol.ScanShardRequest) (*protoc
 	return scanShardRange(reader, request, nil, scanPageSize)
 }
 
-// scanShardRange returns the page that ends at pageEnd, or at the shard's end if that is nil, or after maxEntryCount entries.
+// scanShardRange returns the page that ends at pageEnd, or at the shard's end if that is nil,
+// or after maxEntryCount entries.
 func scanShardRange(
 	reader state.Reader, request *protocol.ScanShardRequest, pageEnd *protocol.VersionKey, maxEntryCount int,
 ) (*protocol.ScanShardResponse, error) {
@@ -156,7 +157,8 @@ func scanShardRange(
 		if end != nil && !isBefore(entry.key, decodeVersionKey(end)) {
 			break
 		}
-		if entryCount++; entryCount > maxEntryCount {
+		entryCount++
+		if entryCount > maxEntryCount {
 			page.Next = encodeVersionKey(entry.key)
 			break
 		}

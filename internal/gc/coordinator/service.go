@@ -35,7 +35,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// MaxShardVersions bounds the versions of a shard. 0 means 25,000.
 	MaxShardVersions int
-	// ConfirmInput returns nil once another replica has answered HashGCInput with the same hash. It is nil without replication.
+	// ConfirmInput returns nil once another replica has answered HashGCInput with the same hash.
+	// It is nil without replication.
 	ConfirmInput func(context.Context, *protocol.GCInput, *protocol.StateHash) error
 	// PollInterval is the period of the workers' polls. 0 derives it from the settings.
 	PollInterval time.Duration
@@ -72,10 +73,14 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 }
 
 func (s *Service) handleGetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.GCStatus, error) {
-	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.GCStatus, error) { return s.GetStatus(reader), nil })
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.GCStatus, error) {
+		return s.GetStatus(reader), nil
+	})
 }
 
-func (s *Service) handleConfigure(ctx context.Context, request *protocol.ConfigureGCRequest) (*protocol.GCStatus, error) {
+func (s *Service) handleConfigure(
+	ctx context.Context, request *protocol.ConfigureGCRequest,
+) (*protocol.GCStatus, error) {
 	if _, err := configureCommand.Propose(ctx, s.options.Database, request); err != nil {
 		return nil, err
 	}

@@ -94,7 +94,8 @@ func sumDryRun(reports []*protocol.PollGCRequest, cycle uint64) *protocol.DryRun
 // ReportStatus appends the collector's alerts.
 func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterStatus) {
 	status, settings := s.GetStatus(reader), catalog.GetSettings(reader)
-	cluster.Alerts = slices.Concat(cluster.Alerts, listRestoreAlerts(reader), listSkippedAlerts(reader, status.SkippedFamilyCount))
+	cluster.Alerts = slices.Concat(cluster.Alerts, listRestoreAlerts(reader),
+		listSkippedAlerts(reader, status.SkippedFamilyCount))
 
 	age := time.Duration(status.LastCycleAge)
 	if age <= max(3*(settings.CycleInterval+settings.GracePeriod), minStallAge) {
@@ -120,7 +121,8 @@ func listSkippedAlerts(reader state.Reader, familyCount uint64) []*protocol.Aler
 		alerts = append(alerts, &protocol.Alert{
 			Name:    "gc_skipped_family",
 			Message: message,
-			Remedy:  "start any block server that is down; then run `cowstore verify` and delete or replace the files that it names",
+			Remedy: "start any block server that is down; then run `cowstore verify` and delete or replace the " +
+				"files that it names",
 		})
 	}
 	for _, skipped := range skippedTable.ScanPrefix(reader, state.NewKey(getControl(reader).MarkedCycle)) {

@@ -91,7 +91,8 @@ func getUnfinishedShard(reader state.Reader, id *protocol.ShardID) (*gcpb.Cycle,
 	cycle := getCycle(reader, id.GetCycle().GetNumber())
 	shard := shardTable.Get(reader, makeShardKey(id))
 	if shard == nil || !proto.Equal(cycle.Id, id.Cycle) {
-		return nil, nil, errcode.Conflict.Errorf("shard=%d of cycle=%d is not being marked", id.GetIndex(), id.GetCycle().GetNumber())
+		return nil, nil, errcode.Conflict.Errorf("shard=%d of cycle=%d is not being marked",
+			id.GetIndex(), id.GetCycle().GetNumber())
 	}
 	return cycle, shard, nil
 }

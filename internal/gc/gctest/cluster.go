@@ -119,11 +119,15 @@ func (c *Cluster) ChangeLeader() {
 	mux := &rpc.Mux{}
 	names.RegisterHandlers(mux)
 	c.coordinator.RegisterHandlers(mux)
-	rpc.Handle(mux, protocol.ListRoutes, func(context.Context, *protocol.ListRoutesRequest) (*protocol.ListRoutesResponse, error) {
+	rpc.Handle(mux, protocol.ListRoutes, func(
+		context.Context, *protocol.ListRoutesRequest,
+	) (*protocol.ListRoutesResponse, error) {
 		downAddresses, _ := c.downAddresses.Load().([]string)
 		return &protocol.ListRoutesResponse{Routes: c.routes, Version: 1, DownAddresses: downAddresses}, nil
 	})
-	rpc.Handle(mux, protocol.GetRoutes, func(context.Context, *protocol.GetRoutesRequest) (*protocol.GetRoutesResponse, error) {
+	rpc.Handle(mux, protocol.GetRoutes, func(
+		context.Context, *protocol.GetRoutesRequest,
+	) (*protocol.GetRoutesResponse, error) {
 		return &protocol.GetRoutesResponse{Routes: c.routes}, nil
 	})
 	c.network.Attach(CatalogAddress, mux)
@@ -152,13 +156,16 @@ type caller struct {
 	source  string
 }
 
-func (c caller) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (c caller) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	if intercept := c.cluster.interceptor.Load(); intercept != nil && *intercept != nil {
 		if err := (*intercept)(ctx, Request{c.source, address, method, body, payload}); err != nil {
 			return rpc.Message{}, err
 		}
 	}
-	return c.cluster.network.NewCaller(rpc.Peer{Name: c.source, Role: rpc.RoleServer}).Call(ctx, address, method, body, payload)
+	return c.cluster.network.NewCaller(rpc.Peer{Name: c.source, Role: rpc.RoleServer}).Call(ctx,
+		address, method, body, payload)
 }
 
 func (c *Cluster) newClients(source string) (rpc.Caller, *catalogclient.Client) {
@@ -209,7 +216,9 @@ func (c *Cluster) WaitForSweep(cycle uint64) {
 	c.t.Helper()
 	c.WaitUntil(func() bool {
 		return c.GetStatus().SweptCycle >= cycle &&
-			!slices.ContainsFunc(c.Servers, func(server *Server) bool { return server.isRunning && server.GetSweptCycle() < cycle })
+			!slices.ContainsFunc(c.Servers, func(server *Server) bool {
+				return server.isRunning && server.GetSweptCycle() < cycle
+			})
 	})
 }
 

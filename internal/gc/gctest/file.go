@@ -38,10 +38,11 @@ func (f File) LoadNode(_ context.Context, _ block.FamilyID, pointer block.Pointe
 // ListKeys returns the keys of the file's nodes and data blocks, in pre-order.
 func (f File) ListKeys() []block.Key {
 	var keys []block.Key
-	err := tree.Tree{Root: f.Root, Loader: f}.Walk(f.cluster.t.Context(), func(pointer block.Pointer, _ int) (bool, error) {
-		keys = append(keys, block.Key{Family: f.Root.Family, ID: pointer.ID})
-		return true, nil
-	})
+	err := tree.Tree{Root: f.Root, Loader: f}.Walk(f.cluster.t.Context(),
+		func(pointer block.Pointer, _ int) (bool, error) {
+			keys = append(keys, block.Key{Family: f.Root.Family, ID: pointer.ID})
+			return true, nil
+		})
 	require.NoError(f.cluster.t, err)
 	return keys
 }
@@ -75,11 +76,12 @@ func (c *Cluster) UploadFile(base File, blockCount uint64) File {
 		edit.Changes = append(edit.Changes, tree.Entry{Index: index, Pointer: putBlock(fmt.Append(nil, "block ", index))})
 	}
 	var err error
-	file.Root, err = tree.Tree{Root: base.Root, Loader: file}.Apply(c.t.Context(), edit, func(node tree.Node) block.Pointer {
-		pointer := putBlock(node.Bytes())
-		file.nodes[pointer] = node
-		return pointer
-	})
+	file.Root, err = tree.Tree{Root: base.Root, Loader: file}.Apply(c.t.Context(), edit,
+		func(node tree.Node) block.Pointer {
+			pointer := putBlock(node.Bytes())
+			file.nodes[pointer] = node
+			return pointer
+		})
 	require.NoError(c.t, err)
 	return file
 }
@@ -87,7 +89,9 @@ func (c *Cluster) UploadFile(base File, blockCount uint64) File {
 // CommitFile publishes an uploaded file that derives from base, and releases its lease.
 func (c *Cluster) CommitFile(path string, file, base File) File {
 	write := &protocol.WriteFile{Root: file.Root.Encode(), BaseVersion: base.Version}
-	file.Path, file.Version = path, c.commitAndRelease(file.lease, &protocol.Operation{Path: path, Kind: &protocol.Operation_Write{Write: write}})
+	file.Path, file.Version = path, c.commitAndRelease(file.lease, &protocol.Operation{
+		Path: path, Kind: &protocol.Operation_Write{Write: write},
+	})
 	return file
 }
 

@@ -94,19 +94,24 @@ func (s *Server) Stop() {
 	s.stopWorker()
 }
 
-func (s *Server) listSweptRows(_ context.Context, _ block.StoreID, partition block.PartitionID, cycle uint64) ([]store.Row, error) {
+func (s *Server) listSweptRows(
+	_ context.Context, _ block.StoreID, partition block.PartitionID, cycle uint64,
+) ([]store.Row, error) {
 	if !s.cluster.options.CanListPeers {
 		return nil, errcode.NotFound
 	}
 	for _, peer := range s.cluster.ListMembers(partition) {
-		if page, err := peer.Store.ListRows(partition, store.AllRows, block.Key{}, math.MaxInt); page.Replica.SweepState.Cycle == cycle {
+		page, err := peer.Store.ListRows(partition, store.AllRows, block.Key{}, math.MaxInt)
+		if page.Replica.SweepState.Cycle == cycle {
 			return page.Rows, err
 		}
 	}
 	return nil, errcode.NotFound
 }
 
-func (s *Server) readBlock(_ context.Context, request *protocol.GetBlockRequest, _ []byte) (*protocol.Empty, *buffer.Buffer, error) {
+func (s *Server) readBlock(
+	_ context.Context, request *protocol.GetBlockRequest, _ []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
 	content, err := s.Store.Get(block.FamilyID(request.Family), block.ReadPointer(request.Pointer))
 	return nil, content, err
 }

@@ -41,7 +41,8 @@ func DecodeChunk(encoded []byte) (*gcpb.Chunk, error) {
 		return nil, errcode.Corrupt.Errorf("shard result chunk of %d bytes fails its CRC", len(encoded))
 	}
 	if encoded[0] != formatVersion {
-		return nil, errcode.UnsupportedVersion.Errorf("shard result has format version %d, expected %d", encoded[0], formatVersion)
+		return nil, errcode.UnsupportedVersion.Errorf("shard result has format version %d, expected %d",
+			encoded[0], formatVersion)
 	}
 	chunk := &gcpb.Chunk{}
 	if err := proto.Unmarshal(encoded[1:end], chunk); err != nil {
@@ -61,7 +62,8 @@ type totals struct {
 func (t *totals) addChunk(chunk *gcpb.Chunk) {
 	cycle := chunk.Shard.GetCycle()
 	numbers := make([]byte, 0, 8*(5+2*len(chunk.Runs)))
-	numbers = appendNumbers(numbers, cycle.GetNumber(), cycle.GetNonce(), uint64(chunk.Shard.GetIndex()), chunk.Attempt, uint64(chunk.Index))
+	numbers = appendNumbers(numbers, cycle.GetNumber(), cycle.GetNonce(), uint64(chunk.Shard.GetIndex()),
+		chunk.Attempt, uint64(chunk.Index))
 	for _, run := range chunk.Runs {
 		numbers = appendNumbers(numbers, uint64(run.Partition), uint64(run.KeyCount))
 		t.checksum = block.ExtendCRC(t.checksum, run.Keys)

@@ -90,7 +90,8 @@ func MergeRuns(runs []*gcpb.Run) iter.Seq2[block.Key, error] {
 		}
 		for index, run := range runs {
 			if decoders[index].isMalformed {
-				yield(block.Key{}, errcode.Corrupt.Errorf("run of partition=%d with key_count=%d is malformed", run.Partition, run.KeyCount))
+				yield(block.Key{},
+					errcode.Corrupt.Errorf("run of partition=%d with key_count=%d is malformed", run.Partition, run.KeyCount))
 				return
 			}
 		}

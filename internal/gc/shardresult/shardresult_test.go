@@ -15,7 +15,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
 
-var sampleCoverage = &Coverage{Partitions: []block.PartitionID{1, 7}, Marked: []block.FamilyID{5, 1 << 60}, Skipped: []block.FamilyID{5}}
+var sampleCoverage = &Coverage{
+	Partitions: []block.PartitionID{1, 7}, Marked: []block.FamilyID{5, 1 << 60}, Skipped: []block.FamilyID{5},
+}
 
 func makeKeys(count int) []block.Key {
 	keys := make([]block.Key, count)

@@ -30,7 +30,9 @@ type caller struct {
 	peer    rpc.Peer
 }
 
-func (c caller) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (c caller) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	mux, ok := c.network.muxes.Load(address)
 	if !ok || ctx.Err() != nil {
 		return rpc.Message{}, errcode.Unreachable.Errorf("%s was not sent to %s", method.Name, address)

@@ -77,7 +77,8 @@ func (c *checker) rejectEvent(property Property, event *history.Event, format st
 func (c *checker) checkEvent(event *history.Event) {
 	c.checkOutcome(event)
 	if event.Kind == history.KindSpace && (event.Size > event.SpaceLimit || event.BlockCount > 0) {
-		c.addViolation(SpaceReturned, "%s after every file was deleted, allocated_bytes=%d and block_count=%d, expected at most %d and 0",
+		c.addViolation(SpaceReturned,
+			"%s after every file was deleted, allocated_bytes=%d and block_count=%d, expected at most %d and 0",
 			event.End-event.Start, event.Size, event.BlockCount, event.SpaceLimit)
 	}
 	if event.Version == 0 {

@@ -32,12 +32,16 @@ func newCommit(start, end time.Duration, changes ...history.Change) *history.Eve
 	return &history.Event{Kind: history.KindCommit, Start: start, End: end, Changes: changes}
 }
 
-func newChange(file history.File, mode history.Mode, base, result history.Version, writes ...synthetic.Write) history.Change {
+func newChange(
+	file history.File, mode history.Mode, base, result history.Version, writes ...synthetic.Write,
+) history.Change {
 	return history.Change{File: file, Mode: mode, Base: base, Version: result, Writes: writes}
 }
 
 func newLookup(start time.Duration, file history.File, result history.Version) *history.Event {
-	return &history.Event{Kind: history.KindLookup, Start: start, End: start + 1, File: file, Version: result, Size: original.Length}
+	return &history.Event{
+		Kind: history.KindLookup, Start: start, End: start + 1, File: file, Version: result, Size: original.Length,
+	}
 }
 
 func newRead(opened history.Version, blockIndex, size int64, writes ...synthetic.Write) *history.Event {
@@ -52,25 +56,34 @@ func newRead(opened history.Version, blockIndex, size int64, writes ...synthetic
 // newValidEvents creates two files, edits both, combines two merges, truncates, and deletes them.
 func newValidEvents() eventsByName {
 	events := eventsByName{
-		"create":         newCommit(0, 10, newChange(fileA, history.ModeCreate, 0, 1, original), newChange(fileB, history.ModeCreate, 0, 2, original)),
-		"edit both":      newCommit(20, 30, newChange(fileA, history.ModeStrict, 1, 3, patch0), newChange(fileB, history.ModeStrict, 2, 4, patch0)),
-		"old lookup":     newLookup(22, fileB, 2),
-		"new lookup":     newLookup(24, fileA, 3),
-		"merge 1":        newCommit(40, 50, newChange(fileA, history.ModeMerge, 1, 5, patch1)),
-		"merge 2":        newCommit(45, 55, newChange(fileA, history.ModeMerge, 3, 5, patch2)),
-		"refused merge":  newCommit(60, 70, newChange(fileA, history.ModeMerge, 5, 0, refused)),
-		"truncate":       newCommit(80, 90, history.Change{File: fileA, Mode: history.ModeMerge, Base: 5, Version: 7, TruncatedSize: 2*blockSize + 5}),
-		"retained":       {Kind: history.KindRetainedLookup, Start: 50, End: 51, File: fileA, Version: 1},
-		"expired":        {Kind: history.KindRetainedLookup, Start: 120, End: 121, File: fileA, Version: 1, Outcome: history.NotFound},
+		"create": newCommit(0, 10, newChange(fileA, history.ModeCreate, 0, 1, original),
+			newChange(fileB, history.ModeCreate, 0, 2, original)),
+		"edit both": newCommit(20, 30, newChange(fileA, history.ModeStrict, 1, 3, patch0),
+			newChange(fileB, history.ModeStrict, 2, 4, patch0)),
+		"old lookup":    newLookup(22, fileB, 2),
+		"new lookup":    newLookup(24, fileA, 3),
+		"merge 1":       newCommit(40, 50, newChange(fileA, history.ModeMerge, 1, 5, patch1)),
+		"merge 2":       newCommit(45, 55, newChange(fileA, history.ModeMerge, 3, 5, patch2)),
+		"refused merge": newCommit(60, 70, newChange(fileA, history.ModeMerge, 5, 0, refused)),
+		"truncate": newCommit(80, 90, history.Change{
+			File: fileA, Mode: history.ModeMerge, Base: 5, Version: 7, TruncatedSize: 2*blockSize + 5,
+		}),
+		"retained": {Kind: history.KindRetainedLookup, Start: 50, End: 51, File: fileA, Version: 1},
+		"expired": {
+			Kind: history.KindRetainedLookup, Start: 120, End: 121, File: fileA, Version: 1, Outcome: history.NotFound,
+		},
 		"cycle 1":        {Kind: history.KindCollection, Start: 200, End: 201, BegunCycle: 1},
 		"cycle 2":        {Kind: history.KindCollection, Start: 300, End: 301, BegunCycle: 2, SweptCycle: 2},
 		"old read":       newRead(1, 0, blockSize, original),
 		"merged read":    newRead(5, 1, blockSize, original, patch1),
 		"truncated read": newRead(7, 2, 5, original, patch2),
-		"audit":          {Kind: history.KindAudit, Start: 810, End: 820, File: fileA, Version: 7, DataBlocks: []int64{0, 1, 2}},
-		"remove":         newCommit(900, 910, newChange(fileA, history.ModeRemove, 0, 7), newChange(fileB, history.ModeRemove, 0, 4)),
-		"absent":         {Kind: history.KindLookup, Start: 920, End: 921, File: fileA, Outcome: history.NotFound},
-		"space":          {Kind: history.KindSpace, Start: 930, End: 990, Size: 100, SpaceLimit: 100},
+		"audit": {
+			Kind: history.KindAudit, Start: 810, End: 820, File: fileA, Version: 7, DataBlocks: []int64{0, 1, 2},
+		},
+		"remove": newCommit(900, 910, newChange(fileA, history.ModeRemove, 0, 7),
+			newChange(fileB, history.ModeRemove, 0, 4)),
+		"absent": {Kind: history.KindLookup, Start: 920, End: 921, File: fileA, Outcome: history.NotFound},
+		"space":  {Kind: history.KindSpace, Start: 930, End: 990, Size: 100, SpaceLimit: 100},
 	}
 	events["refused merge"].Outcome, events["refused merge"].WasUnknown = history.Aborted, true
 	return events
@@ -109,19 +122,37 @@ func TestInvalidRecordsAreRejected(t *testing.T) {
 		{"file disappears", Linearizable, func(e eventsByName) { e["absent"].Start, e["absent"].End = 500, 501 }},
 		{"deleted file returns", Linearizable, func(e eventsByName) { e["added"] = newLookup(950, fileB, 4) }},
 		{"acknowledged commit is lost", Linearizable, func(e eventsByName) { e["remove"].Changes[1].Version = 2 }},
-		{"version ID is reused", Linearizable, func(e eventsByName) { e["added"] = newCommit(95, 96, newChange(fileB, history.ModeStrict, 4, 7)) }},
+		{"version ID is reused", Linearizable, func(e eventsByName) {
+			e["added"] = newCommit(95, 96, newChange(fileB, history.ModeStrict, 4, 7))
+		}},
 		{"merge joins an earlier version", Linearizable, func(e eventsByName) { e["merge 2"].Start = 52 }},
-		{"block of another version", WholeVersion, func(e eventsByName) { e["old read"] = newRead(1, 0, blockSize, original, patch0) }},
-		{"acknowledged merge is missing", WholeVersion, func(e eventsByName) { e["merged read"] = newRead(5, 1, blockSize, original) }},
-		{"refused merge is included", WholeVersion, func(e eventsByName) { e["added"] = newRead(7, 0, blockSize, original, patch0, refused) }},
-		{"read past the truncation", WholeVersion, func(e eventsByName) { e["added"] = newRead(7, 2, blockSize, original, patch2) }},
+		{"block of another version", WholeVersion, func(e eventsByName) {
+			e["old read"] = newRead(1, 0, blockSize, original, patch0)
+		}},
+		{"acknowledged merge is missing", WholeVersion, func(e eventsByName) {
+			e["merged read"] = newRead(5, 1, blockSize, original)
+		}},
+		{"refused merge is included", WholeVersion, func(e eventsByName) {
+			e["added"] = newRead(7, 0, blockSize, original, patch0, refused)
+		}},
+		{"read past the truncation", WholeVersion, func(e eventsByName) {
+			e["added"] = newRead(7, 2, blockSize, original, patch2)
+		}},
 		{"wrong size", WholeVersion, func(e eventsByName) { e["new lookup"].Size++ }},
 		{"data became a hole", WholeVersion, func(e eventsByName) { e["audit"].DataBlocks = []int64{0, 2} }},
-		{"strict commit on a stale base", NoLostUpdate, func(e eventsByName) { e["truncate"].Changes[0] = newChange(fileA, history.ModeStrict, 3, 7) }},
-		{"merge over a newer block", NoLostUpdate, func(e eventsByName) { e["merge 1"].Changes[0].Writes = synthetic.Content{refused} }},
-		{"combined merges overlap", NoLostUpdate, func(e eventsByName) { e["merge 2"].Changes[0].Writes[0].Offset = blockSize + 20 }},
+		{"strict commit on a stale base", NoLostUpdate, func(e eventsByName) {
+			e["truncate"].Changes[0] = newChange(fileA, history.ModeStrict, 3, 7)
+		}},
+		{"merge over a newer block", NoLostUpdate, func(e eventsByName) {
+			e["merge 1"].Changes[0].Writes = synthetic.Content{refused}
+		}},
+		{"combined merges overlap", NoLostUpdate, func(e eventsByName) {
+			e["merge 2"].Changes[0].Writes[0].Offset = blockSize + 20
+		}},
 		{"truncation removes a newer block", NoLostUpdate, func(e eventsByName) { e["truncate"].Changes[0].Base = 3 }},
-		{"block of an open version is gone", NotFreedEarly, func(e eventsByName) { e["old read"].Outcome = history.Unreadable }},
+		{"block of an open version is gone", NotFreedEarly, func(e eventsByName) {
+			e["old read"].Outcome = history.Unreadable
+		}},
 		{"pinned base is purged", NotFreedEarly, func(e eventsByName) { e["refused merge"].Outcome = history.NotFound }},
 		{"retention is cut short", NotFreedEarly, func(e eventsByName) { e["retained"].Outcome = history.NotFound }},
 		{"version of a refused commit", RefusalInvisible, func(e eventsByName) { e["added"] = newLookup(75, fileA, 6) }},

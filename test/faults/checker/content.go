@@ -43,7 +43,9 @@ func (c *content) applyChange(change *history.Change) (result *content, changedB
 		result.size = max(result.size, end)
 		for index := write.Offset / c.blockSize; index*c.blockSize < end; index++ {
 			part := clipWrites(synthetic.Content{write}, index*c.blockSize, (index+1)*c.blockSize)
-			result.blocks[index] = &blockContent{writes: slices.Concat(dropCoveredWrites(result.blocks[index].getWrites(), write), part)}
+			result.blocks[index] = &blockContent{
+				writes: slices.Concat(dropCoveredWrites(result.blocks[index].getWrites(), write), part),
+			}
 			changedBlocks = append(changedBlocks, index)
 		}
 	}

@@ -10,7 +10,8 @@ import (
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 )
 
-// searchTimeout bounds the search of one group. A valid history needs no backtracking, so only an invalid one reaches it.
+// searchTimeout bounds the search of one group. A valid history needs no backtracking,
+// so only an invalid one reaches it.
 const searchTimeout = 20 * time.Second
 
 // groupState is the model's state: one register for each file of a group, so that a multi-file commit is one step.
@@ -56,7 +57,9 @@ func (c *checker) checkLinearizability() {
 	operationsByGroup := map[uint64][]porcupine.Operation{}
 	addOperation := func(start, end time.Duration, accesses ...access) {
 		group := accesses[0].file.Group()
-		operationsByGroup[group] = append(operationsByGroup[group], porcupine.Operation{Input: accesses, Call: int64(start), Return: int64(end)})
+		operationsByGroup[group] = append(operationsByGroup[group], porcupine.Operation{
+			Input: accesses, Call: int64(start), Return: int64(end),
+		})
 	}
 	observationCounts := map[history.Version]int{}
 	for index := range c.Events {
@@ -67,7 +70,8 @@ func (c *checker) checkLinearizability() {
 	}
 	for _, next := range c.transitions {
 		if next.start > next.end {
-			c.addViolation(Linearizable, "version=%d was acknowledged before one of its merges was sent", next.changes[0].Version)
+			c.addViolation(Linearizable, "version=%d was acknowledged before one of its merges was sent",
+				next.changes[0].Version)
 			return
 		}
 		for _, accesses := range c.listAccessesByGroup(next) {

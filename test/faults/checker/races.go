@@ -30,7 +30,8 @@ const (
 // AllRaces are those that a run of random faults must produce.
 var AllRaces = []Race{
 	LookupDuringCommit, LookupDuringMultiFile, CommitConflict, MergeOntoNewerVersion, CombinedMerges, CloneOfSweptSource,
-	UploadPendingOverSweep, ReadOfSweptVersion, RetainedLookup, LeaseExpiry, NoQuorum, UnknownThenCommitted, UnknownThenRefused,
+	UploadPendingOverSweep, ReadOfSweptVersion, RetainedLookup, LeaseExpiry, NoQuorum, UnknownThenCommitted,
+	UnknownThenRefused,
 }
 
 // collections are the KindCollection events of a record. One goroutine makes them, so they are in order of time.
@@ -99,8 +100,10 @@ func (c raceCounter) countEvent(event *history.Event) {
 func (c raceCounter) countCommit(event *history.Event) {
 	c.countIf(UploadPendingOverSweep, event.UploadEnd > 0 && c.collections.hasWholeCycle(event.UploadEnd, event.Start))
 	for _, change := range event.Changes {
-		c.countIf(MergeOntoNewerVersion, change.Mode == history.ModeMerge && c.versions[change.Version].previous != change.Base)
-		c.countIf(CloneOfSweptSource, change.Mode == history.ModeCreate && c.isProtectedOnlyByPin(c.versions[change.Base], event.Start))
+		c.countIf(MergeOntoNewerVersion,
+			change.Mode == history.ModeMerge && c.versions[change.Version].previous != change.Base)
+		c.countIf(CloneOfSweptSource,
+			change.Mode == history.ModeCreate && c.isProtectedOnlyByPin(c.versions[change.Base], event.Start))
 	}
 }
 

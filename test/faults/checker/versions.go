@@ -28,7 +28,8 @@ type transition struct {
 	changes    []history.Change
 }
 
-// buildVersions derives the content of each version. IDs grow with each commit, so a base precedes what derives from it.
+// buildVersions derives the content of each version. IDs grow with each commit,
+// so a base precedes what derives from it.
 func (c *checker) buildVersions() {
 	c.versions = map[history.Version]*version{}
 	for index := range c.Events {
@@ -55,7 +56,8 @@ func (c *checker) buildVersions() {
 
 func (c *checker) addCommit(event *history.Event) {
 	if first := &event.Changes[0]; len(event.Changes) == 1 && first.Mode == history.ModeMerge {
-		if shared := c.versions[first.Version]; shared != nil && shared.file == first.File && shared.changes[0].Mode == history.ModeMerge {
+		shared := c.versions[first.Version]
+		if shared != nil && shared.file == first.File && shared.changes[0].Mode == history.ModeMerge {
 			shared.changes = append(shared.changes, first)
 			shared.creator.start, shared.creator.end = max(shared.creator.start, event.Start), min(shared.creator.end, event.End)
 			return
@@ -69,7 +71,9 @@ func (c *checker) addCommit(event *history.Event) {
 		case c.versions[change.Version] != nil:
 			c.rejectEvent(Linearizable, event, "version=%d was acknowledged to two commits", change.Version)
 		default:
-			c.versions[change.Version] = &version{id: change.Version, file: change.File, changes: []*history.Change{change}, creator: creator}
+			c.versions[change.Version] = &version{
+				id: change.Version, file: change.File, changes: []*history.Change{change}, creator: creator,
+			}
 		}
 	}
 }
@@ -80,7 +84,8 @@ func (c *checker) linkRemovals() {
 			switch removed := c.versions[change.Version]; {
 			case change.Mode != history.ModeRemove:
 			case removed == nil:
-				c.addViolation(RefusalInvisible, "file=%d was removed at version=%d, which no successful commit wrote", change.File, change.Version)
+				c.addViolation(RefusalInvisible, "file=%d was removed at version=%d, which no successful commit wrote",
+					change.File, change.Version)
 			default:
 				removed.successor = remover
 			}
@@ -108,7 +113,8 @@ func (c *checker) buildContent(built *version) {
 		expected = 0
 	}
 	if built.previous != expected {
-		c.addViolation(NoLostUpdate, "file=%d version=%d required version=%d and replaced version=%d", built.file, built.id, expected, built.previous)
+		c.addViolation(NoLostUpdate, "file=%d version=%d required version=%d and replaced version=%d",
+			built.file, built.id, expected, built.previous)
 	}
 }
 
@@ -127,8 +133,11 @@ func (c *checker) foldMerges(built *version) {
 	for _, change := range append(patches, resizes...) {
 		base, current := c.getContent(change.Base), built.content
 		merged, changedBlocks := current.applyChange(change)
-		if base.size != current.size || slices.ContainsFunc(changedBlocks, func(index int64) bool { return !current.hasEqualBlock(base, index) }) {
-			c.addViolation(NoLostUpdate, "file=%d version=%d merged a patch over a change made since its base=%d", built.file, built.id, change.Base)
+		if base.size != current.size || slices.ContainsFunc(changedBlocks, func(index int64) bool {
+			return !current.hasEqualBlock(base, index)
+		}) {
+			c.addViolation(NoLostUpdate, "file=%d version=%d merged a patch over a change made since its base=%d",
+				built.file, built.id, change.Base)
 		}
 		built.content = merged
 	}

@@ -123,7 +123,8 @@ func recordSpace(ctx context.Context, cluster *nemesis.Cluster, path string, dea
 		sleepError := nemesis.Sleep(ctx, 200*time.Millisecond)
 		blockCount, metricError := cluster.SumMetric(ctx, "cowstore_store_blocks", servers...)
 		allocatedBytes, measureError := cluster.MeasureStores()
-		event.Size, event.BlockCount, err = allocatedBytes, int64(blockCount), errors.Join(sleepError, metricError, measureError)
+		event.Size, event.BlockCount, err = allocatedBytes, int64(blockCount), errors.Join(sleepError,
+			metricError, measureError)
 		isDone = blockCount == 0 && allocatedBytes <= event.SpaceLimit || record.GetTime() >= deadline
 	}
 	record.AppendEvent(event)

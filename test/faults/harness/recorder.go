@@ -34,7 +34,9 @@ type recorder struct {
 }
 
 // startRecorders returns when the load of each has started.
-func startRecorders(ctx context.Context, cluster *nemesis.Cluster, executable string, options Options) (recorders []*recorder, err error) {
+func startRecorders(
+	ctx context.Context, cluster *nemesis.Cluster, executable string, options Options,
+) (recorders []*recorder, err error) {
 	for index := range options.RecorderCount {
 		name := fmt.Sprintf("%s-%d", nemesis.RoleRecorder, index+1)
 		prefix := filepath.Join(options.Directory, name)

@@ -30,7 +30,8 @@ type Record struct {
 	Events []Event
 }
 
-// ComputeChecksum returns the Event.Checksum of data. The polynomial differs from the one with which the store checks blocks.
+// ComputeChecksum returns the Event.Checksum of data. The polynomial differs from the one with which the store
+// checks blocks.
 func ComputeChecksum(data []byte) uint32 { return crc32.ChecksumIEEE(data) }
 
 // Writer appends events to a record file. It is safe for concurrent use.

@@ -55,7 +55,9 @@ func ListCases() []Case {
 		addCase("network-25ms", nemesis.NewCondition(inject.Process{NetworkDelay: 25 * time.Millisecond}))
 		addCase("cpu-throttled", nemesis.NewThrottle())
 	}
-	return append(cases, Case{Name: "all-catalogs-fsync-50ms", fault: nemesis.NewCatalogCondition(inject.Process{SyncDelay: 50 * time.Millisecond})})
+	return append(cases, Case{
+		Name: "all-catalogs-fsync-50ms", fault: nemesis.NewCatalogCondition(inject.Process{SyncDelay: 50 * time.Millisecond}),
+	})
 }
 
 // Trial is one execution of a Case.
@@ -82,7 +84,11 @@ func (c Case) RunTrial(ctx context.Context, cluster *nemesis.Cluster) (Trial, er
 	if err := errors.Join(err, nemesis.Sleep(ctx, baselineTime)); err != nil {
 		return Trial{}, err
 	}
-	names := [...]string{targetLeader: catalogs[0], targetFollower: catalogs[1], targetBlockServer: cluster.ListNames(devcluster.RoleBlockServer)[0]}
+	names := [...]string{
+		targetLeader:      catalogs[0],
+		targetFollower:    catalogs[1],
+		targetBlockServer: cluster.ListNames(devcluster.RoleBlockServer)[0],
+	}
 	trial := Trial{Case: c.Name, faultStart: time.Now()}
 	err = c.fault.RunDuring(ctx, cluster, names[c.target], func() error {
 		sleepError := nemesis.Sleep(ctx, faultTime)

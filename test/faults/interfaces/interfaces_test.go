@@ -1,4 +1,5 @@
-// Package interfaces_test records CLI, mount and Python clients that share files while nodes fail, and checks the record.
+// Package interfaces_test records CLI, mount and Python clients that share files while nodes fail,
+// and checks the record.
 package interfaces_test
 
 import (
@@ -127,7 +128,8 @@ func (r *recorder) accessEveryFile(t *testing.T, isWrite bool) {
 	for name := range r.clients {
 		for _, path := range sharedPaths {
 			for last := (result{}); last.Outcome != succeeded; last = r.recordCall(name, path, isWrite) {
-				require.True(t, last.Outcome != undocumented && time.Now().Before(deadline), "%s failed on %s: %v", name, path, last)
+				require.True(t, last.Outcome != undocumented && time.Now().Before(deadline),
+					"%s failed on %s: %v", name, path, last)
 			}
 		}
 	}

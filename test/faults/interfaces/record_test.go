@@ -41,7 +41,8 @@ type call struct {
 	Start, End time.Duration
 }
 
-// generateContent returns writeID followed by 2 to 24 blocks that depend on it. The largest files are uploaded in several batches.
+// generateContent returns writeID followed by 2 to 24 blocks that depend on it.
+// The largest files are uploaded in several batches.
 func generateContent(writeID uint64) []byte {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], writeID)
@@ -95,7 +96,8 @@ func checkRecord(calls []call) (err error) {
 		}
 	}
 	for path, operations := range operationsByPath {
-		if verdict := porcupine.CheckOperationsTimeout(registerModel, operations, clustertest.Timeout); verdict != porcupine.Ok {
+		verdict := porcupine.CheckOperationsTimeout(registerModel, operations, clustertest.Timeout)
+		if verdict != porcupine.Ok {
 			err = errors.Join(err, fmt.Errorf("the calls on %s are not linearizable (result=%s)", path, verdict))
 		}
 	}

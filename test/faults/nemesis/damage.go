@@ -45,7 +45,8 @@ func RemoveMarker(node devcluster.Node) error {
 	if err != nil {
 		return err
 	}
-	err = os.Remove(filepath.Join(replica.MarkerDirectory, raftlog.NewOwner(replica.ClusterID, node.Name).FormatMarkerName()))
+	err = os.Remove(
+		filepath.Join(replica.MarkerDirectory, raftlog.NewOwner(replica.ClusterID, node.Name).FormatMarkerName()))
 	if errors.Is(err, fs.ErrNotExist) {
 		// The replica was killed before it had recovered from the previous reboot.
 		return nil
@@ -69,7 +70,8 @@ func CorruptFiles(pattern string, random *rand.Rand) Damage {
 	}
 }
 
-// corruptByte inverts the first nonzero byte after the given fraction of the file, because most of it may be holes or preallocated.
+// corruptByte inverts the first nonzero byte after the given fraction of the file,
+// because most of it may be holes or preallocated.
 func corruptByte(path string, fraction float64) error {
 	content, err := os.ReadFile(path)
 	start := int(fraction * float64(len(content)))

@@ -142,7 +142,9 @@ func newStateChange(state protocol.ServerState) func(context.Context, *Cluster, 
 	return func(ctx context.Context, c *Cluster, target string) error {
 		// The request is idempotent, so an unknown outcome may be retried.
 		return c.WaitUntil(ctx, func(ctx context.Context) error {
-			_, err := catalogclient.Call(ctx, c.Admin.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{Name: target, State: state})
+			_, err := catalogclient.Call(ctx, c.Admin.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
+				Name: target, State: state,
+			})
 			return err
 		})
 	}
@@ -155,7 +157,8 @@ const (
 	slowdownDelay = 100 * time.Millisecond
 )
 
-// StalledCatalog stalls the disks of all catalog replicas, which leaves commits appended and unanswered. It ignores its target.
+// StalledCatalog stalls the disks of all catalog replicas, which leaves commits appended and unanswered.
+// It ignores its target.
 var StalledCatalog = Fault{
 	Begin: func(ctx context.Context, c *Cluster, _ string) error {
 		names := c.ListNames(devcluster.RoleCatalog)

@@ -62,7 +62,9 @@ func (c *Cluster) ListCatalogs(ctx context.Context) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	followers := slices.DeleteFunc(c.ListNames(devcluster.RoleCatalog), func(name string) bool { return name == status.Leader })
+	followers := slices.DeleteFunc(c.ListNames(devcluster.RoleCatalog), func(name string) bool {
+		return name == status.Leader
+	})
 	return append([]string{status.Leader}, followers...), nil
 }
 

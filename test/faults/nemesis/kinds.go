@@ -60,7 +60,9 @@ var kinds = []kind{
 	{name: "delayed-partition", roles: recorders, draw: drawConstant(DelayedPartition)},
 	{name: "clock-step", roles: processes, draw: drawClockStep},
 	{name: "drain", roles: blockServers, draw: drawConstant(Drain)},
-	{name: "add-server", roles: blockServers, draw: drawConstant(Fault{Begin: addServerWithinLimit, End: clearConditions})},
+	{
+		name: "add-server", roles: blockServers, draw: drawConstant(Fault{Begin: addServerWithinLimit, End: clearConditions}),
+	},
 }
 
 // ListKinds returns the names that Schedule.Kinds accepts.
@@ -107,7 +109,9 @@ func drawPartition(random *rand.Rand, names []string) Fault {
 
 func drawOneWayPartition(random *rand.Rand, names []string) Fault {
 	peers := drawPeers(random, names)
-	return NewCondition(drawElement(random, inject.Process{BlockedSources: peers}, inject.Process{BlockedDestinations: peers}))
+	return NewCondition(drawElement(random, inject.Process{BlockedSources: peers}, inject.Process{
+		BlockedDestinations: peers,
+	}))
 }
 
 func addServerWithinLimit(ctx context.Context, c *Cluster, _ string) error {

@@ -22,7 +22,8 @@ const (
 	maxRoundGap       = 3 * time.Second
 )
 
-// Schedule describes a run of random faults. The seed determines the faults; the timing of real processes does not repeat.
+// Schedule describes a run of random faults. The seed determines the faults; the timing of real processes
+// does not repeat.
 type Schedule struct {
 	Seed     uint64
 	Duration time.Duration
@@ -94,7 +95,8 @@ func (r *scheduleRunner) runInjection(ctx context.Context, next injection) error
 	if err := Sleep(ctx, next.startDelay); err != nil {
 		return err
 	}
-	r.Logger.Info("fault begins", "kind", next.kind, "target", next.target, "duration", next.duration.Round(time.Millisecond))
+	r.Logger.Info("fault begins", "kind", next.kind, "target", next.target, "duration",
+		next.duration.Round(time.Millisecond))
 	if err := next.RunFor(ctx, r.cluster, next.target, next.duration); err != nil {
 		return fmt.Errorf("fault %s on %s: %w", next.kind, next.target, err)
 	}
@@ -145,8 +147,11 @@ func (r *scheduleRunner) drawTarget(next kind, replicas []string) (role, target 
 
 func (r *scheduleRunner) drawInjection(next kind, target string) injection {
 	drawn := injection{
-		Fault: next.draw(r.random, r.cluster.ListNames()), kind: next.name, target: target,
-		startDelay: r.drawDuration(maxStartDelay), duration: minFaultDuration + r.drawDuration(maxFaultDuration-minFaultDuration),
+		Fault:      next.draw(r.random, r.cluster.ListNames()),
+		kind:       next.name,
+		target:     target,
+		startDelay: r.drawDuration(maxStartDelay),
+		duration:   minFaultDuration + r.drawDuration(maxFaultDuration-minFaultDuration),
 	}
 	if next.isLong {
 		drawn.duration += r.LongFaultDuration
@@ -169,7 +174,9 @@ func (r *scheduleRunner) canLoseData(role, target string) bool {
 	if role == devcluster.RoleCatalog {
 		limit = (len(names) - 1) / 2
 	}
-	return len(slices.DeleteFunc(names, func(name string) bool { return name != target && r.damageTimes[name].IsZero() })) <= limit
+	return len(slices.DeleteFunc(names, func(name string) bool {
+		return name != target && r.damageTimes[name].IsZero()
+	})) <= limit
 }
 
 // waitForRepair also waits for scrubbing, because verification skips the blocks that only a lease protects.

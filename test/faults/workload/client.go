@@ -32,7 +32,8 @@ func (c *client) beginEvent(kind history.Kind, file history.File) history.Event 
 }
 
 func (c *client) finishEvent(event history.Event, err error) {
-	if event.Outcome = classifyError(err); err != nil {
+	event.Outcome = classifyError(err)
+	if err != nil {
 		event.Error = err.Error()
 	}
 	c.record.AppendEvent(event)

@@ -29,7 +29,8 @@ func (w *workload) probeReplica(ctx context.Context, caller rpc.Caller, address 
 	response, err := protocol.Lookup.Call(ctx, caller, address, &protocol.LookupRequest{Path: w.formatPath(event.File)})
 	if err == nil || errors.Is(err, errcode.NotFound) {
 		event.Outcome = classifyError(err)
-		event.Version, event.Size = history.Version(response.GetFile().GetVersion()), int64(response.GetFile().GetRoot().GetSize())
+		event.Version, event.Size = history.Version(response.GetFile().GetVersion()), int64(
+			response.GetFile().GetRoot().GetSize())
 		w.record.AppendEvent(event)
 	}
 }

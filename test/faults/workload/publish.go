@@ -69,7 +69,8 @@ func (c *client) drawInPlaceEdit(worker *load.Worker) func(*transaction) error {
 	}
 }
 
-// publishSlowly uploads a patched clone, and commits it only after its source may have been deleted and GC cycles have run.
+// publishSlowly uploads a patched clone, and commits it only after its source may have been deleted and GC
+// cycles have run.
 func (c *client) publishSlowly(ctx, callContext context.Context, worker *load.Worker) {
 	target := c.population.claimSlot(worker)
 	if target == nil {

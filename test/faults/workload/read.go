@@ -127,10 +127,13 @@ func (c *client) readSlowly(ctx, callContext context.Context, worker *load.Worke
 	_ = opened.auditVersion()
 }
 
-// openAndRemoveClone returns a reader that alone protects some blocks. Most blocks of a popular file live on in its clones.
+// openAndRemoveClone returns a reader that alone protects some blocks.
+// Most blocks of a popular file live on in its clones.
 func (c *client) openAndRemoveClone(ctx context.Context, worker *load.Worker) (*reader, error) {
 	var private slot
-	_, err := c.runTransaction(ctx, worker, func(t *transaction) error { return t.replaceGroup(&private, c.drawSourceSlot(worker)) })
+	_, err := c.runTransaction(ctx, worker, func(t *transaction) error {
+		return t.replaceGroup(&private, c.drawSourceSlot(worker))
+	})
 	if err != nil {
 		return nil, err
 	}

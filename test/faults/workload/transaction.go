@@ -29,7 +29,9 @@ type transaction struct {
 }
 
 // runTransaction commits what build adds. A failure to build is recorded as a refused commit.
-func (c *client) runTransaction(ctx context.Context, worker *load.Worker, build func(*transaction) error) (byteCount int64, err error) {
+func (c *client) runTransaction(
+	ctx context.Context, worker *load.Worker, build func(*transaction) error,
+) (byteCount int64, err error) {
 	t := &transaction{ctx: ctx, client: c, random: worker.Random, onCommit: func() {}}
 	if t.library, err = c.library.Begin(ctx); err == nil {
 		defer t.library.Abort()
@@ -52,7 +54,8 @@ func (c *client) runTransaction(ctx context.Context, worker *load.Worker, build 
 // commitChanges commits, settles an unknown outcome, and adds the result to event.
 func (t *transaction) commitChanges(event *history.Event) error {
 	result, err := t.library.Commit(t.ctx)
-	if event.WasUnknown = errors.Is(err, cowstore.ErrOutcomeUnknown); event.WasUnknown {
+	event.WasUnknown = errors.Is(err, cowstore.ErrOutcomeUnknown)
+	if event.WasUnknown {
 		result, err = t.resolveOutcome()
 	}
 	if conflict, ok := errors.AsType[*cowstore.ConflictError](err); ok {
@@ -89,7 +92,9 @@ func (t *transaction) describeConflict(event *history.Event, conflict *cowstore.
 }
 
 // deriveFile records the lookup of source that open makes.
-func (t *transaction) deriveFile(source history.File, open func() (*cowstore.File, error)) (output *cowstore.File, base cowstore.FileInfo, err error) {
+func (t *transaction) deriveFile(
+	source history.File, open func() (*cowstore.File, error),
+) (output *cowstore.File, base cowstore.FileInfo, err error) {
 	base, err = t.client.recordLookup(source, func() (info cowstore.FileInfo, err error) {
 		if output, err = open(); err == nil {
 			info, _ = output.Base()

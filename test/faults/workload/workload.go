@@ -59,7 +59,8 @@ type workload struct {
 	population *population
 }
 
-// Run creates files, loads them until options.Duration has passed or ctx ends, reads each of them whole and deletes them.
+// Run creates files, loads them until options.Duration has passed or ctx ends,
+// reads each of them whole and deletes them.
 func Run(ctx context.Context, options Options) (report load.Report, err error) {
 	if options.ClientCount < 1 || options.GroupCount < minGroupCount || options.HoldTime <= 0 {
 		return report, fmt.Errorf("clients=%d and hold=%s must be positive, and groups=%d at least %d",

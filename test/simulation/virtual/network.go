@@ -82,7 +82,8 @@ func (n *Network) DrawLatency() time.Duration {
 func (n *Network) IsConnected(first, second string) bool {
 	for _, rule := range n.Rules {
 		if rule.LossProbability == 1 &&
-			(rule.Matches(Packet{Source: first, Destination: second}) || rule.Matches(Packet{Source: second, Destination: first})) {
+			(rule.Matches(Packet{Source: first, Destination: second}) ||
+				rule.Matches(Packet{Source: second, Destination: first})) {
 			return false
 		}
 	}
@@ -108,7 +109,9 @@ type call struct {
 	err      error
 }
 
-func (c *caller) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (c *caller) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	c.process.exitIfKilled()
 	server, isKnown := c.listeners[address]
 	if !isKnown || server.process.isKilled || ctx.Err() != nil {
@@ -125,7 +128,8 @@ func (c *caller) Call(ctx context.Context, address string, method *rpc.Descripto
 	}
 	sent.transmitPacket(sent.request, func() { server.process.Go(sent.serveRequest) })
 	if !c.process.Wait(ctx, sent.answered, waitTimeout) {
-		return rpc.Message{}, errcode.NoResponse.Errorf("%s to %s: %w", method.Name, address, cmp.Or(ctx.Err(), context.DeadlineExceeded))
+		return rpc.Message{}, errcode.NoResponse.Errorf("%s to %s: %w", method.Name, address,
+			cmp.Or(ctx.Err(), context.DeadlineExceeded))
 	}
 	return sent.response, sent.err
 }
@@ -158,7 +162,9 @@ func (c *call) serveRequest() {
 		}
 	}()
 	response, err := c.executeRequest()
-	reply := Packet{Source: c.request.Destination, Destination: c.request.Source, Method: c.request.Method, IsResponse: true}
+	reply := Packet{
+		Source: c.request.Destination, Destination: c.request.Source, Method: c.request.Method, IsResponse: true,
+	}
 	c.transmitPacket(reply, func() { c.deliverAnswer(response, err) })
 	for _, rule := range c.Rules {
 		if err == nil && rule.Matches(c.request) && c.world.DrawBool(rule.DuplicationProbability) {

@@ -79,7 +79,8 @@ func (p *Process) Go(body func()) {
 // Wait implements sched.Scheduler. It is a preemption point even if it need not block.
 func (p *Process) Wait(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
 	world, self := p.world, p.world.current
-	if world.waitCount++; world.waitCount == maxWaitsPerInstant {
+	world.waitCount++
+	if world.waitCount == maxWaitsPerInstant {
 		panic("livelock: the virtual clock does not advance")
 	}
 	p.exitIfKilled()
@@ -228,7 +229,10 @@ func (p *Process) unwindTasks() {
 	if p.AfterExit != nil {
 		p.AfterExit()
 	}
-	p.runnable, p.waiting, p.AfterStep, p.AfterExit = nil, nil, nil, nil
+	p.runnable = nil
+	p.waiting = nil
+	p.AfterStep = nil
+	p.AfterExit = nil
 }
 
 func (w *World) resumeTask(resumed *task) {

@@ -63,13 +63,16 @@ func TestOneWayPartitionExecutesTheRequestAndLosesTheResponse(t *testing.T) {
 	world, executionCount := NewWorld(1), 0
 	client, server := world.StartProcess("client"), world.StartProcess("server")
 	network := NewNetwork(world, time.Millisecond, func(Exchange) { executionCount++ })
-	network.Rules = []*Rule{{LossProbability: 1, Matches: func(packet Packet) bool { return packet.Source == server.Name }}}
+	network.Rules = []*Rule{{LossProbability: 1, Matches: func(packet Packet) bool {
+		return packet.Source == server.Name
+	}}}
 	var mux rpc.Mux
 	rpc.Handle(&mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
 	network.Listen(server, &mux)
 	var err error
 	require.NoError(t, world.Run(client, func() {
-		_, err = protocol.Ping.Call(context.Background(), network.NewCaller(client, rpc.Peer{}), server.Name, &protocol.Empty{})
+		_, err = protocol.Ping.Call(context.Background(), network.NewCaller(client, rpc.Peer{}),
+			server.Name, &protocol.Empty{})
 	}))
 	require.ErrorIs(t, err, errcode.NoResponse)
 	require.Equal(t, 1, executionCount)
