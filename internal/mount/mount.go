@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
-	"path/filepath"
 	"strings"
 	"sync"
 
@@ -155,15 +154,6 @@ func prepareMountPoint(directory string) error {
 		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
 	}
 	return opened.Close()
-}
-
-// resolveLocalPath returns an absolute path without symlinks.
-func resolveLocalPath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
-	}
-	return filepath.EvalSymlinks(path)
 }
 
 // detachMount unmounts directory even if it is in use, which fuse.Server.Unmount cannot.

@@ -1,19 +1,13 @@
 package mount
 
 import (
-	"bufio"
-	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"os"
-	"path/filepath"
-	"strings"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/units"
 )
 
@@ -24,9 +18,6 @@ const (
 	spaceCheckInterval = 16 << 20
 	// maxSpoolRangeCount bounds the memory of a spool at 16 MiB.
 	maxSpoolRangeCount = 1 << 20
-
-	patchScriptName = "apply.sh"
-	patchDataName   = "writes"
 )
 
 var errSpoolDisabled = errors.New("the recovery directory is not set")
@@ -138,87 +129,4 @@ func (s *spool) close() {
 		go s.file.Close()
 	}
 	s.file, s.ranges = nil, nil
-}
-
-// saveCopy makes the spool durable in a new private directory. It returns the path of the whole file or, if part of the
-// content is the base's, of a script that repeats the changes.
-func (s *spool) saveCopy(name string, size int64) (string, error) {
-	if s.failure != nil {
-		return "", s.failure
-	}
-	directory, err := os.MkdirTemp(s.directory, "cowstore-recovered-")
-	if err != nil {
-		return "", err
-	}
-	dataPath := filepath.Join(directory, name)
-	savedPath := dataPath
-	if s.baseSize > 0 {
-		dataPath, savedPath = filepath.Join(directory, patchDataName), filepath.Join(directory, patchScriptName)
-		err = atomicfile.Save(savedPath, func(output io.Writer) error { return s.writePatchScript(output, size) })
-	}
-	return savedPath, errors.Join(err, s.file.Truncate(size),
-		unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", s.file.Fd()), unix.AT_FDCWD, dataPath,
-			unix.AT_SYMLINK_FOLLOW),
-		s.file.Sync(), syncDirectory(directory), syncDirectory(s.directory))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
-}
-
-func (s *spool) writePatchScript(output io.Writer, size int64) error {
-	script := bufio.NewWriter(output)
-	fmt.Fprintf(script, `# Repeats unsaved changes on FILE, which must have the content of version %d of %q.
-set -e
-truncate --size %d -- "${1:?usage: sh $0 FILE}"
-truncate --size %d -- "$1"
-while read -r offset length; do
-  dd if="$(dirname -- "$0")/%s" skip="$offset" seek="$offset" count="$length" \
-    bs=1M iflag=skip_bytes,count_bytes oflag=seek_bytes conv=notrunc status=none of="$1"
-done <<END
-`, s.base.Version, s.base.Path, s.baseSize, size, patchDataName)
-	for _, written := range s.ranges {
-		fmt.Fprintln(script, written.Offset, written.Length)
-	}
-	fmt.Fprintln(script, "END")
-	return script.Flush()
-}
-
-// saveLocalCopy keeps the writes of n's draft, which the cluster could not store. It requires n's mutex.
-func (fs *fileSystem) saveLocalCopy(n *node, cause error) {
-	d := n.draft
-	if d == nil || d.size == 0 || n.isUnlinked || d.spool.isUnused() {
-		return
-	}
-	_, name := fs.nodes.getLocation(n)
-	logger := fs.logger.With("path", fs.nodes.getPath(n), "cause", cause)
-	if savedPath, err := d.spool.saveCopy(name, d.size); err != nil {
-		logger.Error("unsaved writes could not be kept on the local disk", "error", err)
-	} else {
-		logger.Warn("saved on the local disk", "saved_as", savedPath)
-	}
-}
-
-func checkRecoveryDirectory(options Options) error {
-	if options.RecoveryDirectory == "" {
-		return nil
-	}
-	mountPoint, mountError := resolveLocalPath(options.Directory)
-	directory, err := resolveLocalPath(options.RecoveryDirectory)
-	if err := cmp.Or(mountError, err); err != nil {
-		return err
-	}
-	if strings.HasPrefix(directory+"/", mountPoint+"/") {
-		return fmt.Errorf("%q is under the mount point", directory)
-	}
-	file, err := openUnnamedFile(directory)
-	if err != nil {
-		return err
-	}
-	return file.Close()
 }
