@@ -82,3 +82,33 @@ It is the VM's disk. `fio` alone shows it: six writers of direct 1 MiB with `fda
 The rate falls after 12 to 14 GB of distinct blocks, whether they are new or reused. That fits a write-back cache of this size on the
 host, in front of a device of 0.5 GB/s. The guest's page cache is not involved, and its ext4 has no journal. So the sustained limit of
 `publish` here is about 620 a second, and reusing space helps only a working set that fits in that cache.
+
+## CPU time of puts and of GC
+
+Shares of the block servers' CPU time before these changes, on the shared 8-core VM. No change was timed by itself, because each is below
+that machine's noise.
+
+| work | `publish` | `studio`, TLS | change |
+| --- | --- | --- | --- |
+| `write` and `fdatasync` | 37% | 15% | none |
+| looking up the keys of a put | 6% | 4% | skipped if the transaction exceeds all that the replica has from its lease |
+| index compactions | 4% | 4% | one flush per sweep instead of two |
+| reading nodes for the marker | 5% | 1% | from the replica that caches them (gc-marking.md) |
+| sweeping | 2% | 2% | none |
+
+Afterwards, closed-loop `studio` with 256 MiB files and TLS gave these publishes/s in alternating runs of 12 s:
+
+| machine | GC running | GC paused | block servers' CPU per publish, running over paused |
+| --- | --- | --- | --- |
+| 8 cores of a 32-core VM with a busy host | 538; 465; 551 | 394; 485; 622 | not meaningful |
+| the shared 8-core VM | 365; 409; 371 | 341; 382; 373 | 1.08; 1.09; 1.06 |
+
+The rates differ by less than the noise. The block servers use half of all CPU time, which puts their part of GC at about 4%.
+
+## Memory
+
+Most of the heap was pooled request buffers, and Go lets it grow to twice its live size. A fixed soft limit would make the runtime collect
+without pause during a large sweep, so the limit is the budget or 1.25 times the live heap, whichever is more. With a 32 MiB cache, the
+six servers peaked at 230 to 244 MiB under `publish` at 3,500/s, and at 227 to 258 MiB under `studio` at 3,000/s on 32 cores. Both are
+over three times the rate that was served. About 25 s after those loads, nine of the twelve held 44 to 63 MiB, and three still 90 to
+148 MiB. A pooled buffer survives one collection, so an idle server now runs two.

@@ -53,3 +53,19 @@ One run at default timers, with 6 block servers and 128 to 160 MiB in 64 KiB blo
 A change in the timing of rebalancing made `TestScenario09PlacementRevertedDuringStaggeredRestarts` fail in 9 of 30 runs. All servers
 stopped just after a move began, and the new member restarted first. With no peer to list, it joined as if every disk were lost, and
 the alert stayed until the next sweep. A member now waits while a peer that is down may have a copy. 20 of 20 runs passed.
+
+## Clients' latency during a repair
+
+`scripts/replace-disk.sh` restarts one of six servers with an empty disk as `mix` begins, so every store repairs on the one shared disk.
+A first pair of runs at 250 publishes/s raised the p99 of publishes 3.2 times and that of reads 4.7 times. Steps are now 1 MiB instead of
+4, and the pause after one grows with the clients' put rate. These are p99s of publishes and reads in ms, in runs of 3 s at 70% of the
+peak of 1,025/s, on an 8-core VM shared with other work:
+
+| round | healthy | repair, before the change | repair, after it |
+| --- | --- | --- | --- |
+| 1 | 30; 7.8 | 32; 8.1 | 34; 9.4 |
+| 2 | 47; 17 | 284; 111 | 56; 19 |
+| 3, saturated by the other work | 441; 355 | 2,062; 1,891, with failures | 1,696; 1,493, with failures |
+
+So the target of 2 times held in the two usable rounds, but the evidence that the change causes this is weak. The repair took 6 to 10 s
+either way, mostly after the load. A run on a 32-core VM did not settle it: we offered 950/s, and that VM's peak was only 550 to 900.

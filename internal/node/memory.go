@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"math"
+	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
 	"time"
@@ -62,6 +63,7 @@ func releaseIdleMemory(ctx context.Context) {
 		allocatedBytes := readRuntimeBytes("/gc/heap/allocs")
 		retainedBytes := readRuntimeBytes("/memory/classes/total") - readRuntimeBytes("/memory/classes/heap/released")
 		if allocatedBytes-previousAllocatedBytes < idleAllocationBytes && retainedBytes > idleMemoryBudget {
+			runtime.GC() // The collection in FreeOSMemory then frees the pooled buffers.
 			debug.FreeOSMemory()
 		}
 		previousAllocatedBytes = allocatedBytes
