@@ -111,4 +111,5 @@ Most of the heap was pooled request buffers, and Go lets it grow to twice its li
 without pause during a large sweep, so the limit is the budget or 1.25 times the live heap, whichever is more. With a 32 MiB cache, the
 six servers peaked at 230 to 244 MiB under `publish` at 3,500/s, and at 227 to 258 MiB under `studio` at 3,000/s on 32 cores. Both are
 over three times the rate that was served. About 25 s after those loads, nine of the twelve held 44 to 63 MiB, and three still 90 to
-148 MiB. A pooled buffer survives one collection, so an idle server now runs two.
+148 MiB. A pooled buffer survives one collection, so an idle server now runs two. In one more run of that `publish` load, the
+servers peaked at 203 to 252 MiB, and held 43 to 51 MiB 40 s after it.
