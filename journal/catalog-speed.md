@@ -46,7 +46,55 @@ negative under `testing/synctest`, where no periodic cycle began. Three tests ca
 The fall of `publish` is unexplained. It came after about 10 GB of writes and the run averaged 3.7 of 8 cores, which
 suggests the VM's disk, but no run with collection paused was made to confirm that.
 
-## What remains
+## What remained
 
 With 64 writers `clone` is bound by its 4 ms latency, with 3 cores idle. A written family is still marked whole, so above
 40,000 versions the cost of collection grows again. Marking only new roots needs a change to R10, and was not built.
+
+## Second attempt at `clone` with 64 writers
+
+The target of 25,000 commits/s needs a latency of 2.5 ms, and at most 320 µs of CPU time per commit on 8 cores. **It is still
+missed.** A trace and a profile of the leader at commit bdde754, on 8 cores of a 32-core VM, at 15,000 commits/s in batches of 15:
+
+| part | measured |
+| --- | --- |
+| one writer alone | 1.1 ms per commit |
+| the leader's `fdatasync` | about 0.5 ms; 0.26 ms for three `dd` writers, and 0.23 ms with direct I/O |
+| applying, on one goroutine | 40 µs per commit, 62% of the elapsed time; a quarter is Pebble's search for the absent new name |
+| a ready goroutine waits for a thread | about 0.2 ms for a reply, and 0.15 ms for a Raft message |
+| CPU time of all processes | 360 µs per commit, 290 of them in the three replicas |
+
+The log already takes one `fdatasync` of a zero-filled file, in parallel on all replicas, and direct I/O would save 0.03 ms.
+The applying goroutine alone caps the rate at 25,000, and the CPU time at 22,000. The rest of the profile is flat: about 120 allocations
+per commit, with protobuf a third of applying.
+
+Identical runs on that VM gave 11,000 to 17,000 commits/s, so most single changes below are within the noise. Two runs each:
+
+| change | commits/s | kept |
+| --- | --- | --- |
+| none (four runs) | 10,973; 11,273; 16,958; 15,955 | |
+| followers apply one batch per tick | 14,876; 16,482 | yes, as `delayCommit` on the leader |
+| envelopes and task completions run in the goroutine that has them | 14,537; 14,642 | yes |
+| the leader applies and replies in parts of 6 commits | 13,185; 10,407 | no |
+| the last two, and a batch starts without waiting for the log | 9,434; 10,290 | no |
+| the applying goroutine is locked to a thread | 13,228; 13,384 | no |
+| a yield before each task | 11,463; 12,689 | no |
+| the [prefetch](metadata-scale.md#prefetch-during-replication) in a small catalog | 14,193; 11,278, on 0.3 to 0.8 more cores | no |
+| huge pages for the heap | 16,584; 13,966 | no |
+
+The rejected ones were a few lines each and are not committed. Wrong guess: that smaller batches would overlap better. Each
+costs wake-ups on three replicas. For the same reason, writing a batch to Pebble while the next one applies (commit bdde754, undone by
+2677ddd) lost: 12,652, 17,574 and 12,547 commits/s against 14,579, 18,700 and 13,667, alternating on a busy 8-core VM.
+
+Also kept, and not timed alone: pending rows in a hash map, no caching of tables that commands never read, decoding only two
+fields of a path's directories, and filling log segments in parts of 32 KiB to avoid large page cache folios.
+
+All together, alternating on the 8-core VM at a load average of 31 to 43:
+
+| | before | after |
+| --- | --- | --- |
+| commits/s | 12,146; 11,444; 5,784 | 13,750; 12,504; 4,112 |
+| CPU time of the three replicas per commit, µs | 272; 288; 328 | 218; 224; 219 |
+
+At 2,000 commits/s the replicas used 1.7 to 2.1 cores before and after. Not built: applying on the leader while the log replicates,
+which would hide about 0.6 ms but must roll back when leadership ends, and generated protobuf codecs.

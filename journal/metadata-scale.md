@@ -96,3 +96,32 @@ new replicas started on the same cores. Then the CPUs were 97% busy and each com
 promotion. No commit returned an error, and every 5 s interval had at least 27,000 commits. The counted errors were operations
 that the load generator did not start because of its in-flight limit. The 6.2 s probably had the same cause, but the errors of
 those runs were not recorded. Why the slowest commit takes three times the p99 under overload was not examined.
+
+## Prefetch during replication
+
+In the full catalog, point reads from Pebble take half of the leader's CPU time: about 45 µs each on a busy 8-core VM, and three per
+commit. Over a third of that is the memtable's skip list, which no block cache avoids. The [first prefetch](catalog-speed.md) made each
+batch wait for its reads. Now every replica starts them on 8 goroutines when it appends the entry, so they overlap the
+fsync and nothing waits. A catalog under 64 MiB prefetches only large commits.
+
+| uniform popularity, 8-core VM at a load average of 12 to 43, three rounds of 2 s | share of the small catalog's rate | peak memory |
+| --- | --- | --- |
+| before | 49% | 491 MiB |
+| with the prefetch, and the changes for `clone` | 74%; 72% | 744 MiB |
+| and a block cache of 2 GiB | 78% | 1,449 MiB |
+| or memtables of 8 MiB | 83% | 729 MiB |
+
+The last two are single runs within the noise, and are not kept. Smaller memtables also add compactions, which so short a run hides.
+On a 32-core VM the result is 94% (Zipf) and 90% (uniform). Those runs are as short, so sustained compaction is not measured.
+
+All of this needs the files in the page cache. In one run with about half of them evicted, at a load average of 28 to 45, the catalog fell behind
+6,000 commits/s, and commits took up to 10 s.
+
+With the spare capacity, the purge of a million files at 6,000 commits/s took 33 s, and the slowest commit 39 ms.
+
+A commit of 10,000 operations still delays the others by 405 and 455 ms. Applying it takes 0.2 s of CPU time with a flat profile,
+and writing its 50,000 rows another 0.05 s. It cannot run beside other commits, because all of them increment the same counters.
+
+A snapshot is now read one chunk ahead and encoded on four goroutines. A new replica had staged 6.8 of 7.2 GiB after about 155 s at 6,000
+commits/s, against the estimate of 690 s for all of it. The run's time limit ended it there, so installing that snapshot and
+replaying the log are still unmeasured at full size.
