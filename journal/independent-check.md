@@ -117,6 +117,9 @@ Both were reviewed at commit 7877a31 by someone who wrote neither. Each test pas
 - **A lost block read as an outage.** The suspicion above was right. The first read of a damaged copy turns its row into `missing`, which
   answered `Unavailable`, so the client never counted three denials. A synced replica now answers `NotFound` for such a row. The client
   still reports loss only if every member and former member of a fresh route says so three times.
+  Seed 42073 then showed that this is not proof. Two copies were on stores that a failed fsync had taken out of the route, and the third was lost with
+  an index. We first blamed the `missing` rows, and that fix left the seed failing: the rows were absent. In a partition whose members have changed, a
+  replica now denies only a block that it has swept or found damaged.
 - **Four stores and three catalog replicas on one ext4 file system of 868 MiB.** Filled by uploads, they refused clearly, served reads and
   recovered after a delete. Filled to the last byte by another program, they freed nothing in 25 cycles: the spool could not store a
   mark result, and only the index released the ballast. The spool now does too. `status` counts such a file system once for each store.

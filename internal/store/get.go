@@ -16,8 +16,8 @@ import (
 // Get returns the verified content of a block in a Buffer that the caller owns.
 //
 // It returns errcode.PermissionDenied unless pointer has the block's digest. A damaged copy becomes a missing row and
-// returns errcode.Corrupt. Without a present row, a synced replica returns errcode.NotFound and any other
-// errcode.Unavailable. The error is errcode.StaleRoute if the store has no replica of the partition.
+// returns errcode.Corrupt. Any other lack of the block is errcode.NotFound if it is conclusive, errcode.Unavailable if
+// not, and errcode.StaleRoute if the store has no replica of the partition.
 func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
 	_, content, err := s.serveBlock(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
 	return content, err
@@ -110,7 +110,7 @@ func (s *Store) findPresentRow(key block.Key, capability *block.Digest) (index.R
 	switch {
 	case err != nil:
 	case row.Status != index.Present:
-		err = s.newAbsentBlockError(key)
+		err = s.newAbsentBlockError(key, row)
 	case capability != nil && !hasDigest(row, capability):
 		err = errcode.PermissionDenied.Errorf("the request does not have the digest of block %s", key)
 	}
@@ -121,16 +121,22 @@ func hasDigest(row index.Row, digest *block.Digest) bool {
 	return subtle.ConstantTimeCompare(digest[:], row.Pointer.Digest[:]) == 1
 }
 
-func (s *Store) newAbsentBlockError(key block.Key) error {
-	switch replica, exists := s.GetReplica(key.Partition); {
+// newAbsentBlockError explains why a row is not present. Clients take errcode.NotFound from every replica as proof of
+// a loss, but a route omits failed disks, which may return. So once a member has been replaced, that answer requires
+// that this replica has swept the block or has found its own copy damaged.
+func (s *Store) newAbsentBlockError(key block.Key, row index.Row) error {
+	replica, exists := s.GetReplica(key.Partition)
+	isSwept, isDamaged := row.Status == index.Absent && replica.SweepState.Covers(key), !row.Pointer.IsHole()
+	switch id := uint64(s.ID()); {
 	case !exists:
 		return s.newNoReplicaError(errcode.StaleRoute, key.Partition)
 	case !replica.IsSynced:
-		return errcode.Unavailable.Errorf("store %016x lacks block %s and has not synced its partition", uint64(s.ID()), key)
-	case replica.IsUnaudited:
-		return errcode.Unavailable.Errorf("store %016x lacks block %s, which may be on a disk that is offline", uint64(s.ID()), key)
+		return errcode.Unavailable.Errorf("store %016x lacks block %s and has not synced its partition", id, key)
+	case replica.IsUnaudited, !isSwept && !isDamaged && !block.IsFirstGeneration(replica.Generation):
+		return errcode.Unavailable.Errorf("store %016x lacks block %s, which may be on a disk that is offline", id, key)
+	default:
+		return errcode.NotFound.Errorf("store %016x has no intact copy of block %s", id, key)
 	}
-	return errcode.NotFound.Errorf("store %016x has no intact copy of block %s", uint64(s.ID()), key)
 }
 
 // readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record is lost, and

@@ -82,6 +82,23 @@ func TestGetNeedsDigestAndSaysNotFoundOnlyWhenSynced(t *testing.T) {
 	require.ErrorIs(t, f.CheckBlock(1, blocks[0].Pointer), errcode.StaleRoute)
 }
 
+func TestReplacedPartitionDeniesOnlySweptOrDamagedBlocks(t *testing.T) {
+	f := newFixture(t)
+	blocks, unknown := newBlocks(1, 3, 100), newBlocks(5, 1, 100)[0]
+	damaged, missing, swept := blocks[0], blocks[1], blocks[2]
+	f.putBlocks([]store.Block{damaged, swept}, 1)
+	f.sweepPartition(newFullPass(1, 2), blocks[:2])
+	f.SetRole(1, 2, true)
+	f.MarkSynced(1)
+	f.corruptBlock(damaged, 50)
+	require.ErrorIs(t, f.CheckBlock(1, damaged.Pointer), errcode.Corrupt)
+
+	require.ErrorIs(t, f.CheckBlock(1, damaged.Pointer), errcode.NotFound)
+	require.ErrorIs(t, f.CheckBlock(1, swept.Pointer), errcode.NotFound)
+	require.ErrorIs(t, f.CheckBlock(1, missing.Pointer), errcode.Unavailable)
+	require.ErrorIs(t, f.CheckBlock(unknown.Family, unknown.Pointer), errcode.Unavailable)
+}
+
 // interceptOnce calls action before the next operation of one kind on a segment, which fails if action does.
 func (f *fixture) interceptOnce(kind storetest.OperationKind, action func() error) {
 	var isDone atomic.Bool
