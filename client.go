@@ -2,7 +2,6 @@ package cowstore
 
 import (
 	"context"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/admission"
 	"github.com/timbrel-animation/cowstore/internal/blockio"
@@ -12,12 +11,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 	"github.com/timbrel-animation/cowstore/internal/session"
-)
-
-// Reads and commits that take longer than these lower the Client's concurrency limit.
-const (
-	targetReadLatency   = 100 * time.Millisecond
-	targetCommitLatency = 500 * time.Millisecond
 )
 
 // Client is a connection to one cluster. It is safe for concurrent use, and shares nothing with other Clients.

@@ -31,7 +31,8 @@ type File struct {
 // WriteAt implements io.WriterAt, at any offset. A gap past the end of the file reads as zeros and occupies no space.
 func (f *File) WriteAt(p []byte, offset int64) (count int, err error) {
 	// A write that waits for earlier uploads is work in progress, also after the transaction's reservation has expired.
-	defer f.transaction.client.limiter.ForceAcquire().Release()
+	permit := f.transaction.client.limiter.ForceAcquire()
+	defer permit.Release()
 	err = f.useWriter(func(writer *content.Writer) (err error) {
 		count, err = writer.WriteAt(f.transaction.ctx, p, offset)
 		return err

@@ -7,7 +7,6 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"github.com/timbrel-animation/cowstore/internal/admission"
 	"github.com/timbrel-animation/cowstore/internal/content"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/session"
@@ -118,24 +117,6 @@ func (r *Reader) WriteRangeTo(w io.Writer, offset, length int64) (int64, error) 
 		output.finishPermit(err)
 		return count, err
 	})
-}
-
-// admittedWriter finishes the permit of a streaming read at its first byte. From then on the consumer sets the pace.
-type admittedWriter struct {
-	output io.Writer
-	permit *admission.Permit
-}
-
-func (w *admittedWriter) Write(p []byte) (int, error) {
-	w.finishPermit(nil)
-	return w.output.Write(p)
-}
-
-func (w *admittedWriter) finishPermit(err error) {
-	if w.permit != nil {
-		w.permit.Finish(targetReadLatency, err)
-		w.permit = nil
-	}
 }
 
 // ListExtents returns the ranges that are not holes, in order. It reads no file data.

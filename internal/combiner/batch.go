@@ -167,7 +167,9 @@ func (b *batch) uploadNodes() (err error) {
 // failFolded refuses the folded patches, unless cause may be due to just one of them: it exceeds a quota, or has an
 // unreadable block that a moved append continues. Only a commit of its own then shows which one.
 func (b *batch) failFolded(cause error) {
-	if code := errcode.Classify(cause); len(b.folded) == 1 || code != errcode.QuotaExceeded && code != errcode.Corrupt {
+	code := errcode.Classify(cause)
+	mayConcernOnePatch := code == errcode.QuotaExceeded || code == errcode.Corrupt
+	if len(b.folded) == 1 || !mayConcernOnePatch {
 		b.refusePatches(cause, b.folded...)
 		return
 	}

@@ -16,6 +16,7 @@ import (
 // FoldCacheSize is the data cache that a Fold's client needs, so that Apply finds the blocks which Prefetch loaded.
 const FoldCacheSize = 16 << 20
 
+// notMoved is the firstMovedIndex of a Fold that has moved no append.
 const notMoved = math.MaxUint64
 
 // Fold combines merge patches into one new version of a file. It reads data blocks only to move an append. One goroutine
@@ -114,7 +115,7 @@ func (f *Fold) applyInPlace(ctx context.Context, base tree.Tree, patch *protocol
 
 func (f *Fold) checkSize(baseSize int64, patch *protocol.MergeRequest) error {
 	size := f.writer.Size()
-	isAccepted := size == baseSize || size > baseSize && patch.AllowsGrowth
+	isAccepted := size == baseSize || (size > baseSize && patch.AllowsGrowth)
 	if isResizing(patch, baseSize) {
 		isAccepted = size == baseSize && f.firstMovedIndex == notMoved
 	}
@@ -167,7 +168,8 @@ func (f *Fold) checkRemovedBlocks(ctx context.Context, base tree.Tree, first uin
 // decodePatch validates a patch from an untrusted client.
 func decodePatch(base tree.Root, patch *protocol.MergeRequest) ([]tree.Difference, error) {
 	isTruncation := patch.MinimumSize < uint64(base.Size)
-	if patch.Size > tree.MaxFileSize || patch.MinimumSize > min(patch.Size, uint64(base.Size)) || isTruncation && patch.AllowsGrowth {
+	hasValidSizes := patch.Size <= tree.MaxFileSize && patch.MinimumSize <= min(patch.Size, uint64(base.Size))
+	if !hasValidSizes || (isTruncation && patch.AllowsGrowth) {
 		return nil, errcode.InvalidArgument.Errorf(
 			"patch has invalid size=%d or minimum_size=%d for a base of size=%d", patch.Size, patch.MinimumSize, base.Size)
 	}

@@ -29,7 +29,7 @@ func (w *Writer) FlushPatch(ctx context.Context) (*protocol.MergeRequest, error)
 	}
 	base := w.buffer.base
 	patch := &protocol.MergeRequest{Size: uint64(w.Size()), MinimumSize: uint64(min(w.truncatedSize, base.Size))}
-	patch.AllowsGrowth = w.truncatedSize == notTruncated && (w.Size() == base.Size || w.written[0].Offset >= base.Size)
+	patch.AllowsGrowth = w.isEligibleForGrowth()
 	for _, index := range indexes {
 		previous, baseError := base.Lookup(ctx, index)
 		pointer, draftError := w.buffer.draft.lookupPointer(ctx, index)
@@ -68,4 +68,10 @@ func (w *Writer) listWrittenBlocks() ([]uint64, error) {
 		}
 	}
 	return indexes, nil
+}
+
+// isEligibleForGrowth reports whether the patch truncates nothing, and either keeps the size or only appends.
+func (w *Writer) isEligibleForGrowth() bool {
+	baseSize := w.buffer.base.Size
+	return w.truncatedSize == notTruncated && (w.Size() == baseSize || w.written[0].Offset >= baseSize)
 }

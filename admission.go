@@ -1,0 +1,32 @@
+package cowstore
+
+import (
+	"io"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/admission"
+)
+
+// Reads and commits that take longer than these lower the Client's concurrency limit.
+const (
+	targetReadLatency   = 100 * time.Millisecond
+	targetCommitLatency = 500 * time.Millisecond
+)
+
+// admittedWriter finishes the permit of a streaming read at its first byte. From then on the consumer sets the pace.
+type admittedWriter struct {
+	output io.Writer
+	permit *admission.Permit
+}
+
+func (w *admittedWriter) Write(p []byte) (int, error) {
+	w.finishPermit(nil)
+	return w.output.Write(p)
+}
+
+func (w *admittedWriter) finishPermit(err error) {
+	if w.permit != nil {
+		w.permit.Finish(targetReadLatency, err)
+		w.permit = nil
+	}
+}
