@@ -14,7 +14,7 @@ const (
 )
 
 // fillHistory holds recent samples of the cluster's fill, oldest first. Only the controller uses it.
-type fillHistory []fillSample
+type fillHistory struct{ samples []fillSample }
 
 type fillSample struct {
 	fill float64
@@ -24,12 +24,13 @@ type fillSample struct {
 // annotateCluster sets cluster.Fluctuation. A new store changes the fill without any upload or sweep, so it ends the history.
 func (h *fillHistory) annotateCluster(cluster *policy.Cluster, now, cycleInterval time.Duration) {
 	window, fill := fillCycleCount*cycleInterval, cluster.ComputeFill()
-	*h = slices.DeleteFunc(*h, func(sample fillSample) bool { return cluster.IsGrowing || now-sample.time > window })
-	if !cluster.HasUnknownLiveness() && (len(*h) == 0 || now-(*h)[len(*h)-1].time >= window/fillSampleCount) {
-		*h = append(*h, fillSample{fill, now})
+	h.samples = slices.DeleteFunc(h.samples, func(sample fillSample) bool { return cluster.IsGrowing || now-sample.time > window })
+	isSampleDue := len(h.samples) == 0 || now-h.samples[len(h.samples)-1].time >= window/fillSampleCount
+	if isSampleDue && !cluster.HasUnknownLiveness() {
+		h.samples = append(h.samples, fillSample{fill, now})
 	}
 	lowest, highest := fill, fill
-	for _, sample := range *h {
+	for _, sample := range h.samples {
 		lowest, highest = min(lowest, sample.fill), max(highest, sample.fill)
 	}
 	cluster.Fluctuation = highest - lowest

@@ -53,7 +53,8 @@ func (s *Service) handleListPartition(ctx context.Context, request *protocol.Lis
 // a listing has every block that was or will be acknowledged without the caller.
 func (s *Service) waitForGeneration(ctx context.Context, disk *disk, partition block.PartitionID, generation uint64) error {
 	var adopted uint64
-	sched.Backoff{Initial: minHeartbeatGap / 2, Limit: adoptionTimeout / 2}.Retry(ctx, s.options.Scheduler, adoptionTimeout, func() bool {
+	backoff := sched.Backoff{Initial: minHeartbeatGap / 2, Limit: adoptionTimeout / 2}
+	backoff.Retry(ctx, s.options.Scheduler, adoptionTimeout, func() bool {
 		if replica := s.findReplica(disk, partition); replica != nil {
 			adopted = replica.getProgress().generation
 		}
