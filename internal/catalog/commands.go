@@ -26,8 +26,10 @@ var (
 	resolveCommand       = state.NewCommand[catalogpb.ResolveTransaction, protocol.CommitResult](22, "ResolveTransaction")
 
 	beginCloneCommand  = state.NewCommand[catalogpb.BeginDirectoryClone, catalogpb.BeginDirectoryCloneResponse](30, "BeginDirectoryClone")
-	extendCloneCommand = state.NewCommand[catalogpb.ExtendDirectoryClone, catalogpb.ExtendDirectoryCloneResponse](31, "ExtendDirectoryClone")
-	finishCloneCommand = state.NewCommand[catalogpb.FinishDirectoryClone, protocol.CommitResult](32, "FinishDirectoryClone")
+	extendCloneCommand = state.NewCommand[catalogpb.ExtendDirectoryClone, catalogpb.ExtendDirectoryCloneResponse](
+		31, "ExtendDirectoryClone")
+	finishCloneCommand = state.NewCommand[catalogpb.FinishDirectoryClone, protocol.CommitResult](
+		32, "FinishDirectoryClone")
 )
 
 // RegisterCommands adds the catalog's commands to machine.

@@ -22,7 +22,8 @@ func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func
 // Prefetch starts to load the rows of a command that will probably be applied. It does not block.
 func (m *Machine) Prefetch(command []byte) {
 	p := m.prefetcher
-	if (p.isEnabled.Load() || len(command) >= largeCommandSize) && len(command) > 0 && p.handlers[command[0]] != nil {
+	hasHandler := len(command) > 0 && p.handlers[command[0]] != nil
+	if hasHandler && (p.isEnabled.Load() || len(command) >= largeCommandSize) {
 		select {
 		case p.commands <- command:
 		default:

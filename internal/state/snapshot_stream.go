@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"hash"
 	"io"
 	"iter"
 	"slices"
@@ -23,8 +24,8 @@ const (
 )
 
 func writeSnapshot(output io.Writer, rows iter.Seq2[[]byte, []byte]) (checksum []byte, err error) {
-	hash := sha256.New()
-	buffered := bufio.NewWriterSize(io.MultiWriter(hash, output), streamBufferSize)
+	hasher := sha256.New()
+	buffered := bufio.NewWriterSize(io.MultiWriter(hasher, output), streamBufferSize)
 	record := append([]byte(snapshotMagic), FormatVersion)
 	for key, value := range rows {
 		record = appendRow(record, key, value)
@@ -39,7 +40,7 @@ func writeSnapshot(output io.Writer, rows iter.Seq2[[]byte, []byte]) (checksum [
 	if err := buffered.Flush(); err != nil {
 		return nil, err
 	}
-	checksum = hash.Sum(nil)
+	checksum = hasher.Sum(nil)
 	_, err = output.Write(checksum)
 	return checksum, err
 }
@@ -61,58 +62,75 @@ func cutRow(input []byte) (key, value, rest []byte) {
 	return content[:keyLength], content[keyLength:][:valueLength], content[keyLength+valueLength:]
 }
 
-// readSnapshot passes each row to visit. The rows are trustworthy only if it returns nil.
-func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
-	hash := sha256.New()
-	hashed := io.TeeReader(bufio.NewReaderSize(input, streamBufferSize), hash)
-	var field []byte
-	readField := func(length int) error {
-		field = slices.Grow(field[:0], length)[:length]
-		if _, err := io.ReadFull(hashed, field); err != nil {
-			return fmt.Errorf("catalog snapshot is incomplete: %w", err)
-		}
-		return nil
-	}
+// fieldReader reads the fields of a snapshot, and hashes them.
+type fieldReader struct {
+	input  io.Reader
+	hasher hash.Hash
+	// field is valid until the next readField.
+	field []byte
+}
 
-	if err := readField(len(snapshotMagic) + 1); err != nil {
+func (r *fieldReader) readField(length int) error {
+	r.field = slices.Grow(r.field[:0], length)[:length]
+	if _, err := io.ReadFull(r.input, r.field); err != nil {
+		return fmt.Errorf("catalog snapshot is incomplete: %w", err)
+	}
+	r.hasher.Write(r.field)
+	return nil
+}
+
+func (r *fieldReader) verifyFormat() error {
+	if err := r.readField(len(snapshotMagic) + 1); err != nil {
 		return err
 	}
-	if !bytes.HasPrefix(field, []byte(snapshotMagic)) {
-		return errcode.Corrupt.Errorf("input starts with %q and is not a catalog snapshot", field)
+	if !bytes.HasPrefix(r.field, []byte(snapshotMagic)) {
+		return errcode.Corrupt.Errorf("input starts with %q and is not a catalog snapshot", r.field)
 	}
-	if version := field[len(snapshotMagic)]; version != FormatVersion {
+	if version := r.field[len(snapshotMagic)]; version != FormatVersion {
 		return newVersionError("catalog snapshot", version)
+	}
+	return nil
+}
+
+func (r *fieldReader) verifyChecksum() error {
+	checksum := r.hasher.Sum(nil)
+	if err := r.readField(len(checksum)); err != nil {
+		return err
+	}
+	if !bytes.Equal(r.field, checksum) {
+		return errcode.Corrupt.Errorf("catalog snapshot has checksum=%x, expected %x", checksum, r.field)
+	}
+	return nil
+}
+
+// readSnapshot passes each row to visit. The rows are trustworthy only if it returns nil.
+func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
+	r := fieldReader{input: bufio.NewReaderSize(input, streamBufferSize), hasher: sha256.New()}
+	if err := r.verifyFormat(); err != nil {
+		return err
 	}
 	var previousKey []byte
 	for {
-		if err := readField(rowHeaderSize); err != nil {
+		if err := r.readField(rowHeaderSize); err != nil {
 			return err
 		}
-		keyLength, valueLength := decodeRowHeader(field)
+		keyLength, valueLength := decodeRowHeader(r.field)
 		if keyLength == 0 {
-			break
+			return r.verifyChecksum()
 		}
 		if keyLength+valueLength > maximumRowSize {
 			return errcode.Corrupt.Errorf("catalog snapshot has a row of %d bytes, the limit is %d", keyLength+valueLength, maximumRowSize)
 		}
-		if err := readField(keyLength + valueLength); err != nil {
+		if err := r.readField(keyLength + valueLength); err != nil {
 			return err
 		}
-		key := field[:keyLength]
+		key := r.field[:keyLength]
 		if bytes.Compare(key, previousKey) <= 0 {
 			return errcode.Corrupt.Errorf("catalog snapshot is damaged: key=%.64x follows key=%.64x", key, previousKey)
 		}
 		previousKey = append(previousKey[:0], key...)
-		if err := visit(key, field[keyLength:]); err != nil {
+		if err := visit(key, r.field[keyLength:]); err != nil {
 			return err
 		}
 	}
-	checksum := hash.Sum(nil)
-	if err := readField(len(checksum)); err != nil {
-		return err
-	}
-	if !bytes.Equal(field, checksum) {
-		return errcode.Corrupt.Errorf("catalog snapshot has checksum=%x, expected %x", checksum, field)
-	}
-	return nil
 }

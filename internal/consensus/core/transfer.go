@@ -49,9 +49,11 @@ func (m *monitor) isSlowerThan(other *consensuspb.Health) bool {
 	}
 	// Every measurement of a busy process includes time in its run queue, which says nothing about its disk or link.
 	margin := int64(latencyMargin + 2*m.schedulingDelay)
-	hasHighLatency := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin ||
-		own.RoundTripTime > max(other.RoundTripTime*2+margin, m.backoff.toleratedRoundTrip)
-	hasSlowResource := hasHighLatency && m.periodStart >= m.saturationEnd || own.StallTime > other.StallTime*3+int64(stallMargin)
+	hasSlowDisk := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin
+	hasSlowLink := own.RoundTripTime > max(other.RoundTripTime*2+margin, m.backoff.toleratedRoundTrip)
+	hasSlowCPU := own.StallTime > other.StallTime*3+int64(stallMargin)
+	isSaturated := m.periodStart < m.saturationEnd
+	hasSlowResource := hasSlowCPU || (!isSaturated && (hasSlowDisk || hasSlowLink))
 	return hasSlowResource && sumDelays(own) > sumDelays(other)
 }
 
