@@ -16,8 +16,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/clienttest"
 )
 
-// BenchmarkHotFile measures writers that each patch their own block of one file. An upload takes 2 ms, and the catalog's
-// log takes no time.
+// BenchmarkHotFile measures writers that each patch their own block of one file. An upload takes 2 ms, and the
+// catalog's log takes no time.
 func BenchmarkHotFile(b *testing.B) {
 	for _, modeName := range []string{"merge", "rebase"} {
 		for _, writerCount := range []int{1, 200} {

@@ -89,7 +89,9 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 	}
 	patch.AllowsGrowth = patch.AllowsGrowth && file.options.allowsGrowth
 	result, err := t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
-		patch.Attempt, patch.Path, patch.BaseVersion = request.Attempt, file.options.path, file.base.File.Version
+		patch.Attempt = request.Attempt
+		patch.Path = file.options.path
+		patch.BaseVersion = file.base.File.Version
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Merge, patch)
 	})
 	return decodeOutcome(t.ID(), file.options.path, result, err)
@@ -106,7 +108,8 @@ func (t *Transaction) commitStrict(ctx context.Context) (CommitResult, error) {
 		}
 		// If the edit cannot be rebased, one more attempt reports the newest conflict and ends this writer's turn.
 		if mayRebase, err = failed.file.rebase(ctx); err != nil {
-			return CommitResult{}, fmt.Errorf("rebase %q: %w", failed.getPath(), t.lease.ExplainError(ctx, failed.file.base, err))
+			return CommitResult{}, fmt.Errorf("rebase %q: %w", failed.getPath(),
+				t.lease.ExplainError(ctx, failed.file.base, err))
 		}
 	}
 }

@@ -85,8 +85,8 @@ func WithLogger(logger *slog.Logger) Option {
 // WithResumableWrites keeps a File's data when an upload times out or a commit fails: Commit can be repeated after
 // ErrUnavailable, and Transaction.Adopt recovers the File after a refusal or an unknown outcome. An upload that fails
 // otherwise, as with ErrNoSpace, still discards the data. The option suits a program that cannot produce the
-// data again, as the mount. It is off by default, because the program must then Abort after every failed Commit, and must
-// itself refrain from committing a File after a short write. See journal/first-use-review.md.
+// data again, as the mount. It is off by default, because the program must then Abort after every failed Commit, and
+// must itself refrain from committing a File after a short write. See journal/first-use-review.md.
 //
 // Such a program cannot shed load either, so its calls are never refused because too many others are waiting.
 func WithResumableWrites() Option {

@@ -1,8 +1,8 @@
 // Package cowstore is the client library of cowstore, a distributed store for large files with copy-on-write versions.
 //
-// [Dial] returns a [Client]. [Client.Open] returns a [Reader], which sees one whole version until it is closed, whatever
-// happens to the path. [Client.Begin] returns a [Transaction], which publishes changes to any number of paths at once,
-// or not at all. A clone costs the same at any file size, and a write uploads only the blocks that it changes.
+// [Dial] returns a [Client]. [Client.Open] returns a [Reader], which sees one whole version until it is closed,
+// whatever happens to the path. [Client.Begin] returns a [Transaction], which publishes changes to any number of paths
+// at once, or not at all. A clone costs the same at any file size, and a write uploads only the blocks that it changes.
 //
 // # Paths
 //

@@ -43,8 +43,9 @@ var (
 
 var (
 	errReaderClosed      = errcode.InvalidArgument.Errorf("reader: %w", fs.ErrClosed)
-	errTransactionClosed = errcode.InvalidArgument.Errorf("the transaction has finished or is committing: %w", fs.ErrClosed)
-	errFileDiscarded     = errcode.InvalidArgument.Errorf("the file was discarded: %w", fs.ErrClosed)
+	errTransactionClosed = errcode.InvalidArgument.Errorf("the transaction has finished or is committing: %w",
+		fs.ErrClosed)
+	errFileDiscarded = errcode.InvalidArgument.Errorf("the file was discarded: %w", fs.ErrClosed)
 )
 
 // ConflictError reports a failed precondition. It matches ErrConflict.

@@ -110,7 +110,9 @@ func (f *File) IsModified() (bool, error) {
 	if err != nil || base == nil {
 		return true, err
 	}
-	return f.transaction.client.findDifference(f.transaction.ctx, base.File.Root, root, func(content.Extent) bool { return true })
+	return f.transaction.client.findDifference(f.transaction.ctx, base.File.Root, root, func(content.Extent) bool {
+		return true
+	})
 }
 
 // SaveAs changes the path and the precondition under which the file is committed, for example to keep the work after a

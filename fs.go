@@ -67,7 +67,9 @@ func (f *fileSystem) ReadLink(name string) (string, error) {
 }
 
 // useEntry resolves name, calls use on the entry, and reports any failure as an *fs.PathError.
-func useEntry[T any](f *fileSystem, operation, name string, followLast bool, use func(entryInfo) (T, error)) (T, error) {
+func useEntry[T any](
+	f *fileSystem, operation, name string, followLast bool, use func(entryInfo) (T, error),
+) (T, error) {
 	var zero T
 	if !fs.ValidPath(name) {
 		return zero, &fs.PathError{Op: operation, Path: name, Err: fs.ErrInvalid}
@@ -99,7 +101,8 @@ func (f *fileSystem) resolvePath(absolutePath string, followLast bool, symlinkCo
 	if err != nil || file.Type != TypeSymlink || !followLast {
 		return file, err
 	}
-	if *symlinkCount++; *symlinkCount > maxSymlinkCount {
+	*symlinkCount++
+	if *symlinkCount > maxSymlinkCount {
 		return FileInfo{}, errcode.LimitExceeded.Errorf("more than %d levels of symbolic links", maxSymlinkCount)
 	}
 	directory := path.Dir(file.Path)

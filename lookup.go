@@ -42,7 +42,9 @@ func (c *Client) History(ctx context.Context, path string) iter.Seq2[FileInfo, e
 	return c.listFiles(ctx, protocol.ListHistory, path)
 }
 
-func (c *Client) listFiles(ctx context.Context, method catalogclient.ListMethod, path string) iter.Seq2[FileInfo, error] {
+func (c *Client) listFiles(
+	ctx context.Context, method catalogclient.ListMethod, path string,
+) iter.Seq2[FileInfo, error] {
 	return func(yield func(FileInfo, error) bool) {
 		path, err := pathname.Clean(path)
 		if err != nil {
@@ -66,7 +68,9 @@ func (c *Client) lookUp(ctx context.Context, path string, version Version) (*pro
 	if err != nil {
 		return nil, err
 	}
-	return catalogclient.Call(ctx, c.catalog, protocol.Lookup, &protocol.LookupRequest{Path: path, Version: uint64(version)})
+	return catalogclient.Call(ctx, c.catalog, protocol.Lookup, &protocol.LookupRequest{
+		Path: path, Version: uint64(version),
+	})
 }
 
 func (c *Client) pinVersion(ctx context.Context, path string, version Version) (*session.Pin, error) {

@@ -85,7 +85,9 @@ func KeepOpen() OperationOption { return OperationOption{name: "KeepOpen", kind:
 
 // WithMode sets the permission, setuid, setgid and sticky bits. It ignores the other bits of mode.
 func WithMode(mode fs.FileMode) OperationOption {
-	return newAttributeOption("WithMode", func(changes *protocol.AttributeChanges) { changes.Mode = new(filemode.Encode(mode)) })
+	return newAttributeOption("WithMode", func(changes *protocol.AttributeChanges) {
+		changes.Mode = new(filemode.Encode(mode))
+	})
 }
 
 // WithModifiedTime sets the modification time, which otherwise is the time of the commit.
@@ -114,7 +116,9 @@ func WithoutExtendedAttribute(name string) OperationOption {
 }
 
 func newAttributeOption(name string, edit attributeEdit) OperationOption {
-	return OperationOption{name, kindAttribute, func(o *operationOptions) { o.attributeEdits = append(o.attributeEdits, edit) }}
+	return OperationOption{name, kindAttribute, func(o *operationOptions) {
+		o.attributeEdits = append(o.attributeEdits, edit)
+	}}
 }
 
 // dropAttributeChange makes the last option for an extended attribute the one that counts.
@@ -138,7 +142,9 @@ type operationOptions struct {
 	attributeEdits  []attributeEdit
 }
 
-func parseOperationOptions(method, path string, accepted optionKind, options []OperationOption) (operationOptions, error) {
+func parseOperationOptions(
+	method, path string, accepted optionKind, options []OperationOption,
+) (operationOptions, error) {
 	path, err := pathname.Clean(path)
 	if err != nil {
 		return operationOptions{}, err

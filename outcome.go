@@ -34,7 +34,9 @@ func (c *Client) Resolve(ctx context.Context, transaction TransactionID) (Commit
 }
 
 // decodeOutcome converts the catalog's answer into one of the three outcomes (R7). A conflict is attributed to path.
-func decodeOutcome(transaction TransactionID, path string, result *protocol.CommitResult, err error) (CommitResult, error) {
+func decodeOutcome(
+	transaction TransactionID, path string, result *protocol.CommitResult, err error,
+) (CommitResult, error) {
 	if err == nil {
 		err = result.Refusal.Decode()
 	}

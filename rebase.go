@@ -68,7 +68,9 @@ func (f *File) conflictsWith(ctx context.Context, current *protocol.Root) (bool,
 }
 
 // findDifference reports whether two versions differ in a range for which matches returns true.
-func (c *Client) findDifference(ctx context.Context, first, second *protocol.Root, matches func(content.Extent) bool) (bool, error) {
+func (c *Client) findDifference(
+	ctx context.Context, first, second *protocol.Root, matches func(content.Extent) bool,
+) (bool, error) {
 	firstReader, err := c.content.NewReader(first)
 	if err != nil {
 		return false, err

@@ -36,7 +36,9 @@ func runClient(t *testing.T, test func(*testing.T, *clienttest.Cluster, *clientt
 func requireNoGarbage(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client, paths ...string) {
 	t.Helper()
 	for _, path := range paths {
-		client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Remove(path, cowstore.Recursive()) })
+		client.MustUpdate(func(transaction *cowstore.Transaction) error {
+			return transaction.Remove(path, cowstore.Recursive())
+		})
 	}
 	time.Sleep(2 * leaseTTL)
 	require.Zero(t, cluster.CollectGarbage(t))

@@ -107,7 +107,9 @@ func parseSourceOperation(method, source, path string, options []OperationOption
 }
 
 // parseUnconditionalOperation parses an operation that by default accepts any version, and cannot require absence.
-func parseUnconditionalOperation(method, path string, accepted optionKind, options []OperationOption) (operationOptions, error) {
+func parseUnconditionalOperation(
+	method, path string, accepted optionKind, options []OperationOption,
+) (operationOptions, error) {
 	parsed, err := parseOperationOptions(method, path, accepted|kindPrecondition, options)
 	if err == nil && parsed.has(kindPrecondition) && parsed.requiresAbsence() {
 		err = errcode.InvalidArgument.Errorf("%s %q: option IfAbsent does not apply", method, path)

@@ -113,14 +113,16 @@ func (t *Transaction) CloneReader(source *Reader, path string, options ...Operat
 	return t.addDerivedFile(parsed, t.client.session.PinVersion(source.pin.File))
 }
 
-// Adopt starts a file with the path, options, base and writes of source, a File of the same Client whose transaction has
-// lost its lease or, under WithResumableWrites, has failed to commit. It uploads the written blocks again. It fails with
-// ErrLeaseExpired if garbage collection has freed any of them, which takes at least the grace_period setting. If the
-// base was purged meanwhile, Commit is refused. After ErrOutcomeUnknown, call Client.Resolve before adopting a file that
-// has Force: source may have been committed.
+// Adopt starts a file with the path, options, base and writes of source, a File of the same Client whose transaction
+// has lost its lease or, under WithResumableWrites, has failed to commit. It uploads the written blocks again. It fails
+// with ErrLeaseExpired if garbage collection has freed any of them, which takes at least the grace_period setting. If
+// the base was purged meanwhile, Commit is refused. After ErrOutcomeUnknown, call Client.Resolve before adopting a file
+// that has Force: source may have been committed.
 func (t *Transaction) Adopt(ctx context.Context, source *File) (file *File, err error) {
 	source.transaction.mutex.Lock()
-	options, writer, base := source.options, source.writer, source.base
+	options := source.options
+	writer := source.writer
+	base := source.base
 	source.transaction.mutex.Unlock()
 	switch {
 	case source.transaction.client != t.client:

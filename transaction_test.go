@@ -87,7 +87,8 @@ func TestFileReadsItsOwnWritesUntilTheTransactionFinishes(t *testing.T) {
 		require.NoError(t, file.Flush())
 		actual, err := io.ReadAll(io.NewSectionReader(file, 0, file.Size()+1))
 		require.NoError(t, err)
-		require.Equal(t, slices.Concat(original[:blockSize], []byte("patch"), original[blockSize+5:2*blockSize], []byte("\x00\x00\x00tail")), actual)
+		require.Equal(t, slices.Concat(original[:blockSize], []byte("patch"), original[blockSize+5:2*blockSize],
+			[]byte("\x00\x00\x00tail")), actual)
 		client.RequireContent("/a", original)
 
 		transaction.Abort()

@@ -66,8 +66,10 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 	options.FileCount = cmp.Or(options.FileCount, workload.fileCount)
 	options.FileSize = cmp.Or(options.FileSize, workload.fileSize)
 	if options.Duration <= 0 || options.Rate < 0 || min(options.Concurrency, options.ClientCount, options.FileCount) <= 0 {
-		return report, errcode.InvalidArgument.Errorf("duration=%s, concurrency=%d, clients=%d and files=%d must be positive, "+
-			"and rate=%g must not be negative", options.Duration, options.Concurrency, options.ClientCount, options.FileCount, options.Rate)
+		return report, errcode.InvalidArgument.Errorf(
+			"duration=%s, concurrency=%d, clients=%d and files=%d must be positive, "+
+				"and rate=%g must not be negative", options.Duration, options.Concurrency, options.ClientCount,
+			options.FileCount, options.Rate)
 	}
 	current := &run{Options: options, directory: "/bench-" + rand.Text()[:10]}
 	defer current.closeClients()

@@ -44,7 +44,9 @@ func verifyFile(ctx context.Context, client *cowstore.Client, expected file) err
 }
 
 // verifyBlock reads the block that starts at offset. It has no buffer of its own, which every queued read would hold.
-func verifyBlock(reader *cowstore.Reader, expected synthetic.Content, offset, blockSize int64) (byteCount int64, err error) {
+func verifyBlock(
+	reader *cowstore.Reader, expected synthetic.Content, offset, blockSize int64,
+) (byteCount int64, err error) {
 	byteCount, err = reader.WriteRangeTo(expected.NewVerifier(offset), offset, blockSize)
 	if length := min(blockSize, reader.Size()-offset); err == nil && byteCount != length {
 		err = fmt.Errorf("%w: got %d bytes at offset=%d, expected %d", synthetic.ErrMismatch, byteCount, offset, length)

@@ -60,7 +60,9 @@ func (s *studio) publishVersion(ctx context.Context, worker *load.Worker) (int64
 	}
 	isAppend := worker.Random.IntN(appendPeriod) == 0
 	defer s.population.countPatch(source)
-	return retryRaces(source, func(target *trackedFile) (int64, error) { return s.patchInPlace(ctx, worker, target, isAppend) })
+	return retryRaces(source, func(target *trackedFile) (int64, error) {
+		return s.patchInPlace(ctx, worker, target, isAppend)
+	})
 }
 
 // retryRaces repeats operation on the slot's file after a conflict, or when the file was deleted under it.
@@ -77,7 +79,9 @@ func retryRaces(source *slot, operation func(*trackedFile) (int64, error)) (int6
 	}
 }
 
-func (s *studio) patchInPlace(ctx context.Context, worker *load.Worker, target *trackedFile, isAppend bool) (int64, error) {
+func (s *studio) patchInPlace(
+	ctx context.Context, worker *load.Worker, target *trackedFile, isAppend bool,
+) (int64, error) {
 	transaction, err := s.getClient(worker).Begin(ctx)
 	if err != nil {
 		return 0, err
@@ -119,7 +123,8 @@ func (s *studio) publishNewName(ctx context.Context, worker *load.Worker, source
 		}
 		return errors.Join(applyWrites(output, writes), turnover.addOperations(transaction))
 	})
-	if turnover.finish(result, err); err != nil {
+	turnover.finish(result, err)
+	if err != nil {
 		return 0, err
 	}
 	var inherited synthetic.Content

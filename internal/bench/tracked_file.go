@@ -36,7 +36,9 @@ func newTrackedFile(created file, version cowstore.Version) *trackedFile {
 }
 
 // trackCommit calls commit, which applies writes to the file, and records its outcome.
-func (f *trackedFile) trackCommit(base cowstore.Version, writes []synthetic.Write, commit func() (cowstore.CommitResult, error)) error {
+func (f *trackedFile) trackCommit(
+	base cowstore.Version, writes []synthetic.Write, commit func() (cowstore.CommitResult, error),
+) error {
 	returned := make(chan struct{})
 	defer close(returned)
 	f.mutex.Lock()
@@ -90,7 +92,8 @@ func (f *trackedFile) getContent(version cowstore.Version) (synthetic.Content, e
 	case f.hasUnknownOutcome:
 		return nil, fmt.Errorf("%s cannot be checked, because a commit to it has an unknown outcome", f.path)
 	case count == 0 || f.versions[count-1] != version:
-		return nil, fmt.Errorf("%w: %s has version=%d, which no acknowledged commit produced", synthetic.ErrMismatch, f.path, version)
+		return nil, fmt.Errorf("%w: %s has version=%d, which no acknowledged commit produced",
+			synthetic.ErrMismatch, f.path, version)
 	}
 	return f.writes[:count:count], nil
 }

@@ -40,7 +40,8 @@ func checkAttempt(reader state.Reader, user string, attempt *protocol.Attempt) (
 			return nil, Outcome{Result: cached.Result}
 		case attempt.Number < cached.GetAttempt():
 			return nil, Outcome{Result: newRefusal(errcode.Aborted.Errorf(
-				"attempt %d of transaction %d did not commit: the transaction was retried or resolved", attempt.Number, transaction))}
+				"attempt %d of transaction %d did not commit: the transaction was retried or resolved",
+				attempt.Number, transaction))}
 		case isClosed:
 			return nil, Outcome{Err: newResultDroppedError(transaction)}
 		}
@@ -52,10 +53,14 @@ func checkAttempt(reader state.Reader, user string, attempt *protocol.Attempt) (
 	return owner, Outcome{}
 }
 
-// decideAttempt returns the attempt's earlier outcome, or calls execute and logs its result (R7). If execute refuses, it
-// leaves no writes. A commit closes the attempt's transaction and additionalTransactions, which have the same lease.
+// decideAttempt returns the attempt's earlier outcome, or calls execute and logs its result (R7). If execute refuses,
+// it leaves no writes. A commit closes the attempt's transaction and additionalTransactions, which have the same lease.
 func decideAttempt(
-	tx *state.Tx, user string, attempt *protocol.Attempt, additionalTransactions []uint64, execute func() *protocol.CommitResult,
+	tx *state.Tx,
+	user string,
+	attempt *protocol.Attempt,
+	additionalTransactions []uint64,
+	execute func() *protocol.CommitResult,
 ) (*protocol.CommitResult, error) {
 	owner, outcome := checkAttempt(tx, user, attempt)
 	if !outcome.isUndecided() {
@@ -63,7 +68,8 @@ func decideAttempt(
 	}
 	var result *protocol.CommitResult
 	if owner.hasClosed(additionalTransactions...) {
-		result = newRefusal(errcode.Aborted.Errorf("an additional transaction of transaction %d is already closed", attempt.Transaction))
+		result = newRefusal(
+			errcode.Aborted.Errorf("an additional transaction of transaction %d is already closed", attempt.Transaction))
 	} else {
 		result = execute()
 	}
@@ -120,5 +126,6 @@ func newRefusal(err error) *protocol.CommitResult {
 
 func newResultDroppedError(transaction uint64) error {
 	return errcode.OutcomeUnknown.Errorf(
-		"transaction %d is closed and its result is no longer stored: the history of its files shows whether it committed", transaction)
+		"transaction %d is closed and its result is no longer stored: the history of its files shows whether it committed",
+		transaction)
 }

@@ -54,7 +54,8 @@ func (e *editor) authorizeOperation(target *resolvedPath, operation *protocol.Op
 	case *protocol.Operation_Clone:
 		return permissions.CheckPath(readLevel, cleanPath(kind.Clone.SourcePath))
 	case *protocol.Operation_Rename:
-		return cmp.Or(permissions.CheckTree(writeLevel, cleanPath(kind.Rename.SourcePath)), permissions.CheckTree(writeLevel, path))
+		return cmp.Or(permissions.CheckTree(writeLevel, cleanPath(kind.Rename.SourcePath)),
+			permissions.CheckTree(writeLevel, path))
 	case *protocol.Operation_Remove, *protocol.Operation_Restore:
 		return permissions.CheckTree(writeLevel, path)
 	}
@@ -84,9 +85,12 @@ func NewWriteAuthorizer(database *state.Database) func(ctx context.Context, path
 	}
 }
 
-func authorizeDirectoryClone(reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest) error {
+func authorizeDirectoryClone(
+	reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest,
+) error {
 	permissions := loadCallerPermissions(reader, caller)
-	return cmp.Or(permissions.CheckTree(readLevel, cleanPath(request.SourcePath)), permissions.CheckTree(writeLevel, cleanPath(request.Path)))
+	return cmp.Or(permissions.CheckTree(readLevel, cleanPath(request.SourcePath)),
+		permissions.CheckTree(writeLevel, cleanPath(request.Path)))
 }
 
 // authorizeBase accepts a base that is readable, or that transaction's lease pinned while it was.
@@ -116,10 +120,12 @@ func isVersionForbidden(reader state.Reader, permissions access.Permissions, ver
 	return permissions.CheckTree(readLevel, "/") != nil
 }
 
-// resolveVisiblePath is resolvePath for a caller who may read path, or for whom it is a directory above a readable path.
+// resolveVisiblePath is resolvePath for a caller who may read path, or for whom it is a directory above a
+// readable path.
 func resolveVisiblePath(reader state.Reader, permissions access.Permissions, path string) (*resolvedPath, error) {
 	resolved, err := resolvePath(reader, path)
-	if err != nil || permissions.IsAdmin() || resolved.file.GetType() == directoryType && permissions.IsVisible(resolved.String()) {
+	if err != nil || permissions.IsAdmin() ||
+		resolved.file.GetType() == directoryType && permissions.IsVisible(resolved.String()) {
 		return resolved, err
 	}
 	return resolved, permissions.CheckPath(readLevel, resolved.String())

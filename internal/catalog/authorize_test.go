@@ -24,7 +24,9 @@ func TestExcludedSubtreeIsUnreachableThroughItsAncestor(t *testing.T) {
 	bob.requireRefusal(errcode.PermissionDenied, newClone("/show//./secret/a", "/copy", 0))
 	bob.requireRefusal(errcode.PermissionDenied, newRename("/show", "/moved"))
 	bob.requireRefusal(errcode.PermissionDenied, newRemove("/show", true))
-	result := bob.cloneDirectory(&protocol.CloneDirectoryRequest{Attempt: bob.newAttempt(), SourcePath: "/show", Path: "/copy"})
+	result := bob.cloneDirectory(&protocol.CloneDirectoryRequest{
+		Attempt: bob.newAttempt(), SourcePath: "/show", Path: "/copy",
+	})
 	require.ErrorIs(t, result.Refusal.Decode(), errcode.PermissionDenied)
 	alice.requireCommit(newRemove("/show", true))
 	bob.requireRefusal(errcode.PermissionDenied, newRestore("/show", 0))

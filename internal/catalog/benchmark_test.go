@@ -22,8 +22,8 @@ func newBenchmarkClient(b *testing.B) *client {
 	return openFixture(b, state.Options{FS: vfs.Default, Directory: b.TempDir()}).newClient("alice")
 }
 
-// BenchmarkCommit patches 10,000 files in strict mode, in random order, and purges the superseded versions with an epoch
-// every 3,200 commits. Its metrics are the state machine's time, which bounds the catalog's commit rate.
+// BenchmarkCommit patches 10,000 files in strict mode, in random order, and purges the superseded versions with an
+// epoch every 3,200 commits. Its metrics are the state machine's time, which bounds the catalog's commit rate.
 func BenchmarkCommit(b *testing.B) {
 	for _, batchSize := range []int{1, 64} {
 		b.Run(fmt.Sprintf("batch=%d", batchSize), func(b *testing.B) {
@@ -70,7 +70,8 @@ func BenchmarkCloneFile(b *testing.B) {
 	sourcePath := alice.createFiles("/show/shot", 1)[0]
 	commands := make([][]byte, b.N)
 	for index := range commands {
-		commands[index] = encodeCommit(b, alice, alice.newCommit(newClone(sourcePath, fmt.Sprint("/show/shot/copy-", index), 0)))
+		commands[index] = encodeCommit(b, alice,
+			alice.newCommit(newClone(sourcePath, fmt.Sprint("/show/shot/copy-", index), 0)))
 	}
 	appliedIndex, _ := alice.machine.GetApplied()
 	b.ResetTimer()
@@ -149,7 +150,8 @@ func BenchmarkCloneDirectory(b *testing.B) {
 	alice := newBenchmarkClient(b)
 	alice.createFiles("/frames", b.N)
 	b.ResetTimer()
-	require.Nil(b, alice.cloneDirectory(&protocol.CloneDirectoryRequest{Attempt: alice.newAttempt(), SourcePath: "/frames", Path: "/copy"}).Refusal)
+	require.Nil(b, alice.cloneDirectory(
+		&protocol.CloneDirectoryRequest{Attempt: alice.newAttempt(), SourcePath: "/frames", Path: "/copy"}).Refusal)
 }
 
 // BenchmarkPurgeDirectory purges one directory of b.N files. A batch's duration is the delay that it adds to a commit.
@@ -163,7 +165,9 @@ func BenchmarkPurgeDirectory(b *testing.B) {
 	var milliseconds []float64
 	for query(alice.fixture, hasDueTasks) {
 		milliseconds = append(milliseconds, 1000*measureDuration(func() {
-			_, err := runTasksCommand.Propose(alice.ctx, alice.options.Database, &catalogpb.RunTasks{RowLimit: taskBatchRowCount})
+			_, err := runTasksCommand.Propose(alice.ctx, alice.options.Database, &catalogpb.RunTasks{
+				RowLimit: taskBatchRowCount,
+			})
 			require.NoError(b, err)
 		}).Seconds())
 	}

@@ -25,7 +25,8 @@ var (
 	commitPatchesCommand = state.NewCommand[catalogpb.CommitPatches, catalogpb.CommitPatchesResponse](21, "CommitPatches")
 	resolveCommand       = state.NewCommand[catalogpb.ResolveTransaction, protocol.CommitResult](22, "ResolveTransaction")
 
-	beginCloneCommand  = state.NewCommand[catalogpb.BeginDirectoryClone, catalogpb.BeginDirectoryCloneResponse](30, "BeginDirectoryClone")
+	beginCloneCommand = state.NewCommand[catalogpb.BeginDirectoryClone, catalogpb.BeginDirectoryCloneResponse](
+		30, "BeginDirectoryClone")
 	extendCloneCommand = state.NewCommand[catalogpb.ExtendDirectoryClone, catalogpb.ExtendDirectoryCloneResponse](
 		31, "ExtendDirectoryClone")
 	finishCloneCommand = state.NewCommand[catalogpb.FinishDirectoryClone, protocol.CommitResult](

@@ -13,14 +13,15 @@ import (
 
 func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResult, error) {
 	request := command.Request
-	return decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions, func() *protocol.CommitResult {
-		result := executeCommit(tx, command.Caller, request, nil)
-		for index, file := range result.Files {
-			action, sourcePath := describeOperation(request.Operations[index])
-			auditChange(tx, command.Caller, action, sourcePath, file)
-		}
-		return result
-	})
+	return decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions,
+		func() *protocol.CommitResult {
+			result := executeCommit(tx, command.Caller, request, nil)
+			for index, file := range result.Files {
+				action, sourcePath := describeOperation(request.Operations[index])
+				auditChange(tx, command.Caller, action, sourcePath, file)
+			}
+			return result
+		})
 }
 
 // prefetchCommit reads the entries that command names, and the versions that it would supersede or use as a base.
@@ -29,7 +30,8 @@ func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
 		if target, err := resolvePath(reader, operation.Path); err == nil && target.file != nil {
 			versions.Has(reader, state.NewKey(target.file.Version))
 		}
-		if sourcePath := cmp.Or(operation.GetClone().GetSourcePath(), operation.GetRename().GetSourcePath()); sourcePath != "" {
+		sourcePath := cmp.Or(operation.GetClone().GetSourcePath(), operation.GetRename().GetSourcePath())
+		if sourcePath != "" {
 			_, _ = resolvePath(reader, sourcePath) // applyCommit reports an invalid path.
 		}
 		if baseVersion := operation.GetWrite().GetBaseVersion(); baseVersion != 0 {
@@ -39,7 +41,9 @@ func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
 }
 
 // executeCommit executes all of request's operations or none. Its roots may also use blocks of patchTransactions.
-func executeCommit(tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, patchTransactions []uint64) *protocol.CommitResult {
+func executeCommit(
+	tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, patchTransactions []uint64,
+) *protocol.CommitResult {
 	transactions := slices.Concat([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions, patchTransactions)
 	slices.Sort(transactions)
 	editor := &editor{tx: tx, caller: caller, permissions: loadCallerPermissions(tx, caller), transactions: transactions}

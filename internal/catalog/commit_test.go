@@ -102,7 +102,8 @@ func TestOutcomesAfterLeaseEnds(t *testing.T) {
 	require.ErrorIs(t, resolved.Refusal.Decode(), errcode.Aborted)
 
 	alice.advanceEpochs(int(endedLeaseRetention/time.Minute) + 1)
-	require.Zero(t, countRows(alice.fixture, endedLeases)+countRows(alice.fixture, results)+countRows(alice.fixture, leaseQueue.tasks))
+	require.Zero(t,
+		countRows(alice.fixture, endedLeases)+countRows(alice.fixture, results)+countRows(alice.fixture, leaseQueue.tasks))
 	require.LessOrEqual(t, countRows(alice.fixture, retirements), 2)
 	for _, request := range []*protocol.CommitRequest{committed, delayed} {
 		_, err = alice.Commit(alice.ctx, request)
@@ -162,11 +163,17 @@ func TestLeaseBelongsToItsUser(t *testing.T) {
 	requireDenied := func(_ any, err error) { require.ErrorIs(t, err, errcode.PermissionDenied) }
 
 	requireDenied(f.Commit(bob.ctx, request))
-	requireDenied(f.Commit(bob.ctx, &protocol.CommitRequest{Attempt: bob.newAttempt(), AdditionalTransactions: transactions}))
-	requireDenied(f.CloneDirectory(bob.ctx, &protocol.CloneDirectoryRequest{Attempt: request.Attempt, SourcePath: "/", Path: "/b"}))
+	requireDenied(f.Commit(bob.ctx, &protocol.CommitRequest{
+		Attempt: bob.newAttempt(), AdditionalTransactions: transactions,
+	}))
+	requireDenied(f.CloneDirectory(bob.ctx, &protocol.CloneDirectoryRequest{
+		Attempt: request.Attempt, SourcePath: "/", Path: "/b",
+	}))
 	requireDenied(bob.resolveTransaction(request))
 	requireDenied(f.RenewLease(bob.ctx, &protocol.RenewLeaseRequest{Lease: alice.lease}))
-	requireDenied(f.RenewLease(bob.ctx, &protocol.RenewLeaseRequest{Lease: bob.lease, AbandonedTransactions: transactions}))
+	requireDenied(f.RenewLease(bob.ctx, &protocol.RenewLeaseRequest{
+		Lease: bob.lease, AbandonedTransactions: transactions,
+	}))
 	requireDenied(f.RenewLease(bob.ctx, &protocol.RenewLeaseRequest{Lease: bob.lease, ReceivedTransactions: transactions}))
 	requireDenied(f.ReleaseLease(bob.ctx, &protocol.ReleaseLeaseRequest{Lease: alice.lease}))
 
@@ -203,7 +210,8 @@ func TestMalformedCommitIsNotProposed(t *testing.T) {
 	}
 	for _, operation := range []*protocol.Operation{
 		{Path: "/a"}, newCreate("a", 1), newClone("/../a", "/b", 0), newRename("", "/b"), newMakeSymlink("/a", ""),
-		newWrite(nil), newWrite(&protocol.Root{BlockSize: 5000}), newWrite(&protocol.Root{BlockSize: 4096, Pointer: []byte{1}}),
+		newWrite(nil), newWrite(&protocol.Root{BlockSize: 5000}),
+		newWrite(&protocol.Root{BlockSize: 4096, Pointer: []byte{1}}),
 		newSetAttributes("/", &protocol.AttributeChanges{Mode: proto.Uint32(0o100644)}),
 		newSetAttributes("/", &protocol.AttributeChanges{SetExtendedAttributes: []*protocol.ExtendedAttribute{{}}}),
 	} {

@@ -11,7 +11,9 @@ import (
 
 // applyBeginDirectoryClone creates a detached directory. Each run of an attempt has its own, so a run that a change
 // of leader interrupted cannot mix its snapshot into the next one's.
-func applyBeginDirectoryClone(tx *state.Tx, command *catalogpb.BeginDirectoryClone) (*catalogpb.BeginDirectoryCloneResponse, error) {
+func applyBeginDirectoryClone(
+	tx *state.Tx, command *catalogpb.BeginDirectoryClone,
+) (*catalogpb.BeginDirectoryCloneResponse, error) {
 	if outcome := GetOutcome(tx, command.Caller.User, command.Attempt); !outcome.isUndecided() {
 		return &catalogpb.BeginDirectoryCloneResponse{Result: outcome.Result}, outcome.Err
 	}
@@ -22,7 +24,9 @@ func applyBeginDirectoryClone(tx *state.Tx, command *catalogpb.BeginDirectoryClo
 	return &catalogpb.BeginDirectoryCloneResponse{Inode: inode}, nil
 }
 
-func applyExtendDirectoryClone(tx *state.Tx, command *catalogpb.ExtendDirectoryClone) (*catalogpb.ExtendDirectoryCloneResponse, error) {
+func applyExtendDirectoryClone(
+	tx *state.Tx, command *catalogpb.ExtendDirectoryClone,
+) (*catalogpb.ExtendDirectoryCloneResponse, error) {
 	if err := checkDirectoryClone(tx, command.Inode); err != nil {
 		return nil, err
 	}
@@ -70,7 +74,8 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 		return nil, err
 	}
 	if err := cmp.Or(
-		authorizeDirectoryClone(tx, command.Caller, command.Request), checkDirectoryClone(tx, command.Inode), target.checkPrecondition(nil),
+		authorizeDirectoryClone(tx, command.Caller, command.Request), checkDirectoryClone(tx, command.Inode),
+		target.checkPrecondition(nil),
 	); err != nil {
 		return nil, err
 	}

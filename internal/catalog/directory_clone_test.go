@@ -13,7 +13,9 @@ import (
 const clonedFileCount = 2*batchRowCount + 1
 
 // newCloneFixture returns a request to clone /shot. interleave runs once during it, when some files have been copied.
-func newCloneFixture(t *testing.T, interleave func(*client, *protocol.CloneDirectoryRequest) error) (*client, *protocol.CloneDirectoryRequest) {
+func newCloneFixture(
+	t *testing.T, interleave func(*client, *protocol.CloneDirectoryRequest) error,
+) (*client, *protocol.CloneDirectoryRequest) {
 	alice := newFixture(t).newClient("alice")
 	alice.createFiles("/shot/frames", clonedFileCount)
 	request := &protocol.CloneDirectoryRequest{Attempt: alice.newAttempt(), SourcePath: "/shot", Path: "/copy"}

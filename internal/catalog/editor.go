@@ -55,7 +55,8 @@ func (e *editor) createParents(target *resolvedPath) error {
 	for index := len(target.ancestors) - 1; index < len(target.names)-1; index++ {
 		location := &catalogpb.Location{Parent: target.ancestors[index], Name: target.names[index]}
 		if entries.Has(e.tx, newEntryKey(location.Parent, location.Name)) {
-			return errcode.NotDirectory.Errorf("cannot create %q: %q is not a directory", target, pathname.Join(target.names[:index+1]))
+			return errcode.NotDirectory.Errorf("cannot create %q: %q is not a directory",
+				target, pathname.Join(target.names[:index+1]))
 		}
 		if err := e.countImplicitEntry(); err != nil {
 			return err
@@ -133,6 +134,8 @@ func changeAttributes(file *protocol.FileInfo, changes *protocol.AttributeChange
 		file.ExtendedAttributes = append(file.ExtendedAttributes, &protocol.ExtendedAttribute{Name: name, Value: value})
 		totalSize += len(name) + len(value)
 	}
-	slices.SortFunc(file.ExtendedAttributes, func(a, b *protocol.ExtendedAttribute) int { return cmp.Compare(a.Name, b.Name) })
+	slices.SortFunc(file.ExtendedAttributes, func(a, b *protocol.ExtendedAttribute) int {
+		return cmp.Compare(a.Name, b.Name)
+	})
 	return limits.Check("size of a file's extended attributes in bytes", totalSize, limits.MaxExtendedAttributesSize)
 }

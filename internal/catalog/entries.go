@@ -28,7 +28,8 @@ func newEntryKey(parent uint64, name string) state.Key { return state.NewKey(par
 // resolvedPath is the result of following a path through the entries that are not deleted.
 type resolvedPath struct {
 	names []string
-	// ancestors are the inodes of the path's parent directories that exist, from the root down. ancestors[i] holds names[i].
+	// ancestors are the inodes of the path's parent directories that exist, from the root down.
+	// ancestors[i] holds names[i].
 	ancestors []uint64
 	// file is the entry at the path, or nil.
 	file *protocol.FileInfo

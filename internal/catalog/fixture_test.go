@@ -78,7 +78,10 @@ func openFixture(t testingT, options state.Options, assignments ...string) *fixt
 	require.NoError(t, err)
 	require.NoError(t, Initialize(t.Context(), database, initial))
 	return &fixture{t: t, log: log, machine: machine, Service: NewService(Options{
-		Scheduler: sched.System, Database: database, Logger: slog.New(slog.DiscardHandler), TokenKey: leasetoken.Key("test key"),
+		Scheduler:             sched.System,
+		Database:              database,
+		Logger:                slog.New(slog.DiscardHandler),
+		TokenKey:              leasetoken.Key("test key"),
 		GetWritablePartitions: func() *protocol.WritablePartitions { return &protocol.WritablePartitions{} },
 	})}
 }
@@ -218,7 +221,9 @@ func (c *client) lookupFile(path string, version uint64) *protocol.FileInfo {
 }
 
 // listPages returns every page of a directory or a history, or nil if the path is not found.
-func (c *client) listPages(list func(context.Context, *protocol.ListRequest) (*protocol.ListResponse, error), path string) []*protocol.FileInfo {
+func (c *client) listPages(
+	list func(context.Context, *protocol.ListRequest) (*protocol.ListResponse, error), path string,
+) []*protocol.FileInfo {
 	var files []*protocol.FileInfo
 	request := &protocol.ListRequest{Path: path}
 	for {
@@ -263,7 +268,9 @@ func newPatch(path string, base *protocol.FileInfo, size uint64) *protocol.Opera
 }
 
 func newClone(source, path string, version uint64) *protocol.Operation {
-	return &protocol.Operation{Path: path, Kind: &protocol.Operation_Clone{Clone: &protocol.CloneFile{SourcePath: source, SourceVersion: version}}}
+	return &protocol.Operation{
+		Path: path, Kind: &protocol.Operation_Clone{Clone: &protocol.CloneFile{SourcePath: source, SourceVersion: version}},
+	}
 }
 
 func newRename(source, path string) *protocol.Operation {
@@ -271,11 +278,15 @@ func newRename(source, path string) *protocol.Operation {
 }
 
 func newRemove(path string, recursive bool) *protocol.Operation {
-	return &protocol.Operation{Path: path, Kind: &protocol.Operation_Remove{Remove: &protocol.Remove{Recursive: recursive}}}
+	return &protocol.Operation{
+		Path: path, Kind: &protocol.Operation_Remove{Remove: &protocol.Remove{Recursive: recursive}},
+	}
 }
 
 func newRestore(path string, version uint64) *protocol.Operation {
-	return &protocol.Operation{Path: path, Kind: &protocol.Operation_Restore{Restore: &protocol.Restore{Version: version, Recursive: true}}}
+	return &protocol.Operation{
+		Path: path, Kind: &protocol.Operation_Restore{Restore: &protocol.Restore{Version: version, Recursive: true}},
+	}
 }
 
 func newMakeDirectory(path string) *protocol.Operation {
@@ -283,11 +294,15 @@ func newMakeDirectory(path string) *protocol.Operation {
 }
 
 func newMakeSymlink(path, target string) *protocol.Operation {
-	return &protocol.Operation{Path: path, Kind: &protocol.Operation_MakeSymlink{MakeSymlink: &protocol.MakeSymlink{Target: target}}}
+	return &protocol.Operation{
+		Path: path, Kind: &protocol.Operation_MakeSymlink{MakeSymlink: &protocol.MakeSymlink{Target: target}},
+	}
 }
 
 func newSetAttributes(path string, changes *protocol.AttributeChanges) *protocol.Operation {
-	return &protocol.Operation{Path: path, Attributes: changes, Kind: &protocol.Operation_SetAttributes{SetAttributes: &protocol.Empty{}}}
+	return &protocol.Operation{
+		Path: path, Attributes: changes, Kind: &protocol.Operation_SetAttributes{SetAttributes: &protocol.Empty{}},
+	}
 }
 
 func withForce(operation *protocol.Operation) *protocol.Operation {

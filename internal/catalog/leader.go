@@ -49,7 +49,8 @@ func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
 		s.counters.liveLeases.Store(leaseCount)
 		for key, row := range directoryClones.Scan(reader, nil, nil) {
 			command.MinimumObservedEpoch = min(command.MinimumObservedEpoch, row.ObservedEpoch)
-			if _, isRunning := s.cloneRuns.Load(newCloneKey(row.User, row.Attempt)); !isRunning && len(command.OrphanedClones) < batchRowCount {
+			_, isRunning := s.cloneRuns.Load(newCloneKey(row.User, row.Attempt))
+			if !isRunning && len(command.OrphanedClones) < batchRowCount {
 				command.OrphanedClones = append(command.OrphanedClones, key.Uint64(0))
 			}
 		}
@@ -59,8 +60,8 @@ func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
 }
 
 // runDueTasks proposes rounds of batches until no task is due. A round has one batch, plus one for each
-// taskBatchRowCount commits of the previous round: purging outpaces any number of writers, and under light load a commit
-// waits for at most one batch.
+// taskBatchRowCount commits of the previous round: purging outpaces any number of writers, and under light load a
+// commit waits for at most one batch.
 func (s *Service) runDueTasks(ctx context.Context) error {
 	for batchCount := uint64(1); ctx.Err() == nil; {
 		var isDue bool

@@ -74,7 +74,9 @@ func (l *lease) hasClosed(transactions ...uint64) bool {
 		return false
 	}
 	closed := decodeClosedSet(l.Lease)
-	return slices.ContainsFunc(transactions, func(transaction uint64) bool { return closed.Contains(block.TransactionID(transaction)) })
+	return slices.ContainsFunc(transactions, func(transaction uint64) bool {
+		return closed.Contains(block.TransactionID(transaction))
+	})
 }
 
 // closeTransactions never fails, because its callers have already committed. A lease whose set outgrows the limit ends
@@ -82,11 +84,14 @@ func (l *lease) hasClosed(transactions ...uint64) bool {
 func (l *lease) closeTransactions(transactions ...uint64) {
 	ranges := slices.Clip(decodeClosedSet(l.Lease).Ranges())
 	for _, transaction := range transactions {
-		ranges = append(ranges, frontier.Range{First: block.TransactionID(transaction), End: block.TransactionID(transaction) + 1})
+		ranges = append(ranges, frontier.Range{
+			First: block.TransactionID(transaction), End: block.TransactionID(transaction) + 1,
+		})
 	}
 	closed := frontier.NewSet(ranges...)
 	l.Closed = closed.Encode()
-	if err := limits.Check("number of open transactions", len(closed.Ranges())-1, limits.MaxOpenTransactionsPerLease); err != nil {
+	err := limits.Check("number of open transactions", len(closed.Ranges())-1, limits.MaxOpenTransactionsPerLease)
+	if err != nil {
 		l.EndReason = err.Error()
 	}
 }

@@ -67,7 +67,8 @@ func TestPinsHoldOneVersion(t *testing.T) {
 	alice.requireCommit(newRemove("/d", true))
 	f.advanceEpochs(2*leaseEpochs, alice, bob)
 	require.True(t, f.isPurged(other))
-	require.Equal(t, []uint64{other.Version}, bob.renewLease(&protocol.RenewLeaseRequest{PinnedVersions: []uint64{other.Version}}).RejectedPins)
+	require.Equal(t, []uint64{other.Version},
+		bob.renewLease(&protocol.RenewLeaseRequest{PinnedVersions: []uint64{other.Version}}).RejectedPins)
 
 	alice.pinnedVersions = nil
 	f.advanceEpochs(leaseEpochs, alice)

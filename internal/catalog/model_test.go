@@ -77,7 +77,9 @@ func (m *model) advanceEpoch() {
 	m.epoch++
 	isRetired := func(epoch uint64) bool { return epoch != 0 && m.epoch > epoch+retentionEpochs }
 	m.root.visitTree(func(node *modelNode) {
-		node.versions = slices.DeleteFunc(node.versions, func(version modelVersion) bool { return isRetired(version.supersededEpoch) })
+		node.versions = slices.DeleteFunc(node.versions, func(version modelVersion) bool {
+			return isRetired(version.supersededEpoch)
+		})
 		node.deleted = slices.DeleteFunc(node.deleted, func(deletion modelDeletion) bool { return isRetired(deletion.epoch) })
 	})
 }
@@ -204,7 +206,9 @@ func (m *model) restoreItem(target string, item modelHistoryItem) (code errcode.
 	if item.parent.children[path.Base(target)] == item.node {
 		delete(item.parent.children, path.Base(target))
 	}
-	item.parent.deleted = slices.DeleteFunc(item.parent.deleted, func(deletion modelDeletion) bool { return deletion.node == item.node })
+	item.parent.deleted = slices.DeleteFunc(item.parent.deleted, func(deletion modelDeletion) bool {
+		return deletion.node == item.node
+	})
 	if item.node.hasType(fileType) {
 		m.addVersion(item.node, item.size)
 	}

@@ -100,8 +100,10 @@ func TestAttributesSurviveWritesAndClones(t *testing.T) {
 	require.EqualValues(t, 0o644, created.Mode)
 	changed := alice.requireCommit(
 		newSetAttributes("/a", &protocol.AttributeChanges{
-			Mode:                  proto.Uint32(0),
-			SetExtendedAttributes: []*protocol.ExtendedAttribute{{Name: "user.c"}, {Name: "user.b"}, {Name: "user.a", Value: []byte("1")}},
+			Mode: proto.Uint32(0),
+			SetExtendedAttributes: []*protocol.ExtendedAttribute{
+				{Name: "user.c"}, {Name: "user.b"}, {Name: "user.a", Value: []byte("1")},
+			},
 		}),
 		newSetAttributes("/a", &protocol.AttributeChanges{RemoveExtendedAttributes: []string{"user.b"}}))
 	require.Equal(t, created.Version, changed.Version)
@@ -110,10 +112,14 @@ func TestAttributesSurviveWritesAndClones(t *testing.T) {
 	clone := alice.lookupFile("/b", 0)
 	require.Zero(t, clone.Mode)
 	requireEqualMessages(t,
-		&protocol.FileInfo{ExtendedAttributes: []*protocol.ExtendedAttribute{{Name: "user.a", Value: []byte("1")}, {Name: "user.c"}}},
+		&protocol.FileInfo{
+			ExtendedAttributes: []*protocol.ExtendedAttribute{{Name: "user.a", Value: []byte("1")}, {Name: "user.c"}},
+		},
 		&protocol.FileInfo{ExtendedAttributes: clone.ExtendedAttributes})
 	alice.requireRefusal(errcode.LimitExceeded, newSetAttributes("/a", &protocol.AttributeChanges{
-		SetExtendedAttributes: []*protocol.ExtendedAttribute{{Name: "x", Value: make([]byte, limits.MaxExtendedAttributesSize-1)}},
+		SetExtendedAttributes: []*protocol.ExtendedAttribute{
+			{Name: "x", Value: make([]byte, limits.MaxExtendedAttributesSize-1)},
+		},
 	}))
 }
 
@@ -124,7 +130,9 @@ func TestRootDirectoryIsPermanent(t *testing.T) {
 	alice.requireRefusal(errcode.InvalidArgument, newMakeDirectory("/a"), withForce(newRename("/a", "/")))
 	alice.requireRefusal(errcode.IsDirectory, withForce(newCreate("/", 1)))
 	alice.requireRefusal(errcode.NotFound, newRestore("/", 0))
-	alice.requireCommit(withForce(newMakeDirectory("/")), newSetAttributes("/", &protocol.AttributeChanges{Mode: proto.Uint32(0o777)}))
+	alice.requireCommit(withForce(newMakeDirectory("/")), newSetAttributes("/", &protocol.AttributeChanges{
+		Mode: proto.Uint32(0o777),
+	}))
 	require.EqualValues(t, 0o777, alice.lookupFile("/", 0).Mode)
 	require.Empty(t, alice.listPaths("/"))
 }

@@ -44,7 +44,9 @@ func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operatio
 		// Only a write adds blocks to a family. Every other new version repeats the root of a version that is not purged,
 		// whose own write has already made a cycle mark those blocks (R10).
 		MarkDirty(e.tx, block.FamilyID(kind.Write.Root.Family))
-		return e.writeContent(target, &protocol.FileInfo{Root: kind.Write.Root, Mode: defaultModes[fileType], IsContended: kind.Write.IsContended})
+		return e.writeContent(target, &protocol.FileInfo{
+			Root: kind.Write.Root, Mode: defaultModes[fileType], IsContended: kind.Write.IsContended,
+		})
 	case *protocol.Operation_Clone:
 		return e.cloneFile(target, precondition, kind.Clone)
 	case *protocol.Operation_Rename:
@@ -87,14 +89,16 @@ func (e *editor) checkRoot(write *protocol.WriteFile) error {
 	if transaction := pointer.ID.Transaction; !pointer.IsHole() && !e.closesTransaction(uint64(transaction)) {
 		// The root is then a block of the base, whose transactions are all closed.
 		if write.BaseVersion == 0 || !isTransactionClosed(e.tx, transaction) {
-			return errcode.InvalidArgument.Errorf("root block %s belongs neither to the commit's transactions nor to its base", pointer.ID)
+			return errcode.InvalidArgument.Errorf("root block %s belongs neither to the commit's transactions nor to its base",
+				pointer.ID)
 		}
 	}
 	if write.BaseVersion != 0 {
 		return checkBase(e.tx, write.Root, write.BaseVersion)
 	}
 	if !e.closesTransaction(write.Root.Family) {
-		return errcode.InvalidArgument.Errorf("root without a base has family=%d, which is not a transaction of the commit", write.Root.Family)
+		return errcode.InvalidArgument.Errorf("root without a base has family=%d, which is not a transaction of the commit",
+			write.Root.Family)
 	}
 	return nil
 }
@@ -148,7 +152,9 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 	if areFiles(moved, target.file) {
 		// Applications save by renaming a temporary file, so the destination's history continues.
 		e.addVersion(target.file, moved.Root)
-		target.file.Mode, target.file.ModifiedTime, target.file.ExtendedAttributes = moved.Mode, moved.ModifiedTime, moved.ExtendedAttributes
+		target.file.Mode = moved.Mode
+		target.file.ModifiedTime = moved.ModifiedTime
+		target.file.ExtendedAttributes = moved.ExtendedAttributes
 		moveToTrash(e.tx, source)
 		return nil
 	}

@@ -15,11 +15,12 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 	var isNewCommit bool
 	if request := command.Request; request != nil {
 		var err error
-		response.Result, err = decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions, func() *protocol.CommitResult {
-			result := executeFoldedCommit(tx, command)
-			isNewCommit = result.Refusal == nil
-			return result
-		})
+		response.Result, err = decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions,
+			func() *protocol.CommitResult {
+				result := executeFoldedCommit(tx, command)
+				isNewCommit = result.Refusal == nil
+				return result
+			})
 		if err != nil {
 			return nil, err
 		}
@@ -28,18 +29,23 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 		var outcome Outcome
 		switch {
 		case patch.Refusal != nil:
-			outcome.Result, outcome.Err = decideAttempt(tx, patch.User, patch.Attempt, nil, func() *protocol.CommitResult { return patch.Refusal })
+			outcome.Result, outcome.Err = decideAttempt(tx, patch.User, patch.Attempt, nil, func() *protocol.CommitResult {
+				return patch.Refusal
+			})
 		case isNewCommit:
 			// Unconditional: the patch has committed even if closing an earlier one has just ended its lease.
 			owner := loadLease(tx, block.TransactionID(patch.Attempt.Transaction).Lease())
 			owner.closeTransactions(patch.Attempt.Transaction)
 			outcome.Result = &protocol.CommitResult{Files: response.Result.Files, AppendShift: patch.AppendShift}
 			owner.cacheResult(tx, patch.Attempt, outcome.Result)
-			auditChange(tx, &catalogpb.Caller{User: patch.User, Time: command.Caller.Time}, "merge", "", response.Result.Files[0])
+			auditChange(tx, &catalogpb.Caller{User: patch.User, Time: command.Caller.Time}, "merge", "",
+				response.Result.Files[0])
 		default:
 			outcome = GetOutcome(tx, patch.User, patch.Attempt)
 		}
-		response.Outcomes = append(response.Outcomes, &catalogpb.PatchOutcome{Result: outcome.Result, Error: protocol.EncodeError(outcome.Err)})
+		response.Outcomes = append(response.Outcomes, &catalogpb.PatchOutcome{
+			Result: outcome.Result, Error: protocol.EncodeError(outcome.Err),
+		})
 	}
 	return response, nil
 }
@@ -55,7 +61,8 @@ func executeFoldedCommit(tx *state.Tx, command *catalogpb.CommitPatches) *protoc
 			continue
 		}
 		if !GetOutcome(tx, patch.User, patch.Attempt).isUndecided() {
-			return newRefusal(errcode.Aborted.Errorf("folded transaction %d is closed or has a result", patch.Attempt.GetTransaction()))
+			return newRefusal(
+				errcode.Aborted.Errorf("folded transaction %d is closed or has a result", patch.Attempt.GetTransaction()))
 		}
 		author.User, transactions = patch.User, append(transactions, patch.Attempt.Transaction)
 	}

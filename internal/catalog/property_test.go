@@ -88,11 +88,15 @@ func (m *namespaceMachine) commitOperations(t *rapid.T, operationCount int) {
 
 // drawOperation also applies the operation to the model.
 func (m *namespaceMachine) drawOperation(t *rapid.T) (operation *protocol.Operation, expected errcode.Code) {
-	source, target, force := pathGenerator.Draw(t, "source"), pathGenerator.Draw(t, "target"), rapid.Bool().Draw(t, "force")
-	switch rapid.SampledFrom([]string{"write", "remove", "restore", "rename", "clone", "mkdir", "symlink"}).Draw(t, "kind") {
+	source := pathGenerator.Draw(t, "source")
+	target := pathGenerator.Draw(t, "target")
+	force := rapid.Bool().Draw(t, "force")
+	switch rapid.SampledFrom([]string{"write", "remove", "restore", "rename", "clone", "mkdir", "symlink"}).Draw(
+		t, "kind") {
 	case "write":
 		m.lastSize++
-		operation, expected = newCreate(target, m.lastSize), m.model.putNode(target, newModelNode(fileType, m.lastSize), force)
+		operation, expected = newCreate(target, m.lastSize), m.model.putNode(target,
+			newModelNode(fileType, m.lastSize), force)
 	case "remove":
 		operation, expected = newRemove(target, force), m.model.removeNode(target, force)
 	case "restore":

@@ -35,7 +35,8 @@ func (q queue) findOldestDue(reader state.Reader, limit uint64) (position uint64
 	return 0, false
 }
 
-// drain passes the due tasks to run in order and deletes them, until run returns false for one that it has not finished.
+// drain passes the due tasks to run in order and deletes them, until run returns false for one that it
+// has not finished.
 func (q queue) drain(tx *state.Tx, limit uint64, run func(position, subject uint64, task *catalogpb.Task) bool) {
 	var cursor []byte
 	for key, task := range q.scanDue(tx, limit) {

@@ -91,7 +91,8 @@ func findAffectedQuotas(reader state.Reader, operations ...*protocol.Operation) 
 func checkQuotas(reader state.Reader, affected []*protocol.Quota) error {
 	for _, quota := range affected {
 		if usedBytes := measureQuotaUsage(reader, quota); usedBytes > max(quota.GetLimitBytes(), quota.UsedBytes) {
-			return errcode.QuotaExceeded.Errorf("%q would hold %d bytes, and its quota is %d bytes", quota.Path, usedBytes, quota.GetLimitBytes())
+			return errcode.QuotaExceeded.Errorf("%q would hold %d bytes, and its quota is %d bytes",
+				quota.Path, usedBytes, quota.GetLimitBytes())
 		}
 	}
 	return nil

@@ -26,7 +26,9 @@ func TestQuotaCoversEveryWayToAddBytes(t *testing.T) {
 		alice.requireRefusal(errcode.QuotaExceeded, operation)
 	}
 	for _, path := range []string{"/shows", "/shows/a/b"} {
-		result := alice.cloneDirectory(&protocol.CloneDirectoryRequest{Attempt: alice.newAttempt(), SourcePath: "/other", Path: path})
+		result := alice.cloneDirectory(&protocol.CloneDirectoryRequest{
+			Attempt: alice.newAttempt(), SourcePath: "/other", Path: path,
+		})
 		require.ErrorIs(t, result.Refusal.Decode(), errcode.QuotaExceeded)
 	}
 	alice.requireCommit(newCreate("/shows/a/exact", 10), newCreate("/shows/ab", 11))

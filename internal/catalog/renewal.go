@@ -41,7 +41,9 @@ func applyRenewLease(tx *state.Tx, command *catalogpb.RenewLease) (*protocol.Ren
 func (l *lease) filterPins(reader state.Reader, caller *catalogpb.Caller, requestedPins []uint64) []uint64 {
 	permissions := loadCallerPermissions(reader, caller)
 	newPins := subtractSorted(requestedPins, pins.Get(reader, l.getKey()).GetVersions())
-	forbiddenPins := slices.DeleteFunc(newPins, func(version uint64) bool { return !isVersionForbidden(reader, permissions, version) })
+	forbiddenPins := slices.DeleteFunc(newPins, func(version uint64) bool {
+		return !isVersionForbidden(reader, permissions, version)
+	})
 	return subtractSorted(requestedPins, forbiddenPins)
 }
 

@@ -27,7 +27,8 @@ func (e *editor) restoreEntry(target *resolvedPath, restore *protocol.Restore) e
 			return e.undeleteEntry(target, entry, source)
 		}
 		// A deleted directory that earlier restores have emptied must not hide an older one.
-		if movedCount, err := e.mergeDirectories(target.String(), entry, storedEntry{file: target.file}); err != nil || movedCount > 0 || restore.Version != 0 {
+		movedCount, err := e.mergeDirectories(target.String(), entry, storedEntry{file: target.file})
+		if err != nil || movedCount > 0 || restore.Version != 0 {
 			return err
 		}
 	}
@@ -56,7 +57,8 @@ func (e *editor) undeleteEntry(target *resolvedPath, entry storedEntry, source *
 // The ancestors of existing start at the operation's target, because executeOperation updates the usage above it.
 func (e *editor) mergeDirectories(directoryPath string, deleted, existing storedEntry) (movedCount int, err error) {
 	if deleted.file.Type != directoryType || existing.file.Type != directoryType {
-		return 0, errcode.Conflict.Errorf("cannot restore %q, because it was created again: rename or remove it first", directoryPath)
+		return 0, errcode.Conflict.Errorf("cannot restore %q, because it was created again: rename or remove it first",
+			directoryPath)
 	}
 	for name, file := range scanDirectory(e.tx, deleted.file.Inode, "") {
 		if err := e.countImplicitEntry(); err != nil {
@@ -64,7 +66,9 @@ func (e *editor) mergeDirectories(directoryPath string, deleted, existing stored
 		}
 		entry := storedEntry{file: file, key: newEntryKey(deleted.file.Inode, name), ancestors: deleted.getChildAncestors()}
 		if counterpart := entries.Get(e.tx, newEntryKey(existing.file.Inode, name)); counterpart != nil {
-			count, err := e.mergeDirectories(path.Join(directoryPath, name), entry, storedEntry{file: counterpart, ancestors: existing.getChildAncestors()})
+			count, err := e.mergeDirectories(path.Join(directoryPath, name), entry, storedEntry{
+				file: counterpart, ancestors: existing.getChildAncestors(),
+			})
 			if err != nil {
 				return 0, err
 			}

@@ -15,8 +15,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
-// From largeLeaseCount leases on, a grant has only smallSampleSize partitions, because encoding a full sample costs more
-// than a commit. A client that runs out of them requests a full one.
+// From largeLeaseCount leases on, a grant has only smallSampleSize partitions, because encoding a full sample costs
+// more than a commit. A client that runs out of them requests a full one.
 const (
 	largeLeaseCount = 1024
 	smallSampleSize = 32
@@ -84,11 +84,15 @@ func (s *Service) OpenLease(ctx context.Context, _ *protocol.Empty) (*protocol.L
 }
 
 // RenewLease extends a lease and replaces its observed epoch and pins.
-func (s *Service) RenewLease(ctx context.Context, request *protocol.RenewLeaseRequest) (*protocol.RenewLeaseResponse, error) {
+func (s *Service) RenewLease(
+	ctx context.Context, request *protocol.RenewLeaseRequest,
+) (*protocol.RenewLeaseResponse, error) {
 	if err := validateRenewal(request); err != nil {
 		return nil, err
 	}
-	response, err := renewLeaseCommand.Propose(ctx, s.options.Database, &catalogpb.RenewLease{Caller: s.newCaller(ctx), Request: request})
+	response, err := renewLeaseCommand.Propose(ctx, s.options.Database, &catalogpb.RenewLease{
+		Caller: s.newCaller(ctx), Request: request,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -109,12 +113,16 @@ func (s *Service) completeGrant(ctx context.Context, grant *protocol.LeaseGrant)
 
 // ReleaseLease ends a lease, which closes its transactions and releases its pins. It is idempotent.
 func (s *Service) ReleaseLease(ctx context.Context, request *protocol.ReleaseLeaseRequest) (*protocol.Empty, error) {
-	return releaseLeaseCommand.Propose(ctx, s.options.Database, &catalogpb.ReleaseLease{Caller: s.newCaller(ctx), Lease: request.Lease})
+	return releaseLeaseCommand.Propose(ctx, s.options.Database, &catalogpb.ReleaseLease{
+		Caller: s.newCaller(ctx), Lease: request.Lease,
+	})
 }
 
 // GetSettings returns the cluster's settings.
 func (s *Service) GetSettings(ctx context.Context, _ *protocol.Empty) (*protocol.Settings, error) {
-	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.Settings, error) { return GetSettings(reader).Encode(), nil })
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.Settings, error) {
+		return GetSettings(reader).Encode(), nil
+	})
 }
 
 // SetSettings applies all of the assignments or none, and returns the new settings.

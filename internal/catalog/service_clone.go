@@ -33,7 +33,9 @@ type cloneRun struct {
 
 // CloneDirectory copies a directory as of one revision. The copy outlives the request's deadline, and a resent request
 // waits for it, so that a directory of any size can be cloned with a fixed timeout.
-func (s *Service) CloneDirectory(ctx context.Context, request *protocol.CloneDirectoryRequest) (*protocol.CommitResult, error) {
+func (s *Service) CloneDirectory(
+	ctx context.Context, request *protocol.CloneDirectoryRequest,
+) (*protocol.CommitResult, error) {
 	if err := validatePaths(request.SourcePath, request.Path); err != nil {
 		return nil, err
 	}
@@ -57,7 +59,9 @@ func (s *Service) runDirectoryClone(
 	ctx context.Context, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest,
 ) (*protocol.CommitResult, error) {
 	database := s.options.Database
-	begun, err := beginCloneCommand.Propose(ctx, database, &catalogpb.BeginDirectoryClone{Caller: caller, Attempt: request.Attempt})
+	begun, err := beginCloneCommand.Propose(ctx, database, &catalogpb.BeginDirectoryClone{
+		Caller: caller, Attempt: request.Attempt,
+	})
 	if err != nil || begun.Result != nil {
 		return begun.GetResult(), err
 	}
@@ -82,7 +86,9 @@ func (s *Service) runDirectoryClone(
 }
 
 // findCloneSource also checks the destination, so that a clone which cannot be linked fails before it copies.
-func findCloneSource(reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest) (*protocol.FileInfo, error) {
+func findCloneSource(
+	reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest,
+) (*protocol.FileInfo, error) {
 	if err := authorizeDirectoryClone(reader, caller, request); err != nil {
 		return nil, err
 	}

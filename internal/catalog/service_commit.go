@@ -17,15 +17,21 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 		done := s.options.GateCommit(ctx, request)
 		defer done()
 	}
-	result, err := commitCommand.Propose(ctx, s.options.Database, &catalogpb.Commit{Caller: s.newCaller(ctx), Request: request})
+	result, err := commitCommand.Propose(ctx, s.options.Database, &catalogpb.Commit{
+		Caller: s.newCaller(ctx), Request: request,
+	})
 	s.counters.countResult(result)
 	return result, err
 }
 
 // ResolveTransaction returns the transaction's committed result, or closes it and returns a refusal. It fails with
 // errcode.OutcomeUnknown if the transaction may have committed and its result has been dropped.
-func (s *Service) ResolveTransaction(ctx context.Context, request *protocol.ResolveTransactionRequest) (*protocol.CommitResult, error) {
-	return resolveCommand.Propose(ctx, s.options.Database, &catalogpb.ResolveTransaction{Caller: s.newCaller(ctx), Transaction: request.Transaction})
+func (s *Service) ResolveTransaction(
+	ctx context.Context, request *protocol.ResolveTransactionRequest,
+) (*protocol.CommitResult, error) {
+	return resolveCommand.Propose(ctx, s.options.Database, &catalogpb.ResolveTransaction{
+		Caller: s.newCaller(ctx), Transaction: request.Transaction,
+	})
 }
 
 // Patch is one merge-mode attempt in a batch of the combiner.

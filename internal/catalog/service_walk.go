@@ -83,7 +83,8 @@ func (w *versionWalk) visitPath(names []string) []byte {
 }
 
 func (w *versionWalk) addHistory(path *resolvedPath, firstVersion uint64) []byte {
-	if w.pathCount++; w.pathCount > pageEntryCount {
+	w.pathCount++
+	if w.pathCount > pageEntryCount {
 		return encodeWalkToken(path, 0)
 	}
 	for _, file := range scanHistory(w.reader, path, firstVersion) {
@@ -113,7 +114,9 @@ func scanChildNames(reader state.Reader, names []string, firstName string) iter.
 	}
 }
 
-func scanNames[Row any](reader state.Reader, table state.Table[Row], directory uint64, firstName string) iter.Seq[string] {
+func scanNames[Row any](
+	reader state.Reader, table state.Table[Row], directory uint64, firstName string,
+) iter.Seq[string] {
 	return func(yield func(string) bool) {
 		for key := range table.Scan(reader, newEntryKey(directory, firstName), state.NewKey(directory+1)) {
 			if name, _, _ := strings.Cut(key.Text(1), "\x00"); !yield(name) {

@@ -42,8 +42,11 @@ func (c *counters) countResult(result *protocol.CommitResult) {
 // Statistics returns the service's counters.
 func (s *Service) Statistics() Statistics {
 	return Statistics{
-		Commits: s.counters.commits.Load(), Conflicts: s.counters.conflicts.Load(), OtherRefusals: s.counters.otherRefusals.Load(),
-		TaskRows: s.counters.taskRows.Load(), LiveLeases: s.counters.liveLeases.Load(),
+		Commits:       s.counters.commits.Load(),
+		Conflicts:     s.counters.conflicts.Load(),
+		OtherRefusals: s.counters.otherRefusals.Load(),
+		TaskRows:      s.counters.taskRows.Load(),
+		LiveLeases:    s.counters.liveLeases.Load(),
 	}
 }
 
@@ -54,7 +57,8 @@ func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStat
 	if !ok {
 		return
 	}
-	if backlog := time.Duration(limit-oldestEpoch) * GetSettings(reader).EpochInterval; backlog > purgeBacklogAlertThreshold {
+	backlog := time.Duration(limit-oldestEpoch) * GetSettings(reader).EpochInterval
+	if backlog > purgeBacklogAlertThreshold {
 		status.Alerts = append(status.Alerts, &protocol.Alert{
 			Name:    "purge_backlog",
 			Message: fmt.Sprintf("the catalog is %s behind in purging deleted versions, so their space returns late", backlog),

@@ -15,8 +15,8 @@ const (
 	// batchRowCount applies to the end of an epoch and to a directory clone. It is part of the stored format, because
 	// every release must apply a log entry in the same way.
 	batchRowCount = 1024
-	// The leader puts taskBatchRowCount in RunTasks. Its batches are consecutive, so if commits take a fraction u of the state
-	// machine's time, each waits for up to 1/(1-u) times the duration of a batch.
+	// The leader puts taskBatchRowCount in RunTasks. Its batches are consecutive, so if commits take a fraction u of the
+	// state machine's time, each waits for up to 1/(1-u) times the duration of a batch.
 	taskBatchRowCount = 256
 )
 
@@ -96,7 +96,9 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 
 // deleteRange deletes the rows from task.Key to end and passes each to onDelete. If the batch fills first, it advances
 // task.Key and returns false.
-func deleteRange[Row any](batch *taskBatch, table state.Table[Row], task *catalogpb.Task, end state.Key, onDelete func(*Row)) bool {
+func deleteRange[Row any](
+	batch *taskBatch, table state.Table[Row], task *catalogpb.Task, end state.Key, onDelete func(*Row),
+) bool {
 	for key, row := range table.Scan(batch.tx, task.Key, end) {
 		if batch.isFull() {
 			task.Key = slices.Clone(key)
@@ -124,7 +126,9 @@ func purgeInode(tx *state.Tx, deletedEpoch uint64, file *protocol.FileInfo) {
 
 func queueDirectoryPurge(tx *state.Tx, deletedEpoch, inode uint64) {
 	// A new ID sorts after every task of deletedEpoch, and so after the queue's cursor.
-	purgeQueue.push(tx, deletedEpoch, lastID.Increment(tx), &catalogpb.Task{Kind: catalogpb.Task_PURGE_DIRECTORY, Key: state.NewKey(inode)})
+	purgeQueue.push(tx, deletedEpoch, lastID.Increment(tx), &catalogpb.Task{
+		Kind: catalogpb.Task_PURGE_DIRECTORY, Key: state.NewKey(inode),
+	})
 }
 
 // purgeVersion purges a version whose retirement every live lease has observed, unless one pins it (R4).
@@ -147,5 +151,7 @@ func purgeVersion(tx *state.Tx, version uint64) {
 	root := versionRoots.Get(tx, rootKey)
 	root.PurgedRevision = tx.Revision()
 	versionRoots.Put(tx, rootKey, root)
-	rootQueue.push(tx, root.PurgedRevision, version, &catalogpb.Task{Kind: catalogpb.Task_DELETE_VERSION_ROOT, Key: rootKey})
+	rootQueue.push(tx, root.PurgedRevision, version, &catalogpb.Task{
+		Kind: catalogpb.Task_DELETE_VERSION_ROOT, Key: rootKey,
+	})
 }

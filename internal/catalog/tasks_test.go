@@ -110,7 +110,9 @@ func TestLargeDeleteAndExpiryRunInBoundedBatches(t *testing.T) {
 
 	for query(f, hasDueTasks) {
 		versionCount := countRows(f, versions)
-		response, err := runTasksCommand.Propose(t.Context(), f.options.Database, &catalogpb.RunTasks{RowLimit: taskBatchRowCount})
+		response, err := runTasksCommand.Propose(t.Context(), f.options.Database, &catalogpb.RunTasks{
+			RowLimit: taskBatchRowCount,
+		})
 		require.NoError(t, err)
 		require.LessOrEqual(t, versionCount-countRows(f, versions), taskBatchRowCount)
 		require.LessOrEqual(t, int(response.RowCount), taskBatchRowCount)

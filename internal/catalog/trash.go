@@ -32,7 +32,8 @@ type storedEntry struct {
 	key  state.Key
 	// inTrash selects key's table. It is false for an entry inside a deleted directory.
 	inTrash bool
-	// ancestors are the directories whose usage includes the entry: those up to the root or to the nearest one in the trash.
+	// ancestors are the directories whose usage includes the entry: those up to the root or to the nearest
+	// one in the trash.
 	ancestors []uint64
 }
 

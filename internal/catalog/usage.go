@@ -24,6 +24,8 @@ func updateUsage(tx *state.Tx, directories []uint64, oldSize, newSize uint64) {
 	}
 	for _, directory := range directories {
 		key := state.NewKey(directory)
-		directoryUsage.Put(tx, key, &catalogpb.Usage{LogicalBytes: directoryUsage.Get(tx, key).GetLogicalBytes() - oldSize + newSize})
+		directoryUsage.Put(tx, key, &catalogpb.Usage{
+			LogicalBytes: directoryUsage.Get(tx, key).GetLogicalBytes() - oldSize + newSize,
+		})
 	}
 }

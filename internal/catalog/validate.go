@@ -26,14 +26,16 @@ func validateCommit(request *protocol.CommitRequest) error {
 	}
 	if err := cmp.Or(
 		limits.Check("number of operations in one commit", len(request.Operations), limits.MaxOperationsPerCommit),
-		limits.Check("number of transactions in one commit", len(request.AdditionalTransactions), limits.MaxOperationsPerCommit),
+		limits.Check("number of transactions in one commit",
+			len(request.AdditionalTransactions), limits.MaxOperationsPerCommit),
 		limits.Check("size of a commit request in bytes", proto.Size(request), limits.MaxCommitSize),
 		validateTransactions(block.TransactionID(request.Attempt.Transaction).Lease(), request.AdditionalTransactions),
 	); err != nil {
 		return err
 	}
 	for _, operation := range request.Operations {
-		if err := cmp.Or(validatePaths(operation.Path), validateKind(operation), validateAttributes(operation.Attributes)); err != nil {
+		err := cmp.Or(validatePaths(operation.Path), validateKind(operation), validateAttributes(operation.Attributes))
+		if err != nil {
 			return err
 		}
 	}
@@ -59,7 +61,8 @@ func validateKind(operation *protocol.Operation) error {
 
 func validateRoot(root *protocol.Root) error {
 	if size := root.GetBlockSize(); size < block.MinSize || size > block.MaxSize || bits.OnesCount32(size) != 1 {
-		return errcode.InvalidArgument.Errorf("root has block_size=%d, expected a power of two from %d to %d", size, block.MinSize, block.MaxSize)
+		return errcode.InvalidArgument.Errorf("root has block_size=%d, expected a power of two from %d to %d",
+			size, block.MinSize, block.MaxSize)
 	}
 	_, err := block.DecodePointer(root.Pointer)
 	return cmp.Or(err, limits.Check("file size in bytes", root.Size, limits.MaxFileSize))
@@ -105,8 +108,10 @@ func validateTransactions(owner block.LeaseID, transactions []uint64) error {
 func validateRenewal(request *protocol.RenewLeaseRequest) error {
 	return cmp.Or(
 		limits.Check("number of pinned versions", len(request.PinnedVersions), limits.MaxPinsPerLease),
-		limits.Check("number of received transactions in one renewal", len(request.ReceivedTransactions), limits.MaxTransactionsPerRenewal),
-		limits.Check("number of abandoned transactions in one renewal", len(request.AbandonedTransactions), limits.MaxTransactionsPerRenewal),
+		limits.Check("number of received transactions in one renewal",
+			len(request.ReceivedTransactions), limits.MaxTransactionsPerRenewal),
+		limits.Check("number of abandoned transactions in one renewal",
+			len(request.AbandonedTransactions), limits.MaxTransactionsPerRenewal),
 		validateTransactions(block.LeaseID(request.Lease), request.ReceivedTransactions),
 		validateTransactions(block.LeaseID(request.Lease), request.AbandonedTransactions),
 	)

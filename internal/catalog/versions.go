@@ -14,9 +14,13 @@ import (
 // insertVersion records file's version and root, which makes the root's blocks reachable.
 func insertVersion(tx *state.Tx, file *protocol.FileInfo, previousVersion uint64) {
 	root := file.Root
-	versions.Put(tx, state.NewKey(file.Version), &catalogpb.Version{Family: root.Family, Inode: file.Inode, Previous: previousVersion})
+	versions.Put(tx, state.NewKey(file.Version), &catalogpb.Version{
+		Family: root.Family, Inode: file.Inode, Previous: previousVersion,
+	})
 	versionRoots.Put(tx, state.NewKey(root.Family, file.Version), &catalogpb.VersionRoot{
-		Root:            &protocol.Root{Pointer: root.Pointer, Size: root.Size, BlockSize: root.BlockSize, Height: root.Height, Fanout: root.Fanout},
+		Root: &protocol.Root{
+			Pointer: root.Pointer, Size: root.Size, BlockSize: root.BlockSize, Height: root.Height, Fanout: root.Fanout,
+		},
 		CreatedRevision: tx.Revision(),
 	})
 }
@@ -25,7 +29,9 @@ func insertVersion(tx *state.Tx, file *protocol.FileInfo, previousVersion uint64
 func supersedeVersion(tx *state.Tx, file *protocol.FileInfo) {
 	key := state.NewKey(file.Version)
 	row := versions.Get(tx, key)
-	row.SupersededEpoch, row.Author, row.ModifiedTime = GetEpoch(tx), file.Author, file.ModifiedTime
+	row.SupersededEpoch = GetEpoch(tx)
+	row.Author = file.Author
+	row.ModifiedTime = file.ModifiedTime
 	versions.Put(tx, key, row)
 	purgeQueue.push(tx, row.SupersededEpoch, file.Version, &catalogpb.Task{Kind: catalogpb.Task_PURGE_VERSION})
 }
@@ -60,7 +66,9 @@ func getRoot(reader state.Reader, family, version uint64) *protocol.Root {
 
 // scanInodeVersions yields newest's inode at firstVersion and at each older version, while they are not retired.
 // It yields nothing if firstVersion belongs to another inode.
-func scanInodeVersions(reader state.Reader, newest *protocol.FileInfo, firstVersion uint64) iter.Seq[*protocol.FileInfo] {
+func scanInodeVersions(
+	reader state.Reader, newest *protocol.FileInfo, firstVersion uint64,
+) iter.Seq[*protocol.FileInfo] {
 	return func(yield func(*protocol.FileInfo) bool) {
 		version := firstVersion
 		if version == newest.Version {
@@ -88,7 +96,9 @@ func scanInodeVersions(reader state.Reader, newest *protocol.FileInfo, firstVers
 
 // scanHistory yields the current and retained versions of a path, newest first, each with the inode that has it.
 // It starts at firstVersion unless that is 0, and yields nothing if firstVersion is not among them.
-func scanHistory(reader state.Reader, path *resolvedPath, firstVersion uint64) iter.Seq2[storedEntry, *protocol.FileInfo] {
+func scanHistory(
+	reader state.Reader, path *resolvedPath, firstVersion uint64,
+) iter.Seq2[storedEntry, *protocol.FileInfo] {
 	return func(yield func(storedEntry, *protocol.FileInfo) bool) {
 		started := firstVersion == 0
 		for entry := range scanPathInodes(reader, path.names) {

@@ -57,7 +57,8 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
 		return err
 	}
-	if b.foldPatches(b.readCatalog(patches)); len(b.folded) > 0 {
+	b.foldPatches(b.readCatalog(patches))
+	if len(b.folded) > 0 {
 		if err := b.uploadNodes(); err != nil {
 			return err
 		}
@@ -67,11 +68,13 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 }
 
 // readCatalog answers the patches that already have an outcome, or whose sender does not own their transaction. It
-// refuses those that lack a grant, and returns the others with the roots of their base versions, which are nil if purged.
+// refuses those that lack a grant, and returns the others with the roots of their base versions,
+// which are nil if purged.
 func (b *batch) readCatalog(patches []*patch) (undecided []*patch, bases []*protocol.Root) {
 	_ = b.options.Database.ReadLocal(func(reader state.Reader) error {
 		for _, next := range patches {
-			if next.setOutcome(catalog.GetOutcome(reader, next.sender.GetPrincipal(), next.request.Attempt)); next.isAnswered() {
+			next.setOutcome(catalog.GetOutcome(reader, next.sender.GetPrincipal(), next.request.Attempt))
+			if next.isAnswered() {
 				continue
 			}
 			if err := catalog.AuthorizeMerge(reader, next.sender, next.request); err != nil {
@@ -184,7 +187,10 @@ func (b *batch) proposeEntry() {
 	encoded := make([]catalog.Patch, len(patches))
 	for index, next := range patches {
 		encoded[index] = catalog.Patch{
-			Attempt: next.request.Attempt, User: next.sender.GetPrincipal(), Refusal: next.refusal, AppendShift: next.appendShift,
+			Attempt:     next.request.Attempt,
+			User:        next.sender.GetPrincipal(),
+			Refusal:     next.refusal,
+			AppendShift: next.appendShift,
 		}
 	}
 	result, outcomes, err := b.commitPatches(encoded)
@@ -206,20 +212,25 @@ func (b *batch) proposeEntry() {
 	}
 }
 
-func (b *batch) commitPatches(patches []catalog.Patch) (result *protocol.CommitResult, outcomes []catalog.Outcome, err error) {
+func (b *batch) commitPatches(
+	patches []catalog.Patch,
+) (result *protocol.CommitResult, outcomes []catalog.Outcome, err error) {
 	if len(b.folded) == 0 {
 		return b.options.Catalog.CommitPatches(b.ctx, nil, patches)
 	}
 	version := b.current.File.Version
-	result, err = b.transaction.SubmitAttempt(func(commit *protocol.CommitRequest) (result *protocol.CommitResult, err error) {
-		commit.Operations = []*protocol.Operation{{
-			Path:         b.path,
-			Precondition: &protocol.Precondition{Version: version},
-			Kind:         &protocol.Operation_Write{Write: &protocol.WriteFile{Root: b.root, BaseVersion: version, IsContended: b.isContended}},
-		}}
-		result, outcomes, err = b.options.Catalog.CommitPatches(b.ctx, commit, patches)
-		return result, err
-	})
+	result, err = b.transaction.SubmitAttempt(
+		func(commit *protocol.CommitRequest) (result *protocol.CommitResult, err error) {
+			commit.Operations = []*protocol.Operation{{
+				Path:         b.path,
+				Precondition: &protocol.Precondition{Version: version},
+				Kind: &protocol.Operation_Write{
+					Write: &protocol.WriteFile{Root: b.root, BaseVersion: version, IsContended: b.isContended},
+				},
+			}}
+			result, outcomes, err = b.options.Catalog.CommitPatches(b.ctx, commit, patches)
+			return result, err
+		})
 	return result, outcomes, err
 }
 

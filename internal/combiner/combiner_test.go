@@ -33,7 +33,9 @@ func runCombiner(t *testing.T, test func(*testing.T, *clienttest.Cluster, *clien
 }
 
 // beginMerge takes its base from a Reader, so that the commit goes straight to the combiner.
-func beginMerge(t *testing.T, client *clienttest.Client, path string, blockIndex int, content []byte) *cowstore.Transaction {
+func beginMerge(
+	t *testing.T, client *clienttest.Client, path string, blockIndex int, content []byte,
+) *cowstore.Transaction {
 	reader, transaction := client.MustOpen(path), client.MustBegin()
 	defer reader.Close()
 	file, err := transaction.CloneReader(reader, path, cowstore.Merge())
@@ -44,7 +46,9 @@ func beginMerge(t *testing.T, client *clienttest.Client, path string, blockIndex
 }
 
 // startMerge returns once the merge has finished or is blocked.
-func startMerge(t *testing.T, client *clienttest.Client, path string, blockIndex int, content []byte) (cowstore.TransactionID, func() error) {
+func startMerge(
+	t *testing.T, client *clienttest.Client, path string, blockIndex int, content []byte,
+) (cowstore.TransactionID, func() error) {
 	transaction := beginMerge(t, client, path, blockIndex, content)
 	wait := clienttest.StartCommits(t, transaction)
 	synctest.Wait()
@@ -243,15 +247,27 @@ func TestMalformedPatchesAreRefused(t *testing.T) {
 		request  *protocol.MergeRequest
 		expected errcode.Code
 	}{
-		"another user's transaction":  {"other", &protocol.MergeRequest{}, errcode.PermissionDenied},
-		"another transaction's block": {clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Pointer: foreignBlock}}}, errcode.InvalidArgument},
-		"foreign block as unchanged":  {clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Previous: foreignBlock, Pointer: foreignBlock}}}, errcode.Conflict},
-		"truncated pointer":           {clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Pointer: []byte{1}}}}, errcode.InvalidArgument},
-		"index past the size":         {clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Index: 1 << 60}}}, errcode.InvalidArgument},
-		"size past the limit":         {clienttest.User, &protocol.MergeRequest{Size: 1 << 63}, errcode.InvalidArgument},
-		"unknown base":                {clienttest.User, &protocol.MergeRequest{BaseVersion: 1 << 40}, errcode.Conflict},
-		"relative path":               {clienttest.User, &protocol.MergeRequest{Path: "a"}, errcode.InvalidArgument},
-		"directory":                   {clienttest.User, &protocol.MergeRequest{Path: "/"}, errcode.Conflict},
+		"another user's transaction": {"other", &protocol.MergeRequest{}, errcode.PermissionDenied},
+		"another transaction's block": {
+			clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Pointer: foreignBlock}}},
+			errcode.InvalidArgument,
+		},
+		"foreign block as unchanged": {
+			clienttest.User,
+			&protocol.MergeRequest{Changes: []*protocol.BlockChange{{Previous: foreignBlock, Pointer: foreignBlock}}},
+			errcode.Conflict,
+		},
+		"truncated pointer": {
+			clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Pointer: []byte{1}}}},
+			errcode.InvalidArgument,
+		},
+		"index past the size": {
+			clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Index: 1 << 60}}}, errcode.InvalidArgument,
+		},
+		"size past the limit": {clienttest.User, &protocol.MergeRequest{Size: 1 << 63}, errcode.InvalidArgument},
+		"unknown base":        {clienttest.User, &protocol.MergeRequest{BaseVersion: 1 << 40}, errcode.Conflict},
+		"relative path":       {clienttest.User, &protocol.MergeRequest{Path: "a"}, errcode.InvalidArgument},
+		"directory":           {clienttest.User, &protocol.MergeRequest{Path: "/"}, errcode.Conflict},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
@@ -273,7 +289,8 @@ func TestMalformedPatchesAreRefused(t *testing.T) {
 func TestQuotaRefusalSparesTheOtherPatchesOfABatch(t *testing.T) {
 	runCombiner(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
 		quota := &protocol.Quota{Path: "/", LimitBytes: new(uint64(len(original)))}
-		_, err := catalogclient.Call(t.Context(), cluster.NewCatalogClient(cluster.CombinerLink, time.Minute), protocol.SetQuota, quota)
+		_, err := catalogclient.Call(t.Context(), cluster.NewCatalogClient(cluster.CombinerLink, time.Minute),
+			protocol.SetQuota, quota)
 		require.NoError(t, err)
 		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
 		_, waitForFirst := startMerge(t, client, "/a", 0, patchA)
@@ -293,7 +310,8 @@ func TestConcurrentAppendsAllCommitAndReportTheirShift(t *testing.T) {
 		appended := clienttest.GenerateBlocks(3, 16)
 		transactions := make([]*cowstore.Transaction, 10)
 		for index := range transactions {
-			transactions[index], _ = client.BeginEdit("/a", len(original)/blockSize, appended[index*length:][:length], cowstore.MergeAppends())
+			transactions[index], _ = client.BeginEdit("/a", len(original)/blockSize, appended[index*length:][:length],
+				cowstore.MergeAppends())
 		}
 		tolerant, _ := client.BeginEdit("/a", 0, patchA, cowstore.MergeAppends())
 		plain, _ := client.BeginEdit("/a", 1, patchB, cowstore.Merge())

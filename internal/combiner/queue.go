@@ -33,7 +33,8 @@ type patch struct {
 
 // setOutcome answers the request, unless outcome is undecided.
 func (p *patch) setOutcome(outcome catalog.Outcome) {
-	if p.outcome = outcome; p.isAnswered() {
+	p.outcome = outcome
+	if p.isAnswered() {
 		close(p.answered)
 	}
 }
@@ -62,8 +63,8 @@ func (q *fileQueues) addPatch(path string, added *patch) (wasIdle bool, err erro
 	return !isActive, nil
 }
 
-// takeBatch returns the next patches of path, starting with those that the previous batch left undecided. After an empty
-// batch the path's goroutine must exit.
+// takeBatch returns the next patches of path, starting with those that the previous batch left undecided. After an
+// empty batch the path's goroutine must exit.
 //
 // A batch has one patch per transaction. A resent request stays queued, and finds the original's result a batch later.
 func (q *fileQueues) takeBatch(path string, undecided []*patch) []*patch {

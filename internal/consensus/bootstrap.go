@@ -23,7 +23,8 @@ func (m Member) validate() error {
 	for _, text := range []string{m.Name, m.Address} {
 		if text == "" || len(text) > maxNameLength || strings.ContainsFunc(text, isInvalid) {
 			return errcode.InvalidArgument.Errorf(
-				"catalog replica name=%q and address=%q must each have 1 to %d bytes of printable text without spaces", m.Name, m.Address, maxNameLength)
+				"catalog replica name=%q and address=%q must each have 1 to %d bytes of printable text without spaces",
+				m.Name, m.Address, maxNameLength)
 		}
 	}
 	return nil
@@ -47,7 +48,8 @@ func Bootstrap(options Options, members []Member) error {
 	}
 	self := membership.FindByAddress(options.Address)
 	if self == nil || self.Name != options.Name {
-		return errcode.InvalidArgument.Errorf("the members %v do not include name=%s with address=%s", members, options.Name, options.Address)
+		return errcode.InvalidArgument.Errorf("the members %v do not include name=%s with address=%s",
+			members, options.Name, options.Address)
 	}
 	log, contents, err := raftlog.Open(options.buildLogOptions())
 	if err != nil {
@@ -62,7 +64,8 @@ func Bootstrap(options Options, members []Member) error {
 
 func buildMembership(index uint64, members []Member) (*consensuspb.Membership, error) {
 	if len(members) > core.MaxMemberCount {
-		return nil, errcode.LimitExceeded.Errorf("the catalog has %d replicas, the limit is %d", len(members), core.MaxMemberCount)
+		return nil, errcode.LimitExceeded.Errorf("the catalog has %d replicas, the limit is %d",
+			len(members), core.MaxMemberCount)
 	}
 	membership := &consensuspb.Membership{Index: index}
 	for offset, member := range members {
@@ -70,10 +73,15 @@ func buildMembership(index uint64, members []Member) (*consensuspb.Membership, e
 			return nil, err
 		}
 		if membership.FindByName(member.Name) != nil || membership.FindByAddress(member.Address) != nil {
-			return nil, errcode.InvalidArgument.Errorf("two catalog replicas have name=%s or address=%s", member.Name, member.Address)
+			return nil, errcode.InvalidArgument.Errorf("two catalog replicas have name=%s or address=%s",
+				member.Name, member.Address)
 		}
 		membership.Members = append(membership.Members, &consensuspb.Member{
-			Name: member.Name, Address: member.Address, RaftId: uint64(offset + 1), AssignedIndex: index, Role: consensuspb.Role_ROLE_VOTER,
+			Name:          member.Name,
+			Address:       member.Address,
+			RaftId:        uint64(offset + 1),
+			AssignedIndex: index,
+			Role:          consensuspb.Role_ROLE_VOTER,
 		})
 	}
 	return membership, nil

@@ -76,7 +76,9 @@ func (e *environment) transmitEnvelope(address string, envelope core.Envelope) e
 	return err
 }
 
-func (r *Replica) handleEnvelope(_ context.Context, header *consensuspb.Header, payload []byte) (*protocol.Empty, *buffer.Buffer, error) {
+func (r *Replica) handleEnvelope(
+	_ context.Context, header *consensuspb.Header, payload []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
 	envelope := core.Envelope{Header: header}
 	if len(payload) > 0 {
 		envelope.Message = &raftpb.Message{}

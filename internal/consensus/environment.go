@@ -28,7 +28,11 @@ type environment struct {
 
 func newEnvironment(caller rpc.Caller, executeInput func(func()), reportUnreachable func(string)) *environment {
 	e := &environment{
-		caller: caller, executeInput: executeInput, reportUnreachable: reportUnreachable, startTime: time.Now(), senders: map[string]*sender{},
+		caller:            caller,
+		executeInput:      executeInput,
+		reportUnreachable: reportUnreachable,
+		startTime:         time.Now(),
+		senders:           map[string]*sender{},
 	}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	for index := range e.tasks {

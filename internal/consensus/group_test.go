@@ -150,7 +150,9 @@ func (g *testGroup) startReplica(r *testReplica) {
 	if g.network != nil {
 		g.network.Attach(r.options.Address, mux)
 	} else {
-		server := transport.NewServer(mux, transport.ServerOptions{ClusterID: clusterID, Logger: slog.New(slog.DiscardHandler)})
+		server := transport.NewServer(mux, transport.ServerOptions{
+			ClusterID: clusterID, Logger: slog.New(slog.DiscardHandler),
+		})
 		running.Go(func() { serveError = server.Serve(ctx, r.listener) })
 	}
 	r.stop = func() {

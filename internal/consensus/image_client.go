@@ -22,7 +22,9 @@ func (e *environment) FetchImage(address string, request *consensuspb.ImageReque
 	if err != nil {
 		return nil, err
 	}
-	reader := &imageReader{environment: e, address: address, streamID: response.StreamId, nextChunk: make(chan chunkResult, 1)}
+	reader := &imageReader{
+		environment: e, address: address, streamID: response.StreamId, nextChunk: make(chan chunkResult, 1),
+	}
 	go reader.fetchChunk(0)
 	encoded := make([]byte, response.EntriesSize)
 	if _, err := io.ReadFull(reader, encoded); err != nil {
@@ -72,7 +74,8 @@ func (r *imageReader) receiveChunk() error {
 	if result.err != nil {
 		return result.err
 	}
-	if r.chunk = result.chunk; r.chunk != nil {
+	r.chunk = result.chunk
+	if r.chunk != nil {
 		r.unread = r.chunk.Bytes
 	}
 	if len(r.unread) < imageChunkSize {

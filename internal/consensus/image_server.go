@@ -57,7 +57,9 @@ func newImageServer() *imageServer {
 	return &imageServer{ctx: ctx, cancel: cancel}
 }
 
-func (r *Replica) handleOpenImage(ctx context.Context, request *consensuspb.ImageRequest) (*consensuspb.OpenImageResponse, error) {
+func (r *Replica) handleOpenImage(
+	ctx context.Context, request *consensuspb.ImageRequest,
+) (*consensuspb.OpenImageResponse, error) {
 	stream, err := callNode(ctx, r, errcode.Unavailable, func(complete func(*imageStream, error)) {
 		r.node.OpenImage(request, func(image *core.Image, err error) {
 			if err != nil {
@@ -75,7 +77,9 @@ func (r *Replica) handleOpenImage(ctx context.Context, request *consensuspb.Imag
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	stream.content = io.MultiReader(bytes.NewReader(entries), stream.image.Snapshot)
-	return &consensuspb.OpenImageResponse{StreamId: stream.id, Header: stream.image.Header, EntriesSize: uint64(len(entries))}, nil
+	return &consensuspb.OpenImageResponse{
+		StreamId: stream.id, Header: stream.image.Header, EntriesSize: uint64(len(entries)),
+	}, nil
 }
 
 // addStream does not block.
@@ -87,7 +91,11 @@ func (s *imageServer) addStream(readerAddress string, image *core.Image) *imageS
 	}
 	ctx, cancel := context.WithCancel(s.ctx)
 	stream := &imageStream{
-		id: rand.Uint64(), readerAddress: readerAddress, image: image, cancel: cancel, idleTimer: time.AfterFunc(imageIdleTimeout, cancel),
+		id:            rand.Uint64(),
+		readerAddress: readerAddress,
+		image:         image,
+		cancel:        cancel,
+		idleTimer:     time.AfterFunc(imageIdleTimeout, cancel),
 	}
 	s.streams.Store(stream.id, stream)
 	s.closers.Go(func() {
@@ -102,7 +110,9 @@ func (s *imageServer) addStream(readerAddress string, image *core.Image) *imageS
 	return stream
 }
 
-func (s *imageServer) readChunk(_ context.Context, request *consensuspb.ReadImageRequest, _ []byte) (*protocol.Empty, *buffer.Buffer, error) {
+func (s *imageServer) readChunk(
+	_ context.Context, request *consensuspb.ReadImageRequest, _ []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
 	value, found := s.streams.Load(request.StreamId)
 	if !found {
 		return nil, nil, errcode.NotFound.Errorf("image stream_id=%d is not open", request.StreamId)
@@ -111,7 +121,8 @@ func (s *imageServer) readChunk(_ context.Context, request *consensuspb.ReadImag
 	stream.mutex.Lock()
 	defer stream.mutex.Unlock()
 	if stream.isClosed || request.Offset != stream.offset {
-		return nil, nil, errcode.NotFound.Errorf("image stream_id=%d is not open at offset=%d", request.StreamId, request.Offset)
+		return nil, nil, errcode.NotFound.Errorf("image stream_id=%d is not open at offset=%d",
+			request.StreamId, request.Offset)
 	}
 	stream.idleTimer.Reset(imageIdleTimeout)
 	chunk := buffer.Get(imageChunkSize + bytes.MinRead)

@@ -51,7 +51,9 @@ func Open(options Options) (*Replica, error) {
 		name: options.Name, log: log, inputs: newQueue[func()](), images: newImageServer(),
 		logHandler: newAsyncHandler(options.Logger.Handler()), leadership: newLeadership(0),
 	}
-	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) { r.node.ReportUnreachable(address) })
+	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) {
+		r.node.ReportUnreachable(address)
+	})
 	r.node, err = core.NewNode(core.Config{
 		Name: options.Name, Address: options.Address, Peers: options.Peers,
 		Environment: r.environment, Log: log, Machine: options.Machine,

@@ -34,7 +34,8 @@ func (g *testGroup) commitValues(count, size int) map[uint64][]byte {
 func (r *testReplica) findAlert(name string) *protocol.Alert {
 	status := &protocol.ClusterStatus{}
 	r.ReportStatus(status)
-	if index := slices.IndexFunc(status.Alerts, func(alert *protocol.Alert) bool { return alert.Name == name }); index >= 0 {
+	index := slices.IndexFunc(status.Alerts, func(alert *protocol.Alert) bool { return alert.Name == name })
+	if index >= 0 {
 		return status.Alerts[index]
 	}
 	return nil
@@ -163,7 +164,9 @@ func TestOperatorReplacesTheLeaderWithANewReplica(t *testing.T) {
 	require.NotNil(t, added.findAlert("catalog_not_member"))
 	client := catalogclient.New(sched.System, g.newCaller(), g.addresses, testTimeout)
 	addReplica := func(name, address string) error {
-		_, err := catalogclient.Call(t.Context(), client, protocol.AddCatalogReplica, &protocol.CatalogReplicaRequest{Name: name, Address: address})
+		_, err := catalogclient.Call(t.Context(), client, protocol.AddCatalogReplica, &protocol.CatalogReplicaRequest{
+			Name: name, Address: address,
+		})
 		return err
 	}
 	require.ErrorIs(t, addReplica("catalog-1", "other:1"), errcode.Conflict)
@@ -171,14 +174,17 @@ func TestOperatorReplacesTheLeaderWithANewReplica(t *testing.T) {
 	require.ErrorIs(t, addReplica("a\nb", "other:1"), errcode.InvalidArgument)
 	require.NoError(t, addReplica(added.options.Name, added.options.Address))
 	hasCurrentReplicas := func(count int) bool {
-		list, err := protocol.ListCatalogReplicas.Call(t.Context(), g.newCaller(), g.waitForLeader().options.Address, &protocol.Empty{})
+		list, err := protocol.ListCatalogReplicas.Call(t.Context(), g.newCaller(),
+			g.waitForLeader().options.Address, &protocol.Empty{})
 		return err == nil && len(list.Replicas) == count &&
 			!slices.ContainsFunc(list.Replicas, func(replica *protocol.CatalogReplica) bool { return !replica.Current })
 	}
 	g.waitUntil("the new replica votes", func() bool { return hasCurrentReplicas(4) })
 
 	removed := g.waitForLeader()
-	_, err := catalogclient.Call(t.Context(), client, protocol.RemoveCatalogReplica, &protocol.CatalogReplicaRequest{Name: removed.options.Name})
+	_, err := catalogclient.Call(t.Context(), client, protocol.RemoveCatalogReplica, &protocol.CatalogReplicaRequest{
+		Name: removed.options.Name,
+	})
 	require.NoError(t, err)
 	removed.stop()
 	g.waitUntil("three replicas remain", func() bool { return hasCurrentReplicas(3) })
@@ -202,7 +208,8 @@ func TestOperatorVouchesForDisksAfterRebootWithoutOneReplica(t *testing.T) {
 			return strings.HasSuffix(r.findAlert("catalog_disk_unverified").GetMessage(), "from catalog-3")
 		})
 		require.Contains(t, r.findAlert("catalog_disk_unverified").Remedy, "cowstore catalog trust-disk catalog-")
-		_, err := protocol.TrustCatalogDisk.Call(t.Context(), g.newCaller(), r.options.Address, &protocol.CatalogReplicaRequest{Name: name})
+		_, err := protocol.TrustCatalogDisk.Call(t.Context(), g.newCaller(), r.options.Address,
+			&protocol.CatalogReplicaRequest{Name: name})
 		require.NoError(t, err)
 	}
 	g.requireValues(expected)
@@ -243,7 +250,9 @@ func TestBootstrappedStateSurvivesACrash(t *testing.T) {
 	machine, err := state.Open(state.Options{FS: fileSystem, Directory: "/state"})
 	require.NoError(t, err)
 	defer machine.Close()
-	options := consensus.Options{FS: fileSystem, Directory: "/raft", Name: "a", Address: "a", Machine: machine, MaxLogSize: 1 << 20}
+	options := consensus.Options{
+		FS: fileSystem, Directory: "/raft", Name: "a", Address: "a", Machine: machine, MaxLogSize: 1 << 20,
+	}
 	require.NoError(t, consensus.Bootstrap(options, []consensus.Member{{Name: "a", Address: "a"}}))
 	restarted, err := state.Open(state.Options{FS: fileSystem.CrashClone(vfs.CrashCloneCfg{}), Directory: "/state"})
 	require.NoError(t, err)

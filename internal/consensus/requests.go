@@ -54,7 +54,9 @@ func (r *Replica) addReplica(ctx context.Context, request *protocol.CatalogRepli
 }
 
 func (r *Replica) removeReplica(ctx context.Context, request *protocol.CatalogReplicaRequest) (*protocol.Empty, error) {
-	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) { r.node.RemoveMember(request.Name, complete) })
+	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) {
+		r.node.RemoveMember(request.Name, complete)
+	})
 }
 
 func (r *Replica) trustDisk(ctx context.Context, request *protocol.CatalogReplicaRequest) (*protocol.Empty, error) {
@@ -66,7 +68,9 @@ func (r *Replica) trustDisk(ctx context.Context, request *protocol.CatalogReplic
 
 // callNode runs start as an input of the core, and waits until it calls complete. If ctx ends first, the error has
 // the class cancellationCode.
-func callNode[T any](ctx context.Context, r *Replica, cancellationCode errcode.Code, start func(complete func(T, error))) (T, error) {
+func callNode[T any](
+	ctx context.Context, r *Replica, cancellationCode errcode.Code, start func(complete func(T, error)),
+) (T, error) {
 	var zero T
 	var outcome struct {
 		value T
@@ -89,7 +93,9 @@ func callNode[T any](ctx context.Context, r *Replica, cancellationCode errcode.C
 }
 
 // awaitNode is callNode for an operation without a result.
-func (r *Replica) awaitNode(ctx context.Context, cancellationCode errcode.Code, start func(complete func(error))) error {
+func (r *Replica) awaitNode(
+	ctx context.Context, cancellationCode errcode.Code, start func(complete func(error)),
+) error {
 	_, err := callNode(ctx, r, cancellationCode, func(complete func(struct{}, error)) {
 		start(func(err error) { complete(struct{}{}, err) })
 	})

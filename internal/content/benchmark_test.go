@@ -26,7 +26,9 @@ type discardingCaller struct {
 	blockSize int
 }
 
-func (c discardingCaller) Call(ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte) (rpc.Message, error) {
+func (c discardingCaller) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
 	if method == protocol.PutBlocks.Descriptor && len(payload[0]) == c.blockSize {
 		return rpc.Message{}, nil
 	}
@@ -35,7 +37,9 @@ func (c discardingCaller) Call(ctx context.Context, address string, method *rpc.
 
 func newDiscardingHarness(b *testing.B, blockSize int) *harness {
 	h := newHarness(b, defaultMemoryLimits)
-	h.Client = NewClient(sched.System, h.cluster.NewClient(blockio.Options{Caller: discardingCaller{h.cluster, blockSize}}))
+	h.Client = NewClient(sched.System, h.cluster.NewClient(blockio.Options{
+		Caller: discardingCaller{h.cluster, blockSize},
+	}))
 	return h
 }
 
@@ -71,7 +75,9 @@ func BenchmarkPublish(b *testing.B) {
 
 // BenchmarkStream appends to several files at once, and reports the memory that the process took from the system.
 func BenchmarkStream(b *testing.B) {
-	for _, test := range []struct{ blockSize, fileCount int }{{block.MinSize, 1}, {64 << 10, 1}, {4 << 20, 1}, {4 << 20, 64}, {block.MaxSize, 16}} {
+	for _, test := range []struct{ blockSize, fileCount int }{
+		{block.MinSize, 1}, {64 << 10, 1}, {4 << 20, 1}, {4 << 20, 64}, {block.MaxSize, 16},
+	} {
 		b.Run(fmt.Sprintf("block_size=%d/file_count=%d", test.blockSize, test.fileCount), func(b *testing.B) {
 			h := newDiscardingHarness(b, test.blockSize)
 			content := h.generateBytes(test.blockSize)
@@ -100,7 +106,8 @@ func BenchmarkStream(b *testing.B) {
 func BenchmarkReadBlock(b *testing.B) {
 	const blockSize, blockCount = 64 << 10, 512
 	h := newHarness(b, defaultMemoryLimits)
-	reader := h.openReader(h.patchFile(h.newEmptyRoot(blockSize, tree.DefaultFanout), h.generateBytes(blockCount*blockSize), 0))
+	reader := h.openReader(
+		h.patchFile(h.newEmptyRoot(blockSize, tree.DefaultFanout), h.generateBytes(blockCount*blockSize), 0))
 	output := make([]byte, blockSize)
 	b.ReportAllocs()
 	for b.Loop() {

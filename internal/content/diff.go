@@ -45,8 +45,11 @@ func (r *Reader) compareDigests(ctx context.Context, other *Reader, end int64, y
 	return true
 }
 
-// compareBytes yields the blocks of [offset, end) whose bytes differ, skipping common holes. It returns false if yield did.
-func (r *Reader) compareBytes(ctx context.Context, other *Reader, offset, end int64, yield func(Extent, error) bool) bool {
+// compareBytes yields the blocks of [offset, end) whose bytes differ, skipping common holes.
+// It returns false if yield did.
+func (r *Reader) compareBytes(
+	ctx context.Context, other *Reader, offset, end int64, yield func(Extent, error) bool,
+) bool {
 	step := int64(min(r.tree.BlockSize, other.tree.BlockSize))
 	for offset < end {
 		left, leftError := r.findData(ctx, offset)

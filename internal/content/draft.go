@@ -67,8 +67,8 @@ func (d *draft) countChanges() int {
 	return len(d.changes)
 }
 
-// getEdit returns the stored tree and the edit that turns it into the draft. Each of blocks gets a change, whose pointer
-// the caller fills in.
+// getEdit returns the stored tree and the edit that turns it into the draft. Each of blocks gets a change, whose
+// pointer the caller fills in.
 func (d *draft) getEdit(size int64, blocks []newBlock) (tree.Tree, tree.Edit) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -89,7 +89,9 @@ func compareIndex(entry tree.Entry, index uint64) int { return cmp.Compare(entry
 
 // writeNodes stores the tree of the draft with the given size and with blocks added. Each of blocks is uploaded in the
 // same batch as its ancestors, so a small commit is one round trip.
-func (d *draft) writeNodes(ctx context.Context, upload *blockio.Upload, size int64, blocks []newBlock) (tree.Root, error) {
+func (d *draft) writeNodes(
+	ctx context.Context, upload *blockio.Upload, size int64, blocks []newBlock,
+) (tree.Root, error) {
 	stored, edit := d.getEdit(size, blocks)
 	for remaining := edit.Changes; ; edit.KeepCount = tree.KeepAll {
 		count := countBatchChanges(remaining, uint64(stored.Fanout))
@@ -122,7 +124,9 @@ func countBatchChanges(changes []tree.Entry, fanout uint64) int {
 
 // putEdit uploads, as one batch, those of blocks that edit has a change for and the nodes of the edited tree. It sets
 // the pointers of those changes.
-func putEdit(ctx context.Context, upload *blockio.Upload, base tree.Tree, edit tree.Edit, blocks []newBlock) (root tree.Root, err error) {
+func putEdit(
+	ctx context.Context, upload *blockio.Upload, base tree.Tree, edit tree.Edit, blocks []newBlock,
+) (root tree.Root, err error) {
 	err = upload.Put(ctx, base.Family, func(batch *blockio.Batch) (err error) {
 		for _, added := range blocks {
 			if position, ok := slices.BinarySearchFunc(edit.Changes, added.index, compareIndex); ok {

@@ -19,8 +19,8 @@ const FoldCacheSize = 16 << 20
 // notMoved is the firstMovedIndex of a Fold that has moved no append.
 const notMoved = math.MaxUint64
 
-// Fold combines merge patches into one new version of a file. It reads data blocks only to move an append. One goroutine
-// at a time uses it.
+// Fold combines merge patches into one new version of a file. It reads data blocks only to move an append. One
+// goroutine at a time uses it.
 type Fold struct {
 	client  *Client
 	current tree.Tree
@@ -37,10 +37,13 @@ func (c *Client) NewFold(upload *blockio.Upload, current *protocol.Root) (*Fold,
 	if err != nil {
 		return nil, err
 	}
-	return &Fold{client: c, current: writer.buffer.base, writer: writer, draft: writer.buffer.draft, firstMovedIndex: notMoved}, nil
+	return &Fold{
+		client: c, current: writer.buffer.base, writer: writer, draft: writer.buffer.draft, firstMovedIndex: notMoved,
+	}, nil
 }
 
-// Prefetch loads the leaves that patches change and the appends to move, in parallel. Errors are left for Apply to report.
+// Prefetch loads the leaves that patches change and the appends to move, in parallel.
+// Errors are left for Apply to report.
 func (f *Fold) Prefetch(ctx context.Context, patches []*protocol.MergeRequest) {
 	var firstIndexes []uint64
 	for _, patch := range patches {
@@ -64,8 +67,11 @@ func (f *Fold) Prefetch(ctx context.Context, patches []*protocol.MergeRequest) {
 // that the patch writes or removes are, in the version folded so far, as they are in base. A malformed patch is
 // errcode.InvalidArgument. After any error the Fold is unchanged.
 //
-// A patch with AllowsGrowth also applies to a larger file. If it is an append, its bytes move by appendShift to the end.
-func (f *Fold) Apply(ctx context.Context, base *protocol.Root, patch *protocol.MergeRequest) (appendShift int64, err error) {
+// A patch with AllowsGrowth also applies to a larger file.
+// If it is an append, its bytes move by appendShift to the end.
+func (f *Fold) Apply(
+	ctx context.Context, base *protocol.Root, patch *protocol.MergeRequest,
+) (appendShift int64, err error) {
 	baseTree, err := f.client.openTree(base)
 	if err != nil {
 		return 0, err
@@ -74,7 +80,8 @@ func (f *Fold) Apply(ctx context.Context, base *protocol.Root, patch *protocol.M
 	if err != nil {
 		return 0, err
 	}
-	if baseTree.Family != f.current.Family || baseTree.BlockSize != f.current.BlockSize || baseTree.Fanout != f.current.Fanout {
+	if baseTree.Family != f.current.Family || baseTree.BlockSize != f.current.BlockSize ||
+		baseTree.Fanout != f.current.Fanout {
 		return 0, errcode.Conflict.Errorf("the file has been replaced since the base version")
 	}
 	growth := f.writer.Size() - baseTree.Size
@@ -91,7 +98,9 @@ func (f *Fold) Flush(ctx context.Context) (*protocol.Root, error) { return f.wri
 // Close frees the buffers of the moved appends.
 func (f *Fold) Close() { f.writer.Close() }
 
-func (f *Fold) applyInPlace(ctx context.Context, base tree.Tree, patch *protocol.MergeRequest, changes []tree.Difference) error {
+func (f *Fold) applyInPlace(
+	ctx context.Context, base tree.Tree, patch *protocol.MergeRequest, changes []tree.Difference,
+) error {
 	if err := f.checkSize(base.Size, patch); err != nil {
 		return err
 	}
@@ -128,7 +137,8 @@ func (f *Fold) checkSize(baseSize int64, patch *protocol.MergeRequest) error {
 func (f *Fold) checkPointer(ctx context.Context, index uint64, expected block.Pointer) error {
 	actual, err := f.draft.lookupPointer(ctx, index)
 	if err == nil && (actual != expected || index >= f.firstMovedIndex) {
-		return errcode.Conflict.Errorf("the block at offset %d has changed since the base version", f.current.GetOffset(index))
+		return errcode.Conflict.Errorf("the block at offset %d has changed since the base version",
+			f.current.GetOffset(index))
 	}
 	return err
 }
@@ -178,7 +188,8 @@ func decodePatch(base tree.Root, patch *protocol.MergeRequest) ([]tree.Differenc
 	changes := make([]tree.Difference, len(patch.Changes))
 	for i, message := range patch.Changes {
 		if message.Index >= base.CountBlocks(int64(patch.Size)) || (i > 0 && message.Index <= changes[i-1].Index) {
-			return nil, errcode.InvalidArgument.Errorf("patch change with index=%d is out of order or past size=%d", message.Index, patch.Size)
+			return nil, errcode.InvalidArgument.Errorf("patch change with index=%d is out of order or past size=%d",
+				message.Index, patch.Size)
 		}
 		var err error
 		if changes[i], err = decodeChange(base, patch, message); err != nil {
@@ -187,12 +198,15 @@ func decodePatch(base tree.Root, patch *protocol.MergeRequest) ([]tree.Differenc
 		needsCutBlock = needsCutBlock && message.Index != cutIndex
 	}
 	if needsCutBlock {
-		return nil, errcode.InvalidArgument.Errorf("patch with minimum_size=%d does not replace block %d", patch.MinimumSize, cutIndex)
+		return nil, errcode.InvalidArgument.Errorf("patch with minimum_size=%d does not replace block %d",
+			patch.MinimumSize, cutIndex)
 	}
 	return changes, nil
 }
 
-func decodeChange(base tree.Root, patch *protocol.MergeRequest, message *protocol.BlockChange) (tree.Difference, error) {
+func decodeChange(
+	base tree.Root, patch *protocol.MergeRequest, message *protocol.BlockChange,
+) (tree.Difference, error) {
 	previous, previousError := block.DecodePointer(message.Previous)
 	pointer, pointerError := block.DecodePointer(message.Pointer)
 	transaction := block.TransactionID(patch.Attempt.GetTransaction())
@@ -201,7 +215,8 @@ func decodeChange(base tree.Root, patch *protocol.MergeRequest, message *protoco
 		return tree.Difference{}, err
 	case !pointer.IsHole() && pointer != previous && pointer.ID.Transaction != transaction:
 		// Only the patch's own transaction is protected by the commit (R6). previous is checked against the fold.
-		return tree.Difference{}, errcode.InvalidArgument.Errorf("patch of transaction %d references block %s", transaction, pointer.ID)
+		return tree.Difference{}, errcode.InvalidArgument.Errorf("patch of transaction %d references block %s",
+			transaction, pointer.ID)
 	case int64(pointer.Length) > min(int64(base.BlockSize), int64(patch.Size)-base.GetOffset(message.Index)):
 		return tree.Difference{}, errcode.InvalidArgument.Errorf(
 			"patch block with index=%d length=%d does not fit in size=%d", message.Index, pointer.Length, patch.Size)

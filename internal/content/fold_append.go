@@ -19,7 +19,8 @@ func isResizing(patch *protocol.MergeRequest, baseSize int64) bool {
 
 // isMovableAppend is safe for a patch that has not been validated.
 func isMovableAppend(patch *protocol.MergeRequest) bool {
-	return patch.AllowsGrowth && patch.MinimumSize < patch.Size && patch.Size <= tree.MaxFileSize && patch.Size-patch.MinimumSize <= maxMovedSize
+	return patch.AllowsGrowth && patch.MinimumSize < patch.Size && patch.Size <= tree.MaxFileSize &&
+		patch.Size-patch.MinimumSize <= maxMovedSize
 }
 
 // moveAppend copies the bytes that a valid patch appended to its base to the end of the folded file, in blocks of the
@@ -65,7 +66,8 @@ func (f *Fold) listRacingAppends(patches []*protocol.MergeRequest) (racing []*pr
 	isResized, blockCount := false, 0
 	for _, patch := range patches {
 		if isMovableAppend(patch) && (isResized || int64(patch.MinimumSize) < f.current.Size) {
-			if blockCount += len(patch.Changes); blockCount*f.current.BlockSize < FoldCacheSize {
+			blockCount += len(patch.Changes)
+			if blockCount*f.current.BlockSize < FoldCacheSize {
 				racing = append(racing, patch)
 			}
 		}

@@ -57,7 +57,10 @@ func TestFoldDetectsConflicts(t *testing.T) {
 		{"append then write", []mutation{writeBlock(8)}, []mutation{writeBlock(1)}, errcode.Conflict},
 		{"truncation of a written block", []mutation{writeBlock(5)}, []mutation{{offset: testBlockSize}}, errcode.Conflict},
 		{"truncation of a filled hole", []mutation{writeBlock(6)}, []mutation{{offset: testBlockSize}}, errcode.Conflict},
-		{"truncation within a filled hole", []mutation{writeBlock(6)}, []mutation{{offset: 6*testBlockSize + 1}}, errcode.Conflict},
+		{
+			"truncation within a filled hole", []mutation{writeBlock(6)}, []mutation{{offset: 6*testBlockSize + 1}},
+			errcode.Conflict,
+		},
 		{"write of a removed block", cutAndExtend(4 * testBlockSize), []mutation{writeBlock(5)}, errcode.Conflict},
 		{"two truncations", cutAndExtend(7 * testBlockSize), cutAndExtend(testBlockSize), errcode.Conflict},
 	} {

@@ -55,7 +55,8 @@ func drawOffset(t *rapid.T, maxBlockCount int) int {
 func (h *harness) mutateWriter(t *rapid.T, writer *Writer, base []byte) mutation {
 	m := mutation{offset: drawOffset(t, 40)}
 	length := max(1, drawOffset(t, 12))
-	switch rapid.SampledFrom([]string{"write", "write", "write", "append", "zeros", "unchanged", "truncate"}).Draw(t, "kind") {
+	switch rapid.SampledFrom([]string{"write", "write", "write", "append", "zeros", "unchanged", "truncate"}).Draw(
+		t, "kind") {
 	case "truncate":
 		require.NoError(t, writer.Truncate(ctx, int64(m.offset)))
 		return m
@@ -113,7 +114,9 @@ func (h *harness) drawFault(t *rapid.T) {
 // checkProperty runs property on a virtual clock, with the default memory limits or tiny ones, and checks that all
 // memory is returned.
 func checkProperty(t *testing.T, property func(*rapid.T, *harness)) {
-	tinyLimits := memoryLimits{write: 2 * maxModelBlockSize, load: maxModelBlockSize, readAhead: maxModelBlockSize, draftChanges: 3}
+	tinyLimits := memoryLimits{
+		write: 2 * maxModelBlockSize, load: maxModelBlockSize, readAhead: maxModelBlockSize, draftChanges: 3,
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			limits := rapid.SampledFrom([]memoryLimits{defaultMemoryLimits, tinyLimits}).Draw(t, "limits")
@@ -159,7 +162,9 @@ func TestWriterMatchesModel(t *testing.T) {
 			"mutate_1": mutate, "mutate_2": mutate, "mutate_3": mutate, "mutate_4": mutate,
 			"fault": h.drawFault,
 			"read": func(t *rapid.T) {
-				requireRead(t, model, drawOffset(t, 40), func(p []byte, offset int64) (int, error) { return writer.ReadAt(ctx, p, offset) })
+				requireRead(t, model, drawOffset(t, 40), func(p []byte, offset int64) (int, error) {
+					return writer.ReadAt(ctx, p, offset)
+				})
 			},
 			"flush": func(*rapid.T) { h.requireContent(model, h.flush(writer)) },
 			"commit": func(*rapid.T) {
@@ -202,11 +207,14 @@ func TestReaderMatchesModel(t *testing.T) {
 			if rapid.IntRange(0, 4).Draw(t, "seek") == 4 {
 				offset = drawOffset(t, 40)
 			}
-			offset = requireRead(t, file.model, offset, func(p []byte, offset int64) (int, error) { return reader.ReadAt(ctx, p, offset) })
+			offset = requireRead(t, file.model, offset, func(p []byte, offset int64) (int, error) {
+				return reader.ReadAt(ctx, p, offset)
+			})
 		}
 
 		blockSize := int(file.root.BlockSize)
-		require.Equal(t, listDifferences(file.model, make([]byte, len(file.model)), blockSize), collectExtents(t, reader.Extents(ctx, 0)))
+		require.Equal(t, listDifferences(file.model, make([]byte, len(file.model)), blockSize),
+			collectExtents(t, reader.Extents(ctx, 0)))
 		for index, content := range slices.Collect(slices.Chunk(file.model, blockSize)) {
 			digest, err := reader.GetDigest(ctx, uint64(index))
 			require.NoError(t, err)
@@ -277,7 +285,8 @@ func TestFoldMatchesModel(t *testing.T) {
 					require.True(t, len(model) == len(base.model) || len(model) > len(base.model) && patch.AllowsGrowth)
 					requireNoLostUpdate(t, base.model, model, mutations)
 				}
-				model, transactions = applyMutations(model, mutations...), append(transactions, block.TransactionID(patch.Attempt.Transaction))
+				model, transactions = applyMutations(model, mutations...), append(transactions,
+					block.TransactionID(patch.Attempt.Transaction))
 			}
 			root, err := fold.Flush(ctx)
 			require.NoError(t, err)

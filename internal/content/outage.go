@@ -25,8 +25,9 @@ func (b *writeBuffer) restoreBlocks(sealed []*dirtyBlock, err error) {
 	b.progress.Notify()
 }
 
-// CopyPatch repeats w's writes and truncations on target, which has an equal base and may belong to another transaction.
-// It uploads nothing for w, whose transaction may be closed: it reads w's buffer, and downloads w's uploaded blocks.
+// CopyPatch repeats w's writes and truncations on target, which has an equal base and may belong to another
+// transaction. It uploads nothing for w, whose transaction may be closed: it reads w's buffer,
+// and downloads w's uploaded blocks.
 func (w *Writer) CopyPatch(ctx context.Context, target *Writer) error {
 	if err := w.acquireLock(ctx); err != nil {
 		return err

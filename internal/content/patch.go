@@ -36,7 +36,9 @@ func (w *Writer) FlushPatch(ctx context.Context) (*protocol.MergeRequest, error)
 		if err := errors.Join(baseError, draftError); err != nil {
 			return nil, err
 		}
-		patch.Changes = append(patch.Changes, &protocol.BlockChange{Index: index, Previous: previous.Encode(), Pointer: pointer.Encode()})
+		patch.Changes = append(patch.Changes, &protocol.BlockChange{
+			Index: index, Previous: previous.Encode(), Pointer: pointer.Encode(),
+		})
 	}
 	return patch, nil
 }
@@ -44,7 +46,8 @@ func (w *Writer) FlushPatch(ctx context.Context) (*protocol.MergeRequest, error)
 // flushData moves every dirty block into the draft, for a merge or a rebase. Both need the written extents.
 func (w *Writer) flushData(ctx context.Context) error {
 	if w.isFragmented {
-		return errcode.LimitExceeded.Errorf("a patch of more than %d separate ranges cannot be merged or rebased", maxWrittenExtents)
+		return errcode.LimitExceeded.Errorf("a patch of more than %d separate ranges cannot be merged or rebased",
+			maxWrittenExtents)
 	}
 	return w.buffer.flush(ctx, w.buffer.putBlocks)
 }
@@ -62,7 +65,8 @@ func (w *Writer) listWrittenBlocks() ([]uint64, error) {
 		first, _ := base.SplitOffset(extent.Offset)
 		for next = max(next, first); next < base.CountBlocks(extent.End()); next++ {
 			if len(indexes) == maxPatchBlocks {
-				return nil, errcode.LimitExceeded.Errorf("a merge can write at most %d blocks: commit in strict mode", maxPatchBlocks)
+				return nil, errcode.LimitExceeded.Errorf("a merge can write at most %d blocks: commit in strict mode",
+					maxPatchBlocks)
 			}
 			indexes = append(indexes, next)
 		}

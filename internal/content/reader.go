@@ -64,7 +64,8 @@ func (r *Reader) Extents(ctx context.Context, offset int64) iter.Seq2[Extent, er
 	first, _ := r.tree.SplitOffset(max(offset, 0))
 	return coalesceExtents(func(yield func(Extent, error) bool) {
 		for entry, err := range r.tree.Entries(ctx, first) {
-			if !yield(newExtent(max(r.tree.GetOffset(entry.Index), offset), min(r.tree.GetOffset(entry.Index+1), r.Size())), err) {
+			if !yield(
+				newExtent(max(r.tree.GetOffset(entry.Index), offset), min(r.tree.GetOffset(entry.Index+1), r.Size())), err) {
 				return
 			}
 		}

@@ -89,7 +89,8 @@ func (t *runTable) releaseRuns() {
 }
 
 func (t *runTable) dropReference(current *run) {
-	if current.referenceCount--; current.referenceCount == 0 {
+	current.referenceCount--
+	if current.referenceCount == 0 {
 		t.pool.releaseWindow(&current.window)
 	}
 }

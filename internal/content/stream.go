@@ -59,7 +59,9 @@ func (s *stream) readRange(ctx context.Context, extent Extent, consume func(chun
 }
 
 // readBlocks slides held over the blocks of extent, extending it as far as predictedEnd.
-func (s *stream) readBlocks(ctx context.Context, held *window, extent Extent, predictedEnd int64, consume func([]byte) error) error {
+func (s *stream) readBlocks(
+	ctx context.Context, held *window, extent Extent, predictedEnd int64, consume func([]byte) error,
+) error {
 	pool, blockSize := s.client.readAhead, s.geometry.BlockSize
 	windowLength := uint64(min(maxWindowBlocks, maxWindowSize/blockSize))
 	var reorderLength uint64
@@ -123,14 +125,17 @@ func consumePadded(content []byte, start, end int, consume func([]byte) error) e
 
 // readBlock calls use with the stored bytes of a data block. It returns the load budget before that, because use may
 // block on another stream of the same Client.
-func (c *Client) readBlock(ctx context.Context, geometry tree.Root, pointer block.Pointer, use func(content []byte) error) error {
+func (c *Client) readBlock(
+	ctx context.Context, geometry tree.Root, pointer block.Pointer, use func(content []byte) error,
+) error {
 	switch {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case pointer.IsHole():
 		return use(nil)
 	case int(pointer.Length) > geometry.BlockSize:
-		return errcode.Corrupt.Errorf("data block %s has length=%d, above block_size=%d", pointer.ID, pointer.Length, geometry.BlockSize)
+		return errcode.Corrupt.Errorf("data block %s has length=%d, above block_size=%d",
+			pointer.ID, pointer.Length, geometry.BlockSize)
 	}
 	if err := c.loadBudget.acquire(ctx, int(pointer.Length)); err != nil {
 		return err

@@ -72,7 +72,9 @@ func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []new
 }
 
 // storeBlocks moves sealed blocks into the draft. put uploads those with new content and records their pointers.
-func (b *writeBuffer) storeBlocks(ctx context.Context, sealed []*dirtyBlock, put func(context.Context, []newBlock) error) error {
+func (b *writeBuffer) storeBlocks(
+	ctx context.Context, sealed []*dirtyBlock, put func(context.Context, []newBlock) error,
+) error {
 	blocks := make([]newBlock, len(sealed))
 	err := b.client.runInParallel(len(sealed), func(i int) (err error) {
 		blocks[i], err = b.prepareBlock(ctx, sealed[i])
@@ -89,8 +91,8 @@ func (b *writeBuffer) storeBlocks(ctx context.Context, sealed []*dirtyBlock, put
 	return b.getError()
 }
 
-// prepareBlock completes and hashes a sealed block. If the block needs no upload, because it is a hole or has the content
-// that the base or the draft has at its index, prepareBlock records that pointer and returns an empty newBlock.
+// prepareBlock completes and hashes a sealed block. If the block needs no upload, because it is a hole or has the
+// content that the base or the draft has at its index, prepareBlock records that pointer and returns an empty newBlock.
 func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newBlock, error) {
 	original, err := b.findReusablePointer(ctx, dirty.index)
 	if err != nil {

@@ -105,7 +105,9 @@ func (b *writeBuffer) modifyBlock(ctx context.Context, index uint64, fileSize in
 	sealedLimit := min(maxSealedBlocks, maxSealedSize/b.base.BlockSize)
 	var storage *buffer.Buffer
 	for {
-		if err := b.lockWhen(ctx, func() bool { return b.isUnsealed(index) && (storage != nil || b.sealedCount < sealedLimit) }); err != nil {
+		if err := b.lockWhen(ctx, func() bool {
+			return b.isUnsealed(index) && (storage != nil || b.sealedCount < sealedLimit)
+		}); err != nil {
 			b.client.releaseStorage(storage)
 			return err
 		}
@@ -216,7 +218,8 @@ func (b *writeBuffer) finishBlocks(sealed []*dirtyBlock, err error) {
 // truncate shrinks the file from oldSize to size.
 func (b *writeBuffer) truncate(ctx context.Context, oldSize, size int64) error {
 	if index, offset := b.base.SplitOffset(size); offset > 0 {
-		if err := b.modifyBlock(ctx, index, oldSize, func(dirty *dirtyBlock) { dirty.truncate(offset, b.base.BlockSize) }); err != nil {
+		err := b.modifyBlock(ctx, index, oldSize, func(dirty *dirtyBlock) { dirty.truncate(offset, b.base.BlockSize) })
+		if err != nil {
 			return err
 		}
 	}
@@ -228,7 +231,9 @@ func (b *writeBuffer) truncate(ctx context.Context, oldSize, size int64) error {
 	}
 	defer b.mutex.Unlock()
 	keepCount := b.base.CountBlocks(size)
-	b.removeBlocks(b.sealBlocks(slices.DeleteFunc(b.listUnsealed(), func(dirty *dirtyBlock) bool { return dirty.index < keepCount })))
+	b.removeBlocks(b.sealBlocks(slices.DeleteFunc(b.listUnsealed(), func(dirty *dirtyBlock) bool {
+		return dirty.index < keepCount
+	})))
 	b.draft.truncate(keepCount)
 	return nil
 }

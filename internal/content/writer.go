@@ -17,7 +17,8 @@ import (
 )
 
 const (
-	// maxWrittenExtents bounds the record of a patch at 4 MiB. A patch beyond it can be committed, but not merged or rebased.
+	// maxWrittenExtents bounds the record of a patch at 4 MiB.
+	// A patch beyond it can be committed, but not merged or rebased.
 	maxWrittenExtents = 1 << 18
 	// copyBufferSize fits in a core's cache, which makes the copy from it cheap.
 	copyBufferSize = 256 << 10
@@ -29,7 +30,8 @@ var errWriterClosed = errcode.InvalidArgument.Errorf("write: %w", fs.ErrClosed)
 // Writer builds a new version of one file from a base version. The new tree references only blocks of the base and of
 // the Writer's transaction (R6). It is safe for concurrent use; calls take effect one at a time.
 //
-// Uploads run in the background. Once one has failed, every later call returns its error, except as Client.IsResumable states.
+// Uploads run in the background. Once one has failed, every later call returns its error,
+// except as Client.IsResumable states.
 type Writer struct {
 	buffer *writeBuffer
 	stream *stream
@@ -99,7 +101,8 @@ func (w *Writer) WriteAt(ctx context.Context, p []byte, offset int64) (int, erro
 		if err := w.limitDraft(ctx); err != nil {
 			return count, err
 		}
-		if err := w.buffer.modifyBlock(ctx, index, max(w.Size(), end), func(dirty *dirtyBlock) { dirty.write(piece, start) }); err != nil {
+		err := w.buffer.modifyBlock(ctx, index, max(w.Size(), end), func(dirty *dirtyBlock) { dirty.write(piece, start) })
+		if err != nil {
 			return count, err
 		}
 		w.recordWrite(offset, end)
@@ -122,7 +125,8 @@ func checkExtent(offset int64, length int) error {
 func (w *Writer) recordWrite(start, end int64) {
 	w.size.Store(max(w.Size(), end))
 	w.isModified.Store(true)
-	if w.isFragmented = w.isFragmented || len(w.written) >= maxWrittenExtents; w.isFragmented {
+	w.isFragmented = w.isFragmented || len(w.written) >= maxWrittenExtents
+	if w.isFragmented {
 		w.written = nil
 	} else {
 		w.written.add(start, end)

@@ -92,8 +92,8 @@ func TestRebaseKeepsWholeBlocksOnlyInTheSameFamily(t *testing.T) {
 	require.Greater(t, measureRebase(otherFamily), 8*testBlockSize)
 }
 
-// The loser rewrites a block with the base's content, so its tree has the base's pointer there. The winner replaces that
-// block, which is collected with the old base.
+// The loser rewrites a block with the base's content, so its tree has the base's pointer there. The winner replaces
+// that block, which is collected with the old base.
 func TestRebaseKeepsNoPointerOfTheOldBase(t *testing.T) {
 	h := newHarness(t, defaultMemoryLimits)
 	content := h.generateBytes(2 * testBlockSize)
@@ -118,7 +118,8 @@ func TestSparseTerabyteFile(t *testing.T) {
 	h.writeAt(writer, []byte("head"), 0)
 	h.writeAt(writer, []byte("tail"), size-4)
 	reader := h.openReader(h.flush(writer))
-	require.Equal(t, extentSet{{1, testBlockSize - 1}, {size - testBlockSize, testBlockSize}}, collectExtents(t, reader.Extents(ctx, 1)))
+	require.Equal(t, extentSet{{1, testBlockSize - 1}, {size - testBlockSize, testBlockSize}},
+		collectExtents(t, reader.Extents(ctx, 1)))
 	var tail bytes.Buffer
 	_, err := reader.WriteRange(ctx, &tail, size-6, 100)
 	require.NoError(t, err)

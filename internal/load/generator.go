@@ -76,7 +76,11 @@ type generator struct {
 
 // Run starts operations for options.Duration or until ctx ends, and waits for the ones in flight.
 func Run(ctx context.Context, workload Workload, options Options) Report {
-	g := &generator{options: options, operations: [...]Operation{workload.Publish, workload.Read}, recorder: newRecorder(options.LatencyLog)}
+	g := &generator{
+		options:    options,
+		operations: [...]Operation{workload.Publish, workload.Read},
+		recorder:   newRecorder(options.LatencyLog),
+	}
 	g.end = g.recorder.start.Add(options.Duration)
 	if options.Rate > 0 {
 		readRate := options.Rate

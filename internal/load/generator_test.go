@@ -24,7 +24,9 @@ func TestOpenLoopKeepsItsRateThroughAStall(t *testing.T) {
 			}
 			return 1, nil
 		}
-		report := Run(t.Context(), Workload{Publish: stalling, Read: stalling}, Options{Duration: 10 * time.Second, Rate: 300})
+		report := Run(t.Context(), Workload{Publish: stalling, Read: stalling}, Options{
+			Duration: 10 * time.Second, Rate: 300,
+		})
 		require.InEpsilon(t, 300, report.PublishesPerSecond, 0.1)
 		require.InEpsilon(t, 2000, report.ReadsPerSecond, 0.1)
 		require.InEpsilon(t, 1900, report.PublishP99Milliseconds, 0.05)
@@ -40,7 +42,9 @@ func TestFailuresAreNotThroughput(t *testing.T) {
 			return 1, []error{nil, errors.New("refused"), synthetic.ErrMismatch}[callCount.Add(1)%3]
 		}
 		var latencyLog strings.Builder
-		report := Run(t.Context(), Workload{Read: failing}, Options{Duration: time.Second, Concurrency: 3, LatencyLog: &latencyLog})
+		report := Run(t.Context(), Workload{Read: failing}, Options{
+			Duration: time.Second, Concurrency: 3, LatencyLog: &latencyLog,
+		})
 		require.Equal(t, 10, strings.Count(latencyLog.String(), ",read,100000,true\n"))
 		require.Equal(t, 20, strings.Count(latencyLog.String(), ",read,100000,false\n"))
 		require.Equal(t, []float64{10, 10}, []float64{report.ReadsPerSecond, report.BytesPerSecond})

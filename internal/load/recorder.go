@@ -46,7 +46,8 @@ func (r *Report) AddFailure(err error) {
 	if errors.Is(err, synthetic.ErrMismatch) {
 		count = &r.MismatchCount
 	}
-	if *count++; *count <= maximumErrorSamples {
+	*count++
+	if *count <= maximumErrorSamples {
 		r.ErrorSamples = append(r.ErrorSamples, err.Error())
 	}
 }
@@ -79,7 +80,8 @@ func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byte
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.latencyLog != nil {
-		_, logError := fmt.Fprintf(r.latencyLog, "%d,%s,%d,%t\n", time.Now().UnixMilli(), kindNames[kind], latency.Microseconds(), err == nil)
+		_, logError := fmt.Fprintf(r.latencyLog, "%d,%s,%d,%t\n", time.Now().UnixMilli(), kindNames[kind],
+			latency.Microseconds(), err == nil)
 		err = errors.Join(err, logError)
 	}
 	if err == nil {

@@ -29,8 +29,10 @@ func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
 	for _, server := range s.servers {
 		name := server.Registration.Name
 		if !server.Up {
-			alerts.add("block_server_down", fmt.Sprintf("block server %q at %s sends no heartbeat", name, server.Registration.Address),
-				fmt.Sprintf("start it; its data is copied elsewhere after repair_delay (%s), or at once with `cowstore server remove %s`",
+			alerts.add("block_server_down",
+				fmt.Sprintf("block server %q at %s sends no heartbeat", name, server.Registration.Address),
+				fmt.Sprintf(
+					"start it; its data is copied elsewhere after repair_delay (%s), or at once with `cowstore server remove %s`",
 					units.FormatDuration(current.RepairDelay), name))
 		}
 		for _, storeError := range server.StoreErrors {
@@ -43,12 +45,15 @@ func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
 }
 
 func (s *summary) addReplicationAlerts(alerts *alertList) {
-	const lossRemedy = "start the block servers that are down, with their disks; `cowstore verify` names the affected files"
+	const lossRemedy = "start the block servers that are down, with their disks; `cowstore verify` names " +
+		"the affected files"
 	if s.unavailableBlockCount > 0 {
-		alerts.add("blocks_unavailable", fmt.Sprintf("%d blocks have no intact copy on a running server", s.unavailableBlockCount), lossRemedy)
+		alerts.add("blocks_unavailable",
+			fmt.Sprintf("%d blocks have no intact copy on a running server", s.unavailableBlockCount), lossRemedy)
 	}
 	if s.unauditedPartitionCount > 0 {
-		alerts.add("partitions_lost", fmt.Sprintf("%d partitions lost all of their disks", s.unauditedPartitionCount), lossRemedy)
+		alerts.add("partitions_lost",
+			fmt.Sprintf("%d partitions lost all of their disks", s.unauditedPartitionCount), lossRemedy)
 	}
 	if s.underReplicatedBlockCount > 0 {
 		alerts.add("blocks_under_replicated",
@@ -56,7 +61,8 @@ func (s *summary) addReplicationAlerts(alerts *alertList) {
 			"repair is automatic; `cowstore server ls` shows the servers that are down or catching up")
 	}
 	if s.vacantPartitionCount > 0 {
-		alerts.add("partitions_without_replacement", fmt.Sprintf("%d partitions have no store for a lost copy", s.vacantPartitionCount),
+		alerts.add("partitions_without_replacement",
+			fmt.Sprintf("%d partitions have no store for a lost copy", s.vacantPartitionCount),
 			"if this persists, add a block server with free space on another machine")
 	}
 }
@@ -75,13 +81,15 @@ func (s *summary) addCapacityAlerts(alerts *alertList) {
 	case errors.Is(s.writeError, errcode.NoSpace):
 		alerts.add("cluster_full", "uploads are refused: "+s.writeError.Error(), spaceRemedy)
 	case s.writeError != nil:
-		alerts.add("no_writable_partition", "uploads are refused: "+s.writeError.Error(), "`cowstore server ls` shows the servers that are down")
+		alerts.add("no_writable_partition", "uploads are refused: "+s.writeError.Error(),
+			"`cowstore server ls` shows the servers that are down")
 	case usedPercent >= nearlyFullPercent:
 		alerts.add("cluster_nearly_full", fmt.Sprintf("the stores are %.0f%% full", usedPercent), spaceRemedy)
 	}
 	if len(machines) <= block.ReplicaCount {
 		alerts.add("too_few_machines",
-			fmt.Sprintf("block servers run on %d machines, and writing through a failure needs %d", len(machines), block.ReplicaCount+1),
+			fmt.Sprintf("block servers run on %d machines, and writing through a failure needs %d",
+				len(machines), block.ReplicaCount+1),
 			"add a block server on another machine")
 	}
 }

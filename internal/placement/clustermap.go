@@ -65,7 +65,9 @@ type partitionEntry struct {
 
 func newClusterMap() *clusterMap {
 	return &clusterMap{
-		serversByName: map[string]*serverEntry{}, storesByID: map[uint64]*storeEntry{}, unknownCopies: map[uint32][]*replicaEntry{},
+		serversByName: map[string]*serverEntry{},
+		storesByID:    map[uint64]*storeEntry{},
+		unknownCopies: map[uint32][]*replicaEntry{},
 	}
 }
 
@@ -132,7 +134,8 @@ func (m *clusterMap) setPartition(row *placementpb.Partition) {
 	for _, store := range listStores(row) {
 		replicas = append(replicas, m.storesByID[store].getReplica(row.Id))
 	}
-	partition.row, partition.members, partition.formerMembers = row, replicas[:len(row.Members)], replicas[len(row.Members):]
+	partition.row, partition.members, partition.formerMembers = row, replicas[:len(row.Members)], replicas[len(
+		row.Members):]
 	partition.route, partition.facts.isValid = partition.buildRoute(), false
 	for _, replica := range slices.Concat(oldReplicas, replicas) {
 		replica.version = row.Version

@@ -55,7 +55,8 @@ func (s *Service) RunLeader(ctx context.Context) {
 	}
 }
 
-// computeScanGap returns the pause after a scan of the whole map, which bounds the scans' share of a core and of the mutex.
+// computeScanGap returns the pause after a scan of the whole map, which bounds the scans' share of a core
+// and of the mutex.
 func computeScanGap(scanDuration time.Duration) time.Duration {
 	return min(scanGapFactor*scanDuration, maxScanGap)
 }
@@ -74,7 +75,9 @@ func (s *Service) getNextPassTime(previousStart time.Duration) time.Duration {
 func (s *Service) endTerm() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.detector.isLeading, s.detector.downServers, s.detector.downAddresses = false, nil, nil
+	s.detector.isLeading = false
+	s.detector.downServers = nil
+	s.detector.downAddresses = nil
 	s.summary = nil
 	clear(s.sessions)
 	for _, server := range s.clusterMap.servers {
@@ -106,7 +109,8 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		for batch := range slices.Chunk(append(encodeReplacements(plan.Replacements), formerMemberUpdates...), maxBatchSize) {
 			proposals = append(proposals, newProposal(updatePartitionsCommand, &placementpb.UpdatePartitions{Updates: batch}))
 		}
-		proposals = slices.Concat(proposals, s.encodeCreations(reader, len(cluster.Partitions), plan.Creations), serverUpdates)
+		proposals = slices.Concat(proposals,
+			s.encodeCreations(reader, len(cluster.Partitions), plan.Creations), serverUpdates)
 		return nil
 	})
 	return proposals, err
@@ -118,7 +122,8 @@ func (s *Service) recordPlan(plan policy.Plan, formerMemberUpdates []*placementp
 		for _, replacement := range plan.Replacements {
 			reasonCounts[replacement.Reason]++
 		}
-		s.options.Logger.Info("changing the cluster map", "new_partition_count", len(plan.Creations), "replacement_counts", reasonCounts)
+		s.options.Logger.Info("changing the cluster map",
+			"new_partition_count", len(plan.Creations), "replacement_counts", reasonCounts)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -139,7 +144,8 @@ func (s *Service) planServerUpdates(now time.Duration) []proposal {
 		liveness, downtime := s.detector.getLiveness(server, now)
 		recorded := time.Duration(row.Downtime)
 		switch {
-		case liveness == policy.Down && row.State == protocol.ServerState_SERVER_STATE_REMOVED && s.shouldDeclareLost(server, downtime):
+		case liveness == policy.Down && row.State == protocol.ServerState_SERVER_STATE_REMOVED &&
+			s.shouldDeclareLost(server, downtime):
 			registration := proto.CloneOf(row.Registration)
 			registration.Stores = nil
 			proposals = append(proposals, newProposal(registerServerCommand,

@@ -21,10 +21,13 @@ type fillSample struct {
 	time time.Duration
 }
 
-// annotateCluster sets cluster.Fluctuation. A new store changes the fill without any upload or sweep, so it ends the history.
+// annotateCluster sets cluster.Fluctuation. A new store changes the fill without any upload or sweep,
+// so it ends the history.
 func (h *fillHistory) annotateCluster(cluster *policy.Cluster, now, cycleInterval time.Duration) {
 	window, fill := fillCycleCount*cycleInterval, cluster.ComputeFill()
-	h.samples = slices.DeleteFunc(h.samples, func(sample fillSample) bool { return cluster.IsGrowing || now-sample.time > window })
+	h.samples = slices.DeleteFunc(h.samples, func(sample fillSample) bool {
+		return cluster.IsGrowing || now-sample.time > window
+	})
 	isSampleDue := len(h.samples) == 0 || now-h.samples[len(h.samples)-1].time >= window/fillSampleCount
 	if isSampleDue && !cluster.HasUnknownLiveness() {
 		h.samples = append(h.samples, fillSample{fill, now})

@@ -55,7 +55,9 @@ func newHarness(t testing.TB, serverCount, storesPerServer int) *harness {
 
 func newHeartbeat(serverIndex, storeCount int) *protocol.ServerHeartbeatRequest {
 	name := fmt.Sprint("server-", serverIndex)
-	registration := &protocol.ServerRegistration{Name: name, Address: name, Machine: name, Rack: fmt.Sprint("rack-", serverIndex/40)}
+	registration := &protocol.ServerRegistration{
+		Name: name, Address: name, Machine: name, Rack: fmt.Sprint("rack-", serverIndex/40),
+	}
 	request := &protocol.ServerHeartbeatRequest{Incarnation: 1, Registration: registration}
 	for index := range storeCount {
 		id := uint64(1 + serverIndex*storeCount + index)

@@ -31,7 +31,9 @@ func (s *session) isCurrent(request *protocol.ServerHeartbeatRequest) bool {
 		s.sequence <= request.Sequence
 }
 
-func (s *Service) handleHeartbeat(ctx context.Context, request *protocol.ServerHeartbeatRequest) (*protocol.ServerHeartbeatResponse, error) {
+func (s *Service) handleHeartbeat(
+	ctx context.Context, request *protocol.ServerHeartbeatRequest,
+) (*protocol.ServerHeartbeatResponse, error) {
 	var response *protocol.ServerHeartbeatResponse
 	var command *placementpb.RegisterServer
 	processHeartbeat := func(reader state.Reader) (err error) {
@@ -55,7 +57,8 @@ func (s *Service) handleHeartbeat(ctx context.Context, request *protocol.ServerH
 		if _, err := registerServerCommand.Propose(ctx, s.options.Database, command); err != nil {
 			return nil, err
 		}
-		s.options.Logger.Info("registered block server", "server", request.Registration.Name, "store_count", len(request.Registration.Stores))
+		s.options.Logger.Info("registered block server", "server", request.Registration.Name, "store_count",
+			len(request.Registration.Stores))
 	}
 }
 
@@ -70,7 +73,9 @@ func (s *Service) admitHeartbeat(request *protocol.ServerHeartbeatRequest) bool 
 	case current.isCurrent(request):
 		current.sequence = request.Sequence
 	case current.offeredToken == request.Session:
-		*current = session{offeredToken: drawToken(), token: request.Session, incarnation: request.Incarnation, sequence: request.Sequence}
+		*current = session{
+			offeredToken: drawToken(), token: request.Session, incarnation: request.Incarnation, sequence: request.Sequence,
+		}
 	default:
 		return false
 	}
@@ -78,7 +83,9 @@ func (s *Service) admitHeartbeat(request *protocol.ServerHeartbeatRequest) bool 
 }
 
 // prepareRegistration returns the command that records registration. server is nil for a new name.
-func (s *Service) prepareRegistration(server *serverEntry, registration *protocol.ServerRegistration) (*placementpb.RegisterServer, error) {
+func (s *Service) prepareRegistration(
+	server *serverEntry, registration *protocol.ServerRegistration,
+) (*placementpb.RegisterServer, error) {
 	now := s.options.Scheduler.Now()
 	if err := s.validateRegistration(server, registration, now); err != nil {
 		return nil, err
@@ -95,9 +102,12 @@ func (s *Service) prepareRegistration(server *serverEntry, registration *protoco
 
 // validateRegistration refuses a name or a store that another running process has. Each would otherwise undo the
 // other's registration at every heartbeat.
-func (s *Service) validateRegistration(server *serverEntry, registration *protocol.ServerRegistration, now time.Duration) error {
+func (s *Service) validateRegistration(
+	server *serverEntry, registration *protocol.ServerRegistration, now time.Duration,
+) error {
 	if registration.GetName() == "" || registration.Address == "" || registration.Machine == "" {
-		return errcode.InvalidArgument.Errorf("a block server needs a name, an address and a machine, and has name=%q address=%q machine=%q",
+		return errcode.InvalidArgument.Errorf(
+			"a block server needs a name, an address and a machine, and has name=%q address=%q machine=%q",
 			registration.GetName(), registration.GetAddress(), registration.GetMachine())
 	}
 	if server != nil && s.detector.isUp(server, now) && server.row.Registration.Address != registration.Address {
@@ -108,7 +118,8 @@ func (s *Service) validateRegistration(server *serverEntry, registration *protoc
 		store := s.clusterMap.storesByID[registered.Id]
 		isInUse := store != nil && store.server != server && store.isRegistered() && s.detector.isUp(store.server, now)
 		if isInUse || slices.ContainsFunc(registration.Stores[:index], matchStore(registered.Id)) {
-			return errcode.Conflict.Errorf("store %016x is already in use: empty the directory that is a copy of another", registered.Id)
+			return errcode.Conflict.Errorf("store %016x is already in use: empty the directory that is a copy of another",
+				registered.Id)
 		}
 	}
 	return nil

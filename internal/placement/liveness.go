@@ -36,14 +36,17 @@ func (d *failureDetector) getTimeout() time.Duration {
 	return missedHeartbeatLimit * max(d.interval, maxDefaultHeartbeatInterval)
 }
 
-// recordActivity notes that this leader is running. At the start of a term, and after a stall, it starts listening anew.
+// recordActivity notes that this leader is running. At the start of a term, and after a stall,
+// it starts listening anew.
 func (d *failureDetector) recordActivity(servers []*serverEntry, now time.Duration) {
 	wasListening := d.isLeading && now-d.activityTime <= d.getTimeout()
 	d.activityTime = now
 	if wasListening {
 		return
 	}
-	d.isLeading, d.listeningSince, d.inheritedDowntimes = true, now, map[*serverEntry]time.Duration{}
+	d.isLeading = true
+	d.listeningSince = now
+	d.inheritedDowntimes = map[*serverEntry]time.Duration{}
 	for _, server := range servers {
 		d.inheritedDowntimes[server] = time.Duration(server.row.Downtime)
 	}

@@ -9,7 +9,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/protocol"
 )
 
-func (m *clusterMap) planFormerMemberUpdates(stores []*policy.Store, minSweptCycle uint64) []*placementpb.PartitionUpdate {
+func (m *clusterMap) planFormerMemberUpdates(
+	stores []*policy.Store, minSweptCycle uint64,
+) []*placementpb.PartitionUpdate {
 	var updates []*placementpb.PartitionUpdate
 	for _, partition := range m.partitions {
 		if update := partition.planFormerMemberUpdate(stores, minSweptCycle); update != nil {
@@ -19,9 +21,11 @@ func (m *clusterMap) planFormerMemberUpdates(stores []*policy.Store, minSweptCyc
 	return updates
 }
 
-// planFormerMemberUpdate returns the next step of R13 for a copy outside the members, or nil: an unlisted copy becomes a
-// former member, is released, and leaves the map once it is dropped. stores is the latest snapshot's.
-func (p *partitionEntry) planFormerMemberUpdate(stores []*policy.Store, minSweptCycle uint64) *placementpb.PartitionUpdate {
+// planFormerMemberUpdate returns the next step of R13 for a copy outside the members, or nil: an unlisted copy becomes
+// a former member, is released, and leaves the map once it is dropped. stores is the latest snapshot's.
+func (p *partitionEntry) planFormerMemberUpdate(
+	stores []*policy.Store, minSweptCycle uint64,
+) *placementpb.PartitionUpdate {
 	if len(p.unlisted)+len(p.formerMembers) == 0 {
 		return nil
 	}
@@ -67,8 +71,8 @@ func (s *storeEntry) getBootID() uint64 {
 // isReleaseConfirmed evaluates R13: in syncs begun at the current generation, all three members have confirmed a
 // listing of this boot of the former member, and one of them has checked its CRCs.
 //
-// A restored catalog may reference blocks that were swept after its backup. They count as dead on a replica until a full pass
-// has added their missing rows, so every listing must be of a replica that has swept minSweptCycle.
+// A restored catalog may reference blocks that were swept after its backup. They count as dead on a replica until a
+// full pass has added their missing rows, so every listing must be of a replica that has swept minSweptCycle.
 func (p *partitionEntry) isReleaseConfirmed(formerStore, bootID, minSweptCycle uint64) bool {
 	isVerified := false
 	for _, member := range p.members {

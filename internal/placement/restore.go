@@ -8,8 +8,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/state"
 )
 
-// eraBaseCounter is 0 until the catalog is restored from a backup. Every generation and GC cycle since the last restore is
-// above it, and every earlier one below.
+// eraBaseCounter is 0 until the catalog is restored from a backup. Every generation and GC cycle since the last restore
+// is above it, and every earlier one below.
 var eraBaseCounter = state.NewCounter(104)
 
 // ListServerAddresses returns the addresses of the block servers that have stores.
@@ -58,9 +58,9 @@ func (m *clusterMap) trackUnknown(partitionID uint32, replica *replicaEntry) {
 	}
 }
 
-// planAdoptions returns the partitions that were created after the backup from which the map was restored, with the stores
-// that hold them as members. Only a partition in the map is swept. IDs are consecutive, so a partition that no store
-// reports is included with vacancies if a later one is reported.
+// planAdoptions returns the partitions that were created after the backup from which the map was restored, with the
+// stores that hold them as members. Only a partition in the map is swept. IDs are consecutive, so a partition that no
+// store reports is included with vacancies if a later one is reported.
 func (m *clusterMap) planAdoptions() []policy.Creation {
 	highestID := len(m.partitions)
 	for id := range m.unknownCopies {

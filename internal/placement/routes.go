@@ -65,16 +65,21 @@ func (s *Service) GetWritablePartitions() *protocol.WritablePartitions {
 	return &protocol.WritablePartitions{Routes: routes}
 }
 
-func (s *Service) handleGetWritablePartitions(ctx context.Context, _ *protocol.Empty) (*protocol.WritablePartitions, error) {
+func (s *Service) handleGetWritablePartitions(
+	ctx context.Context, _ *protocol.Empty,
+) (*protocol.WritablePartitions, error) {
 	if err := s.options.Database.Read(ctx, func(state.Reader) error { return nil }); err != nil {
 		return nil, err
 	}
 	return s.GetWritablePartitions(), nil
 }
 
-func (s *Service) handleGetRoutes(ctx context.Context, request *protocol.GetRoutesRequest) (*protocol.GetRoutesResponse, error) {
+func (s *Service) handleGetRoutes(
+	ctx context.Context, request *protocol.GetRoutesRequest,
+) (*protocol.GetRoutesResponse, error) {
 	if len(request.Partitions) > maxRouteCount {
-		return nil, errcode.LimitExceeded.Errorf("GetRoutes names %d partitions, the limit is %d", len(request.Partitions), maxRouteCount)
+		return nil, errcode.LimitExceeded.Errorf("GetRoutes names %d partitions, the limit is %d",
+			len(request.Partitions), maxRouteCount)
 	}
 	response := &protocol.GetRoutesResponse{}
 	return response, s.readMap(ctx, func(state.Reader) error {
@@ -103,7 +108,9 @@ func (s *Service) handleGetRouteTable(ctx context.Context, _ *protocol.Empty) (t
 }
 
 // handleListRoutes may return routes that are newer than the returned version. The next call repeats those.
-func (s *Service) handleListRoutes(ctx context.Context, request *protocol.ListRoutesRequest) (*protocol.ListRoutesResponse, error) {
+func (s *Service) handleListRoutes(
+	ctx context.Context, request *protocol.ListRoutesRequest,
+) (*protocol.ListRoutesResponse, error) {
 	response := &protocol.ListRoutesResponse{Version: request.SinceVersion}
 	return response, s.readMap(ctx, func(reader state.Reader) error {
 		response.DownAddresses = s.detector.downAddresses

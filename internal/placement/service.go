@@ -110,7 +110,8 @@ func (s *Service) lockMap(reader state.Reader) (unlock func()) {
 	return s.mutex.Unlock
 }
 
-// readMap calls visit under the mutex, after a linearizable read. It fails on a follower, unless ctx allows a follower read.
+// readMap calls visit under the mutex, after a linearizable read.
+// It fails on a follower, unless ctx allows a follower read.
 func (s *Service) readMap(ctx context.Context, visit func(state.Reader) error) error {
 	return s.options.Database.Read(ctx, s.wrapWithLock(visit))
 }
@@ -127,7 +128,9 @@ func (s *Service) wrapWithLock(visit func(state.Reader) error) func(state.Reader
 	}
 }
 
-func (s *Service) handleSetServerState(ctx context.Context, request *protocol.SetServerStateRequest) (*protocol.Empty, error) {
+func (s *Service) handleSetServerState(
+	ctx context.Context, request *protocol.SetServerStateRequest,
+) (*protocol.Empty, error) {
 	defer s.changed.Notify()
 	err := s.readLocalMap(func(state.Reader) error {
 		if server := s.clusterMap.serversByName[request.Name]; server != nil && s.detector.isLeading {

@@ -130,10 +130,14 @@ func (h *harness) addConfirmedFormerMember() (*partitionEntry, uint64) {
 	}
 	update := partition.newUpdate()
 	update.Kind = &placementpb.PartitionUpdate_AddFormerMember{AddFormerMember: former}
-	h.applyProposals(newProposal(updatePartitionsCommand, &placementpb.UpdatePartitions{Updates: []*placementpb.PartitionUpdate{update}}))
+	h.applyProposals(newProposal(updatePartitionsCommand, &placementpb.UpdatePartitions{
+		Updates: []*placementpb.PartitionUpdate{update},
+	}))
 	h.sendHeartbeats()
 	for index, member := range partition.members {
-		member.report.Sync.Confirmations = []*protocol.ReleaseConfirmation{{FormerStore: former, BootId: 1, IsVerified: index == 0}}
+		member.report.Sync.Confirmations = []*protocol.ReleaseConfirmation{
+			{FormerStore: former, BootId: 1, IsVerified: index == 0},
+		}
 	}
 	return partition, former
 }
@@ -142,11 +146,13 @@ func TestR13ReleaseNeedsEveryCondition(t *testing.T) {
 	for name, changeReport := range map[string]func(*protocol.PartitionReport){
 		"all conditions hold":      func(*protocol.PartitionReport) {},
 		"a member did not confirm": func(report *protocol.PartitionReport) { report.Sync.Confirmations = nil },
-		"no CRC check":             func(report *protocol.PartitionReport) { report.Sync.Confirmations[0].IsVerified = false },
-		"another boot ID":          func(report *protocol.PartitionReport) { report.Sync.Confirmations[0].BootId++ },
-		"earlier generation":       func(report *protocol.PartitionReport) { report.Sync.Generation-- },
-		"earlier sync round":       func(report *protocol.PartitionReport) { report.Sync.SyncRound-- },
-		"a block went missing":     func(report *protocol.PartitionReport) { report.MissingCount++ },
+		"no CRC check": func(report *protocol.PartitionReport) {
+			report.Sync.Confirmations[0].IsVerified = false
+		},
+		"another boot ID":      func(report *protocol.PartitionReport) { report.Sync.Confirmations[0].BootId++ },
+		"earlier generation":   func(report *protocol.PartitionReport) { report.Sync.Generation-- },
+		"earlier sync round":   func(report *protocol.PartitionReport) { report.Sync.SyncRound-- },
+		"a block went missing": func(report *protocol.PartitionReport) { report.MissingCount++ },
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHarness(t, 4, 1)

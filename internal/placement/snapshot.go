@@ -54,8 +54,10 @@ func (p *partitionEntry) getFacts() *memberFacts {
 		return facts
 	}
 	*facts = memberFacts{
-		isValid:   true,
-		partition: policy.Partition{ID: block.PartitionID(p.row.Id), Version: p.row.Version, ExcludedRack: p.row.ExcludedRack},
+		isValid: true,
+		partition: policy.Partition{
+			ID: block.PartitionID(p.row.Id), Version: p.row.Version, ExcludedRack: p.row.ExcludedRack,
+		},
 	}
 	for index, member := range p.members {
 		report := member.report

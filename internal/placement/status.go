@@ -30,7 +30,8 @@ type summary struct {
 
 // getSummary requires the mutex. It reuses a recent result, so that status requests cannot starve heartbeats.
 func (s *Service) getSummary() *summary {
-	if start := s.options.Scheduler.Now(); s.summary == nil || s.summary.mapVersion != s.clusterMap.version || start >= s.summary.expiry {
+	start := s.options.Scheduler.Now()
+	if s.summary == nil || s.summary.mapVersion != s.clusterMap.version || start >= s.summary.expiry {
 		s.summary = s.computeSummary()
 		end := s.options.Scheduler.Now()
 		s.summary.expiry = end + computeScanGap(end-start)
@@ -61,7 +62,8 @@ func (s *Service) computeSummary() *summary {
 
 func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
 	info := &protocol.ServerInfo{Registration: server.row.Registration, State: server.row.State}
-	if info.Up = s.detector.isUp(server, s.options.Scheduler.Now()); info.Up {
+	info.Up = s.detector.isUp(server, s.options.Scheduler.Now())
+	if info.Up {
 		info.StoreErrors = server.contact.storeErrors
 		info.Current = len(info.StoreErrors) == 0
 	}
@@ -72,7 +74,9 @@ func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
 	return info
 }
 
-func (s *summary) addPartition(partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo) {
+func (s *summary) addPartition(
+	partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo,
+) {
 	facts := partition.getFacts()
 	for index, member := range snapshot.Members {
 		server := serversByStore[member.Store.Index]

@@ -59,7 +59,9 @@ func putPartition(tx *state.Tx, partition *placementpb.Partition, oldStores []ui
 			storePartitionTable.Put(tx, state.NewKey(store, id), &protocol.Empty{})
 		}
 	}
-	partition.Version = recordChange(tx, partition.Version, &placementpb.Change{Row: &placementpb.Change_Partition{Partition: partition.Id}})
+	partition.Version = recordChange(tx, partition.Version, &placementpb.Change{
+		Row: &placementpb.Change_Partition{Partition: partition.Id},
+	})
 	partitionTable.Put(tx, state.NewKey(id), partition)
 }
 

@@ -55,7 +55,9 @@ func (c *cluster) writeBlocks() []store.Block {
 func (c *cluster) releaseCycle() (sweep func(...*server)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.sweepState = c.sweepState.Advance(c.sweepState.Cycle+1, frontier.NewSet(frontier.Range{First: 0, End: c.lastTransaction + 1}), nil)
+	c.sweepState = c.sweepState.Advance(c.sweepState.Cycle+1, frontier.NewSet(frontier.Range{
+		First: 0, End: c.lastTransaction + 1,
+	}), nil)
 	plan := store.SweepPlan{Cycle: c.sweepState.Cycle, Closed: c.sweepState.Closed}
 	live := map[block.PartitionID][]block.Key{}
 	for _, liveBlock := range c.blocks {
@@ -116,7 +118,8 @@ func (c *cluster) corruptBlock(s *server, target store.Block) {
 				paths = append(paths, s.disk.PathJoin(paths[0], name))
 			}
 		} else if content, _ := storetest.ReadFile(s.disk, paths[0]); bytes.Contains(content, target.Data) {
-			require.NoError(c.t, storetest.OverwriteFile(s.disk, paths[0], int64(bytes.Index(content, target.Data)), []byte("!")))
+			require.NoError(c.t,
+				storetest.OverwriteFile(s.disk, paths[0], int64(bytes.Index(content, target.Data)), []byte("!")))
 			return
 		}
 	}

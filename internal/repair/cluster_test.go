@@ -165,7 +165,9 @@ func (c *cluster) setInterceptor(method *rpc.Descriptor, intercept interceptor) 
 
 // refuseCalls makes the calls of method from caller fail, or all of them if caller is nil.
 func (c *cluster) refuseCalls(method *rpc.Descriptor, caller *server) (allow func()) {
-	return c.setInterceptor(method, func(ctx context.Context, callHandler func() (rpc.Message, error)) (rpc.Message, error) {
+	return c.setInterceptor(method, func(
+		ctx context.Context, callHandler func() (rpc.Message, error),
+	) (rpc.Message, error) {
 		if caller == nil || rpc.GetPeer(ctx).Name == caller.name {
 			return rpc.Message{}, errcode.Unreachable
 		}
@@ -196,7 +198,9 @@ func (c *cluster) addServer(capacity int64) *server {
 func (c *cluster) start(servers ...*server) {
 	for _, s := range servers {
 		var err error
-		s.store, err = store.Open(store.Options{FS: s.disk, Directory: storeDirectory, ClusterID: "test", Capacity: s.capacity, Random: sched.System})
+		s.store, err = store.Open(store.Options{
+			FS: s.disk, Directory: storeDirectory, ClusterID: "test", Capacity: s.capacity, Random: sched.System,
+		})
 		require.NoError(c.t, err)
 		s.service = repair.NewService(repair.Options{
 			Scheduler: sched.System, Logger: discardLogger, Caller: c.newCaller(s.name), Catalog: c.newCatalogClient(s.name),
@@ -233,7 +237,9 @@ func (c *cluster) listRunningServers() []*server {
 }
 
 func (c *cluster) setServerState(s *server, serverState protocol.ServerState) error {
-	_, err := catalogclient.Call(c.t.Context(), c.catalog, protocol.SetServerState, &protocol.SetServerStateRequest{Name: s.name, State: serverState})
+	_, err := catalogclient.Call(c.t.Context(), c.catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
+		Name: s.name, State: serverState,
+	})
 	return err
 }
 
@@ -291,7 +297,8 @@ func (c *cluster) waitUntilHealthy() {
 	}
 }
 
-// waitUntilStable waits until the cluster is healthy and the map has stopped changing, and asserts exactly three copies.
+// waitUntilStable waits until the cluster is healthy and the map has stopped changing,
+// and asserts exactly three copies.
 func (c *cluster) waitUntilStable() {
 	c.t.Helper()
 	c.waitUntilHealthy()

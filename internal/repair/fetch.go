@@ -20,7 +20,8 @@ const maxCopyRowCount = 256
 type fetchPlan struct {
 	// sources is parallel to the listings from which the plan was made.
 	sources []fetchSource
-	// deadCount missing rows are dead on a peer, and the next local sweep deletes them. No peer has unavailableCount others.
+	// deadCount missing rows are dead on a peer, and the next local sweep deletes them.
+	// No peer has unavailableCount others.
 	deadCount, unavailableCount int64
 }
 
@@ -91,7 +92,11 @@ func (r *replica) fetchBlocks(ctx context.Context, plan *fetchPlan) error {
 
 // fetchFromPeer copies keys in batches, and deletes those that it received from pending.
 func (r *replica) fetchFromPeer(
-	ctx context.Context, peer *protocol.PartitionAssignment_Peer, keys []block.Key, urgency priority, pending map[block.Key]bool,
+	ctx context.Context,
+	peer *protocol.PartitionAssignment_Peer,
+	keys []block.Key,
+	urgency priority,
+	pending map[block.Key]bool,
 ) error {
 	for len(keys) > 0 {
 		var pointers []block.Pointer
@@ -123,7 +128,8 @@ func (r *replica) copyBatch(
 	}
 	ctx, cancel := r.service.options.Scheduler.WithTimeout(ctx, peerTimeout)
 	defer cancel()
-	response, payload, err := protocol.CopyBlocks.CallWithPayload(ctx, r.service.options.Caller, peer.Address, request, nil)
+	response, payload, err := protocol.CopyBlocks.CallWithPayload(ctx, r.service.options.Caller,
+		peer.Address, request, nil)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -145,7 +151,9 @@ func (r *replica) copyBatch(
 	return pointers, int64(len(content)), err
 }
 
-func decodeBlocks(keys []block.Key, encodedPointers [][]byte, content []byte) (pointers []block.Pointer, blocks []store.Block, err error) {
+func decodeBlocks(
+	keys []block.Key, encodedPointers [][]byte, content []byte,
+) (pointers []block.Pointer, blocks []store.Block, err error) {
 	if len(encodedPointers) == 0 || len(encodedPointers) > len(keys) {
 		return nil, nil, errcode.Corrupt.Errorf("the response has %d pointers for %d blocks", len(encodedPointers), len(keys))
 	}
@@ -158,7 +166,8 @@ func decodeBlocks(keys []block.Key, encodedPointers [][]byte, content []byte) (p
 			continue
 		}
 		if pointer.ID != keys[index].ID || int(pointer.Length) > len(content) {
-			return nil, nil, errcode.Corrupt.Errorf("the response has block %s with length=%d, expected block %s within %d bytes",
+			return nil, nil, errcode.Corrupt.Errorf(
+				"the response has block %s with length=%d, expected block %s within %d bytes",
 				pointer.ID, pointer.Length, keys[index].ID, len(content))
 		}
 		blocks = append(blocks, store.Block{Family: keys[index].Family, Pointer: pointer, Data: content[:pointer.Length]})

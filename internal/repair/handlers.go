@@ -23,7 +23,9 @@ const (
 	adoptionTimeout = 2 * time.Second
 )
 
-func (s *Service) handleListPartition(ctx context.Context, request *protocol.ListPartitionRequest) (*protocol.ListPartitionResponse, error) {
+func (s *Service) handleListPartition(
+	ctx context.Context, request *protocol.ListPartitionRequest,
+) (*protocol.ListPartitionResponse, error) {
 	disk, err := s.findDisk(request.Store)
 	if err != nil {
 		return nil, err
@@ -38,8 +40,12 @@ func (s *Service) handleListPartition(ctx context.Context, request *protocol.Lis
 	} else if err != nil {
 		return nil, err
 	}
-	response.HasCopy, response.Incarnation, response.IsSynced = true, page.Replica.Incarnation, page.Replica.IsSynced
-	response.SweptCycle, response.OmitsCoveredRows, response.HasMore = page.Replica.SweepState.Cycle, omitsCoveredRows, page.HasMore
+	response.HasCopy = true
+	response.Incarnation = page.Replica.Incarnation
+	response.IsSynced = page.Replica.IsSynced
+	response.SweptCycle = page.Replica.SweepState.Cycle
+	response.OmitsCoveredRows = omitsCoveredRows
+	response.HasMore = page.HasMore
 	if request.After == nil {
 		response.SweepState, response.IsUnaudited = page.Replica.SweepState.Encode(), page.Replica.IsUnaudited
 	}
@@ -51,7 +57,9 @@ func (s *Service) handleListPartition(ctx context.Context, request *protocol.Lis
 
 // waitForGeneration returns once the store has adopted generation. From then on it indexes no put of an earlier one, so
 // a listing has every block that was or will be acknowledged without the caller.
-func (s *Service) waitForGeneration(ctx context.Context, disk *disk, partition block.PartitionID, generation uint64) error {
+func (s *Service) waitForGeneration(
+	ctx context.Context, disk *disk, partition block.PartitionID, generation uint64,
+) error {
 	var adopted uint64
 	backoff := sched.Backoff{Initial: minHeartbeatGap / 2, Limit: adoptionTimeout / 2}
 	backoff.Retry(ctx, s.options.Scheduler, adoptionTimeout, func() bool {
@@ -88,7 +96,8 @@ func readPage(disk *disk, request *protocol.ListPartitionRequest) (page store.Pa
 
 func matchesDigest(disk *disk, request *protocol.ListPartitionRequest) bool {
 	partition := block.PartitionID(request.Partition)
-	if stored, _ := disk.GetReplica(partition); len(request.Digest) == 0 || stored.SweepState.Cycle != request.DigestCycle {
+	if stored, _ := disk.GetReplica(partition); len(request.Digest) == 0 ||
+		stored.SweepState.Cycle != request.DigestCycle {
 		return false
 	}
 	stored, digest, err := disk.ComputeDigest(partition)
@@ -113,7 +122,8 @@ func (s *Service) handleCopyBlocks(
 			continue
 		}
 		response.Pointers, contents = append(response.Pointers, pointer.Encode()), append(contents, content)
-		if byteCount += len(content.Bytes); byteCount >= batchSize {
+		byteCount += len(content.Bytes)
+		if byteCount >= batchSize {
 			break
 		}
 	}

@@ -97,7 +97,8 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	case err != nil:
 		return err
 	case response.Revision < highestRevision:
-		return errcode.Conflict.Errorf("the catalog is at revision=%d, and this server has seen revision=%d: ignoring its cluster map",
+		return errcode.Conflict.Errorf(
+			"the catalog is at revision=%d, and this server has seen revision=%d: ignoring its cluster map",
 			response.Revision, highestRevision)
 	case response.Session != h.session:
 		h.session, h.mapVersion = response.Session, 0
@@ -114,8 +115,8 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	return nil
 }
 
-// recordRevision waits for the disk once after each restore of the catalog. The next restore must learn of this era even
-// after a power loss, or it would issue the same IDs again.
+// recordRevision waits for the disk once after each restore of the catalog. The next restore must learn of this era
+// even after a power loss, or it would issue the same IDs again.
 func (h *heartbeatLoop) recordRevision(disk *disk, revision uint64) {
 	isNewEra := block.GetEra(revision) > block.GetEra(disk.GetRevision())
 	disk.RecordRevision(revision)
@@ -129,9 +130,15 @@ func (h *heartbeatLoop) recordRevision(disk *disk, revision uint64) {
 func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 	h.sequence++
 	options := &h.options
-	registration := &protocol.ServerRegistration{Name: options.Name, Address: options.Address, Machine: options.Machine, Rack: options.Rack}
+	registration := &protocol.ServerRegistration{
+		Name: options.Name, Address: options.Address, Machine: options.Machine, Rack: options.Rack,
+	}
 	request := &protocol.ServerHeartbeatRequest{
-		Incarnation: h.incarnation, Session: h.session, Sequence: h.sequence, MapVersion: h.mapVersion, Registration: registration,
+		Incarnation:  h.incarnation,
+		Session:      h.session,
+		Sequence:     h.sequence,
+		MapVersion:   h.mapVersion,
+		Registration: registration,
 	}
 	for _, disk := range h.disks {
 		if err := disk.Err(); err != nil {
@@ -151,7 +158,9 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 // addReports adds the reports that differ from the acknowledged ones, and returns them. They stop counting as
 // acknowledged, because the leader may apply the request although the response is lost.
 func (h *heartbeatLoop) addReports(request *protocol.ServerHeartbeatRequest) map[*replica]report {
-	sent, sizeReportCount, first := map[*replica]report{}, 0, h.sizeCursor
+	sent := map[*replica]report{}
+	sizeReportCount := 0
+	first := h.sizeCursor
 	for offset := range h.replicas {
 		index := (first + offset) % len(h.replicas)
 		replica := h.replicas[index]

@@ -29,7 +29,9 @@ type listing struct {
 }
 
 func (l *listing) findRow(key block.Key) (store.Row, bool) {
-	index, found := slices.BinarySearchFunc(l.rows, key, func(row store.Row, key block.Key) int { return row.Key.Compare(key) })
+	index, found := slices.BinarySearchFunc(l.rows, key, func(row store.Row, key block.Key) int {
+		return row.Key.Compare(key)
+	})
 	if !found {
 		return store.Row{}, false
 	}
@@ -89,7 +91,8 @@ func (r *replica) listPeers(ctx context.Context, current target) ([]*listing, er
 	return slices.DeleteFunc(listings, func(listed *listing) bool { return listed == nil }), err
 }
 
-// computeDigest returns no digest if it would cover no row, or if complete listings are needed to locate missing blocks.
+// computeDigest returns no digest if it would cover no row, or if complete listings are needed to locate
+// missing blocks.
 func (r *replica) computeDigest() (digest []byte, cycle uint64, err error) {
 	if stored, _ := r.disk.GetReplica(r.partition); stored.SweepState.Cycle == 0 || stored.MissingCount > 0 {
 		return nil, 0, nil
@@ -98,7 +101,9 @@ func (r *replica) computeDigest() (digest []byte, cycle uint64, err error) {
 	return sum[:], stored.SweepState.Cycle, err
 }
 
-func (r *replica) listPeer(ctx context.Context, peer *protocol.PartitionAssignment_Peer, request *protocol.ListPartitionRequest) (*listing, error) {
+func (r *replica) listPeer(
+	ctx context.Context, peer *protocol.PartitionAssignment_Peer, request *protocol.ListPartitionRequest,
+) (*listing, error) {
 	first, err := r.requestPage(ctx, peer, request)
 	if err != nil {
 		return nil, err
@@ -152,7 +157,8 @@ func (r *replica) listLocalRows(filter store.RowFilter) (*listing, error) {
 		if len(result.rows) == 0 {
 			result.sweepState = page.Replica.SweepState
 		}
-		if result.rows = append(result.rows, page.Rows...); !page.HasMore {
+		result.rows = append(result.rows, page.Rows...)
+		if !page.HasMore {
 			return result, nil
 		}
 	}
@@ -160,7 +166,9 @@ func (r *replica) listLocalRows(filter store.RowFilter) (*listing, error) {
 
 func encodeRow(row store.Row) *protocol.PartitionRow {
 	key := row.Key
-	return &protocol.PartitionRow{Family: uint64(key.Family), Transaction: uint64(key.Transaction), Sequence: key.Sequence, IsMissing: row.IsMissing}
+	return &protocol.PartitionRow{
+		Family: uint64(key.Family), Transaction: uint64(key.Transaction), Sequence: key.Sequence, IsMissing: row.IsMissing,
+	}
 }
 
 func decodeKey(partition block.PartitionID, row *protocol.PartitionRow) block.Key {

@@ -6,15 +6,15 @@ import (
 	"time"
 )
 
-// A server is not ready once maxMissedHeartbeatCount intervals and minReadinessTimeout have passed without an answer. That
-// outlasts an election.
+// A server is not ready once maxMissedHeartbeatCount intervals and minReadinessTimeout have passed without an answer.
+// That outlasts an election.
 const (
 	maxMissedHeartbeatCount = 10
 	minReadinessTimeout     = 5 * time.Second
 )
 
-// CheckReadiness returns nil if the server is in contact with the catalog leader, its stores work, and it has synced every
-// partition of which it is a member.
+// CheckReadiness returns nil if the server is in contact with the catalog leader, its stores work, and it has synced
+// every partition of which it is a member.
 func (s *Service) CheckReadiness() error {
 	s.mutex.Lock()
 	contactDeadline := s.contactDeadline

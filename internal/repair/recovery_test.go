@@ -294,7 +294,8 @@ func TestLastCopyOnARemovedServerIsRestoredWhenItReturns(t *testing.T) {
 		require.Contains(t, []errcode.Code{errcode.Unavailable, errcode.StaleRoute}, getErrorClass())
 
 		require.NoError(t, c.setServerState(removed, protocol.ServerState_SERVER_STATE_REMOVED))
-		// The replica joined without a source (IsUnaudited), so it must not answer NotFound: an offline disk may hold the block.
+		// The replica joined without a source (IsUnaudited), so it must not answer NotFound: an offline disk may
+		// hold the block.
 		require.Equal(t, errcode.Unavailable, getErrorClass())
 		require.Contains(t, c.listAlertNames(), "partitions_lost")
 

@@ -18,7 +18,8 @@ const (
 	minRetryDelay = 20 * time.Millisecond
 	// maxRetryHeartbeatCount is the longest retry delay, in heartbeat intervals.
 	maxRetryHeartbeatCount = 8
-	// loggedFailureCount is the number of consecutive failures at which one is logged. Fewer are normal while the map changes.
+	// loggedFailureCount is the number of consecutive failures at which one is logged.
+	// Fewer are normal while the map changes.
 	loggedFailureCount = 8
 )
 
@@ -42,7 +43,9 @@ func newTarget(assignment *protocol.PartitionAssignment, downServers []string) t
 
 func (t target) equals(other target) bool {
 	return proto.Equal(t.PartitionAssignment, other.PartitionAssignment) &&
-		slices.EqualFunc(t.upPeers, other.upPeers, func(a, b *protocol.PartitionAssignment_Peer) bool { return a.Store == b.Store })
+		slices.EqualFunc(t.upPeers, other.upPeers, func(a, b *protocol.PartitionAssignment_Peer) bool {
+			return a.Store == b.Store
+		})
 }
 
 // replica maintains one partition on one disk.
@@ -68,7 +71,8 @@ func (r *replica) setTarget(next target) {
 	if next.equals(r.target) {
 		return
 	}
-	if r.target = next; r.cancelTarget != nil {
+	r.target = next
+	if r.cancelTarget != nil {
 		r.cancelTarget()
 	}
 }
@@ -168,7 +172,8 @@ func (r *replica) serveAsMember(ctx context.Context, current target) {
 	r.retryWithBackoff(ctx, func() error { return r.createFirstReplica(ctx, current) })
 	// A peer that only went down or came back has missed no acknowledged put (R5), which is no reason.
 	last := r.getProgress().sync
-	needsSync := last.GetGeneration() != current.Generation || last.SyncRound != current.SyncRound || last.HasSkippedPeers ||
+	needsSync := last.GetGeneration() != current.Generation || last.SyncRound != current.SyncRound ||
+		last.HasSkippedPeers ||
 		slices.ContainsFunc(current.upPeers, func(peer *protocol.PartitionAssignment_Peer) bool { return !peer.IsMember })
 	for ctx.Err() == nil {
 		if needsSync || r.getProgress().unavailableCount > 0 {

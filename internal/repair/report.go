@@ -29,9 +29,11 @@ func (p *progress) hasUnexplainedMissingRows(stored *store.Replica) bool {
 		(stored.SweepState.Cycle != p.sweptCycle || stored.MissingCount != p.deadCount+p.unavailableCount)
 }
 
-// isOutdated reports whether stored needs a sync. After a restore, a release waits for confirmations of a newer swept cycle.
+// isOutdated reports whether stored needs a sync. After a restore, a release waits for confirmations of a
+// newer swept cycle.
 func (p *progress) isOutdated(stored *store.Replica) bool {
-	return p.hasUnexplainedMissingRows(stored) || len(p.sync.GetConfirmations()) > 0 && stored.SweepState.Cycle != p.sweptCycle
+	return p.hasUnexplainedMissingRows(stored) ||
+		len(p.sync.GetConfirmations()) > 0 && stored.SweepState.Cycle != p.sweptCycle
 }
 
 // report is the comparable form of a protocol.PartitionReport.

@@ -24,7 +24,8 @@ func (c *cluster) listBlocksOn(s *server) []store.Block {
 	return held
 }
 
-// The syncing replica has an old sweep state, and one peer still has the garbage: only the other peer's tombstone tells.
+// The syncing replica has an old sweep state, and one peer still has the garbage: only the other peer's
+// tombstone tells.
 func TestR11SyncSkipsBlocksThatAreDeadOnAnyPeer(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
 		s := c.servers[0]
@@ -89,7 +90,9 @@ func TestListingFencesPutsOfTheEarlierGeneration(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		route := c.listRoutes()[0]
 		member := route.Members[0]
-		request := &protocol.ListPartitionRequest{Store: member.Store, Partition: route.Partition, Generation: route.Generation + 1}
+		request := &protocol.ListPartitionRequest{
+			Store: member.Store, Partition: route.Partition, Generation: route.Generation + 1,
+		}
 		_, err := protocol.ListPartition.Call(t.Context(), c.newCaller("peer"), member.Address, request)
 		require.ErrorIs(t, err, errcode.StaleRoute)
 
@@ -97,7 +100,9 @@ func TestListingFencesPutsOfTheEarlierGeneration(t *testing.T) {
 		request.Generation = route.Generation + 2 // The loss and the replacement each raise it.
 		_, err = protocol.ListPartition.Call(t.Context(), c.newCaller("peer"), member.Address, request)
 		require.NoError(t, err)
-		err = c.findServer(member).store.Put(block.PartitionID(route.Partition), route.Generation, []store.Block{c.newBlock(route.Partition, 0)})
+		err = c.findServer(member).store.Put(block.PartitionID(route.Partition), route.Generation, []store.Block{
+			c.newBlock(route.Partition, 0),
+		})
 		require.ErrorIs(t, err, errcode.StaleRoute)
 	})
 }
@@ -146,7 +151,8 @@ func (c *cluster) detachDisk() *server {
 	return detached
 }
 
-// All three members have an undetected damaged copy, so only the CRC check keeps the former member's from being dropped.
+// All three members have an undetected damaged copy, so only the CRC check keeps the former member's from
+// being dropped.
 func TestR13ReleaseWaitsForACRCCheck(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
 		damaged := c.writeBlocks()[0]

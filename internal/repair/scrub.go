@@ -25,7 +25,9 @@ func (s *Service) runScrubber(ctx context.Context, disk *disk) {
 // member then compares its index with its peers'.
 func (s *Service) scrubNextReplica(ctx context.Context, disk *disk, replicas []store.Replica) {
 	start, position := s.options.Scheduler.Now(), disk.GetScrubPosition()
-	stored := replicas[max(0, slices.IndexFunc(replicas, func(stored store.Replica) bool { return stored.Partition >= position.Partition }))]
+	stored := replicas[max(0, slices.IndexFunc(replicas, func(stored store.Replica) bool {
+		return stored.Partition >= position.Partition
+	}))]
 	if stored.Partition != position.Partition {
 		position = block.Key{}
 	}
@@ -33,7 +35,8 @@ func (s *Service) scrubNextReplica(ctx context.Context, disk *disk, replicas []s
 	dueBytes := int64(batchSize)
 	waitForStep := func(previous store.ScrubResult) {
 		dueBytes += previous.CheckedBytes
-		s.waitForScrubSchedule(ctx, disk, start, min(float64(dueBytes)/float64(max(stored.LiveBytes, 1)), 1)/float64(len(replicas)))
+		s.waitForScrubSchedule(ctx, disk, start,
+			min(float64(dueBytes)/float64(max(stored.LiveBytes, 1)), 1)/float64(len(replicas)))
 	}
 	waitForStep(store.ScrubResult{})
 	if replica := s.findReplica(disk, stored.Partition); replica != nil && ctx.Err() == nil {
@@ -64,9 +67,11 @@ func (s *Service) waitForScrubSchedule(ctx context.Context, disk *disk, start ti
 	}
 }
 
-// scrubBlocks checks the CRC of every block with a key above after, which turns the damaged ones into missing rows. It calls
-// observeStep after each step but the last.
-func (r *replica) scrubBlocks(ctx context.Context, urgency priority, after block.Key, observeStep func(store.ScrubResult)) error {
+// scrubBlocks checks the CRC of every block with a key above after, which turns the damaged ones into missing rows. It
+// calls observeStep after each step but the last.
+func (r *replica) scrubBlocks(
+	ctx context.Context, urgency priority, after block.Key, observeStep func(store.ScrubResult),
+) error {
 	result := store.ScrubResult{Last: after}
 	for {
 		err := r.disk.throttle.run(ctx, urgency, func() (byteCount int64, err error) {

@@ -14,9 +14,11 @@ import (
 // sweptCycleTimeout bounds the request for a peer's swept cycle, during which the server sweeps nothing else.
 const sweptCycleTimeout = 2 * time.Second
 
-// ListSweptRows returns the rows of partition, in ascending order, from a peer of the local store whose swept cycle equals
-// cycle. It returns errcode.NotFound if no such peer answers.
-func (s *Service) ListSweptRows(ctx context.Context, storeID block.StoreID, partition block.PartitionID, cycle uint64) ([]store.Row, error) {
+// ListSweptRows returns the rows of partition, in ascending order, from a peer of the local store whose swept cycle
+// equals cycle. It returns errcode.NotFound if no such peer answers.
+func (s *Service) ListSweptRows(
+	ctx context.Context, storeID block.StoreID, partition block.PartitionID, cycle uint64,
+) ([]store.Row, error) {
 	disk, err := s.findDisk(uint64(storeID))
 	if err != nil {
 		return nil, err
@@ -40,7 +42,9 @@ func (s *Service) ListSweptRows(ctx context.Context, storeID block.StoreID, part
 }
 
 // hasPeerSwept requests the page after the highest key, which has no rows.
-func (r *replica) hasPeerSwept(ctx context.Context, current target, peer *protocol.PartitionAssignment_Peer, cycle uint64) bool {
+func (r *replica) hasPeerSwept(
+	ctx context.Context, current target, peer *protocol.PartitionAssignment_Peer, cycle uint64,
+) bool {
 	ctx, cancel := r.service.options.Scheduler.WithTimeout(ctx, sweptCycleTimeout)
 	defer cancel()
 	request := current.newListRequest(peer)

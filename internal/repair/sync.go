@@ -39,7 +39,8 @@ func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error 
 	return ctx.Err()
 }
 
-// syncWithPeers lists the peers, adds the missing rows and fetches them. If a listing fails, it still repairs from the others.
+// syncWithPeers lists the peers, adds the missing rows and fetches them.
+// If a listing fails, it still repairs from the others.
 func (r *replica) syncWithPeers(ctx context.Context, current target) error {
 	r.updateProgress(func(known *progress) { known.isSyncRequested = false })
 	defer r.updateProgress(func(known *progress) { known.inFlightCount = 0 })
@@ -50,8 +51,8 @@ func (r *replica) syncWithPeers(ctx context.Context, current target) error {
 	return errors.Join(err, r.fetchBlocks(ctx, plan))
 }
 
-// reconcileIndex does steps 1 and 2 of a sync and publishes the result. It returns both a plan and an error if only some
-// peers could be listed.
+// reconcileIndex does steps 1 and 2 of a sync and publishes the result. It returns both a plan and an error if only
+// some peers could be listed.
 func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPlan, error) {
 	if err := r.service.listingPermits.Acquire(ctx); err != nil {
 		return nil, err
@@ -70,7 +71,9 @@ func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPla
 	}
 	plan := planFetch(missing.rows, listings)
 	r.updateProgress(func(known *progress) {
-		known.sweptCycle, known.deadCount, known.unavailableCount = missing.sweepState.Cycle, plan.deadCount, 0
+		known.sweptCycle = missing.sweepState.Cycle
+		known.deadCount = plan.deadCount
+		known.unavailableCount = 0
 		if listingError == nil {
 			known.unavailableCount = plan.unavailableCount
 		}
@@ -110,7 +113,8 @@ func (r *replica) addMissingRows(current target, listings []*listing) error {
 		return nil
 	}
 	r.updateProgress(func(known *progress) {
-		if known.sync.GetSyncRound() == current.SyncRound && !known.sync.GetHasSkippedPeers() && (known.sync != nil || block.IsFirstGeneration(current.Generation)) {
+		if known.sync.GetSyncRound() == current.SyncRound && !known.sync.GetHasSkippedPeers() &&
+			(known.sync != nil || block.IsFirstGeneration(current.Generation)) {
 			known.inFlightCount = int64(len(keys))
 		}
 	})

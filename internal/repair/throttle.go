@@ -20,8 +20,9 @@ const (
 	scrubPriority        priority = block.ReplicaCount + 1
 	// Every fairTurnPeriod-th turn goes to the longest waiter, which gives each priority a minimum share.
 	fairTurnPeriod = 16
-	// A step delays every put that overlaps it. The pause after it is its own duration for each busyPutRate blocks per second
-	// that clients put, and at most maxPauseFactor times that duration. A hard disk never reaches busyPutRate with 4 MiB blocks.
+	// A step delays every put that overlaps it. The pause after it is its own duration for each busyPutRate blocks per
+	// second that clients put, and at most maxPauseFactor times that duration.
+	// A hard disk never reaches busyPutRate with 4 MiB blocks.
 	busyPutRate    = 100
 	maxPauseFactor = 7
 	// maxExtendedPause keeps a step that waited for a slow peer from being multiplied.
@@ -72,7 +73,9 @@ func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64
 	if err == nil && urgency > lastCopyPriority && (putRate > 0 || readCount > startReadCount) {
 		period = max(period, end-start+computePause(end-start, putRate))
 	}
-	t.nextStart, t.lastEnd, t.lastPutCount = start+period, end, putCount
+	t.nextStart = start + period
+	t.lastEnd = end
+	t.lastPutCount = putCount
 	return err
 }
 
@@ -86,7 +89,8 @@ func computePause(stepDuration time.Duration, putRate float64) time.Duration {
 func (t *throttle) acquireTurn(ctx context.Context, urgency priority) bool {
 	self := &waiter{urgency: urgency, granted: sched.NewSignal()}
 	t.mutex.Lock()
-	if t.waiters = append(t.waiters, self); !t.isBusy {
+	t.waiters = append(t.waiters, self)
+	if !t.isBusy {
 		t.grantTurn()
 	}
 	t.mutex.Unlock()
@@ -106,11 +110,13 @@ func (t *throttle) releaseTurn() {
 
 // grantTurn requires the mutex.
 func (t *throttle) grantTurn() {
-	if t.isBusy = len(t.waiters) > 0; !t.isBusy {
+	t.isBusy = len(t.waiters) > 0
+	if !t.isBusy {
 		return
 	}
 	next := t.waiters[0]
-	if t.turnCount++; t.turnCount%fairTurnPeriod != 0 {
+	t.turnCount++
+	if t.turnCount%fairTurnPeriod != 0 {
 		next = slices.MinFunc(t.waiters, func(a, b *waiter) int { return cmp.Compare(a.urgency, b.urgency) })
 	}
 	t.removeWaiter(next)

@@ -21,7 +21,8 @@ func (m *Machine) SaveCheckpoint(tx *Tx) {
 	m.checkpoint.Swap(&Checkpoint{tx.revision, snapshot, tx.pending.clone()}).Close()
 }
 
-// TakeCheckpoint hands over the checkpoint at index, or returns nil if the machine does not hold it. The caller closes it.
+// TakeCheckpoint hands over the checkpoint at index, or returns nil if the machine does not hold it.
+// The caller closes it.
 func (m *Machine) TakeCheckpoint(index uint64) *Checkpoint {
 	if held := m.checkpoint.Load(); held != nil && held.index == index && m.checkpoint.CompareAndSwap(held, nil) {
 		return held

@@ -52,7 +52,9 @@ func (c Command[Request, Response]) Encode(request *Request) ([]byte, error) {
 }
 
 // Propose appends the command to the log and returns the result of applying it.
-func (c Command[Request, Response]) Propose(ctx context.Context, database *Database, request *Request) (*Response, error) {
+func (c Command[Request, Response]) Propose(
+	ctx context.Context, database *Database, request *Request,
+) (*Response, error) {
 	entry, err := c.Encode(request)
 	if err != nil {
 		return nil, err

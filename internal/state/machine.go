@@ -117,7 +117,8 @@ func newPebbleOptions(options Options) *pebble.Options {
 }
 
 func newVersionError(subject string, version byte) error {
-	return errcode.UnsupportedVersion.Errorf("%s has format version %d, and this release supports version %d: upgrade cowstore",
+	return errcode.UnsupportedVersion.Errorf(
+		"%s has format version %d, and this release supports version %d: upgrade cowstore",
 		subject, version, FormatVersion)
 }
 

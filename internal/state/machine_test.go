@@ -54,7 +54,9 @@ func mutateRandomly(t *testing.T, tx *Tx, model map[uint64]uint64, random *rand.
 				numbers.Delete(tx, NewKey(scanned.Uint64(0)+1))
 				delete(model, scanned.Uint64(0)+1)
 			}
-			expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(other uint64) bool { return other < key || other >= key+8 })
+			expected := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(other uint64) bool {
+				return other < key || other >= key+8
+			})
 			require.True(t, slices.Equal(expected, visited), "expected=%v visited=%v", expected, visited)
 		default:
 			_, exists := model[key]
@@ -193,7 +195,8 @@ func TestUnknownStateVersionIsRefusedByName(t *testing.T) {
 	options := Options{FS: vfs.NewMem(), Directory: "state"}
 	machine, err := Open(options)
 	require.NoError(t, err)
-	require.NoError(t, errors.Join(machine.db.Set([]byte(headerKey), []byte{99}, pebble.NoSync), machine.Sync(), machine.Close()))
+	require.NoError(t,
+		errors.Join(machine.db.Set([]byte(headerKey), []byte{99}, pebble.NoSync), machine.Sync(), machine.Close()))
 	_, err = Open(options)
 	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 	require.ErrorContains(t, err, "format version 99")

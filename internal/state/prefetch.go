@@ -16,7 +16,9 @@ const (
 // RegisterPrefetch sets a function that reads the rows which the command will probably need. It only fills the row
 // cache, and cannot change a result. It runs concurrently with Apply, so its rows may come from different revisions.
 func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func(Reader, *Request)) {
-	machine.prefetcher.handlers[c.id] = func(encoded []byte) { read(prefetchReader{machine.tx.cache}, decodeStored[Request](encoded)) }
+	machine.prefetcher.handlers[c.id] = func(encoded []byte) {
+		read(prefetchReader{machine.tx.cache}, decodeStored[Request](encoded))
+	}
 }
 
 // Prefetch starts to load the rows of a command that will probably be applied. It does not block.
@@ -31,14 +33,14 @@ func (m *Machine) Prefetch(command []byte) {
 	}
 }
 
-// adjustPrefetch enables the prefetch for a state that may not fit in the block cache. For a smaller one, it costs more CPU
-// time than it saves (journal/metadata-scale.md).
+// adjustPrefetch enables the prefetch for a state that may not fit in the block cache. For a smaller one, it costs more
+// CPU time than it saves (journal/metadata-scale.md).
 func (m *Machine) adjustPrefetch() {
 	m.prefetcher.isEnabled.Store(m.db.Metrics().Total().TablesSize > m.dbOptions.CacheSize/4)
 }
 
-// prefetcher reads rows in parallel while the log replicates their commands. Commands apply one at a time, so each would
-// otherwise wait for the reads of all before it.
+// prefetcher reads rows in parallel while the log replicates their commands. Commands apply one at a time, so each
+// would otherwise wait for the reads of all before it.
 type prefetcher struct {
 	handlers  map[uint8]func(encoded []byte)
 	isEnabled atomic.Bool

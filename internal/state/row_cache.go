@@ -55,8 +55,11 @@ func (c *rowCache) loadRow(key string) row {
 
 func (c *rowCache) insertRow(generation map[string]row, key string, next row) {
 	generation[key] = next
-	if c.currentSize += len(key) + len(next.value) + rowOverhead; c.currentSize >= c.generationSize {
-		c.previous, c.current, c.currentSize = c.current, make(map[string]row, len(c.current)), 0
+	c.currentSize += len(key) + len(next.value) + rowOverhead
+	if c.currentSize >= c.generationSize {
+		c.previous = c.current
+		c.current = make(map[string]row, len(c.current))
+		c.currentSize = 0
 	}
 }
 

@@ -56,7 +56,8 @@ func (m *Machine) StageSnapshot(content io.Reader) error {
 	fileSystem := m.dbOptions.FS
 	stager := m.newStager("staged")
 	m.stagedFiles = nil
-	if err := errors.Join(fileSystem.RemoveAll(stager.directory), fileSystem.MkdirAll(stager.directory, 0o700)); err != nil {
+	err := errors.Join(fileSystem.RemoveAll(stager.directory), fileSystem.MkdirAll(stager.directory, 0o700))
+	if err != nil {
 		return err
 	}
 	if err := errors.Join(readSnapshot(content, stager.addRow), stager.finishFiles(keySpaceEnd)); err != nil {
@@ -81,8 +82,9 @@ func (m *Machine) InstallSnapshot() error {
 	return m.db.Ingest(context.Background(), paths)
 }
 
-// Import replaces the table's rows from the first key of rows to the last. The keys must ascend. It bypasses the log and the
-// row cache, so it is only for generating a state before any command is applied. Imports of disjoint ranges may be concurrent.
+// Import replaces the table's rows from the first key of rows to the last. The keys must ascend. It bypasses the log
+// and the row cache, so it is only for generating a state before any command is applied.
+// Imports of disjoint ranges may be concurrent.
 func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
 	fileSystem := machine.dbOptions.FS
 	stager := machine.newStager("import-" + rand.Text())

@@ -64,7 +64,9 @@ func TestScenario10SnapshotSurvivesAFailureAtEveryOperation(t *testing.T) {
 	stream, newState := readStream(t, source), describeState(source)
 	for _, failure := range []syscall.Errno{syscall.ENOSPC, syscall.EIO} {
 		for number := 1; ; number++ {
-			fault := &singleFault{disk: vfs.NewCrashableMem(), failure: failure, random: rand.New(rand.NewPCG(uint64(failure), uint64(number)))}
+			fault := &singleFault{
+				disk: vfs.NewCrashableMem(), failure: failure, random: rand.New(rand.NewPCG(uint64(failure), uint64(number))),
+			}
 			target := openMachine(t, errorfs.Wrap(fault.disk, errorfs.InjectorFunc(fault.interceptOperation)))
 			applyEntries(t, target, 20, 10)
 			require.NoError(t, target.Sync())
@@ -83,7 +85,8 @@ func TestScenario10SnapshotSurvivesAFailureAtEveryOperation(t *testing.T) {
 				require.Equal(t, oldState, describeState(target), "operation=%d", number)
 				require.NoError(t, installStream(target, stream), "operation=%d", number)
 			}
-			require.Equal(t, newState, describeState(openMachine(t, fault.disk.CrashClone(vfs.CrashCloneCfg{}))), "operation=%d", number)
+			require.Equal(t, newState, describeState(openMachine(t, fault.disk.CrashClone(vfs.CrashCloneCfg{}))),
+				"operation=%d", number)
 		}
 	}
 }

@@ -119,7 +119,8 @@ func readSnapshot(input io.Reader, visit func(key, value []byte) error) error {
 			return r.verifyChecksum()
 		}
 		if keyLength+valueLength > maximumRowSize {
-			return errcode.Corrupt.Errorf("catalog snapshot has a row of %d bytes, the limit is %d", keyLength+valueLength, maximumRowSize)
+			return errcode.Corrupt.Errorf("catalog snapshot has a row of %d bytes, the limit is %d",
+				keyLength+valueLength, maximumRowSize)
 		}
 		if err := r.readField(keyLength + valueLength); err != nil {
 			return err

@@ -66,7 +66,8 @@ func (s *stager) writeFile(path string, rows, endKey []byte) error {
 	if err != nil {
 		return err
 	}
-	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), options.MakeWriterOptions(0, s.machine.db.TableFormat()))
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file),
+		options.MakeWriterOptions(0, s.machine.db.TableFormat()))
 	firstKey, _, _ := cutRow(rows)
 	err = writer.DeleteRange(firstKey, endKey)
 	for len(rows) > 0 && err == nil {

@@ -111,7 +111,8 @@ func encodeStored(message any) []byte {
 func decodeStored[Message any](encoded []byte) *Message {
 	message := new(Message)
 	// Merge omits the reset of a message that is already empty.
-	checkStorage(proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(encoded, any(message).(proto.Message)))
+	checkStorage(
+		proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(encoded, any(message).(proto.Message)))
 	return message
 }
 

@@ -57,8 +57,8 @@ func (t *Tx) commit(db *pebble.DB) {
 	t.cache.addBatch(rows)
 }
 
-// scanMerged merges the stored rows with the pending ones. It looks up the next pending row after each yield, so it sees
-// the writes that the loop body makes ahead of its position, wherever the batch began.
+// scanMerged merges the stored rows with the pending ones. It looks up the next pending row after each yield, so it
+// sees the writes that the loop body makes ahead of its position, wherever the batch began.
 func scanMerged(stored pebble.Reader, pending *pendingRows, lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
 		position := string(lower)

@@ -120,7 +120,8 @@ type ballast struct {
 	isAllocated bool
 }
 
-// ReleaseBallast makes room on a full file system for a write that leads to more free space. Reclaim restores the ballast.
+// ReleaseBallast makes room on a full file system for a write that leads to more free space.
+// Reclaim restores the ballast.
 func (s *Store) ReleaseBallast() { s.ballast.release() }
 
 func (b *ballast) release() {

@@ -47,7 +47,8 @@ type blockMover struct {
 func (m *blockMover) addBlock(b Block) error {
 	b.Data = bytes.Clone(b.Data)
 	m.batch = append(m.batch, b)
-	if m.batchSize += record.HeaderSize + len(b.Data); m.batchSize < moveBatchSize {
+	m.batchSize += record.HeaderSize + len(b.Data)
+	if m.batchSize < moveBatchSize {
 		return nil
 	}
 	return m.writeBatch()

@@ -210,7 +210,8 @@ func (e *edit) releaseSweepState(r *replica) {
 	if r.state == nil {
 		return
 	}
-	if r.state.referenceCount--; r.state.referenceCount == 0 {
+	r.state.referenceCount--
+	if r.state.referenceCount == 0 {
 		delete(e.store.sweepStates, r.StateDigest)
 		e.batch.DeleteSweepState(r.StateDigest)
 	}

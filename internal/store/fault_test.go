@@ -173,8 +173,8 @@ func TestCrashAtEveryOperation(t *testing.T) {
 	}
 }
 
-// TestErrorAtEveryOperation fails each operation of the workload in turn, once or from then on. The process must survive,
-// and the disk must recover to the state before or after the failed step, with and without a power loss.
+// TestErrorAtEveryOperation fails each operation of the workload in turn, once or from then on. The process must
+// survive, and the disk must recover to the state before or after the failed step, with and without a power loss.
 func TestErrorAtEveryOperation(t *testing.T) {
 	for _, errno := range []syscall.Errno{syscall.EIO, syscall.ENOSPC} {
 		for _, isPersistent := range []bool{false, true} {

@@ -84,14 +84,18 @@ func (f *fixture) crashAndRestart() {
 	f.restart()
 }
 
-func newKey(partition block.PartitionID, family block.FamilyID, transaction block.TransactionID, sequence uint32) block.Key {
+func newKey(
+	partition block.PartitionID, family block.FamilyID, transaction block.TransactionID, sequence uint32,
+) block.Key {
 	return block.Key{Family: family, ID: block.ID{Transaction: transaction, Sequence: sequence, Partition: partition}}
 }
 
 // newBlock returns a block whose pseudorandom content is a function of its key and length.
 func newBlock(key block.Key, length int) store.Block {
 	var seed [32]byte
-	for position, field := range []uint64{uint64(key.Partition), uint64(key.Family), uint64(key.Transaction), uint64(key.Sequence)} {
+	for position, field := range []uint64{
+		uint64(key.Partition), uint64(key.Family), uint64(key.Transaction), uint64(key.Sequence),
+	} {
 		binary.LittleEndian.PutUint64(seed[8*position:], field)
 	}
 	data := make([]byte, length)
@@ -207,7 +211,8 @@ func (f *fixture) corruptBlock(b store.Block, offset int) {
 		content, err := storetest.ReadFile(f.options.FS, path)
 		require.NoError(f.t, err)
 		for start := bytes.LastIndex(content, b.Data); start >= 0; start = bytes.LastIndex(content[:start], b.Data) {
-			require.NoError(f.t, storetest.OverwriteFile(f.options.FS, path, int64(start+offset), []byte{^content[start+offset]}))
+			require.NoError(f.t,
+				storetest.OverwriteFile(f.options.FS, path, int64(start+offset), []byte{^content[start+offset]}))
 			recordCount++
 		}
 	}

@@ -71,7 +71,8 @@ func TestCheckpointFlushesTheIndexAfter256MiB(t *testing.T) {
 		content, _ := os.ReadFile(path) // A compaction may have removed the file.
 		return bytes.Contains(content, blocks[0].Pointer.Digest[:])
 	}
-	require.Eventually(t, func() bool { return slices.ContainsFunc(f.listFiles("index"), hasRow) }, 30*time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return slices.ContainsFunc(f.listFiles("index"), hasRow) },
+		30*time.Second, 10*time.Millisecond)
 }
 
 func TestDetectedDamageSurvivesACrash(t *testing.T) {

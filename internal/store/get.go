@@ -23,8 +23,8 @@ func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffe
 	return content, err
 }
 
-// GetCached is Get for a caller that must not wait for the disk. It returns nil unless the block's row and record are in
-// memory and pass every check; Get then finds the reason.
+// GetCached is Get for a caller that must not wait for the disk. It returns nil unless the block's row and record are
+// in memory and pass every check; Get then finds the reason.
 func (s *Store) GetCached(family block.FamilyID, pointer block.Pointer) (content *buffer.Buffer) {
 	_ = s.runOperation(func() error {
 		row := s.index.GetCachedRow(block.Key{Family: family, ID: pointer.ID})
@@ -36,9 +36,10 @@ func (s *Store) GetCached(family block.FamilyID, pointer block.Pointer) (content
 	return content
 }
 
-// OpenCached returns the content of a block as a range of its segment, or nil unless the record is in the page cache and
-// Get would permit the read. It checks the record's header but not its content, which the receiver must verify. The range
-// never holds another block's bytes, because a segment is only appended to; it reads as zeros once it is deallocated.
+// OpenCached returns the content of a block as a range of its segment, or nil unless the record is in the page cache
+// and Get would permit the read. It checks the record's header but not its content, which the receiver must verify. The
+// range never holds another block's bytes, because a segment is only appended to; it reads as zeros once it
+// is deallocated.
 func (s *Store) OpenCached(family block.FamilyID, pointer block.Pointer) (content *buffer.FileRange) {
 	_ = s.runOperation(func() error {
 		row, err := s.findPresentRow(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
@@ -67,7 +68,9 @@ func (s *Store) ReadBlock(key block.Key) (block.Pointer, *buffer.Buffer, error) 
 }
 
 // serveBlock runs readBlock as an operation of its own.
-func (s *Store) serveBlock(key block.Key, capability *block.Digest) (pointer block.Pointer, content *buffer.Buffer, err error) {
+func (s *Store) serveBlock(
+	key block.Key, capability *block.Digest,
+) (pointer block.Pointer, content *buffer.Buffer, err error) {
 	err = s.runOperation(func() error {
 		if pointer, content, err = s.readBlock(key, capability); errors.Is(err, errcode.Corrupt) {
 			s.flushDamage()
@@ -165,8 +168,8 @@ func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error)
 	return content, nil
 }
 
-// readCachedRecord returns nil unless the record is in the page cache and intact. Unlike a read that may block, it wakes
-// no other thread.
+// readCachedRecord returns nil unless the record is in the page cache and intact. Unlike a read that may block, it
+// wakes no other thread.
 func (s *Store) readCachedRecord(row index.Row) *buffer.Buffer {
 	content := newRecordBuffer(row)
 	if !s.files.ReadCached(row.Segment, content.Bytes, row.Offset) || s.extractContent(content, row) != nil {

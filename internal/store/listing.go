@@ -74,7 +74,8 @@ func (s *Store) ListRows(partition block.PartitionID, filter RowFilter, after bl
 				if filter == MissingRows && !row.IsMissing || filter == UncoveredRows && replica.SweepState.Covers(row.Key) {
 					continue
 				}
-				if page.HasMore = len(page.Rows) == limit; page.HasMore {
+				page.HasMore = len(page.Rows) == limit
+				if page.HasMore {
 					return
 				}
 				page.Rows = append(page.Rows, row)

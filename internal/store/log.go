@@ -44,7 +44,9 @@ func (s *Store) appendRecords(records []pendingRecord) (written []pendingRecord,
 	}
 	end = log.active.Length
 	for _, isDirect := range []bool{true, false} {
-		selected := slices.DeleteFunc(slices.Clone(records), func(pending pendingRecord) bool { return pending.ExpectsReads == isDirect })
+		selected := slices.DeleteFunc(slices.Clone(records), func(pending pendingRecord) bool {
+			return pending.ExpectsReads == isDirect
+		})
 		if len(selected) == 0 {
 			continue
 		}

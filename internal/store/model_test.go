@@ -54,7 +54,9 @@ func (m model) fillBlocks(keys []block.Key) (filledCount int) {
 	return filledCount
 }
 
-func (m model) addMissing(partition block.PartitionID, keys []block.Key, joinState frontier.SweepState) (addedCount int) {
+func (m model) addMissing(
+	partition block.PartitionID, keys []block.Key, joinState frontier.SweepState,
+) (addedCount int) {
 	state, exists := m.States[partition]
 	for _, key := range keys {
 		if _, hasRow := m.Rows[key]; !hasRow && !state.Covers(key) {
@@ -68,10 +70,13 @@ func (m model) addMissing(partition block.PartitionID, keys []block.Key, joinSta
 	return addedCount
 }
 
-func (m model) sweepPartition(partition block.PartitionID, plan store.SweepPlan, live []block.Key) (result store.SweepResult) {
+func (m model) sweepPartition(
+	partition block.PartitionID, plan store.SweepPlan, live []block.Key,
+) (result store.SweepResult) {
 	for key, isPresent := range m.Rows {
 		isMarked := plan.SinceCycle == 0 || slices.Contains(plan.Marked, key.Family)
-		if key.Partition == partition && plan.Closed.Contains(key.Transaction) && !slices.Contains(plan.Skipped, key.Family) &&
+		if key.Partition == partition && plan.Closed.Contains(key.Transaction) &&
+			!slices.Contains(plan.Skipped, key.Family) &&
 			(isMarked || !plan.SinceClosed.Contains(key.Transaction)) && !slices.Contains(live, key) {
 			delete(m.Rows, key)
 			if isPresent {

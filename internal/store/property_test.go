@@ -24,7 +24,9 @@ func TestStoreMatchesModel(t *testing.T) {
 		require.NoError(t, flag.Set("rapid.seed", "1"))
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		m := &stateMachine{f: openFixture(t, newOptions(storetest.NewDisk())), model: newModel(), damaged: map[block.Key]bool{}}
+		m := &stateMachine{
+			f: openFixture(t, newOptions(storetest.NewDisk())), model: newModel(), damaged: map[block.Key]bool{},
+		}
 		defer func() { require.NoError(t, m.f.Close()) }()
 		m.AddMissing(t)
 		t.Repeat(rapid.StateMachineActions(m))
@@ -126,7 +128,9 @@ func (m *stateMachine) sweepPartition(t *rapid.T, partition block.PartitionID) {
 		Skipped: drawSubset(t, "omit skipped", []block.FamilyID{3}),
 	}
 	live := m.drawRows(t, partition)
-	concurrent := drawSubset(t, "omit concurrent", []func(*rapid.T){m.PutBlocks, m.CorruptBlock, m.FillBlocks, m.ReclaimSpace})
+	concurrent := drawSubset(t, "omit concurrent", []func(
+		*rapid.T,
+	){m.PutBlocks, m.CorruptBlock, m.FillBlocks, m.ReclaimSpace})
 	result, err := m.f.Sweep(partition, plan, func(yield func(block.Key, error) bool) {
 		iterateKeys(live)(yield)
 		for _, operation := range concurrent {

@@ -155,7 +155,9 @@ func (s *Store) removeSegment(state *segmentState) error {
 // maintainIndex returns the space of deleted rows, and retries a flush that found the file system full.
 func (s *Store) maintainIndex() error {
 	s.mutex.Lock()
-	isDue, isDurable, rowCount := s.maintenanceEdit != 0, s.maintenanceEdit <= s.durableEditCount, s.totals.rowCount
+	isDue := s.maintenanceEdit != 0
+	isDurable := s.maintenanceEdit <= s.durableEditCount
+	rowCount := s.totals.rowCount
 	s.maintenanceEdit = 0
 	s.mutex.Unlock()
 	if !isDue {

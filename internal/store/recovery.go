@@ -80,7 +80,8 @@ func (s *Store) replaceIndex() (index.Metadata, error) {
 }
 
 func (s *Store) loadMetadata(metadata index.Metadata) {
-	if s.isRebuilding = metadata.Header == nil; !s.isRebuilding {
+	s.isRebuilding = metadata.Header == nil
+	if !s.isRebuilding {
 		s.header = *metadata.Header
 	}
 	for digest, state := range metadata.SweepStates {
@@ -156,7 +157,9 @@ func (s *Store) replaySegment(id segment.ID) error {
 //
 // Holes are punched only below the durable Length, so except in a rebuild, a gap between these records is not a hole.
 // It is a lost record if a later one was written when the gap was already durable. Otherwise it is a torn write.
-func (s *Store) scanTail(state *segmentState, fileLength int64) (records []record.Record, hasLostRecord bool, err error) {
+func (s *Store) scanTail(
+	state *segmentState, fileLength int64,
+) (records []record.Record, hasLostRecord bool, err error) {
 	err = s.files.Read(state.id, func(file io.ReaderAt) error {
 		firstGap := state.Length
 		for found, err := range record.Scan(file, s.getPosition(state.id, state.Length), fileLength) {

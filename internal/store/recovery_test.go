@@ -95,7 +95,8 @@ func TestIndexDamageFoundInUseTakesStoreOfflineUntilRebuild(t *testing.T) {
 	f.requireReadable(blocks...)
 }
 
-// A record that only the page cache holds survives the crash of the process. Recovery must sync it before it indexes it.
+// A record that only the page cache holds survives the crash of the process.
+// Recovery must sync it before it indexes it.
 func TestRecoverySyncsRecordsThatItIndexes(t *testing.T) {
 	f := newFixture(t)
 	blocks := newBlocks(1, 1, 100)

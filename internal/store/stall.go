@@ -27,7 +27,8 @@ func (d *stallDetector) recordFinish() { d.finishedCount.Add(1) }
 // measureStall returns for how long operations have been in progress while none has finished.
 func (d *stallDetector) measureStall() time.Duration {
 	d.stallDuration += StallCheckInterval
-	if finishedCount := d.finishedCount.Load(); finishedCount != d.previousFinishedCount || finishedCount == d.startedCount.Load() {
+	finishedCount := d.finishedCount.Load()
+	if finishedCount != d.previousFinishedCount || finishedCount == d.startedCount.Load() {
 		d.previousFinishedCount, d.stallDuration = finishedCount, 0
 	}
 	return d.stallDuration

@@ -151,7 +151,8 @@ func drawNonZero(random rand.Source) uint64 { return max(random.Uint64(), 1) }
 // GetDirectory returns Options.FS and Options.Directory. The store ignores entries there that are not its own.
 func (s *Store) GetDirectory() (vfs.FS, string) { return s.options.FS, s.options.Directory }
 
-// Close waits for the operations in progress, flushes the index unless the store is offline, and releases the directory.
+// Close waits for the operations in progress, flushes the index unless the store is offline,
+// and releases the directory.
 func (s *Store) Close() error {
 	s.lifetime.Lock()
 	defer s.lifetime.Unlock()

@@ -199,7 +199,8 @@ func (w *replicaSweep) includeConcurrentWrites(scan *partitionScan) SweepResult 
 	result := SweepResult{AddedMissingCount: int64(len(w.absentKeys))}
 	for position := range w.deadRows {
 		dead := &w.deadRows[position]
-		if dead.row = scan.getCurrentRow(*dead); dead.row.Status == index.Present {
+		dead.row = scan.getCurrentRow(*dead)
+		if dead.row.Status == index.Present {
 			result.FreedCount++
 			result.FreedBytes += int64(dead.row.Pointer.Length)
 		}

@@ -23,7 +23,9 @@ func TestSweepWithInvalidInputChangesNothing(t *testing.T) {
 	f.putBlocks(newModelBlocks(keys), 3)
 	expected, plan := f.readModel(), newFullPass(5, 9)
 	requireRefusal := func(expectedErr error, plan store.SweepPlan, last block.Key, lastErr error) {
-		_, err := f.Sweep(1, plan, func(yield func(block.Key, error) bool) { _ = yield(keys[1], nil) && yield(last, lastErr) })
+		_, err := f.Sweep(1, plan, func(yield func(block.Key, error) bool) {
+			_ = yield(keys[1], nil) && yield(last, lastErr)
+		})
 		require.ErrorIs(t, err, expectedErr)
 		require.Equal(t, expected, f.readModel())
 	}
@@ -86,7 +88,8 @@ func TestDigestDependsOnlyOnCoveredKeys(t *testing.T) {
 	}
 	expected := computeDigest(blocks, blocks)
 	require.Equal(t, expected, computeDigest(blocks[:1], blocks), "missing rows count")
-	require.Equal(t, expected, computeDigest(slices.Concat(blocks, newBlocks(2, 1, 100)), blocks), "an open transaction does not")
+	require.Equal(t, expected, computeDigest(slices.Concat(blocks, newBlocks(2, 1, 100)), blocks),
+		"an open transaction does not")
 	require.NotEqual(t, expected, computeDigest(blocks, blocks[:2]))
 }
 

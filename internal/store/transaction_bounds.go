@@ -2,8 +2,8 @@ package store
 
 import "github.com/timbrel-animation/cowstore/internal/block"
 
-// transactionBounds proves that a key has no row in a replica, without an index lookup. A lease uses its transactions in
-// ascending order, so this succeeds for most puts. Leases that share a slot only cause lookups.
+// transactionBounds proves that a key has no row in a replica, without an index lookup. A lease uses its transactions
+// in ascending order, so this succeeds for most puts. Leases that share a slot only cause lookups.
 type transactionBounds struct {
 	// initial is at least the transaction of every row that existed when the store was opened.
 	initial block.TransactionID

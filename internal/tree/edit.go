@@ -59,7 +59,8 @@ func checkChanges(changes []Entry, blockCount uint64) error {
 	var next uint64
 	for _, change := range changes {
 		if change.Index < next || change.Index >= blockCount {
-			return errcode.InvalidArgument.Errorf("change has index=%d, expected at least %d and below %d", change.Index, next, blockCount)
+			return errcode.InvalidArgument.Errorf("change has index=%d, expected at least %d and below %d",
+				change.Index, next, blockCount)
 		}
 		next = change.Index + 1
 	}
@@ -73,7 +74,9 @@ type editor struct {
 }
 
 // rewriteSubtree returns the pointer of the given level that replaces old, whose first block index is start.
-func (e *editor) rewriteSubtree(ctx context.Context, old subtree, level int, start uint64, changes []Entry) (block.Pointer, error) {
+func (e *editor) rewriteSubtree(
+	ctx context.Context, old subtree, level int, start uint64, changes []Entry,
+) (block.Pointer, error) {
 	switch {
 	case len(changes) > 0 && level == 0:
 		return changes[0].Pointer, nil
@@ -112,7 +115,9 @@ func (e *editor) loadBranch(ctx context.Context, old subtree, level int, start u
 
 // rewriteChildren copies the slots that the truncation leaves whole, and descends only into those with changes and the
 // one after them, which is cut by the truncation or is the old top of a tree that grows.
-func (e *editor) rewriteChildren(ctx context.Context, children *branch, start uint64, changes []Entry) (nodeBuilder, error) {
+func (e *editor) rewriteChildren(
+	ctx context.Context, children *branch, start uint64, changes []Entry,
+) (nodeBuilder, error) {
 	span := e.base.computeSpan(children.level - 1)
 	findSlot := func(index uint64) int { return int((index - start) / span) }
 	copyCount := findSlot(min(max(e.keepCount, start), start+uint64(children.node.Len())*span))

@@ -21,7 +21,8 @@ type Node struct{ encoded []byte }
 // equal bytes.
 func DecodeNode(encoded []byte) (Node, error) {
 	if len(encoded) < headerSize {
-		return Node{}, errcode.Corrupt.Errorf("tree node has %d bytes, shorter than its %d-byte header", len(encoded), headerSize)
+		return Node{}, errcode.Corrupt.Errorf("tree node has %d bytes, shorter than its %d-byte header",
+			len(encoded), headerSize)
 	}
 	if encoded[0] != formatVersion {
 		return Node{}, errcode.UnsupportedVersion.Errorf(

@@ -24,7 +24,9 @@ func TestDecodeNodeReadsVersion1(t *testing.T) {
 	encoded := encodeVersion1Node(t)
 	node, err := DecodeNode(encoded)
 	require.NoError(t, err)
-	expected := block.Pointer{ID: block.ID{Transaction: 3, Sequence: 4, Partition: 5}, Length: 6, CRC: 7, Digest: block.Digest{8}}
+	expected := block.Pointer{
+		ID: block.ID{Transaction: 3, Sequence: 4, Partition: 5}, Length: 6, CRC: 7, Digest: block.Digest{8},
+	}
 	require.Equal(t, 2, node.Level())
 	require.Equal(t, 2, node.Len())
 	require.Equal(t, []block.Pointer{{}, expected, {}}, []block.Pointer{node.Pointer(0), node.Pointer(1), node.Pointer(2)})

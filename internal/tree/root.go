@@ -35,8 +35,8 @@ type Root struct {
 	Family    block.FamilyID
 }
 
-// NewRoot returns the root of an empty file. Small blocks get small nodes, so that the nodes which a patch rewrites stay
-// a few percent of its bytes (journal/tree-format.md).
+// NewRoot returns the root of an empty file. Small blocks get small nodes, so that the nodes which a patch rewrites
+// stay a few percent of its bytes (journal/tree-format.md).
 func NewRoot(family block.FamilyID, blockSize int) Root {
 	fanout := min(max(blockSize/blockBytesPerPointer, minNewFanout), DefaultFanout)
 	return Root{BlockSize: blockSize, Fanout: fanout, Family: family}
@@ -69,7 +69,8 @@ func DecodeRoot(message *protocol.Root) (Root, error) {
 	case root.Family == 0:
 		return Root{}, errcode.InvalidArgument.Errorf("root has no family")
 	case message.Height == 0 && int64(pointer.Length) > root.Size:
-		return Root{}, errcode.InvalidArgument.Errorf("root with size=%d has a data block of length=%d", root.Size, pointer.Length)
+		return Root{}, errcode.InvalidArgument.Errorf("root with size=%d has a data block of length=%d",
+			root.Size, pointer.Length)
 	}
 	return root, nil
 }

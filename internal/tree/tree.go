@@ -29,7 +29,8 @@ func (t Tree) LoadNode(ctx context.Context, pointer block.Pointer, level int) (N
 		return Node{}, err
 	}
 	if node.Level() != level || node.Len() > t.Fanout {
-		return Node{}, errcode.Corrupt.Errorf("tree node %s has level=%d pointer_count=%d, expected level=%d and at most %d pointers",
+		return Node{}, errcode.Corrupt.Errorf(
+			"tree node %s has level=%d pointer_count=%d, expected level=%d and at most %d pointers",
 			pointer.ID, node.Level(), node.Len(), level, t.Fanout)
 	}
 	return node, nil
@@ -58,7 +59,9 @@ func (t Tree) Walk(ctx context.Context, visit func(pointer block.Pointer, level 
 	return t.walkSubtree(ctx, t.Pointer, t.Height(), visit)
 }
 
-func (t Tree) walkSubtree(ctx context.Context, pointer block.Pointer, level int, visit func(block.Pointer, int) (bool, error)) error {
+func (t Tree) walkSubtree(
+	ctx context.Context, pointer block.Pointer, level int, visit func(block.Pointer, int) (bool, error),
+) error {
 	if pointer.IsHole() {
 		return nil
 	}

@@ -61,7 +61,10 @@ func newDataPointer(sequence int) block.Pointer {
 func drawEdit(t *rapid.T, model map[uint64]block.Pointer) (Edit, map[uint64]block.Pointer) {
 	counts := rapid.OneOf(rapid.Uint64Range(0, 100), rapid.Uint64Range(0, MaxFileSize/block.MinSize))
 	blockCount := counts.Draw(t, "block_count")
-	edit := Edit{Size: int64(blockCount) * block.MinSize, KeepCount: rapid.OneOf(rapid.Just[uint64](KeepAll), counts).Draw(t, "keep_count")}
+	edit := Edit{
+		Size:      int64(blockCount) * block.MinSize,
+		KeepCount: rapid.OneOf(rapid.Just[uint64](KeepAll), counts).Draw(t, "keep_count"),
+	}
 	model = maps.Clone(model)
 	maps.DeleteFunc(model, func(index uint64, _ block.Pointer) bool { return index >= min(blockCount, edit.KeepCount) })
 	if blockCount == 0 {
@@ -136,7 +139,9 @@ func TestPatchAndDiffTouchOnlyOnePath(t *testing.T) {
 	base := store.buildDenseTree(t, 4, 1024)
 	require.Equal(t, 5, base.Height())
 	nodeCount := len(store.nodes)
-	patched := store.applyEdit(t, base, Edit{KeepCount: KeepAll, Size: base.Size, Changes: []Entry{{700, newDataPointer(5000)}}})
+	patched := store.applyEdit(t, base, Edit{
+		KeepCount: KeepAll, Size: base.Size, Changes: []Entry{{700, newDataPointer(5000)}},
+	})
 	require.Equal(t, 5, store.loadCount)
 	require.Len(t, store.nodes, nodeCount+5)
 

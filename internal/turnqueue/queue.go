@@ -51,7 +51,9 @@ func New(scheduler sched.Scheduler, authorizeWrite func(ctx context.Context, pat
 
 // RegisterHandlers serves protocol.WaitForTurn.
 func (q *Queue) RegisterHandlers(mux *rpc.Mux, lookup LookupFunc) {
-	rpc.Handle(mux, protocol.WaitForTurn, func(ctx context.Context, request *protocol.WaitForTurnRequest) (*protocol.LookupResponse, error) {
+	rpc.Handle(mux, protocol.WaitForTurn, func(
+		ctx context.Context, request *protocol.WaitForTurnRequest,
+	) (*protocol.LookupResponse, error) {
 		turn, err := q.acquireTurn(ctx, request.Path, writer{rpc.GetPeer(ctx).GetPrincipal(), request.Transaction})
 		if err != nil {
 			return nil, err
@@ -70,7 +72,9 @@ func (q *Queue) GateCommit(ctx context.Context, request *protocol.CommitRequest)
 		if q.getHolder(operation.Path) == nil {
 			continue
 		}
-		turn, err := q.acquireTurn(ctx, operation.Path, writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction()})
+		turn, err := q.acquireTurn(ctx, operation.Path, writer{
+			rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction(),
+		})
 		if err == nil {
 			return func() { q.releaseTicket(turn) }
 		}

@@ -17,8 +17,12 @@ import (
 
 func TestTurnsAreFIFOAndEndByCommitOrTimeout(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, network, mux := New(sched.System, func(context.Context, string) error { return nil }), rpctest.NewNetwork(), &rpc.Mux{}
-		queue.RegisterHandlers(mux, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) { return nil, nil })
+		queue := New(sched.System, func(context.Context, string) error { return nil })
+		network := rpctest.NewNetwork()
+		mux := &rpc.Mux{}
+		queue.RegisterHandlers(mux, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+			return nil, nil
+		})
 		network.Attach("catalog", mux)
 		waitForTurn := func(transaction uint64) {
 			request := &protocol.WaitForTurnRequest{Path: "/hot", Transaction: transaction}

@@ -34,7 +34,8 @@ const (
 	generation      = 1
 )
 
-var fillDirectory = flag.String("fill-directory", "", "set by BenchmarkBlockServer for the child process that fills the stores")
+var fillDirectory = flag.String("fill-directory", "",
+	"set by BenchmarkBlockServer for the child process that fills the stores")
 
 // BenchmarkBlockServer fills 12 stores with 1-byte blocks in a child process that ends by SIGKILL. It then opens the
 // stores, and sweeps a full pass from a spooled result.
@@ -46,7 +47,8 @@ func BenchmarkBlockServer(b *testing.B) {
 		require.NoError(b, syscall.Kill(os.Getpid(), syscall.SIGKILL))
 	}
 	directory := b.TempDir()
-	child := exec.Command(os.Args[0], "-test.v", "-test.bench="+b.Name(), fmt.Sprint("-scale=", *scale), "-fill-directory="+directory)
+	child := exec.Command(os.Args[0], "-test.v", "-test.bench="+b.Name(), fmt.Sprint("-scale=", *scale),
+		"-fill-directory="+directory)
 	child.Env = append(os.Environ(), "TMPDIR="+directory)
 	output, err := child.CombinedOutput()
 	b.Logf("output of the child process:\n%s", output)
@@ -86,7 +88,9 @@ func openStores(b *testing.B, directory string) []*store.Store {
 
 func newKey(partition block.PartitionID, familyNumber int, sequence uint32) block.Key {
 	transaction, _ := block.LeaseID(familyNumber).Transactions()
-	return block.Key{Family: block.FamilyID(transaction), ID: block.ID{Transaction: transaction, Sequence: sequence, Partition: partition}}
+	return block.Key{
+		Family: block.FamilyID(transaction), ID: block.ID{Transaction: transaction, Sequence: sequence, Partition: partition},
+	}
 }
 
 func newBlock(partition block.PartitionID, familyNumber int, sequence uint32) store.Block {

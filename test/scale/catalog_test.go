@@ -43,7 +43,9 @@ func BenchmarkCatalog(b *testing.B) {
 	large.measurePurge(2 * *loadDuration)
 	large.measureLargestCommit()
 	compareCommitRates(b, "zipf", small, large, (*load.Worker).PickPopular)
-	compareCommitRates(b, "uniform", small, large, func(worker *load.Worker, count int) int { return worker.Random.IntN(count) })
+	compareCommitRates(b, "uniform", small, large, func(worker *load.Worker, count int) int {
+		return worker.Random.IntN(count)
+	})
 	reportPeakMemory(b, "leader", large.getNode(leaderName).PID)
 	large.measureRestart()
 	large.measureCatchUp()
@@ -59,7 +61,9 @@ type generatedCatalog struct {
 
 func startCatalog(b *testing.B, files namespace) *generatedCatalog {
 	// No garbage collection cycle begins within the default cycle_interval, so nothing reads the absent blocks.
-	options := devcluster.Options{CatalogCount: 2, BlockServerCount: 3, Settings: []string{"epoch_interval=500ms", "lease_ttl=10s", "retention=0"}}
+	options := devcluster.Options{
+		CatalogCount: 2, BlockServerCount: 3, Settings: []string{"epoch_interval=500ms", "lease_ttl=10s", "retention=0"},
+	}
 	c := &generatedCatalog{Cluster: clustertest.Start(b, options), b: b, files: files}
 	c.WaitUntilHealthy(b)
 	c.MustRun(b, "catalog", "remove", followerName)
@@ -67,7 +71,9 @@ func startCatalog(b *testing.B, files namespace) *generatedCatalog {
 	require.NoError(b, os.RemoveAll(c.getNode(followerName).DataDirectory))
 
 	require.NoError(b, c.StopNode(b.Context(), leaderName))
-	machine, err := state.Open(state.Options{FS: vfs.Default, Directory: filepath.Join(c.getNode(leaderName).DataDirectory, "state")})
+	machine, err := state.Open(state.Options{
+		FS: vfs.Default, Directory: filepath.Join(c.getNode(leaderName).DataDirectory, "state"),
+	})
 	require.NoError(b, err)
 	files.importFiles(b, machine)
 	require.NoError(b, machine.Close())
@@ -168,7 +174,8 @@ func (c *generatedCatalog) measureLargestCommit() {
 	c.measureUnderLoad("largest", func() {
 		_, err := c.client.Update(c.b.Context(), func(transaction *cowstore.Transaction) error {
 			for file := range uint64(limits.MaxOperationsPerCommit) {
-				if err := transaction.Copy(c.files.formatPath(file%c.files.filesPerDirectory), "/largest/"+formatFileName(file)); err != nil {
+				err := transaction.Copy(c.files.formatPath(file%c.files.filesPerDirectory), "/largest/"+formatFileName(file))
+				if err != nil {
 					return err
 				}
 			}

@@ -73,10 +73,11 @@ func (n namespace) newEntry(index uint64) (*catalogpb.Location, *protocol.FileIn
 	}
 	file := index - directoryCount
 	version := getInode(file) + versionsPerFile - 1
-	return &catalogpb.Location{Parent: firstDirectoryInode + file/n.filesPerDirectory, Name: formatFileName(file)}, &protocol.FileInfo{
-		Inode: getInode(file), Version: version, Root: newRoot(getFamily(file), version),
-		Mode: 0o644, Owner: author, Author: author, ModifiedTime: modifiedTime + int64(version),
-	}
+	return &catalogpb.Location{Parent: firstDirectoryInode + file/n.filesPerDirectory, Name: formatFileName(
+			file)}, &protocol.FileInfo{
+			Inode: getInode(file), Version: version, Root: newRoot(getFamily(file), version),
+			Mode: 0o644, Owner: author, Author: author, ModifiedTime: modifiedTime + int64(version),
+		}
 }
 
 func newVersionRow(index uint64) (state.Key, *catalogpb.Version) {
@@ -107,15 +108,20 @@ func (n namespace) importFiles(b *testing.B, machine *state.Machine) {
 	importRows(&group, machine, versions, versionCount, newVersionRow)
 	importRows(&group, machine, versionRoots, versionCount, func(index uint64) (state.Key, *catalogpb.VersionRoot) {
 		version := firstFileInode + index
-		return state.NewKey(getFamily(index/versionsPerFile), version), &catalogpb.VersionRoot{Root: newRoot(0, version), CreatedRevision: 1}
+		return state.NewKey(getFamily(index/versionsPerFile), version), &catalogpb.VersionRoot{
+			Root: newRoot(0, version), CreatedRevision: 1,
+		}
 	})
 	importRows(&group, machine, directoryUsage, directoryCount, func(index uint64) (state.Key, *catalogpb.Usage) {
 		return state.NewKey(firstDirectoryInode + index), &catalogpb.Usage{LogicalBytes: n.filesPerDirectory * fileSize}
 	})
 	const supersededPerFile = versionsPerFile - 1
-	importRows(&group, machine, purgeQueue, supersededPerFile*n.countFiles(), func(index uint64) (state.Key, *catalogpb.Task) {
-		return state.NewKey(supersededEpoch, getInode(index/supersededPerFile)+index%supersededPerFile), &catalogpb.Task{Kind: catalogpb.Task_PURGE_VERSION}
-	})
+	importRows(&group, machine, purgeQueue, supersededPerFile*n.countFiles(),
+		func(index uint64) (state.Key, *catalogpb.Task) {
+			return state.NewKey(supersededEpoch, getInode(index/supersededPerFile)+index%supersededPerFile), &catalogpb.Task{
+				Kind: catalogpb.Task_PURGE_VERSION,
+			}
+		})
 	require.NoError(b, group.Wait())
 	appliedIndex, _ := machine.GetApplied()
 	machine.Rewrite(appliedIndex, func(tx *state.Tx) { lastID.Set(tx, firstFileInode+versionCount) })
@@ -124,7 +130,11 @@ func (n namespace) importFiles(b *testing.B, machine *state.Machine) {
 
 // importRows generates a table in shards, which use all cores.
 func importRows[Row any](
-	group *errgroup.Group, machine *state.Machine, table state.Table[Row], rowCount uint64, newRow func(index uint64) (state.Key, *Row),
+	group *errgroup.Group,
+	machine *state.Machine,
+	table state.Table[Row],
+	rowCount uint64,
+	newRow func(index uint64) (state.Key, *Row),
 ) {
 	const shardRowCount = 2_000_000
 	for first := uint64(0); first < rowCount; first += shardRowCount {

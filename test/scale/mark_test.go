@@ -26,8 +26,8 @@ const (
 	referencesPerFile = 1 + fanout + fanout*fanout
 )
 
-// BenchmarkMark marks unrelated files as 4 concurrent shards, with a worker's limits, and encodes each key for three replicas.
-// Its time includes generating the tree nodes, and no disk or network.
+// BenchmarkMark marks unrelated files as 4 concurrent shards, with a worker's limits, and encodes each key for three
+// replicas. Its time includes generating the tree nodes, and no disk or network.
 func BenchmarkMark(b *testing.B) {
 	roots := make([]*protocol.VersionRoot, scaleCount(targetReferenceCount)/referencesPerFile+1)
 	for index := range roots {
@@ -50,7 +50,11 @@ func BenchmarkMark(b *testing.B) {
 }
 
 func markShard(b *testing.B, roots []*protocol.VersionRoot) {
-	trees := &generatedTrees{encoder: shardresult.Encoder{MaxChunkSize: 1 << 20, Send: func(context.Context, []byte) error { return nil }}}
+	trees := &generatedTrees{encoder: shardresult.Encoder{MaxChunkSize: 1 << 20, Send: func(
+		context.Context, []byte,
+	) error {
+		return nil
+	}}}
 	pass := mark.NewMarker(48<<20, 1<<20).StartPass(1, trees)
 	assert.NoError(b, pass.MarkRoots(b.Context(), roots))
 	assert.NoError(b, trees.SendKeys(b.Context(), pass.TakeKeys()))

@@ -24,8 +24,9 @@ const (
 	quietDuration = 12 * time.Second
 )
 
-// BenchmarkOutage fills 40 small servers quickly, pauses 5% of them for longer than repair_delay, and deletes half of the
-// data meanwhile. It reports the bytes that servers copy in each phase, and the GC cycles that end during the outage.
+// BenchmarkOutage fills 40 small servers quickly, pauses 5% of them for longer than repair_delay, and deletes half of
+// the data meanwhile. It reports the bytes that servers copy in each phase, and the GC cycles that end
+// during the outage.
 func BenchmarkOutage(b *testing.B) {
 	options := clustertest.NewOptions("epoch_interval=500ms", "lease_ttl=5s", "cycle_interval=3s", "repair_delay=15s")
 	options.CatalogCount, options.BlockServerCount, options.Capacity = 1, outageServerCount, outageStoreCapacity
@@ -98,7 +99,8 @@ func sumCounters(b *testing.B, nodes []devcluster.Node, name string) (sum float6
 	return sum
 }
 
-// waitForCopies returns the bytes that servers have copied since their start, once that has not changed for quietDuration.
+// waitForCopies returns the bytes that servers have copied since their start,
+// once that has not changed for quietDuration.
 func waitForCopies(b *testing.B, servers []devcluster.Node) float64 {
 	for previous := -1.0; ; time.Sleep(quietDuration) {
 		copied := sumCounters(b, servers, "cowstore_repair_copied_bytes_total")

@@ -22,7 +22,9 @@ type applier struct {
 }
 
 func (a *applier) restart(base position, membership *consensuspb.Membership) {
-	a.term, a.baseIndex, a.membership = base.term, base.index, membership
+	a.term = base.term
+	a.baseIndex = base.index
+	a.membership = membership
 }
 
 // submitApply executes a MsgStorageApply.
@@ -42,7 +44,8 @@ func (n *Node) submitApply(message *raftpb.Message) {
 		a.term, a.membership = term, membership
 		metadata = consensuspb.EncodeMetadata(term, membership)
 	}
-	if a.taskCount++; a.taskCount == 1 {
+	a.taskCount++
+	if a.taskCount == 1 {
 		a.progressTime = n.env.Now()
 	}
 	var results []any
@@ -62,7 +65,8 @@ func (n *Node) completeApply(message *raftpb.Message, membership *consensuspb.Me
 	n.storage.applied, n.storage.membership = getPosition(entries[len(entries)-1]), membership
 	size := measureEntries(entries)
 	n.truncation.appliedSize += size
-	if n.applier.backlogSize -= size; n.storage.applied.index >= n.state.Commit {
+	n.applier.backlogSize -= size
+	if n.storage.applied.index >= n.state.Commit {
 		n.applier.backlogSize = 0
 	}
 	if n.raft == nil {

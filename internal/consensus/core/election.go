@@ -110,7 +110,8 @@ func (n *Node) observeRole(state raft.SoftState) {
 	wasLeader, hasLeaderChanged := n.isLeader(), state.Lead != e.leaderID
 	if hasLeaderChanged && state.Lead != raft.None {
 		n.statistics.LeaderChangeCount++
-		n.config.Logger.Info("catalog has a leader", "leader", n.storage.membership.FindByRaftID(state.Lead).GetName(), "term", n.state.Term)
+		n.config.Logger.Info("catalog has a leader", "leader",
+			n.storage.membership.FindByRaftID(state.Lead).GetName(), "term", n.state.Term)
 	}
 	e.role, e.leaderID = state.RaftState, state.Lead
 	if hasLeaderChanged {

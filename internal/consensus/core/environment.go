@@ -14,7 +14,8 @@ type StateMachine interface {
 	// Apply executes consecutive entries as one atomic, unsynced batch, and returns a result for each. An empty command
 	// changes nothing. Unless metadata is nil, it replaces the stored metadata in the same batch.
 	Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any
-	// Prefetch announces a command that has been appended. It must not block, and may run concurrently with every other method.
+	// Prefetch announces a command that has been appended. It must not block, and may run concurrently with
+	// every other method.
 	Prefetch(command []byte)
 	// GetApplied returns the end of the last batch. After a crash, that is a batch at or after the last Sync.
 	GetApplied() (index uint64, metadata []byte)

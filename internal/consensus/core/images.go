@@ -32,7 +32,8 @@ func (n *Node) OpenImage(request *consensuspb.ImageRequest, complete func(*Image
 		},
 		Complete: func(err error, _ time.Duration) {
 			if err == nil && (index == 0 || !n.storage.contains(position{metadata.AppliedTerm, index})) {
-				err = errcode.Unavailable.Errorf("the log of %s does not continue from its snapshot at index=%d", n.config.Name, index)
+				err = errcode.Unavailable.Errorf("the log of %s does not continue from its snapshot at index=%d",
+					n.config.Name, index)
 			}
 			if err != nil {
 				_ = content.Close() // Nothing was read.
@@ -44,9 +45,13 @@ func (n *Node) OpenImage(request *consensuspb.ImageRequest, complete func(*Image
 	})
 }
 
-func (n *Node) buildImage(request *consensuspb.ImageRequest, baseIndex uint64, metadata *consensuspb.Metadata, snapshot io.ReadCloser) *Image {
+func (n *Node) buildImage(
+	request *consensuspb.ImageRequest, baseIndex uint64, metadata *consensuspb.Metadata, snapshot io.ReadCloser,
+) *Image {
 	s := n.storage
-	header := &consensuspb.ImageHeader{Term: s.state.Term, CommitIndex: s.state.Commit, BaseIndex: baseIndex, SnapshotMetadata: metadata}
+	header := &consensuspb.ImageHeader{
+		Term: s.state.Term, CommitIndex: s.state.Commit, BaseIndex: baseIndex, SnapshotMetadata: metadata,
+	}
 	image := &Image{Header: header, Snapshot: snapshot}
 	if request.IncludeLog {
 		image.Entries = s.getEntries(baseIndex, s.getEnd().index)
@@ -58,7 +63,10 @@ func (n *Node) buildImage(request *consensuspb.ImageRequest, baseIndex uint64, m
 // fetchImage copies an image from address and stages its snapshot. complete receives nil after a failure.
 func (n *Node) fetchImage(address string, includeLog bool, complete func(*Image)) {
 	request := &consensuspb.ImageRequest{
-		FromAddress: n.config.Address, IncludeLog: includeLog, AppliedTerm: n.storage.applied.term, AppliedIndex: n.storage.applied.index,
+		FromAddress:  n.config.Address,
+		IncludeLog:   includeLog,
+		AppliedTerm:  n.storage.applied.term,
+		AppliedIndex: n.storage.applied.index,
 	}
 	n.isFetching = true
 	var image *Image
@@ -84,8 +92,8 @@ func (n *Node) fetchImage(address string, includeLog bool, complete func(*Image)
 	})
 }
 
-// fetchSnapshot handles a MsgSnap, which has no data. Raft sees the message once a snapshot is staged, with the position
-// of that snapshot.
+// fetchSnapshot handles a MsgSnap, which has no data. Raft sees the message once a snapshot is staged, with the
+// position of that snapshot.
 func (n *Node) fetchSnapshot(leader *peer, message *raftpb.Message) {
 	n.processReady()
 	isInstalling := n.applier.baseIndex > n.storage.applied.index
@@ -104,7 +112,9 @@ func (n *Node) fetchSnapshot(leader *peer, message *raftpb.Message) {
 		metadata := image.Header.SnapshotMetadata
 		snapshot := position{metadata.AppliedTerm, image.Header.BaseIndex}.buildSnapshot(metadata.Membership)
 		snapshot.Data = consensuspb.MustMarshal(metadata)
-		assertNoError(n.raft.Step(&raftpb.Message{Type: message.Type, From: message.From, To: message.To, Term: message.Term, Snapshot: snapshot}))
+		assertNoError(n.raft.Step(&raftpb.Message{
+			Type: message.Type, From: message.From, To: message.To, Term: message.Term, Snapshot: snapshot,
+		}))
 		n.processReady()
 	})
 }

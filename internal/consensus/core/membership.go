@@ -16,14 +16,17 @@ const MaxMemberCount = 9
 func (n *Node) AddMember(name, address string, complete func(error)) {
 	err := n.checkMembershipChange()
 	membership := n.storage.membership
-	existing := membership.Find(func(member *consensuspb.Member) bool { return member.Name == name || member.Address == address })
+	existing := membership.Find(func(member *consensuspb.Member) bool {
+		return member.Name == name || member.Address == address
+	})
 	switch {
 	case err != nil:
 		complete(err)
 	case existing != nil && existing.Name == name && existing.Address == address:
 		complete(nil)
 	case existing != nil:
-		complete(errcode.Conflict.Errorf("catalog replica %s already exists with address=%s", existing.Name, existing.Address))
+		complete(
+			errcode.Conflict.Errorf("catalog replica %s already exists with address=%s", existing.Name, existing.Address))
 	case len(membership.Members) >= MaxMemberCount:
 		complete(errcode.LimitExceeded.Errorf("the catalog already has the maximum of %d replicas", MaxMemberCount))
 	default:
@@ -92,7 +95,8 @@ func (n *Node) advanceMembership() {
 		case member.Role == consensuspb.Role_ROLE_ASSIGNED:
 			n.proposeRole(member, consensuspb.Role_ROLE_LEARNER, func(error) {})
 		case n.isCaughtUp(member, n.getHealth(member.Address)):
-			// A matching log is not enough: a voter with an apply backlog drops MsgApp (hasCapacityFor), which can stall commits.
+			// A matching log is not enough: a voter with an apply backlog drops MsgApp (hasCapacityFor),
+			// which can stall commits.
 			n.proposeRole(member, consensuspb.Role_ROLE_VOTER, func(error) {})
 		}
 	}
@@ -141,7 +145,8 @@ func (n *Node) applyMembershipChanges(entries []*raftpb.Entry) {
 		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() > n.applier.baseIndex {
 			change, _ := decodeMembershipChange(entry)
 			state := n.raft.ApplyConfChange(change)
-			n.config.Logger.Info("changed the membership", "index", entry.GetIndex(), "voters", state.Voters, "learners", state.Learners)
+			n.config.Logger.Info("changed the membership", "index", entry.GetIndex(), "voters", state.Voters,
+				"learners", state.Learners)
 		}
 	}
 	n.enqueueWrite(&write{mustSync: true})

@@ -92,12 +92,17 @@ func (n *Node) finishPeriod(now time.Duration) {
 	m.report.StallTime = int64(m.stallTime)
 	copy(m.commitHistory[:], m.commitHistory[1:])
 	m.commitHistory[commitHistoryLength-1] = n.state.Commit
-	m.periodStart, m.writeLatencies, m.tickDelays, m.stallTime = now, m.writeLatencies[:0], m.tickDelays[:0], 0
+	m.periodStart = now
+	m.writeLatencies = m.writeLatencies[:0]
+	m.tickDelays = m.tickDelays[:0]
+	m.stallTime = 0
 }
 
 // describeState returns the part of a Health that is not a measurement.
 func (n *Node) describeState() *consensuspb.Health {
-	health := &consensuspb.Health{IsLowOnSpace: n.truncation.isLowOnSpace || n.writer.retry != nil, AppliedIndex: n.storage.applied.index}
+	health := &consensuspb.Health{
+		IsLowOnSpace: n.truncation.isLowOnSpace || n.writer.retry != nil, AppliedIndex: n.storage.applied.index,
+	}
 	if n.recovery != nil {
 		health.IsRecovering, health.SilentNames = true, n.listSilentMembers()
 	}
@@ -150,7 +155,8 @@ func (n *Node) handlePing(p *peer, ping *consensuspb.Ping) {
 
 func (n *Node) handlePingReply(p *peer, reply *consensuspb.PingReply) {
 	health, now := &p.health, n.env.Now()
-	if sample := now - time.Duration(reply.SendTime); health.lastReplyTime <= n.monitor.periodStart || sample < health.roundTripTime {
+	sample := now - time.Duration(reply.SendTime)
+	if health.lastReplyTime <= n.monitor.periodStart || sample < health.roundTripTime {
 		health.roundTripTime = sample
 	}
 	health.lastReplyTime = now

@@ -75,7 +75,9 @@ func (n *Node) hasContact(member *consensuspb.Member) bool {
 
 // sendEnvelope addresses header to the peer's latest process.
 func (n *Node) sendEnvelope(p *peer, header *consensuspb.Header, message *raftpb.Message) {
-	header.FromAddress, header.FromProcess, header.ToProcess = n.config.Address, n.processID, p.processID
+	header.FromAddress = n.config.Address
+	header.FromProcess = n.processID
+	header.ToProcess = p.processID
 	header.Challenge, header.ChallengeResponse = p.challenge, p.challengeResponse
 	n.env.Send(p.address, Envelope{header, message})
 }
@@ -107,7 +109,9 @@ func (n *Node) Receive(envelope Envelope) {
 func (n *Node) admitEnvelope(p *peer, header *consensuspb.Header) bool {
 	isKnown := header.FromProcess == p.processID
 	if header.ToProcess != n.processID || !isKnown && header.ChallengeResponse != p.challenge {
-		sender := peer{address: p.address, processID: header.FromProcess, challenge: p.challenge, challengeResponse: header.Challenge}
+		sender := peer{
+			address: p.address, processID: header.FromProcess, challenge: p.challenge, challengeResponse: header.Challenge,
+		}
 		n.sendEnvelope(&sender, &consensuspb.Header{}, nil)
 		return false
 	}
@@ -169,9 +173,9 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 	}
 }
 
-// delayCommit lowers the commit index that accompanies entries to that of the last tick. A follower then applies one batch
-// per tick, which takes less CPU time than many small ones. Raft's elections require that a follower with a membership change
-// in its log knows the previous one to be committed, so the commit of such a change is never delayed.
+// delayCommit lowers the commit index that accompanies entries to that of the last tick. A follower then applies one
+// batch per tick, which takes less CPU time than many small ones. Raft's elections require that a follower with a
+// membership change in its log knows the previous one to be committed, so the commit of such a change is never delayed.
 func (n *Node) delayCommit(message *raftpb.Message) {
 	if len(message.Entries) > 0 && n.GetServingTerm() != 0 && n.tickCommit >= n.storage.membership.GetIndex() {
 		message.Commit = new(min(message.GetCommit(), n.tickCommit))

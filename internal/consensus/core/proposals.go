@@ -51,9 +51,11 @@ func (n *Node) Propose(proposal Proposal) {
 	q, size := &n.proposals, len(proposal.Command)
 	switch {
 	case size > MaxCommandSize:
-		proposal.Complete(nil, errcode.LimitExceeded.Errorf("catalog command has %d bytes, the limit is %d", size, MaxCommandSize))
+		proposal.Complete(nil,
+			errcode.LimitExceeded.Errorf("catalog command has %d bytes, the limit is %d", size, MaxCommandSize))
 	case q.pendingSize+size > maxPendingSize:
-		proposal.Complete(nil, errcode.Overloaded.Errorf("catalog replica %s has %d bytes of pending commands", n.config.Name, q.pendingSize))
+		proposal.Complete(nil,
+			errcode.Overloaded.Errorf("catalog replica %s has %d bytes of pending commands", n.config.Name, q.pendingSize))
 	default:
 		q.pendingSize += entryOverhead + size
 		q.waiting = append(q.waiting, proposal)
@@ -120,7 +122,8 @@ func (n *Node) abandonProposals() {
 	q := &n.proposals
 	for _, proposal := range q.appended {
 		q.complete(proposal.Proposal, nil, errcode.OutcomeUnknown.Errorf(
-			"catalog replica %s stopped leading after it appended the command at index=%d", n.config.Name, proposal.position.index))
+			"catalog replica %s stopped leading after it appended the command at index=%d",
+			n.config.Name, proposal.position.index))
 	}
 	q.appended, q.membershipIndex = nil, 0
 }

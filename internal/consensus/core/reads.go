@@ -62,7 +62,9 @@ func (n *Node) flushReads() {
 		}
 	}
 	if len(q.requested) == 0 && (isFollowing || n.GetServingTerm() != 0) {
-		q.requested, q.waiting, q.requestTick = q.waiting, nil, n.tickCount
+		q.requested = q.waiting
+		q.waiting = nil
+		q.requestTick = n.tickCount
 		q.requestID++
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.requestID))
 	}
@@ -87,8 +89,8 @@ func (n *Node) expireReads() {
 	}
 }
 
-// handleReadRequest answers a follower's MsgReadIndex as part of the leader's own batch of reads. The library would send
-// a round of heartbeats for each request.
+// handleReadRequest answers a follower's MsgReadIndex as part of the leader's own batch of reads. The library would
+// send a round of heartbeats for each request.
 func (n *Node) handleReadRequest(p *peer, request *raftpb.Message) {
 	n.processReady()
 	// A new leader's commit index may be too low until it has applied an entry of its term.

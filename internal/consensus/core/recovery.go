@@ -38,7 +38,9 @@ type pollReply struct {
 
 func (n *Node) beginRecovery(reason string, isStale bool) {
 	n.config.Logger.Warn("verifying the disk against the other catalog replicas", "reason", reason)
-	n.recovery = &recovery{reason: reason, isStale: isStale, startTime: n.env.Now(), membership: n.storage.getCommittedMembership()}
+	n.recovery = &recovery{
+		reason: reason, isStale: isStale, startTime: n.env.Now(), membership: n.storage.getCommittedMembership(),
+	}
 	if isStale {
 		n.enqueueWrite(&write{invalidatesMarker: true})
 	}
@@ -66,7 +68,8 @@ func (n *Node) sendRecoveryPolls() {
 }
 
 func (n *Node) continueRecovery() {
-	if n.evaluateRound(); !n.isFetching && !n.recovery.isFinishing {
+	n.evaluateRound()
+	if !n.isFetching && !n.recovery.isFinishing {
 		n.sendRecoveryPolls()
 	}
 }
@@ -217,7 +220,8 @@ func (n *Node) TrustDisk() error {
 		return errcode.Conflict.Errorf("catalog replica %s is not waiting for the verification of its disk", n.config.Name)
 	}
 	if n.recovery.membership.FindByAddress(n.config.Address) == nil {
-		return errcode.Conflict.Errorf("neither the disk of %s nor a replica that answers has a catalog that lists it", n.config.Name)
+		return errcode.Conflict.Errorf("neither the disk of %s nor a replica that answers has a catalog that lists it",
+			n.config.Name)
 	}
 	n.config.Logger.Warn("the operator vouched for the disk", "silent_replicas", n.listSilentMembers())
 	n.recovery.isTrusted = true

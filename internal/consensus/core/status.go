@@ -81,37 +81,50 @@ func (n *Node) ListReplicas() *protocol.CatalogReplicaList {
 			Up: health != nil, Current: n.isCurrent(member, health), AppliedIndex: health.GetAppliedIndex(),
 		})
 	}
-	return &protocol.CatalogReplicaList{Replicas: replicas, MembershipIndex: n.getNewestMembership().GetIndex(), IsFromLeader: n.GetServingTerm() != 0}
+	return &protocol.CatalogReplicaList{
+		Replicas: replicas, MembershipIndex: n.getNewestMembership().GetIndex(), IsFromLeader: n.GetServingTerm() != 0,
+	}
 }
 
 // ReportStatus adds the leader's name, the catalog nodes and their alerts to status.
 func (n *Node) ReportStatus(status *protocol.ClusterStatus) {
 	addAlert := func(name, remedy, format string, arguments ...any) {
-		status.Alerts = append(status.Alerts, &protocol.Alert{Name: name, Message: fmt.Sprintf(format, arguments...), Remedy: remedy})
+		status.Alerts = append(status.Alerts, &protocol.Alert{
+			Name: name, Message: fmt.Sprintf(format, arguments...), Remedy: remedy,
+		})
 	}
 	status.Leader = n.storage.membership.FindByRaftID(n.election.leaderID).GetName()
 	if n.getNewestMembership().FindByAddress(n.config.Address) == nil {
-		addAlert("catalog_not_member", fmt.Sprintf("start the other replicas, or run: cowstore catalog add %s %s", n.config.Name, n.config.Address),
+		addAlert("catalog_not_member",
+			fmt.Sprintf("start the other replicas, or run: cowstore catalog add %s %s", n.config.Name, n.config.Address),
 			"catalog replica %s has found no catalog that lists its address %s", n.config.Name, n.config.Address)
 	} else if n.recovery == nil && n.election.leaderID == raft.None {
-		addAlert("catalog_no_leader", "start or reconnect a majority of the catalog replicas", "catalog replica %s has no leader", n.config.Name)
+		addAlert("catalog_no_leader", "start or reconnect a majority of the catalog replicas",
+			"catalog replica %s has no leader", n.config.Name)
 	}
 	replicas := n.ListReplicas().Replicas
 	for _, replica := range replicas {
 		name, health := replica.Name, n.getHealth(replica.Address)
-		status.Nodes = append(status.Nodes, &protocol.NodeStatus{Name: name, Role: "catalog", Address: replica.Address, Up: replica.Up, Current: replica.Current})
+		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
+			Name: name, Role: "catalog", Address: replica.Address, Up: replica.Up, Current: replica.Current,
+		})
 		switch silent := strings.Join(health.GetSilentNames(), ", "); {
 		case health == nil:
-			addAlert("catalog_replica_down", "start it, or run: cowstore catalog remove "+name, "catalog replica %s at %s does not answer", name, replica.Address)
+			addAlert("catalog_replica_down", "start it, or run: cowstore catalog remove "+name,
+				"catalog replica %s at %s does not answer", name, replica.Address)
 		case silent != "":
 			addAlert("catalog_disk_unverified",
-				fmt.Sprintf("start %s; if that is impossible, accept the loss of the commits that no other replica has: cowstore catalog trust-disk %s", silent, name),
+				fmt.Sprintf(
+					"start %s; if that is impossible, accept the loss of the commits that no other replica has: cowstore "+
+						"catalog trust-disk %s", silent, name),
 				"catalog replica %s cannot verify its disk without an answer from %s", name, silent)
 		case len(replicas) == 1 && n.recovery != nil && n.recovery.isStale:
-			addAlert("catalog_disk_unverified", "restore the current data directory, or accept the loss of commits: cowstore catalog trust-disk "+name,
+			addAlert("catalog_disk_unverified",
+				"restore the current data directory, or accept the loss of commits: cowstore catalog trust-disk "+name,
 				"the only catalog replica, %s, has lost data: %s", name, n.recovery.reason)
 		case health.IsLowOnSpace:
-			addAlert("catalog_disk_full", "free space in the file system of its data directory", "the disk of catalog replica %s is full", name)
+			addAlert("catalog_disk_full", "free space in the file system of its data directory",
+				"the disk of catalog replica %s is full", name)
 		}
 	}
 }

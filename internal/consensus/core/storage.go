@@ -25,7 +25,9 @@ func (p position) isBelow(other position) bool {
 }
 
 func (p position) buildSnapshot(membership *consensuspb.Membership) *raftpb.Snapshot {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &p.term, Index: &p.index, ConfState: membership.BuildConfState()}}
+	return &raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{Term: &p.term, Index: &p.index, ConfState: membership.BuildConfState()},
+	}
 }
 
 // storage is the in-memory copy of the durable log, and the state machine's position in it. It implements raft.Storage.
@@ -42,12 +44,22 @@ type storage struct {
 // InitializeStorage prepares an empty log for self, a founding member. membership.Index must follow the index that
 // machine has applied. The log begins after it, so a replica that joins later always starts from a snapshot.
 func InitializeStorage(
-	log *raftlog.Log, machine StateMachine, membership *consensuspb.Membership, self *consensuspb.Member, incarnation uint64,
+	log *raftlog.Log,
+	machine StateMachine,
+	membership *consensuspb.Membership,
+	self *consensuspb.Member,
+	incarnation uint64,
 ) error {
-	// A restored state has a far higher index than any term of the group that was lost. Starting at that term keeps a disk of
-	// the lost group, should one reappear, from having the highest log end.
+	// A restored state has a far higher index than any term of the group that was lost. Starting at that term keeps a disk
+	// of the lost group, should one reappear, from having the highest log end.
 	term := max(membership.Index-1, 1)
-	state := raftlog.State{Incarnation: incarnation, RaftID: self.RaftId, AssignedIndex: self.AssignedIndex, Term: term, Commit: membership.Index}
+	state := raftlog.State{
+		Incarnation:   incarnation,
+		RaftID:        self.RaftId,
+		AssignedIndex: self.AssignedIndex,
+		Term:          term,
+		Commit:        membership.Index,
+	}
 	machine.Apply(membership.Index, [][]byte{nil}, consensuspb.EncodeMetadata(state.Term, membership))
 	if err := machine.Sync(); err != nil {
 		return err
@@ -65,7 +77,9 @@ func loadStorage(contents raftlog.Contents, machine StateMachine) (s *storage, i
 	if err != nil {
 		return nil, false, err
 	}
-	s = &storage{state: contents.State, applied: position{metadata.AppliedTerm, appliedIndex}, membership: metadata.Membership}
+	s = &storage{
+		state: contents.State, applied: position{metadata.AppliedTerm, appliedIndex}, membership: metadata.Membership,
+	}
 	entries, offset := contents.Entries, appliedIndex-contents.FirstIndex
 	switch {
 	case contents.FirstIndex == appliedIndex+1:

@@ -86,7 +86,8 @@ func (n *Node) transferToFastest(minFasterPeriodCount int) bool {
 	if target == nil {
 		return false
 	}
-	n.config.Logger.Warn("transferring leadership", "target", target.Name, "own_health", n.monitor.report, "target_health", targetReport)
+	n.config.Logger.Warn("transferring leadership", "target", target.Name, "own_health", n.monitor.report,
+		"target_health", targetReport)
 	n.statistics.TransferCount++
 	n.raft.TransferLeader(target.RaftId)
 	return true

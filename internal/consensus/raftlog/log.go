@@ -17,7 +17,8 @@ import (
 
 const (
 	directoryMode = 0o700
-	// Linux sizes a page cache folio by the write that creates it, and each later write and fdatasync visits all of its blocks.
+	// Linux sizes a page cache folio by the write that creates it, and each later write and fdatasync visits all
+	// of its blocks.
 	maxWriteSize = 32 << 10
 )
 

@@ -19,7 +19,9 @@ import (
 
 func newTestOptions() (Options, *logtest.Disk) {
 	disk := logtest.NewDisk()
-	return Options{FS: disk, Directory: "/raft", MarkerFS: vfs.NewMem(), MarkerDirectory: "/markers", SegmentSize: 600}, disk
+	return Options{
+		FS: disk, Directory: "/raft", MarkerFS: vfs.NewMem(), MarkerDirectory: "/markers", SegmentSize: 600,
+	}, disk
 }
 
 func openLog(t *testing.T, options Options) (*Log, Contents) {
@@ -32,7 +34,9 @@ func openLog(t *testing.T, options Options) (*Log, Contents) {
 func buildEntries(term, firstIndex uint64, count, size int) []*raftpb.Entry {
 	var entries []*raftpb.Entry
 	for offset := range uint64(count) {
-		entries = append(entries, &raftpb.Entry{Term: &term, Index: new(firstIndex + offset), Data: bytes.Repeat([]byte{byte(term)}, size)})
+		entries = append(entries, &raftpb.Entry{
+			Term: &term, Index: new(firstIndex + offset), Data: bytes.Repeat([]byte{byte(term)}, size),
+		})
 	}
 	return entries
 }
@@ -61,7 +65,8 @@ func (m modelLog) drawBatch(random *rand.Rand, incarnation uint64) (Batch, model
 	} else if count > 0 && random.IntN(4) == 0 {
 		keptCount = random.IntN(keptCount + 1)
 	}
-	batch.Entries = buildEntries(m.state.Term, m.truncatedIndex+uint64(keptCount)+1, count, []int{0, 10, 10, 300}[random.IntN(4)])
+	batch.Entries = buildEntries(m.state.Term, m.truncatedIndex+uint64(keptCount)+1, count,
+		[]int{0, 10, 10, 300}[random.IntN(4)])
 	m.entries = slices.Concat(m.entries[:keptCount], batch.Entries)
 	return batch, m
 }
@@ -202,7 +207,9 @@ func TestSegmentIsNotRecycledBeforeItsSuccessorIsDurable(t *testing.T) {
 	log, _ := openLog(t, options)
 	writeEntries(t, log, 1, 2)
 	// Maintain runs between a Write's rename and its directory sync, and the power fails after the next rename.
-	require.NoError(t, log.beginSegment(recordHeader{Sequence: 3, State: State{Incarnation: 7, Term: 1}, FirstIndex: 3}, nil))
+	require.NoError(t, log.beginSegment(recordHeader{
+		Sequence: 3, State: State{Incarnation: 7, Term: 1}, FirstIndex: 3,
+	}, nil))
 	hasRenamed := false
 	disk.Fault = func(operation logtest.Operation) error {
 		if hasRenamed {
@@ -236,7 +243,8 @@ func TestOpenRewritesARecordWhoseSyncFailed(t *testing.T) {
 	disk.Fault = func(operation logtest.Operation) error {
 		return map[logtest.Operation]error{logtest.Sync: syscall.EIO}[operation]
 	}
-	require.ErrorIs(t, log.Write(Batch{State: State{Incarnation: 7, Term: 1}, Entries: buildEntries(1, 2, 1, 10)}), syscall.EIO)
+	require.ErrorIs(t,
+		log.Write(Batch{State: State{Incarnation: 7, Term: 1}, Entries: buildEntries(1, 2, 1, 10)}), syscall.EIO)
 	disk.MarkPagesClean()
 	disk.Fault = logtest.NewDisk().Fault
 	_, beforeCrash := openLog(t, options)
@@ -261,7 +269,8 @@ func TestUnknownVersionIsRefusedByName(t *testing.T) {
 	options, disk := newTestOptions()
 	file, err := disk.OpenReadWrite(fmt.Sprintf("%016x.log", 1), vfs.WriteCategoryUnspecified)
 	require.NoError(t, err)
-	require.NoError(t, writeDurably(file, appendChecksum(appendStruct(nil, &segmentHeader{Magic: segmentMagic, Version: 2}), 0), 0))
+	require.NoError(t,
+		writeDurably(file, appendChecksum(appendStruct(nil, &segmentHeader{Magic: segmentMagic, Version: 2}), 0), 0))
 	_, _, err = Open(options)
 	require.ErrorIs(t, err, errcode.UnsupportedVersion)
 	require.ErrorContains(t, err, "version=2")

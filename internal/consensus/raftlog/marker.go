@@ -44,7 +44,8 @@ func (l *Log) openMarker() (Freshness, error) {
 	if err != nil {
 		return 0, err
 	}
-	if l.markerFile, err = l.options.MarkerFS.OpenReadWrite(l.options.getMarkerPath(), vfs.WriteCategoryUnspecified); err != nil {
+	l.markerFile, err = l.options.MarkerFS.OpenReadWrite(l.options.getMarkerPath(), vfs.WriteCategoryUnspecified)
+	if err != nil {
 		return 0, err
 	}
 	content, err := readContent(l.markerFile)

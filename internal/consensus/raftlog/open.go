@@ -60,8 +60,8 @@ func (l *Log) load(contents *Contents) error {
 		contents.Freshness = Stale
 	}
 	l.isCurrent = contents.Freshness == Current
-	// The previous process may have ended between a write and its fsync, or because that fsync failed. Linux then keeps the
-	// pages in its cache as clean, and another fsync alone would succeed without writing them.
+	// The previous process may have ended between a write and its fsync, or because that fsync failed. Linux then keeps
+	// the pages in its cache as clean, and another fsync alone would succeed without writing them.
 	if l.activeFile != nil {
 		err = writeDurably(l.activeFile, l.buffer, l.activeOffset-len(l.buffer))
 	}
@@ -134,7 +134,9 @@ func (l *Log) replaySegment(number uint64, contents *Contents) error {
 	if err := header.checkIdentity(path, l.options.Owner); err != nil {
 		return err
 	}
-	l.activeSalt, l.activeOffset, l.buffer = header.Salt, segmentHeaderSize, nil
+	l.activeSalt = header.Salt
+	l.activeOffset = segmentHeaderSize
+	l.buffer = nil
 	for {
 		record, entries, rest, found := findRecord(content[l.activeOffset:], header.Salt)
 		if !found {
@@ -154,7 +156,8 @@ func (l *Log) replayRecord(header recordHeader, encodedEntries []byte, contents 
 		return err
 	}
 	// A missing record may have replaced any of the entries before it, so a gap in the sequence invalidates them all.
-	isContiguous := header.Sequence == l.sequence+1 && contents.FirstIndex <= header.FirstIndex && header.FirstIndex <= l.nextIndex
+	isContiguous := header.Sequence == l.sequence+1 && contents.FirstIndex <= header.FirstIndex &&
+		header.FirstIndex <= l.nextIndex
 	if header.IsReset || !isContiguous {
 		contents.FirstIndex, contents.Entries = header.FirstIndex, nil
 	}
@@ -165,5 +168,6 @@ func (l *Log) replayRecord(header recordHeader, encodedEntries []byte, contents 
 }
 
 func newVersionError(path string, version uint32) error {
-	return errcode.UnsupportedVersion.Errorf("%s has format version=%d, and this program supports version=%d", path, version, formatVersion)
+	return errcode.UnsupportedVersion.Errorf("%s has format version=%d, and this program supports version=%d",
+		path, version, formatVersion)
 }

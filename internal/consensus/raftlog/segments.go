@@ -47,7 +47,9 @@ func (l *Log) beginSegment(header recordHeader, entries []*raftpb.Entry) error {
 		return err
 	}
 	l.setActiveFile(file)
-	l.activeSalt, l.activeOffset, l.isRenamePending = header.Salt, len(content), true
+	l.activeSalt = header.Salt
+	l.activeOffset = len(content)
+	l.isRenamePending = true
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.segments = append(l.segments, segment{number: number})

@@ -167,7 +167,8 @@ func (w *world) requireProgress(replicas ...*replica) {
 
 func (w *world) hasCaughtUp(r *replica, index uint64) bool {
 	statistics, membership := r.getStatistics(), w.history.membership
-	return !statistics.IsRecovering && statistics.AppliedIndex >= max(index, membership.Index) && membership.FindByAddress(r.name).IsVoter()
+	return !statistics.IsRecovering && statistics.AppliedIndex >= max(index, membership.Index) &&
+		membership.FindByAddress(r.name).IsVoter()
 }
 
 // requireNoService sends proposals and reads to every replica for duration, and requires all to be refused.

@@ -83,7 +83,8 @@ func (m *machine) InstallSnapshot() error {
 		return err
 	}
 	if m.staged.Index < m.getState().Index {
-		m.replica.world.failf("%s installs a snapshot at index=%d over index=%d", m.replica.name, m.staged.Index, m.getState().Index)
+		m.replica.world.failf("%s installs a snapshot at index=%d over index=%d",
+			m.replica.name, m.staged.Index, m.getState().Index)
 	}
 	m.states, m.staged = []machineState{*m.staged}, nil
 	return nil

@@ -42,7 +42,8 @@ func TestRandomFaults(t *testing.T) {
 		return
 	}
 	for _, name := range []string{
-		"EIO", "ENOSPC", "corruption", "disk replacement", "follower read", "leadership transfer", "log copy", "member added", "member removed",
+		"EIO", "ENOSPC", "corruption", "disk replacement", "follower read", "leadership transfer", "log copy", "member added",
+		"member removed",
 		"proposal with unknown outcome", "read acknowledged", "reboot", "rejoin", "snapshot",
 	} {
 		require.Positive(t, totals[name], "no run had the event %q", name)
@@ -100,11 +101,20 @@ func runRandomFaults(t *testing.T, seed uint64) (w *world) {
 
 func newFaultInjector(w *world) *faultInjector {
 	f := &faultInjector{
-		world: w, requestRate: pickValue(w, 0.1, 0.5, 0.8), partitionRate: pickValue(w, 0, 0.02, 0.06),
-		crashRate: pickValue(w, 0.005, 0.03, 0.1), groupRebootRate: pickValue(w, 0, 0, 0.004), conditionRate: pickValue(w, 0, 0.02, 0.08),
-		operatorRate: pickValue(w, 0.005, 0.05), rebootRate: pickValue(w, 0.05, 0.5), damageRate: pickValue(w, 0, 0.3, 0.9),
-		targetedCrashRate: pickValue(w, 0, 0.02, 0.2), maxDowntime: pickValue(w, 10*time.Millisecond, 300*time.Millisecond, 2*time.Second),
-		images: map[*replica][]diskImage{}, isEstablished: map[*replica]bool{}, catchUpProposals: map[*process]*request{},
+		world:             w,
+		requestRate:       pickValue(w, 0.1, 0.5, 0.8),
+		partitionRate:     pickValue(w, 0, 0.02, 0.06),
+		crashRate:         pickValue(w, 0.005, 0.03, 0.1),
+		groupRebootRate:   pickValue(w, 0, 0, 0.004),
+		conditionRate:     pickValue(w, 0, 0.02, 0.08),
+		operatorRate:      pickValue(w, 0.005, 0.05),
+		rebootRate:        pickValue(w, 0.05, 0.5),
+		damageRate:        pickValue(w, 0, 0.3, 0.9),
+		targetedCrashRate: pickValue(w, 0, 0.02, 0.2),
+		maxDowntime:       pickValue(w, 10*time.Millisecond, 300*time.Millisecond, 2*time.Second),
+		images:            map[*replica][]diskImage{},
+		isEstablished:     map[*replica]bool{},
+		catchUpProposals:  map[*process]*request{},
 	}
 	w.network = network{
 		lossRate: pickValue(w, 0, 0.02, 0.15), duplicateRate: pickValue(w, 0, 0.1), delayRate: pickValue(w, 0.01, 0.1, 0.3),
@@ -173,7 +183,8 @@ func (f *faultInjector) trackCatchUp(r *replica) {
 }
 
 func (f *faultInjector) observePacket(p packet) {
-	isTarget := p.hasType(raftpb.MsgVote, raftpb.MsgVoteResp) || p.isImageTransfer() || p.Header.GetPollReply().GetNonce() != 0 && f.drawEvent(0.1)
+	isTarget := p.hasType(raftpb.MsgVote, raftpb.MsgVoteResp) || p.isImageTransfer() ||
+		p.Header.GetPollReply().GetNonce() != 0 && f.drawEvent(0.1)
 	if isTarget && f.drawEvent(f.targetedCrashRate) {
 		f.schedule(f.drawDuration(3*syncLatency), func() { f.crashReplica(p.from) })
 	}

@@ -79,7 +79,9 @@ func TestRecoveryRejectsACopyBelowTheReportedEnd(t *testing.T) {
 	committed := w.commitOnlyOn(a, b, c)
 	w.blockPackets(func(p packet) bool { return p.Message != nil || p.isImageTransfer() })
 	c.restartErased()
-	w.runUntil(time.Second, "c requests a copy", func() bool { return slices.ContainsFunc(w.network.blocked, packet.isImageTransfer) })
+	w.runUntil(time.Second, "c requests a copy", func() bool {
+		return slices.ContainsFunc(w.network.blocked, packet.isImageTransfer)
+	})
 	request := w.network.blocked[slices.IndexFunc(w.network.blocked, packet.isImageTransfer)]
 	source := request.to
 	w.blockPolls(source, w.replicas...)

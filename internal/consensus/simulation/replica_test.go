@@ -63,7 +63,9 @@ func (r *replica) copyImage() diskImage {
 }
 
 func (r *replica) getLogOptions() raftlog.Options {
-	return raftlog.Options{FS: r.disk, Directory: "/raft", MarkerFS: r.markers, MarkerDirectory: "/markers", SegmentSize: 1024}
+	return raftlog.Options{
+		FS: r.disk, Directory: "/raft", MarkerFS: r.markers, MarkerDirectory: "/markers", SegmentSize: 1024,
+	}
 }
 
 func (r *replica) getStatistics() core.Statistics {

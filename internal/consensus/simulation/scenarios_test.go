@@ -165,7 +165,9 @@ func TestScenario19EmptyDiskDoesNotVote(t *testing.T) {
 }
 
 func TestScenario20OldDiskCatchesUpBeforeItVotes(t *testing.T) {
-	for _, variant := range []string{"same leader", "new leader", "newest replica down", "newest replica down and no marker"} {
+	for _, variant := range []string{
+		"same leader", "new leader", "newest replica down", "newest replica down and no marker",
+	} {
 		t.Run(variant, func(t *testing.T) {
 			w, a, b, c := startThree(t)
 			oldImage := b.copyImage()

@@ -85,10 +85,11 @@ func (e *testEnvironment) createTree(fanout int, blockCount uint64) tree.Root {
 func (e *testEnvironment) listReachable(roots ...tree.Root) map[block.Key]bool {
 	keys := map[block.Key]bool{}
 	for _, root := range roots {
-		require.NoError(e.t, tree.Tree{Root: root, Loader: e}.Walk(context.Background(), func(pointer block.Pointer, _ int) (bool, error) {
-			keys[block.Key{Family: root.Family, ID: pointer.ID}] = true
-			return true, nil
-		}))
+		require.NoError(e.t,
+			tree.Tree{Root: root, Loader: e}.Walk(context.Background(), func(pointer block.Pointer, _ int) (bool, error) {
+				keys[block.Key{Family: root.Family, ID: pointer.ID}] = true
+				return true, nil
+			}))
 	}
 	return keys
 }
@@ -102,7 +103,9 @@ func encodeVersions(roots []tree.Root) []*protocol.VersionRoot {
 	return versions
 }
 
-func (e *testEnvironment) runPass(marker *Marker, versions []*protocol.VersionRoot, pageSize int) []*protocol.SkippedFamily {
+func (e *testEnvironment) runPass(
+	marker *Marker, versions []*protocol.VersionRoot, pageSize int,
+) []*protocol.SkippedFamily {
 	pass := marker.StartPass(marker.cycle+1, e)
 	for page := range slices.Chunk(versions, pageSize) {
 		require.NoError(e.t, pass.MarkRoots(context.Background(), page))
@@ -112,7 +115,9 @@ func (e *testEnvironment) runPass(marker *Marker, versions []*protocol.VersionRo
 }
 
 // markCycle marks roots as the only shard of the next cycle.
-func (e *testEnvironment) markCycle(marker *Marker, roots ...tree.Root) (map[block.Key]bool, []*protocol.SkippedFamily) {
+func (e *testEnvironment) markCycle(
+	marker *Marker, roots ...tree.Root,
+) (map[block.Key]bool, []*protocol.SkippedFamily) {
 	live := map[block.Key]bool{}
 	e.fetchCount = 0
 	e.sendKeys = func(keys []block.Key) {

@@ -18,7 +18,8 @@ const largeLimit = 1 << 20
 func TestLiveKeysEqualReachableBlocksAcrossCycles(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		environment := newTestEnvironment(t)
-		marker := NewMarker(rapid.SampledFrom([]int{0, 4000, largeLimit}).Draw(t, "cacheSize"), rapid.IntRange(1, 300).Draw(t, "maxKeys"))
+		marker := NewMarker(rapid.SampledFrom([]int{0, 4000, largeLimit}).Draw(t, "cacheSize"),
+			rapid.IntRange(1, 300).Draw(t, "maxKeys"))
 		var roots []tree.Root
 		drawIndex := func(t *rapid.T) int { return rapid.IntRange(0, len(roots)-1).Draw(t, "index") }
 		t.Repeat(map[string]func(*rapid.T){
@@ -34,7 +35,8 @@ func TestLiveKeysEqualReachableBlocksAcrossCycles(t *testing.T) {
 			},
 			"": func(t *rapid.T) {
 				for len(roots) < 2 {
-					roots = append(roots, environment.createTree(rapid.IntRange(2, 8).Draw(t, "fanout"), rapid.Uint64Range(1, 70).Draw(t, "blockCount")))
+					roots = append(roots,
+						environment.createTree(rapid.IntRange(2, 8).Draw(t, "fanout"), rapid.Uint64Range(1, 70).Draw(t, "blockCount")))
 				}
 				roots = rapid.Permutation(roots).Draw(t, "order")
 				slices.SortStableFunc(roots, func(left, right tree.Root) int { return cmp.Compare(left.Family, right.Family) })
@@ -75,7 +77,11 @@ func TestMalformedTreeHidesNoBlock(t *testing.T) {
 		"another family":     {modify: func(root *tree.Root) { root.Family = 1000 }},
 		"node as leaf":       {func(root *tree.Root) { root.Size = 4 * block.MinSize }, "level=3, expected 1"},
 		"wrong digest":       {func(root *tree.Root) { root.Pointer.Digest[0]++ }, "not found"},
-		"oversized node":     {func(root *tree.Root) { root.Pointer.Length = block.MaxSize }, "exceeds the largest tree node"},
+		"oversized node": {func(
+			root *tree.Root,
+		) {
+			root.Pointer.Length = block.MaxSize
+		}, "exceeds the largest tree node"},
 	} {
 		for _, cacheSize := range []int{0, largeLimit} {
 			malformed := sound

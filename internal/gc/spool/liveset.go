@@ -125,7 +125,8 @@ func (l *LiveSet) loadWindow(partitions []block.PartitionID) error {
 	window := map[block.PartitionID][]*gcpb.Run{}
 	size := 0
 	for _, partition := range partitions {
-		if size += l.sizes[partition]; size > l.windowSize && len(window) > 0 {
+		size += l.sizes[partition]
+		if size > l.windowSize && len(window) > 0 {
 			break
 		}
 		window[partition] = nil

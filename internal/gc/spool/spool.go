@@ -63,7 +63,8 @@ func (s *Spool) AppendChunk(encoded []byte) error {
 	if err != nil {
 		return err
 	}
-	name := fmt.Sprintf("%s.%016x%s", formatShardName(chunk.Shard.GetCycle(), chunk.Shard.GetIndex()), chunk.Attempt, fileSuffix)
+	name := fmt.Sprintf("%s.%016x%s", formatShardName(chunk.Shard.GetCycle(), chunk.Shard.GetIndex()),
+		chunk.Attempt, fileSuffix)
 
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -23,14 +23,18 @@ type testResult struct {
 }
 
 func newTestResult(shard uint32, attempt uint64, partitions ...block.PartitionID) testResult {
-	return testResult{shard, attempt, shardresult.Coverage{Partitions: partitions, Marked: []block.FamilyID{block.FamilyID(shard + 1)}}}
+	return testResult{
+		shard, attempt, shardresult.Coverage{Partitions: partitions, Marked: []block.FamilyID{block.FamilyID(shard + 1)}},
+	}
 }
 
 func (r testResult) listKeys(partitions ...block.PartitionID) []block.Key {
 	var keys []block.Key
 	for _, partition := range partitions {
 		for sequence := range uint32(50) {
-			keys = append(keys, block.Key{Family: 1, ID: block.ID{Transaction: block.TransactionID(r.attempt), Sequence: sequence, Partition: partition}})
+			keys = append(keys, block.Key{
+				Family: 1, ID: block.ID{Transaction: block.TransactionID(r.attempt), Sequence: sequence, Partition: partition},
+			})
 		}
 	}
 	return keys

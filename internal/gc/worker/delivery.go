@@ -36,14 +36,17 @@ func newDelivery(worker *Worker, servers *breaker.Breaker, shard *protocol.Shard
 	for _, address := range slices.Sorted(maps.Keys(partitions)) {
 		sendChunk := func(ctx context.Context, chunk []byte) error {
 			return servers.CallServer(ctx, address, func(ctx context.Context) error {
-				_, _, err := protocol.DeliverChunk.CallWithPayload(ctx, worker.options.Caller, address, &protocol.Empty{}, [][]byte{chunk})
+				_, _, err := protocol.DeliverChunk.CallWithPayload(ctx, worker.options.Caller, address,
+					&protocol.Empty{}, [][]byte{chunk})
 				return err
 			})
 		}
 		results.recipients = append(results.recipients, &recipient{
 			address:    address,
 			partitions: partitions[address],
-			encoder:    shardresult.Encoder{Shard: shard, Attempt: attempt, MaxChunkSize: worker.options.MaxChunkSize, Send: sendChunk},
+			encoder: shardresult.Encoder{
+				Shard: shard, Attempt: attempt, MaxChunkSize: worker.options.MaxChunkSize, Send: sendChunk,
+			},
 		})
 	}
 	return results
@@ -57,7 +60,9 @@ func (d *delivery) SendKeys(ctx context.Context, keys []block.Key) error {
 }
 
 // completeResults sends the last keys with the trailers. A shard with few keys costs one message for each server.
-func (d *delivery) completeResults(ctx context.Context, keys []block.Key, marked []block.FamilyID, skipped []*protocol.SkippedFamily) error {
+func (d *delivery) completeResults(
+	ctx context.Context, keys []block.Key, marked []block.FamilyID, skipped []*protocol.SkippedFamily,
+) error {
 	var skippedFamilies []block.FamilyID
 	for _, entry := range skipped {
 		skippedFamilies = appendFamilies(skippedFamilies, entry.Family)

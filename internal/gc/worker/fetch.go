@@ -86,8 +86,8 @@ func hasUnreadNode(contents []mark.Content) bool {
 	return slices.ContainsFunc(contents, func(content mark.Content) bool { return content.Err != nil })
 }
 
-// probeServers lets the breaker find all silent servers within one timeout. Otherwise each would stall a round of its own.
-// The leader names those that are down, which leaves to the probes the servers that only this worker cannot reach.
+// probeServers lets the breaker find all silent servers within one timeout. Otherwise each would stall a round of its
+// own. The leader names those that are down, which leaves to the probes the servers that only this worker cannot reach.
 func (f *fetcher) probeServers(ctx context.Context) {
 	_ = f.worker.updateRoutes(ctx, f.servers) // Without an answer, the probes find all of them.
 	group := sched.NewGroup(f.worker.options.Scheduler, maxConcurrentCalls)
@@ -102,7 +102,8 @@ func (f *fetcher) probeServers(ctx context.Context) {
 	_ = group.Wait() // The breaker records each failure.
 }
 
-// chooseHolder starts with the member that has the node in its page cache. It returns nil once every holder has had its round.
+// chooseHolder starts with the member that has the node in its page cache.
+// It returns nil once every holder has had its round.
 func (f *fetcher) chooseHolder(id block.ID, round int) *protocol.Replica {
 	route := f.worker.routes.routes[id.Partition]
 	holders := listHolders(route)

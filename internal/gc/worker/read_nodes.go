@@ -39,7 +39,9 @@ func (w *Worker) handleReadNodes(
 	return response, payload, nil
 }
 
-func (w *Worker) appendNode(payload *buffer.Buffer, storeID block.StoreID, family block.FamilyID, pointer block.Pointer) error {
+func (w *Worker) appendNode(
+	payload *buffer.Buffer, storeID block.StoreID, family block.FamilyID, pointer block.Pointer,
+) error {
 	index := slices.IndexFunc(w.options.Stores, func(disk *store.Store) bool { return disk.ID() == storeID })
 	if index < 0 {
 		return errcode.StaleRoute.Errorf("%s has no store=%016x", w.options.Address, uint64(storeID))

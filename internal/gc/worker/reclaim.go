@@ -7,7 +7,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/store"
 )
 
-// A store with less than 1/lowSpaceDivisor of its capacity free does not yield: its uploads are about to need the space.
+// A store with less than 1/lowSpaceDivisor of its capacity free does not yield: its uploads are about to
+// need the space.
 const lowSpaceDivisor = 20
 
 // reclaimSpace returns the space of swept blocks and dropped replicas to the file system.

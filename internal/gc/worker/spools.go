@@ -15,8 +15,8 @@ import (
 
 const spoolDirectoryName = "spool"
 
-// spoolSet has a spool in the directory of each store, so that no single disk can stop the server's sweeps. One spool at a
-// time receives results. A cycle whose results are split between two is not swept, and the next cycle covers it.
+// spoolSet has a spool in the directory of each store, so that no single disk can stop the server's sweeps. One spool
+// at a time receives results. A cycle whose results are split between two is not swept, and the next cycle covers it.
 type spoolSet struct {
 	options Options
 	// spools is parallel to options.Stores.
@@ -56,9 +56,11 @@ func (s *spoolSet) appendToSpool(index int, chunk []byte) error {
 	return s.spools[index].AppendChunk(chunk)
 }
 
-// openLiveSet returns the results of plan's cycle and the store that has them, or else the active spool's error. It searches
-// every spool, because a failure or a restart may have changed the active one since marking.
-func (s *spoolSet) openLiveSet(plan *protocol.SweepPlan, skipped []block.FamilyID) (*spool.LiveSet, *store.Store, error) {
+// openLiveSet returns the results of plan's cycle and the store that has them, or else the active spool's error. It
+// searches every spool, because a failure or a restart may have changed the active one since marking.
+func (s *spoolSet) openLiveSet(
+	plan *protocol.SweepPlan, skipped []block.FamilyID,
+) (*spool.LiveSet, *store.Store, error) {
 	var firstError error
 	activeIndex := int(s.activeIndex.Load())
 	for offset := range s.spools {

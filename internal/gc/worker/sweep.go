@@ -68,7 +68,8 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64, openSource source
 		return sweepResult{}, nil
 	}
 	var sweep *cycleSweep
-	plan, err := catalogclient.Call(ctx, w.options.Catalog, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: cycle})
+	plan, err := catalogclient.Call(ctx, w.options.Catalog, protocol.GetSweepPlan,
+		&protocol.GetSweepPlanRequest{Cycle: cycle})
 	if err == nil {
 		sweep, err = prepareSweep(plan, openSource)
 	} else if !errors.Is(err, errcode.NotFound) {
@@ -77,7 +78,9 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64, openSource source
 	if err != nil {
 		return sweepResult{omittedReplicaCount: len(replicas), firstFailure: err}, nil
 	}
-	slices.SortStableFunc(replicas, func(left, right localReplica) int { return cmp.Compare(left.partition, right.partition) })
+	slices.SortStableFunc(replicas, func(left, right localReplica) int {
+		return cmp.Compare(left.partition, right.partition)
+	})
 	result, err := w.sweepReplicas(ctx, sweep, replicas)
 	if result.sweptReplicaCount == 0 {
 		return result, err
@@ -96,7 +99,10 @@ func prepareSweep(plan *protocol.SweepPlan, openSource sourceOpener) (*cycleSwee
 		return nil, err
 	}
 	sweep := &cycleSweep{catalogRevision: plan.CatalogRevision, plan: store.SweepPlan{
-		Cycle: plan.Cycle.GetNumber(), Closed: closed, Skipped: appendFamilies(nil, plan.SkippedFamilies...), DryRun: plan.DryRun,
+		Cycle:   plan.Cycle.GetNumber(),
+		Closed:  closed,
+		Skipped: appendFamilies(nil, plan.SkippedFamilies...),
+		DryRun:  plan.DryRun,
 	}}
 	return sweep, openSource(sweep, plan)
 }
@@ -133,9 +139,11 @@ func (w *Worker) sweepReplicas(ctx context.Context, sweep *cycleSweep, replicas 
 	return result, nil
 }
 
-// runUnlessOffline runs operation, and stops waiting for it once one of stores is offline. A read from a disk that hangs
-// cannot be canceled, and would keep the server's other stores from being swept.
-func runUnlessOffline[T any](scheduler sched.Scheduler, operation func() (T, error), stores ...*store.Store) (T, error) {
+// runUnlessOffline runs operation, and stops waiting for it once one of stores is offline. A read from a disk that
+// hangs cannot be canceled, and would keep the server's other stores from being swept.
+func runUnlessOffline[T any](
+	scheduler sched.Scheduler, operation func() (T, error), stores ...*store.Store,
+) (T, error) {
 	var result, zero T
 	var operationError error
 	if err := checkOnline(stores); err != nil {
@@ -164,7 +172,8 @@ func checkOnline(stores []*store.Store) (err error) {
 func (s *cycleSweep) sweepReplica(replica localReplica) (store.SweepResult, error) {
 	if s.catalogRevision < replica.seenRevision {
 		// A catalog that was rolled back does not know the newest versions, and would free their blocks.
-		return store.SweepResult{}, errcode.Conflict.Errorf("the catalog is at revision=%d, and the store has seen revision=%d",
+		return store.SweepResult{}, errcode.Conflict.Errorf(
+			"the catalog is at revision=%d, and the store has seen revision=%d",
 			s.catalogRevision, replica.seenRevision)
 	}
 	keys, err := s.readKeys(replica)

@@ -27,9 +27,9 @@ func (w *Worker) sweepFromSpool(ctx context.Context, cycle uint64) (sweepResult,
 	})
 }
 
-// sweepFromPeers sweeps the replicas that have no result of the released cycle, because they joined or were away during its
-// mark. A peer that has swept the cycle has a row for exactly those blocks of its closed transactions that are not dead (R11).
-// Its index is therefore the live set of a full pass.
+// sweepFromPeers sweeps the replicas that have no result of the released cycle, because they joined or were away during
+// its mark. A peer that has swept the cycle has a row for exactly those blocks of its closed transactions that are not
+// dead (R11). Its index is therefore the live set of a full pass.
 func (w *Worker) sweepFromPeers(ctx context.Context, cycle uint64) (sweepResult, error) {
 	return w.sweepCycle(ctx, cycle, func(sweep *cycleSweep, _ *protocol.SweepPlan) error {
 		tested := frontier.SweepState{}.Advance(cycle, sweep.plan.Closed, sweep.plan.Skipped)

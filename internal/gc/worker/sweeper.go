@@ -58,7 +58,10 @@ func (s *sweeper) evaluateDryRun(ctx context.Context, cycle uint64) error {
 	}
 	s.mutex.Lock()
 	s.dryRun = &protocol.DryRunResult{
-		Cycle: cycle, BlockCount: result.blockCount, ByteCount: result.byteCount, OmittedReplicaCount: uint64(result.omittedReplicaCount),
+		Cycle:               cycle,
+		BlockCount:          result.blockCount,
+		ByteCount:           result.byteCount,
+		OmittedReplicaCount: uint64(result.omittedReplicaCount),
 	}
 	s.mutex.Unlock()
 	s.worker.spools.removeCycle(cycle)
@@ -87,7 +90,8 @@ func (s *sweeper) sweepReleasedCycles(ctx context.Context, newest uint64) error 
 	return nil
 }
 
-// catchUpReplicas sweeps the replicas that are still behind handledCycle, and reports whether it swept the last of them.
+// catchUpReplicas sweeps the replicas that are still behind handledCycle, and reports whether it swept
+// the last of them.
 func (s *sweeper) catchUpReplicas(ctx context.Context) (bool, error) {
 	result, err := s.worker.sweepFromPeers(ctx, s.handledCycle)
 	hasCaughtUp := err == nil && result.sweptReplicaCount > 0 && result.omittedReplicaCount == 0

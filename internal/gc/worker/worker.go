@@ -41,8 +41,11 @@ type Options struct {
 	Catalog *catalogclient.Client
 	// Caller reaches every block server, this one included.
 	Caller rpc.Caller
-	// ListSweptRows returns the ascending rows of a partition from a peer of the local store whose swept cycle equals cycle.
-	ListSweptRows func(ctx context.Context, local block.StoreID, partition block.PartitionID, cycle uint64) ([]store.Row, error)
+	// ListSweptRows returns the ascending rows of a partition from a peer of the local store whose swept
+	// cycle equals cycle.
+	ListSweptRows func(
+		ctx context.Context, local block.StoreID, partition block.PartitionID, cycle uint64,
+	) ([]store.Row, error)
 	// MaxBufferedKeys is the number of live keys that are sorted and delivered together. 0 means 1<<20.
 	MaxBufferedKeys int
 	// MaxChunkSize bounds the keys in one message, in bytes. 0 means 1 MiB.

@@ -126,8 +126,8 @@ func (p *Partition) isSettled() bool {
 	return p.hasSettledMembers() && !slices.ContainsFunc(p.FormerMembers, FormerMember.isReadable)
 }
 
-// MeasureUpMembers returns the largest Bytes of the members that are up. Other replicas have missed sweeps, and a move would
-// not copy their garbage.
+// MeasureUpMembers returns the largest Bytes of the members that are up. Other replicas have missed sweeps, and a move
+// would not copy their garbage.
 func (p *Partition) MeasureUpMembers() (byteCount int64) {
 	for _, member := range p.Members {
 		if member.isUp() {

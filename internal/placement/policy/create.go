@@ -31,7 +31,8 @@ func countPartitions(storeCount, replicasPerStore int) int {
 
 // IsBootstrapping reports whether most of a new cluster's partitions are yet to be created.
 func (c *Cluster) IsBootstrapping() bool {
-	return len(c.Partitions) == 0 || c.IsGrowing && len(c.Partitions) <= countPartitions(len(c.Stores), c.scaleReplicasPerStore(growingPercent))
+	return len(c.Partitions) == 0 ||
+		c.IsGrowing && len(c.Partitions) <= countPartitions(len(c.Stores), c.scaleReplicasPerStore(growingPercent))
 }
 
 func (p *planner) planCreations() {
@@ -58,11 +59,13 @@ func (p *planner) keepWritableWithout(excludedRack string) {
 	}
 	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
 	for index := 0; index < len(p.Partitions) && deficit > 0; index++ {
-		if countFunc(p.Partitions[index].Members, func(member Member) bool { return isUsable(member.Store) }) == block.ReplicaCount {
+		if countFunc(p.Partitions[index].Members,
+			func(member Member) bool { return isUsable(member.Store) }) == block.ReplicaCount {
 			deficit--
 		}
 	}
-	allowance := countPartitions(len(p.Stores), p.scaleReplicasPerStore(maxPercent)) - len(p.Partitions) - len(p.plan.Creations)
+	allowance := countPartitions(len(p.Stores), p.scaleReplicasPerStore(maxPercent)) - len(
+		p.Partitions) - len(p.plan.Creations)
 	p.createPartitions(min(deficit, allowance), excludedRack)
 }
 

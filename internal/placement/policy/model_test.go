@@ -25,7 +25,9 @@ type model struct {
 }
 
 func newModel(t testing.TB) *model {
-	return &model{t: t, random: rand.New(rand.NewPCG(1, 2)), Cluster: Cluster{RepairDelay: 3 * time.Hour, MinFreeBytes: 4 << 20}}
+	return &model{
+		t: t, random: rand.New(rand.NewPCG(1, 2)), Cluster: Cluster{RepairDelay: 3 * time.Hour, MinFreeBytes: 4 << 20},
+	}
 }
 
 func newBalancedModel(t testing.TB, machineCount, disksPerMachine, rackCount int) *model {
@@ -42,7 +44,9 @@ func (m *model) addMachine(rack, diskCount int, capacity int64) {
 	machineName, rackName := fmt.Sprint("machine-", m.machineCount), fmt.Sprint("rack-", rack)
 	for range diskCount {
 		index := len(m.Stores)
-		m.Stores = append(m.Stores, &Store{Index: index, ID: block.StoreID(index + 1), Machine: machineName, Rack: rackName, FreeBytes: capacity})
+		m.Stores = append(m.Stores, &Store{
+			Index: index, ID: block.StoreID(index + 1), Machine: machineName, Rack: rackName, FreeBytes: capacity,
+		})
 	}
 }
 
@@ -60,7 +64,9 @@ func (m *model) applyPlan() bool {
 	plan := ComputePlan(&m.Cluster, m.random)
 	for _, replacement := range plan.Replacements {
 		partition := &m.Partitions[replacement.Partition-1]
-		partition.Members = slices.DeleteFunc(partition.Members, func(member Member) bool { return member.Store.ID == replacement.Old })
+		partition.Members = slices.DeleteFunc(partition.Members, func(member Member) bool {
+			return member.Store.ID == replacement.Old
+		})
 		partition.Members = append(partition.Members, m.newMember(replacement.New))
 		addBytes(m.Stores[replacement.Old-1], -partition.Bytes)
 		addBytes(m.Stores[replacement.New-1], partition.Bytes)
@@ -167,13 +173,16 @@ func runLifecycle(t testing.TB, machineCount int) (*model, lifecycle) {
 	m.IsGrowing = false
 	m.converge()
 	counts := m.countReplicasByStore()
-	result := lifecycle{minReplicaCount: slices.Min(counts), maxReplicaCount: slices.Max(counts), startupMoveCount: m.moveCount}
+	result := lifecycle{
+		minReplicaCount: slices.Min(counts), maxReplicaCount: slices.Max(counts), startupMoveCount: m.moveCount,
+	}
 	m.upload(80)
 	m.converge()
 	result.spread, m.movedBytes = m.getFillSpread(), 0
 	m.addMachine(0, disksPerMachine, diskCapacity)
 	m.converge()
 	result.spreadAfterGrowth = m.getFillSpread()
-	result.movedShare = float64(m.movedBytes) / (0.8 * disksPerMachine * diskCapacity * float64(machineCount) / float64(machineCount+1))
+	result.movedShare = float64(m.movedBytes) / (0.8 * disksPerMachine * diskCapacity * float64(
+		machineCount) / float64(machineCount+1))
 	return m, result
 }

@@ -52,7 +52,8 @@ func (p *planner) planEviction(partition *Partition) {
 		others := partition.listOtherStores(old)
 		if old.IsDraining {
 			p.replace(partition, old, p.chooseDestination(partition, others), Drain)
-		} else if penalty := p.getRackPenalty(partition, others, old.Rack); penalty > 0 && penalty > p.getLowestRackPenalty(partition, others) {
+		} else if penalty := p.getRackPenalty(partition, others, old.Rack); penalty > 0 &&
+			penalty > p.getLowestRackPenalty(partition, others) {
 			destination := p.chooseDestination(partition, others)
 			if destination != nil && p.getRackPenalty(partition, others, destination.Rack) < penalty {
 				p.replace(partition, old, destination, RackSpread)
@@ -72,7 +73,8 @@ func (p *planner) planRebalancing() {
 	slices.SortFunc(sources, compareLoads)
 	for _, destination := range slices.SortedFunc(slices.Values(p.destinations), compareLoads) {
 		// A store that has returned looks empty until its former memberships are reinstated or released.
-		if allocated := p.allocations[destination.Index]; allocated.incomingCount >= maxMovesPerStore || allocated.outgoingCount > 0 {
+		allocated := p.allocations[destination.Index]
+		if allocated.incomingCount >= maxMovesPerStore || allocated.outgoingCount > 0 {
 			continue
 		}
 		for index := len(sources) - 1; index >= max(0, len(sources)-maxSourcesPerDestination); index-- {
@@ -100,7 +102,8 @@ func (p *planner) choosePartition(source, destination *Store, maxLoad float64) *
 	maxWeight, offset := maxLoad*destination.getCapacity(), p.random.IntN(max(len(partitions), 1))
 	for index := range partitions {
 		partition := partitions[(offset+index)%len(partitions)]
-		if p.getWeight(partition) > maxWeight || p.isReplaced[partition.ID] || !partition.isSettled() || p.isBeingSwept(partition) {
+		if p.getWeight(partition) > maxWeight || p.isReplaced[partition.ID] || !partition.isSettled() ||
+			p.isBeingSwept(partition) {
 			continue
 		}
 		others := partition.listOtherStores(source)

@@ -210,7 +210,9 @@ func (p *planner) canReceive(store *Store, partition *Partition, others []*Store
 // chooseDestination returns a store for a new member of partition beside others, or nil. Rack spread comes before load.
 func (p *planner) chooseDestination(partition *Partition, others []*Store) *Store {
 	var best *Store
-	bestPenalty, lowestPenalty, idealCount := 0, p.getLowestRackPenalty(partition, others), 0
+	bestPenalty := 0
+	lowestPenalty := p.getLowestRackPenalty(partition, others)
+	idealCount := 0
 	for remaining := p.destinations; len(remaining) > 0 && idealCount < candidateCount; remaining = remaining[1:] {
 		drawn := p.random.IntN(len(remaining))
 		remaining[0], remaining[drawn] = remaining[drawn], remaining[0]

@@ -44,7 +44,9 @@ func TestStoresOfDifferentSizesFillEvenly(t *testing.T) {
 func TestEveryRackIsAbsentFromAWritablePartition(t *testing.T) {
 	for rackCount := 2; rackCount <= 4; rackCount++ {
 		m := newBalancedModel(t, 3*rackCount, 2, rackCount)
-		spreadCount := countFunc(m.Partitions, func(partition Partition) bool { return countRacks(partition) == min(rackCount, 3) })
+		spreadCount := countFunc(m.Partitions, func(partition Partition) bool {
+			return countRacks(partition) == min(rackCount, 3)
+		})
 		require.Greater(t, spreadCount, len(m.Partitions)*8/10)
 		for _, failed := range m.Stores {
 			for _, store := range m.Stores {

@@ -62,8 +62,8 @@ func (p *planner) planReinstatement(partition *Partition) bool {
 	return false
 }
 
-// shouldReuseCopy reports whether to release the substitute's copy instead of the returned store's, which rebalancing would
-// otherwise fill again. A release also needs three settled members, and yields to a replacement in the same plan.
+// shouldReuseCopy reports whether to release the substitute's copy instead of the returned store's, which rebalancing
+// would otherwise fill again. A release also needs three settled members, and yields to a replacement in the same plan.
 func (p *planner) shouldReuseCopy(partition *Partition, substitute, returned *Store) bool {
 	others := partition.listOtherStores(substitute)
 	return partition.hasSettledMembers() && p.getLoad(returned) < p.getLoad(substitute) &&

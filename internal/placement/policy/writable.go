@@ -19,8 +19,9 @@ const (
 	slowLatencyFactor = 3
 	// minSlowShare keeps the partitions of slow stores in use, in case the others fail.
 	minSlowShare = 0.05
-	// A partition's weight halves for each halvingFill by which its members together exceed the cluster's fill, and doubles
-	// likewise, so uploads correct an imbalance before it needs a move. The bounds keep the traffic spread over all stores.
+	// A partition's weight halves for each halvingFill by which its members together exceed the cluster's fill, and
+	// doubles likewise, so uploads correct an imbalance before it needs a move.
+	// The bounds keep the traffic spread over all stores.
 	halvingFill                  = 0.015
 	minCorrection, maxCorrection = 0.25, 2
 )
@@ -44,8 +45,9 @@ func FindWritable(cluster *Cluster) (Writable, error) {
 	return Writable{}, explainUnwritable(cluster)
 }
 
-// isStandby reports whether the partition has all its members in one rack, to be writable without the only other rack. It
-// takes uploads only if no other partition can: a large file with a few blocks in it is unreadable without that one rack.
+// isStandby reports whether the partition has all its members in one rack, to be writable without the only other rack.
+// It takes uploads only if no other partition can: a large file with a few blocks in it is unreadable without
+// that one rack.
 func (p *Partition) isStandby() bool {
 	return p.ExcludedRack != "" &&
 		!slices.ContainsFunc(p.Members, func(member Member) bool { return member.Store.Rack != p.Members[0].Store.Rack })
@@ -139,13 +141,15 @@ func explainUnwritable(cluster *Cluster) error {
 	}
 	switch {
 	case len(upMachines) < block.ReplicaCount:
-		return errcode.Unavailable.Errorf("uploads need block servers on %d machines, and %d are up: start or add block servers",
+		return errcode.Unavailable.Errorf(
+			"uploads need block servers on %d machines, and %d are up: start or add block servers",
 			block.ReplicaCount, len(upMachines))
 	case fullCount > 0:
 		return errcode.NoSpace.Errorf("no space: %d of %d stores are full: delete files or add block servers",
 			fullCount, len(cluster.Stores))
 	}
-	return errcode.Unavailable.Errorf("no partition has %d members that are up and have read the cluster map yet", block.ReplicaCount)
+	return errcode.Unavailable.Errorf("no partition has %d members that are up and have read the cluster map yet",
+		block.ReplicaCount)
 }
 
 // Sample returns up to 256 partitions, each repeated in proportion to its weight. Evenly spaced points with

@@ -38,7 +38,8 @@ func (b *Batch) SetRow(key block.Key, row Row) {
 
 // SetHeader replaces the Header.
 func (b *Batch) SetHeader(header Header) {
-	b.value = appendNumbers(b.value[:0], int64(header.LastSegment), int64(header.Revision), int64(header.HighestTransaction))
+	b.value = appendNumbers(b.value[:0], int64(header.LastSegment), int64(header.Revision),
+		int64(header.HighestTransaction))
 	b.value = appendRowKey(b.value, header.ScrubPosition)
 	b.set([]byte{headerPrefix}, b.value)
 }

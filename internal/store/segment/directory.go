@@ -45,7 +45,8 @@ type sharedFile struct {
 }
 
 func (f *sharedFile) release() {
-	if f.referenceCount--; f.referenceCount == 0 {
+	f.referenceCount--
+	if f.referenceCount == 0 {
 		f.file.Close()
 	}
 }

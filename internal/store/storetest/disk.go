@@ -18,7 +18,9 @@ import (
 // Open returns a store on disk, and closes it at the end of the test. The seed decides its ID and its boot ID.
 func Open(t testing.TB, disk *Disk, seed uint64) *store.Store {
 	t.Helper()
-	opened, err := store.Open(store.Options{FS: disk, Directory: "/store", ClusterID: "test", Random: rand.NewPCG(seed, 0)})
+	opened, err := store.Open(store.Options{
+		FS: disk, Directory: "/store", ClusterID: "test", Random: rand.NewPCG(seed, 0),
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, opened.Close()) })
 	return opened

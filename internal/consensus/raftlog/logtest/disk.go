@@ -31,7 +31,8 @@ const (
 	Remove Operation = "remove"
 )
 
-// Disk is one directory, and implements the part of vfs.FS that package raftlog uses. It is not safe for concurrent use.
+// Disk is one directory, and implements the part of vfs.FS that package raftlog uses.
+// It is not safe for concurrent use.
 type Disk struct {
 	vfs.FS
 	// Fault is called before each operation, which fails if it returns an error. A failed write stores half of its data.
@@ -83,7 +84,8 @@ func (d *Disk) Crash(random *rand.Rand) *Disk {
 	return crashed
 }
 
-// MarkPagesClean does what Linux does after a failed fsync: unsynced writes stay readable, and no later fsync stores them.
+// MarkPagesClean does what Linux does after a failed fsync: unsynced writes stay readable,
+// and no later fsync stores them.
 func (d *Disk) MarkPagesClean() {
 	for _, target := range d.files {
 		target.unsynced = nil
