@@ -67,3 +67,42 @@ occurrences of each exported name found the other two.
   blocks while other changes were in progress.
 - **Test-only entry points** in production packages: `cowstore.WithRuntime`, `Machine.ComputeHash`, `Table.Import`,
   `Upload.HasBlocks` and `Cluster.SignalNode`. Tests in other packages call them.
+
+## Second pass, before the first release
+
+The work on speed and scale added about 8,500 lines after commit eb16845. Another reviewer, who wrote none of them, read the
+production code among them and followed the three paths again. The reading found no defect that loses data or returns a wrong
+answer. It did not cover the new tests, or the Python package.
+
+| path | suspicion | why it holds |
+| --- | --- | --- |
+| publish | A merge in place overwrites the block into which an append was just moved, whose pointer is not yet in the draft | `checkPointer` refuses every index from `firstMovedIndex` on |
+| | A prefetch caches a row that a concurrent batch has replaced | It inserts into the generation in which its read began. The write is in that one, or in a later one that hides it |
+| read | The compact route table is old, and a moved block is reported as corrupt | Its routes count as stale, and `checkExhausted` needs one requested after the get began |
+| | A block sent from the page cache is damaged, and stays so | The client checks the CRC and calls `CheckBlock`, which reads the copy |
+| GC cycle | An abandoned cycle loses its dirty families | Its dirty rows stay, and its deleted row can never be `S` |
+| | A peer sweeps while its index serves as the live set | `isAtCycle` compares the swept cycle at the first page and the last |
+
+The layers needed no change, and `deadcode -test` reported nothing. What had suffered was the single line:
+
+| finding | count | now |
+| --- | --- | --- |
+| lines over 120 columns, some over 160 | 1,126 | wrapped; `make lint` enforces the limit |
+| a change of state in the header of an `if`, such as `if count++; count > limit` | over 60 | a statement of its own |
+| three or more values in one long assignment | 35 | one assignment each |
+| a condition or search written twice: another route without the stragglers, another replica to ask, a disk by its ID | 3 | `hasRouteWithout`, `isReplicaFailure`, `findDisk` |
+| a file with two jobs: the mount's spool, and the library's reader | 2 | `mount/local_copy.go`, `admission.go` |
+| a property of one connection in `transport.ClientOptions` | 1 | a parameter |
+
+Long conditions in merges, admission and the choice of a leader got names. Three statements of the manual were out of date: who
+owns a node's leases, which files a restore needs, and which copies `verify --data` counts.
+
+Eight simulation seeds have the same hash of all requests before and after these changes. That covers the services and the
+client; the transport, consensus and the mount rely on their own tests.
+
+Left as they are:
+
+- **Three limits on concurrency or retries**, in `admission`, `catalogserver` and `catalogclient`. One queues by latency, one refuses by
+  throughput, and one rations retries. They share a mutex and a counter, and no rule.
+- **Two functions that sync a directory.** The store's takes Pebble's `vfs.FS`, and the mount has no other use for Pebble.
+- **`state.scanMerged`** is deeply nested, because it must look up the next pending row after every yield.
