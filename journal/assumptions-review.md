@@ -29,6 +29,7 @@ The kernel's source was not read: statements about system calls come from the re
 - Rewriting a page of the Raft log does not damage its unchanged bytes in a power loss.
 - `marker_directory` is on tmpfs. The default is; another value is not checked.
 - A read with `RWF_NOWAIT` never waits for the disk. It is a raw system call, so a wait would stall Go's garbage collector.
+  The second pass disproved this.
 - Scrubbing reads through the page cache, so it does not check the disk under a cached block. On a file system without direct I/O, a
   store that restarts after a failed fsync can index such a block.
 - `init` does not sync the parents of the directories that it creates. ext4 and XFS journal them before the files inside.
@@ -44,3 +45,67 @@ The kernel's source was not read: statements about system calls come from the re
 | A user can have a catalog replica's name | Confirmed. Refusing the name would not cover a replica that is added later, so servers own leases as `server:NAME` |
 | The scrub position is lost | It is in the index's header, and partitions are scrubbed in order. A crash loses the progress since the last flush |
 | The audit log is too short | Administrative calls are kept for ever. The ring has 2^25 records, 3.1 hours at 3,000 commits/s. A day would be 259 million rows in every snapshot and backup. The cost of a full ring was not measured |
+
+## Second pass, before the first release
+
+Another model that had written none of the code read the product's Go changes from eb16845 to a7f6023, which were mostly made for
+speed. It compared the commits that rewrap lines by their tokens, and skipped the load generators. It looked calls up in raft 3.7.0,
+Pebble 2.1.7 and published kernel patches, and did not reread go-fuse or crypto/tls. It found nothing that loses committed data.
+
+### Mismatches
+
+| assumed | actual | effect | fix and test |
+| --- | --- | --- | --- |
+| `RWF_NOWAIT` starts no I/O | Linux has stopped treating it as `IOCB_NOIO`. On Linux 7.3 a miss of 4 MiB returned `EAGAIN` after 3.5 ms, having submitted the whole read | Every cold read began in a raw system call. On a full or hung disk queue, that would block Go's garbage collector and with it all stores of the server. We did not reproduce the hang | `cachestat` comes first. `TestPageCacheMissStartsNoDiskRead` |
+| Every process may select Reno | `tcp_allowed_congestion_control` can exclude it | On such a host, no unprivileged process could listen or dial on loopback | A refusal is ignored. `TestRefusedCongestionControlIsNotAnError` |
+| An fsync of a file after `linkat` stores its name | Only an fsync of the directory promises that | A power loss could remove the mount's local copy, the only one of that save | Both directories are synced. `TestLocalCopyIsSyncedWithBothOfItsDirectoryEntries` |
+| Local copies leave 1 GiB free | A save below 16 MiB never checked | A tree of small files over a quota could fill `/var/tmp` | The first write checks. `TestSmallSpoolChecksFreeSpace` |
+| Absolute paths show whether the recovery directory is under the mount point | Either may contain a symlink | The mount would send its local copies to itself | Symlinks are resolved. `TestRecoveryDirectoryUnderALinkedMountPointIsRefused` |
+
+`cachestat` took 1.7 to 3.1 µs for 64 KiB, of 7.8 to 9.3 µs for the whole cached read, on an 8-core VM shared with other work. Asking for
+the first page only would be cheaper, but would miss a partly evicted block.
+
+### What holds
+
+| change | why it is sound |
+| --- | --- |
+| Follower reads | The leader takes its commit index when the request arrives, and confirms its leadership afterwards. A new leader answers with its applied index. A change of leader aborts every read, and request IDs differ between processes. Only six methods allow it |
+| Delayed commit index | `commitTo` ignores a lower index, and heartbeats carry the true one, so the library's `SentCommit` cannot strand a follower |
+| Inputs that run in their own goroutines | They hold the replica's mutex, the queues that they fill do not block, and nothing is flushed after a stop |
+| Row cache and prefetch | A load that races with a write lands in the generation at which it began, where the write replaces or hides it. A reset follows the ingestion |
+| Parallel staging of a snapshot | Each file has one range tombstone, at the sequence number of its rows. Ingestion as a flushable is off, as it must be without a write-ahead log |
+| Puts without an index lookup | Every row change passes `replaceRow`, and the header with the highest transaction is in the same batch. An index with segments and no header is rebuilt |
+| Fewer index flushes | A flush is skipped only if the last deleting edit is already durable |
+| Sweep from a peer | It is R11. The listing includes `missing` rows, the peer is at the cycle on both ends of it, and the skipped families come from the catalog |
+| Abandoned cycles | The cycle's row is deleted, so it is neither swept nor S, and its dirty rows stay |
+| Replacement of a divergent replica | It needs a majority of equal hashes, names the replica's last comparison, keeps the old state, and recovers by R14 |
+| `MergeAppends` | A batch has one patch per transaction, so a resent append is not added twice. The shift is in the cached result |
+| Admission control (R7) | The server refuses before it decodes. A refusal after an ambiguous try stays unknown, and so does a request behind a refused pipelined hello |
+| `sendfile` | Both callers of `GetBlock` verify the content. Segments are never truncated or reused, so a concurrent hole gives a CRC mismatch |
+
+The review judged `NotFound` for a `missing` row sound, and missed that a route omits failed disks. The simulation found that
+(independent-check.md).
+
+The race detector reported nothing in the library and in `admission`, `blockio`, `catalog`, `catalogclient`, `catalogserver`,
+`combiner`, `consensus`, `content`, `gc`, `repair`, `state`, `statecheck`, `store`, `transfer` and `transport`.
+
+### Changed tests
+
+Every changed or deleted test was compared with its predecessor. These changed in meaning:
+
+| test | verdict |
+| --- | --- |
+| `TestDivergentReplicaIsReportedAndSuppliesNoRoots`, now three tests | It had lost the assertion that a mismatch makes the cluster unhealthy, which is restored |
+| `requireNoService` in the consensus simulation | A follower may now hold a read for a while, but every read must still end refused |
+| The simulation accepts `Overloaded` | It now injects that error, and the oracle still fails if a refused commit is in the log |
+| `TestCommitGateBlocksOnlyBehindManySlowCommits` | Deleted with the gate. Package `admission` tests its successor |
+| `TestGCInputNeedsAnotherReplica`, the tests of `Import` and of a download's fsync | Stricter |
+| `TestFoldMatchesModel` | It still requires equal sizes, unless the patch allows growth |
+| `TestPatchesSurviveAChangeOfLeader` | The exact block count follows the new fanout |
+
+### Assumptions that remain
+
+- A page may be evicted between `cachestat` and the read. A kernel or sandbox without `cachestat` is taken to start no I/O for `RWF_NOWAIT`.
+- `get` syncs each file before its rename, but not the directory. After a power loss the name may have its old content, never a partial one.
+- A follower whose state has diverged serves reads until a comparison reaches the damaged range and a majority contradicts it.
+- After a cycle is abandoned, `status` shows no skipped family until the next one has been marked.

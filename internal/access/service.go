@@ -105,7 +105,7 @@ func (s *Service) SetGrant(ctx context.Context, request *protocol.SetGrantReques
 	return setGrantCommand.Propose(ctx, s.database, request)
 }
 
-// listRevocations answers on the leader only, so that a block server never keeps polling a partitioned replica.
+// listRevocations answers after a read barrier, so that a block server never keeps polling a partitioned replica.
 func (s *Service) listRevocations(
 	ctx context.Context, request *protocol.ListRevocationsRequest,
 ) (*protocol.RevocationList, error) {
