@@ -1,7 +1,6 @@
 package catalog
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 
@@ -22,22 +21,6 @@ func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResul
 			}
 			return result
 		})
-}
-
-// prefetchCommit reads the entries that command names, and the versions that it would supersede or use as a base.
-func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
-	for _, operation := range command.Request.Operations {
-		if target, err := resolvePath(reader, operation.Path); err == nil && target.file != nil {
-			versions.Has(reader, state.NewKey(target.file.Version))
-		}
-		sourcePath := cmp.Or(operation.GetClone().GetSourcePath(), operation.GetRename().GetSourcePath())
-		if sourcePath != "" {
-			_, _ = resolvePath(reader, sourcePath) // applyCommit reports an invalid path.
-		}
-		if baseVersion := operation.GetWrite().GetBaseVersion(); baseVersion != 0 {
-			versions.Has(reader, state.NewKey(baseVersion))
-		}
-	}
 }
 
 // executeCommit executes all of request's operations or none. Its roots may also use blocks of patchTransactions.

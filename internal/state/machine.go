@@ -89,7 +89,7 @@ func Open(options Options) (*Machine, error) {
 		dbOptions:   dbOptions,
 		directory:   options.Directory,
 		handlers:    map[uint8]func(*Tx, []byte) result{},
-		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/32))},
+		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/16))},
 		flushErrors: flushErrors,
 		prefetcher:  startPrefetcher(),
 	}

@@ -33,10 +33,10 @@ func (m *Machine) Prefetch(command []byte) {
 	}
 }
 
-// adjustPrefetch enables the prefetch for a state that may not fit in the block cache. For a smaller one, it costs more
+// adjustPrefetch enables the prefetch for a state that may not fit in the row cache. For a smaller one, it costs more
 // CPU time than it saves (journal/metadata-scale.md).
 func (m *Machine) adjustPrefetch() {
-	m.prefetcher.isEnabled.Store(m.db.Metrics().Total().TablesSize > m.dbOptions.CacheSize/4)
+	m.prefetcher.isEnabled.Store(m.db.Metrics().Total().TablesSize > int64(m.tx.cache.generationSize))
 }
 
 // prefetcher reads rows in parallel while the log replicates their commands. Commands apply one at a time, so each
