@@ -8,13 +8,32 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+type pendingRead struct {
+	complete func(error)
+	// isRemote means that the read uses a follower's state machine, and so does not wait for this replica's.
+	isRemote bool
+}
+
 // readBatch is the reads that share one ReadIndex request.
-type readBatch []func(error)
+type readBatch []pendingRead
 
 func (b readBatch) complete(err error) {
-	for _, complete := range b {
-		complete(err)
+	for _, read := range b {
+		read.complete(err)
 	}
+}
+
+// completeRemoteReads returns the other reads.
+func (b readBatch) completeRemoteReads() readBatch {
+	local := b[:0]
+	for _, read := range b {
+		if read.isRemote {
+			read.complete(nil)
+		} else {
+			local = append(local, read)
+		}
+	}
+	return local
 }
 
 type confirmedBatch struct {
@@ -37,14 +56,18 @@ type readQueue struct {
 
 // Read calls complete with nil once the state machine has every command that was committed before this call. A
 // follower asks its leader for that commit index. complete is called once, and must not block.
-func (n *Node) Read(complete func(error)) { n.reads.waiting = append(n.reads.waiting, complete) }
+func (n *Node) Read(complete func(error)) {
+	n.reads.waiting = append(n.reads.waiting, pendingRead{complete: complete})
+}
 
 // ReadAsLeader is Read, except that success also shows that this replica led after the call.
-func (n *Node) ReadAsLeader(complete func(error)) {
+func (n *Node) ReadAsLeader(complete func(error)) { n.queueLeaderRead(pendingRead{complete: complete}) }
+
+func (n *Node) queueLeaderRead(read pendingRead) {
 	if n.isLeader() {
-		n.Read(complete) // Stepping down aborts it.
+		n.reads.waiting = append(n.reads.waiting, read) // Stepping down aborts it.
 	} else {
-		complete(n.newNotLeaderError())
+		read.complete(n.newNotLeaderError())
 	}
 }
 
@@ -96,7 +119,7 @@ func (n *Node) handleReadRequest(p *peer, request *raftpb.Message) {
 	// A new leader's commit index may be too low until it has applied an entry of its term.
 	index, isIndexCurrent := n.state.Commit, n.GetServingTerm() != 0
 	p.awaitedCommit = index
-	n.ReadAsLeader(func(err error) {
+	respond := func(err error) {
 		if err != nil {
 			return // The follower learns of the next leader, or its reads expire.
 		}
@@ -107,7 +130,8 @@ func (n *Node) handleReadRequest(p *peer, request *raftpb.Message) {
 			Type: raftpb.MsgReadIndexResp.Enum(), From: request.To, To: request.From, Term: new(n.state.Term),
 			Index: &index, Entries: request.Entries,
 		})
-	})
+	}
+	n.queueLeaderRead(pendingRead{complete: respond, isRemote: isIndexCurrent})
 }
 
 // takeAwaitedCommit reports whether message is the first to carry the commit index that the peer's reads wait for.
@@ -123,7 +147,8 @@ func (n *Node) confirmReads(states []raft.ReadState) {
 	q := &n.reads
 	for _, state := range states {
 		if binary.LittleEndian.Uint64(state.RequestCtx) == q.requestID {
-			q.confirmed, q.requested = append(q.confirmed, confirmedBatch{q.requested, state.Index, q.requestTick}), nil
+			local := q.requested.completeRemoteReads()
+			q.confirmed, q.requested = append(q.confirmed, confirmedBatch{local, state.Index, q.requestTick}), nil
 			n.completeReads()
 		}
 	}

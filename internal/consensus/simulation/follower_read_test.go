@@ -19,6 +19,17 @@ func TestFollowerReadWaitsForNoHeartbeat(t *testing.T) {
 	}
 }
 
+func TestFollowerReadDoesNotWaitForTheLeadersStateMachine(t *testing.T) {
+	w, a, b, _ := startThree(t)
+	a.isApplyStalled = true
+	w.propose(a, func(*request) {})
+	w.runFor(15 * time.Millisecond)
+	leaderRead, followerRead := w.read(a), w.read(b)
+	w.runFor(15 * time.Millisecond)
+	require.False(t, leaderRead.isAcknowledged())
+	require.True(t, followerRead.isAcknowledged())
+}
+
 func TestFollowerWithStalledStateMachineRefusesReads(t *testing.T) {
 	w, _, b, c := startThree(t)
 	c.isApplyStalled = true
