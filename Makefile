@@ -23,7 +23,7 @@ test-python: build
 wheel:
 	$(or $(PYTHON),/usr/bin/python3) -m pip wheel --no-build-isolation --wheel-dir dist .
 
-# Builds dist/cowstore-linux-GOARCH.tar.gz.
+# Builds dist/cowstore-VERSION-linux-GOARCH.tar.gz.
 release:
 	scripts/release.sh dist
 

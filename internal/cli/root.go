@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/release"
 )
 
 // fileSection is the heading and the group ID of the commands whose arguments are paths.
@@ -47,6 +49,7 @@ func Run(arguments []string) int {
 
 func newRootCommand(app *application) *cobra.Command {
 	root := newGroupCommand("cowstore", "A replicated copy-on-write store for large files")
+	root.Version = release.GetVersion()
 	root.SilenceErrors, root.SilenceUsage = true, true
 	flags := root.PersistentFlags()
 	flags.StringVar(&app.configPath, "config", "", "configuration `FILE` (default $"+configVariable+")")

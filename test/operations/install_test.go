@@ -3,6 +3,7 @@ package operations_test
 import (
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,10 +18,20 @@ const modulePath = "github.com/timbrel-animation/cowstore"
 func TestGoInstallFromAGitURL(t *testing.T) {
 	clustertest.RequirePrograms(t, "git")
 	directory := t.TempDir()
-	install := exec.CommandContext(t.Context(), "testdata/go_install.sh", repositoryRoot, directory, modulePath, "v0.1.0")
+	version := readReleaseTag(t)
+	install := exec.CommandContext(t.Context(), "testdata/go_install.sh", repositoryRoot, directory, modulePath, version)
 	runProgram(t, install)
 	require.Contains(t,
-		runProgram(t, exec.Command(filepath.Join(directory, "bin", "cowstore"), "version")), "cowstore v0.1.0 ")
+		runProgram(t, exec.Command(filepath.Join(directory, "bin", "cowstore"), "version")), "cowstore "+version+" ")
+}
+
+func TestChangelogNamesTheRelease(t *testing.T) {
+	require.Contains(t, readText(t, repositoryRoot+"/CHANGELOG.md"), "\n## "+readReleaseTag(t)+"\n")
+}
+
+func readReleaseTag(t *testing.T) string {
+	t.Helper()
+	return "v" + strings.TrimSpace(readText(t, repositoryRoot+"/internal/release/VERSION"))
 }
 
 func TestShellCompletesStoredPaths(t *testing.T) {
