@@ -67,21 +67,41 @@ func syncDirectory(path string) error {
 	return directory.Sync()
 }
 
+// The patch script runs without the cluster, so it recognizes the base by its size and modification time. It changes a
+// copy and renames that, because on a mount each command would otherwise commit a partly changed version.
+const (
+	patchScriptPrologue = `# Repeats unsaved changes on FILE, which must have the content of version %[1]d of %[2]q.
+set -e
+file=$(realpath -e -- "${1:?usage: sh $0 FILE [--force]}")
+if [ "$2" != --force ] && [ "$(stat -c %%s "$file") $(date -r "$file" +%%s.%%N)" != "%[3]d %[4]d.%09[5]d" ]; then
+  echo "FILE differs from version %[1]d in size or modification time, and was not changed." >&2
+  echo "Use a copy from 'cowstore get --version %[1]d', or add --force if the content is that version's." >&2
+  exit 1
+fi
+copy=$(mktemp "${file%%/*}/.cowstore-XXXXXXXX.partial")
+trap 'rm -f "$copy"' EXIT
+cp -a "$file" "$copy"
+truncate --size %[6]d "$copy"
+truncate --size %[7]d "$copy"
+while read -r offset length; do
+  dd if="$(dirname -- "$0")/%[8]s" skip="$offset" seek="$offset" count="$length" \
+    bs=1M iflag=skip_bytes,count_bytes oflag=seek_bytes conv=notrunc status=none of="$copy"
+done <<END
+`
+	patchScriptEpilogue = `END
+sync "$copy"
+mv -f "$copy" "$file"
+`
+)
+
 func (s *spool) writePatchScript(output io.Writer, size int64) error {
 	script := bufio.NewWriter(output)
-	fmt.Fprintf(script, `# Repeats unsaved changes on FILE, which must have the content of version %d of %q.
-set -e
-truncate --size %d -- "${1:?usage: sh $0 FILE}"
-truncate --size %d -- "$1"
-while read -r offset length; do
-  dd if="$(dirname -- "$0")/%s" skip="$offset" seek="$offset" count="$length" \
-    bs=1M iflag=skip_bytes,count_bytes oflag=seek_bytes conv=notrunc status=none of="$1"
-done <<END
-`, s.base.Version, s.base.Path, s.baseSize, size, patchDataName)
+	fmt.Fprintf(script, patchScriptPrologue, s.base.Version, s.base.Path,
+		s.base.Size, s.base.ModifiedTime.Unix(), s.base.ModifiedTime.Nanosecond(), s.baseSize, size, patchDataName)
 	for _, written := range s.ranges {
 		fmt.Fprintln(script, written.Offset, written.Length)
 	}
-	fmt.Fprintln(script, "END")
+	fmt.Fprint(script, patchScriptEpilogue)
 	return script.Flush()
 }
 

@@ -58,6 +58,41 @@ func TestExceededQuotaLeavesLocalCopies(t *testing.T) {
 	require.True(t, old[:1]+"patch"+old[6:blockSize]+string(make([]byte, blockSize))+large == m.getContent("patched"))
 }
 
+func TestPatchScriptCommitsOnceAndOnlyToItsBase(t *testing.T) {
+	m := startMount(t, startCluster(t))
+	m.writeFile("file", "old")
+	basePath := filepath.Join(t.TempDir(), "base")
+	m.cluster.MustRun(t, "get", m.root+"/file", basePath)
+	m.cluster.MustRun(t, "quota", "set", m.root, "4")
+	file := m.openFile("file", os.O_WRONLY|os.O_APPEND)
+	_, err := file.WriteString(" appended")
+	require.ErrorIs(t, errors.Join(err, file.Close()), unix.EDQUOT)
+	m.cluster.MustRun(t, "quota", "set", m.root, "none")
+	runScript := func(arguments ...string) error {
+		return exec.Command("sh", append([]string{m.findLocalCopy("apply.sh")}, arguments...)...).Run()
+	}
+
+	m.writeFile("file", "new")
+	require.Error(t, runScript(m.getPath("file")))
+	require.Equal(t, "new", m.getContent("file"))
+	require.Error(t, runScript(m.getPath("absent")))
+	require.NoFileExists(t, m.getPath("absent"))
+
+	require.NoError(t, runScript(basePath))
+	content, err := os.ReadFile(basePath)
+	require.NoError(t, err)
+	require.Equal(t, "old appended", string(content))
+
+	m.cluster.MustRun(t, "config", "set", "retention=1h")
+	var before, after []any
+	m.writeFile("copy", "old")
+	m.cluster.RunJSON(t, &before, "history", m.root+"/copy")
+	require.NoError(t, runScript(m.getPath("copy"), "--force"))
+	require.Equal(t, "old appended", m.getContent("copy"))
+	m.cluster.RunJSON(t, &after, "history", m.root+"/copy")
+	require.Len(t, after, len(before)+1)
+}
+
 func TestFullClusterLeavesLocalCopy(t *testing.T) {
 	options := clustertest.NewOptions()
 	options.BlockServerCount, options.Capacity = 3, 32<<20
