@@ -62,9 +62,12 @@ func applyAddUser(tx *state.Tx, user *protocol.User) (*protocol.Empty, error) {
 	return &protocol.Empty{}, nil
 }
 
-func hasAdministrator(reader state.Reader) bool {
-	return !loadRevocations(reader).IsRevoked(initialAdminCredentialID) ||
-		slices.ContainsFunc(listUsers(reader), (*protocol.User).GetAdmin)
+// listUsersWithInitialAdmin returns everyone who has access. The initial administrator has no row.
+func listUsersWithInitialAdmin(reader state.Reader) []*protocol.User {
+	if loadRevocations(reader).IsRevoked(initialAdminCredentialID) {
+		return listUsers(reader)
+	}
+	return slices.Insert(listUsers(reader), 0, &protocol.User{Name: InitialAdminName, Admin: true})
 }
 
 func applyRevokeUser(tx *state.Tx, request *protocol.RevokeUserRequest) (*protocol.Empty, error) {
@@ -76,7 +79,7 @@ func applyRevokeUser(tx *state.Tx, request *protocol.RevokeUserRequest) (*protoc
 	}
 	users.Delete(tx, newUserKey(request.Name))
 	extendRevocations(tx, &protocol.RevocationList{CredentialIds: []uint64{user.CredentialId}})
-	if !hasAdministrator(tx) {
+	if !slices.ContainsFunc(listUsersWithInitialAdmin(tx), (*protocol.User).GetAdmin) {
 		return nil, errcode.Conflict.Errorf("user %q is the last administrator: run `cowstore user add --admin` first",
 			request.Name)
 	}

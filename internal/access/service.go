@@ -83,7 +83,7 @@ func (s *Service) issueCertificate(peer rpc.Peer) (*protocol.KeyPair, error) {
 func (s *Service) listUsers(ctx context.Context, _ *protocol.Empty) (*protocol.UserList, error) {
 	list := &protocol.UserList{}
 	return list, s.database.Read(ctx, func(reader state.Reader) error {
-		list.Users = listUsers(reader)
+		list.Users = listUsersWithInitialAdmin(reader)
 		return nil
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/connection"
 	"github.com/timbrel-animation/cowstore/internal/errcode"
 	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/rpc"
 	"github.com/timbrel-animation/cowstore/internal/sched"
 )
 
@@ -56,7 +57,12 @@ func (c *Cluster) forEachNode(operation func(Node) error) error {
 }
 
 func (c *Cluster) waitUntilServing(ctx context.Context) error {
-	admin, err := c.OpenConnection()
+	// Unlike the identity in admin.toml, a node's cannot have been revoked.
+	configuration, err := c.authority.IssueClient(rpc.Peer{Name: "dev-up", Role: rpc.RoleServer})
+	if err != nil {
+		return err
+	}
+	admin, err := connection.Open(configuration, requestTimeout)
 	if err != nil {
 		return err
 	}

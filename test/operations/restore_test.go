@@ -188,7 +188,7 @@ func TestRestoreReadmitsNoUser(t *testing.T) {
 	}
 	var users []struct{ Name string }
 	f.RunJSON(t, &users, "user", "ls", "--config", getConfigPath("kept"))
-	require.Equal(t, []struct{ Name string }{{"kept"}, {"reader"}, {"restricted"}}, users)
+	require.Equal(t, []struct{ Name string }{{"admin"}, {"kept"}, {"reader"}, {"restricted"}}, users)
 	f.MustRun(t, "get", "/file", "-", "--config", getConfigPath("reader"))
 	f.MustFail(t, exitRefused, "get", "/file", "-", "--config", getConfigPath("restricted"))
 }
@@ -303,6 +303,10 @@ func TestRevokedInitialAdminStaysRevokedAfterARestore(t *testing.T) {
 		f.MustFail(t, exitConflict, "user", "revoke", "named", "--config", namedPath), "last administrator")
 	isAdminRevoked := func() bool { return strings.Contains(f.Run(t, "user", "ls").Stderr, "are revoked") }
 	waitUntil(t, "admin is revoked", isAdminRevoked)
+	var users []struct{ Name string }
+	f.RunJSON(t, &users, "user", "ls", "--config", namedPath)
+	require.Equal(t, []struct{ Name string }{{"named"}}, users)
+	require.NoError(t, f.Up(t.Context()))
 
 	// A node's identity remains for an operator without any other.
 	require.NoError(t, config.Save(namedPath, f.loadReplicaConfig(f.listNodes(catalogRole)[0].Name).Client))
