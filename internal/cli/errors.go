@@ -118,10 +118,10 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 	return failure{exitCode: exitFailure}
 }
 
-// acceptsForce reports whether the command line would be valid with --force added.
+// acceptsForce reports whether the command line would be valid with --force added, and that overrides a conflict.
 func acceptsForce(command *cobra.Command) bool {
 	flags := command.Flags()
-	return command.Flag("force") != nil && !flags.Changed("if-version") &&
+	return command.GroupID == fileSection && command.Flag("force") != nil && !flags.Changed("if-version") &&
 		(command.Flag("to") == nil || flags.Changed("to"))
 }
 
