@@ -2,6 +2,7 @@ package placement
 
 import (
 	"context"
+	"net"
 	"slices"
 	"time"
 
@@ -44,8 +45,9 @@ func (s *Service) computeSummary() *summary {
 	result := &summary{mapVersion: s.clusterMap.version, isBootstrapping: cluster.IsBootstrapping()}
 	_, result.writeError = policy.FindWritable(cluster)
 	serversByStore := make([]*protocol.ServerInfo, len(cluster.Stores))
+	storeCounts := s.countStoresByFileSystem()
 	for _, server := range s.clusterMap.servers {
-		info := s.describeServer(server)
+		info := s.describeServer(server, storeCounts)
 		result.servers = append(result.servers, info)
 		for _, store := range server.stores {
 			serversByStore[store.index] = info
@@ -60,7 +62,29 @@ func (s *Service) computeSummary() *summary {
 	return result
 }
 
-func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
+// fileSystemID identifies a file system in the cluster. The host is that of the server's address, because the servers
+// of a development cluster share a host and name different machines.
+type fileSystemID struct{ host, device string }
+
+func newFileSystemID(server *serverEntry, usage *protocol.StoreUsage) fileSystemID {
+	host, _, _ := net.SplitHostPort(server.row.Registration.Address)
+	return fileSystemID{host, usage.GetDevice()}
+}
+
+// countStoresByFileSystem counts the stores that report the size of each file system as their capacity.
+func (s *Service) countStoresByFileSystem() map[fileSystemID]int64 {
+	counts := map[fileSystemID]int64{}
+	for _, server := range s.clusterMap.servers {
+		for _, store := range server.stores {
+			if store.usage.GetDevice() != "" && server.row.State != protocol.ServerState_SERVER_STATE_REMOVED {
+				counts[newFileSystemID(server, store.usage)]++
+			}
+		}
+	}
+	return counts
+}
+
+func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystemID]int64) *protocol.ServerInfo {
 	info := &protocol.ServerInfo{Registration: server.row.Registration, State: server.row.State}
 	info.Up = s.detector.isUp(server, s.options.Scheduler.Now())
 	if info.Up {
@@ -68,7 +92,7 @@ func (s *Service) describeServer(server *serverEntry) *protocol.ServerInfo {
 		info.Current = len(info.StoreErrors) == 0
 	}
 	for _, store := range server.stores {
-		info.CapacityBytes += store.usage.GetCapacityBytes()
+		info.CapacityBytes += store.usage.GetCapacityBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])
 		info.UsedBytes += store.usage.GetUsedBytes()
 	}
 	return info

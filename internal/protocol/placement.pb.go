@@ -211,7 +211,9 @@ type StoreUsage struct {
 	// What uploads may still use.
 	FreeBytes int64 `protobuf:"varint,4,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
 	// The recent mean latency of puts, in nanoseconds.
-	PutLatency    int64 `protobuf:"varint,5,opt,name=put_latency,json=putLatency,proto3" json:"put_latency,omitempty"`
+	PutLatency int64 `protobuf:"varint,5,opt,name=put_latency,json=putLatency,proto3" json:"put_latency,omitempty"`
+	// If capacity_bytes is the size of the whole file system, its device number on the server's host.
+	Device        string `protobuf:"bytes,6,opt,name=device,proto3" json:"device,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -279,6 +281,13 @@ func (x *StoreUsage) GetPutLatency() int64 {
 		return x.PutLatency
 	}
 	return 0
+}
+
+func (x *StoreUsage) GetDevice() string {
+	if x != nil {
+		return x.Device
+	}
+	return ""
 }
 
 // ReleaseConfirmation states that a member holds every block in a former member's listing that is not dead (R13).
@@ -1409,7 +1418,7 @@ const file_internal_protocol_placement_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\".cowstore.ServerRegistration.StoreR\x06stores\x1a0\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xa8\x01\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xc0\x01\n" +
 	"\n" +
 	"StoreUsage\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12%\n" +
@@ -1419,7 +1428,8 @@ const file_internal_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vput_latency\x18\x05 \x01(\x03R\n" +
-	"putLatency\"\xa0\x01\n" +
+	"putLatency\x12\x16\n" +
+	"\x06device\x18\x06 \x01(\tR\x06device\"\xa0\x01\n" +
 	"\x13ReleaseConfirmation\x12!\n" +
 	"\fformer_store\x18\x01 \x01(\x06R\vformerStore\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +

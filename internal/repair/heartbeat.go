@@ -149,7 +149,7 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 		registration.Stores = append(registration.Stores, &protocol.ServerRegistration_Store{Id: id, BootId: disk.BootID()})
 		request.Usage = append(request.Usage, &protocol.StoreUsage{
 			Store: id, CapacityBytes: usage.CapacityBytes, UsedBytes: usage.AllocatedBytes, FreeBytes: usage.FreeBytes,
-			PutLatency: int64(disk.putLatency.takeReport()),
+			PutLatency: int64(disk.putLatency.takeReport()), Device: usage.Device,
 		})
 	}
 	return request

@@ -20,6 +20,7 @@ const (
 // limits are the sizes that derive from a store's capacity.
 type limits struct {
 	capacity int64
+	device   string
 	// reserve is the part of the capacity that puts leave to fills, compaction, the index and the ballast.
 	reserve int64
 	// segmentSize is the length at which a segment is sealed.
@@ -29,7 +30,7 @@ type limits struct {
 }
 
 func computeLimits(options Options) (limits, error) {
-	capacity := options.Capacity
+	capacity, device := options.Capacity, ""
 	if capacity == 0 {
 		switch usage, err := options.FS.GetDiskUsage(options.Directory); {
 		case errors.Is(err, vfs.ErrUnsupported):
@@ -37,11 +38,16 @@ func computeLimits(options Options) (limits, error) {
 		case err != nil:
 			return limits{}, err
 		default:
-			capacity = int64(usage.TotalBytes)
+			info, err := options.FS.Stat(options.Directory)
+			if err != nil {
+				return limits{}, err
+			}
+			capacity, device = int64(usage.TotalBytes), info.DeviceID().String()
 		}
 	}
 	return limits{
 		capacity: capacity,
+		device:   device,
 		reserve:  min(capacity/16, baseReserve+capacity/256),
 		// Segments are 64 MiB, except that many must fit in a small reserve, and a large disk must not need too many.
 		segmentSize: max(min(capacity/256, 64<<20), capacity>>16, 64<<10),
@@ -63,6 +69,8 @@ func (t totals) countAllocatedBytes() int64 {
 // Usage describes how full a store is.
 type Usage struct {
 	CapacityBytes, AllocatedBytes int64
+	// Device is the file system's device number if CapacityBytes is its whole size, which other stores may share.
+	Device string
 	// FreeBytes is what puts may still use, given the capacity, the reserve and the file system's free space.
 	FreeBytes int64
 	// LiveBytes is the total length of the BlockCount blocks that the store holds.
@@ -76,6 +84,7 @@ func (s *Store) Usage() Usage {
 	defer s.mutex.Unlock()
 	usage := Usage{
 		CapacityBytes:  s.limits.capacity,
+		Device:         s.limits.device,
 		AllocatedBytes: s.totals.countAllocatedBytes(),
 		FreeBytes:      s.countFreeBytes(writePut, availableBytes),
 	}

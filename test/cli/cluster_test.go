@@ -159,3 +159,14 @@ func TestDemoPassesAndLeavesNothing(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, remaining)
 }
+
+func TestStatusCountsASharedFileSystemOnce(t *testing.T) {
+	t.Parallel()
+	options := clustertest.NewOptions()
+	options.BlockServerCount, options.Capacity = 4, 0
+	cluster := clustertest.Start(t, options)
+	var usage syscall.Statfs_t
+	require.NoError(t, syscall.Statfs(cluster.AdminConfigPath(), &usage))
+	// Some file systems change their size as they fill.
+	require.InEpsilon(t, usage.Blocks*uint64(usage.Frsize), cluster.WaitUntilHealthy(t).CapacityBytes, 0.1)
+}
