@@ -20,6 +20,8 @@ func TestFailureDependsOnTheCommandAndItsProgress(t *testing.T) {
 		{"stat", errcode.NotFound, failure{exitNotFound, "`cowstore ls`"}},
 		{"catalog remove", errcode.NotFound, failure{exitNotFound, "`cowstore catalog ls`"}},
 		{"verify", errcode.NotFound, failure{exitNotFound, "`cowstore verify --help`"}},
+		{"put", errcode.Conflict, failure{exitConflict, "--force"}},
+		{"catalog restore", errcode.Conflict, failure{exitConflict, "Nothing changed"}},
 		{"put", errcode.QuotaExceeded, failure{exitRefused, "quota"}},
 		{
 			"put", fmt.Errorf("%w: %w", transfer.ErrPartialUpload, errcode.QuotaExceeded),
