@@ -128,8 +128,10 @@ func TestFoldMovesOnlyPureAppendsOfBoundedSize(t *testing.T) {
 		expected error
 	}{
 		{"unreadable append", unreadable, errcode.Corrupt},
-		{"append", h.createPatch(base, mutation{size, second}), nil},
-		{"large append", h.createPatch(base, mutation{size + maxMovedSize, first}), errcode.Conflict},
+		{"append", h.createPatch(base, mutation{size, second[:9]}, mutation{size + 9, second[9:]}), nil},
+		{"large append", h.createPatch(base, mutation{size, h.generateBytes(maxMovedSize + 1)}), errcode.Conflict},
+		{"write past the end", h.createPatch(base, mutation{size + 1, first}), errcode.Conflict},
+		{"append with a gap", h.createPatch(base, mutation{size, first}, mutation{2 * size, first}), errcode.Conflict},
 		{"write and append", h.createPatch(base, mutation{0, first}, mutation{size, first}), errcode.Conflict},
 		{"extension by truncation", h.createPatch(base, mutation{offset: 2 * size}), errcode.Conflict},
 		{"write of the last block", h.createPatch(base, mutation{testBlockSize, first}), errcode.Conflict},

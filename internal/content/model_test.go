@@ -300,7 +300,7 @@ func TestFoldMatchesModel(t *testing.T) {
 // drawPatch often restores the base's size, so that patches with truncations can be merged with later ones.
 func (h *harness) drawPatch(t *rapid.T, base version) (*protocol.MergeRequest, []mutation) {
 	if rapid.IntRange(0, 2).Draw(t, "kind") == 2 {
-		appended := mutation{len(base.model) + drawOffset(t, 1), h.generateBytes(1 + drawOffset(t, 3))}
+		appended := mutation{len(base.model), h.generateBytes(1 + drawOffset(t, 3))}
 		return h.createPatch(base.root, appended), []mutation{appended}
 	}
 	writer, mutations := h.drawMutations(t, base)

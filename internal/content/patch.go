@@ -75,7 +75,8 @@ func (w *Writer) listWrittenBlocks() ([]uint64, error) {
 }
 
 // isEligibleForGrowth reports whether the patch truncates nothing, and either keeps the size or only appends.
+// A write that leaves a gap is not an append: its offset was chosen, so it must not move.
 func (w *Writer) isEligibleForGrowth() bool {
 	baseSize := w.buffer.base.Size
-	return w.truncatedSize == notTruncated && (w.Size() == baseSize || w.written[0].Offset >= baseSize)
+	return w.truncatedSize == notTruncated && (w.Size() == baseSize || w.written[0] == newExtent(baseSize, w.Size()))
 }
