@@ -71,7 +71,10 @@ func (p *partitionEntry) getFacts() *memberFacts {
 		if report.GetSync() != nil && report.MissingCount == 0 {
 			facts.members[index].Bytes = report.LiveBytes
 		}
-		facts.unavailableCount = max(facts.unavailableCount, report.GetUnavailableCount())
+		// A store that has returned since an earlier sync round may hold the blocks.
+		if p.isCurrent(member) {
+			facts.unavailableCount = max(facts.unavailableCount, report.GetUnavailableCount())
+		}
 		facts.isUnaudited = facts.isUnaudited || report.GetIsUnaudited()
 		facts.hasSkippedPeers = facts.hasSkippedPeers || report.GetSync().GetHasSkippedPeers()
 	}

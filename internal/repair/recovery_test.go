@@ -275,6 +275,27 @@ func TestLossOfAllCopiesIsNeverHealthy(t *testing.T) {
 	})
 }
 
+func TestBlockIsNotUnavailableOnceItsLastHolderHasRestarted(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		damaged := c.writeBlocks()[0]
+		c.stop(c.servers[0])
+		for _, s := range c.servers[1:] {
+			c.corruptBlock(s, damaged)
+			require.Error(t, s.store.CheckBlock(damaged.Family, damaged.Pointer))
+		}
+		time.Sleep(settleTime)
+		require.Contains(t, c.listAlertNames(), "blocks_unavailable")
+
+		allowListings := c.refuseCalls(protocol.ListPartition.Descriptor, nil)
+		c.start(c.servers[0])
+		time.Sleep(settleTime)
+		require.False(t, c.getStatus().Healthy)
+		require.NotContains(t, c.listAlertNames(), "blocks_unavailable")
+		allowListings()
+		c.waitUntilStable()
+	})
+}
+
 func TestLastCopyOnARemovedServerIsRestoredWhenItReturns(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
