@@ -91,3 +91,43 @@ Encoding the 256 partitions of each grant took about 13% of the leader's CPU tim
 In run 4 a follower collected every 2 s, and the 3 to 9% of lookups that took over 50 ms fit that. Commit 3386010 gave a replica with many
 connections 2 GiB of headroom. Run 5 was far worse: the leader's mean commit took 52 ms instead of 7.5, without one collection. We suspect the
 first use of memory, which is slow on these VMs, but that run also had a higher limit on concurrent reads. The headroom was reverted.
+
+## The full-size run
+
+1,200 servers, 10,044 clients and 688 cores for 17 minutes, which was what remained of our budget. docs/scaling.md has the figures. A rehearsal at
+a twelfth of the size was within every limit after 30 s of warm-up, and run 4 above had carried the same number of commits and lookups. Neither predicted the result.
+
+**Filling the cluster failed in part.** 324 processes and 72 `put` commands uploaded at once, at 9 GB/s. 47 processes and 5 of the commands
+ended with no partition answering within 30 s. Each client limits only its own work, so nothing bounds the sum.
+
+**`studio` got 3,400 publishes/s, with the catalog's machines half idle.** The followers refused 35% of the lookups.
+
+| observation | figure |
+| --- | --- |
+| a refused TCP connection to the leader, as a bare round trip | 7 to 54 ms, typically 25; 2 ms when idle |
+| a lookup on the leader; on a follower | 117 ms; about 280 ms |
+| the leader's applying goroutine | 86% busy at 3,700 commits and 870 renewals a second |
+| of that: reads from Pebble; writing the batch | 40%; 24% |
+
+Run 4 had no pins, purges or merges, and its rows fit the cache. Here 280,000 files did not, and renewals and purges cost more than the commits.
+
+We changed the catalog's binary twice while the load ran:
+
+| change | result |
+| --- | --- |
+| always prefetch, also for renewals and purges, and double the row cache | Reads in the applying goroutine fell from 3.5 to about 0.7 s in 10, and its load to 59-70%. The rate did not rise: 3,500 commits/s, with as many refusals. Kept, for a state that exceeds the row cache |
+| admit 8,192 lookups on a follower instead of 2,048 | **Wrong guess:** that the limit mistook network latency for overload. Lookups took 700 ms, and 37% were still refused. The offered load rose by a sixth at the same time. Not kept |
+
+Afterwards we found that the leader answered a follower's ReadIndex only once its own state machine had caught up, which the follower does not need. That
+wait came on top of the follower's own, and twice, since a read first waits for the request in flight. It is removed (4c6106a). **Its gain is not measured.**
+
+Not built: several ReadIndex requests in flight, and a combiner that runs elsewhere than on the leader. At 630 merges/s the leader sent 70 MB/s, ten times a
+follower's traffic, on the link that every lookup waits for. Leases for reads would remove the round trips, but would make a promise depend on clocks.
+
+**`mix` held the rate from the same 10,044 clients.** Its p99 was within the limits between cycles, and 1.3 s in the 10 s in which each large sweep began.
+
+**Power loss.** The open loop's backlog, 10,000 clients' handshakes, cold caches and the sync of every partition arrived together, and puts timed out for the
+rest of the run. `status` also reported 49 unavailable blocks for 70 s after the last server was back, which looked like a loss. On 20 machines, with three of them
+restarted late, the same alert appeared and ended with the syncs. The count came from syncs made while the only holder of an unfinished put was down. It is now ignored once
+a store of the partition has restarted. The first mark's 3 skipped families did not recur there, and we had not fetched the catalog's log, which has their errors.
+Timeouts are the likely cause. A skipped family is only kept longer.

@@ -52,3 +52,5 @@ The batch size is now in the log entry. Nothing yet detects such a change betwee
 
 **Rebalancing delays sweeps.** A replica that moves during a mark is not covered by it, and waits for the next cycle. With small stores
 filling at 12 GB/s, about 850 partitions moved in the first seven minutes. placement-policy.md and gc-marking.md have the fixes.
+
+The second run at this size asked whether those fixes hold, and whether follower reads carry 10,000 clients. It is in many-clients.md.
