@@ -97,13 +97,14 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		formerMemberUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores, eraBaseCounter.Get(reader))
 		serverUpdates, adoptions := s.planServerUpdates(now), s.clusterMap.planAdoptions()
 		s.fills.annotateCluster(cluster, now, s.settings.CycleInterval)
+		isAwaitingServers := cluster.IsGrowing || s.detector.isAwaitingServers(now)
 		unlock()
 
 		s.writable.Store(findWritableRoutes(cluster, routes))
 		s.moves.annotateStores(cluster, now)
 		plan := policy.ComputePlan(cluster, s.options.Scheduler)
 		s.moves.recordMoves(plan, now)
-		plan.Creations = chooseCreations(cluster, plan.Creations, adoptions)
+		plan.Creations = chooseCreations(plan.Creations, adoptions, isAwaitingServers)
 		s.recordPlan(plan, formerMemberUpdates)
 		// Replacements go first: of two updates of one partition, only the first takes effect.
 		for batch := range slices.Chunk(append(encodeReplacements(plan.Replacements), formerMemberUpdates...), maxBatchSize) {

@@ -59,12 +59,17 @@ func (d *failureDetector) getLiveness(server *serverEntry, now time.Duration) (p
 		return policy.Up, 0
 	case server.contact != nil && server.contact.time >= d.listeningSince:
 		return policy.Down, now - server.contact.time
-	// The second timeout is for the server to find the new leader.
-	case !d.isLeading || listeningTime <= 2*d.getTimeout() && server.row.Downtime == 0:
+	case !d.isLeading || d.isAwaitingServers(now) && server.row.Downtime == 0:
 		return policy.Unknown, 0
 	default:
 		return policy.Down, d.inheritedDowntimes[server] + listeningTime
 	}
+}
+
+// isAwaitingServers reports whether a running server may not have reached this leader yet. The second timeout is for
+// the server to find the new leader.
+func (d *failureDetector) isAwaitingServers(now time.Duration) bool {
+	return now-d.listeningSince <= 2*d.getTimeout()
 }
 
 func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {

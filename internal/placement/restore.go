@@ -81,11 +81,12 @@ func (m *clusterMap) planAdoptions() []policy.Creation {
 }
 
 // chooseCreations gives the next partition IDs to adoptions, once every server has had time to report its copies.
-func chooseCreations(cluster *policy.Cluster, planned, adoptions []policy.Creation) []policy.Creation {
+// Hearing from every server in the map does not suffice, because it omits those that joined after the backup.
+func chooseCreations(planned, adoptions []policy.Creation, isAwaitingServers bool) []policy.Creation {
 	switch {
 	case len(adoptions) == 0:
 		return planned
-	case cluster.IsGrowing || cluster.HasUnknownLiveness():
+	case isAwaitingServers:
 		return nil
 	}
 	return adoptions
