@@ -3,13 +3,16 @@ package interfaces_test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -18,6 +21,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -27,12 +31,60 @@ const (
 	exitUnknown  = 6
 )
 
-var resolvePattern = regexp.MustCompile(`resolve (\d+)`)
+var (
+	resolvePattern  = regexp.MustCompile(`resolve (\d+)`)
+	libraryRefusals = []error{
+		cowstore.ErrAborted, cowstore.ErrLeaseExpired, cowstore.ErrNoQuorum, cowstore.ErrOverloaded, cowstore.ErrUnavailable,
+	}
+)
 
 // client overwrites and reads whole files through one interface, one call at a time.
 type client interface {
 	writeFile(path string, content []byte) result
 	readFile(path string) ([]byte, result)
+}
+
+type libraryClient struct {
+	ctx    context.Context
+	client *cowstore.Client
+}
+
+func dialLibraryClient(t *testing.T, configPath string) libraryClient {
+	configuration, err := cowstore.LoadConfig(configPath)
+	require.NoError(t, err)
+	dialed, err := cowstore.Dial(t.Context(), configuration, cowstore.WithTimeout(requestTimeout))
+	require.NoError(t, err)
+	t.Cleanup(func() { require.NoError(t, dialed.Close()) })
+	return libraryClient{t.Context(), dialed}
+}
+
+func (c libraryClient) writeFile(path string, content []byte) result {
+	_, err := c.client.Update(c.ctx, func(transaction *cowstore.Transaction) error {
+		file, err := transaction.Create(c.ctx, path, cowstore.Force())
+		if err == nil {
+			_, err = file.WriteAt(content, 0)
+		}
+		return err
+	})
+	for unresolved := new(cowstore.OutcomeUnknownError); errors.As(err, &unresolved); {
+		_, err = c.client.Resolve(c.ctx, unresolved.Transaction)
+	}
+	return classifyLibraryError(err)
+}
+
+func (c libraryClient) readFile(path string) ([]byte, result) {
+	content, err := fs.ReadFile(c.client.FS(c.ctx), strings.TrimPrefix(path, "/"))
+	return content, classifyLibraryError(err)
+}
+
+func classifyLibraryError(err error) result {
+	switch {
+	case err == nil:
+		return result{Outcome: succeeded}
+	case slices.ContainsFunc(libraryRefusals, func(class error) bool { return errors.Is(err, class) }):
+		return result{refused, err.Error()}
+	}
+	return result{undocumented, err.Error()}
 }
 
 type commandClient struct{ t *testing.T }
@@ -75,9 +127,10 @@ type mountClient struct {
 	savesByRename bool
 }
 
-func startMountClient(t *testing.T, savesByRename bool) client {
+func startMountClient(t *testing.T, recoveryDirectory string, savesByRename bool) client {
 	directory := t.TempDir()
-	startProcess(t, exec.Command(clustertest.Executable, "mount", directory, "--timeout", requestTimeout.String()))
+	startProcess(t, exec.Command(clustertest.Executable, "mount", directory, "--timeout", requestTimeout.String(),
+		"--recovery-directory", recoveryDirectory))
 	require.Eventually(t, func() bool {
 		var usage unix.Statfs_t
 		return unix.Statfs(directory, &usage) == nil && usage.Type == unix.FUSE_SUPER_MAGIC

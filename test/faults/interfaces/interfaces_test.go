@@ -1,4 +1,4 @@
-// Package interfaces_test records CLI, mount and Python clients that share files while nodes fail,
+// Package interfaces_test records library, CLI, mount and Python clients that share files while nodes fail,
 // and checks the record.
 package interfaces_test
 
@@ -8,6 +8,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -15,11 +16,13 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -47,10 +50,12 @@ func TestMain(m *testing.M) { clustertest.Main(m) }
 
 func TestInterfacesShareFilesUnderFaults(t *testing.T) {
 	cluster := startCluster(t)
+	library, recoveryDirectory := dialLibraryClient(t, cluster.AdminConfigPath()), t.TempDir()
 	clients := map[string]client{
-		"cli-1": commandClient{t}, "cli-2": commandClient{t},
-		"mount-truncate": startMountClient(t, false), "mount-rename": startMountClient(t, true),
-		"python-1": startPythonClient(t), "python-2": startPythonClient(t),
+		"library": library, "cli-1": commandClient{t}, "cli-2": commandClient{t},
+		"mount-truncate": startMountClient(t, recoveryDirectory, false),
+		"mount-rename":   startMountClient(t, recoveryDirectory, true),
+		"python-1":       startPythonClient(t), "python-2": startPythonClient(t),
 	}
 	r := &recorder{clients: clients, startTime: time.Now()}
 	defer r.saveRecord(t)
@@ -76,6 +81,32 @@ func TestInterfacesShareFilesUnderFaults(t *testing.T) {
 
 	t.Logf("faults: %v; %d calls: %v", faultCounts, len(r.calls), r.countOutcomes())
 	require.NoError(t, checkRecord(r.calls))
+	requireFailedSaves(t, r.calls, library.client.FS(t.Context()), os.DirFS(recoveryDirectory))
+}
+
+// requireFailedSaves requires that each save which failed in close, or in a conflict on a mount, is a file in one of
+// fileSystems. A mount writes a recovery name in the background.
+func requireFailedSaves(t *testing.T, calls []call, fileSystems ...fs.FS) {
+	missing := map[uint64]call{}
+	for _, next := range calls {
+		if next.IsWrite && (strings.HasPrefix(next.Detail, "close ") || strings.HasSuffix(next.Detail, unix.EBUSY.Error())) {
+			missing[next.WriteID] = next
+		}
+	}
+	t.Logf("failed_save_count=%d", len(missing))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		for _, fileSystem := range fileSystems {
+			require.NoError(t, fs.WalkDir(fileSystem, ".", func(path string, entry fs.DirEntry, err error) error {
+				if err != nil || entry.IsDir() {
+					return err
+				}
+				content, err := fs.ReadFile(fileSystem, path)
+				delete(missing, identifyContent(content))
+				return err
+			}))
+		}
+		require.Empty(t, missing)
+	}, clustertest.Timeout, time.Second)
 }
 
 // startCluster also sets COWSTORE_CONFIG. It skips the test if an interface cannot run.
