@@ -34,7 +34,8 @@ func newCheckCommand() *cobra.Command {
 }
 
 func addRacesFlag(command *cobra.Command) *[]checker.Race {
-	return command.Flags().StringSlice("require-races", checker.AllRaces, "races that must have occurred; empty for none")
+	return command.Flags().StringSlice("require-races", checker.RequiredRaces,
+		"races that must have occurred; empty for none")
 }
 
 // judgeResult returns an error unless result is a pass, and shortens its list of violations for printing.

@@ -43,6 +43,7 @@ type randomRun struct {
 	harness.Options
 	schedule      nemesis.Schedule
 	rate          float64
+	recordFlags   []string
 	requiredRaces *[]checker.Race
 }
 
@@ -58,11 +59,10 @@ type runSummary struct {
 
 func newRunCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:   "run",
+		Use:   "run [-- RECORD-FLAG...]",
 		Short: "Start a cluster, load it under random faults, and check the records",
 		Long: "Start a cluster, load it under random faults, and check the records. Each run prints one JSON line.\n" +
 			"A run that passes removes its directory. A run that fails keeps its records, logs and disks.",
-		Args: cobra.NoArgs,
 	}
 	run := randomRun{
 		Options:       harness.Options{Cluster: newClusterOptions(), SpaceDeadline: spaceDeadline},
@@ -79,7 +79,10 @@ func newRunCommand() *cobra.Command {
 	flags.Int64Var(&run.Cluster.Capacity, "capacity", storeCapacity, "`BYTES` that each block server may allocate")
 	flags.IntVar(&run.RecorderCount, "recorders", 2, "client processes")
 	flags.Float64Var(&run.rate, "rate", 20, "publishes per second of each recorder")
-	command.RunE = func(command *cobra.Command, _ []string) error {
+	flags.BoolVar(&run.Cluster.Insecure, "insecure", false, "run without TLS, so that large blocks are sent by sendfile")
+	assignments := flags.StringArray("set", nil, "a cluster setting, as `NAME=VALUE`")
+	command.RunE = func(command *cobra.Command, recordFlags []string) error {
+		run.recordFlags, run.Cluster.Settings = recordFlags, append(run.Cluster.Settings, *assignments...)
 		if *runCount < 1 || run.RecorderCount < 1 || run.Cluster.CatalogCount < 3 || run.Cluster.BlockServerCount < 4 {
 			return fmt.Errorf("runs=%d recorders=%d catalogs=%d block-servers=%d must be at least 1, 1, 3 and 4",
 				*runCount, run.RecorderCount, run.Cluster.CatalogCount, run.Cluster.BlockServerCount)
@@ -104,7 +107,8 @@ func (r randomRun) runSeed(ctx context.Context, parentDirectory string, seed uin
 		return err
 	}
 	r.Seed, r.schedule.Seed = seed, seed
-	r.RecorderArguments = []string{"--rate", fmt.Sprint(r.rate), "--timeout", requestTimeout.String()}
+	r.RecorderArguments = append([]string{"--rate", fmt.Sprint(r.rate), "--timeout", requestTimeout.String()},
+		r.recordFlags...)
 	summary := runSummary{Seed: seed}
 	summary.Report, err = harness.Run(ctx, r.Options, func(ctx context.Context, cluster *nemesis.Cluster) (err error) {
 		summary.FaultCounts, err = runSchedule(ctx, cluster, r.schedule, r.Directory)

@@ -34,7 +34,7 @@ type Violation struct {
 type Result struct {
 	EventCount int         `json:"event_count"`
 	Violations []Violation `json:"violations"`
-	// RaceCounts says how often each of AllRaces occurred.
+	// RaceCounts says how often each Race occurred.
 	RaceCounts map[Race]int `json:"race_counts"`
 }
 

@@ -174,6 +174,28 @@ func TestInvalidRecordsAreRejected(t *testing.T) {
 	}
 }
 
+func TestMovedAppendMustStartAtTheEndOfTheFile(t *testing.T) {
+	first := synthetic.Write{Seed: 6, Offset: original.Length, Length: 10}
+	checkAppends := func(shift int64, allowsGrowth bool) Result {
+		moved := synthetic.Write{Seed: 7, Offset: original.Length + shift, Length: 20, Shift: shift}
+		events := newValidEvents()
+		events["append"] = newCommit(100, 115, newChange(fileB, history.ModeMerge, 4, 8, first))
+		events["moved append"] = newCommit(100, 110, newChange(fileB, history.ModeMerge, 4, 8, moved))
+		events["moved append"].Changes[0].AllowsGrowth = allowsGrowth
+		events["remove"].Changes[1].Version = 8
+		return checkEvents(events)
+	}
+	valid := checkAppends(first.Length, true)
+	require.Empty(t, valid.Violations)
+	require.Equal(t, 1, valid.RaceCounts[MovedAppend])
+	for _, invalid := range []Result{
+		checkAppends(first.Length-1, true), checkAppends(first.Length+1, true), checkAppends(first.Length, false),
+	} {
+		require.Len(t, invalid.Violations, 1)
+		require.Equal(t, NoLostUpdate, invalid.Violations[0].Property)
+	}
+}
+
 // An outage makes all waiting calls concurrent. A search that backtracked over them would reach its timeout.
 func TestThousandsOfConcurrentLookupsAreOrdered(t *testing.T) {
 	var lookups []history.Event

@@ -65,7 +65,8 @@ func clipWrites(writes synthetic.Content, start, end int64) (clipped synthetic.C
 	for _, write := range writes {
 		offset := max(write.Offset, start)
 		if length := min(write.Offset+write.Length, end) - offset; length > 0 {
-			clipped = append(clipped, synthetic.Write{Seed: write.Seed, Offset: offset, Length: length})
+			write.Offset, write.Length = offset, length
+			clipped = append(clipped, write)
 		}
 	}
 	return clipped

@@ -25,10 +25,12 @@ const (
 	NoQuorum               Race = "no_quorum"
 	UnknownThenCommitted   Race = "unknown_then_committed"
 	UnknownThenRefused     Race = "unknown_then_refused"
+	MovedAppend            Race = "moved_append"
+	Overload               Race = "overload"
 )
 
-// AllRaces are those that a run of random faults must produce.
-var AllRaces = []Race{
+// RequiredRaces are those that a run of random faults must produce. MovedAppend and Overload are only counted.
+var RequiredRaces = []Race{
 	LookupDuringCommit, LookupDuringMultiFile, CommitConflict, MergeOntoNewerVersion, CombinedMerges, CloneOfSweptSource,
 	UploadPendingOverSweep, ReadOfSweptVersion, RetainedLookup, LeaseExpiry, NoQuorum, UnknownThenCommitted,
 	UnknownThenRefused,
@@ -74,6 +76,7 @@ func (c raceCounter) countEvent(event *history.Event) {
 	c.countIf(CommitConflict, event.Outcome == history.Conflict)
 	c.countIf(LeaseExpiry, event.Outcome == history.LeaseExpired)
 	c.countIf(NoQuorum, event.Outcome == history.NoQuorum)
+	c.countIf(Overload, event.Outcome == history.Overloaded)
 	c.countIf(UnknownThenCommitted, event.WasUnknown && event.Outcome == history.OK)
 	c.countIf(UnknownThenRefused, event.WasUnknown && event.Outcome == history.Aborted)
 	if event.Outcome != history.OK {
@@ -102,6 +105,7 @@ func (c raceCounter) countCommit(event *history.Event) {
 	for _, change := range event.Changes {
 		c.countIf(MergeOntoNewerVersion,
 			change.Mode == history.ModeMerge && c.versions[change.Version].previous != change.Base)
+		c.countIf(MovedAppend, len(change.Writes) > 0 && change.Writes[0].Shift != 0)
 		c.countIf(CloneOfSweptSource,
 			change.Mode == history.ModeCreate && c.isProtectedOnlyByPin(c.versions[change.Base], event.Start))
 	}

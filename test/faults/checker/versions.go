@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -118,27 +119,41 @@ func (c *checker) buildContent(built *version) {
 	}
 }
 
-// foldMerges applies the merges of one version to its predecessor. The record does not have their order, but only one
-// order can be valid: a merge that changes the size conflicts with every later one, and the others commute.
+// foldMerges applies the merges of one version to its predecessor. The record does not have their order, but it can be
+// derived: patches commute, a truncation cannot follow another change of size, and appends have their offsets.
 func (c *checker) foldMerges(built *version) {
+	built.content = c.getContent(built.previous)
 	var patches, resizes []*history.Change
+	peakSize := built.content.size
 	for _, change := range built.changes {
 		if change.TruncatedSize > 0 || change.Writes.Size() > c.getContent(change.Base).size {
-			resizes = append(resizes, change)
+			resizes, peakSize = append(resizes, change), max(peakSize, change.Writes.Size())
 		} else {
 			patches = append(patches, change)
 		}
 	}
-	built.content = c.getContent(built.previous)
+	slices.SortFunc(resizes, func(a, b *history.Change) int { return cmp.Compare(a.Writes.Size(), b.Writes.Size()) })
 	for _, change := range append(patches, resizes...) {
-		base, current := c.getContent(change.Base), built.content
-		merged, changedBlocks := current.applyChange(change)
-		if base.size != current.size || slices.ContainsFunc(changedBlocks, func(index int64) bool {
-			return !current.hasEqualBlock(base, index)
-		}) {
+		var isValid bool
+		built.content, isValid = applyMerge(change, c.getContent(change.Base), built.content, peakSize)
+		if !isValid {
 			c.addViolation(NoLostUpdate, "file=%d version=%d merged a patch over a change made since its base=%d",
 				built.file, built.id, change.Base)
 		}
-		built.content = merged
 	}
+}
+
+// applyMerge also reports whether the precondition of change held. peakSize is the largest size that the file had
+// during the merges that share its version.
+func applyMerge(change *history.Change, base, current *content, peakSize int64) (merged *content, isValid bool) {
+	merged, changedBlocks := current.applyChange(change)
+	hasValidSize := base.size == current.size
+	if change.AllowsGrowth && change.TruncatedSize == 0 {
+		if change.Writes.Size() > base.size {
+			return merged, change.Writes[0].Offset == current.size
+		}
+		hasValidSize = base.size <= peakSize
+	}
+	isChanged := func(blockIndex int64) bool { return !current.hasEqualBlock(base, blockIndex) }
+	return merged, hasValidSize && !slices.ContainsFunc(changedBlocks, isChanged)
 }

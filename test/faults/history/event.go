@@ -62,6 +62,8 @@ const (
 	Unreadable
 	// Unexpected is an error that no fault justifies.
 	Unexpected
+	// Overloaded is a refusal by the admission control of the catalog or of the client.
+	Overloaded
 )
 
 // Event is one call and its result.
@@ -108,6 +110,8 @@ const (
 type Change struct {
 	File File
 	Mode Mode
+	// AllowsGrowth extends ModeMerge to a file that is larger than Base. An append has the offset at which it committed.
+	AllowsGrowth bool
 	// Base is the version, of any file, from which the writer started. It is 0 for a file created from nothing.
 	Base Version
 	// TruncatedSize, if positive, is the size that is set before Writes apply.

@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/timbrel-animation/cowstore/internal/config"
 	"github.com/timbrel-animation/cowstore/internal/consensus/raftlog"
 	"github.com/timbrel-animation/cowstore/internal/devcluster"
@@ -17,7 +19,7 @@ import (
 // corruptedByteCount is the number of bytes that CorruptFiles tries to change.
 const corruptedByteCount = 20
 
-// Damage changes the stored state of a node that is not running.
+// Damage changes the stored state of a node that is killed or paused.
 type Damage func(devcluster.Node) error
 
 // EraseDisk gives the node an empty disk.
@@ -64,15 +66,15 @@ func CorruptFiles(pattern string, random *rand.Rand) Damage {
 	return func(node devcluster.Node) error {
 		paths, err := filepath.Glob(filepath.Join(node.DataDirectory, pattern))
 		for count := 0; err == nil && len(paths) > 0 && count < corruptedByteCount; count++ {
-			err = corruptByte(paths[random.IntN(len(paths))], random.Float64())
+			err = corruptByte(paths[random.IntN(len(paths))], random.Float64(), random.IntN(2) == 0)
 		}
 		return err
 	}
 }
 
 // corruptByte inverts the first nonzero byte after the given fraction of the file,
-// because most of it may be holes or preallocated.
-func corruptByte(path string, fraction float64) error {
+// because most of it may be holes or preallocated. With evictsPage, it asks the kernel to drop the cached page.
+func corruptByte(path string, fraction float64, evictsPage bool) error {
 	content, err := os.ReadFile(path)
 	start := int(fraction * float64(len(content)))
 	distance := slices.IndexFunc(content[start:], func(value byte) bool { return value != 0 })
@@ -83,6 +85,10 @@ func corruptByte(path string, fraction float64) error {
 	if err != nil {
 		return err
 	}
-	_, err = file.WriteAt([]byte{^content[start+distance]}, int64(start+distance))
+	offset, pageSize := int64(start+distance), int64(os.Getpagesize())
+	_, err = file.WriteAt([]byte{^content[offset]}, offset)
+	if evictsPage {
+		err = errors.Join(err, file.Sync(), unix.Fadvise(int(file.Fd()), offset&-pageSize, pageSize, unix.FADV_DONTNEED))
+	}
 	return errors.Join(err, file.Close())
 }

@@ -52,6 +52,21 @@ func NewClusterCrash(damage Damage) Fault {
 	}
 }
 
+// NewRunningDamage applies damage without a restart, so that the node keeps its open files and its caches.
+func NewRunningDamage(damage Damage) Fault {
+	return Fault{
+		Begin: func(ctx context.Context, c *Cluster, target string) error {
+			node, err := c.nodes.GetNode(target)
+			if err != nil {
+				return err
+			}
+			// SIGSTOP is asynchronous, and a system call in progress may still remove a file.
+			return Pause.RunDuring(ctx, c, target, func() error { return errors.Join(Sleep(ctx, pollInterval), damage(node)) })
+		},
+		End: clearConditions,
+	}
+}
+
 // NewCondition returns a fault of the target's disk, network or clock.
 func NewCondition(faults inject.Process) Fault {
 	return Fault{

@@ -13,6 +13,8 @@ import (
 // maxAddedServerCount bounds the growth of a cluster, and so its disk use.
 const maxAddedServerCount = 2
 
+const segmentPattern = "segments/*.segment"
+
 // The roles from which a kind draws its target. A repeated role is drawn more often.
 var (
 	catalogs     = []string{devcluster.RoleCatalog}
@@ -47,13 +49,15 @@ var kinds = []kind{
 	{name: "pause-client", roles: recorders, draw: drawConstant(Pause), isLong: true},
 	{name: "empty-disk", roles: servers, draw: drawConstant(NewCrash(EraseDisk)), isDestructive: true},
 	{name: "old-disk", roles: servers, draw: drawConstant(OldDisk), isDestructive: true},
-	{name: "corrupt-segments", roles: blockServers, draw: drawCorruption("segments/*.segment"), isDestructive: true},
+	{name: "corrupt-segments", roles: blockServers, draw: drawCorruption(segmentPattern), isDestructive: true},
+	{name: "corrupt-running", roles: blockServers, draw: drawRunningCorruption, isDestructive: true},
 	{name: "corrupt-log", roles: catalogs, draw: drawCorruption("raft/*.log"), isDestructive: true},
 	{name: "lost-index", roles: blockServers, draw: drawConstant(NewCrash(RemoveIndex))},
 	{name: "full-disk", roles: servers, draw: drawConstant(FullDisk)},
 	{name: "stalled-disk", roles: servers, draw: drawConstant(NewCondition(inject.Process{IsDiskStalled: true}))},
 	{name: "slow-disk", roles: servers, draw: drawSlowDisk},
 	{name: "stalled-catalog", roles: catalogs, draw: drawConstant(StalledCatalog), isExclusive: true},
+	{name: "overload", roles: catalogs, draw: drawOverload, isExclusive: true},
 	{name: "partition", roles: processes, draw: drawPartition},
 	{name: "one-way-partition", roles: processes, draw: drawOneWayPartition},
 	{name: "delay", roles: processes, draw: drawDelay},
@@ -84,6 +88,12 @@ func drawCorruption(pattern string) func(*rand.Rand, []string) Fault {
 		return NewCrash(CorruptFiles(pattern, rand.New(rand.NewPCG(random.Uint64(), 0))))
 	}
 }
+
+func drawRunningCorruption(random *rand.Rand, _ []string) Fault {
+	return NewRunningDamage(CorruptFiles(segmentPattern, rand.New(rand.NewPCG(random.Uint64(), 0))))
+}
+
+func drawOverload(*rand.Rand, []string) Fault { return NewOverload() }
 
 func drawSlowDisk(random *rand.Rand, _ []string) Fault {
 	return NewCondition(inject.Process{SyncDelay: drawElement[time.Duration](random, 10, 50, 500) * time.Millisecond})

@@ -60,7 +60,7 @@ var outcomesByError = []struct {
 	{cowstore.ErrNoQuorum, history.NoQuorum},
 	{cowstore.ErrNoSpace, history.NoSpace},
 	{cowstore.ErrUnavailable, history.Unavailable},
-	{cowstore.ErrOverloaded, history.Unavailable},
+	{cowstore.ErrOverloaded, history.Overloaded},
 	{cowstore.ErrCorrupt, history.Unreadable},
 	{fs.ErrNotExist, history.NotFound},
 }
@@ -77,7 +77,8 @@ func classifyError(err error) history.Outcome {
 
 func isTransient(err error) bool {
 	switch classifyError(err) {
-	case history.NoQuorum, history.LeaseExpired, history.NoSpace, history.Unavailable, history.Aborted, history.Unknown:
+	case history.NoQuorum, history.LeaseExpired, history.NoSpace, history.Unavailable, history.Overloaded,
+		history.Aborted, history.Unknown:
 		return true
 	default:
 		return false

@@ -60,7 +60,7 @@ func (l layout) drawPatch(random *rand.Rand, size int64) synthetic.Content {
 	return patch
 }
 
-// drawEdit fills in a patch or, rarely, an append or a truncation.
+// drawEdit fills in a patch or, rarely, an append or a truncation. With AllowsGrowth, half are appends.
 func (l layout) drawEdit(random *rand.Rand, change *history.Change, size int64) {
 	length := 1 + random.Int64N(blocksPerRegion*l.blockSize)
 	switch choice := random.IntN(20); {
@@ -68,6 +68,8 @@ func (l layout) drawEdit(random *rand.Rand, change *history.Change, size int64) 
 		change.Writes = synthetic.Content{newWrite(random, size, length)}
 	case choice == 1 && length < size:
 		change.TruncatedSize = size - length
+	case choice > 10 && change.AllowsGrowth:
+		change.Writes = synthetic.Content{newWrite(random, size, 1+random.Int64N(l.blockSize/2))}
 	default:
 		change.Writes = l.drawPatch(random, size)
 	}

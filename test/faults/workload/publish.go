@@ -18,6 +18,20 @@ const (
 	newFilePeriod = 100
 )
 
+// editKind is an option of the library with its description in the record.
+type editKind struct {
+	option       cowstore.OperationOption
+	mode         history.Mode
+	allowsGrowth bool
+}
+
+var (
+	strictEdit       = editKind{mode: history.ModeStrict}
+	rebaseEdit       = editKind{option: cowstore.Rebase(), mode: history.ModeMerge}
+	mergeEdit        = editKind{option: cowstore.Merge(), mode: history.ModeMerge}
+	mergeAppendsEdit = editKind{option: cowstore.MergeAppends(), mode: history.ModeMerge, allowsGrowth: true}
+)
+
 // publishVersion is one publish of an artist. Half go to new names, and most of the others are merges.
 func (c *client) publishVersion(ctx context.Context, worker *load.Worker) (byteCount int64, err error) {
 	var build func(*transaction) error
@@ -53,18 +67,19 @@ func (c *client) drawSourceSlot(worker *load.Worker) *slot {
 func (c *client) drawInPlaceEdit(worker *load.Worker) func(*transaction) error {
 	choice := worker.Random.IntN(10)
 	return func(t *transaction) error {
-		var strict cowstore.OperationOption
 		switch choice {
 		case 0:
-			return t.editFile(c.population.pickPopularFile(worker), history.ModeStrict, strict)
+			return t.editFile(c.population.pickPopularFile(worker), strictEdit)
 		case 1:
 			first := c.population.pickPopularSlot(worker).getFile(0)
-			if err := t.editFile(first, history.ModeStrict, strict); err != nil {
+			if err := t.editFile(first, strictEdit); err != nil {
 				return err
 			}
-			return t.editFile(first+1, history.ModeMerge, cowstore.Rebase())
+			return t.editFile(first+1, rebaseEdit)
+		case 2, 3, 4, 5:
+			return t.editFile(c.population.pickPopularFile(worker), mergeAppendsEdit)
 		default:
-			return t.editFile(c.population.pickPopularFile(worker), history.ModeMerge, cowstore.Merge())
+			return t.editFile(c.population.pickPopularFile(worker), mergeEdit)
 		}
 	}
 }
@@ -148,14 +163,15 @@ func (t *transaction) cloneFile(source, file history.File, isPatched bool) error
 	return t.applyChange(output, change)
 }
 
-func (t *transaction) editFile(file history.File, mode history.Mode, option cowstore.OperationOption) error {
+func (t *transaction) editFile(file history.File, kind editKind) error {
 	output, base, err := t.deriveFile(file, func() (*cowstore.File, error) {
-		return t.library.Edit(t.ctx, t.client.formatPath(file), option)
+		return t.library.Edit(t.ctx, t.client.formatPath(file), kind.option)
 	})
 	if err != nil {
 		return err
 	}
-	change := history.Change{File: file, Mode: mode, Base: history.Version(base.Version)}
+	change := history.Change{File: file, Mode: kind.mode, AllowsGrowth: kind.allowsGrowth}
+	change.Base = history.Version(base.Version)
 	t.client.layout.drawEdit(t.random, &change, base.Size)
 	return t.applyChange(output, change)
 }

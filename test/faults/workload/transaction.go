@@ -67,6 +67,10 @@ func (t *transaction) commitChanges(event *history.Event) error {
 	for index, file := range result.Files {
 		event.Changes[index].Version = history.Version(file.Version)
 	}
+	if result.AppendShift != 0 {
+		appended := &event.Changes[0].Writes[0]
+		appended.Offset, appended.Shift = appended.Offset+result.AppendShift, result.AppendShift
+	}
 	t.onCommit()
 	return nil
 }
