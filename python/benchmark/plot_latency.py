@@ -3,6 +3,7 @@
 import argparse
 import csv
 from pathlib import Path
+from statistics import median
 
 from matplotlib import rc_context
 from matplotlib.axes import Axes
@@ -10,15 +11,22 @@ from matplotlib.figure import Figure
 
 P99_LIMITS_MS = {"64 KiB": {"publish": 500, "read": 100}, "4 MiB": {"publish": 3000, "read": 500}}
 COLORS = {"publish": "tab:blue", "read": "tab:orange"}
-LINE_STYLES = {"p99": "o-", "p50": ".--"}
+MARKERS = {"p99": "o", "p50": "."}
+LINE_STYLES = {"p99": "-", "p50": "--"}
 
 
 def draw_panel(axes: Axes, block_size: str, rows: list[dict[str, str]]) -> None:
-    rates = [float(row["offered_per_s"]) for row in rows]
+    """Draw a marker for each run, and a line through the median of the runs at each rate."""
+    rates = sorted({float(row["offered_per_s"]) for row in rows})
     for operation, color in COLORS.items():
         for percentile, line_style in LINE_STYLES.items():
-            latencies = [float(row[f"{operation}_{percentile}_ms"]) for row in rows]
-            axes.plot(rates, latencies, line_style, color=color, label=f"{operation} {percentile}")
+            column = f"{operation}_{percentile}_ms"
+            medians = []
+            for rate in rates:
+                latencies = [float(row[column]) for row in rows if float(row["offered_per_s"]) == rate]
+                axes.plot([rate] * len(latencies), latencies, MARKERS[percentile], color=color, markersize=4)
+                medians.append(median(latencies))
+            axes.plot(rates, medians, line_style, color=color, label=f"{operation} {percentile}")
         axes.axhline(P99_LIMITS_MS[block_size][operation], color=color, linestyle=":", label=f"{operation} p99 limit")
     axes.set(title=f"studio, {block_size} blocks", xlabel="offered publishes/s", ylabel="latency (ms)", yscale="log")
     axes.set_xlim(left=0)
