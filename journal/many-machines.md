@@ -20,7 +20,9 @@ The plan is a rehearsal on about 20 machines, then the smallest cluster whose di
 | 3 | abandoned at 100% CPU | the fault injector opened a listener for each connection; half of a server's profile was `bind` |
 | 4 | abandoned, with sweeps 9 cycles behind | 300 threads waited for the one disk: 100 stores, each scrubbed every 10 s and swept every 2 s |
 
-We never got this load to pass on one disk. A later run at 90 publishes/s passed, which does not make up for these.
+We did not get this load to pass then. A later run at 90 publishes/s passed, which does not make up for these.
+The same command at 300 publishes/s passed at its first try on e28df79, after sweeps had been cut to one index flush and repair to smaller steps. We did not
+isolate the cause, and two new kinds of fault give that seed another sequence.
 
 ## Rehearsal on 21 machines
 
