@@ -131,3 +131,67 @@ Both were reviewed at commit 7877a31 by someone who wrote neither. Each test pas
 The test had timed out at load averages of 47 to 68. We could not reproduce that: 4 runs of the package and 20 of the guide alone passed,
 the latter at load averages of 54 to 100. They took 29 to 110 s of the 180 s allowed, the longest at the highest load, and the slowest steps were
 those that unpack the archive. CPU starvation is therefore the likely cause, but is not proven. The test now prints the time of each command.
+
+## The check before v0.1.0
+
+Its author wrote neither the product nor the checks above. Coverage profiles of 16 simulation seeds and of three fault runs showed which of the
+paths added since eb16845 run under faults.
+
+| promise | source | before | now |
+| --- | --- | --- | --- |
+| A follower's lookup is linearizable | promise 1 | both simulations, and the recorder's probes; no real library client | runs with 560 clients; the `overload` fault diverts the others |
+| A commit that is refused as overloaded never takes effect | promise 5, go-library.md | not provoked in any fault run | the `overload` fault; a run at 1,500 publishes/s, in which the clients refused 610,343 calls |
+| `MergeAppends` loses no append, and reports its offset | go-library.md | the simulation | also the recorder and the checker |
+| A reader gets another copy of a corrupt block that was sent unchecked | promise 2, failures.md | no fault run had blocks over 64 KiB | runs with 512 KiB blocks; corruption without a restart; the first experiment below |
+| A mount keeps a save that fails | mount.md | directed tests | also `test/faults/interfaces`, which does not distinguish a recovery name from a local copy |
+| Sweeps from a peer's index, and puts without a lookup, keep R1 and R11 | promise 3 | both ran in the simulation and on real processes | unchanged |
+| An abandoned cycle frees nothing, and its families are marked again | promises 3 and 4 | directed tests | the second experiment below; still not in the simulation |
+
+### Experiments with modified builds
+
+They are not in the repository, because each changes the product's code.
+
+| change | result |
+| --- | --- |
+| Two servers punch a hole in one of ten blocks, concurrently with its `sendfile`. Random corruption had never reached a client in the profiled runs | 759 holes, 696 responses rejected by the clients' digest check, no violation, and three intact copies afterwards |
+| The roots of every third cycle are disputed, in all shards or in all but the first | 40 simulation seeds abandoned 170 cycles, and passed |
+| The catalog always prefetches, into a row cache of 4 KiB. The states of the fault runs are otherwise too small for it | 4 minutes, 46 faults, no violation |
+| A follower answers before it has applied the leader's commit index | caught as `linearizable` in a run of 15 s |
+
+### Runs that failed
+
+- **Seeds 511 and 513 had 32 and 23 violations,** in the first runs with `MergeAppends`. The checker was wrong: it dropped a moved
+  write's shift when it split the write into blocks. With that corrected, the same records pass. They were not rerun.
+- **Seed 512 had no violation, but lacked the race `unknown_then_committed`.** It ran for 3 minutes at 6 publishes/s for each recorder, with
+  large blocks. It does not count as a pass.
+
+### The final campaign
+
+docs/testing.md has the table. It ran on 2bcb914, whose product code is that of 346077f, and no run of it failed. The simulation took 17.1
+core-hours on 14 VMs of 8 cores. Our time limit cut off the last 100 seeds of three VMs, and the same binary ran those on the 8-core VM.
+The longest convergence took 10 h 10 min of the 24 hours allowed.
+
+Seed 602 committed only 2.7 of the 20 publishes/s that each recorder offered, and 110,331 of its calls had no quorum. The load average reached 130 then.
+Seed 604 has the same flags, and committed 14.9/s at a load average of about 60. CPU starvation is the likely cause; we did not profile it.
+
+### Second readings
+
+None found a defect.
+
+| commit | what was checked |
+| --- | --- |
+| 1434b1e | It only turns some `NotFound` answers into `Unavailable`. The cost: after a member was replaced, a real loss can read as an outage |
+| b0b445d | A prefetched row cannot hide a newer write: a load inserts into the cache generation in which it began. A queue cursor beyond a stale limit gives an empty scan |
+| 4c6106a | The index is read after the request arrives, and leadership is confirmed by a round that starts later. A new leader still waits until it has applied an entry of its term |
+| c8567d1, 4119a52 | The first changes only a reported count, and its test requires that the cluster stays unhealthy. The second only delays adoptions |
+| 2657e96 | The model test is as strict. Its assertions are unchanged, and its general patches still have gaps. It trusts `AllowsGrowth`, so only the two new table cases reject a moved gap |
+
+### The three skipped families
+
+After the power loss of 1,200 servers ([many-clients.md](many-clients.md)), the first mark skipped 3 of about 1,400 families. A skip breaks no promise: the
+family is marked dirty, and nothing of it is freed. The campaign skipped a family 5,431 times in 3,463 seeds, and every seed ended with exactly the live blocks.
+
+Timeouts are a possible cause, but not the only one. With that run's settings, a server had 16 s to answer. The fetcher also fails at once for a server
+that refuses the connection or that the leader lists as down, and for 144 s after one timeout, so its second pass over the holders adds little. Any mix of
+these on the three holders of one node skips its family. Without the errors or a later cycle, **a lost tree node is not excluded**. The evidence against it
+is indirect: the clean run on 200 servers, and the simulation's power losses. A repeat should keep the text of the `gc_skipped_family` alert, and run one more cycle.
