@@ -184,7 +184,7 @@ None found a defect.
 | b0b445d | A prefetched row cannot hide a newer write: a load inserts into the cache generation in which it began. A queue cursor beyond a stale limit gives an empty scan |
 | 4c6106a | The index is read after the request arrives, and leadership is confirmed by a round that starts later. A new leader still waits until it has applied an entry of its term |
 | c8567d1, 4119a52 | The first changes only a reported count, and its test requires that the cluster stays unhealthy. The second only delays adoptions |
-| 2657e96 | The model test is as strict. Its assertions are unchanged, and its general patches still have gaps. It trusts `AllowsGrowth`, so only the two new table cases reject a moved gap |
+| 2657e96 | The model test is as strict. Its assertions are unchanged, and it still draws gaps, though only after a truncation. It trusts `AllowsGrowth`, so only the two new table cases reject a moved gap |
 
 ### The three skipped families
 
