@@ -150,7 +150,7 @@ func applyMerge(change *history.Change, base, current *content, peakSize int64) 
 	hasValidSize := base.size == current.size
 	if change.AllowsGrowth && change.TruncatedSize == 0 {
 		if change.Writes.Size() > base.size {
-			return merged, change.Writes[0].Offset == current.size
+			return merged, change.Writes[0].Offset == current.size && base.size <= current.size
 		}
 		hasValidSize = base.size <= peakSize
 	}
