@@ -194,7 +194,7 @@ family is marked dirty, and nothing of it is freed. The campaign skipped a famil
 Timeouts are a possible cause, but not the only one. With that run's settings, a server had 16 s to answer. The fetcher also fails at once for a server
 that refuses the connection or that the leader lists as down, and for 144 s after one timeout, so its second pass over the holders adds little. Any mix of
 these on the three holders of one node skips its family. Without the errors or a later cycle, **a lost tree node is not excluded**. The evidence against it
-is indirect: the clean run on 200 servers, and the simulation's power losses. A repeat should keep the text of the `gc_skipped_family` alert, and run one more cycle.
+is indirect: the clean run on 200 servers, and the simulation's power losses. A later repeat, in many-clients.md, reproduced the skips without a loss.
 
 A second reader of the checker's changes confirmed the fix of `clipWrites`, and found that an append after a concurrent truncation would have passed. The
 checker now rejects it. Seeds 607 and 608 then passed, with 91 faults and 155 moved appends.

@@ -131,3 +131,8 @@ rest of the run. `status` also reported 49 unavailable blocks for 70 s after the
 restarted late, the same alert appeared and ended with the syncs. The count came from syncs made while the only holder of an unfinished put was down. It is now ignored once
 a store of the partition has restarted. The first mark's 3 skipped families did not recur there, and we had not fetched the catalog's log, which has their errors.
 Timeouts are the likely cause. A skipped family is only kept longer.
+
+A last run, on 22 machines of 2 cores at 1,000 publishes/s, reproduced them. The mark after the power loss skipped 83 families, the alerts that we kept all said
+that a server "is down or did not answer an earlier request", and the full pass after it was clean. That run also shows the slow recovery to be a congestion
+collapse. For 90 s, until we ended the load, only 86 to 138 of the 225 nodes counted as up, and the median publish took its whole timeout. The stores grew to
+132 GB for 25 GB of live blocks, probably from abandoned uploads and their repair. Many quiet clients need a limit that block servers impose; it is not built.
