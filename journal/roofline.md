@@ -19,7 +19,7 @@ servers and 16 clients on one virtual disk. Most are single runs of 3 to 15 s, a
 | `mix` | 1 publish and 6.7 reads | disk: as `publish` | 1,294/s at 5.6 ms |
 | `studio`, TLS | about 27 calls: 11 data gets, 7 node gets, 4.5 puts, 3.7 lookups, 1.1 commits | disk: as `publish` | 583/s at 12.3 ms (512 MiB files) |
 
-## What stops each target that is missed
+## What stopped each target at first
 
 | target | state | cause |
 | --- | --- | --- |
@@ -43,3 +43,21 @@ On the shared 8-core VM it started at 31 MiB, and held 34 to 55 MiB 140 s after 
 
 **Not measured here:** p99 under repair, idle memory after peak load, `studio` at 4 MiB, and the rate of reclamation. Recycled
 segments were not built: growing ones already reach the rate of `dd`, which also writes growing files.
+
+## Before the release
+
+[docs/performance.md](../docs/performance.md) has the final runs. They correct the sections above in these ways.
+
+- The limit of `read` is a measured 69,000/s, not the estimated 170,000. `read` reaches 67% of it, and `get` equals the bare
+  program. Twice the peer's `get` would be 12.9 GB/s, above that program's 9.8.
+- The earlier main figure, 1,000 publishes/s, was a burst. For 60 s on the default files, a closed loop averaged 698/s, with a p99 of
+  265 ms. It ran at about 500/s, except for 14 s at about 1,200/s, presumably while the disk had its burst rate again. An open loop
+  must fit the slow periods, so 400/s holds and 500/s does not. Rates between them were not tried.
+- 64 workers are not the peak of `studio`: an overload served 15% more. "Twice the load" was therefore 1.75 times the true peak.
+- Access control cost nothing measurable. `studio --file-size 128MiB` gave 361, 359 and 389 publishes/s before it (f918c54) and
+  378, 367 and 377 with it (5d79eac), in alternating 8 s runs on an 8-core VM shared with other work.
+
+**A failed run.** The timeout around the comparison with the peers was too short, and ended each round during etcd's `hot-file`. The runs of
+the peer with Reno and `SCHED_BATCH` then did not start, and the sysctl stayed at Reno for the later rounds. The lost cases were repeated once.
+
+**Not measured:** GC against GC paused over 60 s, `get` from the disk, and the greatest rate of reclamation.
