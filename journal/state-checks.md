@@ -43,3 +43,6 @@ rows lie between any later cycle's `S` and `N`, so R8 to R10 are unchanged. Only
 That upgrade changed what an existing log entry does. The format archive could not notice, because it checks only that an old cluster
 still works. `TestRecordedLogs` replays the log of a real cluster and compares a hash after each entry. It sees only what the log
 reaches: a limit above the size of its workload, as that batch of 1,024 rows was, must still be put into the entry by its author.
+
+One of these tests once found no root to delete. Its emptied replica had copied a follower's state at index 15 with the log up to 17, just after the commit, and
+the test damages only the stored state. The tests now wait until every replica has applied their files before they empty a disk.

@@ -47,8 +47,26 @@ func (f *fixture) waitForStateChecks(expected ...string) *protocol.ClusterStatus
 	})
 }
 
+// waitUntilApplied waits for the followers, which apply a commit after it is acknowledged. A copy taken from one before
+// then has that commit in its log, but not in its state.
+func (f *fixture) waitUntilApplied() {
+	listReplicas := func() []*protocol.CatalogReplica {
+		return callCatalog(f, protocol.ListCatalogReplicas, &protocol.Empty{}).Replicas
+	}
+	var appliedIndex uint64
+	for _, replica := range listReplicas() {
+		appliedIndex = max(appliedIndex, replica.AppliedIndex)
+	}
+	waitUntil(f.t, "every running replica has applied the acknowledged commits", func() bool {
+		return !slices.ContainsFunc(listReplicas(), func(replica *protocol.CatalogReplica) bool {
+			return replica.Up && replica.AppliedIndex < appliedIndex
+		})
+	})
+}
+
 // replaceDisk restarts the replica with an empty data directory, into which it durably copies the state.
 func (f *fixture) replaceDisk(replica devcluster.Node) {
+	f.waitUntilApplied()
 	f.killNodes(replica)
 	require.NoError(f.t, os.RemoveAll(replica.DataDirectory))
 	f.startNodes(replica)
