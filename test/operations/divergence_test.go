@@ -50,17 +50,24 @@ func (f *fixture) waitForStateChecks(expected ...string) *protocol.ClusterStatus
 // waitUntilApplied waits for the followers, which apply a commit after it is acknowledged. A copy taken from one before
 // then has that commit in its log, but not in its state.
 func (f *fixture) waitUntilApplied() {
-	listReplicas := func() []*protocol.CatalogReplica {
-		return callCatalog(f, protocol.ListCatalogReplicas, &protocol.Empty{}).Replicas
+	admin, err := f.OpenConnection()
+	require.NoError(f.t, err)
+	defer admin.Close()
+	// Only a replica's own index is current in its response. A stopped replica does not answer.
+	listAppliedIndexes := func() (indexes []uint64) {
+		for _, node := range f.listNodes(catalogRole) {
+			list, _ := protocol.ListCatalogReplicas.Call(f.t.Context(), admin.Caller, node.Address, &protocol.Empty{})
+			for _, replica := range list.GetReplicas() {
+				if replica.Name == node.Name {
+					indexes = append(indexes, replica.AppliedIndex)
+				}
+			}
+		}
+		return indexes
 	}
-	var appliedIndex uint64
-	for _, replica := range listReplicas() {
-		appliedIndex = max(appliedIndex, replica.AppliedIndex)
-	}
+	leaderIndex := slices.Max(listAppliedIndexes())
 	waitUntil(f.t, "every running replica has applied the acknowledged commits", func() bool {
-		return !slices.ContainsFunc(listReplicas(), func(replica *protocol.CatalogReplica) bool {
-			return replica.Up && replica.AppliedIndex < appliedIndex
-		})
+		return slices.Min(listAppliedIndexes()) >= leaderIndex
 	})
 }
 
