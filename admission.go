@@ -4,7 +4,7 @@ import (
 	"io"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/admission"
+	"github.com/timbrel-animation/cowstore/internal/client/admission"
 )
 
 // Reads and commits that take longer than these lower the Client's concurrency limit.

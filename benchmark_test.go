@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/blockio/blockiotest"
-	"github.com/timbrel-animation/cowstore/internal/clienttest"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
+	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
 // BenchmarkHotFile measures writers that each patch their own block of one file. An upload takes 2 ms, and the

@@ -3,14 +3,14 @@ package cowstore
 import (
 	"context"
 
-	"github.com/timbrel-animation/cowstore/internal/admission"
-	"github.com/timbrel-animation/cowstore/internal/blockio"
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/content"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/session"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/admission"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
 // Client is a connection to one cluster. It is safe for concurrent use, and shares nothing with other Clients.

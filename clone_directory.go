@@ -4,16 +4,16 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/pathname"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // CloneDirectory makes path, which must not exist, a copy of the directory source as of one instant. It copies no file
 // data, and the copy appears all at once. It has the same three outcomes as Transaction.Commit.
 func (c *Client) CloneDirectory(ctx context.Context, source, path string) (FileInfo, error) {
-	source, sourceError := pathname.Clean(source)
-	path, pathError := pathname.Clean(path)
+	source, sourceError := limits.CleanPath(source)
+	path, pathError := limits.CleanPath(path)
 	if err := cmp.Or(sourceError, pathError); err != nil {
 		return FileInfo{}, err
 	}

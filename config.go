@@ -6,10 +6,10 @@ import (
 	"os"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
 const (

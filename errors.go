@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // Classes of errors, for errors.Is. The library also returns errors that match fs.ErrNotExist, fs.ErrPermission,

@@ -9,7 +9,7 @@ import (
 	"os"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/clienttest"
+	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
 // dialExampleCluster stands for LoadConfig and Dial. Its in-memory cluster has one file, /show/a.usd.

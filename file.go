@@ -4,9 +4,9 @@ import (
 	"io"
 	"slices"
 
-	"github.com/timbrel-animation/cowstore/internal/content"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/session"
+	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // File is the next version of a file, under construction in a Transaction. Writes are buffered and uploaded in the

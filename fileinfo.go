@@ -4,9 +4,9 @@ import (
 	"io/fs"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/filemode"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/filemode"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // Version identifies one state of a file. It is unique in the cluster and grows with each commit. As an argument, 0

@@ -8,7 +8,7 @@ import (
 	"path"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // maxSymlinkCount bounds the symbolic links followed for one name, as on Linux.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"iter"
 
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/pathname"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/session"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // Stat describes the entry at path. It sees every commit acknowledged before the call.
@@ -46,7 +46,7 @@ func (c *Client) listFiles(
 	ctx context.Context, method catalogclient.ListMethod, path string,
 ) iter.Seq2[FileInfo, error] {
 	return func(yield func(FileInfo, error) bool) {
-		path, err := pathname.Clean(path)
+		path, err := limits.CleanPath(path)
 		if err != nil {
 			yield(FileInfo{}, err)
 			return
@@ -64,7 +64,7 @@ func (c *Client) listFiles(
 }
 
 func (c *Client) lookUp(ctx context.Context, path string, version Version) (*protocol.LookupResponse, error) {
-	path, err := pathname.Clean(path)
+	path, err := limits.CleanPath(path)
 	if err != nil {
 		return nil, err
 	}

@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/filemode"
-	"github.com/timbrel-animation/cowstore/internal/pathname"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/filemode"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // OperationOption modifies one operation of a Transaction. The zero value has no effect. An operation fails with
@@ -145,7 +145,7 @@ type operationOptions struct {
 func parseOperationOptions(
 	method, path string, accepted optionKind, options []OperationOption,
 ) (operationOptions, error) {
-	path, err := pathname.Clean(path)
+	path, err := limits.CleanPath(path)
 	if err != nil {
 		return operationOptions{}, err
 	}

@@ -7,9 +7,9 @@ import (
 	"iter"
 	"sync/atomic"
 
-	"github.com/timbrel-animation/cowstore/internal/content"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/session"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
 )
 
 // Range is a run of bytes in a file.

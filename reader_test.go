@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/clienttest"
+	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
 func TestReaderImplementsTheStandardInterfaces(t *testing.T) {

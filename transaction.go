@@ -4,12 +4,12 @@ import (
 	"context"
 	"sync"
 
-	"github.com/timbrel-animation/cowstore/internal/admission"
-	"github.com/timbrel-animation/cowstore/internal/blockio"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/limits"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/session"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/client/admission"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // TransactionID identifies a transaction in the cluster.

@@ -1,9 +1,9 @@
 package cowstore
 
 import (
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/pathname"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // The operations in this file involve no file data. The catalog evaluates them, so Commit reports their failures, such
@@ -98,7 +98,7 @@ func (t *Transaction) Symlink(target, path string, options ...OperationOption) e
 
 // parseSourceOperation parses an operation that has a source path, which it returns cleaned.
 func parseSourceOperation(method, source, path string, options []OperationOption) (string, operationOptions, error) {
-	source, err := pathname.Clean(source)
+	source, err := limits.CleanPath(source)
 	if err != nil {
 		return "", operationOptions{}, err
 	}

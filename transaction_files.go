@@ -5,12 +5,12 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/content"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/session"
-	"github.com/timbrel-animation/cowstore/internal/tree"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 // Create starts an empty file, without a round trip. By default path must not exist.

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/clienttest"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
 func collectEntries(t *testing.T, entries iter.Seq2[cowstore.FileInfo, error]) (collected []cowstore.FileInfo) {

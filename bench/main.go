@@ -12,7 +12,7 @@ import (
 	"os/signal"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
 type options struct {

@@ -6,10 +6,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/buffer"
-	"github.com/timbrel-animation/cowstore/internal/synthetic"
-	"github.com/timbrel-animation/cowstore/internal/tree"
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 // transferConcurrency bounds the blocks of one file in flight.

@@ -9,9 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/load"
-	"github.com/timbrel-animation/cowstore/internal/tree"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 const blocksPerPublish = 4

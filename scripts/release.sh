@@ -10,7 +10,7 @@ output_directory=$(realpath "$1")
 staging=$(mktemp -d)
 trap 'rm -rf "$staging"' EXIT
 cd "$(dirname "$0")/.."
-archive_name=cowstore-$(<internal/release/VERSION)-linux-$(go env GOARCH).tar.gz
+archive_name=cowstore-$(<internal/base/release/VERSION)-linux-$(go env GOARCH).tar.gz
 
 # Completions come from a program for this machine, also in a cross build.
 install_completion() {

@@ -17,10 +17,10 @@ import (
 	"os/exec"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/load"
-	"github.com/timbrel-animation/cowstore/internal/synthetic"
-	"github.com/timbrel-animation/cowstore/internal/transport"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/network/transport"
 )
 
 const (

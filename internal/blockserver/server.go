@@ -6,15 +6,15 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/gc/worker"
-	"github.com/timbrel-animation/cowstore/internal/leasetoken"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/repair"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/store"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/worker"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/repair"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // Options are the inputs of a Server.
@@ -24,7 +24,7 @@ type Options struct {
 	// Caller and Catalog have a server's identity.
 	Caller   rpc.Caller
 	Catalog  *catalogclient.Client
-	TokenKey leasetoken.Key
+	TokenKey auth.LeaseTokenKey
 	Stores   []*store.Store
 
 	Name, Address, Machine, Rack string
@@ -39,7 +39,7 @@ type Server struct {
 	Collector *worker.Worker
 
 	scheduler sched.Scheduler
-	tokenKey  leasetoken.Key
+	tokenKey  auth.LeaseTokenKey
 	stores    map[block.StoreID]*store.Store
 }
 

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/filemode"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/filemode"
 )
 
 // protocolVersion must equal PROTOCOL_VERSION in python/cowstore/_bridge.py.

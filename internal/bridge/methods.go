@@ -8,7 +8,7 @@ import (
 	"iter"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // executeRequest decodes encoded into call, and dispatches it by the type of its object.

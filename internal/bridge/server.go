@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 const (

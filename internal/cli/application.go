@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/connection"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
 const (

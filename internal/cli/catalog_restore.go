@@ -8,11 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/backup"
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/provision"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
 // maxRestorePollTimeout keeps machines that no longer exist from delaying a restore.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/demo"
+	"github.com/timbrel-animation/cowstore/internal/cli/demo"
 )
 
 func newDemoCommand(app *application) *cobra.Command {

@@ -7,11 +7,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/blockio"
-	"github.com/timbrel-animation/cowstore/internal/diskusage"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/transfer"
-	"github.com/timbrel-animation/cowstore/internal/units"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/cli/inspect"
+	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 )
 
 // usageReport sums the current versions at and below Path.
@@ -59,7 +59,7 @@ func (a *application) measureDistinctBytes(ctx context.Context, path string) (in
 		Scheduler: sched.System, Caller: cluster.Caller, Catalog: cluster.Catalog, Timeout: a.timeout,
 	})
 	defer blocks.Close()
-	return diskusage.MeasureDistinctBytes(ctx, cluster.Catalog, blocks, path)
+	return inspect.MeasureDistinctBytes(ctx, cluster.Catalog, blocks, path)
 }
 
 func measureUsage(ctx context.Context, client *cowstore.Client, path string) (usageReport, error) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/transfer"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
 )
 
 func TestFailureDependsOnTheCommandAndItsProgress(t *testing.T) {

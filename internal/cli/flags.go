@@ -3,7 +3,7 @@ package cli
 import (
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/units"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
 )
 
 // sizeFlag is a byte count that accepts units.

@@ -7,11 +7,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/units"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
 const gcStatusPollInterval = 200 * time.Millisecond

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/transfer"
+	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
 )
 
 type getOptions struct {

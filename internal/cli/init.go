@@ -9,9 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/provision"
-	"github.com/timbrel-animation/cowstore/internal/units"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
 // registerDirectoryFlag adds the required --dir to a command and its subcommands.

@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/mount"
-	"github.com/timbrel-animation/cowstore/internal/units"
 )
 
 func newMountCommand(app *application) *cobra.Command {

@@ -10,8 +10,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/transfer"
-	"github.com/timbrel-animation/cowstore/internal/units"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
 )
 
 // noTruncation is patchOptions.size without --truncate.

@@ -3,11 +3,11 @@ package cli
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/pki"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
 func newRenewCertificateCommand(app *application) *cobra.Command {
@@ -23,14 +23,14 @@ func newRenewCertificateCommand(app *application) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			err = config.ReplaceCertificate(path, func(client config.Client) (pki.KeyPair, error) {
+			err = config.ReplaceCertificate(path, func(client config.Client) (auth.KeyPair, error) {
 				cluster, err := connection.Open(client, app.timeout)
 				if err != nil {
-					return pki.KeyPair{}, err
+					return auth.KeyPair{}, err
 				}
 				defer cluster.Close()
 				issued, err := catalogclient.Call(command.Context(), cluster.Catalog, protocol.RenewCertificate, &protocol.Empty{})
-				return pki.KeyPair{Certificate: issued.GetCertificate(), Key: issued.GetKey()}, err
+				return auth.KeyPair{Certificate: issued.GetCertificate(), Key: issued.GetKey()}, err
 			})
 			if err != nil {
 				return err

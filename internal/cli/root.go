@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/release"
+	"github.com/timbrel-animation/cowstore/internal/base/release"
 )
 
 // fileSection is the heading and the group ID of the commands whose arguments are paths.

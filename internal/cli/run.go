@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/asynclog"
-	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/node"
+	"github.com/timbrel-animation/cowstore/internal/node/asynclog"
 )
 
 func newBlockServerCommand(app *application) *cobra.Command {

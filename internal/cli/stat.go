@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/units"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
 )
 
 func newStatCommand(app *application) *cobra.Command {

@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/units"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
 // These limits keep the status of 1,200 nodes on one screen. --json prints everything.

@@ -7,15 +7,15 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/verify"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/cli/inspect"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
 func newVerifyCommand(app *application) *cobra.Command {
-	options := verify.Options{Scheduler: sched.System, Path: "/"}
+	options := inspect.VerifyOptions{Scheduler: sched.System, Path: "/"}
 	command := &cobra.Command{
 		Use:   "verify [PATH]",
 		Short: "Check that every current and retained version can be read",
@@ -30,7 +30,7 @@ func newVerifyCommand(app *application) *cobra.Command {
 			options.Catalog = cluster.Catalog
 			options.Caller = cluster.Caller
 			options.Timeout = app.timeout
-			report, err := verify.Run(ctx, options)
+			report, err := inspect.Verify(ctx, options)
 			if err != nil {
 				return err
 			}
@@ -44,7 +44,7 @@ func newVerifyCommand(app *application) *cobra.Command {
 	return command
 }
 
-func (a *application) printVerifyReport(report verify.Report) error {
+func (a *application) printVerifyReport(report inspect.Report) error {
 	if len(report.Damaged) == 0 {
 		return a.printMessage(report, "Checked %d versions and %d blocks: no damage.", report.VersionCount, report.BlockCount)
 	}

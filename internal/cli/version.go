@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/release"
+	"github.com/timbrel-animation/cowstore/internal/base/release"
 )
 
 func newVersionCommand(app *application) *cobra.Command {

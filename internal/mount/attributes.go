@@ -8,7 +8,7 @@ import (
 	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/filemode"
+	"github.com/timbrel-animation/cowstore/internal/model/filemode"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"syscall"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // draft is the uncommitted content of a node, whose mutex guards it.

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/timbrel-animation/cowstore/internal/atomicfile"
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 )
 
 // The files of a local copy that holds only the changes to a version.

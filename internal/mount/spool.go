@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/units"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
 )
 
 const (

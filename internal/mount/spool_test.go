@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/atomicfile/synctrace"
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile/synctrace"
 )
 
 // newTestSpool skips the test on a file system without O_TMPFILE.

@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // userNamespace is the only supported namespace. EOPNOTSUPP for the others stops ls from asking for each file's ACL.

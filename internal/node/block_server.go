@@ -11,16 +11,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/leasetoken"
-	"github.com/timbrel-animation/cowstore/internal/metrics"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/revocation"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/node/metrics"
 )
 
 // assumedServerCount paces a block server's retries as in the largest supported cluster. No client waits for them.
@@ -38,14 +37,14 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Logger:    slog.Default(),
 		Caller:    caller,
 		Catalog:   catalogclient.New(sched.System, caller, node.Catalogs, catalogTimeout),
-		TokenKey:  leasetoken.Key(node.TokenKey),
+		TokenKey:  auth.LeaseTokenKey(node.TokenKey),
 		Name:      node.Name,
 		Address:   node.Address,
 		Machine:   node.Machine,
 		Rack:      node.Rack,
 	}
 	options.Catalog.ObserveClientCount(assumedServerCount)
-	var revocations revocation.File
+	var revocations revocationFile
 	storesByDirectory := map[string]*store.Store{}
 	for _, disk := range node.Stores {
 		opened, err := openStore(node, disk)
@@ -60,7 +59,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		}
 		defer opened.Close()
 		options.Stores = append(options.Stores, opened)
-		revocations = revocation.File(filepath.Join(disk.Directory, "REVOCATIONS"))
+		revocations = revocationFile(filepath.Join(disk.Directory, "REVOCATIONS"))
 	}
 	if len(options.Stores) == 0 {
 		return fmt.Errorf("none of the %d configured stores is readable: replace the disks", len(node.Stores))
@@ -70,7 +69,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
-	filter := revocation.InstallFilter(&mux, func(
+	filter := installRevocationFilter(&mux, func(
 		ctx context.Context, request *protocol.ListRevocationsRequest,
 	) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)

@@ -10,20 +10,18 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/timbrel-animation/cowstore/internal/catalog"
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/catalogserver"
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/consensus"
-	"github.com/timbrel-animation/cowstore/internal/leasetoken"
-	"github.com/timbrel-animation/cowstore/internal/metrics"
-	"github.com/timbrel-animation/cowstore/internal/pki"
-	"github.com/timbrel-animation/cowstore/internal/revocation"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/settings"
-	"github.com/timbrel-animation/cowstore/internal/state"
-	"github.com/timbrel-animation/cowstore/internal/statecheck"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/statecheck"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/node/metrics"
 )
 
 // Names inside a replica's data directory.
@@ -35,7 +33,7 @@ const (
 // InitializeCatalog writes the first state of one replica of a new cluster.
 func InitializeCatalog(node config.Catalog, initial settings.Settings) error {
 	return bootstrapCatalog(node, func(_ *state.Machine, database *state.Database) error {
-		return catalog.Initialize(context.Background(), database, initial)
+		return namespace.Initialize(context.Background(), database, initial)
 	})
 }
 
@@ -111,15 +109,15 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		Identity:  node.Peer(),
 		Caller:    caller,
 		Catalog:   catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout),
-		TokenKey:  leasetoken.Key(node.TokenKey),
-		Authority: pki.KeyPair{Certificate: node.CA, Key: node.CAKey},
+		TokenKey:  auth.LeaseTokenKey(node.TokenKey),
+		Authority: auth.KeyPair{Certificate: node.CA, Key: node.CAKey},
 
 		HasQuarantinedState: getQuarantine(node).hasState,
 	})
 	var mux rpc.Mux
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
-	filter := revocation.InstallFilter(&mux, server.Access.ListLocalRevocations)
+	filter := installRevocationFilter(&mux, server.Access.ListLocalRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
 	return serveNode(ctx, node.Node, &mux,
 		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run),

@@ -10,9 +10,9 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/metrics"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/node/metrics"
 )
 
 const (

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/timbrel-animation/cowstore/internal/config"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
 // quarantine is the directory that keeps a replica's last divergent state and log. They are not deleted, because a

@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/timbrel-animation/cowstore/internal/backup"
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/placement"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
 // RestoreCatalog fills a replica's empty data directory from the backup at backupPath, and returns the backup's header.

@@ -35,7 +35,7 @@ def test_guide_runs_after_installation(
         requirement = create_git_repository(tmp_path / "repository")
     run_command(python, "-m", "pip", "install", *OFFLINE_OPTIONS, requirement)
     assert list(tmp_path.glob("venv/lib/*/site-packages/cowstore/py.typed"))
-    version = (REPOSITORY / "internal/release/VERSION").read_text().strip()
+    version = (REPOSITORY / "internal/base/release/VERSION").read_text().strip()
     assert list(tmp_path.glob(f"venv/lib/*/site-packages/cowstore-{version}.dist-info"))
 
     monkeypatch.delenv("COWSTORE_BINARY")

@@ -11,15 +11,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/provision"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 

@@ -4,6 +4,7 @@ package architecture
 import (
 	"go/build"
 	"io/fs"
+	"maps"
 	"os"
 	"path"
 	"regexp"
@@ -28,39 +29,46 @@ var (
 	testSupportName = regexp.MustCompile(`^test|test$`)
 )
 
-func TestPackagesImportOnlyTheirOwnAndLowerLayers(t *testing.T) {
-	graph, rowIndexes := loadImportGraph(t), readLayerTable(t)
-	findRowIndex := func(name string) int {
-		for ancestor := name; ancestor != "."; ancestor = path.Dir(ancestor) {
-			if rowIndex, ok := rowIndexes[ancestor]; ok {
-				return rowIndex
-			}
-		}
-		require.Failf(t, "unlisted package", "add %s to the package table of docs/architecture.md", name)
-		return 0
-	}
-	for name := range rowIndexes {
-		require.Contains(t, graph, name, "docs/architecture.md lists a package that does not exist")
-	}
+func TestGroupsImportOnlyLowerRows(t *testing.T) {
+	graph, rowIndexes := loadImportGraph(t), readGroupTable(t)
+	groups := map[string]bool{}
 	for name, imports := range graph {
+		if testSupportName.MatchString(name) {
+			continue
+		}
+		group := getGroup(name)
+		groups[group] = true
 		for _, imported := range imports {
-			if _, isLocal := graph[imported]; isLocal && !testSupportName.MatchString(name) {
-				require.NotRegexp(t, testSupportName, imported, "%s imports test support", name)
-				require.LessOrEqual(t, findRowIndex(name), findRowIndex(imported),
-					"%s imports %s from a higher layer", name, imported)
+			if _, isLocal := graph[imported]; !isLocal {
+				continue
+			}
+			require.NotRegexp(t, testSupportName, imported, "%s imports test support", name)
+			if getGroup(imported) != group {
+				require.Less(t, rowIndexes[group], rowIndexes[getGroup(imported)],
+					"%s imports %s, which is not in a lower row of docs/architecture.md", name, imported)
+			}
+		}
+	}
+	require.Equal(t, slices.Sorted(maps.Keys(groups)), slices.Sorted(maps.Keys(rowIndexes)))
+}
+
+func TestClientLibraryImportsNoServerLibraries(t *testing.T) {
+	requireIndependence(t, libraryName, pebblePath, raftPath, "github.com/hanwen/go-fuse", "github.com/prometheus")
+}
+
+func TestOnlyTheCombinerJoinsCatalogAndClient(t *testing.T) {
+	for name, imports := range loadImportGraph(t) {
+		if getGroup(name) == "catalog" && name != "catalog/combiner" && !testSupportName.MatchString(name) {
+			for _, imported := range imports {
+				require.NotEqual(t, "client", getGroup(imported), "%s imports %s", name, imported)
 			}
 		}
 	}
 }
 
-func TestClientLibraryImportsNoServerCode(t *testing.T) {
-	requireIndependence(t, libraryName, pebblePath, raftPath, "github.com/hanwen/go-fuse", "github.com/prometheus",
-		"catalog", "catalogserver", "blockserver", "consensus", "state", "store", "placement", "repair", "gc", "node")
-}
-
-func TestCatalogAndBlockServerShareOnlyTheProtocol(t *testing.T) {
-	requireIndependence(t, "catalogserver", "blockserver", "store", "repair", "gc/worker")
-	requireIndependence(t, "blockserver", raftPath, "catalog", "state", "placement", "gc/coordinator")
+func getGroup(packageName string) string {
+	group, _, _ := strings.Cut(packageName, "/")
+	return group
 }
 
 // requireIndependence fails if the package root depends, directly or not, on a package at or below one of forbidden.
@@ -116,15 +124,15 @@ func shortenImportPath(importPath string) string {
 	return strings.TrimPrefix(strings.TrimPrefix(importPath, modulePath+"/"), "internal/")
 }
 
-// readLayerTable maps each package of the table to the index of its row.
-func readLayerTable(t *testing.T) map[string]int {
+// readGroupTable maps each group in the first column of the table to the index of its row.
+func readGroupTable(t *testing.T) map[string]int {
 	document, err := os.ReadFile(path.Join(repositoryRoot, "docs/architecture.md"))
 	require.NoError(t, err)
 	_, section, _ := strings.Cut(string(document), "## Packages")
 	rowIndexes := map[string]int{}
 	for rowIndex, line := range strings.Split(section, "\n") {
 		if strings.HasPrefix(line, "|") {
-			for _, match := range quotedName.FindAllStringSubmatch(line, -1) {
+			for _, match := range quotedName.FindAllStringSubmatch(strings.Split(line, "|")[1], -1) {
 				rowIndexes[match[1]] = rowIndex
 			}
 		}

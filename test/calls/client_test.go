@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 

@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
-	"github.com/timbrel-animation/cowstore/internal/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
 	"github.com/timbrel-animation/cowstore/test/faults/harness"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 	"github.com/timbrel-animation/cowstore/test/faults/nemesis"

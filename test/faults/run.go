@@ -12,7 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/test/faults/checker"
 	"github.com/timbrel-animation/cowstore/test/faults/harness"
 	"github.com/timbrel-animation/cowstore/test/faults/nemesis"

@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/testwait"
+	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 

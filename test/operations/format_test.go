@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/provision"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 

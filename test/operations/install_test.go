@@ -31,7 +31,7 @@ func TestChangelogNamesTheRelease(t *testing.T) {
 
 func readReleaseTag(t *testing.T) string {
 	t.Helper()
-	return "v" + strings.TrimSpace(readText(t, repositoryRoot+"/internal/release/VERSION"))
+	return "v" + strings.TrimSpace(readText(t, repositoryRoot+"/internal/base/release/VERSION"))
 }
 
 func TestShellCompletesStoredPaths(t *testing.T) {

@@ -18,14 +18,14 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/catalog"
-	"github.com/timbrel-animation/cowstore/internal/catalogserver"
-	"github.com/timbrel-animation/cowstore/internal/consensus/raftlog"
-	"github.com/timbrel-animation/cowstore/internal/gc/gcpb"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/settings"
-	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -133,7 +133,7 @@ func (f *fixture) recordEntries() []recordedEntry {
 	machine := openEmptyMachine(f.t)
 	recording := &recordingLog{Log: state.NewLocalLog(machine)}
 	initial := settings.Decode(callCatalog(f, protocol.GetSettings, &protocol.Empty{}))
-	require.NoError(f.t, catalog.Initialize(f.t.Context(), state.NewDatabase(machine, recording), initial))
+	require.NoError(f.t, namespace.Initialize(f.t.Context(), state.NewDatabase(machine, recording), initial))
 
 	f.runEveryCommand()
 	leader := f.loadReplicaConfig(callCatalog(f, protocol.GetStatus, &protocol.Empty{}).Leader)

@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 

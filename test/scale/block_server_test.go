@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/frontier"
-	"github.com/timbrel-animation/cowstore/internal/gc/shardresult"
-	"github.com/timbrel-animation/cowstore/internal/gc/spool"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/shardresult"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/spool"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 

@@ -14,7 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // minCoverageSeedCount is the size from which a campaign must reach every fault, operation and race.

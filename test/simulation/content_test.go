@@ -7,7 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
-	"github.com/timbrel-animation/cowstore/internal/tree"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 // fileContent models the bytes of one version. It is immutable.

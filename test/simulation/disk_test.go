@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/timbrel-animation/cowstore/internal/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
 // maxDamageCount keeps one copy of every block, which is the condition of promise 1.

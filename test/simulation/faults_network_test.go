@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
 

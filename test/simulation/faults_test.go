@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
 

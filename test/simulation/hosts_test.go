@@ -7,15 +7,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
-	"github.com/timbrel-animation/cowstore/internal/catalog"
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/catalogserver"
-	"github.com/timbrel-animation/cowstore/internal/leasetoken"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/state"
-	"github.com/timbrel-animation/cowstore/internal/store"
-	"github.com/timbrel-animation/cowstore/internal/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
 
@@ -75,7 +75,7 @@ func (s *simulation) addCatalog(index int) {
 		caller, _ := s.connectProcess(process, rpc.RoleServer)
 		server := catalogserver.New(catalogserver.Options{
 			Scheduler: process, Logger: s.newLogger(process), Machine: machine, Log: s.log.startReplica(index, process, machine),
-			Identity: rpc.Peer{Name: added.name, Role: rpc.RoleServer}, Caller: caller, TokenKey: leasetoken.Key(tokenKey),
+			Identity: rpc.Peer{Name: added.name, Role: rpc.RoleServer}, Caller: caller, TokenKey: auth.LeaseTokenKey(tokenKey),
 			Catalog:      catalogclient.New(process, caller, []string{added.name}, catalogTimeout),
 			PollInterval: s.pollInterval, MaxShardVersions: s.maxShardVersions, ReplicasPerStore: s.replicasPerStore,
 		})
@@ -91,7 +91,7 @@ func openMachine(fileSystem vfs.FS) *state.Machine {
 	catalogserver.RegisterCommands(machine)
 	if index, _ := machine.GetApplied(); index == 0 {
 		panicOnError(
-			catalog.Initialize(context.Background(), state.NewDatabase(machine, state.NewLocalLog(machine)), getSettings()))
+			namespace.Initialize(context.Background(), state.NewDatabase(machine, state.NewLocalLog(machine)), getSettings()))
 	}
 	return machine
 }
@@ -150,7 +150,7 @@ func (b *blockServer) startServices() {
 	}
 	caller, catalogClient := b.connectProcess(process, rpc.RoleServer)
 	server := blockserver.New(blockserver.Options{
-		Scheduler: process, Logger: logger, Caller: caller, Catalog: catalogClient, TokenKey: leasetoken.Key(tokenKey),
+		Scheduler: process, Logger: logger, Caller: caller, Catalog: catalogClient, TokenKey: auth.LeaseTokenKey(tokenKey),
 		Stores: stores, Name: b.name, Address: b.name, Rack: b.rack,
 		MaxBufferedKeys: b.maxBufferedKeys, MaxChunkSize: 8 * b.maxBufferedKeys,
 	})

@@ -3,7 +3,7 @@ package simulation
 import (
 	"slices"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
 // damageRecord is a fault that destroys data on one server, from its injection until its repair.

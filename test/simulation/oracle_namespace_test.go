@@ -8,13 +8,13 @@ import (
 	"strings"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/catalog"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// namespace maps the path of each file to its current version.
-type namespace map[string]fileState
+// fileTable maps the path of each file to its current version.
+type fileTable map[string]fileState
 
 type fileState struct {
 	// version is 0 in an expected namespace if the catalog has yet to assign it.
@@ -23,8 +23,8 @@ type fileState struct {
 }
 
 // selectDirectory returns the files below directory, by relative path.
-func (n namespace) selectDirectory(directory string) namespace {
-	selected := namespace{}
+func (n fileTable) selectDirectory(directory string) fileTable {
+	selected := fileTable{}
 	for path, file := range n {
 		if name, isBelow := strings.CutPrefix(path, directory+"/"); isBelow {
 			selected[name] = file
@@ -34,7 +34,7 @@ func (n namespace) selectDirectory(directory string) namespace {
 }
 
 // effect applies one operation to the model. It returns an error if the operation's precondition does not hold.
-type effect func(expected namespace) error
+type effect func(expected fileTable) error
 
 // intent is what a client means to commit.
 type intent struct {
@@ -55,15 +55,15 @@ type loggedAttempt struct {
 type namespaceOracle struct {
 	*oracle
 	// history holds every state, oldest first.
-	history []namespace
+	history []fileTable
 	// intents is keyed by transaction. clones is keyed by destination, because CloneDirectory hides its transaction.
 	intents map[uint64]*intent
 	clones  map[string]*intent
 	// trash holds the files that each directory had when it was last removed.
-	trash map[string]namespace
+	trash map[string]fileTable
 }
 
-func (n *namespaceOracle) getCurrent() namespace { return n.history[n.getCurrentIndex()] }
+func (n *namespaceOracle) getCurrent() fileTable { return n.history[n.getCurrentIndex()] }
 
 func (n *namespaceOracle) getCurrentIndex() int { return len(n.history) - 1 }
 
@@ -77,7 +77,7 @@ func (n *namespaceOracle) extendRetention() {
 // checkEntry is called after the reference has applied an entry with attempts.
 func (n *namespaceOracle) checkEntry(attempts ...loggedAttempt) {
 	n.extendRetention()
-	expected, actual := maps.Clone(n.getCurrent()), namespace{}
+	expected, actual := maps.Clone(n.getCurrent()), fileTable{}
 	for _, file := range n.reference.listFiles("/") {
 		actual[file.Path] = fileState{file.Version, n.protection.loadVersion(file.Version, file.Root).content}
 	}
@@ -104,9 +104,9 @@ func (n *namespaceOracle) checkEntry(attempts ...loggedAttempt) {
 }
 
 // applyAttempt applies the attempt's intent to expected, and returns true, if this entry has committed it.
-func (n *namespaceOracle) applyAttempt(logged loggedAttempt, expected namespace) bool {
+func (n *namespaceOracle) applyAttempt(logged loggedAttempt, expected fileTable) bool {
 	result := readReference(n.reference, func(reader state.Reader) *protocol.CommitResult {
-		return catalog.GetOutcome(reader, logged.user, logged.attempt).Result
+		return namespace.GetOutcome(reader, logged.user, logged.attempt).Result
 	})
 	n.countEventIf(logged.intent.isCommitted, eventDuplicateAfterCommit)
 	n.countEventIf(logged.intent.isRefused, eventDuplicateAfterRefusal)
@@ -136,7 +136,7 @@ func (n *namespaceOracle) checkOutcome(subject *intent, err error) {
 
 // checkFreshness requires that path was at version, or absent if that is 0, in a state from startIndex on.
 func (n *namespaceOracle) checkFreshness(path string, version uint64, startIndex int) {
-	if !slices.ContainsFunc(n.history[startIndex:], func(files namespace) bool { return files[path].version == version }) {
+	if !slices.ContainsFunc(n.history[startIndex:], func(files fileTable) bool { return files[path].version == version }) {
 		n.Failf("promise 1: a lookup of %s returned version=%d, which was not current during the call", path, version)
 	}
 }
@@ -144,7 +144,7 @@ func (n *namespaceOracle) checkFreshness(path string, version uint64, startIndex
 // expectClone returns the effect of a directory clone that starts now: a copy of source as of one instant.
 func (n *namespaceOracle) expectClone(source, destination string) effect {
 	startIndex := n.getCurrentIndex()
-	return func(expected namespace) error {
+	return func(expected fileTable) error {
 		copied := n.getCurrent().selectDirectory(destination)
 		for name, file := range copied {
 			expected[destination+"/"+name] = file

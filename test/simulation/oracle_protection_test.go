@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/catalog"
-	"github.com/timbrel-animation/cowstore/internal/frontier"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/tree"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 // protectionRefreshInterval is the precision with which the oracle knows when a protection ended.
@@ -99,9 +99,9 @@ func (p *protectionOracle) openLease(user string) {
 
 func (p *protectionOracle) renewLease(request *protocol.RenewLeaseRequest) {
 	lease, current := p.leases[block.LeaseID(request.Lease)], getSettings()
-	isRecent := request.ObservedEpoch+current.CountEpochs(current.LeaseTTL) >= readReference(p.reference, catalog.GetEpoch)
+	isRecent := request.ObservedEpoch+current.CountEpochs(current.LeaseTTL) >= readReference(p.reference, namespace.GetEpoch)
 	if lease != nil && request.Sequence > lease.sequence && isRecent &&
-		!hasEnded(readReference(p.reference, catalog.GetFrontier), block.LeaseID(request.Lease)) {
+		!hasEnded(readReference(p.reference, namespace.GetFrontier), block.LeaseID(request.Lease)) {
 		lease.sequence, lease.renewalTime = request.Sequence, p.Now()
 	}
 }
@@ -126,7 +126,7 @@ func (p *protectionOracle) refresh() {
 		return
 	}
 	p.refreshIndex = index
-	closed := readReference(p.reference, catalog.GetFrontier)
+	closed := readReference(p.reference, namespace.GetFrontier)
 	p.refreshLeases(closed)
 	p.pendingBlocks = slices.DeleteFunc(p.pendingBlocks, func(record *blockRecord) bool {
 		return closed.Contains(record.key.Transaction)

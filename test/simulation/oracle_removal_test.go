@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // removalRecord tracks a server that the operator has removed. If it is down, that declares its disks lost: the routes

@@ -7,9 +7,9 @@ import (
 	"math"
 	"slices"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/frontier"
-	"github.com/timbrel-animation/cowstore/internal/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
 // storageOracle follows the index rows of every store, and checks each row that appears or disappears.

@@ -8,14 +8,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/timbrel-animation/cowstore/internal/block"
-	"github.com/timbrel-animation/cowstore/internal/catalog"
-	"github.com/timbrel-animation/cowstore/internal/catalog/catalogpb"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/gc/coordinator"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/state"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
 
@@ -51,10 +51,10 @@ func newOracle(recorder *recorder) *oracle {
 	o.storage = &storageOracle{oracle: o, freedCycles: map[block.Key]uint64{}, removals: map[string]*removalRecord{}}
 	o.namespace = &namespaceOracle{
 		oracle:  o,
-		history: []namespace{{}},
+		history: []fileTable{{}},
 		intents: map[uint64]*intent{},
 		clones:  map[string]*intent{},
-		trash:   map[string]namespace{},
+		trash:   map[string]fileTable{},
 	}
 	return o
 }
@@ -128,8 +128,8 @@ func (o *oracle) observeExchange(exchange virtual.Exchange) {
 type reference struct {
 	machine   *state.Machine
 	database  *state.Database
-	service   *catalog.Service
-	collector *coordinator.Service
+	service   *namespace.Service
+	collector *gc.Service
 }
 
 func newReference() *reference {
@@ -137,8 +137,8 @@ func newReference() *reference {
 	database := state.NewDatabase(machine, state.NewLocalLog(machine))
 	return &reference{
 		machine: machine, database: database,
-		service:   catalog.NewService(catalog.Options{Database: database}),
-		collector: coordinator.NewService(coordinator.Options{Database: database}),
+		service:   namespace.NewService(namespace.Options{Database: database}),
+		collector: gc.NewService(gc.Options{Database: database}),
 	}
 }
 
@@ -170,7 +170,7 @@ func (r *reference) listFiles(directory string) []*protocol.FileInfo {
 }
 
 // listUnpurgedVersions returns the roots of the versions that protect their blocks.
-func listUnpurgedVersions(reader state.Reader) []catalog.VersionRoot {
-	versions := slices.Collect(catalog.ScanVersions(reader, catalog.VersionKey{}))
-	return slices.DeleteFunc(versions, func(version catalog.VersionRoot) bool { return version.PurgedRevision != 0 })
+func listUnpurgedVersions(reader state.Reader) []namespace.VersionRoot {
+	versions := slices.Collect(namespace.ScanVersions(reader, namespace.VersionKey{}))
+	return slices.DeleteFunc(versions, func(version namespace.VersionRoot) bool { return version.PurgedRevision != 0 })
 }

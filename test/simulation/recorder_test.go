@@ -9,7 +9,7 @@ import (
 	"log/slog"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
 

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // commit builds a transaction together with its model.
@@ -73,7 +73,7 @@ func (c *commit) expectEffect(added effect) { c.effects = append(c.effects, adde
 
 // expectWrite models a write that requires path to be at version, or absent if that is 0.
 func (c *commit) expectWrite(path string, version uint64, content fileContent) {
-	c.expectEffect(func(files namespace) error {
+	c.expectEffect(func(files fileTable) error {
 		if current, exists := files[path]; current.version != version || exists != (version != 0) {
 			return fmt.Errorf("%s was at version=%d, expected %d", path, current.version, version)
 		}
@@ -83,7 +83,7 @@ func (c *commit) expectWrite(path string, version uint64, content fileContent) {
 }
 
 func (c *commit) expectForcedWrite(path string, content fileContent) {
-	c.expectEffect(func(files namespace) error {
+	c.expectEffect(func(files fileTable) error {
 		files[path] = fileState{content: content}
 		return nil
 	})
@@ -207,7 +207,7 @@ func (c *commit) editConcurrently(mode cowstore.OperationOption, event string) e
 		return err
 	}
 	base, edits := c.pinBase(file), drawEdits(c.Random, file.Size())
-	c.expectEffect(func(files namespace) error {
+	c.expectEffect(func(files fileTable) error {
 		current, exists := files[path]
 		if !exists || !canMerge(base.content, current.content, edits) {
 			return fmt.Errorf("its edit of %s overwrote a change made since base version %d", path, base.id)
@@ -227,7 +227,7 @@ func (c *commit) appendWithMerge() error {
 		return err
 	}
 	base, data := c.pinBase(file), drawData(c.Random)
-	c.expectEffect(func(files namespace) error {
+	c.expectEffect(func(files fileTable) error {
 		current, exists := files[path]
 		if !exists || current.content.size < base.content.size {
 			return fmt.Errorf("%s was removed or truncated since base version %d", path, base.id)
@@ -241,7 +241,7 @@ func (c *commit) appendWithMerge() error {
 
 func (c *commit) renameFile() error {
 	source, destination := c.pickPath(workDirectory), c.pickWorkPath()
-	c.expectEffect(func(files namespace) error {
+	c.expectEffect(func(files fileTable) error {
 		moved, err := takeFile(files, source)
 		if _, exists := files[destination]; exists {
 			moved.version = 0
@@ -254,14 +254,14 @@ func (c *commit) renameFile() error {
 
 func (c *commit) removeFile() error {
 	path := c.pickPath(workDirectory)
-	c.expectEffect(func(files namespace) error {
+	c.expectEffect(func(files fileTable) error {
 		_, err := takeFile(files, path)
 		return err
 	})
 	return c.transaction.Remove(path)
 }
 
-func takeFile(files namespace, path string) (fileState, error) {
+func takeFile(files fileTable, path string) (fileState, error) {
 	file, exists := files[path]
 	if !exists {
 		return file, fmt.Errorf("%s did not exist", path)
@@ -286,7 +286,7 @@ func (c *commit) pickClone() string {
 
 func (c *commit) removeDirectory() error {
 	directory, trash := c.pickClone(), c.oracle.namespace.trash
-	c.expectEffect(func(files namespace) error {
+	c.expectEffect(func(files fileTable) error {
 		trash[directory] = files.selectDirectory(directory)
 		for name := range trash[directory] {
 			delete(files, directory+"/"+name)
@@ -298,7 +298,7 @@ func (c *commit) removeDirectory() error {
 
 func (c *commit) restoreDirectory() error {
 	directory := c.pickClone()
-	c.expectEffect(func(files namespace) error {
+	c.expectEffect(func(files fileTable) error {
 		for name, file := range c.oracle.namespace.trash[directory] {
 			files[directory+"/"+name] = file
 		}

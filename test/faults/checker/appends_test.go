@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 )
 

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/timbrel-animation/cowstore/internal/buffer"
-	"github.com/timbrel-animation/cowstore/internal/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 )
 

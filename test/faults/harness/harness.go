@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
-	"github.com/timbrel-animation/cowstore/internal/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/test/faults/checker"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 	"github.com/timbrel-animation/cowstore/test/faults/nemesis"

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/test/faults/nemesis"
 )
 

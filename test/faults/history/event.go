@@ -5,7 +5,7 @@ package history
 import (
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
 )
 
 // GroupSize is the number of files that are created, changed and deleted together by multi-file commits.

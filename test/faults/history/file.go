@@ -11,7 +11,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // formatVersion covers the layout of a record: a gob stream of the version, one Header and any number of Events.

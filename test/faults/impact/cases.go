@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/test/faults/inject"
 	"github.com/timbrel-animation/cowstore/test/faults/nemesis"
 )

@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 )
 
 // A relay holds at most relayChunkCount reads of relayChunkSize bytes in each direction.

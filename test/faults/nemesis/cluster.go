@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 	"github.com/timbrel-animation/cowstore/test/faults/inject"
 )
 

@@ -10,10 +10,10 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/consensus/raftlog"
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
-	"github.com/timbrel-animation/cowstore/internal/provision"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
 // corruptedByteCount is the number of bytes that CorruptFiles tries to change.

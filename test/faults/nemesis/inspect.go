@@ -11,11 +11,11 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/verify"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/inspect"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 const (
@@ -79,7 +79,7 @@ func (c *Cluster) WaitUntilRepaired(ctx context.Context) error {
 		return err
 	}
 	return c.WaitUntil(ctx, func(ctx context.Context) error {
-		report, err := verify.Run(ctx, verify.Options{
+		report, err := inspect.Verify(ctx, inspect.VerifyOptions{
 			Scheduler: sched.System, Catalog: c.Admin.Catalog, Caller: c.Admin.Caller, Path: "/", CheckData: true,
 		})
 		if len(report.Damaged) > 0 {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/test/faults/inject"
 )
 

@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/faults/inject"
 )
 

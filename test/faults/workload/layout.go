@@ -4,8 +4,8 @@ import (
 	"math/bits"
 	"math/rand/v2"
 
-	"github.com/timbrel-animation/cowstore/internal/load"
-	"github.com/timbrel-animation/cowstore/internal/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 )
 

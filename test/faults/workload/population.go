@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/timbrel-animation/cowstore/internal/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 )
 

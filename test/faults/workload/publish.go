@@ -6,8 +6,8 @@ import (
 	"io/fs"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/load"
-	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 )
 

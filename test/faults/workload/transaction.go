@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/load"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 )
 

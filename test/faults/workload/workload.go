@@ -13,13 +13,13 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/catalogclient"
-	"github.com/timbrel-animation/cowstore/internal/config"
-	"github.com/timbrel-animation/cowstore/internal/connection"
-	"github.com/timbrel-animation/cowstore/internal/load"
-	"github.com/timbrel-animation/cowstore/internal/protocol"
-	"github.com/timbrel-animation/cowstore/internal/sched"
-	"github.com/timbrel-animation/cowstore/internal/settings"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 	"github.com/timbrel-animation/cowstore/test/faults/history"
 )
 

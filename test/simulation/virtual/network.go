@@ -6,9 +6,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/errcode"
-	"github.com/timbrel-animation/cowstore/internal/rpc"
-	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // defaultCallTimeout applies to a call whose context has no deadline.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // maxWaitsPerInstant is the number of calls of Wait at one virtual time that counts as a livelock.

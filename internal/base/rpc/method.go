@@ -1,0 +1,102 @@
+// Package rpc defines typed remote calls independently of the network that carries them.
+//
+// A request and a response each consist of a protobuf message and an optional payload of raw bytes, which is never
+// copied into a message. Package transport carries calls over TCP; the simulation carries them in memory.
+package rpc
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+)
+
+const (
+	// MaxMessageSize bounds an encoded request or response message.
+	MaxMessageSize = 16 << 20
+	// MaxPayloadSize bounds the payload of a request or response.
+	MaxPayloadSize = 32 << 20
+)
+
+// Descriptor identifies a method on the wire.
+type Descriptor struct {
+	ID   uint16
+	Name string
+	// Role is the lowest role that may call the method.
+	Role Role
+	// OneWay methods have no response. A connection's one-way requests are handled in order, and must not block.
+	OneWay bool
+
+	newRequest func() any
+}
+
+// DecodeRequest decodes the body of a call to the method.
+func (d *Descriptor) DecodeRequest(body []byte) (proto.Message, error) {
+	request := d.newRequest().(proto.Message)
+	if err := proto.Unmarshal(body, request); err != nil {
+		return nil, errcode.InvalidArgument.Errorf("decode %s request: %w", d.Name, err)
+	}
+	return request, nil
+}
+
+// Message is an encoded request or response. Its receiver owns Payload, which is nil if there is none.
+type Message struct {
+	Body    []byte
+	Payload *buffer.Buffer
+}
+
+// Caller sends requests. It is safe for concurrent use.
+type Caller interface {
+	// Call sends one request, without retrying. It does not use body or payload after it returns. It fails with
+	// errcode.Unreachable if nothing was sent, with errcode.NoResponse if the request may have been received, and
+	// otherwise with the handler's error.
+	Call(ctx context.Context, address string, method *Descriptor, body []byte, payload [][]byte) (Message, error)
+}
+
+// Method is a Descriptor with its protobuf message types.
+type Method[Request, Response any] struct{ *Descriptor }
+
+// NewMethod declares a method. Pointers to Request and Response must implement proto.Message.
+func NewMethod[Request, Response any](id uint16, name string, role Role) Method[Request, Response] {
+	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role, newRequest: func() any {
+		return new(Request)
+	}}}
+}
+
+// NewOneWayMethod declares a method whose calls return an empty Response as soon as the request is sent.
+func NewOneWayMethod[Request, Response any](id uint16, name string, role Role) Method[Request, Response] {
+	method := NewMethod[Request, Response](id, name, role)
+	method.OneWay = true
+	return method
+}
+
+// Call calls a method that has no payloads.
+func (m Method[Request, Response]) Call(
+	ctx context.Context, caller Caller, address string, request *Request,
+) (*Response, error) {
+	response, payload, err := m.CallWithPayload(ctx, caller, address, request, nil)
+	payload.Release()
+	return response, err
+}
+
+// CallWithPayload sends the concatenation of payload with the request. The caller owns the returned payload, which is
+// nil if the response has none.
+func (m Method[Request, Response]) CallWithPayload(
+	ctx context.Context, caller Caller, address string, request *Request, payload [][]byte,
+) (*Response, *buffer.Buffer, error) {
+	body, err := encodeBody(m.Descriptor, any(request).(proto.Message))
+	if err != nil {
+		return nil, nil, err
+	}
+	reply, err := caller.Call(ctx, address, m.Descriptor, body, payload)
+	if err != nil {
+		return nil, nil, err
+	}
+	response := new(Response)
+	if err := proto.Unmarshal(reply.Body, any(response).(proto.Message)); err != nil {
+		return nil, nil, err
+	}
+	return response, reply.Payload, nil
+}

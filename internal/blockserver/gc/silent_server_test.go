@@ -1,0 +1,93 @@
+package gc_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/gctest"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// Servers are cut off by the rack, so one timeout must make the worker look for the others at once.
+func TestOneTimeoutMakesTheWorkerProbeEveryServer(t *testing.T) {
+	const serverCount = 8
+	gctest.Run(t, gctest.Options{ServerCount: serverCount}, func(t *testing.T, cluster *gctest.Cluster) {
+		file := cluster.CreateFile("/file", 2)
+		createGarbage(cluster)
+		var readCount, probeCount atomic.Int64
+		cluster.SetInterceptor(func(_ context.Context, request gctest.Request) error {
+			switch {
+			case request.Method != protocol.ReadNodes.Descriptor:
+			case len(request.Body) == 0:
+				probeCount.Add(1)
+			case readCount.Add(1) == 1:
+				time.Sleep(2 * time.Second)
+				return errcode.Unreachable.Errorf("injected connection timeout")
+			}
+			return nil
+		})
+		cycle := cluster.RequestCycle()
+		cluster.WaitUntil(func() bool { return cluster.GetStatus().ReleasedCycle >= cycle })
+		require.EqualValues(t, serverCount-1, probeCount.Load())
+
+		cluster.RunCycle()
+		require.EqualValues(t, serverCount-1, probeCount.Load())
+		cluster.RequireBlocks(file)
+	})
+}
+
+// dropPackets makes every request from or to one of addresses time out.
+func dropPackets(cluster *gctest.Cluster, addresses ...string) {
+	cluster.SetInterceptor(func(ctx context.Context, request gctest.Request) error {
+		if slices.Contains(addresses, request.Source) || slices.Contains(addresses, request.Destination) {
+			<-ctx.Done()
+			return errcode.NoResponse.Errorf("injected packet loss")
+		}
+		return nil
+	})
+}
+
+func TestMarkDoesNotWaitForServersThatTheLeaderReportsDown(t *testing.T) {
+	gctest.Run(t, gctest.Options{ServerCount: 40, Settings: []string{"grace_period=1s"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
+		for index := range 100 {
+			cluster.CreateFile(fmt.Sprint("/file-", index), 20)
+		}
+		measureCycle := func() time.Duration {
+			start, cycle := time.Now(), gctest.CallCatalog(cluster, protocol.RunGC, &protocol.RunGCRequest{Full: true}).Cycle
+			cluster.WaitUntil(func() bool { return cluster.GetStatus().ReleasedCycle >= cycle })
+			return time.Since(start)
+		}
+		healthy, silent := measureCycle(), []string{"server10", "server20", "server30", "server31"}
+		dropPackets(cluster, silent...)
+		time.Sleep(time.Minute)
+		unreported := measureCycle()
+		cluster.SetDownAddresses(silent)
+		reported := measureCycle()
+		t.Logf("virtual time of a cycle: healthy=%s unreported=%s reported=%s", healthy, unreported, reported)
+		require.Less(t, reported, unreported)
+		require.LessOrEqual(t, reported, healthy)
+	})
+}
+
+func TestServerThatMissedCyclesSweepsFromItsPeersWithoutANewCycle(t *testing.T) {
+	gctest.Run(t, gctest.Options{ServerCount: 4, CanListPeers: true}, func(t *testing.T, cluster *gctest.Cluster) {
+		createGarbage(cluster)
+		file, pending := cluster.CreateFile("/file", 20), cluster.UploadFile(gctest.File{}, 20)
+		cluster.Servers[3].Stop()
+		cluster.RunCycle()
+		cluster.RunCycle()
+		cluster.Servers[3].Start()
+		cluster.WaitForSweep(cluster.GetStatus().ReleasedCycle)
+		cluster.RequireBlocks(file, pending)
+		cluster.WaitUntil(func() bool { return len(cluster.GetStatus().Failures) == 0 })
+	})
+}

@@ -1,0 +1,46 @@
+package worker
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+)
+
+// A store with less than 1/lowSpaceDivisor of its capacity free does not yield: its uploads are about to
+// need the space.
+const lowSpaceDivisor = 20
+
+// reclaimSpace returns the space of swept blocks and dropped replicas to the file system.
+func (w *Worker) reclaimSpace(ctx context.Context, disk *store.Store) {
+	for hasMore := disk.Err() == nil; hasMore; {
+		err := w.runBackgroundStep(ctx, disk, func() (err error) {
+			hasMore, err = disk.Reclaim()
+			return err
+		})
+		if err != nil {
+			if ctx.Err() == nil {
+				w.options.Logger.Warn("reclaiming space failed", "store", disk.ID(), "error", err)
+			}
+			return
+		}
+	}
+}
+
+// runBackgroundStep runs step and, if the store served other requests meanwhile, sleeps for as long as step took. So
+// the caller gets all of an idle disk's time, and half of a busy one's.
+func (w *Worker) runBackgroundStep(ctx context.Context, disk *store.Store, step func() error) error {
+	scheduler := w.options.Scheduler
+	startTime, before := scheduler.Now(), disk.Statistics()
+	if err := step(); err != nil {
+		return err
+	}
+	after := disk.Statistics()
+	if after.PutBlocks == before.PutBlocks && after.ReadBlocks == before.ReadBlocks {
+		return ctx.Err()
+	}
+	if usage := disk.Usage(); usage.FreeBytes < usage.CapacityBytes/lowSpaceDivisor {
+		return ctx.Err()
+	}
+	return sched.Sleep(ctx, scheduler, scheduler.Now()-startTime)
+}

@@ -1,0 +1,215 @@
+package repair
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+const (
+	// initialHeartbeatInterval applies until the leader has sent its own.
+	initialHeartbeatInterval = 250 * time.Millisecond
+	// minHeartbeatGap bounds the rate of early heartbeats.
+	minHeartbeatGap = 20 * time.Millisecond
+	// maxSizeReportCount bounds the reports per heartbeat that changed only in size. Under load all of them do, and the
+	// leader of 1,200 servers would receive 900,000 a second.
+	maxSizeReportCount = 16
+)
+
+// heartbeatLoop is the state of the goroutine that exchanges reports for assignments with the catalog leader.
+type heartbeatLoop struct {
+	*Service
+	tasks                                      *sched.Group
+	incarnation, session, sequence, mapVersion uint64
+	downServers                                []string
+	// replicas are those of all disks, in order of creation.
+	replicas    []*replica
+	assignments map[*replica]*protocol.PartitionAssignment
+	// acknowledged has the reports that the leader is known to hold.
+	acknowledged map[*replica]report
+	// sizeCursor is the index in replicas at which the search for size reports resumes.
+	sizeCursor int
+}
+
+func newHeartbeatLoop(service *Service, tasks *sched.Group) *heartbeatLoop {
+	return &heartbeatLoop{
+		Service: service, tasks: tasks, incarnation: service.options.Scheduler.Uint64(),
+		assignments: map[*replica]*protocol.PartitionAssignment{}, acknowledged: map[*replica]report{},
+	}
+}
+
+func (h *heartbeatLoop) run(ctx context.Context) {
+	for _, disk := range h.disks {
+		for _, existing := range disk.ListReplicas() {
+			h.startReplica(ctx, disk, existing.Partition)
+		}
+	}
+	var previousCode errcode.Code
+	for ctx.Err() == nil {
+		err := h.sendHeartbeat(ctx)
+		if code := errcode.Classify(err); code != previousCode && ctx.Err() == nil {
+			if previousCode = code; err != nil {
+				h.options.Logger.Warn("heartbeat failed", "error", err)
+			}
+		}
+		_, interval := h.getSettings()
+		start := h.options.Scheduler.Now()
+		if h.options.Scheduler.Wait(ctx, h.heartbeatRequested, interval) {
+			_ = sched.Sleep(ctx, h.options.Scheduler, start+minHeartbeatGap-h.options.Scheduler.Now()) // The loop tests ctx.
+		}
+	}
+}
+
+// startReplica returns the replica of partition on disk, first starting its goroutine if it has none.
+func (h *heartbeatLoop) startReplica(ctx context.Context, disk *disk, partition block.PartitionID) *replica {
+	if existing := disk.replicas[partition]; existing != nil {
+		return existing
+	}
+	started := &replica{service: h.Service, disk: disk, partition: partition, wakeup: sched.NewSignal()}
+	h.mutex.Lock()
+	disk.replicas[partition] = started
+	h.mutex.Unlock()
+	h.replicas = append(h.replicas, started)
+	h.tasks.Go(func() error {
+		started.run(ctx)
+		return nil
+	})
+	return started
+}
+
+func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
+	var highestRevision uint64
+	for _, disk := range h.disks {
+		highestRevision = max(highestRevision, disk.GetRevision())
+	}
+	request := h.buildRequest()
+	sent := h.addReports(request)
+	response, err := catalogclient.Call(ctx, h.options.Catalog, protocol.SendServerHeartbeat, request)
+	switch {
+	case err != nil:
+		return err
+	case response.Revision < highestRevision:
+		return errcode.Conflict.Errorf(
+			"the catalog is at revision=%d, and this server has seen revision=%d: ignoring its cluster map",
+			response.Revision, highestRevision)
+	case response.Session != h.session:
+		h.session, h.mapVersion = response.Session, 0
+		clear(h.acknowledged)
+		h.heartbeatRequested.Notify()
+		return nil
+	}
+	maps.Copy(h.acknowledged, sent)
+	for _, disk := range h.disks {
+		h.recordRevision(disk, response.Revision)
+	}
+	h.applySettings(response)
+	h.applyMap(ctx, response)
+	return nil
+}
+
+// recordRevision waits for the disk once after each restore of the catalog. The next restore must learn of this era
+// even after a power loss, or it would issue the same IDs again.
+func (h *heartbeatLoop) recordRevision(disk *disk, revision uint64) {
+	isNewEra := block.GetEra(revision) > block.GetEra(disk.GetRevision())
+	disk.RecordRevision(revision)
+	if isNewEra {
+		if err := disk.SyncRevision(); err != nil {
+			h.options.Logger.Warn("the catalog revision was not stored", "revision", revision, "error", err)
+		}
+	}
+}
+
+func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
+	h.sequence++
+	options := &h.options
+	registration := &protocol.ServerRegistration{
+		Name: options.Name, Address: options.Address, Machine: options.Machine, Rack: options.Rack,
+	}
+	request := &protocol.ServerHeartbeatRequest{
+		Incarnation:  h.incarnation,
+		Session:      h.session,
+		Sequence:     h.sequence,
+		MapVersion:   h.mapVersion,
+		Registration: registration,
+	}
+	for _, disk := range h.disks {
+		if err := disk.Err(); err != nil {
+			request.StoreErrors = append(request.StoreErrors, errcode.Convert(err).Message)
+			continue
+		}
+		id, usage := uint64(disk.ID()), disk.Usage()
+		registration.Stores = append(registration.Stores, &protocol.ServerRegistration_Store{Id: id, BootId: disk.BootID()})
+		request.Usage = append(request.Usage, &protocol.StoreUsage{
+			Store: id, CapacityBytes: usage.CapacityBytes, UsedBytes: usage.AllocatedBytes, FreeBytes: usage.FreeBytes,
+			PutLatency: int64(disk.putLatency.takeReport()), Device: usage.Device,
+		})
+	}
+	return request
+}
+
+// addReports adds the reports that differ from the acknowledged ones, and returns them. They stop counting as
+// acknowledged, because the leader may apply the request although the response is lost.
+func (h *heartbeatLoop) addReports(request *protocol.ServerHeartbeatRequest) map[*replica]report {
+	sent := map[*replica]report{}
+	sizeReportCount := 0
+	first := h.sizeCursor
+	for offset := range h.replicas {
+		index := (first + offset) % len(h.replicas)
+		replica := h.replicas[index]
+		current := replica.pollReport()
+		previous, isKnown := h.acknowledged[replica]
+		switch {
+		case !isKnown || current.condition != previous.condition:
+			request.IsUrgent = true
+		case current != previous && sizeReportCount < maxSizeReportCount:
+			sizeReportCount++
+			h.sizeCursor = index + 1
+		default:
+			continue
+		}
+		sent[replica] = current
+		delete(h.acknowledged, replica)
+		request.Reports = append(request.Reports, current.encode(replica))
+	}
+	return sent
+}
+
+func (h *heartbeatLoop) applySettings(response *protocol.ServerHeartbeatResponse) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	previous := h.settings
+	h.settings, h.heartbeatInterval = settings.Decode(response.Settings), time.Duration(response.HeartbeatInterval)
+	h.contactDeadline = h.options.Scheduler.Now() + max(maxMissedHeartbeatCount*h.heartbeatInterval, minReadinessTimeout)
+	if h.settings != previous {
+		for _, disk := range h.disks {
+			disk.settingsChanged.Notify()
+		}
+	}
+}
+
+func (h *heartbeatLoop) applyMap(ctx context.Context, response *protocol.ServerHeartbeatResponse) {
+	isComplete := h.mapVersion == 0
+	h.mapVersion = response.MapVersion
+	if isComplete {
+		clear(h.assignments)
+	} else if len(response.Assignments) == 0 && slices.Equal(h.downServers, response.DownServers) {
+		return
+	}
+	h.downServers = response.DownServers
+	for _, assignment := range response.Assignments {
+		if disk, err := h.findDisk(assignment.Store); err == nil {
+			h.assignments[h.startReplica(ctx, disk, block.PartitionID(assignment.Partition))] = assignment
+		}
+	}
+	for _, replica := range h.replicas {
+		replica.setTarget(newTarget(h.assignments[replica], h.downServers))
+	}
+}

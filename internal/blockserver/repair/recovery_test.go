@@ -1,0 +1,464 @@
+package repair_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func runSmallClusters(t *testing.T, test func(*testing.T, *cluster)) {
+	for _, serverCount := range []int{3, 4, 6} {
+		t.Run(fmt.Sprintf("server_count=%d", serverCount), func(t *testing.T) { runCluster(t, serverCount, test) })
+	}
+}
+
+func TestFreshClusterBecomesWritableAndStaysHealthy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t)
+		require.False(t, c.getStatus().Healthy)
+		require.ErrorIs(t, c.placement.GetWritablePartitions().Error.Decode(), errcode.Unavailable)
+		for range 6 {
+			c.addServer(1 << 30)
+			time.Sleep(50 * time.Millisecond)
+		}
+		time.Sleep(time.Second)
+		for range 200 {
+			require.True(t, c.getStatus().Healthy)
+			require.NotEmpty(t, c.placement.GetWritablePartitions().Routes)
+			time.Sleep(25 * time.Millisecond)
+		}
+		require.Empty(t, c.listAlertNames())
+		require.EqualValues(t, 6<<30, c.getStatus().CapacityBytes)
+		for _, s := range c.servers {
+			require.InDelta(t, 32, len(s.store.ListReplicas()), 2)
+		}
+	})
+}
+
+func TestStatusShowsKilledServerWithinTwoSeconds(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		blockCount := c.servers[0].store.Usage().BlockCount
+		c.stop(c.servers[0])
+		time.Sleep(2 * time.Second)
+		require.False(t, c.getStatus().Healthy)
+		require.EqualValues(t, blockCount, c.getStatus().UnderReplicatedBlocks)
+		require.Contains(t, c.listAlertNames(), "block_server_down")
+		time.Sleep(time.Second)
+		require.Len(t, c.writeBlocks(), len(c.placement.GetWritablePartitions().Routes))
+
+		c.start(c.servers[0])
+		c.waitUntilStable()
+		require.Zero(t, c.countCopiedBlocks(), "a server that was down has missed no acknowledged put")
+	})
+}
+
+func TestNewLeaderIsWritableBeforeAnyHeartbeat(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		allowHeartbeats := c.refuseCalls(protocol.SendServerHeartbeat.Descriptor, nil)
+		c.stopLeader()
+		c.startLeader()
+		for range 3 {
+			require.NotEmpty(t, c.writeBlocks())
+			require.False(t, c.getStatus().Healthy)
+			time.Sleep(time.Second)
+		}
+		allowHeartbeats()
+		c.waitUntilStable()
+		require.Zero(t, c.placement.Statistics().ReplacementCount)
+	})
+}
+
+func TestDownServerIsReplacedAfterRepairDelayAcrossLeaders(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		c.stop(c.servers[0])
+		for range 3 {
+			time.Sleep(repairDelay * 3 / 10)
+			c.stopLeader()
+			c.startLeader()
+		}
+		require.Zero(t, c.countCopiedBlocks())
+		time.Sleep(repairDelay * 3 / 10)
+		c.requireThreeCopies()
+		require.Zero(t, c.getStatus().UnderReplicatedBlocks)
+
+		c.start(c.servers[0])
+		c.waitUntilStable()
+		require.InDelta(t, 32, len(c.servers[0].store.ListReplicas()), 3)
+	})
+}
+
+func TestReturningServerIsReinstatedAndCopiesOnlyWhatItLacks(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		returning := c.servers[0]
+		oldBlockCount := returning.store.Usage().BlockCount
+		allowCopies := c.refuseCalls(protocol.CopyBlocks.Descriptor, nil)
+		c.stop(returning)
+		time.Sleep(repairDelay + settleTime)
+		newBlocks := c.writeBlocks()
+		c.start(returning)
+		time.Sleep(settleTime)
+		for _, replica := range returning.store.ListReplicas() {
+			require.True(t, replica.IsMember)
+		}
+		allowCopies()
+		c.waitUntilStable()
+		lackedCount := returning.store.Usage().BlockCount - oldBlockCount
+		require.Positive(t, lackedCount)
+		require.LessOrEqual(t, lackedCount, int64(len(newBlocks)))
+		require.Equal(t, lackedCount, c.countCopiedBlocks())
+	})
+}
+
+func TestTwoOfThreeCopiesDestroyed(t *testing.T) {
+	runSmallClusters(t, func(t *testing.T, c *cluster) {
+		require.NotEmpty(t, c.writeBlocks())
+		c.collectGarbage()
+		c.writeBlocks()
+		c.stop(c.servers[0], c.servers[1])
+		c.servers[0].disk, c.servers[1].disk = storetest.NewDisk(), storetest.NewDisk()
+		c.start(c.servers[0], c.servers[1])
+		c.waitUntilStable()
+		c.requireOnlyLiveBlocks()
+	})
+}
+
+func TestEachServerGetsAnEmptyDiskThenAnOldOne(t *testing.T) {
+	runSmallClusters(t, func(t *testing.T, c *cluster) {
+		for _, s := range c.servers[:3] {
+			require.NotEmpty(t, c.writeBlocks())
+			lostDisk := s.disk.Crash(nil)
+			c.restartWithDisk(s, storetest.NewDisk())
+			c.waitUntilStable()
+
+			oldDisk := s.disk.Crash(nil)
+			c.blocks = append(c.writeBlocks(), c.blocks[:50]...)
+			c.collectGarbage()
+			c.restartWithDisk(s, oldDisk)
+			c.waitUntilHealthy()
+
+			c.restartWithDisk(s, lostDisk)
+			c.waitUntilStable()
+		}
+		c.collectGarbage()
+		c.requireOnlyLiveBlocks()
+	})
+}
+
+func TestOldDiskIsNotCurrentUntilItHasSynced(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		s := c.servers[0]
+		oldDisk := s.disk.Crash(nil)
+		newBlock := c.writeBlocks()[0]
+		allowListings := c.refuseCalls(protocol.ListPartition.Descriptor, s)
+		c.restartWithDisk(s, oldDisk)
+		time.Sleep(settleTime)
+		require.False(t, c.getStatus().Healthy)
+		require.EqualValues(t, len(c.blocks), c.getStatus().UnderReplicatedBlocks)
+		require.ErrorIs(t, s.store.CheckBlock(newBlock.Family, newBlock.Pointer), errcode.Unavailable)
+
+		allowListings()
+		c.waitUntilStable()
+		absent := c.newBlock(uint32(newBlock.Pointer.ID.Partition), 0)
+		require.ErrorIs(t, s.store.CheckBlock(absent.Family, absent.Pointer), errcode.NotFound)
+	})
+}
+
+func TestFailedDiskIsReplacedAtOnce(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		c.servers[0].disk.SetFault(func(operation storetest.Operation) error {
+			if operation.Kind == storetest.Sync {
+				return syscall.EIO
+			}
+			return nil
+		})
+		c.writeBlocks()
+		time.Sleep(settleTime)
+		c.requireThreeCopies()
+		require.Contains(t, c.listAlertNames(), "store_failed")
+	})
+}
+
+func TestHungDiskIsReplacedAndReleasesQueuedPuts(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		s, blocks := c.servers[0], c.writeBlocks()
+		held := blocks[slices.IndexFunc(blocks, s.holdsBlock)]
+		stored, _ := s.store.GetReplica(held.Key().Partition)
+		resumed, putErrors := make(chan struct{}), make(chan error, 2)
+		defer close(resumed)
+		s.disk.SetFault(func(storetest.Operation) error {
+			<-resumed
+			return nil
+		})
+		for range cap(putErrors) {
+			go func(hung *store.Store) {
+				putErrors <- hung.Put(stored.Partition, stored.Generation, []store.Block{held})
+			}(s.store)
+			synctest.Wait()
+		}
+		time.Sleep(time.Minute)
+		require.NoError(t, s.store.Err(), "a stall of one minute is tolerated")
+		time.Sleep(time.Minute + 2*settleTime)
+		require.Contains(t, c.listAlertNames(), "store_failed")
+		c.requireThreeCopies()
+		require.Len(t, putErrors, 1)
+		require.ErrorIs(t, <-putErrors, errcode.Unavailable)
+	})
+}
+
+func TestScrubCoversEveryBlockAcrossFrequentRestarts(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		s, blocks := c.servers[0], c.writeBlocks()
+		for _, damaged := range blocks {
+			c.corruptBlock(s, damaged)
+		}
+		c.mutex.Lock()
+		c.settings.ScrubInterval = 3 * settleTime
+		c.mutex.Unlock()
+		var corruptCount int64
+		for range 4 {
+			require.NoError(t, s.store.SyncRevision()) // It flushes the index, as a sweep does.
+			c.stop(s)
+			c.start(s)
+			time.Sleep(settleTime)
+			corruptCount += s.service.Statistics().CorruptBlocks
+		}
+		require.EqualValues(t, len(blocks), corruptCount)
+	})
+}
+
+func TestLossOfAllCopiesIsNeverHealthy(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		c.stop(c.servers...)
+		survivingDisk := c.servers[0].disk
+		for _, s := range c.servers {
+			s.disk = storetest.NewDisk()
+			c.start(s)
+		}
+		time.Sleep(settleTime)
+		require.False(t, c.getStatus().Healthy)
+		require.Contains(t, c.listAlertNames(), "partitions_lost")
+		c.stop(c.servers...)
+		c.start(c.servers...)
+		time.Sleep(settleTime)
+		require.False(t, c.getStatus().Healthy, "after a restart")
+		require.Contains(t, c.listAlertNames(), "partitions_lost")
+		for _, s := range c.servers {
+			for _, stored := range s.store.ListReplicas() {
+				// The flag must outlast the first member that joined, so the later ones inherit it.
+				require.Equal(t, !block.IsFirstGeneration(stored.Generation), stored.IsUnaudited, "partition=%d", stored.Partition)
+			}
+		}
+		c.collectGarbage()
+		time.Sleep(settleTime)
+		require.False(t, c.getStatus().Healthy)
+		require.Contains(t, c.listAlertNames(), "blocks_unavailable")
+
+		c.restartWithDisk(c.servers[0], survivingDisk)
+		c.waitUntilStable()
+	})
+}
+
+func TestBlockIsNotUnavailableOnceItsLastHolderHasRestarted(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		damaged := c.writeBlocks()[0]
+		c.stop(c.servers[0])
+		for _, s := range c.servers[1:] {
+			c.corruptBlock(s, damaged)
+			require.Error(t, s.store.CheckBlock(damaged.Family, damaged.Pointer))
+		}
+		time.Sleep(settleTime)
+		require.Contains(t, c.listAlertNames(), "blocks_unavailable")
+
+		allowListings := c.refuseCalls(protocol.ListPartition.Descriptor, nil)
+		c.start(c.servers[0])
+		time.Sleep(settleTime)
+		require.False(t, c.getStatus().Healthy)
+		require.NotContains(t, c.listAlertNames(), "blocks_unavailable")
+		allowListings()
+		c.waitUntilStable()
+	})
+}
+
+func TestLastCopyOnARemovedServerIsRestoredWhenItReturns(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		removed := c.servers[0]
+		c.stop(c.servers...)
+		for _, s := range c.servers[1:] {
+			s.disk = storetest.NewDisk()
+			c.start(s)
+		}
+		c.addServer(1 << 30)
+		getErrorClass := func() errcode.Code {
+			time.Sleep(settleTime)
+			_, err := c.servers[1].store.Get(c.blocks[0].Family, c.blocks[0].Pointer)
+			return errcode.Classify(err)
+		}
+		// The class depends on whether the store has joined the partition. A client retries after either.
+		require.Contains(t, []errcode.Code{errcode.Unavailable, errcode.StaleRoute}, getErrorClass())
+
+		require.NoError(t, c.setServerState(removed, protocol.ServerState_SERVER_STATE_REMOVED))
+		// The replica joined without a source (IsUnaudited), so it must not answer NotFound: an offline disk may
+		// hold the block.
+		require.Equal(t, errcode.Unavailable, getErrorClass())
+		require.Contains(t, c.listAlertNames(), "partitions_lost")
+
+		c.collectGarbage()
+		c.start(removed)
+		c.waitUntilStable()
+		c.requireOnlyLiveBlocks()
+		require.Empty(t, removed.store.ListReplicas())
+	})
+}
+
+func TestReadRepairAndScrubRestoreDamagedCopies(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		blocks := c.writeBlocks()
+		c.corruptBlock(c.servers[0], blocks[0])
+		require.ErrorIs(t, c.servers[0].store.CheckBlock(blocks[0].Family, blocks[0].Pointer), errcode.Corrupt)
+		c.servers[0].service.RequestRepair(c.servers[0].store.ID(), blocks[0].Pointer.ID.Partition)
+		synctest.Wait()
+		require.True(t, c.servers[0].holdsBlock(blocks[0]))
+
+		for index, damaged := range blocks[1:] {
+			c.corruptBlock(c.servers[index%3], damaged)
+			c.corruptBlock(c.servers[(index+1)%3], damaged)
+		}
+		c.mutex.Lock()
+		c.settings.ScrubInterval = settleTime
+		c.mutex.Unlock()
+		time.Sleep(3 * settleTime)
+		require.EqualValues(t, 2*len(blocks)-1, c.countCopiedBlocks())
+		c.waitUntilStable()
+	})
+}
+
+func TestPlannedMovesKeepTheClusterHealthy(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		requireHealthyThroughout := func() {
+			for range 600 {
+				time.Sleep(50 * time.Millisecond)
+				require.True(t, c.getStatus().Healthy, "%v", c.getStatus())
+			}
+		}
+		require.ErrorIs(t, c.setServerState(c.servers[0], protocol.ServerState_SERVER_STATE_REMOVED), errcode.Conflict)
+		added := c.addServer(1 << 30)
+		requireHealthyThroughout()
+		require.InEpsilon(t, len(c.blocks)*3/4, added.store.Usage().BlockCount, 0.15)
+		require.Equal(t, added.store.Usage().BlockCount, c.countCopiedBlocks())
+
+		require.NoError(t, c.setServerState(c.servers[0], protocol.ServerState_SERVER_STATE_REMOVED))
+		requireHealthyThroughout()
+		require.Empty(t, c.servers[0].store.ListReplicas())
+		c.stop(c.servers[0])
+		requireHealthyThroughout()
+		require.Len(t, c.getStatus().Nodes, 3)
+		c.requireOnlyLiveBlocks()
+	})
+}
+
+func TestRemovalOfDownServerRepairsAtOnce(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		c.stop(c.servers[0])
+		time.Sleep(settleTime)
+		require.NoError(t, c.setServerState(c.servers[0], protocol.ServerState_SERVER_STATE_REMOVED))
+		c.waitUntilStable()
+		c.start(c.servers[0])
+		c.waitUntilStable()
+		require.Empty(t, c.servers[0].store.ListReplicas())
+	})
+}
+
+func TestListingsArePagedAndOmitRowsWithEqualDigests(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		route := c.listRoutes()[0]
+		var blocks []store.Block
+		for range 10_000 {
+			blocks = append(blocks, c.newBlock(route.Partition, 0))
+		}
+		require.NoError(t, c.putBlocks(route, blocks...))
+		s := c.servers[0]
+		c.restartWithDisk(s, storetest.NewDisk())
+		c.waitUntilHealthy()
+
+		c.collectGarbage()
+		oldDisk := s.disk.Crash(nil)
+		newBlocks := c.writeBlocks()
+		c.restartWithDisk(s, oldDisk)
+		c.waitUntilHealthy()
+		require.EqualValues(t, 2*len(newBlocks), s.service.Statistics().ListedRows)
+	})
+}
+
+// At most one disk loses data between two healthy states, so every acknowledged block must survive.
+func TestRandomFaultsConverge(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			runCluster(t, 3+int(seed%3), func(_ *testing.T, c *cluster) {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for range 3 {
+					victim := c.servers[random.IntN(len(c.servers))]
+					disks := []*storetest.Disk{victim.disk.Crash(nil), storetest.NewDisk()}
+					for range 12 {
+						c.injectRandomFault(random, victim, disks)
+						time.Sleep(time.Duration(random.IntN(1500)) * time.Millisecond)
+					}
+					for _, s := range c.servers {
+						if s.store == nil {
+							c.start(s)
+						}
+					}
+					c.waitUntilHealthy()
+				}
+				c.collectGarbage()
+				c.waitUntilStable()
+				c.collectGarbage()
+				c.requireOnlyLiveBlocks()
+			})
+		})
+	}
+}
+
+func (c *cluster) injectRandomFault(random *rand.Rand, victim *server, victimDisks []*storetest.Disk) {
+	s := c.servers[random.IntN(len(c.servers))]
+	switch choice := random.IntN(9); {
+	case s.store == nil:
+		c.start(s)
+	case choice == 0:
+		c.stop(s)
+	case choice == 1:
+		c.stop(s)
+		time.Sleep(repairDelay)
+	case choice == 2 && victim.store != nil:
+		c.restartWithDisk(victim, victimDisks[random.IntN(len(victimDisks))].Crash(nil))
+	case choice == 3:
+		_ = c.setServerState(s, protocol.ServerState(random.IntN(2))) // Draining is refused below four active servers.
+	case choice == 4:
+		c.stopLeader()
+		c.startLeader()
+	case choice == 5:
+		c.blocks = c.blocks[len(c.blocks)/2:]
+		c.collectGarbage()
+	default:
+		c.writeBlocks()
+	}
+}

@@ -1,0 +1,211 @@
+package repair
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+const (
+	minRetryDelay = 20 * time.Millisecond
+	// maxRetryHeartbeatCount is the longest retry delay, in heartbeat intervals.
+	maxRetryHeartbeatCount = 8
+	// loggedFailureCount is the number of consecutive failures at which one is logged.
+	// Fewer are normal while the map changes.
+	loggedFailureCount = 8
+)
+
+// target is the state that the cluster map requires of a replica.
+type target struct {
+	// PartitionAssignment is nil if the map does not list the store, or has not been read.
+	*protocol.PartitionAssignment
+	// upPeers are the Peers whose server is not down.
+	upPeers []*protocol.PartitionAssignment_Peer
+}
+
+func newTarget(assignment *protocol.PartitionAssignment, downServers []string) target {
+	result := target{PartitionAssignment: assignment}
+	for _, peer := range assignment.GetPeers() {
+		if _, isDown := slices.BinarySearch(downServers, peer.Server); !isDown {
+			result.upPeers = append(result.upPeers, peer)
+		}
+	}
+	return result
+}
+
+func (t target) equals(other target) bool {
+	return proto.Equal(t.PartitionAssignment, other.PartitionAssignment) &&
+		slices.EqualFunc(t.upPeers, other.upPeers, func(a, b *protocol.PartitionAssignment_Peer) bool {
+			return a.Store == b.Store
+		})
+}
+
+// replica maintains one partition on one disk.
+type replica struct {
+	service   *Service
+	disk      *disk
+	partition block.PartitionID
+	// wakeup makes an idle member test whether it needs a sync.
+	wakeup sched.Signal
+	// verifiedGeneration is the generation in which every block was copied, put or scrubbed. Only run's goroutine uses it.
+	verifiedGeneration uint64
+
+	// Service.mutex guards the remaining fields.
+	target       target
+	cancelTarget context.CancelFunc
+	progress     progress
+}
+
+// setTarget cancels the work for the previous target, if next differs from it.
+func (r *replica) setTarget(next target) {
+	r.service.mutex.Lock()
+	defer r.service.mutex.Unlock()
+	if next.equals(r.target) {
+		return
+	}
+	r.target = next
+	if r.cancelTarget != nil {
+		r.cancelTarget()
+	}
+}
+
+func (r *replica) getProgress() progress {
+	r.service.mutex.Lock()
+	defer r.service.mutex.Unlock()
+	return r.progress
+}
+
+func (r *replica) updateProgress(update func(*progress)) {
+	r.service.mutex.Lock()
+	defer r.service.mutex.Unlock()
+	update(&r.progress)
+}
+
+// run pursues one target at a time. A role is thus adopted only after the previous role's repairs have stopped (R12).
+func (r *replica) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		targetContext, cancel := context.WithCancel(ctx)
+		r.service.mutex.Lock()
+		current := r.target
+		r.cancelTarget = cancel
+		r.service.mutex.Unlock()
+
+		r.pursueTarget(targetContext, current)
+		r.service.options.Scheduler.Wait(targetContext, nil, sched.NoTimeout)
+		cancel()
+	}
+}
+
+func (r *replica) pursueTarget(ctx context.Context, current target) {
+	r.adoptRole(current)
+	switch current.GetRole() {
+	case protocol.PartitionAssignment_MEMBER:
+		r.serveAsMember(ctx, current)
+	case protocol.PartitionAssignment_RELEASED:
+		// A release of another boot was decided on a listing that this disk may not match (R13).
+		if current.ReleasedBootId == r.disk.BootID() {
+			r.retryWithBackoff(ctx, r.dropCopy)
+		}
+	default:
+		// A former member keeps its copy. So does an unlisted store, whose report makes it a former member.
+	}
+}
+
+func (r *replica) adoptRole(current target) {
+	previousGeneration := r.getProgress().generation
+	generation := max(current.GetGeneration(), previousGeneration)
+	isMember := current.GetRole() == protocol.PartitionAssignment_MEMBER
+	// In a generation that it has not seen, the store may have been replaced and have missed puts.
+	if !isMember || generation > previousGeneration+1 {
+		r.disk.SetRole(r.partition, generation, false)
+		r.updateProgress(func(known *progress) { *known = progress{} })
+	}
+	if isMember {
+		r.disk.SetRole(r.partition, generation, true)
+	}
+	r.updateProgress(func(known *progress) { known.generation = generation })
+	if generation != previousGeneration {
+		r.service.heartbeatRequested.Notify()
+	}
+}
+
+// retryWithBackoff calls operation with exponential backoff until it succeeds, ctx ends or the store goes offline.
+func (r *replica) retryWithBackoff(ctx context.Context, operation func() error) {
+	for failureCount := 1; ctx.Err() == nil && r.disk.Err() == nil; failureCount++ {
+		err := operation()
+		if err == nil {
+			return
+		}
+		if failureCount == loggedFailureCount {
+			r.service.options.Logger.Warn("partition maintenance keeps failing", "partition", r.partition, "error", err)
+		}
+		// The limit follows a setting, which may change between tries.
+		_, heartbeatInterval := r.service.getSettings()
+		backoff := sched.Backoff{Initial: minRetryDelay, Limit: maxRetryHeartbeatCount * heartbeatInterval}
+		scheduler := r.service.options.Scheduler
+		scheduler.Wait(ctx, nil, backoff.DrawDelay(scheduler, failureCount-1))
+	}
+}
+
+func (r *replica) dropCopy() error {
+	if _, hasCopy := r.disk.GetReplica(r.partition); !hasCopy {
+		return nil
+	}
+	if err := r.disk.DropReplica(r.partition); err != nil {
+		return err
+	}
+	r.service.updateStatistics(func(statistics *Statistics) { statistics.DroppedReplicas++ })
+	r.service.heartbeatRequested.Notify()
+	return nil
+}
+
+// serveAsMember syncs whenever there is a reason, until ctx ends.
+func (r *replica) serveAsMember(ctx context.Context, current target) {
+	r.retryWithBackoff(ctx, func() error { return r.createFirstReplica(ctx, current) })
+	// A peer that only went down or came back has missed no acknowledged put (R5), which is no reason.
+	last := r.getProgress().sync
+	needsSync := last.GetGeneration() != current.Generation || last.SyncRound != current.SyncRound ||
+		last.HasSkippedPeers ||
+		slices.ContainsFunc(current.upPeers, func(peer *protocol.PartitionAssignment_Peer) bool { return !peer.IsMember })
+	for ctx.Err() == nil {
+		if needsSync || r.getProgress().unavailableCount > 0 {
+			r.retryWithBackoff(ctx, func() error { return r.syncUntilConfirmed(ctx, current) })
+		}
+		for ctx.Err() == nil && !r.isSyncDue() {
+			r.service.options.Scheduler.Wait(ctx, r.wakeup, sched.NoTimeout)
+		}
+		needsSync = true
+	}
+}
+
+func (r *replica) isSyncDue() bool {
+	known := r.getProgress()
+	stored, _ := r.disk.GetReplica(r.partition)
+	return r.disk.Err() == nil && (known.isSyncRequested || known.isOutdated(&stored))
+}
+
+// createFirstReplica creates the replica of a partition's first member. Later members join through a sync.
+func (r *replica) createFirstReplica(ctx context.Context, current target) error {
+	if _, hasCopy := r.disk.GetReplica(r.partition); hasCopy || !block.IsFirstGeneration(current.Generation) {
+		return nil
+	}
+	response, err := catalogclient.Call(ctx, r.service.options.Catalog, protocol.GetInitialSweepState,
+		&protocol.GetInitialSweepStateRequest{Cycle: current.InitialCycle})
+	if err != nil {
+		return err
+	}
+	sweepState, err := frontier.DecodeSweepState(response.Encoded)
+	if err != nil {
+		return err
+	}
+	defer r.service.heartbeatRequested.Notify()
+	return r.disk.CreateReplicas(map[block.PartitionID]frontier.SweepState{r.partition: sweepState})
+}

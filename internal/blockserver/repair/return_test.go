@@ -1,0 +1,48 @@
+package repair_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+)
+
+func TestServerThatReturnsAfterItsRepairKeepsItsCopies(t *testing.T) {
+	runCluster(t, 5, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		returning := c.servers[0]
+		blockCount := returning.store.Usage().BlockCount
+		c.stop(returning)
+		time.Sleep(repairDelay + settleTime)
+		require.Equal(t, blockCount, c.countCopiedBlocks())
+
+		c.start(returning)
+		c.waitUntilStable()
+		require.InEpsilon(t, blockCount, returning.store.Usage().BlockCount, 0.2)
+		require.InEpsilon(t, blockCount, c.countCopiedBlocks(), 0.1)
+	})
+}
+
+func TestSweptRowsComeOnlyFromAPeerAtThatCycle(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.blocks = c.writeBlocks()[:1]
+		live, behind := c.blocks[0].Key(), c.servers[0]
+		listRows := func(cycle uint64) ([]store.Row, error) {
+			return behind.service.ListSweptRows(t.Context(), behind.store.ID(), live.Partition, cycle)
+		}
+		_, err := listRows(1)
+		require.ErrorIs(t, err, errcode.NotFound)
+
+		c.releaseCycle()(c.servers[2])
+		rows, err := listRows(1)
+		require.NoError(t, err)
+		require.Equal(t, []store.Row{{Key: live}}, rows)
+
+		c.releaseCycle()(c.servers[2])
+		_, err = listRows(1)
+		require.ErrorIs(t, err, errcode.NotFound)
+	})
+}

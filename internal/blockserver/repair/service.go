@@ -1,0 +1,188 @@
+// Package repair is the block server's side of placement and repair. It sends heartbeats, applies the cluster map to
+// the stores, and runs sync, repair, scrub and the dropping of released copies (R11 to R13).
+//
+// One goroutine owns each partition replica and does everything to it in order. The heartbeat loop hands it assignments
+// and reads its progress, and never waits for a disk.
+package repair
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+const (
+	defaultBytesPerSecond = 128 << 20
+	// maxConcurrentListings bounds the syncs that hold their peers' listings in memory.
+	maxConcurrentListings = 4
+	// peerTimeout bounds one request to a peer. A change of the peer's liveness cancels the request sooner.
+	peerTimeout = 30 * time.Second
+)
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	Caller    rpc.Caller
+	Catalog   *catalogclient.Client
+	Stores    []*store.Store
+	// Name and Address identify the server. Machine, which defaults to Name, and Rack are its failure domains.
+	Name, Address, Machine, Rack string
+	// BytesPerSecond limits the repair traffic into each store. 0 selects 128 MiB/s.
+	BytesPerSecond int64
+}
+
+// Statistics counts the work of this process.
+type Statistics struct {
+	// Syncs counts the syncs that added their missing rows, and ListedRows the rows that peers sent for them.
+	Syncs, ListedRows int64
+	// CopiedBlocks and CopiedBytes count what was received from peers.
+	CopiedBlocks, CopiedBytes int64
+	// CorruptBlocks counts the damaged blocks that scrubbing found.
+	ScrubbedBytes, CorruptBlocks int64
+	DroppedReplicas              int64
+}
+
+// Service maintains the partition replicas of one block server.
+type Service struct {
+	options Options
+	disks   []*disk
+	// heartbeatRequested makes the next heartbeat early.
+	heartbeatRequested sched.Signal
+	listingPermits     *sched.Semaphore
+
+	// mutex also guards the shared fields of each disk and replica.
+	mutex             sync.Mutex
+	settings          settings.Settings
+	heartbeatInterval time.Duration
+	statistics        Statistics
+	// contactDeadline is when the leader's last answer stops counting for CheckReadiness.
+	contactDeadline time.Duration
+}
+
+// disk is a store and the state of its maintenance.
+type disk struct {
+	*store.Store
+	throttle        *throttle
+	settingsChanged sched.Signal
+	// replicas is written only by the heartbeat loop, under Service.mutex.
+	replicas map[block.PartitionID]*replica
+	// filledBlockCount is the part of the store's PutBlocks counter that is due to repair.
+	filledBlockCount atomic.Int64
+	putLatency       latencyAverage
+}
+
+func newDisk(blockStore *store.Store, options Options) *disk {
+	d := &disk{Store: blockStore, settingsChanged: sched.NewSignal(), replicas: map[block.PartitionID]*replica{}}
+	d.throttle = &throttle{
+		scheduler: options.Scheduler, bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond),
+		nextStart: options.Scheduler.Now(), lastEnd: options.Scheduler.Now(),
+		countForegroundBlocks: func() (putCount, readCount int64) {
+			statistics := d.Statistics()
+			return statistics.PutBlocks - d.filledBlockCount.Load(), statistics.ReadBlocks
+		},
+	}
+	return d
+}
+
+// NewService returns a Service. Its stores refuse puts until Run has read the cluster map.
+func NewService(options Options) *Service {
+	options.Machine = cmp.Or(options.Machine, options.Name)
+	s := &Service{
+		options: options, heartbeatRequested: sched.NewSignal(),
+		listingPermits: sched.NewSemaphore(options.Scheduler, maxConcurrentListings),
+		settings:       settings.Default(), heartbeatInterval: initialHeartbeatInterval,
+	}
+	for _, blockStore := range options.Stores {
+		s.disks = append(s.disks, newDisk(blockStore, options))
+	}
+	return s
+}
+
+// RegisterHandlers adds the methods that peers call to mux.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.ListPartition, s.handleListPartition)
+	rpc.HandleWithPayload(mux, protocol.CopyBlocks, s.handleCopyBlocks)
+}
+
+// Run returns once ctx has ended and none of the service's goroutines uses a store any more.
+func (s *Service) Run(ctx context.Context) {
+	tasks := sched.NewGroup(s.options.Scheduler, 0)
+	for _, disk := range s.disks {
+		tasks.Go(func() error {
+			s.runScrubber(ctx, disk)
+			return nil
+		})
+	}
+	tasks.Go(func() error {
+		for sched.Sleep(ctx, s.options.Scheduler, store.StallCheckInterval) == nil {
+			for _, disk := range s.disks {
+				disk.CheckForStall()
+			}
+		}
+		return nil
+	})
+	newHeartbeatLoop(s, tasks).run(ctx)
+	_ = tasks.Wait() // No task returns an error.
+}
+
+// RequestMapUpdate makes the server read the cluster map soon. It does not block.
+func (s *Service) RequestMapUpdate() { s.heartbeatRequested.Notify() }
+
+// RequestRepair starts the repair of a replica in which a read has found a damaged block. It does not block.
+func (s *Service) RequestRepair(storeID block.StoreID, partition block.PartitionID) {
+	disk, err := s.findDisk(uint64(storeID))
+	if err != nil {
+		return
+	}
+	if replica := s.findReplica(disk, partition); replica != nil {
+		replica.wakeup.Notify()
+	}
+}
+
+// Statistics returns the service's counters.
+func (s *Service) Statistics() Statistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.statistics
+}
+
+func (s *Service) updateStatistics(update func(*Statistics)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	update(&s.statistics)
+}
+
+func (s *Service) getSettings() (current settings.Settings, heartbeatInterval time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.settings, s.heartbeatInterval
+}
+
+func (s *Service) findDisk(storeID uint64) (*disk, error) {
+	for _, disk := range s.disks {
+		if disk.ID() == block.StoreID(storeID) {
+			return disk, nil
+		}
+	}
+	return nil, errcode.StaleRoute.Errorf("block server %q has no store %016x", s.options.Name, storeID)
+}
+
+// findReplica returns nil if the disk has had neither a copy nor an assignment of the partition.
+func (s *Service) findReplica(disk *disk, partition block.PartitionID) *replica {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return disk.replicas[partition]
+}

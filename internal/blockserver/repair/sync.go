@@ -1,0 +1,203 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// syncUntilConfirmed syncs until this member has done its part in the release of every former member that is up.
+func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error {
+	formerCount := 0
+	for _, peer := range current.upPeers {
+		if !peer.IsMember {
+			formerCount++
+		}
+	}
+	for ctx.Err() == nil {
+		if err := r.syncWithPeers(ctx, current); err != nil {
+			return err
+		}
+		// A confirmation rests on missing rows read after the last fetch and CRC check, so both need a further sync.
+		if formerCount > 0 && current.IsVerifier && r.verifiedGeneration != current.Generation {
+			if err := r.scrubBlocks(ctx, verificationPriority, block.Key{}, func(store.ScrubResult) {}); err != nil {
+				return err
+			}
+			r.verifiedGeneration = current.Generation
+		} else if len(r.getProgress().sync.Confirmations) == formerCount {
+			return nil
+		}
+	}
+	return ctx.Err()
+}
+
+// syncWithPeers lists the peers, adds the missing rows and fetches them.
+// If a listing fails, it still repairs from the others.
+func (r *replica) syncWithPeers(ctx context.Context, current target) error {
+	r.updateProgress(func(known *progress) { known.isSyncRequested = false })
+	defer r.updateProgress(func(known *progress) { known.inFlightCount = 0 })
+	plan, err := r.reconcileIndex(ctx, current)
+	if plan == nil {
+		return err
+	}
+	return errors.Join(err, r.fetchBlocks(ctx, plan))
+}
+
+// reconcileIndex does steps 1 and 2 of a sync and publishes the result. It returns both a plan and an error if only
+// some peers could be listed.
+func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPlan, error) {
+	if err := r.service.listingPermits.Acquire(ctx); err != nil {
+		return nil, err
+	}
+	defer r.service.listingPermits.Release()
+	listings, listingError := r.listPeers(ctx, current)
+	if listingError != nil && !hasSource(listings) {
+		return nil, listingError
+	}
+	if err := r.addMissingRows(current, listings); err != nil {
+		return nil, err
+	}
+	missing, err := r.listLocalRows(store.MissingRows)
+	if err != nil {
+		return nil, err
+	}
+	plan := planFetch(missing.rows, listings)
+	r.updateProgress(func(known *progress) {
+		known.sweptCycle = missing.sweepState.Cycle
+		known.deadCount = plan.deadCount
+		known.unavailableCount = 0
+		if listingError == nil {
+			known.unavailableCount = plan.unavailableCount
+		}
+	})
+	if listingError == nil {
+		r.publishSyncResult(current, listings, plan)
+	}
+	return plan, listingError
+}
+
+func hasSource(listings []*listing) bool {
+	return slices.ContainsFunc(listings, func(listed *listing) bool { return listed.hasCopy })
+}
+
+// addMissingRows is step 2 of a sync. One call to the store tests R11 locally, inserts the rows and, for a joining
+// replica, adopts the sweep state: a sweep or a crash between any two of those would lose or revive blocks.
+func (r *replica) addMissingRows(current target, listings []*listing) error {
+	r.service.updateStatistics(func(statistics *Statistics) {
+		statistics.Syncs++
+		for _, listed := range listings {
+			statistics.ListedRows += int64(len(listed.rows))
+		}
+	})
+	if _, hasCopy := r.disk.GetReplica(r.partition); !hasCopy {
+		return r.joinPartition(current, listings)
+	}
+	filter := store.UncoveredRows
+	if slices.ContainsFunc(listings, func(listed *listing) bool { return !listed.omitsCoveredRows }) {
+		filter = store.AllRows
+	}
+	local, err := r.listLocalRows(filter)
+	if err != nil {
+		return err
+	}
+	keys := findNewKeys(local, listings)
+	if len(keys) == 0 {
+		return nil
+	}
+	r.updateProgress(func(known *progress) {
+		if known.sync.GetSyncRound() == current.SyncRound && !known.sync.GetHasSkippedPeers() &&
+			(known.sync != nil || block.IsFirstGeneration(current.Generation)) {
+			known.inFlightCount = int64(len(keys))
+		}
+	})
+	_, err = r.disk.AddMissing(r.partition, keys, nil)
+	return err
+}
+
+func (r *replica) joinPartition(current target, listings []*listing) error {
+	if !hasSource(listings) && len(listings) < len(current.Peers) {
+		// Joining now would report the partition as lost until the next sweep, even after the peer has returned.
+		return errcode.Unavailable.Errorf("only peers that are down may have a copy of partition=%d", r.partition)
+	}
+	var newest frontier.SweepState
+	for _, listed := range listings {
+		if listed.sweepState.Cycle > newest.Cycle {
+			newest = listed.sweepState
+		}
+	}
+	if !slices.ContainsFunc(listings, func(listed *listing) bool { return listed.hasCopy && !listed.isUnaudited }) {
+		// Every listing is at cycle 0, in which no block is dead, so the replica may exist before its rows.
+		if err := r.disk.CreateUnauditedReplica(r.partition); err != nil {
+			return err
+		}
+	}
+	if _, err := r.disk.AddMissing(r.partition, findNewKeys(&listing{}, listings), &newest); err != nil {
+		return err
+	}
+	// The store checks the CRC of every block that it receives from now on.
+	r.verifiedGeneration = current.Generation
+	return nil
+}
+
+// findNewKeys returns, once each, the listed keys that local does not have and that are not dead on any peer.
+func findNewKeys(local *listing, listings []*listing) []block.Key {
+	var keys []block.Key
+	seen := []*listing{local}
+	for _, listed := range listings {
+		for _, row := range listed.rows {
+			isSeen := slices.ContainsFunc(seen, func(earlier *listing) bool {
+				_, hasRow := earlier.findRow(row.Key)
+				return hasRow
+			})
+			if !isSeen && !isDeadOnAnyPeer(listings, row.Key) {
+				keys = append(keys, row.Key)
+			}
+		}
+		seen = append(seen, listed)
+	}
+	return keys
+}
+
+// publishSyncResult records a sync that listed every peer that is up.
+func (r *replica) publishSyncResult(current target, listings []*listing, plan *fetchPlan) {
+	result := &protocol.SyncResult{
+		Generation: current.Generation, SyncRound: current.SyncRound, HasSkippedPeers: len(listings) < len(current.Peers),
+	}
+	oldestSweptCycle := r.getProgress().sweptCycle
+	for _, listed := range listings {
+		if listed.hasCopy {
+			oldestSweptCycle = min(oldestSweptCycle, listed.sweepState.Cycle)
+		}
+	}
+	memberCount, hasSyncedMember := 1, false
+	for index, listed := range listings {
+		if listed.peer.IsMember {
+			memberCount++
+			hasSyncedMember = hasSyncedMember || listed.isSynced
+		} else if !plan.needsSource(index) {
+			// Each block of the former member is now dead or has a local row, and none of those rows is missing.
+			result.Confirmations = append(result.Confirmations, &protocol.ReleaseConfirmation{
+				FormerStore: listed.peer.Store, BootId: listed.bootID, IsVerified: r.verifiedGeneration == current.Generation,
+				OldestSweptCycle: oldestSweptCycle,
+			})
+		}
+	}
+	// Otherwise the listed peers may all have old disks, and "not found" could be wrong.
+	if hasSyncedMember || memberCount == block.ReplicaCount || !result.HasSkippedPeers {
+		r.disk.MarkSynced(r.partition)
+	}
+	r.updateProgress(func(known *progress) {
+		if !proto.Equal(known.sync, result) {
+			known.sync = result
+			r.service.heartbeatRequested.Notify()
+		}
+	})
+}

@@ -1,0 +1,155 @@
+package store
+
+import (
+	"errors"
+	"math"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
+)
+
+const (
+	// unsizedCapacity is the default capacity on a file system that has no size, such as one in memory.
+	unsizedCapacity = 1 << 30
+	// baseReserve is enough for the compaction of a segment and of the index.
+	baseReserve = 512 << 20
+)
+
+// limits are the sizes that derive from a store's capacity.
+type limits struct {
+	capacity int64
+	device   string
+	// reserve is the part of the capacity that puts leave to fills, compaction, the index and the ballast.
+	reserve int64
+	// segmentSize is the length at which a segment is sealed.
+	segmentSize int64
+	// slack is the size of the ballast, and the waste that is never worth a compaction.
+	slack int64
+}
+
+func computeLimits(options Options) (limits, error) {
+	capacity, device := options.Capacity, ""
+	if capacity == 0 {
+		switch usage, err := options.FS.GetDiskUsage(options.Directory); {
+		case errors.Is(err, vfs.ErrUnsupported):
+			capacity = unsizedCapacity
+		case err != nil:
+			return limits{}, err
+		default:
+			info, err := options.FS.Stat(options.Directory)
+			if err != nil {
+				return limits{}, err
+			}
+			capacity, device = int64(usage.TotalBytes), info.DeviceID().String()
+		}
+	}
+	return limits{
+		capacity: capacity,
+		device:   device,
+		reserve:  min(capacity/16, baseReserve+capacity/256),
+		// Segments are 64 MiB, except that many must fit in a small reserve, and a large disk must not need too many.
+		segmentSize: max(min(capacity/256, 64<<20), capacity>>16, 64<<10),
+		slack:       min(capacity/64, 4<<20),
+	}, nil
+}
+
+// totals are sums over all segments and replicas.
+type totals struct {
+	segmentBytes, usedBytes, rowCount int64
+}
+
+// countAllocatedBytes returns the space of the segments and the index. The index is estimated from its row count,
+// because its actual size depends on the timing of background compactions.
+func (t totals) countAllocatedBytes() int64 {
+	return t.segmentBytes + t.rowCount*index.EstimatedRowSize
+}
+
+// Usage describes how full a store is.
+type Usage struct {
+	CapacityBytes, AllocatedBytes int64
+	// Device is the file system's device number if CapacityBytes is its whole size, which other stores may share.
+	Device string
+	// FreeBytes is what puts may still use, given the capacity, the reserve and the file system's free space.
+	FreeBytes int64
+	// LiveBytes is the total length of the BlockCount blocks that the store holds.
+	LiveBytes, BlockCount, MissingCount int64
+}
+
+// Usage returns the store's current Usage.
+func (s *Store) Usage() Usage {
+	availableBytes := s.measureAvailableBytes()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	usage := Usage{
+		CapacityBytes:  s.limits.capacity,
+		Device:         s.limits.device,
+		AllocatedBytes: s.totals.countAllocatedBytes(),
+		FreeBytes:      s.countFreeBytes(writePut, availableBytes),
+	}
+	for _, r := range s.replicas {
+		usage.LiveBytes += r.LiveBytes
+		usage.BlockCount += r.BlockCount
+		usage.MissingCount += r.MissingCount
+	}
+	return usage
+}
+
+// measureAvailableBytes returns the file system's free space. If that is unknown, a write finds the limit.
+func (s *Store) measureAvailableBytes() int64 {
+	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes)
+}
+
+// countFreeBytes returns the space that writes of one kind may use. The caller holds s.mutex.
+func (s *Store) countFreeBytes(kind writeKind, availableBytes int64) int64 {
+	reserve, fileSystemReserve := s.limits.reserve, min(s.limits.reserve, baseReserve)
+	switch kind {
+	case writeFill:
+		// With the same limit as puts, repair would starve while clients keep the store full.
+		reserve, fileSystemReserve = reserve/2, fileSystemReserve/2
+	case writeMove:
+		reserve, fileSystemReserve = s.limits.slack, s.limits.slack
+	}
+	return max(0, min(s.limits.capacity-reserve-s.totals.countAllocatedBytes(), availableBytes-fileSystemReserve))
+}
+
+// ballast is a file that only occupies space. When something else fills the file system, deleting the ballast lets the
+// index record the sweep that frees more.
+type ballast struct {
+	fs   vfs.FS
+	path string
+	size int64
+
+	mutex       sync.Mutex
+	isAllocated bool
+}
+
+// ReleaseBallast makes room on a full file system for a write that leads to more free space.
+// Reclaim restores the ballast.
+func (s *Store) ReleaseBallast() { s.ballast.release() }
+
+func (b *ballast) release() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isAllocated = false
+	// If there is no ballast to remove, the caller's retry reports the full disk.
+	_ = b.fs.Remove(b.path)
+}
+
+// restoreBallast allocates the ballast if the file system has room for it. The store works without one.
+func (s *Store) restoreBallast() {
+	b := &s.ballast
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.isAllocated || s.measureAvailableBytes() < 2*b.size {
+		return
+	}
+	if file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified); err == nil {
+		b.isAllocated = errors.Join(file.Preallocate(0, b.size), file.Close()) == nil
+	}
+}

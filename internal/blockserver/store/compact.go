@@ -1,0 +1,106 @@
+package store
+
+import (
+	"bytes"
+	"io"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
+)
+
+// moveBatchSize bounds a compaction's memory, and the delay that it adds to the puts in the same group.
+const moveBatchSize = 2 << 20
+
+// compactSegment appends a segment's live records to the log, and unlinks the segment once their new rows are durable.
+// Each batch is an ordinary write, so after an error or a crash every row references one intact copy or the other.
+func (s *Store) compactSegment(state *segmentState) error {
+	if space, _ := s.cloneSpace(state); !space.IsSealed {
+		if err := s.sealIfActive(state); err != nil {
+			return err
+		}
+	}
+	mover := blockMover{store: s, source: state.id}
+	for _, findBlocks := range []func(segment.Space) error{mover.addScannedBlocks, mover.addIndexedBlocks} {
+		space, _ := s.cloneSpace(state)
+		if space.UsedBytes == 0 {
+			break
+		}
+		if err := findBlocks(space); err != nil {
+			return err
+		}
+		if err := mover.writeBatch(); err != nil {
+			return err
+		}
+	}
+	return s.removeSegment(state)
+}
+
+// blockMover copies blocks out of one segment in batches.
+type blockMover struct {
+	store     *Store
+	source    segment.ID
+	batch     []Block
+	batchSize int
+}
+
+// addBlock adds a copy of b to the batch, and writes the batch if it is full.
+func (m *blockMover) addBlock(b Block) error {
+	b.Data = bytes.Clone(b.Data)
+	m.batch = append(m.batch, b)
+	m.batchSize += record.HeaderSize + len(b.Data)
+	if m.batchSize < moveBatchSize {
+		return nil
+	}
+	return m.writeBatch()
+}
+
+func (m *blockMover) writeBatch() error {
+	request := &writeRequest{kind: writeMove, blocks: m.batch, source: m.source}
+	m.batch, m.batchSize = nil, 0
+	return m.store.submitWrite(request)
+}
+
+// addScannedBlocks adds the intact records of the live extents. It leaves what it cannot read to addIndexedBlocks.
+func (m *blockMover) addScannedBlocks(space segment.Space) (writeErr error) {
+	s := m.store
+	readErr := s.files.Read(m.source, func(file io.ReaderAt) error {
+		for _, extent := range space.ListLiveExtents() {
+			for found, err := range record.Scan(file, s.getPosition(m.source, extent.Start), extent.End) {
+				if err != nil {
+					return err
+				}
+				if writeErr = m.addBlock(Block{Family: found.Family, Pointer: found.Pointer, Data: found.Data}); writeErr != nil {
+					return nil
+				}
+			}
+		}
+		return nil
+	})
+	if readErr != nil {
+		s.options.Logger.Warn("cannot scan segment", "segment", m.source, "error", readErr)
+	}
+	return writeErr
+}
+
+// addIndexedBlocks reads each block that still references the segment, which turns the damaged ones into missing rows.
+func (m *blockMover) addIndexedBlocks(segment.Space) error {
+	s := m.store
+	keys, err := s.findKeysInSegments(map[segment.ID]bool{m.source: true})
+	if err != nil {
+		return err
+	}
+	for _, key := range keys {
+		pointer, content, err := s.readBlock(key, nil)
+		if s.isBlockGone(err) {
+			continue
+		}
+		if err == nil {
+			err = m.addBlock(Block{Family: key.Family, Pointer: pointer, Data: content.Bytes})
+			content.Release()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

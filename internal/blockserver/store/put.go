@@ -1,0 +1,179 @@
+package store
+
+import (
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+// Block is a block with its content.
+type Block struct {
+	Family  block.FamilyID
+	Pointer block.Pointer
+	Data    []byte
+	// ExpectsReads makes the write go through the page cache instead of around it. It is equally durable.
+	ExpectsReads bool
+}
+
+// Key returns the block's key in the index.
+func (b Block) Key() block.Key { return block.Key{Family: b.Family, ID: b.Pointer.ID} }
+
+// writeKind says why a record is written, and so which rule admits it.
+type writeKind uint8
+
+const (
+	// writePut is an upload from a client.
+	writePut writeKind = iota
+	// writeFill is a copy from a peer.
+	writeFill
+	// writeMove is a copy out of a segment that is being compacted.
+	writeMove
+	// writeReplay is a record of any other kind that recovery found.
+	writeReplay
+)
+
+// writeRequest is a set of blocks that one caller appends to the log.
+type writeRequest struct {
+	kind   writeKind
+	blocks []Block
+	// generation is the generation that a put names.
+	generation uint64
+	// source is the segment that a move empties.
+	source segment.ID
+
+	// The group's leader sets the results and then closes done.
+	indexedCount int
+	err          error
+	done         chan struct{}
+}
+
+func countRecordBytes(blocks []Block) (size int64) {
+	for _, b := range blocks {
+		size += record.HeaderSize + int64(len(b.Data))
+	}
+	return size
+}
+
+// Put durably stores blocks of one partition. It is idempotent and does not retain the blocks' Data.
+//
+// It returns errcode.StaleRoute unless the store is a member at generation (R5), errcode.Conflict for a second content
+// under one ID (R1), errcode.Aborted for a dead block (R11), errcode.Corrupt for a wrong CRC, and errcode.NoSpace.
+func (s *Store) Put(partition block.PartitionID, generation uint64, blocks []Block) error {
+	return s.writeBlocks(partition, &writeRequest{kind: writePut, blocks: blocks, generation: generation})
+}
+
+// Fill durably stores those of blocks that still have a missing row when they are indexed (R12), and returns their
+// number. The blocks belong to one partition, of which the store is a member.
+func (s *Store) Fill(blocks []Block) (filledCount int, err error) {
+	if len(blocks) == 0 {
+		return 0, s.Err()
+	}
+	request := &writeRequest{kind: writeFill, blocks: blocks}
+	err = s.writeBlocks(blocks[0].Pointer.ID.Partition, request)
+	return request.indexedCount, err
+}
+
+func (s *Store) writeBlocks(partition block.PartitionID, request *writeRequest) error {
+	for _, b := range request.blocks {
+		if b.Pointer.ID.Partition != partition || b.Pointer.IsHole() || len(b.Data) == 0 || len(b.Data) > block.MaxSize {
+			return errcode.InvalidArgument.Errorf("block %s with length=%d is not a valid block of partition %d",
+				b.Key(), len(b.Data), partition)
+		}
+		if err := b.Pointer.Verify(b.Data); err != nil {
+			return err
+		}
+	}
+	return s.runOperation(func() error {
+		defer s.cacheRows(request.blocks)
+		return s.submitWrite(request)
+	})
+}
+
+// admitBlock decides whether a record of b may replace row. A block that is not admitted and has no error is no longer
+// needed. The caller holds s.mutex.
+func (s *Store) admitBlock(request *writeRequest, b Block, row index.Row) (bool, error) {
+	key := b.Key()
+	switch request.kind {
+	case writeMove:
+		return row.Segment == request.source && row.Pointer == b.Pointer, nil
+	case writePut, writeFill:
+		if err := s.checkMembership(request, key.Partition); err != nil {
+			return false, err
+		}
+	}
+	isContentKnown := !row.Pointer.IsHole()
+	switch {
+	case isContentKnown && row.Pointer != b.Pointer:
+		return false, errcode.Conflict.Errorf("block %s already has another content", key)
+	case request.kind == writeFill:
+		return row.Status == index.Missing, nil
+	case isContentKnown, request.kind == writeReplay && row.Status == index.Missing:
+		return true, nil
+	}
+	// This also keeps a client from choosing the content of a committed block that the store is missing.
+	if state := s.replicas[key.Partition].state; state.Covers(key) {
+		return false, errcode.Aborted.Errorf("the transaction of block %s is closed in swept_cycle=%d", key, state.Cycle)
+	}
+	return true, nil
+}
+
+func (s *Store) checkMembership(request *writeRequest, partition block.PartitionID) error {
+	if r := s.replicas[partition]; r == nil || r.creatingEdit > s.durableEditCount {
+		return s.newNoReplicaError(errcode.StaleRoute, partition)
+	}
+	role := s.roles[partition]
+	if !role.isMember {
+		return errcode.StaleRoute.Errorf("store %016x is not a member of partition %d at generation=%d",
+			uint64(s.ID()), partition, role.generation)
+	}
+	if request.kind == writePut && request.generation != role.generation {
+		return errcode.StaleRoute.Errorf("partition %d has generation=%d, but the put names generation=%d",
+			partition, role.generation, request.generation)
+	}
+	return nil
+}
+
+// rowCache reads rows for a sequence of writes, each of which must see the ones before it. It requires Store.mutex.
+type rowCache struct {
+	store *Store
+	// stored caches the index, and staged overrides it with rows that are not committed.
+	stored, staged map[block.Key]index.Row
+}
+
+func (s *Store) newRowCache() *rowCache {
+	return &rowCache{store: s, stored: map[block.Key]index.Row{}, staged: map[block.Key]index.Row{}}
+}
+
+func (c *rowCache) getRow(key block.Key) (index.Row, error) {
+	if row, ok := c.staged[key]; ok {
+		return row, nil
+	}
+	if row, ok := c.stored[key]; ok {
+		return row, nil
+	}
+	if r := c.store.replicas[key.Partition]; r != nil && r.bounds.excludesKey(key) {
+		return index.Row{}, nil
+	}
+	row, err := c.store.index.GetRow(key)
+	if err == nil {
+		c.stored[key] = row
+	}
+	return row, err
+}
+
+// indexBlock references the durable record of b at location, if admitBlock admits it.
+func (e *edit) indexBlock(rows *rowCache, request *writeRequest, b Block, location index.Location) (bool, error) {
+	oldRow, err := rows.getRow(b.Key())
+	if err != nil {
+		return false, err
+	}
+	isAdmitted, err := e.store.admitBlock(request, b, oldRow)
+	if isAdmitted {
+		newRow := index.Row{Status: index.Present, Pointer: b.Pointer, Location: location}
+		rows.staged[b.Key()] = newRow
+		e.indexRecord(b.Key(), oldRow, newRow)
+	}
+	return isAdmitted, err
+}

@@ -1,0 +1,228 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
+)
+
+// replayBatchLength is the number of replayed records that share one edit.
+const replayBatchLength = 4096
+
+// recoverIndex opens the index and brings it up to date with the segments, all of which it seals. A lost or damaged
+// index is rebuilt by the same replay, starting from an empty one.
+func (s *Store) recoverIndex() error {
+	ids, err := s.files.List()
+	if err != nil {
+		return err
+	}
+	metadata, err := s.openIndex()
+	if err == nil && metadata.Header == nil && len(ids)+len(metadata.Segments) > 0 {
+		err = errcode.Corrupt.Errorf("the index is lost or incomplete")
+	}
+	if errors.Is(err, errcode.Corrupt) {
+		s.options.Logger.Warn("rebuilding the index from the segments", "segment_count", len(ids), "cause", err)
+		metadata, err = s.replaceIndex()
+	}
+	if err != nil {
+		return err
+	}
+	s.loadMetadata(metadata)
+	if err := s.replaySegments(ids); err != nil {
+		return err
+	}
+	if err := s.markLostSegments(ids); err != nil {
+		return err
+	}
+	if err := s.applyEdit(func(*edit) { s.isRebuilding, s.maintenanceEdit = false, s.editCount }); err != nil {
+		return err
+	}
+	// A store on a full file system still serves reads. What this flush would have stored is replayed again.
+	if err := s.flushIndex(); !errors.Is(err, errcode.NoSpace) {
+		return err
+	}
+	return nil
+}
+
+func (s *Store) openIndex() (_ index.Metadata, err error) {
+	s.index, err = index.Open(index.Options{
+		FS:           s.options.FS,
+		Directory:    s.options.getPath(indexDirectoryName),
+		Logger:       s.options.Logger,
+		CacheSize:    cmp.Or(s.options.CacheSize, DefaultCacheSize),
+		ReleaseSpace: s.ballast.release,
+	})
+	if err != nil {
+		return index.Metadata{}, err
+	}
+	return s.index.LoadMetadata()
+}
+
+// replaceIndex deletes the index and opens an empty one.
+func (s *Store) replaceIndex() (index.Metadata, error) {
+	if s.index != nil {
+		s.index.Close()
+		s.index = nil
+	}
+	if err := s.options.FS.RemoveAll(s.options.getPath(indexDirectoryName)); err != nil {
+		return index.Metadata{}, err
+	}
+	return s.openIndex()
+}
+
+func (s *Store) loadMetadata(metadata index.Metadata) {
+	s.isRebuilding = metadata.Header == nil
+	if !s.isRebuilding {
+		s.header = *metadata.Header
+	}
+	for digest, state := range metadata.SweepStates {
+		s.sweepStates[digest] = &sharedSweepState{SweepState: state}
+	}
+	for _, partition := range slices.Sorted(maps.Keys(metadata.Replicas)) {
+		r := s.registerReplica(partition)
+		r.Replica, r.bounds.initial = metadata.Replicas[partition], s.header.HighestTransaction
+		r.state = s.sweepStates[r.StateDigest]
+		r.state.referenceCount++
+		s.totals.rowCount += r.BlockCount + r.MissingCount
+	}
+	for _, id := range slices.Sorted(maps.Keys(metadata.Segments)) {
+		state := &segmentState{id: id, Space: metadata.Segments[id]}
+		s.segments[id] = state
+		s.totals.usedBytes += state.UsedBytes
+		s.updateAllocatedBytes(state)
+		if isSparse(state.Space) || len(state.ListHolesToPunch()) > 0 {
+			s.enqueueForReclaim(state)
+		}
+	}
+}
+
+func (s *Store) replaySegments(ids []segment.ID) error {
+	for _, id := range ids {
+		var err error
+		switch state := s.segments[id]; {
+		case state == nil && id <= s.header.LastSegment:
+			// The crash undid the unlinking of an empty segment.
+			err = s.files.Remove(id)
+		case state == nil || !state.IsSealed:
+			err = s.replaySegment(id)
+		}
+		if err != nil {
+			return fmt.Errorf("recover segment %d: %w", id, err)
+		}
+	}
+	return nil
+}
+
+// replaySegment indexes the records beyond the part of a segment that the index accounts for, and seals the segment.
+func (s *Store) replaySegment(id segment.ID) error {
+	// After the crash of only the process, records that were never synced can still be read from the page cache.
+	fileLength, err := s.files.Sync(id)
+	if err != nil {
+		return err
+	}
+	if s.segments[id] == nil {
+		if err := s.applyEdit(func(e *edit) { e.addSegment(id) }); err != nil {
+			return err
+		}
+	}
+	state := s.segments[id]
+	records, hasLostRecord, err := s.scanTail(state, fileLength)
+	if err != nil {
+		return err
+	}
+	if hasLostRecord && !s.isRebuilding {
+		s.options.Logger.Warn("a durable record is damaged and had no durable row; resetting the sweep states", "segment", id)
+		if err := s.applyEdit((*edit).resetSweepStates); err != nil {
+			return err
+		}
+	}
+	for batch := range slices.Chunk(records, replayBatchLength) {
+		if err := s.applyEdit(func(e *edit) { e.replayRecords(id, batch) }); err != nil {
+			return err
+		}
+	}
+	return s.applyEdit(func(e *edit) { e.sealSegment(state, fileLength) })
+}
+
+// scanTail returns the intact records after a segment's Length, without their content.
+//
+// Holes are punched only below the durable Length, so except in a rebuild, a gap between these records is not a hole.
+// It is a lost record if a later one was written when the gap was already durable. Otherwise it is a torn write.
+func (s *Store) scanTail(
+	state *segmentState, fileLength int64,
+) (records []record.Record, hasLostRecord bool, err error) {
+	err = s.files.Read(state.id, func(file io.ReaderAt) error {
+		firstGap := state.Length
+		for found, err := range record.Scan(file, s.getPosition(state.id, state.Length), fileLength) {
+			if err != nil {
+				return err
+			}
+			hasLostRecord = hasLostRecord || found.DurableLength > firstGap
+			if found.Offset == firstGap {
+				firstGap += found.Size()
+			}
+			found.Data = nil
+			records = append(records, found)
+		}
+		return nil
+	})
+	return records, hasLostRecord, err
+}
+
+func (e *edit) replayRecords(id segment.ID, records []record.Record) {
+	s := e.store
+	rows, request := s.newRowCache(), &writeRequest{kind: writeReplay}
+	for _, found := range records {
+		if partition := found.Pointer.ID.Partition; s.replicas[partition] == nil {
+			if !s.isRebuilding {
+				// The replica was dropped while this record was being written.
+				continue
+			}
+			e.addReplica(partition, frontier.SweepState{})
+		}
+		location := index.Location{Segment: id, Offset: found.Offset, Padding: found.Padding}
+		// A record that is refused now was never acknowledged. A failed lookup makes the edit fail.
+		_, _ = e.indexBlock(rows, request, Block{Family: found.Family, Pointer: found.Pointer}, location)
+	}
+}
+
+// resetSweepStates returns every replica to cycle 0, in which a lost row does not count as dead (R11).
+func (e *edit) resetSweepStates() {
+	for _, r := range e.store.replicas {
+		e.setSweepState(r, frontier.SweepState{})
+	}
+}
+
+// markLostSegments turns the rows of the segments whose files are not among the sorted ids into missing rows.
+func (s *Store) markLostSegments(ids []segment.ID) error {
+	lost := map[segment.ID]bool{}
+	for id, state := range s.segments {
+		if _, exists := slices.BinarySearch(ids, id); !exists {
+			lost[id] = state.UsedBytes > 0
+		}
+	}
+	err := s.applyEdit(func(e *edit) {
+		for _, id := range slices.Sorted(maps.Keys(lost)) {
+			e.sealSegment(s.segments[id], 0)
+		}
+	})
+	maps.DeleteFunc(lost, func(_ segment.ID, hasRows bool) bool { return !hasRows })
+	if err != nil || len(lost) == 0 {
+		return err
+	}
+	keys, err := s.findKeysInSegments(lost)
+	if err != nil {
+		return err
+	}
+	_, err = s.verifyBlocks(keys)
+	return err
+}

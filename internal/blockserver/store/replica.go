@@ -1,0 +1,179 @@
+package store
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
+)
+
+// Replica describes the store's copy of one partition.
+type Replica struct {
+	Partition block.PartitionID
+	// Generation, IsMember and IsSynced are zero after Open, because any start may be from an old disk.
+	Generation         uint64
+	IsMember, IsSynced bool
+	// Incarnation changes with every Open, and when the replica is dropped and created again.
+	Incarnation uint64
+	// SweepState is shared and must not be modified.
+	SweepState frontier.SweepState
+	// BlockCount and LiveBytes exclude the missing rows.
+	BlockCount, MissingCount, LiveBytes int64
+	// IsUnaudited holds from CreateUnauditedReplica until the first sweep.
+	IsUnaudited bool
+}
+
+// role is what the cluster map says about the store and one partition. It may be known before the replica exists.
+type role struct {
+	generation uint64
+	isMember   bool
+}
+
+// replica is the store's view of one partition replica. Store.mutex guards it.
+type replica struct {
+	index.Replica
+	bounds      transactionBounds
+	partition   block.PartitionID
+	incarnation uint64
+	state       *sharedSweepState
+	isSynced    bool
+	// creatingEdit must be durable before the replica accepts writes: recovery drops the records of unknown partitions.
+	creatingEdit uint64
+	// recentFamilies includes every family with a row whose transaction was not closed in recentSinceCycle. An
+	// incremental sweep skips the families that are neither marked nor recent. It is nil until the first sweep.
+	recentFamilies   map[block.FamilyID]struct{}
+	recentSinceCycle uint64
+}
+
+func (s *Store) registerReplica(partition block.PartitionID) *replica {
+	s.lastIncarnation++
+	r := &replica{partition: partition, incarnation: s.lastIncarnation, creatingEdit: s.editCount}
+	s.replicas[partition] = r
+	return r
+}
+
+func (s *Store) describeReplica(r *replica) Replica {
+	role := s.roles[r.partition]
+	return Replica{
+		Partition:    r.partition,
+		Generation:   role.generation,
+		IsMember:     role.isMember,
+		IsSynced:     r.isSynced,
+		Incarnation:  r.incarnation,
+		SweepState:   r.state.SweepState,
+		BlockCount:   r.BlockCount,
+		MissingCount: r.MissingCount,
+		LiveBytes:    r.LiveBytes,
+		IsUnaudited:  r.IsUnaudited,
+	}
+}
+
+func (s *Store) newNoReplicaError(code errcode.Code, partition block.PartitionID) error {
+	return code.Errorf("store %016x has no replica of partition %d", uint64(s.ID()), partition)
+}
+
+// ListReplicas returns the store's replicas in order of partition.
+func (s *Store) ListReplicas() []Replica {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	replicas := make([]Replica, 0, len(s.replicas))
+	for _, partition := range slices.Sorted(maps.Keys(s.replicas)) {
+		replicas = append(replicas, s.describeReplica(s.replicas[partition]))
+	}
+	return replicas
+}
+
+// GetReplica returns the store's replica of partition, if it has one.
+func (s *Store) GetReplica(partition block.PartitionID) (Replica, bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if r := s.replicas[partition]; r != nil {
+		return s.describeReplica(r), true
+	}
+	return Replica{}, false
+}
+
+// CreateReplicas durably creates empty replicas of new partitions, each with its first sweep state. It leaves existing
+// replicas unchanged. A store joins a partition that already has blocks with AddMissing.
+func (s *Store) CreateReplicas(states map[block.PartitionID]frontier.SweepState) error {
+	return s.createReplicas(states, false)
+}
+
+// CreateUnauditedReplica durably creates an empty replica, at cycle 0, of a partition whose blocks no peer can list.
+func (s *Store) CreateUnauditedReplica(partition block.PartitionID) error {
+	return s.createReplicas(map[block.PartitionID]frontier.SweepState{partition: {}}, true)
+}
+
+func (s *Store) createReplicas(states map[block.PartitionID]frontier.SweepState, isUnaudited bool) error {
+	return s.runMaintenance(func() error {
+		partitions := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), func(partition block.PartitionID) bool {
+			_, exists := s.GetReplica(partition)
+			return exists
+		})
+		if len(partitions) == 0 {
+			return nil
+		}
+		err := s.applyEdit(func(e *edit) {
+			for _, partition := range partitions {
+				e.addReplica(partition, states[partition])
+				s.replicas[partition].IsUnaudited = isUnaudited
+			}
+		})
+		if err != nil {
+			return err
+		}
+		return s.flushIndex()
+	})
+}
+
+// SetRole adopts a partition's generation from the cluster map, unless the store knows a higher one. When it returns,
+// every put of an earlier generation is either indexed or will be refused (R5).
+func (s *Store) SetRole(partition block.PartitionID, generation uint64, isMember bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if generation < s.roles[partition].generation {
+		return
+	}
+	s.roles[partition] = role{generation: generation, isMember: isMember}
+	if r := s.replicas[partition]; r != nil && !isMember {
+		r.isSynced = false
+	}
+}
+
+// MarkSynced records that a member has compared its replica with its peers since Open, so it may answer "not found".
+func (s *Store) MarkSynced(partition block.PartitionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if r := s.replicas[partition]; r != nil {
+		r.isSynced = s.roles[partition].isMember
+	}
+}
+
+// DropReplica atomically and durably deletes the replica of partition, if there is one (R13). Reclaim frees its space.
+func (s *Store) DropReplica(partition block.PartitionID) error {
+	return s.runMaintenance(func() error {
+		if _, exists := s.GetReplica(partition); !exists {
+			// An earlier call may have failed to flush.
+			return s.flushIndex()
+		}
+		var rows []keyedRow
+		err := s.scanThenEdit(partition, func(cursor *index.Cursor) error {
+			for cursor.Seek(block.Key{}); cursor.IsValid; cursor.Next() {
+				rows = append(rows, keyedRow{cursor.Key, cursor.Row})
+			}
+			return nil
+		}, func(e *edit, scan *partitionScan) {
+			for _, scanned := range append(rows, scan.insertedRows...) {
+				e.replaceRow(scanned.key, scan.getCurrentRow(scanned), index.Row{})
+			}
+			e.deleteReplica(s.replicas[partition])
+		})
+		if err != nil {
+			return err
+		}
+		return s.flushIndex()
+	})
+}

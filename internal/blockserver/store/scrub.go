@@ -1,0 +1,95 @@
+package store
+
+import (
+	"errors"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+// ScrubResult describes one step of a scrub.
+type ScrubResult struct {
+	// Last is the key after which the next step continues, if HasMore.
+	Last    block.Key
+	HasMore bool
+	// CheckedCount and CheckedBytes include the CorruptCount damaged blocks.
+	CheckedCount, CheckedBytes, CorruptCount int64
+}
+
+// Scrub verifies the blocks of a replica with keys above after, and turns the damaged ones into missing rows. It stops
+// at the first block that brings their total length to byteLimit.
+func (s *Store) Scrub(partition block.PartitionID, after block.Key, byteLimit int64) (ScrubResult, error) {
+	result := ScrubResult{Last: after}
+	err := s.runOperation(func() error {
+		var keys []block.Key
+		err := s.readSnapshot(partition, func(_ Replica, cursor *index.Cursor) {
+			for cursor.SeekAfter(after); cursor.IsValid && result.CheckedBytes < max(byteLimit, 1); cursor.Next() {
+				result.Last = cursor.Key
+				if cursor.Row.Status == index.Present {
+					keys = append(keys, cursor.Key)
+					result.CheckedBytes += int64(cursor.Row.Pointer.Length)
+				}
+			}
+			result.HasMore, result.CheckedCount = cursor.IsValid, int64(len(keys))
+		})
+		if err != nil {
+			return err
+		}
+		result.CorruptCount, err = s.verifyBlocks(keys)
+		s.flushDamage()
+		return err
+	})
+	return result, err
+}
+
+// GetScrubPosition returns the key that RecordScrubPosition last received.
+func (s *Store) GetScrubPosition() block.Key {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.header.ScrubPosition
+}
+
+// RecordScrubPosition keeps a key across restarts. It becomes durable with the next sweep, or with Close.
+func (s *Store) RecordScrubPosition(position block.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.header.ScrubPosition = position
+}
+
+// verifyBlocks reads the blocks with keys that the store still holds, and counts those that became missing rows.
+func (s *Store) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
+	for _, key := range keys {
+		_, content, err := s.readBlock(key, nil)
+		content.Release()
+		if err != nil && !s.isBlockGone(err) {
+			return corruptCount, err
+		}
+		if errors.Is(err, errcode.Corrupt) {
+			corruptCount++
+		}
+	}
+	return corruptCount, nil
+}
+
+// findKeysInSegments scans the whole index for the rows that reference one of segments. It is needed only after damage,
+// when the segments themselves cannot tell.
+func (s *Store) findKeysInSegments(segments map[segment.ID]bool) ([]block.Key, error) {
+	var keys []block.Key
+	for _, replica := range s.ListReplicas() {
+		cursor, err := s.index.NewCursor(replica.Partition)
+		if err != nil {
+			return nil, err
+		}
+		for cursor.Seek(block.Key{}); cursor.IsValid; cursor.Next() {
+			if segments[cursor.Row.Segment] {
+				keys = append(keys, cursor.Key)
+			}
+		}
+		if err := cursor.Close(); err != nil {
+			return nil, err
+		}
+	}
+	return keys, nil
+}

@@ -1,0 +1,129 @@
+// Package access keeps the users, their grants and the revoked credentials in the catalog's replicated state.
+// Package catalog enforces the grants, and package revocation the revocations.
+package access
+
+import (
+	"context"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+)
+
+// InitialAdminName is the administrator that is created with the cluster, and is not a registered user.
+const InitialAdminName = "admin"
+
+// Service answers the RPCs that manage users.
+type Service struct {
+	database  *state.Database
+	authority auth.KeyPair
+}
+
+// NewService returns the service of one catalog replica. authority is zero in an insecure cluster.
+func NewService(database *state.Database, authority auth.KeyPair) *Service {
+	return &Service{database: database, authority: authority}
+}
+
+// RegisterHandlers adds the service's methods to mux.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.AddUser, s.AddUser)
+	rpc.Handle(mux, protocol.ListUsers, s.listUsers)
+	rpc.Handle(mux, protocol.RevokeUser, s.revokeUser)
+	rpc.Handle(mux, protocol.SetGrant, s.SetGrant)
+	rpc.Handle(mux, protocol.RenewCertificate, s.renewCertificate)
+	rpc.Handle(mux, protocol.ListRevocations, s.listRevocations)
+}
+
+// NewPeer returns the identity in user's certificates.
+func NewPeer(user *protocol.User) rpc.Peer {
+	peer := rpc.Peer{Name: user.Name, CredentialID: user.CredentialId}
+	if user.Admin {
+		peer.Role = rpc.RoleAdmin
+	}
+	return peer
+}
+
+// AddUser registers a user without grants, and returns the user's credentials.
+func (s *Service) AddUser(ctx context.Context, user *protocol.User) (*protocol.KeyPair, error) {
+	peer := NewPeer(user)
+	switch err := config.ValidateName(user.Name); {
+	case err != nil:
+		return nil, errcode.InvalidArgument.Errorf("%w", err)
+	case user.Name == InitialAdminName:
+		return nil, errcode.Conflict.Errorf("name %q is reserved for the initial administrator", user.Name)
+	case !peer.IsRegistered():
+		return nil, errcode.InvalidArgument.Errorf("user %q has no credential_id", user.Name)
+	}
+	issued, err := s.issueCertificate(peer)
+	if err == nil {
+		_, err = addUserCommand.Propose(ctx, s.database, user)
+	}
+	return issued, err
+}
+
+func (s *Service) renewCertificate(ctx context.Context, _ *protocol.Empty) (*protocol.KeyPair, error) {
+	// The credential ID is kept, so a revocation covers every certificate that the user has ever obtained.
+	return s.issueCertificate(rpc.GetPeer(ctx))
+}
+
+func (s *Service) issueCertificate(peer rpc.Peer) (*protocol.KeyPair, error) {
+	if s.authority == (auth.KeyPair{}) {
+		return &protocol.KeyPair{}, nil
+	}
+	issued, err := auth.IssueCertificate(s.authority, peer)
+	return &protocol.KeyPair{Certificate: issued.Certificate, Key: issued.Key}, err
+}
+
+func (s *Service) listUsers(ctx context.Context, _ *protocol.Empty) (*protocol.UserList, error) {
+	list := &protocol.UserList{}
+	return list, s.database.Read(ctx, func(reader state.Reader) error {
+		list.Users = listUsersWithInitialAdmin(reader)
+		return nil
+	})
+}
+
+func (s *Service) revokeUser(ctx context.Context, request *protocol.RevokeUserRequest) (*protocol.Empty, error) {
+	return revokeUserCommand.Propose(ctx, s.database, request)
+}
+
+// SetGrant sets a user's level for a whole subtree.
+func (s *Service) SetGrant(ctx context.Context, request *protocol.SetGrantRequest) (*protocol.Empty, error) {
+	path, err := limits.CleanPath(request.Grant.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	if level := request.Grant.Level; level < protocol.Grant_NONE || level > protocol.Grant_WRITE {
+		return nil, errcode.InvalidArgument.Errorf("grant has the unknown level=%d", level)
+	}
+	request.Grant.Path = path
+	return setGrantCommand.Propose(ctx, s.database, request)
+}
+
+// listRevocations answers after a read barrier, so that a block server never keeps polling a partitioned replica.
+func (s *Service) listRevocations(
+	ctx context.Context, request *protocol.ListRevocationsRequest,
+) (*protocol.RevocationList, error) {
+	if err := s.database.Read(ctx, func(state.Reader) error { return nil }); err != nil {
+		return nil, err
+	}
+	return s.ListLocalRevocations(ctx, request)
+}
+
+// ListLocalRevocations answers ListRevocations from this replica's state, which may be stale.
+func (s *Service) ListLocalRevocations(
+	_ context.Context, request *protocol.ListRevocationsRequest,
+) (*protocol.RevocationList, error) {
+	list := &protocol.RevocationList{}
+	return list, s.database.ReadLocal(func(reader state.Reader) error {
+		if current := loadRevocations(reader); current.ComputeFingerprint() != request.Fingerprint {
+			proto.Merge(list, current)
+		}
+		return nil
+	})
+}

@@ -1,0 +1,59 @@
+package audit
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func TestFullLogReplacesItsOldestRecords(t *testing.T) {
+	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state"})
+	require.NoError(t, err)
+	defer machine.Close()
+	var page *protocol.AuditPage
+	appendCommand.Register(machine, func(tx *state.Tx, record *protocol.AuditRecord) (*protocol.Empty, error) {
+		for range pageRecordCount + 1 {
+			AppendRecord(tx, record)
+		}
+		lastSequence.Set(tx, capacity)
+		AppendRecord(tx, record)
+		require.EqualValues(t, capacity+1, records.Get(tx, newRecordKey(1)).Sequence)
+		page = readPage(tx, &protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
+		return &protocol.Empty{}, nil
+	})
+	_, err = appendCommand.Propose(t.Context(), state.NewDatabase(machine, state.NewLocalLog(machine)),
+		&protocol.AuditRecord{})
+	require.NoError(t, err)
+	require.Len(t, page.Records, pageRecordCount)
+	for index, record := range page.Records {
+		require.EqualValues(t, index+2, record.Sequence)
+	}
+}
+
+func TestAdministrativeRecordsOutlastTheRingBuffer(t *testing.T) {
+	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state"})
+	require.NoError(t, err)
+	defer machine.Close()
+	RegisterCommands(machine)
+	database := state.NewDatabase(machine, state.NewLocalLog(machine))
+	for _, action := range []string{protocol.SetGrant.Name, protocol.RenewCertificate.Name} {
+		_, err = appendCommand.Propose(t.Context(), database, &protocol.AuditRecord{Action: action})
+		require.NoError(t, err)
+	}
+	machine.Rewrite(3, func(tx *state.Tx) {
+		for range pageRecordCount {
+			AppendRecord(tx, &protocol.AuditRecord{Action: "write"})
+		}
+		lastSequence.Set(tx, capacity)
+		AppendRecord(tx, &protocol.AuditRecord{Action: "write"})
+		AppendRecord(tx, &protocol.AuditRecord{Action: "write"})
+		page := readPage(tx, &protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
+		require.Len(t, page.Records, pageRecordCount)
+		require.Equal(t, protocol.SetGrant.Name, page.Records[0].Action)
+		require.EqualValues(t, 3, page.Records[1].Sequence)
+	})
+}

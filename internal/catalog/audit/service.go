@@ -1,0 +1,88 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/encoding/prototext"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// maxDetailLength bounds the characters of a request that a record keeps.
+const maxDetailLength = 2048
+
+// Service reads the audit log and records administrative calls.
+type Service struct {
+	scheduler sched.Scheduler
+	database  *state.Database
+}
+
+// NewService returns the service of one catalog replica.
+func NewService(scheduler sched.Scheduler, database *state.Database) *Service {
+	return &Service{scheduler: scheduler, database: database}
+}
+
+// RegisterHandlers adds ListAuditRecords to mux, and audits the administrative methods that mux already has.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.ListAuditRecords, s.listRecords)
+	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+		if !isAudited(method) {
+			return next
+		}
+		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+			if err := s.recordCall(ctx, method, body); err != nil {
+				return rpc.Message{}, err
+			}
+			return next(ctx, body, payload)
+		}
+	})
+}
+
+// isAudited selects methods by role, so that a new administrative method is audited by default.
+func isAudited(method *rpc.Descriptor) bool {
+	switch method {
+	case protocol.RenewCertificate.Descriptor:
+		return true
+	case protocol.TrustCatalogDisk.Descriptor:
+		// It is called when there is no quorum that could store a record.
+		return false
+	}
+	return method.Role == rpc.RoleAdmin && !strings.HasPrefix(method.Name, "Get") &&
+		!strings.HasPrefix(method.Name, "List")
+}
+
+// recordCall commits the record before the call executes, so that no crash leaves an effect without a record.
+func (s *Service) recordCall(ctx context.Context, method *rpc.Descriptor, body []byte) error {
+	request, err := method.DecodeRequest(body)
+	if err != nil {
+		return err
+	}
+	if download, ok := request.(*protocol.ReadBackupRequest); ok && download.Offset > 0 {
+		return nil
+	}
+	_, err = appendCommand.Propose(ctx, s.database, &protocol.AuditRecord{
+		Time: s.scheduler.WallTime().UnixNano(), User: rpc.GetPeer(ctx).Name, Action: method.Name,
+		Detail: fmt.Sprintf("%.*s", maxDetailLength, prototext.MarshalOptions{}.Format(request)),
+	})
+	if errors.Is(err, errcode.OutcomeUnknown) {
+		// Only the record's outcome is unknown.
+		return errcode.Unavailable.Errorf("%s was not executed, because its audit record was not confirmed: %s",
+			method.Name, err.Error())
+	}
+	return err
+}
+
+func (s *Service) listRecords(
+	ctx context.Context, request *protocol.ListAuditRecordsRequest,
+) (*protocol.AuditPage, error) {
+	return state.Query(ctx, s.database, func(reader state.Reader) (*protocol.AuditPage, error) {
+		return readPage(reader, request), nil
+	})
+}

@@ -1,0 +1,138 @@
+package backup
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"io"
+	"iter"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	downloadChunkSize   = 1 << 20
+	downloadIdleTimeout = 5 * time.Minute
+)
+
+// download is a backup that is being produced as its client reads it.
+// It holds a snapshot of the state until it is closed.
+type download struct {
+	id, offset uint64
+	// idleDeadline is a time.Duration on the scheduler's clock.
+	idleDeadline atomic.Int64
+	readChunk    func() ([]byte, error, bool)
+	stop         func()
+}
+
+// close accepts a nil d.
+func (d *download) close() {
+	if d != nil {
+		d.stop()
+	}
+}
+
+// chunkWriter yields what is written to it.
+type chunkWriter func([]byte, error) bool
+
+func (yield chunkWriter) Write(data []byte) (int, error) {
+	if !yield(data, nil) {
+		return 0, io.ErrClosedPipe
+	}
+	return len(data), nil
+}
+
+func (s *Service) startDownload(ctx context.Context, id uint64) *download {
+	started := &download{id: id}
+	started.readChunk, started.stop = iter.Pull2(func(yield func([]byte, error) bool) {
+		// After its first error, a bufio.Writer writes nothing more, so yield is not called once it has returned false.
+		output := bufio.NewWriterSize(chunkWriter(yield), downloadChunkSize)
+		err := s.options.Database.Read(ctx, func(reader state.Reader) error {
+			return cmp.Or(s.writeBackup(context.WithoutCancel(ctx), output, reader), output.Flush())
+		})
+		if err != nil && !errors.Is(err, io.ErrClosedPipe) {
+			yield(nil, err)
+		}
+	})
+	return started
+}
+
+// takeDownload gives the caller exclusive use of the download that request starts or continues.
+// A new one ends the previous.
+func (s *Service) takeDownload(ctx context.Context, request *protocol.ReadBackupRequest) (*download, error) {
+	if request.Offset == 0 {
+		return s.startDownload(ctx, request.Download), nil
+	}
+	current := s.download.Load()
+	if current != nil && current.id == request.Download && s.download.CompareAndSwap(current, nil) {
+		if current.offset == request.Offset {
+			return current, nil
+		}
+		current.close()
+	}
+	return nil, errcode.Conflict.Errorf(
+		"the backup was interrupted at offset=%d by another one or by a change of leader: run the command again",
+		request.Offset)
+}
+
+func (s *Service) handleRead(
+	ctx context.Context, request *protocol.ReadBackupRequest, _ []byte,
+) (*protocol.Empty, *buffer.Buffer, error) {
+	current, err := s.takeDownload(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	chunk, err, hasChunk := current.readChunk()
+	if err != nil || !hasChunk {
+		current.close()
+		return nil, nil, err
+	}
+	payload := buffer.Get(len(chunk))
+	copy(payload.Bytes, chunk)
+	current.offset += uint64(len(chunk))
+	current.idleDeadline.Store(int64(s.options.Scheduler.Now() + downloadIdleTimeout))
+	s.download.Swap(current).close()
+	return nil, payload, nil
+}
+
+func (s *Service) closeIdleDownload() {
+	current := s.download.Load()
+	if current != nil && int64(s.options.Scheduler.Now()) > current.idleDeadline.Load() &&
+		s.download.CompareAndSwap(current, nil) {
+		current.close()
+	}
+}
+
+// Client makes the requests of the backup and restore commands.
+type Client struct {
+	Caller rpc.Caller
+	// Timeout bounds each request.
+	Timeout time.Duration
+}
+
+// Download writes to output a backup that has every commit acknowledged before the call.
+func (c Client) Download(ctx context.Context, leaderAddress string, output io.Writer) error {
+	request := &protocol.ReadBackupRequest{Download: sched.System.Uint64()}
+	for {
+		requestContext, cancel := context.WithTimeout(ctx, c.Timeout)
+		_, chunk, err := protocol.ReadBackup.CallWithPayload(requestContext, c.Caller, leaderAddress, request, nil)
+		cancel()
+		if err != nil || chunk == nil {
+			return err
+		}
+		byteCount, err := output.Write(chunk.Bytes)
+		chunk.Release()
+		if err != nil {
+			return err
+		}
+		request.Offset += uint64(byteCount)
+	}
+}

@@ -1,0 +1,116 @@
+// Package backup copies the catalog to files, on a schedule and on request, and restores it after the loss of
+// every replica.
+//
+// While backups are scheduled, a GC cycle is released only once a backup at or after its revision is durable, so the
+// newest backup never references a swept block. docs/backup.md describes the procedures.
+package backup
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Scheduler sched.Scheduler
+	Database  *state.Database
+	Logger    *slog.Logger
+	ClusterID string
+}
+
+// Service is the backup service of one catalog replica.
+type Service struct {
+	options         Options
+	scheduleChanged sched.Signal
+	// failure is the error of this term's last scheduled backup, or nil.
+	failure atomic.Pointer[error]
+	// download is the download in progress, unless a request is reading from it.
+	download atomic.Pointer[download]
+}
+
+// NewService returns a Service. The state machine must have RegisterCommands applied.
+func NewService(options Options) *Service {
+	return &Service{options: options, scheduleChanged: sched.NewSignal()}
+}
+
+// RegisterHandlers adds the service's methods to mux.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.GetBackupStatus, s.handleGetStatus)
+	rpc.Handle(mux, protocol.SetBackupSchedule, s.handleSetSchedule)
+	rpc.HandleWithPayload(mux, protocol.ReadBackup, s.handleRead)
+}
+
+func (s *Service) handleSetSchedule(ctx context.Context, schedule *protocol.BackupSchedule) (*protocol.Empty, error) {
+	if schedule.Directory != "" {
+		schedule.Directory = filepath.Clean(schedule.Directory)
+		// The read makes the leader, and no other replica, test its directory.
+		if err := s.options.Database.Read(ctx, func(state.Reader) error { return validateSchedule(schedule) }); err != nil {
+			return nil, err
+		}
+	}
+	defer s.scheduleChanged.Notify()
+	s.failure.Store(nil)
+	return setScheduleCommand.Propose(ctx, s.options.Database, schedule)
+}
+
+// validateSchedule does not create the directory: if a mount is missing, backups must not go to the disk beneath it.
+func validateSchedule(schedule *protocol.BackupSchedule) error {
+	if schedule.Interval <= 0 || schedule.KeepCount == 0 {
+		return errcode.InvalidArgument.Errorf("backup interval=%s and keep=%d must be above 0",
+			time.Duration(schedule.Interval), schedule.KeepCount)
+	}
+	if !filepath.IsAbs(schedule.Directory) {
+		return errcode.InvalidArgument.Errorf("backup directory=%q must be an absolute path on the catalog machines",
+			schedule.Directory)
+	}
+	if _, err := os.ReadDir(schedule.Directory); err != nil {
+		return errcode.InvalidArgument.Errorf("create or mount the backup directory on every catalog machine: %s",
+			err.Error())
+	}
+	return nil
+}
+
+func (s *Service) handleGetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.BackupStatus, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.BackupStatus, error) {
+		return s.GetStatus(reader), nil
+	})
+}
+
+// GetStatus describes the schedule and its newest backup. A failure is known to the leader only.
+func (s *Service) GetStatus(reader state.Reader) *protocol.BackupStatus {
+	status := &protocol.BackupStatus{
+		Schedule: scheduleTable.Get(reader, singletonKey), Newest: newestTable.Get(reader, singletonKey),
+	}
+	if status.Newest != nil {
+		status.Age = int64(namespace.GetEpoch(reader)-status.Newest.Epoch) * int64(namespace.GetSettings(reader).EpochInterval)
+	}
+	if failure := s.failure.Load(); failure != nil && status.Schedule != nil {
+		status.Failure = (*failure).Error()
+	}
+	return status
+}
+
+// ReportStatus adds an alert if the last scheduled backup failed.
+func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterStatus) {
+	if status := s.GetStatus(reader); status.Failure != "" {
+		cluster.Alerts = append(cluster.Alerts, &protocol.Alert{
+			Name:    "backup_failed",
+			Message: "the catalog backup failed, and deleted space does not return until one succeeds: " + status.Failure,
+			Remedy: fmt.Sprintf(
+				"make %s writable on every catalog machine, or run: cowstore catalog backup-schedule --directory DIRECTORY",
+				status.Schedule.Directory),
+		})
+	}
+}

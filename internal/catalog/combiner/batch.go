@@ -1,0 +1,260 @@
+package combiner
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// batch is one attempt to decide some patches of a file with one log entry.
+type batch struct {
+	*leader
+	path string
+	// current is the version that the patches are folded onto, or nil if the path does not exist.
+	current *session.Pin
+	// folded and refused are the patches of the log entry.
+	folded, refused []*patch
+	// isContended means that a patch raced with another commit. Writers on the new version then skip their strict attempt.
+	isContended bool
+	// transaction owns the blocks that fold uploads.
+	transaction *session.Transaction
+	fold        *content.Fold
+	root        *protocol.Root
+}
+
+// processBatch answers the patches that it can decide, and returns the others.
+func (l *leader) processBatch(path string, patches []*patch) []*patch {
+	endTurn := l.options.GateCommit(l.ctx, &protocol.CommitRequest{Operations: []*protocol.Operation{{Path: path}}})
+	defer endTurn()
+	b := &batch{leader: l, path: path}
+	defer b.releaseResources()
+	if err := b.prepareEntry(patches); err != nil {
+		// Nothing was proposed, so the clients may resend, to whichever replica leads by then.
+		failPatches(patches, errcode.Unavailable.Errorf("combine patches for %q: %s", path, err.Error()))
+	} else if len(b.folded)+len(b.refused) > 0 {
+		b.proposeEntry()
+	}
+	return slices.DeleteFunc(patches, (*patch).isAnswered)
+}
+
+// prepareEntry sorts patches into folded and refused, and uploads the new tree nodes.
+func (b *batch) prepareEntry(patches []*patch) (err error) {
+	b.current, err = b.session.OpenVersion(b.ctx, func() (*protocol.LookupResponse, error) {
+		return b.options.Catalog.Lookup(b.ctx, &protocol.LookupRequest{Path: b.path})
+	})
+	if err != nil && !errors.Is(err, errcode.NotFound) {
+		return err
+	}
+	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
+		return err
+	}
+	b.foldPatches(b.readCatalog(patches))
+	if len(b.folded) > 0 {
+		if err := b.uploadNodes(); err != nil {
+			return err
+		}
+	}
+	// A refusal that the end of the term caused must not be logged.
+	return b.ctx.Err()
+}
+
+// readCatalog answers the patches that already have an outcome, or whose sender does not own their transaction. It
+// refuses those that lack a grant, and returns the others with the roots of their base versions,
+// which are nil if purged.
+func (b *batch) readCatalog(patches []*patch) (undecided []*patch, bases []*protocol.Root) {
+	_ = b.options.Database.ReadLocal(func(reader state.Reader) error {
+		for _, next := range patches {
+			next.setOutcome(namespace.GetOutcome(reader, next.sender.GetPrincipal(), next.request.Attempt))
+			if next.isAnswered() {
+				continue
+			}
+			if err := namespace.AuthorizeMerge(reader, next.sender, next.request); err != nil {
+				b.refusePatches(err, next)
+			} else {
+				undecided = append(undecided, next)
+				bases = append(bases, namespace.GetVersionRoot(reader, next.request.BaseVersion))
+			}
+		}
+		return nil
+	})
+	return undecided, bases
+}
+
+// foldPatches tests each patch against the tree folded so far.
+func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) {
+	if err := b.startFold(patches); err != nil {
+		b.refusePatches(err, patches...)
+		return
+	}
+	for index, next := range patches {
+		if next.refusal != nil {
+			b.refused = append(b.refused, next)
+			continue
+		}
+		if len(b.folded) > 0 && (next.isIsolated || b.folded[0].isIsolated) {
+			continue
+		}
+		switch err := b.applyPatch(next, bases[index]); {
+		case err == nil:
+			b.folded = append(b.folded, next)
+		case errors.Is(err, errcode.Conflict) && len(b.folded) > 0:
+			// The cause may be a folded patch that never commits. This one leads the next batch, where it is tested
+			// against committed content only.
+		default:
+			b.refusePatches(err, next)
+		}
+	}
+}
+
+func (b *batch) startFold(patches []*patch) (err error) {
+	if b.current == nil || b.current.File.Root == nil {
+		return errcode.Conflict.Errorf("%q is no longer a file", b.path)
+	}
+	b.fold, err = b.content.NewFold(b.blocks.NewUpload(b.transaction.ID, b.transaction.LeaseToken), b.current.File.Root)
+	if err != nil {
+		return err
+	}
+	requests := make([]*protocol.MergeRequest, len(patches))
+	for index, next := range patches {
+		requests[index] = next.request
+	}
+	b.fold.Prefetch(b.ctx, requests)
+	return nil
+}
+
+func (b *batch) applyPatch(applied *patch, base *protocol.Root) (err error) {
+	request := applied.request
+	b.isContended = b.isContended || request.BaseVersion != b.current.File.Version || len(b.folded) > 0
+	if base == nil {
+		return errcode.Conflict.Errorf("base version %d of the patch for %q no longer exists", request.BaseVersion, b.path)
+	}
+	if applied.appendShift, err = b.fold.Apply(b.ctx, base, request); err != nil {
+		return fmt.Errorf("merge into %q: %w", b.path, err)
+	}
+	return nil
+}
+
+// refusePatches adds the refusal of patches to the log entry.
+func (b *batch) refusePatches(cause error, patches ...*patch) {
+	refusal := &protocol.CommitResult{Refusal: protocol.EncodeError(cause)}
+	if errors.Is(cause, errcode.Conflict) && b.current != nil {
+		// The refusal is stored once per patch, so it omits the bulk of the entry.
+		refusal.Current = proto.CloneOf(b.current.File)
+		refusal.Current.ExtendedAttributes = nil
+	}
+	for _, refused := range patches {
+		refused.refusal = refusal
+	}
+	b.refused = append(b.refused, patches...)
+}
+
+func (b *batch) uploadNodes() (err error) {
+	b.root, err = b.fold.Flush(b.ctx)
+	if err == nil || isCombinerFailure(err) {
+		return err
+	}
+	b.failFolded(fmt.Errorf("upload tree nodes of %q: %w", b.path, err))
+	b.folded = nil
+	return nil
+}
+
+// failFolded refuses the folded patches, unless cause may be due to just one of them: it exceeds a quota, or has an
+// unreadable block that a moved append continues. Only a commit of its own then shows which one.
+func (b *batch) failFolded(cause error) {
+	code := errcode.Classify(cause)
+	mayConcernOnePatch := code == errcode.QuotaExceeded || code == errcode.Corrupt
+	if len(b.folded) == 1 || !mayConcernOnePatch {
+		b.refusePatches(cause, b.folded...)
+		return
+	}
+	for _, folded := range b.folded {
+		folded.isIsolated = true
+	}
+}
+
+// proposeEntry logs the refusals and commits the folded patches. If that commit is refused, they stay undecided.
+func (b *batch) proposeEntry() {
+	patches := slices.Concat(b.refused, b.folded)
+	encoded := make([]namespace.Patch, len(patches))
+	for index, next := range patches {
+		encoded[index] = namespace.Patch{
+			Attempt:     next.request.Attempt,
+			User:        next.sender.GetPrincipal(),
+			Refusal:     next.refusal,
+			AppendShift: next.appendShift,
+		}
+	}
+	result, outcomes, err := b.commitPatches(encoded)
+	if err != nil {
+		// The error's class says whether the entry may be in the log.
+		failPatches(patches, err)
+		return
+	}
+	if cause := result.GetRefusal().Decode(); cause != nil && !isCombinerFailure(cause) {
+		// Folding again would fail the same way, so the next batch logs the refusals.
+		b.failFolded(cause)
+	}
+	b.batchCount.Add(1)
+	for index, next := range patches {
+		if outcomes[index].Result != nil {
+			b.patchCount.Add(1)
+		}
+		next.setOutcome(outcomes[index])
+	}
+}
+
+func (b *batch) commitPatches(
+	patches []namespace.Patch,
+) (result *protocol.CommitResult, outcomes []namespace.Outcome, err error) {
+	if len(b.folded) == 0 {
+		return b.options.Catalog.CommitPatches(b.ctx, nil, patches)
+	}
+	version := b.current.File.Version
+	result, err = b.transaction.SubmitAttempt(
+		func(commit *protocol.CommitRequest) (result *protocol.CommitResult, err error) {
+			commit.Operations = []*protocol.Operation{{
+				Path:         b.path,
+				Precondition: &protocol.Precondition{Version: version},
+				Kind: &protocol.Operation_Write{
+					Write: &protocol.WriteFile{Root: b.root, BaseVersion: version, IsContended: b.isContended},
+				},
+			}}
+			result, outcomes, err = b.options.Catalog.CommitPatches(b.ctx, commit, patches)
+			return result, err
+		})
+	return result, outcomes, err
+}
+
+func (b *batch) releaseResources() {
+	if b.fold != nil {
+		b.fold.Close()
+	}
+	b.current.Release()
+	if b.transaction != nil {
+		b.transaction.Abandon()
+	}
+}
+
+// isCombinerFailure reports whether err concerns the combiner's own attempt and not the patches: a strict commit won
+// the race, a folded patch was decided meanwhile, or the combiner's lease expired.
+func isCombinerFailure(err error) bool {
+	code := errcode.Classify(err)
+	return code == errcode.Conflict || code == errcode.Aborted || code == errcode.LeaseExpired
+}
+
+func failPatches(patches []*patch, err error) {
+	for _, failed := range patches {
+		if !failed.isAnswered() {
+			failed.setOutcome(namespace.Outcome{Err: err})
+		}
+	}
+}

@@ -1,0 +1,147 @@
+// Package combiner commits merge-mode patches on the catalog leader.
+//
+// Compare-and-swap admits one commit per round trip on a file, however many writers it has. The combiner queues the
+// patches of each file, folds all that are waiting into one tree update, and commits that with one compare-and-swap. It
+// is an ordinary client with its own lease: the catalog's state machine decides every outcome, so a combiner that is
+// stale, duplicated or killed costs only time.
+package combiner
+
+import (
+	"context"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// requestTimeout bounds a tree node's download or upload. It is well below a client's default timeout, so that
+// unreachable block servers cause a refusal and not an unknown outcome.
+const requestTimeout = 10 * time.Second
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	// Catalog and Database belong to this replica.
+	Catalog  *namespace.Service
+	Database *state.Database
+	// CatalogClient maintains the combiner's lease and fetches routes. It calls as Identity.
+	CatalogClient *catalogclient.Client
+	Identity      rpc.Peer
+	// Caller reaches the block servers.
+	Caller rpc.Caller
+	// GateCommit waits for a turn among the strict writers that compete for the request's path, as it does for
+	// namespace.Options. Without turns, back-to-back batches would starve those writers.
+	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
+}
+
+// Statistics counts a Service's work since it was created.
+type Statistics struct {
+	// BatchCount is the number of log entries, and PatchCount the number of patches that they decided.
+	BatchCount uint64
+	PatchCount uint64
+}
+
+// Service answers the Merge RPC.
+type Service struct {
+	options Options
+	// leader is nil unless RunLeader is running.
+	leader     atomic.Pointer[leader]
+	batchCount atomic.Uint64
+	patchCount atomic.Uint64
+}
+
+// leader is the state of one term of office.
+type leader struct {
+	*Service
+	// ctx ends with the term, and carries the combiner's identity.
+	ctx     context.Context
+	blocks  *blockio.Client
+	content *content.Client
+	session *session.Session
+	queues  fileQueues
+}
+
+// NewService returns a Service that refuses patches until RunLeader is called.
+func NewService(options Options) *Service {
+	return &Service{options: options}
+}
+
+// RegisterHandlers adds Merge to mux.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) { rpc.Handle(mux, protocol.Merge, s.mergePatch) }
+
+// Statistics returns the counters.
+func (s *Service) Statistics() Statistics {
+	return Statistics{BatchCount: s.batchCount.Load(), PatchCount: s.patchCount.Load()}
+}
+
+// RunLeader accepts patches until ctx ends. The combiner opens its lease with the first patch.
+func (s *Service) RunLeader(ctx context.Context) {
+	options := s.options
+	blocks := blockio.New(blockio.Options{
+		Scheduler: options.Scheduler, Caller: options.Caller, Catalog: options.CatalogClient, Timeout: requestTimeout,
+		CacheSize: content.FoldCacheSize, ReadsWrittenNodes: true,
+	})
+	defer blocks.Close()
+	term := &leader{
+		Service: s,
+		ctx:     rpc.WithPeer(ctx, options.Identity),
+		blocks:  blocks,
+		content: content.NewClient(options.Scheduler, blocks),
+		session: session.New(session.Options{
+			Scheduler: options.Scheduler, Catalog: options.CatalogClient, Logger: options.Logger, Timeout: requestTimeout,
+			SetWritable: blocks.SetWritable,
+		}),
+	}
+	defer term.session.Close()
+	s.leader.Store(term)
+	defer s.leader.CompareAndSwap(term, nil)
+	options.Scheduler.Wait(ctx, nil, sched.NoTimeout)
+}
+
+func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest) (*protocol.CommitResult, error) {
+	path, err := limits.CleanPath(request.Path)
+	if err != nil {
+		return nil, err
+	}
+	if request.Attempt.GetTransaction() == 0 || request.BaseVersion == 0 {
+		return nil, errcode.InvalidArgument.Errorf("patch for %q has no attempt or no base_version", path)
+	}
+	term := s.leader.Load()
+	if term == nil {
+		// On a follower the read fails, with the leader's address.
+		return nil, s.options.Database.Read(ctx, func(state.Reader) error {
+			return errcode.Unavailable.Errorf("the combiner has not started yet")
+		})
+	}
+	queued := &patch{request: request, sender: rpc.GetPeer(ctx), answered: make(chan struct{})}
+	wasIdle, err := term.queues.addPatch(path, queued)
+	if err != nil {
+		return nil, err
+	}
+	if wasIdle {
+		s.options.Scheduler.Go(func() { term.drainQueue(path) })
+	}
+	if !s.options.Scheduler.Wait(ctx, queued.answered, sched.NoTimeout) {
+		return nil, errcode.OutcomeUnknown.Errorf("the request ended while its patch for %q was queued", path)
+	}
+	return queued.outcome.Result, queued.outcome.Err
+}
+
+// drainQueue is the only goroutine that works on path, so one batch per file is in flight.
+func (l *leader) drainQueue(path string) {
+	for batch := l.queues.takeBatch(path, nil); len(batch) > 0; {
+		batch = l.queues.takeBatch(path, l.processBatch(path, batch))
+	}
+}

@@ -1,0 +1,128 @@
+package core
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+)
+
+const (
+	// leaderTimeoutTicks of silence make a follower forget its leader, and so grant pre-votes. The timeout counts ticks,
+	// not time, so that a follower's own pause does not expire it.
+	leaderTimeoutTicks = 23
+	// campaignSpacingTicks separates the first campaigns of the voters, which avoids split votes.
+	campaignSpacingTicks = 4
+	// voteTimeoutTicks is the minimum wait for the result of a pre-vote or a vote.
+	voteTimeoutTicks = 8
+	maxBackoffShift  = 5
+)
+
+// election replaces the library's election timer, which cannot be seeded and takes no account of slow disks.
+type election struct {
+	role     raft.StateType
+	leaderID uint64
+	// hasHeardLeader is true if a leader's message arrived since the last tick.
+	hasHeardLeader bool
+	silentTicks    int
+	// campaignTicks counts down to the next campaign.
+	campaignTicks int
+	// voteCount is the number of votes that this replica has cast since it last had a leader.
+	voteCount int
+}
+
+func (n *Node) isLeader() bool { return n.election.role == raft.StateLeader }
+
+// GetServingTerm returns the current term if this replica leads and has applied an entry of that term, and otherwise 0.
+func (n *Node) GetServingTerm() uint64 {
+	if n.isLeader() && n.storage.applied.term == n.state.Term {
+		return n.state.Term
+	}
+	return 0
+}
+
+// checkLeadership returns the error that refuses a request before it is appended, or nil.
+func (n *Node) checkLeadership() error {
+	switch {
+	case !n.isLeader():
+		return n.newNotLeaderError()
+	case !n.storage.membership.HasQuorum(n.hasContact):
+		return errcode.NoQuorum.Errorf("catalog leader %s has no contact with a majority of the replicas", n.config.Name)
+	}
+	return nil
+}
+
+func (n *Node) newNotLeaderError() error {
+	err := &errcode.Error{Code: errcode.NotLeader, Message: "catalog replica " + n.config.Name + " is not the leader"}
+	if leader := n.findPeer(n.election.leaderID); leader != nil {
+		err.LeaderAddress = leader.address
+	}
+	return err
+}
+
+func (n *Node) tickElection() {
+	e := &n.election
+	if e.hasHeardLeader {
+		e.hasHeardLeader, e.silentTicks, e.voteCount = false, 0, 0
+		e.campaignTicks = leaderTimeoutTicks + n.drawCampaignOffset()
+	}
+	e.silentTicks++
+	e.campaignTicks--
+	if e.silentTicks >= leaderTimeoutTicks && e.leaderID != raft.None {
+		assertNoError(n.raft.ForgetLeader())
+	}
+	// A replica whose disk has stalled would be useless as a leader.
+	if e.campaignTicks <= 0 && len(n.writer.active) == 0 && n.storage.membership.FindByRaftID(n.state.RaftID).IsVoter() {
+		e.campaignTicks = n.drawVoteTimeout()
+		assertNoError(n.raft.Campaign())
+	}
+}
+
+// drawCampaignOffset returns a delay in ticks that grows with this replica's rank among the followers.
+func (n *Node) drawCampaignOffset() int {
+	rank := 0
+	for _, member := range n.storage.membership.GetMembers() {
+		if member.IsVoter() && member.RaftId < n.state.RaftID && member.RaftId != n.election.leaderID {
+			rank++
+		}
+	}
+	// The two extra ticks let the other followers, whose ticks have another phase, forget the leader first.
+	return 2 + rank*campaignSpacingTicks + n.config.Random.IntN(2)
+}
+
+func (n *Node) drawVoteTimeout() int {
+	return voteTimeoutTicks + n.config.Random.IntN(voteTimeoutTicks)
+}
+
+// observeDurableVote gives the election time to finish. The other voters' fsyncs probably take as long as this one's
+// writeLatency; the backoff covers the case that they take longer.
+func (n *Node) observeDurableVote(vote uint64, writeLatency time.Duration) {
+	if e := &n.election; vote != raft.None {
+		timeout := n.drawVoteTimeout()<<min(e.voteCount, maxBackoffShift) + int(2*min(writeLatency, time.Second)/TickInterval)
+		e.campaignTicks = max(e.campaignTicks, timeout)
+		e.voteCount++
+	}
+}
+
+func (n *Node) observeRole(state raft.SoftState) {
+	e := &n.election
+	wasLeader, hasLeaderChanged := n.isLeader(), state.Lead != e.leaderID
+	if hasLeaderChanged && state.Lead != raft.None {
+		n.statistics.LeaderChangeCount++
+		n.config.Logger.Info("catalog has a leader", "leader",
+			n.storage.membership.FindByRaftID(state.Lead).GetName(), "term", n.state.Term)
+	}
+	e.role, e.leaderID = state.RaftState, state.Lead
+	if hasLeaderChanged {
+		n.abortReads()
+	}
+	if wasLeader && !n.isLeader() {
+		n.config.Logger.Info("stopped leading", "term", n.state.Term)
+		e.hasHeardLeader = true // The successor gets a whole timeout.
+		n.proposals.expiryTick = n.tickCount + proposalExpiryTicks
+		n.monitor.observeStepDown(n.env.Now())
+	} else if !wasLeader && n.isLeader() {
+		n.abandonProposals()
+	}
+}

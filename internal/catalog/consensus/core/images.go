@@ -1,0 +1,127 @@
+package core
+
+import (
+	"bytes"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+)
+
+// OpenImage serves another replica's Environment.FetchImage. complete is called once, and must not block.
+func (n *Node) OpenImage(request *consensuspb.ImageRequest, complete func(*Image, error)) {
+	if request.IncludeLog && n.storage.contains(position{request.AppliedTerm, request.AppliedIndex}) {
+		complete(n.buildImage(request, request.AppliedIndex, nil, io.NopCloser(bytes.NewReader(nil))), nil)
+		return
+	}
+	var (
+		index    uint64
+		metadata *consensuspb.Metadata
+		content  io.ReadCloser
+	)
+	n.env.Submit(ApplyQueue, Task{
+		Run: func() (err error) {
+			var encoded []byte
+			index, encoded, content = n.config.Machine.OpenSnapshot()
+			metadata, err = consensuspb.DecodeMetadata(encoded)
+			return err
+		},
+		Complete: func(err error, _ time.Duration) {
+			if err == nil && (index == 0 || !n.storage.contains(position{metadata.AppliedTerm, index})) {
+				err = errcode.Unavailable.Errorf("the log of %s does not continue from its snapshot at index=%d",
+					n.config.Name, index)
+			}
+			if err != nil {
+				_ = content.Close() // Nothing was read.
+				complete(nil, err)
+				return
+			}
+			complete(n.buildImage(request, index, metadata, content), nil)
+		},
+	})
+}
+
+func (n *Node) buildImage(
+	request *consensuspb.ImageRequest, baseIndex uint64, metadata *consensuspb.Metadata, snapshot io.ReadCloser,
+) *Image {
+	s := n.storage
+	header := &consensuspb.ImageHeader{
+		Term: s.state.Term, CommitIndex: s.state.Commit, BaseIndex: baseIndex, SnapshotMetadata: metadata,
+	}
+	image := &Image{Header: header, Snapshot: snapshot}
+	if request.IncludeLog {
+		image.Entries = s.getEntries(baseIndex, s.getEnd().index)
+	}
+	n.getPeer(request.FromAddress).imageIndex = baseIndex + uint64(len(image.Entries))
+	return image
+}
+
+// fetchImage copies an image from address and stages its snapshot. complete receives nil after a failure.
+func (n *Node) fetchImage(address string, includeLog bool, complete func(*Image)) {
+	request := &consensuspb.ImageRequest{
+		FromAddress:  n.config.Address,
+		IncludeLog:   includeLog,
+		AppliedTerm:  n.storage.applied.term,
+		AppliedIndex: n.storage.applied.index,
+	}
+	n.isFetching = true
+	var image *Image
+	n.env.Submit(TransferQueue, Task{
+		Run: func() (err error) {
+			if image, err = n.env.FetchImage(address, request); err != nil {
+				return err
+			}
+			defer image.Snapshot.Close()
+			if image.Header.SnapshotMetadata == nil {
+				return nil
+			}
+			return n.config.Machine.StageSnapshot(image.Snapshot)
+		},
+		Complete: func(err error, _ time.Duration) {
+			n.isFetching = false
+			if err != nil {
+				n.config.Logger.Warn("cannot copy the catalog", "source", address, "error", err)
+				image = nil
+			}
+			complete(image)
+		},
+	})
+}
+
+// fetchSnapshot handles a MsgSnap, which has no data. Raft sees the message once a snapshot is staged, with the
+// position of that snapshot.
+func (n *Node) fetchSnapshot(leader *peer, message *raftpb.Message) {
+	n.processReady()
+	isInstalling := n.applier.baseIndex > n.storage.applied.index
+	if n.isFetching || isInstalling || message.GetTerm() < n.state.Term {
+		return
+	}
+	if message.GetSnapshot().GetMetadata().GetIndex() <= n.state.Commit {
+		assertNoError(n.raft.Step(message)) // Raft ignores the snapshot, and reports its commit index.
+		return
+	}
+	n.fetchImage(leader.address, false, func(image *Image) {
+		// After a change of term, the source's state may no longer be a prefix of the log that it had as leader.
+		if image == nil || n.raft == nil || image.Header.Term != message.GetTerm() {
+			return
+		}
+		metadata := image.Header.SnapshotMetadata
+		snapshot := position{metadata.AppliedTerm, image.Header.BaseIndex}.buildSnapshot(metadata.Membership)
+		snapshot.Data = consensuspb.MustMarshal(metadata)
+		assertNoError(n.raft.Step(&raftpb.Message{
+			Type: message.Type, From: message.From, To: message.To, Term: message.Term, Snapshot: snapshot,
+		}))
+		n.processReady()
+	})
+}
+
+// retrySnapshots makes Raft repeat each unanswered MsgSnap. A follower that is still fetching ignores the repetition.
+func (n *Node) retrySnapshots() {
+	for _, member := range n.storage.membership.Members {
+		n.raft.ReportSnapshot(member.RaftId, raft.SnapshotFailure)
+	}
+}

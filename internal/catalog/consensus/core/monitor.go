@@ -1,0 +1,163 @@
+package core
+
+import (
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+)
+
+const (
+	// healthPeriod is the interval over which a replica measures itself.
+	healthPeriod = 200 * time.Millisecond
+	pingTicks    = 4
+	// commitHistoryLength periods are the lag up to which a replica counts as caught up.
+	commitHistoryLength = 4
+)
+
+// monitor measures this replica's disk, network and CPU. Every replica sends the result to every other one.
+type monitor struct {
+	periodStart               time.Duration
+	lastTickTime, lastCPUTime time.Duration
+	// inputDelay is the delay of the last probe.
+	inputDelay time.Duration
+
+	// These cover the current period.
+	writeLatencies, tickDelays []time.Duration
+	stallTime                  time.Duration
+
+	// These describe the last complete period. report is immutable.
+	report          *consensuspb.Health
+	hasWritten      bool
+	schedulingDelay time.Duration
+	saturationEnd   time.Duration
+	// commitHistory holds the commit index at the ends of the last periods, oldest first.
+	commitHistory [commitHistoryLength]uint64
+
+	// transferDeadline is the timeout of the last transfer that this replica began because it was slow.
+	transferDeadline time.Duration
+	nextTransferTime time.Duration
+	backoff          roundTripBackoff
+}
+
+type peerHealth struct {
+	report *consensuspb.Health
+	// roundTripTime is the minimum of the last period that had a ping reply. Load adds delay to some round trips, but a
+	// slow link adds it to all.
+	roundTripTime time.Duration
+	lastReplyTime time.Duration
+	// fasterPeriodCount is the number of consecutive periods in which the peer would have been a better leader.
+	fasterPeriodCount int
+}
+
+func (m *monitor) getEarlierCommit() uint64 { return m.commitHistory[0] }
+
+// ReceiveProbe handles a message that this process sent to itself at sendTime, through the queues that envelopes pass.
+func (n *Node) ReceiveProbe(sendTime time.Duration) { n.monitor.inputDelay = n.env.Now() - sendTime }
+
+func (n *Node) tickMonitor(cpuTime time.Duration) {
+	m, now := &n.monitor, n.env.Now()
+	delay := now - m.lastTickTime - TickInterval
+	m.tickDelays = append(m.tickDelays, max(delay.Abs(), m.inputDelay))
+	// A delay during which the process used the CPU comes from its own load, which would follow the leadership.
+	m.stallTime += max(0, delay-(cpuTime-m.lastCPUTime))
+	m.lastTickTime, m.lastCPUTime = now, cpuTime
+
+	isPeriodOver := now-m.periodStart >= healthPeriod-TickInterval/2
+	if isPeriodOver {
+		n.finishPeriod(now)
+		n.replaceSlowLeader()
+	}
+	// The pings of the first tick complete the handshakes before the first campaign.
+	if isPeriodOver || n.tickCount%pingTicks == 1 {
+		for _, member := range n.getNewestMembership().GetMembers() {
+			if !n.isSelf(member) {
+				n.sendPing(n.getPeer(member.Address))
+			}
+		}
+	}
+}
+
+func (n *Node) finishPeriod(now time.Duration) {
+	m := &n.monitor
+	var writeLatency time.Duration
+	writeLatency, m.hasWritten = n.measureWriteLatency(now)
+	m.schedulingDelay = computeMedian(m.tickDelays)
+	if m.schedulingDelay >= saturationDelay {
+		m.saturationEnd = now + saturationTimeout
+	}
+	m.report = n.describeState()
+	m.report.WriteLatency = int64(writeLatency)
+	m.report.RoundTripTime = int64(n.measureQuorumRoundTrip(now))
+	m.report.StallTime = int64(m.stallTime)
+	copy(m.commitHistory[:], m.commitHistory[1:])
+	m.commitHistory[commitHistoryLength-1] = n.state.Commit
+	m.periodStart = now
+	m.writeLatencies = m.writeLatencies[:0]
+	m.tickDelays = m.tickDelays[:0]
+	m.stallTime = 0
+}
+
+// describeState returns the part of a Health that is not a measurement.
+func (n *Node) describeState() *consensuspb.Health {
+	health := &consensuspb.Health{
+		IsLowOnSpace: n.truncation.isLowOnSpace || n.writer.retry != nil, AppliedIndex: n.storage.applied.index,
+	}
+	if n.recovery != nil {
+		health.IsRecovering, health.SilentNames = true, n.listSilentMembers()
+	}
+	return health
+}
+
+// measureWriteLatency returns the period's median, or the age of an operation that has stalled. An idle period repeats
+// the previous value.
+func (n *Node) measureWriteLatency(now time.Duration) (latency time.Duration, hasWritten bool) {
+	m := &n.monitor
+	latency = time.Duration(m.report.GetWriteLatency())
+	if len(m.writeLatencies) > 0 {
+		latency, hasWritten = computeMedian(m.writeLatencies), true
+	} else if len(n.writer.active) > 0 {
+		latency, hasWritten = max(latency, now-n.writer.startTime), true
+	}
+	if age := now - n.applier.progressTime; n.applier.taskCount > 0 && age > healthPeriod {
+		latency, hasWritten = max(latency, age), true
+	}
+	return latency, hasWritten
+}
+
+func (n *Node) measureQuorumRoundTrip(now time.Duration) time.Duration {
+	times := []time.Duration{0}
+	for _, member := range n.storage.membership.GetMembers() {
+		if member.IsVoter() && !n.isSelf(member) {
+			health := &n.getPeer(member.Address).health
+			times = append(times, max(health.roundTripTime, now-health.lastReplyTime-healthPeriod))
+		}
+	}
+	return computeMedian(times)
+}
+
+// computeMedian sorts values, which must not be empty, and returns the upper median.
+func computeMedian(values []time.Duration) time.Duration {
+	slices.Sort(values)
+	return values[len(values)/2]
+}
+
+func (n *Node) sendPing(p *peer) {
+	ping := &consensuspb.Ping{SendTime: int64(n.env.Now()), Health: n.monitor.report}
+	n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}}, nil)
+}
+
+func (n *Node) handlePing(p *peer, ping *consensuspb.Ping) {
+	p.health.report = ping.Health
+	reply := &consensuspb.PingReply{SendTime: ping.SendTime}
+	n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}}, nil)
+}
+
+func (n *Node) handlePingReply(p *peer, reply *consensuspb.PingReply) {
+	health, now := &p.health, n.env.Now()
+	sample := now - time.Duration(reply.SendTime)
+	if health.lastReplyTime <= n.monitor.periodStart || sample < health.roundTripTime {
+		health.roundTripTime = sample
+	}
+	health.lastReplyTime = now
+}

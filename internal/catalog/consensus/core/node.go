@@ -1,0 +1,255 @@
+// Package core is the protocol logic of a catalog replica: Raft, recovery of an unverified disk (R14), membership and
+// the replacement of a slow leader.
+//
+// A Node is deterministic, single-threaded and free of I/O. Its inputs are ticks, envelopes, client requests and task
+// completions; its outputs are envelopes and tasks, which an Environment executes. The caller must:
+//
+//  1. Serialize all calls, including Task.Complete.
+//  2. Call Tick every TickInterval, and omit the ticks that it missed.
+//  3. Call Flush after each group of inputs.
+//  4. Call Stop and discard the Node once Flush returns an error.
+package core
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+)
+
+// TickInterval is the period of Node.Tick.
+const TickInterval = 20 * time.Millisecond
+
+const (
+	heartbeatTicks = 3
+	// checkQuorumTicks is the period of a leader's quorum check, and the timeout of a leadership transfer.
+	checkQuorumTicks = 50
+	// retryTicks is the period of polls and of every other operation that is repeated until it succeeds.
+	retryTicks = 10
+
+	maxInflightMessages = 1024
+	maxInflightBytes    = 16 << 20
+	maxApplyingBytes    = 1 << 20
+)
+
+// Config holds a Node's dependencies and limits.
+type Config struct {
+	Name, Address string
+	// Peers are polled in addition to the members that the disk lists.
+	Peers       []string
+	Environment Environment
+	Log         *raftlog.Log
+	Machine     StateMachine
+	// Random must not repeat the values of any other process.
+	Random *rand.Rand
+	// Logger must not block.
+	Logger *slog.Logger
+	// MaxLogSize bounds the memory of applied entries, in bytes, except while a follower catches up from a snapshot.
+	MaxLogSize int
+	// MaxMessageSize bounds the bytes of entries in a Raft message that has more than one.
+	MaxMessageSize uint64
+	// RejoinTimeout is how long a recovery waits for all replicas before it also asks for a new Raft ID.
+	RejoinTimeout time.Duration
+}
+
+// Node is one process of one replica.
+type Node struct {
+	config Config
+	env    Environment
+	// processID distinguishes this Node from earlier and later ones at its address.
+	processID uint64
+	// unusedRaftID is the ID that a rejoin requests. No Raft instance has run under it.
+	unusedRaftID uint64
+	tickCount    uint64
+	failure      error
+
+	// raft is nil until the disk is known to be current.
+	raft *raft.RawNode
+	// recovery is nil unless the Node is establishing that.
+	recovery *recovery
+	// state includes the writes that are queued; storage has only durable ones.
+	state   raftlog.State
+	storage *storage
+	// lastIndex is the end of Raft's log, including entries that are not durable.
+	lastIndex uint64
+	// tickCommit is the commit index at the last tick.
+	tickCommit uint64
+	// peers is a slice so that iteration is deterministic.
+	peers []*peer
+
+	election   election
+	writer     writer
+	applier    applier
+	proposals  proposalQueue
+	reads      readQueue
+	truncation truncation
+	monitor    monitor
+	// isFetching is true while a task stages an image.
+	isFetching bool
+	statistics Statistics
+}
+
+// NewNode starts a replica from the contents of config.Log and the state of config.Machine.
+func NewNode(config Config, contents raftlog.Contents) (*Node, error) {
+	storage, isComplete, err := loadStorage(contents, config.Machine)
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{config: config, env: config.Environment, storage: storage, state: storage.state}
+	n.processID, n.unusedRaftID = n.drawID(), n.drawID()
+	n.reads.requestID = n.processID
+	n.truncation = truncation{checkpoints: []uint64{storage.applied.index}, appliedSize: storage.measureAppliedEntries()}
+	n.monitor.lastTickTime, n.monitor.periodStart = n.env.Now(), n.env.Now()
+	switch {
+	case !isComplete:
+		n.beginRecovery(fmt.Sprintf("the log lacks entries %d to %d", storage.applied.index+1, contents.FirstIndex-1), true)
+	case contents.Freshness == raftlog.Stale:
+		n.beginRecovery("the disk lacks writes of an earlier process", true)
+	case contents.Freshness == raftlog.Unverified:
+		n.beginRecovery("there is no restart marker", false)
+	default:
+		n.beginIncarnation(&write{})
+	}
+	n.monitor.report = n.describeState()
+	return n, nil
+}
+
+// drawID returns a random value that is not 0 and not one of the Raft IDs that the library reserves.
+func (n *Node) drawID() uint64 { return 1 + n.config.Random.Uint64N(1<<63) }
+
+// beginIncarnation stores n.state and first under a new incarnation, and then starts Raft.
+func (n *Node) beginIncarnation(first *write) {
+	n.state.Incarnation = n.drawID()
+	if first.base == nil && n.storage.needsReset {
+		first.base = new(n.storage.applied)
+	}
+	first.mustSync, first.onDurable = true, n.startRaft
+	n.enqueueWrite(first)
+}
+
+func (n *Node) startRaft() {
+	n.recovery, n.lastIndex = nil, n.storage.getEnd().index
+	n.applier.restart(n.storage.applied, n.storage.membership)
+	n.raft, n.failure = raft.NewRawNode(&raft.Config{
+		ID:                        n.state.RaftID,
+		ElectionTick:              checkQuorumTicks,
+		HeartbeatTick:             heartbeatTicks,
+		Storage:                   n.storage,
+		Applied:                   n.storage.applied.index,
+		AsyncStorageWrites:        true,
+		MaxSizePerMsg:             n.config.MaxMessageSize,
+		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxInflightMsgs:           maxInflightMessages,
+		MaxInflightBytes:          maxInflightBytes,
+		CheckQuorum:               true,
+		PreVote:                   true,
+		ReadOnlyOption:            raft.ReadOnlySafe,
+		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
+		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug)},
+	})
+	n.election.campaignTicks = n.drawCampaignOffset()
+	n.config.Logger.Info("started Raft", "raft_id", n.state.RaftID, "term", n.state.Term,
+		"applied_index", n.storage.applied.index, "last_index", n.lastIndex)
+}
+
+// Tick advances the timers. cpuTime is the CPU time that the process has used since it started.
+func (n *Node) Tick(cpuTime time.Duration) {
+	n.processReady()
+	n.tickCount++
+	n.tickCommit = n.state.Commit
+	n.tickMonitor(cpuTime)
+	if n.isLeader() {
+		n.raft.Tick()
+	} else if n.raft != nil {
+		n.tickElection()
+	}
+	n.processReady()
+	n.expireProposals()
+	if n.tickCount%retryTicks == 0 {
+		n.retryOperations()
+	}
+}
+
+func (n *Node) retryOperations() {
+	n.retryWrite()
+	n.maintainLog()
+	switch {
+	case n.recovery != nil:
+		n.continueRecovery()
+	case n.isLeader():
+		n.retrySnapshots()
+		n.retryReads()
+		n.advanceMembership()
+	case n.raft != nil && n.election.leaderID == raft.None:
+		n.pollForReplacement()
+	default:
+		n.expireReads()
+	}
+}
+
+// Flush turns the inputs since the last call into envelopes and tasks. It returns an error if storage has failed.
+func (n *Node) Flush() error {
+	n.processReady()
+	n.flushProposals()
+	n.flushReads()
+	for n.failure == nil {
+		n.processReady()
+		if !n.flushWrites() {
+			break
+		}
+	}
+	return n.failure
+}
+
+// Stop ends Raft and fails every pending request.
+func (n *Node) Stop() {
+	n.raft = nil
+	n.observeRole(raft.SoftState{})
+	n.abandonProposals()
+	n.flushProposals()
+	n.flushReads()
+}
+
+// processReady takes Raft's output. The fields that mirror Raft's state are exact only directly after it.
+func (n *Node) processReady() {
+	for n.raft != nil && n.raft.HasReady() {
+		ready := n.raft.Ready()
+		if state := ready.HardState; state != nil {
+			n.state.Term, n.state.Vote, n.state.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
+		}
+		if ready.SoftState != nil {
+			n.observeRole(*ready.SoftState)
+		}
+		n.confirmReads(ready.ReadStates)
+		var voteRequests []*raftpb.Message
+		for _, message := range ready.Messages {
+			switch message.GetType() {
+			case raftpb.MsgStorageAppend:
+				n.enqueueAppend(message, ready.MustSync)
+			case raftpb.MsgStorageApply:
+				n.submitApply(message)
+			case raftpb.MsgVote:
+				voteRequests = append(voteRequests, message)
+			default:
+				n.sendRaftMessage(message)
+			}
+		}
+		if len(voteRequests) > 0 {
+			// The library releases MsgVote before the term is durable. A candidate that won and then lost the term in a
+			// crash could win it again, and append different entries under the same term and index.
+			n.enqueueWrite(&write{messages: n.holdMessages(voteRequests)})
+		}
+	}
+}
+
+func (n *Node) recordFailure(operation string, err error) {
+	if n.failure == nil {
+		n.failure = fmt.Errorf("%s: %w", operation, err)
+	}
+}

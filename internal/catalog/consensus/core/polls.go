@@ -1,0 +1,61 @@
+package core
+
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+)
+
+// sendPolls polls the members and the configured peers, which may know a newer membership.
+func (n *Node) sendPolls(membership *consensuspb.Membership, poll *consensuspb.Poll) {
+	addresses := slices.Clone(n.config.Peers)
+	for _, member := range membership.GetMembers() {
+		addresses = append(addresses, member.Address)
+	}
+	// Members ping each other, so this finds the group even if all the addresses above have left it.
+	for _, p := range n.peers {
+		if n.env.Now() < p.upDeadline {
+			addresses = append(addresses, p.address)
+		}
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		if address != n.config.Address {
+			n.sendEnvelope(n.getPeer(address), &consensuspb.Header{Content: &consensuspb.Header_Poll{Poll: poll}}, nil)
+		}
+	}
+}
+
+// handlePoll replies after the pending writes: a leader may already have counted the poller's lost acknowledgement of
+// an entry that is not yet on its own disk.
+func (n *Node) handlePoll(p *peer, poll *consensuspb.Poll) {
+	if poll.NewRaftId != 0 {
+		n.replaceRaftID(p.address, poll.OldRaftId, poll.NewRaftId)
+	}
+	if len(n.writer.queued) > maxQueuedWrites {
+		return
+	}
+	n.processReady()
+	n.enqueueWrite(&write{onDurable: func() {
+		end := n.storage.getEnd()
+		reply := &consensuspb.PollReply{
+			Nonce: poll.Nonce, Term: n.storage.state.Term, LastTerm: end.term, LastIndex: end.index,
+			Membership: n.storage.getCommittedMembership(), IsLeader: n.isLeader(),
+		}
+		n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PollReply{PollReply: reply}}, nil)
+	}})
+}
+
+// pollForReplacement is step 4 of R14: no leader contacts a Raft ID that a delayed rejoin request has replaced.
+func (n *Node) pollForReplacement() { n.sendPolls(n.storage.membership, &consensuspb.Poll{}) }
+
+func (n *Node) handlePollReply(p *peer, reply *consensuspb.PollReply) {
+	switch {
+	case n.recovery != nil:
+		n.recordPollReply(p, reply)
+	case n.raft != nil && reply.Membership.FindByAddress(n.config.Address).GetAssignedIndex() > n.state.AssignedIndex:
+		n.processReady()
+		n.Stop()
+		n.beginRecovery("the Raft ID has been replaced", true)
+	}
+}

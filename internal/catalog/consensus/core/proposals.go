@@ -1,0 +1,129 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+)
+
+const (
+	// MaxCommandSize bounds one command.
+	MaxCommandSize = 16 << 20
+	// maxPendingSize bounds the memory of the proposals that have no result yet.
+	maxPendingSize = 64 << 20
+	// proposalExpiryTicks is how long a former leader waits for its appended proposals to be applied. After a leadership
+	// transfer most are, which spares their clients an unknown outcome.
+	proposalExpiryTicks = 5
+)
+
+// Proposal is a command and the recipient of its outcome.
+type Proposal struct {
+	Command []byte
+	// Complete is called once, and must not block. Its error is errcode.OutcomeUnknown if the command was appended.
+	Complete func(result any, err error)
+}
+
+type appendedProposal struct {
+	Proposal
+	position position
+}
+
+type proposalQueue struct {
+	waiting []Proposal
+	// appended is ordered by index, and all of it has one term.
+	appended    []appendedProposal
+	pendingSize int
+	// membershipIndex is the index of the last membership change that this leader proposed.
+	membershipIndex uint64
+	expiryTick      uint64
+}
+
+func (q *proposalQueue) complete(proposal Proposal, result any, err error) {
+	q.pendingSize -= entryOverhead + len(proposal.Command)
+	proposal.Complete(result, err)
+}
+
+// Propose queues a command for the next batch.
+func (n *Node) Propose(proposal Proposal) {
+	q, size := &n.proposals, len(proposal.Command)
+	switch {
+	case size > MaxCommandSize:
+		proposal.Complete(nil,
+			errcode.LimitExceeded.Errorf("catalog command has %d bytes, the limit is %d", size, MaxCommandSize))
+	case q.pendingSize+size > maxPendingSize:
+		proposal.Complete(nil,
+			errcode.Overloaded.Errorf("catalog replica %s has %d bytes of pending commands", n.config.Name, q.pendingSize))
+	default:
+		q.pendingSize += entryOverhead + size
+		q.waiting = append(q.waiting, proposal)
+	}
+}
+
+func (n *Node) flushProposals() {
+	q := &n.proposals
+	if len(q.waiting) == 0 {
+		return
+	}
+	if err := n.checkLeadership(); err != nil {
+		for _, proposal := range q.waiting {
+			q.complete(proposal, nil, err)
+		}
+		q.waiting = nil
+		return
+	}
+	// No entry is applied before the leader's next fsync, so smaller batches would only add messages and system calls.
+	if !n.writer.hasChanges() && n.canAppend() {
+		n.appendProposals(nil, q.waiting)
+		q.waiting = slices.Delete(q.waiting, 0, len(q.waiting))
+	}
+}
+
+// canAppend is false during a leadership transfer, when the library would drop a proposal.
+func (n *Node) canAppend() bool {
+	return n.GetServingTerm() != 0 && n.raft.BasicStatus().LeadTransferee == raft.None
+}
+
+// appendProposals appends one batch. It requires canAppend. A nil entryType means normal entries.
+func (n *Node) appendProposals(entryType *raftpb.EntryType, proposals []Proposal) {
+	q := &n.proposals
+	values, entries := make([]raftpb.Entry, len(proposals)), make([]*raftpb.Entry, len(proposals))
+	for index, proposal := range proposals {
+		entries[index] = &values[index]
+		entries[index].Type, entries[index].Data = entryType, proposal.Command
+		n.lastIndex++
+		q.appended = append(q.appended, appendedProposal{proposal, position{n.state.Term, n.lastIndex}})
+	}
+	assertNoError(n.raft.Step(&raftpb.Message{Type: raftpb.MsgProp.Enum(), From: new(n.state.RaftID), Entries: entries}))
+}
+
+// completeProposals delivers the results of applied entries.
+func (n *Node) completeProposals(entries []*raftpb.Entry, results []any) {
+	q, count := &n.proposals, 0
+	for index, entry := range entries {
+		if count < len(q.appended) && q.appended[count].position == getPosition(entry) {
+			q.complete(q.appended[count].Proposal, results[index], nil)
+			count++
+		}
+	}
+	q.appended = slices.Delete(q.appended, 0, count)
+}
+
+func (n *Node) expireProposals() {
+	if !n.isLeader() && n.tickCount >= n.proposals.expiryTick {
+		n.abandonProposals()
+	}
+}
+
+// abandonProposals fails the appended proposals of a term that has ended.
+func (n *Node) abandonProposals() {
+	q := &n.proposals
+	for _, proposal := range q.appended {
+		q.complete(proposal.Proposal, nil, errcode.OutcomeUnknown.Errorf(
+			"catalog replica %s stopped leading after it appended the command at index=%d",
+			n.config.Name, proposal.position.index))
+	}
+	q.appended, q.membershipIndex = nil, 0
+}

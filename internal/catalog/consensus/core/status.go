@@ -1,0 +1,130 @@
+package core
+
+import (
+	"fmt"
+	"strings"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// Statistics holds a replica's gauges, and its counters since the process started.
+type Statistics struct {
+	IsLeader, IsRecovering                        bool
+	Term, CommitIndex, AppliedIndex, DurableIndex uint64
+	// LogEntryCount is the number of durable entries in memory.
+	LogEntryCount uint64
+	// LeaderChangeCount counts the times that this replica learned of a leader; TransferCount, the transfers it began.
+	LeaderChangeCount, TransferCount uint64
+	// SyncCount counts log writes; SnapshotCount, installed snapshots.
+	SyncCount, SnapshotCount uint64
+	// RecoveryCount counts completed recoveries (R14). Of those, LogCopyCount copied a log and RejoinCount took a new ID.
+	RecoveryCount, LogCopyCount, RejoinCount uint64
+}
+
+// Statistics returns the current values.
+func (n *Node) Statistics() Statistics {
+	s := n.statistics
+	s.IsLeader, s.IsRecovering = n.isLeader(), n.recovery != nil
+	s.Term, s.CommitIndex = n.state.Term, n.state.Commit
+	s.AppliedIndex, s.DurableIndex = n.storage.applied.index, n.storage.getEnd().index
+	s.LogEntryCount = s.DurableIndex - n.storage.getBaseIndex()
+	return s
+}
+
+func (n *Node) getNewestMembership() *consensuspb.Membership {
+	if n.recovery != nil {
+		return n.recovery.membership
+	}
+	return n.storage.membership
+}
+
+// getHealth returns a member's last report, or nil if it is down.
+func (n *Node) getHealth(address string) *consensuspb.Health {
+	if address == n.config.Address {
+		return n.describeState()
+	}
+	if p := n.getPeer(address); n.env.Now() < p.upDeadline {
+		return p.health.report
+	}
+	return nil
+}
+
+// isCurrent reports whether member is a voter that has caught up.
+func (n *Node) isCurrent(member *consensuspb.Member, health *consensuspb.Health) bool {
+	return member.IsVoter() && n.isCaughtUp(member, health)
+}
+
+// isCaughtUp reports whether member has applied all but the most recent entries.
+func (n *Node) isCaughtUp(member *consensuspb.Member, health *consensuspb.Health) bool {
+	return health != nil && !health.IsRecovering && health.AppliedIndex >= n.monitor.getEarlierCommit() &&
+		(!n.isLeader() || n.isReplicating(member))
+}
+
+// ListReplicas describes the members as this replica sees them.
+func (n *Node) ListReplicas() *protocol.CatalogReplicaList {
+	var replicas []*protocol.CatalogReplica
+	for _, member := range n.getNewestMembership().GetMembers() {
+		health, role := n.getHealth(member.Address), "follower"
+		switch {
+		case health.GetIsRecovering():
+			role = "recovering"
+		case !member.IsVoter():
+			role = "learner"
+		case member.RaftId == n.election.leaderID:
+			role = "leader"
+		}
+		replicas = append(replicas, &protocol.CatalogReplica{
+			Name: member.Name, Address: member.Address, Role: role,
+			Up: health != nil, Current: n.isCurrent(member, health), AppliedIndex: health.GetAppliedIndex(),
+		})
+	}
+	return &protocol.CatalogReplicaList{
+		Replicas: replicas, MembershipIndex: n.getNewestMembership().GetIndex(), IsFromLeader: n.GetServingTerm() != 0,
+	}
+}
+
+// ReportStatus adds the leader's name, the catalog nodes and their alerts to status.
+func (n *Node) ReportStatus(status *protocol.ClusterStatus) {
+	addAlert := func(name, remedy, format string, arguments ...any) {
+		status.Alerts = append(status.Alerts, &protocol.Alert{
+			Name: name, Message: fmt.Sprintf(format, arguments...), Remedy: remedy,
+		})
+	}
+	status.Leader = n.storage.membership.FindByRaftID(n.election.leaderID).GetName()
+	if n.getNewestMembership().FindByAddress(n.config.Address) == nil {
+		addAlert("catalog_not_member",
+			fmt.Sprintf("start the other replicas, or run: cowstore catalog add %s %s", n.config.Name, n.config.Address),
+			"catalog replica %s has found no catalog that lists its address %s", n.config.Name, n.config.Address)
+	} else if n.recovery == nil && n.election.leaderID == raft.None {
+		addAlert("catalog_no_leader", "start or reconnect a majority of the catalog replicas",
+			"catalog replica %s has no leader", n.config.Name)
+	}
+	replicas := n.ListReplicas().Replicas
+	for _, replica := range replicas {
+		name, health := replica.Name, n.getHealth(replica.Address)
+		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
+			Name: name, Role: "catalog", Address: replica.Address, Up: replica.Up, Current: replica.Current,
+		})
+		switch silent := strings.Join(health.GetSilentNames(), ", "); {
+		case health == nil:
+			addAlert("catalog_replica_down", "start it, or run: cowstore catalog remove "+name,
+				"catalog replica %s at %s does not answer", name, replica.Address)
+		case silent != "":
+			addAlert("catalog_disk_unverified",
+				fmt.Sprintf(
+					"start %s; if that is impossible, accept the loss of the commits that no other replica has: cowstore "+
+						"catalog trust-disk %s", silent, name),
+				"catalog replica %s cannot verify its disk without an answer from %s", name, silent)
+		case len(replicas) == 1 && n.recovery != nil && n.recovery.isStale:
+			addAlert("catalog_disk_unverified",
+				"restore the current data directory, or accept the loss of commits: cowstore catalog trust-disk "+name,
+				"the only catalog replica, %s, has lost data: %s", name, n.recovery.reason)
+		case health.IsLowOnSpace:
+			addAlert("catalog_disk_full", "free space in the file system of its data directory",
+				"the disk of catalog replica %s is full", name)
+		}
+	}
+}

@@ -1,0 +1,180 @@
+package core
+
+import (
+	"fmt"
+	"math"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+)
+
+// entryOverhead approximates the memory of an entry without its data.
+const entryOverhead = 128
+
+// position identifies a log entry.
+type position struct{ term, index uint64 }
+
+func getPosition(entry *raftpb.Entry) position { return position{entry.GetTerm(), entry.GetIndex()} }
+
+// isBelow orders the ends of two logs as a Raft election does.
+func (p position) isBelow(other position) bool {
+	return p.term < other.term || p.term == other.term && p.index < other.index
+}
+
+func (p position) buildSnapshot(membership *consensuspb.Membership) *raftpb.Snapshot {
+	return &raftpb.Snapshot{
+		Metadata: &raftpb.SnapshotMetadata{Term: &p.term, Index: &p.index, ConfState: membership.BuildConfState()},
+	}
+}
+
+// storage is the in-memory copy of the durable log, and the state machine's position in it. It implements raft.Storage.
+type storage struct {
+	*raft.MemoryStorage
+	state raftlog.State
+	// applied is in the log, or directly precedes it.
+	applied    position
+	membership *consensuspb.Membership
+	// needsReset is true while the log on disk has entries that loadStorage discarded.
+	needsReset bool
+}
+
+// InitializeStorage prepares an empty log for self, a founding member. membership.Index must follow the index that
+// machine has applied. The log begins after it, so a replica that joins later always starts from a snapshot.
+func InitializeStorage(
+	log *raftlog.Log,
+	machine StateMachine,
+	membership *consensuspb.Membership,
+	self *consensuspb.Member,
+	incarnation uint64,
+) error {
+	// A restored state has a far higher index than any term of the group that was lost. Starting at that term keeps a disk
+	// of the lost group, should one reappear, from having the highest log end.
+	term := max(membership.Index-1, 1)
+	state := raftlog.State{
+		Incarnation:   incarnation,
+		RaftID:        self.RaftId,
+		AssignedIndex: self.AssignedIndex,
+		Term:          term,
+		Commit:        membership.Index,
+	}
+	machine.Apply(membership.Index, [][]byte{nil}, consensuspb.EncodeMetadata(state.Term, membership))
+	if err := machine.Sync(); err != nil {
+		return err
+	}
+	if err := log.Maintain(0); err != nil {
+		return err
+	}
+	return log.Write(raftlog.Batch{State: state, ResetIndex: membership.Index + 1})
+}
+
+// loadStorage reconciles the log with the state machine. isComplete is false if entries between them are missing.
+func loadStorage(contents raftlog.Contents, machine StateMachine) (s *storage, isComplete bool, err error) {
+	appliedIndex, encoded := machine.GetApplied()
+	metadata, err := consensuspb.DecodeMetadata(encoded)
+	if err != nil {
+		return nil, false, err
+	}
+	s = &storage{
+		state: contents.State, applied: position{metadata.AppliedTerm, appliedIndex}, membership: metadata.Membership,
+	}
+	entries, offset := contents.Entries, appliedIndex-contents.FirstIndex
+	switch {
+	case contents.FirstIndex == appliedIndex+1:
+		s.resetEntries(s.applied)
+		s.appendEntries(entries)
+	case contents.FirstIndex <= appliedIndex && offset < uint64(len(entries)) && getPosition(entries[offset]) == s.applied:
+		s.resetEntries(getPosition(entries[0]))
+		s.appendEntries(entries[1:])
+	default:
+		// Either entries are missing, or the last process ended between installing a snapshot and resetting the log.
+		s.resetEntries(s.applied)
+		s.needsReset = true
+	}
+	if s.state.Term < s.applied.term {
+		s.state.Term, s.state.Vote = s.applied.term, raft.None
+	}
+	s.state.Commit = min(max(s.state.Commit, appliedIndex), s.getEnd().index)
+	return s, contents.FirstIndex <= appliedIndex+1, nil
+}
+
+// InitialState implements raft.Storage.
+func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	state := &raftpb.HardState{Term: new(s.state.Term), Vote: new(s.state.Vote), Commit: new(s.state.Commit)}
+	return state, s.membership.BuildConfState(), nil
+}
+
+// Snapshot implements raft.Storage. The result has no data: it only prompts a follower to fetch an image.
+func (s *storage) Snapshot() (*raftpb.Snapshot, error) {
+	return s.applied.buildSnapshot(s.membership), nil
+}
+
+func (s *storage) resetEntries(base position) {
+	s.MemoryStorage, s.needsReset = raft.NewMemoryStorage(), false
+	assertNoError(s.ApplySnapshot(base.buildSnapshot(nil)))
+}
+
+func (s *storage) appendEntries(entries []*raftpb.Entry) { assertNoError(s.Append(entries)) }
+
+// getBaseIndex returns the index that precedes the first entry.
+func (s *storage) getBaseIndex() uint64 {
+	firstIndex, err := s.FirstIndex()
+	assertNoError(err)
+	return firstIndex - 1
+}
+
+func (s *storage) getEnd() position {
+	index, err := s.LastIndex()
+	assertNoError(err)
+	term, err := s.Term(index)
+	assertNoError(err)
+	return position{term, index}
+}
+
+// contains reports whether target is in the log or directly precedes it.
+func (s *storage) contains(target position) bool {
+	term, err := s.Term(target.index)
+	return err == nil && term == target.term
+}
+
+// getEntries returns the entries after baseIndex, up to and including lastIndex.
+func (s *storage) getEntries(baseIndex, lastIndex uint64) []*raftpb.Entry {
+	if lastIndex <= baseIndex {
+		return nil
+	}
+	entries, err := s.Entries(baseIndex+1, lastIndex+1, math.MaxUint64)
+	assertNoError(err)
+	return entries
+}
+
+// getCommittedMembership includes the changes that are not applied yet, of which a crash can leave any number.
+func (s *storage) getCommittedMembership() *consensuspb.Membership {
+	membership := s.membership
+	for _, entry := range s.getEntries(s.applied.index, s.state.Commit) {
+		if entry.GetType() == raftpb.EntryConfChange {
+			_, membership = decodeMembershipChange(entry)
+		}
+	}
+	return membership
+}
+
+func (s *storage) measureAppliedEntries() int {
+	return measureEntries(s.getEntries(s.getBaseIndex(), s.applied.index))
+}
+
+func measureEntries(entries []*raftpb.Entry) int {
+	size := 0
+	for _, entry := range entries {
+		size += entryOverhead + len(entry.Data)
+	}
+	return size
+}
+
+// assertNoError stops the process after an error that only a violated invariant can cause.
+func assertNoError(err error) {
+	if err != nil {
+		panic(fmt.Sprintf("consensus invariant violated: %v", err))
+	}
+}

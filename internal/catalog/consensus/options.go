@@ -1,0 +1,66 @@
+package consensus
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+)
+
+const (
+	defaultMaxLogSize = 64 << 20
+	segmentsPerLog    = 16
+)
+
+// StateMachine is the replicated state.
+type StateMachine = core.StateMachine
+
+// Statistics holds a replica's gauges and counters.
+type Statistics = core.Statistics
+
+// Options configures one replica.
+type Options struct {
+	// FS holds Directory and MarkerDirectory. The default is the operating system's.
+	FS vfs.FS
+	// Directory holds only the Raft log.
+	Directory string
+	// MarkerDirectory must lose its files on reboot, and must not be restored with the data directory (R14). Replicas
+	// and clusters may share it. The default is /dev/shm/cowstore-UID.
+	MarkerDirectory          string
+	ClusterID, Name, Address string
+	// Peers are the addresses at which a replica with an empty disk finds the others. They may include Address.
+	Peers   []string
+	Machine StateMachine
+	Caller  rpc.Caller
+	// Logger may block without delaying Raft. The default discards.
+	Logger *slog.Logger
+	// MaxLogSize bounds the memory of applied entries, in bytes. The default is 64 MiB.
+	MaxLogSize int
+}
+
+func (o Options) applyDefaults() Options {
+	if o.FS == nil {
+		o.FS = vfs.Default
+	}
+	o.MarkerDirectory = cmp.Or(o.MarkerDirectory, fmt.Sprintf("/dev/shm/cowstore-%d", os.Getuid()))
+	o.Logger = cmp.Or(o.Logger, slog.New(slog.DiscardHandler))
+	o.MaxLogSize = cmp.Or(o.MaxLogSize, defaultMaxLogSize)
+	return o
+}
+
+func (o Options) buildLogOptions() raftlog.Options {
+	o = o.applyDefaults()
+	return raftlog.Options{
+		FS: o.FS, Directory: o.Directory, MarkerFS: o.FS, MarkerDirectory: o.MarkerDirectory,
+		Owner: raftlog.NewOwner(o.ClusterID, o.Name), SegmentSize: o.MaxLogSize / segmentsPerLog,
+	}
+}
+
+// CheckIdentity refuses a directory that holds the log of another cluster or replica. It writes nothing.
+func CheckIdentity(options Options) error { return raftlog.CheckIdentity(options.buildLogOptions()) }

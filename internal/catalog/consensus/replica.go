@@ -1,0 +1,164 @@
+// Package consensus replicates the catalog's state machine with Raft.
+//
+// Package core holds the protocol logic, and package raftlog the durable log. This package runs them: one goroutine
+// feeds the core ticks and requests, one executes each of its task queues, and one sends to each peer.
+package consensus
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/cputime"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	maxMessageSize = 256 << 10
+	rejoinTimeout  = 3 * time.Second
+)
+
+// Replica is one member of the catalog's Raft group. It is safe for concurrent use.
+type Replica struct {
+	name string
+	log  *raftlog.Log
+	// inputs are executed in order by Run.
+	inputs      *queue[func()]
+	environment *environment
+	images      *imageServer
+	logHandler  asyncHandler
+
+	mutex      sync.Mutex // guards the fields below
+	node       *core.Node
+	leadership leadership
+	// isRunning is true from the start of Run until the node fails or stops.
+	isRunning bool
+}
+
+// Open loads a replica, which Run then starts. With an empty directory, it copies the catalog from options.Peers.
+func Open(options Options) (*Replica, error) {
+	options = options.applyDefaults()
+	log, contents, err := raftlog.Open(options.buildLogOptions())
+	if err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		name: options.Name, log: log, inputs: newQueue[func()](), images: newImageServer(),
+		logHandler: newAsyncHandler(options.Logger.Handler()), leadership: newLeadership(0),
+	}
+	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) {
+		r.node.ReportUnreachable(address)
+	})
+	r.node, err = core.NewNode(core.Config{
+		Name: options.Name, Address: options.Address, Peers: options.Peers,
+		Environment: r.environment, Log: log, Machine: options.Machine,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: slog.New(r.logHandler),
+		MaxLogSize: options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
+	}, contents)
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return r, nil
+}
+
+// Run runs the replica until ctx ends, when it returns nil, or until its storage fails. It must be called once. After
+// it returns, the log is closed and the state machine is no longer in use.
+func (r *Replica) Run(ctx context.Context) error {
+	go r.logHandler.writeRecords()
+	r.environment.start()
+	err := r.processInputs(ctx)
+
+	r.mutex.Lock()
+	r.isRunning = false
+	r.node.Stop()
+	r.setLeadership(stoppedTerm)
+	r.mutex.Unlock()
+	r.environment.stop()
+	r.inputs.close()
+	// The remaining inputs hold requests that must be refused, and snapshots that must be closed.
+	r.mutex.Lock()
+	r.inputs.consume(func(input func()) { input() })
+	r.node.Stop()
+	r.mutex.Unlock()
+	r.images.close()
+	r.logHandler.close()
+	return errors.Join(err, r.log.Close())
+}
+
+func (r *Replica) processInputs(ctx context.Context) error {
+	probe, err := newPollProbe()
+	if err != nil {
+		return err
+	}
+	defer probe.close()
+	go probe.receiveTimestamps(func(sendTime time.Duration) { r.inputs.push(func() { r.node.ReceiveProbe(sendTime) }) })
+	ticker := time.NewTicker(core.TickInterval)
+	defer ticker.Stop()
+	tick := func() {
+		probe.sendTimestamp(r.environment.Now())
+		r.node.Tick(cputime.Read())
+	}
+	var inputs []func()
+	for {
+		if err := r.executeInputs(inputs); err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-r.inputs.ready:
+			inputs = r.inputs.takeAll(inputs)
+		case <-ticker.C:
+			// The tick comes last, so that no timeout expires while the message that resets it is in the queue.
+			inputs = append(r.inputs.takeAll(inputs), tick)
+		}
+	}
+}
+
+func (r *Replica) executeInputs(inputs []func()) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, input := range inputs {
+		input()
+	}
+	return r.flushNode()
+}
+
+// executeInput runs input in the calling goroutine, which saves a wake-up at each step of a commit. Client requests use
+// the queue instead, where they form batches.
+func (r *Replica) executeInput(input func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !r.isRunning {
+		r.inputs.push(input)
+		return
+	}
+	input()
+	_ = r.flushNode() // The node returns the same error to Run at the next tick.
+}
+
+func (r *Replica) flushNode() error {
+	err := r.node.Flush()
+	r.isRunning = err == nil
+	r.setLeadership(r.node.GetServingTerm())
+	return err
+}
+
+// ReportStatus adds the leader's name, the catalog nodes and their alerts. It needs no leader and performs no I/O.
+func (r *Replica) ReportStatus(status *protocol.ClusterStatus) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.node.ReportStatus(status)
+}
+
+// Statistics returns the replica's gauges and counters.
+func (r *Replica) Statistics() Statistics {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.Statistics()
+}

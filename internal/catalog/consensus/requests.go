@@ -1,0 +1,107 @@
+package consensus
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// Propose replicates command, which the caller must not modify afterwards, and returns the state machine's result.
+// After errcode.OutcomeUnknown the command may still be applied. After any other error it was never appended.
+func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
+	return callNode(ctx, r, errcode.OutcomeUnknown, func(complete func(any, error)) {
+		r.node.Propose(core.Proposal{Command: command, Complete: complete})
+	})
+}
+
+// ReadBarrier returns nil once the state machine has every command that was committed before the call. It succeeds
+// only on the leader, unless ctx allows a follower read.
+func (r *Replica) ReadBarrier(ctx context.Context) error {
+	if state.IsFollowerReadAllowed(ctx) {
+		return r.awaitNode(ctx, errcode.NoQuorum, r.node.Read)
+	}
+	return r.awaitNode(ctx, errcode.NoQuorum, r.node.ReadAsLeader)
+}
+
+// RegisterHandlers registers the replicas' own methods and those that manage the membership.
+func (r *Replica) RegisterHandlers(mux *rpc.Mux) {
+	rpc.HandleWithPayload(mux, deliverEnvelope, r.handleEnvelope)
+	rpc.Handle(mux, openImage, r.handleOpenImage)
+	rpc.HandleWithPayload(mux, readImage, r.images.readChunk)
+	rpc.Handle(mux, protocol.ListCatalogReplicas, r.listReplicas)
+	rpc.Handle(mux, protocol.AddCatalogReplica, r.addReplica)
+	rpc.Handle(mux, protocol.RemoveCatalogReplica, r.removeReplica)
+	rpc.Handle(mux, protocol.TrustCatalogDisk, r.trustDisk)
+}
+
+func (r *Replica) listReplicas(context.Context, *protocol.Empty) (*protocol.CatalogReplicaList, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.ListReplicas(), nil
+}
+
+func (r *Replica) addReplica(ctx context.Context, request *protocol.CatalogReplicaRequest) (*protocol.Empty, error) {
+	if err := (Member{request.Name, request.Address}).validateDialable(); err != nil {
+		return nil, err
+	}
+	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) {
+		r.node.AddMember(request.Name, request.Address, complete)
+	})
+}
+
+func (r *Replica) removeReplica(ctx context.Context, request *protocol.CatalogReplicaRequest) (*protocol.Empty, error) {
+	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) {
+		r.node.RemoveMember(request.Name, complete)
+	})
+}
+
+func (r *Replica) trustDisk(ctx context.Context, request *protocol.CatalogReplicaRequest) (*protocol.Empty, error) {
+	if request.Name != r.name {
+		return nil, errcode.NotFound.Errorf("this catalog replica is %s, not %q", r.name, request.Name)
+	}
+	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) { complete(r.node.TrustDisk()) })
+}
+
+// callNode runs start as an input of the core, and waits until it calls complete. If ctx ends first, the error has
+// the class cancellationCode.
+func callNode[T any](
+	ctx context.Context, r *Replica, cancellationCode errcode.Code, start func(complete func(T, error)),
+) (T, error) {
+	var zero T
+	var outcome struct {
+		value T
+		err   error
+	}
+	done := make(chan struct{})
+	complete := func(value T, err error) {
+		outcome.value, outcome.err = value, err
+		close(done)
+	}
+	if !r.inputs.push(func() { start(complete) }) {
+		return zero, r.newStoppedError()
+	}
+	select {
+	case <-done:
+		return outcome.value, outcome.err
+	case <-ctx.Done():
+		return zero, cancellationCode.Errorf("wait for catalog replica %s: %w", r.name, ctx.Err())
+	}
+}
+
+// awaitNode is callNode for an operation without a result.
+func (r *Replica) awaitNode(
+	ctx context.Context, cancellationCode errcode.Code, start func(complete func(error)),
+) error {
+	_, err := callNode(ctx, r, cancellationCode, func(complete func(struct{}, error)) {
+		start(func(err error) { complete(struct{}{}, err) })
+	})
+	return err
+}
+
+func (r *Replica) newStoppedError() error {
+	return errcode.NotLeader.Errorf("catalog replica %s has stopped", r.name)
+}

@@ -1,0 +1,121 @@
+package gc
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// A worker is unreachable once it has missed missedPollLimit polls and minWorkerTimeout has passed.
+	missedPollLimit  = 6
+	minWorkerTimeout = 3 * time.Second
+	// A new leader waits warmUpPollCount poll intervals to learn the swept cycles and the shards in progress.
+	warmUpPollCount = 2
+	// A dirty family is marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
+	// periodic cycle therefore waits delayPerRoot for each root of this one.
+	// maxCycleDelay bounds how much later space returns.
+	delayPerRoot  = 200 * time.Microsecond
+	maxCycleDelay = 8 * time.Second
+)
+
+// RunLeader drives cycles until ctx ends. It derives each step from the replicated state, so it continues wherever
+// the previous leader stopped.
+func (s *Service) RunLeader(ctx context.Context) {
+	scheduler := s.options.Scheduler
+	workers := newRegistry()
+	s.registry.Store(workers)
+	startTime := scheduler.Now()
+	s.earliestBeginTime.Store(int64(startTime))
+	for ctx.Err() == nil {
+		var pollInterval time.Duration
+		err := s.options.Database.ReadLocal(func(reader state.Reader) error {
+			pollInterval = s.getPollInterval(reader)
+			return errors.Join(s.proposeFreedTotals(ctx, reader), s.proposeRelease(ctx, reader))
+		})
+		workers.expireWorkers(scheduler.Now() - max(missedPollLimit*pollInterval, minWorkerTimeout))
+		if scheduler.Now()-startTime >= warmUpPollCount*pollInterval {
+			err = errors.Join(err, s.advanceMarking(ctx))
+		}
+		if err != nil && ctx.Err() == nil {
+			s.options.Logger.Warn("garbage collection step failed", "error", err)
+		}
+		scheduler.Wait(ctx, s.wakeup, pollInterval)
+	}
+}
+
+// advanceMarking takes a new snapshot for each step, so that a step sees the effect of the previous one.
+func (s *Service) advanceMarking(ctx context.Context) error {
+	database := s.options.Database
+	return errors.Join(
+		database.ReadLocal(func(reader state.Reader) error { return s.proposeBegin(ctx, reader) }),
+		database.ReadLocal(func(reader state.Reader) error { return s.proposePlan(ctx, reader) }),
+		database.ReadLocal(func(reader state.Reader) error {
+			s.registry.Load().assignShards(listUnfinishedShards(reader))
+			return nil
+		}),
+	)
+}
+
+func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
+	control := getControl(reader)
+	isDelayed := control.Request == nil && s.options.Scheduler.Now() < time.Duration(s.earliestBeginTime.Load())
+	if isDelayed || !isCycleDue(reader, control) {
+		return nil
+	}
+	reports := s.registry.Load().listReports()
+	if len(reports) == 0 {
+		// Nothing could mark the cycle, and S would be chosen without knowing any replica.
+		return nil
+	}
+	_, err := beginCycleCommand.Propose(ctx, s.options.Database, &gcpb.BeginCycle{
+		Id:               &protocol.CycleID{Number: namespace.GetNextCycle(reader), Nonce: s.options.Scheduler.Uint64()},
+		OldestSweptCycle: findOldestSweptCycle(reports, control.ReleasedCycle),
+	})
+	return err
+}
+
+func (s *Service) proposePlan(ctx context.Context, reader state.Reader) error {
+	cycle := getMarkingCycle(reader, getControl(reader))
+	if cycle == nil || cycle.ShardCount != 0 {
+		return nil
+	}
+	boundaries, rootCount, err := findShardBoundaries(ctx, reader, cycle, s.options.MaxShardVersions)
+	if err != nil {
+		return err
+	}
+	s.earliestBeginTime.Store(int64(s.options.Scheduler.Now() + min(time.Duration(rootCount)*delayPerRoot, maxCycleDelay)))
+	s.options.Logger.Debug("marking", "cycle", cycle.Id.Number, "since_cycle", cycle.SinceCycle,
+		"shard_count", len(boundaries)+1)
+	_, err = planCycleCommand.Propose(ctx, s.options.Database, &gcpb.PlanCycle{Id: cycle.Id, Boundaries: boundaries})
+	return err
+}
+
+func (s *Service) proposeRelease(ctx context.Context, reader state.Reader) error {
+	if len(listReleasableCycles(reader, getControl(reader))) == 0 {
+		return nil
+	}
+	_, err := releaseCyclesCommand.Propose(ctx, s.options.Database, &protocol.Empty{})
+	return err
+}
+
+// proposeFreedTotals logs the totals of all workers that have freed more, in one entry.
+func (s *Service) proposeFreedTotals(ctx context.Context, reader state.Reader) error {
+	command := &gcpb.RecordFreed{}
+	for _, report := range s.registry.Load().listReports() {
+		total := &gcpb.FreedTotal{Address: report.Address, Incarnation: report.Incarnation, FreedBytes: report.FreedBytes}
+		if countUnrecordedBytes(reader, total) > 0 {
+			command.Totals = append(command.Totals, total)
+		}
+	}
+	if len(command.Totals) == 0 {
+		return nil
+	}
+	_, err := recordFreedCommand.Propose(ctx, s.options.Database, command)
+	return err
+}

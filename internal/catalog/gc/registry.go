@@ -1,0 +1,161 @@
+package gc
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// registry is what one leadership term knows about the reachable workers. It is rebuilt from their polls, and affects
+// progress only: a shard that two workers run, or a replica that is left out of S, frees nothing early.
+type registry struct {
+	mutex   sync.Mutex
+	workers map[string]*workerState
+	// demotionCount orders demotions.
+	demotionCount uint64
+	// shardFailure is the newest reason for a rerun, and shardFailureCycle the cycle in which it occurred.
+	shardFailure      string
+	shardFailureCycle uint64
+}
+
+type workerState struct {
+	report   *protocol.PollGCRequest
+	pollTime time.Duration
+	shard    *protocol.ShardID
+	// Idle workers get shards in the order of (rank, address). The order is stable, so that a worker's node cache
+	// serves the next cycle. A worker that had trouble moves to the end.
+	rank uint64
+}
+
+func newRegistry() *registry { return &registry{workers: map[string]*workerState{}} }
+
+// recordPoll stores a worker's report. A successful outcome in it must already be in the log.
+func (r *registry) recordPoll(report *protocol.PollGCRequest, now time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	worker := r.workers[report.Address]
+	if worker == nil {
+		// The worker keeps the shard that an earlier leader assigned, so a long mark survives a change of leader.
+		worker = &workerState{shard: report.Shard, rank: r.demotionCount}
+		r.workers[report.Address] = worker
+	}
+	worker.report, worker.pollTime = report, now
+	outcome := report.Outcome
+	if outcome == nil || !proto.Equal(worker.shard, report.Shard) {
+		return
+	}
+	isReachable := func(address string) bool { return r.workers[address] != nil }
+	if outcome.Failure != "" {
+		r.recordFailure(worker, outcome.Failure)
+	} else if slices.ContainsFunc(outcome.UnreachableServers, isReachable) {
+		// The worker is cut off from a server that the leader hears, and would keep that server from ever sweeping.
+		r.demoteWorker(worker)
+	}
+	worker.shard = nil
+}
+
+func (r *registry) demoteWorker(worker *workerState) {
+	r.demotionCount++
+	worker.rank = r.demotionCount
+}
+
+func (r *registry) recordFailure(worker *workerState, reason string) {
+	r.demoteWorker(worker)
+	r.shardFailureCycle = worker.shard.GetCycle().GetNumber()
+	r.shardFailure = fmt.Sprintf("shard %d of cycle %d failed on %s: %s",
+		worker.shard.GetIndex(), r.shardFailureCycle, worker.report.Address, reason)
+}
+
+// expireWorkers forgets the workers that have not polled since cutoff, which frees their shards.
+func (r *registry) expireWorkers(cutoff time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, worker := range r.listByRank() {
+		if worker.pollTime >= cutoff {
+			continue
+		}
+		if worker.shard != nil {
+			r.recordFailure(worker, "the worker stopped polling")
+		}
+		delete(r.workers, worker.report.Address)
+	}
+}
+
+// assignShards gives each unfinished shard at most one worker, and withdraws every other assignment.
+func (r *registry) assignShards(unfinished []*protocol.ShardID) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	unassigned := make(map[uint32]*protocol.ShardID, len(unfinished))
+	for _, shard := range unfinished {
+		unassigned[shard.Index] = shard
+	}
+	var idle []*workerState
+	for _, worker := range r.listByRank() {
+		if worker.shard != nil && proto.Equal(worker.shard, unassigned[worker.shard.Index]) {
+			delete(unassigned, worker.shard.Index)
+			continue
+		}
+		worker.shard = nil
+		idle = append(idle, worker)
+	}
+	for _, shard := range unfinished {
+		if len(idle) > 0 && unassigned[shard.Index] != nil {
+			idle[0].shard = shard
+			idle = idle[1:]
+		}
+	}
+}
+
+func (r *registry) listByRank() []*workerState {
+	return slices.SortedFunc(maps.Values(r.workers), func(left, right *workerState) int {
+		return cmp.Or(cmp.Compare(left.rank, right.rank), cmp.Compare(left.report.Address, right.report.Address))
+	})
+}
+
+func (r *registry) getAssignment(address string) *protocol.ShardID {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if worker := r.workers[address]; worker != nil {
+		return worker.shard
+	}
+	return nil
+}
+
+// listReports returns each reachable worker's latest poll, which the caller must not modify.
+func (r *registry) listReports() []*protocol.PollGCRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var reports []*protocol.PollGCRequest
+	for _, worker := range r.listByRank() {
+		reports = append(reports, worker.report)
+	}
+	return reports
+}
+
+// getShardFailure returns the newest reason for a rerun in firstCycle or later, or "".
+func (r *registry) getShardFailure(firstCycle uint64) string {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.shardFailureCycle < firstCycle {
+		return ""
+	}
+	return r.shardFailure
+}
+
+// findOldestSweptCycle returns the oldest cycle that a reporting server's replica last swept, at most releasedCycle.
+func findOldestSweptCycle(reports []*protocol.PollGCRequest, releasedCycle uint64) uint64 {
+	oldest := releasedCycle
+	for _, report := range reports {
+		if report.OldestSweptCycle != nil {
+			oldest = min(oldest, *report.OldestSweptCycle)
+		}
+	}
+	return oldest
+}

@@ -1,0 +1,141 @@
+package gc
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// maxListedItems bounds the failures and the skipped families in a status, which must fit on one screen.
+	maxListedItems = 10
+	// minStallAge keeps a cluster with very short cycles from alerting on a brief delay.
+	minStallAge = time.Minute
+)
+
+// GetStatus describes the collector. The swept cycle, the failures and the dry run are known to the leader only.
+func (s *Service) GetStatus(reader state.Reader) *protocol.GCStatus {
+	control, workers := getControl(reader), s.registry.Load()
+	reports := workers.listReports()
+	ageInEpochs := namespace.GetEpoch(reader) - max(control.ReleaseEpoch, 1)
+	status := &protocol.GCStatus{
+		CompletedCycles:    control.CompletedCycles,
+		FreedBytes:         control.FreedBytes,
+		Paused:             control.Paused,
+		MarkRate:           control.MarkRate,
+		LastCycleAge:       int64(ageInEpochs) * int64(namespace.GetSettings(reader).EpochInterval),
+		ReleasedCycle:      control.ReleasedCycle,
+		SweptCycle:         findOldestSweptCycle(reports, control.ReleasedCycle),
+		SkippedFamilyCount: getCycle(reader, control.MarkedCycle).GetSkippedFamilyCount(),
+		DryRun:             sumDryRun(reports, control.DryRunCycle),
+	}
+	if len(reports) == 0 {
+		status.SweptCycle = 0
+	}
+	status.GarbageAge = int64(getCycleAge(reader, control, status.SweptCycle))
+	for _, cycle := range listPendingCycles(reader, control) {
+		status.PendingCycles = append(status.PendingCycles, describeCycle(cycle, control))
+	}
+	if failure := workers.getShardFailure(control.MarkedCycle); failure != "" {
+		status.Failures = append(status.Failures, failure)
+	}
+	for _, report := range reports {
+		if report.SweepFailure != "" && len(status.Failures) < maxListedItems {
+			status.Failures = append(status.Failures, report.Address+": "+report.SweepFailure)
+		}
+	}
+	return status
+}
+
+// getCycleAge returns the time since a cycle began. For one that is not in the table, the next one gives a lower bound.
+func getCycleAge(reader state.Reader, control *gcpb.Control, number uint64) time.Duration {
+	beginEpoch := max(control.BeginEpoch, 1)
+	for _, cycle := range cycleTable.Scan(reader, state.NewKey(number), nil) {
+		beginEpoch = min(beginEpoch, cycle.Epoch)
+	}
+	return time.Duration(namespace.GetEpoch(reader)-beginEpoch) * namespace.GetSettings(reader).EpochInterval
+}
+
+func describeCycle(cycle *gcpb.Cycle, control *gcpb.Control) *protocol.PendingCycle {
+	return &protocol.PendingCycle{
+		Number:             cycle.Id.Number,
+		Full:               cycle.SinceCycle == 0,
+		DryRun:             cycle.DryRun,
+		Marking:            cycle.Id.Number > control.MarkedCycle,
+		ShardCount:         cycle.ShardCount,
+		FinishedShardCount: cycle.FinishedShardCount,
+	}
+}
+
+// sumDryRun returns nil until every reachable worker has reported its result for cycle.
+func sumDryRun(reports []*protocol.PollGCRequest, cycle uint64) *protocol.DryRunResult {
+	if cycle == 0 || len(reports) == 0 {
+		return nil
+	}
+	sum := &protocol.DryRunResult{Cycle: cycle}
+	for _, report := range reports {
+		if report.DryRun.GetCycle() != cycle {
+			return nil
+		}
+		sum.BlockCount += report.DryRun.BlockCount
+		sum.ByteCount += report.DryRun.ByteCount
+		sum.OmittedReplicaCount += report.DryRun.OmittedReplicaCount
+	}
+	return sum
+}
+
+// ReportStatus appends the collector's alerts.
+func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterStatus) {
+	status, settings := s.GetStatus(reader), namespace.GetSettings(reader)
+	cluster.Alerts = slices.Concat(cluster.Alerts, listRestoreAlerts(reader),
+		listSkippedAlerts(reader, status.SkippedFamilyCount))
+
+	age := time.Duration(status.LastCycleAge)
+	if age <= max(3*(settings.CycleInterval+settings.GracePeriod), minStallAge) {
+		return
+	}
+	alert := &protocol.Alert{
+		Name:    "gc_stalled",
+		Message: "no garbage collection cycle has completed for " + units.FormatDuration(age.Truncate(time.Second)),
+		Remedy:  "cowstore gc status",
+	}
+	if status.Paused {
+		alert.Message += ": it is paused"
+		alert.Remedy = "cowstore gc resume"
+	} else if len(status.Failures) > 0 {
+		alert.Message += ": " + status.Failures[0]
+	}
+	cluster.Alerts = append(cluster.Alerts, alert)
+}
+
+func listSkippedAlerts(reader state.Reader, familyCount uint64) []*protocol.Alert {
+	var alerts []*protocol.Alert
+	addAlert := func(message string) {
+		alerts = append(alerts, &protocol.Alert{
+			Name:    "gc_skipped_family",
+			Message: message,
+			Remedy: "start any block server that is down; then run `cowstore verify` and delete or replace the " +
+				"files that it names",
+		})
+	}
+	for _, skipped := range skippedTable.ScanPrefix(reader, state.NewKey(getControl(reader).MarkedCycle)) {
+		if len(alerts) == maxListedItems {
+			addAlert(fmt.Sprintf("garbage collection skipped %d more families", familyCount-maxListedItems))
+			break
+		}
+		var versions []string
+		for _, version := range skipped.Versions {
+			versions = append(versions, namespace.DescribeVersion(reader, version))
+		}
+		addAlert(fmt.Sprintf("garbage collection frees nothing of family %d, because it cannot read the tree of %s: %s",
+			skipped.Family, strings.Join(versions, ", "), skipped.Reason))
+	}
+	return alerts
+}

@@ -1,0 +1,67 @@
+package namespace
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResult, error) {
+	request := command.Request
+	return decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions,
+		func() *protocol.CommitResult {
+			result := executeCommit(tx, command.Caller, request, nil)
+			for index, file := range result.Files {
+				action, sourcePath := describeOperation(request.Operations[index])
+				auditChange(tx, command.Caller, action, sourcePath, file)
+			}
+			return result
+		})
+}
+
+// executeCommit executes all of request's operations or none. Its roots may also use blocks of patchTransactions.
+func executeCommit(
+	tx *state.Tx, caller *catalogpb.Caller, request *protocol.CommitRequest, patchTransactions []uint64,
+) *protocol.CommitResult {
+	transactions := slices.Concat([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions, patchTransactions)
+	slices.Sort(transactions)
+	editor := &editor{tx: tx, caller: caller, permissions: loadCallerPermissions(tx, caller), transactions: transactions}
+	files := make([]*protocol.FileInfo, 0, len(request.Operations))
+	affectedQuotas := findAffectedQuotas(tx, request.Operations...)
+	err := tx.Try(func() error {
+		for _, operation := range request.Operations {
+			file, err := editor.executeOperation(operation)
+			if err != nil {
+				return err
+			}
+			files = append(files, file)
+		}
+		return checkQuotas(tx, affectedQuotas)
+	})
+	if errors.Is(err, errcode.QuotaExceeded) {
+		return newRefusal(err)
+	}
+	if err != nil {
+		// The current entry is read after the rollback: a version that an earlier operation wrote no longer exists.
+		refusal := newPathRefusal(tx, request.Operations[len(files)].Path, err)
+		refusal.FailedOperation = uint32(len(files))
+		return refusal
+	}
+	return &protocol.CommitResult{Files: files}
+}
+
+// newPathRefusal is newRefusal that adds the current entry at path to a conflict.
+func newPathRefusal(reader state.Reader, path string, cause error) *protocol.CommitResult {
+	refusal := newRefusal(cause)
+	if errcode.Classify(cause) != errcode.Conflict {
+		return refusal
+	}
+	if current, err := resolvePath(reader, path); err == nil && current.file != nil {
+		refusal.Current = summarizeFile(current.String(), current.file)
+	}
+	return refusal
+}

@@ -1,0 +1,110 @@
+package namespace
+
+import (
+	"cmp"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// applyBeginDirectoryClone creates a detached directory. Each run of an attempt has its own, so a run that a change
+// of leader interrupted cannot mix its snapshot into the next one's.
+func applyBeginDirectoryClone(
+	tx *state.Tx, command *catalogpb.BeginDirectoryClone,
+) (*catalogpb.BeginDirectoryCloneResponse, error) {
+	if outcome := GetOutcome(tx, command.Caller.User, command.Attempt); !outcome.isUndecided() {
+		return &catalogpb.BeginDirectoryCloneResponse{Result: outcome.Result}, outcome.Err
+	}
+	inode := lastID.Increment(tx)
+	directoryClones.Put(tx, state.NewKey(inode), &catalogpb.DirectoryClone{
+		User: command.Caller.User, Attempt: command.Attempt, ObservedEpoch: GetEpoch(tx),
+	})
+	return &catalogpb.BeginDirectoryCloneResponse{Inode: inode}, nil
+}
+
+func applyExtendDirectoryClone(
+	tx *state.Tx, command *catalogpb.ExtendDirectoryClone,
+) (*catalogpb.ExtendDirectoryCloneResponse, error) {
+	if err := checkDirectoryClone(tx, command.Inode); err != nil {
+		return nil, err
+	}
+	editor := &editor{tx: tx, caller: command.Caller}
+	response := &catalogpb.ExtendDirectoryCloneResponse{Inodes: make([]uint64, len(command.Entries))}
+	for index, entry := range command.Entries {
+		if entry.Source.Type == fileType {
+			if err := checkBase(tx, entry.Source.Root, entry.Source.Version); err != nil {
+				return nil, err
+			}
+		}
+		file := editor.newInode(entry.Source)
+		// Build tools compare the times of a tree's files with each other.
+		file.ModifiedTime = entry.Source.ModifiedTime
+		linkEntry(tx, &catalogpb.Location{Parent: entry.Parent, Name: entry.Name}, file)
+		updateUsage(tx, []uint64{file.Inode}, 0, entry.LogicalBytes)
+		response.Inodes[index] = file.Inode
+	}
+	return response, nil
+}
+
+func applyFinishDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (*protocol.CommitResult, error) {
+	result, err := decideAttempt(tx, command.Caller.User, command.Request.Attempt, nil, func() *protocol.CommitResult {
+		if command.Refusal != nil {
+			return command.Refusal
+		}
+		var directory *protocol.FileInfo
+		if err := tx.Try(func() (err error) {
+			directory, err = linkDirectoryClone(tx, command)
+			return err
+		}); err != nil {
+			return newPathRefusal(tx, command.Request.Path, err)
+		}
+		auditChange(tx, command.Caller, "clone", cleanPath(command.Request.SourcePath), directory)
+		return &protocol.CommitResult{Files: []*protocol.FileInfo{directory}}
+	})
+	discardDirectoryClone(tx, command.Inode)
+	return result, err
+}
+
+// linkDirectoryClone makes the whole detached directory visible with one entry.
+func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (*protocol.FileInfo, error) {
+	target, err := resolvePath(tx, command.Request.Path)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(
+		authorizeDirectoryClone(tx, command.Caller, command.Request), checkDirectoryClone(tx, command.Inode),
+		target.checkPrecondition(nil),
+	); err != nil {
+		return nil, err
+	}
+	editor := &editor{tx: tx, caller: command.Caller}
+	affectedQuotas := findAffectedQuotas(tx, &protocol.Operation{Path: command.Request.Path})
+	if err := editor.createParents(target); err != nil {
+		return nil, err
+	}
+	directory := editor.newInode(command.Source)
+	directory.Inode = command.Inode
+	linkEntry(tx, target.getLocation(), directory)
+	directoryClones.Delete(tx, state.NewKey(command.Inode))
+	updateUsage(tx, append(target.ancestors, directory.Inode), 0, command.LogicalBytes)
+	return summarizeFile(target.String(), directory), checkQuotas(tx, affectedQuotas)
+}
+
+// checkDirectoryClone requires that the detached directory can still be linked.
+func checkDirectoryClone(reader state.Reader, inode uint64) error {
+	row := directoryClones.Get(reader, state.NewKey(inode))
+	if row == nil || !GetOutcome(reader, row.User, row.Attempt).isUndecided() {
+		return errcode.Aborted.Errorf("directory clone was interrupted and changed nothing: run it again")
+	}
+	return nil
+}
+
+// discardDirectoryClone queues the purge of a directory if it is still detached.
+func discardDirectoryClone(tx *state.Tx, inode uint64) {
+	if key := state.NewKey(inode); directoryClones.Has(tx, key) {
+		directoryClones.Delete(tx, key)
+		queueDirectoryPurge(tx, GetEpoch(tx), inode)
+	}
+}

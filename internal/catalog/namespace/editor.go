@@ -1,0 +1,140 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// editor changes the namespace for one commit. After an error, its user rolls back what it wrote.
+type editor struct {
+	tx          *state.Tx
+	caller      *catalogpb.Caller
+	permissions access.Permissions
+	// transactions are those that the commit closes, sorted.
+	transactions       []uint64
+	implicitEntryCount int
+}
+
+// newInode returns an entry that is not linked yet. It has the type, content and attributes of template.
+func (e *editor) newInode(template *protocol.FileInfo) *protocol.FileInfo {
+	inode := lastID.Increment(e.tx)
+	file := &protocol.FileInfo{
+		Inode: inode, Version: inode, Owner: e.caller.User, Author: e.caller.User, ModifiedTime: e.caller.Time,
+		Type: template.Type, Root: template.Root, SymlinkTarget: template.SymlinkTarget,
+		Mode: template.Mode, ExtendedAttributes: template.ExtendedAttributes,
+	}
+	if file.Type == fileType {
+		insertVersion(e.tx, file, 0)
+	}
+	return file
+}
+
+func (e *editor) newDirectory() *protocol.FileInfo {
+	return e.newInode(&protocol.FileInfo{Type: directoryType, Mode: defaultModes[directoryType]})
+}
+
+// addVersion supersedes file's version with a new one that has root.
+func (e *editor) addVersion(file *protocol.FileInfo, root *protocol.Root) {
+	supersedeVersion(e.tx, file)
+	previousVersion := file.Version
+	file.Version, file.Root = lastID.Increment(e.tx), root
+	file.Author, file.ModifiedTime = e.caller.User, e.caller.Time
+	insertVersion(e.tx, file, previousVersion)
+}
+
+// createParents creates the missing ancestors of target.
+func (e *editor) createParents(target *resolvedPath) error {
+	for index := len(target.ancestors) - 1; index < len(target.names)-1; index++ {
+		location := &catalogpb.Location{Parent: target.ancestors[index], Name: target.names[index]}
+		if entries.Has(e.tx, newEntryKey(location.Parent, location.Name)) {
+			return errcode.NotDirectory.Errorf("cannot create %q: %q is not a directory",
+				target, limits.JoinPath(target.names[:index+1]))
+		}
+		if err := e.countImplicitEntry(); err != nil {
+			return err
+		}
+		directory := e.newDirectory()
+		linkEntry(e.tx, location, directory)
+		target.ancestors = append(target.ancestors, directory.Inode)
+	}
+	return nil
+}
+
+// replaceEntry links file at target, and moves the entry that was there to the trash.
+func (e *editor) replaceEntry(target *resolvedPath, file *protocol.FileInfo) error {
+	if existing := target.file; existing != nil {
+		switch {
+		case existing.Type == directoryType && file.Type != directoryType:
+			return errcode.IsDirectory.Errorf("%q is a directory, which only a directory can replace", target)
+		case existing.Type != directoryType && file.Type == directoryType:
+			return errcode.NotDirectory.Errorf("%q is not a directory, so a directory cannot replace it", target)
+		}
+		if err := e.removeEntry(target, false); err != nil {
+			return err
+		}
+	}
+	if err := e.createParents(target); err != nil {
+		return err
+	}
+	target.file = file
+	locations.Put(e.tx, state.NewKey(file.Inode), target.getLocation())
+	return nil
+}
+
+// removeEntry moves the entry at target to the trash.
+func (e *editor) removeEntry(target *resolvedPath, recursive bool) error {
+	if target.isRoot() {
+		return errcode.InvalidArgument.Errorf("the root directory cannot be removed or replaced")
+	}
+	if !recursive && hasChildren(e.tx, target.file) {
+		return errcode.NotEmpty.Errorf("directory %q is not empty", target)
+	}
+	moveToTrash(e.tx, target)
+	return nil
+}
+
+func (e *editor) countImplicitEntry() error {
+	e.implicitEntryCount++
+	return limits.Check("number of parent directories created and entries merged by one commit",
+		e.implicitEntryCount, limits.MaxImplicitEntriesPerCommit)
+}
+
+// changeAttributes applies changes, which may be nil, to file.
+func changeAttributes(file *protocol.FileInfo, changes *protocol.AttributeChanges) error {
+	if changes == nil {
+		return nil
+	}
+	if changes.Mode != nil {
+		file.Mode = *changes.Mode
+	}
+	if changes.ModifiedTime != nil {
+		file.ModifiedTime = *changes.ModifiedTime
+	}
+	values := map[string][]byte{}
+	for _, attribute := range file.ExtendedAttributes {
+		values[attribute.Name] = attribute.Value
+	}
+	for _, name := range changes.RemoveExtendedAttributes {
+		delete(values, name)
+	}
+	for _, attribute := range changes.SetExtendedAttributes {
+		values[attribute.Name] = attribute.Value
+	}
+	file.ExtendedAttributes = nil
+	totalSize := 0
+	for name, value := range values {
+		file.ExtendedAttributes = append(file.ExtendedAttributes, &protocol.ExtendedAttribute{Name: name, Value: value})
+		totalSize += len(name) + len(value)
+	}
+	slices.SortFunc(file.ExtendedAttributes, func(a, b *protocol.ExtendedAttribute) int {
+		return cmp.Compare(a.Name, b.Name)
+	})
+	return limits.Check("size of a file's extended attributes in bytes", totalSize, limits.MaxExtendedAttributesSize)
+}

@@ -1,0 +1,165 @@
+package namespace
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// rootInode is the directory "/". Its entry has parent 0 and the empty name.
+const rootInode = 1
+
+const (
+	fileType      = protocol.FileType_FILE_TYPE_FILE
+	directoryType = protocol.FileType_FILE_TYPE_DIRECTORY
+	symlinkType   = protocol.FileType_FILE_TYPE_SYMLINK
+)
+
+var defaultModes = [...]uint32{fileType: 0o644, directoryType: 0o755, symlinkType: 0o777}
+
+func newEntryKey(parent uint64, name string) state.Key { return state.NewKey(parent).AppendText(name) }
+
+// resolvedPath is the result of following a path through the entries that are not deleted.
+type resolvedPath struct {
+	names []string
+	// ancestors are the inodes of the path's parent directories that exist, from the root down.
+	// ancestors[i] holds names[i].
+	ancestors []uint64
+	// file is the entry at the path, or nil.
+	file *protocol.FileInfo
+}
+
+// resolvePath validates and follows path. Every path of every request passes through it.
+func resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
+	names, err := limits.SplitPath(path)
+	if err != nil {
+		return nil, err
+	}
+	resolved := &resolvedPath{names: names, ancestors: make([]uint64, 0, len(names))}
+	if resolved.isRoot() {
+		resolved.file = entries.Get(reader, newEntryKey(0, ""))
+	}
+	directory := uint64(rootInode)
+	for index, name := range names {
+		resolved.ancestors = append(resolved.ancestors, directory)
+		if index == len(names)-1 {
+			resolved.file = entries.Get(reader, newEntryKey(directory, name))
+			break
+		}
+		header := entryHeaders.Get(reader, newEntryKey(directory, name))
+		if header.GetType() != directoryType {
+			break
+		}
+		directory = header.Inode
+	}
+	return resolved, nil
+}
+
+// resolveDirectory is resolveVisiblePath for a path that must be a directory.
+func resolveDirectory(reader state.Reader, permissions access.Permissions, path string) (*resolvedPath, error) {
+	resolved, err := resolveVisiblePath(reader, permissions, path)
+	switch {
+	case err != nil:
+		return nil, err
+	case resolved.file == nil:
+		return nil, resolved.newNotFoundError()
+	case resolved.file.Type != directoryType:
+		return nil, errcode.NotDirectory.Errorf("%q is not a directory", resolved)
+	}
+	return resolved, nil
+}
+
+func (p *resolvedPath) String() string { return limits.JoinPath(p.names) }
+
+func (p *resolvedPath) isRoot() bool { return len(p.names) == 0 }
+
+// getLocation returns the parent and the name of the path's entry. Every ancestor must exist.
+func (p *resolvedPath) getLocation() *catalogpb.Location {
+	if p.isRoot() {
+		return &catalogpb.Location{}
+	}
+	last := len(p.names) - 1
+	return &catalogpb.Location{Parent: p.ancestors[last], Name: p.names[last]}
+}
+
+func (p *resolvedPath) getEntryKey() state.Key {
+	location := p.getLocation()
+	return newEntryKey(location.Parent, location.Name)
+}
+
+func (p *resolvedPath) newNotFoundError() error {
+	return errcode.NotFound.Errorf("%q does not exist", p)
+}
+
+// checkVersion requires that the path is at expectedVersion, unless that is 0.
+func (p *resolvedPath) checkVersion(expectedVersion uint64) error {
+	switch {
+	case expectedVersion == 0 || p.file.GetVersion() == expectedVersion:
+		return nil
+	case p.file == nil:
+		return errcode.Conflict.Errorf("%q does not exist, expected version %d", p, expectedVersion)
+	}
+	return errcode.Conflict.Errorf("%q is at version %d, expected version %d", p, p.file.Version, expectedVersion)
+}
+
+// checkExists is checkVersion for a path that must exist.
+func (p *resolvedPath) checkExists(expectedVersion uint64) error {
+	if p.file == nil {
+		return p.newNotFoundError()
+	}
+	return p.checkVersion(expectedVersion)
+}
+
+// checkPrecondition evaluates the precondition of an operation that creates or replaces the entry.
+func (p *resolvedPath) checkPrecondition(precondition *protocol.Precondition) error {
+	if p.file != nil && precondition.GetVersion() == 0 && !precondition.GetForce() {
+		return errcode.Conflict.Errorf("%q already exists, at version %d", p, p.file.Version)
+	}
+	return p.checkVersion(precondition.GetVersion())
+}
+
+// linkEntry stores file at a location that is new for its inode.
+func linkEntry(tx *state.Tx, location *catalogpb.Location, file *protocol.FileInfo) {
+	entries.Put(tx, newEntryKey(location.Parent, location.Name), file)
+	locations.Put(tx, state.NewKey(file.Inode), location)
+}
+
+// scanDirectory yields a directory's entries in name order, starting at firstName.
+func scanDirectory(reader state.Reader, directory uint64, firstName string) iter.Seq2[string, *protocol.FileInfo] {
+	return func(yield func(string, *protocol.FileInfo) bool) {
+		for key, file := range entries.Scan(reader, newEntryKey(directory, firstName), state.NewKey(directory+1)) {
+			if !yield(key.Text(1), file) {
+				return
+			}
+		}
+	}
+}
+
+func hasChildren(reader state.Reader, file *protocol.FileInfo) bool {
+	if file.Type == directoryType {
+		for range scanDirectory(reader, file.Inode, "") {
+			return true
+		}
+	}
+	return false
+}
+
+// findInodePath follows parent pointers. It fails for an inode in a directory that is purged or detached.
+func findInodePath(reader state.Reader, inode uint64) (path string, ok bool) {
+	var names []string
+	for inode != rootInode {
+		location := locations.Get(reader, state.NewKey(inode))
+		if location == nil {
+			return "", false
+		}
+		names, inode = append(names, location.Name), location.Parent
+	}
+	slices.Reverse(names)
+	return limits.JoinPath(names), true
+}

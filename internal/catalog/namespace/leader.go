@@ -1,0 +1,103 @@
+package namespace
+
+import (
+	"context"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+)
+
+// RunLeader advances the epoch and runs the due tasks until ctx ends. It is called while this replica is the leader.
+func (s *Service) RunLeader(ctx context.Context) {
+	scheduler := s.options.Scheduler
+	epochAdvanced := sched.NewSignal()
+	// Tasks have their own goroutine, so that a long purge delays no epoch.
+	group := sched.NewGroup(scheduler, 0)
+	group.Go(func() error {
+		for scheduler.Wait(ctx, epochAdvanced, sched.NoTimeout) {
+			s.logFailure(ctx, "run catalog tasks", s.runDueTasks(ctx))
+		}
+		return nil
+	})
+	for ctx.Err() == nil {
+		// The epoch is read before the wait, so it has lasted a whole interval when the proposal ends it (R3).
+		var epoch uint64
+		var interval time.Duration
+		s.readLocal(func(reader state.Reader) { epoch, interval = GetEpoch(reader), GetSettings(reader).EpochInterval })
+		if sched.Sleep(ctx, scheduler, interval) == nil {
+			s.logFailure(ctx, "advance epoch", s.advanceEpoch(ctx, epoch))
+			epochAdvanced.Notify()
+		}
+	}
+	_ = group.Wait() // The task returns no error.
+}
+
+// advanceEpoch proposes the end of fromEpoch, with the results of a scan of the leases and directory clones.
+func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
+	command := &catalogpb.AdvanceEpoch{FromEpoch: fromEpoch, MinimumObservedEpoch: fromEpoch}
+	s.readLocal(func(reader state.Reader) {
+		var leaseCount uint64
+		for key, row := range liveLeases.Scan(reader, nil, nil) {
+			leaseCount++
+			command.MinimumObservedEpoch = min(command.MinimumObservedEpoch, row.ObservedEpoch)
+			if row.ExpiryEpoch <= fromEpoch && len(command.ExpiringLeases) < batchRowCount {
+				command.ExpiringLeases = append(command.ExpiringLeases, key.Uint64(0))
+			}
+		}
+		s.counters.liveLeases.Store(leaseCount)
+		for key, row := range directoryClones.Scan(reader, nil, nil) {
+			command.MinimumObservedEpoch = min(command.MinimumObservedEpoch, row.ObservedEpoch)
+			_, isRunning := s.cloneRuns.Load(newCloneKey(row.User, row.Attempt))
+			if !isRunning && len(command.OrphanedClones) < batchRowCount {
+				command.OrphanedClones = append(command.OrphanedClones, key.Uint64(0))
+			}
+		}
+	})
+	_, err := advanceEpochCommand.Propose(ctx, s.options.Database, command)
+	return err
+}
+
+// runDueTasks proposes rounds of batches until no task is due. A round has one batch, plus one for each
+// taskBatchRowCount commits of the previous round: purging outpaces any number of writers, and under light load a
+// commit waits for at most one batch.
+func (s *Service) runDueTasks(ctx context.Context) error {
+	for batchCount := uint64(1); ctx.Err() == nil; {
+		var isDue bool
+		s.readLocal(func(reader state.Reader) { isDue = hasDueTasks(reader) })
+		if !isDue {
+			break
+		}
+		previousCommitCount := s.counters.commits.Load()
+		group := sched.NewGroup(s.options.Scheduler, 0)
+		for range batchCount {
+			group.Go(func() error {
+				response, err := runTasksCommand.Propose(ctx, s.options.Database, &catalogpb.RunTasks{RowLimit: taskBatchRowCount})
+				s.counters.taskRows.Add(response.GetRowCount())
+				return err
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		batchCount = 1 + (s.counters.commits.Load()-previousCommitCount)/taskBatchRowCount
+	}
+	return nil
+}
+
+// readLocal reads this replica's state, which may be stale.
+func (s *Service) readLocal(read func(state.Reader)) {
+	// ReadLocal returns only its callback's error.
+	_ = s.options.Database.ReadLocal(func(reader state.Reader) error {
+		read(reader)
+		return nil
+	})
+}
+
+// logFailure reports a step that the next epoch repeats.
+func (s *Service) logFailure(ctx context.Context, step string, err error) {
+	if err != nil && ctx.Err() == nil {
+		s.options.Logger.Warn("catalog leader step failed", "step", step, "error", err)
+	}
+}

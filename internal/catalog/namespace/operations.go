@@ -1,0 +1,178 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// executeOperation returns the entry that operation wrote or removed.
+func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.FileInfo, error) {
+	target, err := resolvePath(e.tx, operation.Path)
+	if err != nil {
+		return nil, err
+	}
+	if err := e.authorizeOperation(target, operation); err != nil {
+		return nil, err
+	}
+	oldSize, newSize := getLogicalSize(e.tx, target.file), uint64(0)
+	if err := e.changeTarget(target, operation); err != nil {
+		return nil, err
+	}
+	if operation.GetRemove() == nil {
+		if err := changeAttributes(target.file, operation.Attributes); err != nil {
+			return nil, err
+		}
+		entries.Put(e.tx, target.getEntryKey(), target.file)
+		newSize = getLogicalSize(e.tx, target.file)
+	}
+	updateUsage(e.tx, target.ancestors, oldSize, newSize)
+	return summarizeFile(target.String(), target.file), nil
+}
+
+// changeTarget updates target.file and every row except the target's own entry, which executeOperation writes once.
+func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operation) error {
+	precondition := operation.Precondition
+	switch kind := operation.Kind.(type) {
+	case *protocol.Operation_Write:
+		if err := cmp.Or(target.checkPrecondition(precondition), e.checkRoot(kind.Write)); err != nil {
+			return err
+		}
+		// Only a write adds blocks to a family. Every other new version repeats the root of a version that is not purged,
+		// whose own write has already made a cycle mark those blocks (R10).
+		MarkDirty(e.tx, block.FamilyID(kind.Write.Root.Family))
+		return e.writeContent(target, &protocol.FileInfo{
+			Root: kind.Write.Root, Mode: defaultModes[fileType], IsContended: kind.Write.IsContended,
+		})
+	case *protocol.Operation_Clone:
+		return e.cloneFile(target, precondition, kind.Clone)
+	case *protocol.Operation_Rename:
+		return e.renameEntry(target, precondition, kind.Rename)
+	case *protocol.Operation_MakeDirectory:
+		if err := target.checkPrecondition(precondition); err != nil || target.file.GetType() == directoryType {
+			return err
+		}
+		return e.replaceEntry(target, e.newDirectory())
+	case *protocol.Operation_MakeSymlink:
+		if err := target.checkPrecondition(precondition); err != nil {
+			return err
+		}
+		return e.writeContent(target, &protocol.FileInfo{
+			Type: symlinkType, SymlinkTarget: kind.MakeSymlink.Target, Mode: defaultModes[symlinkType],
+		})
+	case *protocol.Operation_Remove:
+		if err := target.checkExists(precondition.GetVersion()); err != nil {
+			return err
+		}
+		return e.removeEntry(target, kind.Remove.Recursive)
+	case *protocol.Operation_SetAttributes:
+		return target.checkExists(precondition.GetVersion())
+	case *protocol.Operation_Restore:
+		if err := target.checkVersion(precondition.GetVersion()); err != nil {
+			return err
+		}
+		return e.restoreEntry(target, kind.Restore)
+	}
+	return errcode.InvalidArgument.Errorf("operation on %q has no kind that this catalog supports", target)
+}
+
+// checkRoot requires that a new root references only protected blocks of one family (R2, R6), as far as the root's own
+// pointer shows. A client that misreports the rest of the tree can damage only that version.
+func (e *editor) checkRoot(write *protocol.WriteFile) error {
+	pointer, err := block.DecodePointer(write.Root.Pointer)
+	if err != nil {
+		return err
+	}
+	if transaction := pointer.ID.Transaction; !pointer.IsHole() && !e.closesTransaction(uint64(transaction)) {
+		// The root is then a block of the base, whose transactions are all closed.
+		if write.BaseVersion == 0 || !isTransactionClosed(e.tx, transaction) {
+			return errcode.InvalidArgument.Errorf("root block %s belongs neither to the commit's transactions nor to its base",
+				pointer.ID)
+		}
+	}
+	if write.BaseVersion != 0 {
+		return checkBase(e.tx, write.Root, write.BaseVersion)
+	}
+	if !e.closesTransaction(write.Root.Family) {
+		return errcode.InvalidArgument.Errorf("root without a base has family=%d, which is not a transaction of the commit",
+			write.Root.Family)
+	}
+	return nil
+}
+
+func (e *editor) closesTransaction(transaction uint64) bool {
+	_, found := slices.BinarySearch(e.transactions, transaction)
+	return found
+}
+
+// writeContent gives target the content of source. An existing file keeps its inode, history and attributes.
+func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo) error {
+	if !areFiles(source, target.file) {
+		return e.replaceEntry(target, e.newInode(source))
+	}
+	e.addVersion(target.file, source.Root)
+	target.file.IsContended = source.IsContended
+	return nil
+}
+
+func (e *editor) cloneFile(target *resolvedPath, precondition *protocol.Precondition, clone *protocol.CloneFile) error {
+	sourcePath, err := resolvePath(e.tx, clone.SourcePath)
+	if err != nil {
+		return err
+	}
+	source, err := findVersion(e.tx, sourcePath, clone.SourceVersion)
+	if err := cmp.Or(err, target.checkPrecondition(precondition)); err != nil {
+		return err
+	}
+	if source.Type == directoryType {
+		return errcode.IsDirectory.Errorf("%q is a directory: clone it recursively", sourcePath)
+	}
+	return e.writeContent(target, source)
+}
+
+func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precondition, rename *protocol.Rename) error {
+	source, err := resolvePath(e.tx, rename.SourcePath)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(source.checkExists(rename.SourceVersion), target.checkPrecondition(precondition)); err != nil {
+		return err
+	}
+	moved := source.file
+	switch {
+	case moved.Inode == target.file.GetInode():
+		return nil
+	case slices.Contains(target.ancestors, moved.Inode):
+		return errcode.InvalidArgument.Errorf("cannot move directory %q to %q, which is inside it", source, target)
+	}
+	updateUsage(e.tx, source.ancestors, getLogicalSize(e.tx, moved), 0)
+	if areFiles(moved, target.file) {
+		// Applications save by renaming a temporary file, so the destination's history continues.
+		e.addVersion(target.file, moved.Root)
+		target.file.Mode = moved.Mode
+		target.file.ModifiedTime = moved.ModifiedTime
+		target.file.ExtendedAttributes = moved.ExtendedAttributes
+		moveToTrash(e.tx, source)
+		return nil
+	}
+	// The source is unlinked last: a target that is its parent must not look empty.
+	if err := e.replaceEntry(target, moved); err != nil {
+		return err
+	}
+	entries.Delete(e.tx, source.getEntryKey())
+	return nil
+}
+
+// areFiles reports whether source and destination, which may be nil, are both regular files.
+func areFiles(source, destination *protocol.FileInfo) bool {
+	return destination != nil && destination.Type == fileType && source.Type == fileType
+}
+
+// summarizeFile turns a row, in place, into an element of a listing or of a commit result.
+func summarizeFile(path string, file *protocol.FileInfo) *protocol.FileInfo {
+	file.Path, file.ExtendedAttributes = path, nil
+	return file
+}

@@ -1,0 +1,70 @@
+package namespace
+
+import (
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// applyCommitPatches decides the combiner's attempt, then gives each patch its refusal or the commit's result.
+func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalogpb.CommitPatchesResponse, error) {
+	response := &catalogpb.CommitPatchesResponse{}
+	// A resent command returns the cached result and must not close any patch.
+	var isNewCommit bool
+	if request := command.Request; request != nil {
+		var err error
+		response.Result, err = decideAttempt(tx, command.Caller.User, request.Attempt, request.AdditionalTransactions,
+			func() *protocol.CommitResult {
+				result := executeFoldedCommit(tx, command)
+				isNewCommit = result.Refusal == nil
+				return result
+			})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for _, patch := range command.Patches {
+		var outcome Outcome
+		switch {
+		case patch.Refusal != nil:
+			outcome.Result, outcome.Err = decideAttempt(tx, patch.User, patch.Attempt, nil, func() *protocol.CommitResult {
+				return patch.Refusal
+			})
+		case isNewCommit:
+			// Unconditional: the patch has committed even if closing an earlier one has just ended its lease.
+			owner := loadLease(tx, block.TransactionID(patch.Attempt.Transaction).Lease())
+			owner.closeTransactions(patch.Attempt.Transaction)
+			outcome.Result = &protocol.CommitResult{Files: response.Result.Files, AppendShift: patch.AppendShift}
+			owner.cacheResult(tx, patch.Attempt, outcome.Result)
+			auditChange(tx, &catalogpb.Caller{User: patch.User, Time: command.Caller.Time}, "merge", "",
+				response.Result.Files[0])
+		default:
+			outcome = GetOutcome(tx, patch.User, patch.Attempt)
+		}
+		response.Outcomes = append(response.Outcomes, &catalogpb.PatchOutcome{
+			Result: outcome.Result, Error: protocol.EncodeError(outcome.Err),
+		})
+	}
+	return response, nil
+}
+
+// executeFoldedCommit executes the combiner's write if every folded patch is undecided: the blocks of a closed
+// transaction may be freed (R6), and a patch that was refused must never take effect (R7).
+func executeFoldedCommit(tx *state.Tx, command *catalogpb.CommitPatches) *protocol.CommitResult {
+	// The version's author is the user of the last folded patch. The combiner has called AuthorizeMerge for each.
+	author := &catalogpb.Caller{User: command.Caller.User, Admin: true, Time: command.Caller.Time}
+	var transactions []uint64
+	for _, patch := range command.Patches {
+		if patch.Refusal != nil {
+			continue
+		}
+		if !GetOutcome(tx, patch.User, patch.Attempt).isUndecided() {
+			return newRefusal(
+				errcode.Aborted.Errorf("folded transaction %d is closed or has a result", patch.Attempt.GetTransaction()))
+		}
+		author.User, transactions = patch.User, append(transactions, patch.Attempt.Transaction)
+	}
+	return executeCommit(tx, author, command.Request, transactions)
+}

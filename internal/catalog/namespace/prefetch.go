@@ -1,0 +1,56 @@
+package namespace
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+// prefetchCommit reads command's lease, the entries that it names, and the versions that it would supersede or use as a
+// base.
+func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
+	loadLease(reader, block.TransactionID(command.Request.GetAttempt().GetTransaction()).Lease())
+	for _, operation := range command.Request.Operations {
+		if target, err := resolvePath(reader, operation.Path); err == nil && target.file != nil {
+			versions.Has(reader, state.NewKey(target.file.Version))
+		}
+		sourcePath := cmp.Or(operation.GetClone().GetSourcePath(), operation.GetRename().GetSourcePath())
+		if sourcePath != "" {
+			_, _ = resolvePath(reader, sourcePath) // applyCommit reports an invalid path.
+		}
+		if baseVersion := operation.GetWrite().GetBaseVersion(); baseVersion != 0 {
+			versions.Has(reader, state.NewKey(baseVersion))
+		}
+	}
+}
+
+// prefetchRenewal reads command's lease and the versions that it would pin or unpin.
+func prefetchRenewal(reader state.Reader, command *catalogpb.RenewLease) {
+	request := command.Request
+	loadLease(reader, block.LeaseID(request.Lease))
+	heldPins := pins.Get(reader, state.NewKey(request.Lease)).GetVersions()
+	for _, version := range slices.Concat(heldPins, request.PinnedVersions) {
+		versions.Has(reader, state.NewKey(version))
+	}
+}
+
+// prefetchTasks reads the rows of the next purges.
+func prefetchTasks(reader state.Reader, command *catalogpb.RunTasks) {
+	remainingCount := int(command.RowLimit)
+	for key, task := range purgeQueue.scanDue(reader, purgeBefore.Get(reader)) {
+		version := key.Uint64(1)
+		if task.Kind == catalogpb.Task_PURGE_TRASH_ENTRY {
+			version = trash.Get(reader, task.Key).GetFile().GetVersion()
+		}
+		if row := versions.Get(reader, state.NewKey(version)); row != nil && markingRevision.Get(reader) != 0 {
+			versionRoots.Has(reader, state.NewKey(row.Family, version))
+		}
+		remainingCount--
+		if remainingCount <= 0 {
+			return
+		}
+	}
+}

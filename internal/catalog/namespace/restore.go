@@ -1,0 +1,83 @@
+package namespace
+
+import (
+	"fmt"
+	"path"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// restoreEntry brings back the requested version of target, by default the newest that is not current.
+func (e *editor) restoreEntry(target *resolvedPath, restore *protocol.Restore) error {
+	for entry, source := range scanHistory(e.tx, target, restore.Version) {
+		isCurrent := source.Version == target.file.GetVersion()
+		switch {
+		case isCurrent && restore.Version == 0:
+			continue
+		case areFiles(source, target.file):
+			e.addVersion(target.file, source.Root)
+			return nil
+		case isCurrent:
+			return nil
+		case source.Type == directoryType && !restore.Recursive:
+			return errcode.IsDirectory.Errorf("%q was a directory: restore it recursively", target)
+		case target.file == nil:
+			return e.undeleteEntry(target, entry, source)
+		}
+		// A deleted directory that earlier restores have emptied must not hide an older one.
+		movedCount, err := e.mergeDirectories(target.String(), entry, storedEntry{file: target.file})
+		if err != nil || movedCount > 0 || restore.Version != 0 {
+			return err
+		}
+	}
+	if target.file != nil && restore.Version == 0 {
+		return errcode.NotFound.Errorf("%q has no retained version to restore", target)
+	}
+	return newVersionNotFoundError(target, restore.Version)
+}
+
+// undeleteEntry moves a deleted entry back to target. A file gets a new version with the content of source.
+func (e *editor) undeleteEntry(target *resolvedPath, entry storedEntry, source *protocol.FileInfo) error {
+	if err := e.createParents(target); err != nil {
+		return err
+	}
+	entry.moveTo(e.tx, target.getLocation())
+	target.file = entry.file
+	if source.Type == fileType {
+		e.addVersion(target.file, source.Root)
+		target.file.ModifiedTime = source.ModifiedTime
+	}
+	return nil
+}
+
+// mergeDirectories moves the entries of a deleted directory into the one that now has its path, as happens after one
+// of its files was restored or written again. It replaces nothing, and returns the number of entries that it moved.
+// The ancestors of existing start at the operation's target, because executeOperation updates the usage above it.
+func (e *editor) mergeDirectories(directoryPath string, deleted, existing storedEntry) (movedCount int, err error) {
+	if deleted.file.Type != directoryType || existing.file.Type != directoryType {
+		return 0, errcode.Conflict.Errorf("cannot restore %q, because it was created again: rename or remove it first",
+			directoryPath)
+	}
+	for name, file := range scanDirectory(e.tx, deleted.file.Inode, "") {
+		if err := e.countImplicitEntry(); err != nil {
+			return 0, fmt.Errorf("cannot restore into the existing directory %q, rename it first: %w", directoryPath, err)
+		}
+		entry := storedEntry{file: file, key: newEntryKey(deleted.file.Inode, name), ancestors: deleted.getChildAncestors()}
+		if counterpart := entries.Get(e.tx, newEntryKey(existing.file.Inode, name)); counterpart != nil {
+			count, err := e.mergeDirectories(path.Join(directoryPath, name), entry, storedEntry{
+				file: counterpart, ancestors: existing.getChildAncestors(),
+			})
+			if err != nil {
+				return 0, err
+			}
+			movedCount += count
+			continue
+		}
+		entry.moveTo(e.tx, &catalogpb.Location{Parent: existing.file.Inode, Name: name})
+		updateUsage(e.tx, existing.getChildAncestors(), 0, getLogicalSize(e.tx, file))
+		movedCount++
+	}
+	return movedCount, nil
+}

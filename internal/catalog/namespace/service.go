@@ -1,0 +1,131 @@
+package namespace
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+)
+
+// From largeLeaseCount leases on, a grant has only smallSampleSize partitions, because encoding a full sample costs
+// more than a commit. A client that runs out of them requests a full one.
+const (
+	largeLeaseCount = 1024
+	smallSampleSize = 32
+)
+
+// Options are the inputs of a Service.
+type Options struct {
+	Scheduler sched.Scheduler
+	Database  *state.Database
+	Logger    *slog.Logger
+	// TokenKey signs the lease tokens that block servers check.
+	TokenKey auth.LeaseTokenKey
+	// GetWritablePartitions supplies a new sample of partitions for each lease grant.
+	GetWritablePartitions func() *protocol.WritablePartitions
+	// GateCommit, if set, may delay a valid Commit request before it is proposed. done is called when it has an answer.
+	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
+}
+
+// Service answers the catalog's RPCs. Its handlers may be called directly, with a context that carries an rpc.Peer.
+type Service struct {
+	options  Options
+	counters counters
+	// cloneRuns maps a cloneKey to its *cloneRun.
+	cloneRuns sync.Map
+}
+
+// NewService returns the service of one catalog replica.
+func NewService(options Options) *Service { return &Service{options: options} }
+
+// RegisterHandlers adds the service's methods to mux.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.OpenLease, s.OpenLease)
+	rpc.Handle(mux, protocol.RenewLease, s.RenewLease)
+	rpc.Handle(mux, protocol.ReleaseLease, s.ReleaseLease)
+	rpc.Handle(mux, protocol.Lookup, s.Lookup)
+	rpc.Handle(mux, protocol.ListDirectory, s.ListDirectory)
+	rpc.Handle(mux, protocol.ListHistory, s.ListHistory)
+	rpc.Handle(mux, protocol.ListVersions, s.ListVersions)
+	rpc.Handle(mux, protocol.Commit, s.Commit)
+	rpc.Handle(mux, protocol.CloneDirectory, s.CloneDirectory)
+	rpc.Handle(mux, protocol.ResolveTransaction, s.ResolveTransaction)
+	rpc.Handle(mux, protocol.GetSettings, s.GetSettings)
+	rpc.Handle(mux, protocol.SetSettings, s.SetSettings)
+	rpc.Handle(mux, protocol.SetQuota, s.SetQuota)
+	rpc.Handle(mux, protocol.ListQuotas, s.ListQuotas)
+}
+
+func (s *Service) newCaller(ctx context.Context) *catalogpb.Caller {
+	peer := rpc.GetPeer(ctx)
+	return &catalogpb.Caller{
+		User: peer.GetPrincipal(), CredentialId: peer.CredentialID, Admin: peer.Role >= rpc.RoleAdmin,
+		Time: s.options.Scheduler.WallTime().UnixNano(),
+	}
+}
+
+// OpenLease grants the caller a new lease.
+func (s *Service) OpenLease(ctx context.Context, _ *protocol.Empty) (*protocol.LeaseGrant, error) {
+	grant, err := openLeaseCommand.Propose(ctx, s.options.Database, s.newCaller(ctx))
+	if err != nil {
+		return nil, err
+	}
+	s.counters.liveLeases.Add(1)
+	s.completeGrant(ctx, grant)
+	return grant, nil
+}
+
+// RenewLease extends a lease and replaces its observed epoch and pins.
+func (s *Service) RenewLease(
+	ctx context.Context, request *protocol.RenewLeaseRequest,
+) (*protocol.RenewLeaseResponse, error) {
+	if err := validateRenewal(request); err != nil {
+		return nil, err
+	}
+	response, err := renewLeaseCommand.Propose(ctx, s.options.Database, &catalogpb.RenewLease{
+		Caller: s.newCaller(ctx), Request: request,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.completeGrant(ctx, response.Grant)
+	return response, nil
+}
+
+// completeGrant adds the fields that are not replicated state.
+func (s *Service) completeGrant(ctx context.Context, grant *protocol.LeaseGrant) {
+	grant.Token = s.options.TokenKey.Sign(rpc.GetPeer(ctx).GetPrincipal(), block.LeaseID(grant.Lease))
+	grant.Writable = s.options.GetWritablePartitions()
+	grant.LeaseCount = s.counters.liveLeases.Load()
+	if routes := grant.Writable.GetRoutes(); grant.LeaseCount >= largeLeaseCount && len(routes) > smallSampleSize {
+		rand.New(s.options.Scheduler).Shuffle(len(routes), func(i, j int) { routes[i], routes[j] = routes[j], routes[i] })
+		grant.Writable.Routes = routes[:smallSampleSize]
+	}
+}
+
+// ReleaseLease ends a lease, which closes its transactions and releases its pins. It is idempotent.
+func (s *Service) ReleaseLease(ctx context.Context, request *protocol.ReleaseLeaseRequest) (*protocol.Empty, error) {
+	return releaseLeaseCommand.Propose(ctx, s.options.Database, &catalogpb.ReleaseLease{
+		Caller: s.newCaller(ctx), Lease: request.Lease,
+	})
+}
+
+// GetSettings returns the cluster's settings.
+func (s *Service) GetSettings(ctx context.Context, _ *protocol.Empty) (*protocol.Settings, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.Settings, error) {
+		return GetSettings(reader).Encode(), nil
+	})
+}
+
+// SetSettings applies all of the assignments or none, and returns the new settings.
+func (s *Service) SetSettings(ctx context.Context, request *protocol.SetSettingsRequest) (*protocol.Settings, error) {
+	return setSettingsCommand.Propose(ctx, s.options.Database, request)
+}

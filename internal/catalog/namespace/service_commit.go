@@ -1,0 +1,72 @@
+package namespace
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// Commit executes all of the request's operations or none (R6). A result is final for the attempt, and a resent
+// attempt is not executed again (R7).
+func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (*protocol.CommitResult, error) {
+	if err := validateCommit(request); err != nil {
+		return nil, err
+	}
+	if s.options.GateCommit != nil {
+		done := s.options.GateCommit(ctx, request)
+		defer done()
+	}
+	result, err := commitCommand.Propose(ctx, s.options.Database, &catalogpb.Commit{
+		Caller: s.newCaller(ctx), Request: request,
+	})
+	s.counters.countResult(result)
+	return result, err
+}
+
+// ResolveTransaction returns the transaction's committed result, or closes it and returns a refusal. It fails with
+// errcode.OutcomeUnknown if the transaction may have committed and its result has been dropped.
+func (s *Service) ResolveTransaction(
+	ctx context.Context, request *protocol.ResolveTransactionRequest,
+) (*protocol.CommitResult, error) {
+	return resolveCommand.Propose(ctx, s.options.Database, &catalogpb.ResolveTransaction{
+		Caller: s.newCaller(ctx), Transaction: request.Transaction,
+	})
+}
+
+// Patch is one merge-mode attempt in a batch of the combiner.
+type Patch struct {
+	Attempt *protocol.Attempt
+	// User is the authenticated sender of the patch.
+	User string
+	// Refusal is the result to log, or nil if the patch is folded into the batch's commit.
+	Refusal *protocol.CommitResult
+	// AppendShift is added to the result of a folded patch.
+	AppendShift int64
+}
+
+// CommitPatches commits the combiner's write together with the transactions of the folded patches, and logs the
+// refusals of the others whether or not the write commits. commit is nil if no patch is folded. outcomes[i] answers
+// patches[i]; if it is zero, the patch can be folded again.
+func (s *Service) CommitPatches(
+	ctx context.Context, commit *protocol.CommitRequest, patches []Patch,
+) (result *protocol.CommitResult, outcomes []Outcome, err error) {
+	if err := validatePatches(commit, patches); err != nil {
+		return nil, nil, err
+	}
+	command := &catalogpb.CommitPatches{Caller: s.newCaller(ctx), Request: commit}
+	for _, patch := range patches {
+		command.Patches = append(command.Patches, &catalogpb.Patch{
+			Attempt: patch.Attempt, User: patch.User, Refusal: patch.Refusal, AppendShift: patch.AppendShift,
+		})
+	}
+	response, err := commitPatchesCommand.Propose(ctx, s.options.Database, command)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, outcome := range response.Outcomes {
+		s.counters.countResult(outcome.Result)
+		outcomes = append(outcomes, Outcome{Result: outcome.Result, Err: outcome.Error.Decode()})
+	}
+	return response.Result, outcomes, nil
+}

@@ -1,0 +1,98 @@
+package namespace
+
+import (
+	"context"
+	"encoding/binary"
+	"strings"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	pageEntryCount = 4096
+	// pageTextSize bounds the bytes of a page's paths and symlink targets, which keeps it below the message size limit.
+	pageTextSize = 2 << 20
+)
+
+// Lookup returns the current version of a path, or one of its retained versions.
+func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.LookupResponse, error) {
+		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
+		path, err := resolveVisiblePath(reader, permissions, request.Path)
+		if err == nil && request.Version != 0 {
+			// A directory that is only visible may have replaced a file.
+			err = permissions.CheckPath(readLevel, path.String())
+		}
+		if err != nil {
+			return nil, err
+		}
+		file, err := findVersion(reader, path, request.Version)
+		if err != nil {
+			return nil, err
+		}
+		file.Path = path.String()
+		return &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}, nil
+	})
+}
+
+// ListDirectory returns one page of a directory, sorted by name. The page token is the next name.
+func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
+		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
+		directory, err := resolveDirectory(reader, permissions, request.Path)
+		if err != nil {
+			return nil, err
+		}
+		prefix := strings.TrimSuffix(directory.String(), "/") + "/"
+		var page listPage
+		for name, file := range scanDirectory(reader, directory.file.Inode, string(request.PageToken)) {
+			if permissions.IsVisible(prefix+name) && !page.addFile(prefix+name, file) {
+				return &protocol.ListResponse{Files: page.files, NextPageToken: []byte(name)}, nil
+			}
+		}
+		return &protocol.ListResponse{Files: page.files}, nil
+	})
+}
+
+// ListHistory returns one page of a path's current and retained versions, newest first. The page token is the next
+// version; if that has been retired meanwhile, so have the older ones, and the page is empty.
+func (s *Service) ListHistory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
+		path, err := resolvePath(reader, request.Path)
+		if err != nil {
+			return nil, err
+		}
+		if err := access.LoadPermissions(reader, rpc.GetPeer(ctx)).CheckPath(readLevel, path.String()); err != nil {
+			return nil, err
+		}
+		firstVersion, _ := binary.Uvarint(request.PageToken)
+		var page listPage
+		for _, file := range scanHistory(reader, path, firstVersion) {
+			if !page.addFile(path.String(), file) {
+				return &protocol.ListResponse{Files: page.files, NextPageToken: binary.AppendUvarint(nil, file.Version)}, nil
+			}
+		}
+		if len(page.files) == 0 && firstVersion == 0 {
+			return nil, newVersionNotFoundError(path, 0)
+		}
+		return &protocol.ListResponse{Files: page.files}, nil
+	})
+}
+
+type listPage struct {
+	files    []*protocol.FileInfo
+	textSize int
+}
+
+// addFile returns false, without adding file, if the page is full.
+func (p *listPage) addFile(path string, file *protocol.FileInfo) bool {
+	if len(p.files) >= pageEntryCount || p.textSize >= pageTextSize {
+		return false
+	}
+	p.files = append(p.files, summarizeFile(path, file))
+	p.textSize += len(path) + len(file.SymlinkTarget)
+	return true
+}

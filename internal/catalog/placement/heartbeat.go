@@ -1,0 +1,183 @@
+package placement
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// computeGrowthPeriod returns how long after a new store the controller expects further ones.
+func computeGrowthPeriod(serverCount int) time.Duration {
+	return max(500*time.Millisecond, time.Duration(serverCount)*20*time.Millisecond)
+}
+
+// session orders the heartbeats that carry one server name. A process opens it by returning a single-use token, so a
+// delayed heartbeat of an earlier process can neither register nor report.
+type session struct {
+	offeredToken uint64
+	// token, incarnation and sequence are those of the latest accepted heartbeat.
+	token, incarnation, sequence uint64
+}
+
+func (s *session) isCurrent(request *protocol.ServerHeartbeatRequest) bool {
+	return s.token != 0 && s.token == request.Session && s.incarnation == request.Incarnation &&
+		s.sequence <= request.Sequence
+}
+
+func (s *Service) handleHeartbeat(
+	ctx context.Context, request *protocol.ServerHeartbeatRequest,
+) (*protocol.ServerHeartbeatResponse, error) {
+	var response *protocol.ServerHeartbeatResponse
+	var command *placementpb.RegisterServer
+	processHeartbeat := func(reader state.Reader) (err error) {
+		name := request.Registration.GetName()
+		server := s.clusterMap.serversByName[name]
+		switch {
+		case !s.admitHeartbeat(request):
+			response = &protocol.ServerHeartbeatResponse{Session: s.sessions[name].offeredToken, Revision: reader.Revision()}
+		case server != nil && proto.Equal(server.row.Registration, request.Registration):
+			s.recordHeartbeat(server, request)
+			response = s.buildHeartbeatResponse(reader, server, request)
+		default:
+			command, err = s.prepareRegistration(server, request.Registration)
+		}
+		return err
+	}
+	for {
+		if err := s.readMap(ctx, processHeartbeat); err != nil || response != nil {
+			return response, err
+		}
+		if _, err := registerServerCommand.Propose(ctx, s.options.Database, command); err != nil {
+			return nil, err
+		}
+		s.options.Logger.Info("registered block server", "server", request.Registration.Name, "store_count",
+			len(request.Registration.Stores))
+	}
+}
+
+// admitHeartbeat reports whether request continues or opens the session of its server.
+func (s *Service) admitHeartbeat(request *protocol.ServerHeartbeatRequest) bool {
+	drawToken := func() uint64 { return s.options.Scheduler.Uint64() | 1 }
+	name := request.Registration.GetName()
+	switch current := s.sessions[name]; {
+	case current == nil:
+		s.sessions[name] = &session{offeredToken: drawToken()}
+		return false
+	case current.isCurrent(request):
+		current.sequence = request.Sequence
+	case current.offeredToken == request.Session:
+		*current = session{
+			offeredToken: drawToken(), token: request.Session, incarnation: request.Incarnation, sequence: request.Sequence,
+		}
+	default:
+		return false
+	}
+	return true
+}
+
+// prepareRegistration returns the command that records registration. server is nil for a new name.
+func (s *Service) prepareRegistration(
+	server *serverEntry, registration *protocol.ServerRegistration,
+) (*placementpb.RegisterServer, error) {
+	now := s.options.Scheduler.Now()
+	if err := s.validateRegistration(server, registration, now); err != nil {
+		return nil, err
+	}
+	command := &placementpb.RegisterServer{Registration: registration}
+	if server != nil {
+		command.ExpectedVersion = server.row.Version
+	}
+	if server == nil || len(registration.Stores) > len(server.stores) {
+		s.growthDeadline = now + computeGrowthPeriod(len(s.clusterMap.servers))
+	}
+	return command, nil
+}
+
+// validateRegistration refuses a name or a store that another running process has. Each would otherwise undo the
+// other's registration at every heartbeat.
+func (s *Service) validateRegistration(
+	server *serverEntry, registration *protocol.ServerRegistration, now time.Duration,
+) error {
+	if registration.GetName() == "" || registration.Address == "" || registration.Machine == "" {
+		return errcode.InvalidArgument.Errorf(
+			"a block server needs a name, an address and a machine, and has name=%q address=%q machine=%q",
+			registration.GetName(), registration.GetAddress(), registration.GetMachine())
+	}
+	if server != nil && s.detector.isUp(server, now) && server.row.Registration.Address != registration.Address {
+		return errcode.Conflict.Errorf("block server %q is already running at %s: give each server its own name",
+			registration.Name, server.row.Registration.Address)
+	}
+	for index, registered := range registration.Stores {
+		store := s.clusterMap.storesByID[registered.Id]
+		isInUse := store != nil && store.server != server && store.isRegistered() && s.detector.isUp(store.server, now)
+		if isInUse || slices.ContainsFunc(registration.Stores[:index], matchStore(registered.Id)) {
+			return errcode.Conflict.Errorf("store %016x is already in use: empty the directory that is a copy of another",
+				registered.Id)
+		}
+	}
+	return nil
+}
+
+func (s *storeEntry) isRegistered() bool { return slices.Contains(s.server.stores, s) }
+
+func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerHeartbeatRequest) {
+	s.statistics.HeartbeatCount++
+	now := s.options.Scheduler.Now()
+	if s.detector.isLeading {
+		s.detector.recordActivity(s.clusterMap.servers, now)
+	}
+	wasUp := s.detector.isUp(server, now)
+	if request.MapVersion == 0 {
+		s.clusterMap.clearReports(server)
+	}
+	server.contact = &contact{time: now, storeErrors: request.StoreErrors}
+	server.isSilentSinceRemoval = false
+	for _, usage := range request.Usage {
+		if store := s.clusterMap.storesByID[usage.Store]; store != nil {
+			store.usage = usage
+		}
+	}
+	for _, report := range request.Reports {
+		if store := s.clusterMap.storesByID[report.Store]; store != nil {
+			s.clusterMap.setReport(store, report.Partition, report)
+		}
+	}
+	if !wasUp {
+		s.detector.updateDownServers(s.clusterMap.servers, now)
+	}
+	if !wasUp || request.IsUrgent {
+		s.changed.Notify()
+	}
+}
+
+func (s *Service) buildHeartbeatResponse(
+	reader state.Reader, server *serverEntry, request *protocol.ServerHeartbeatRequest,
+) *protocol.ServerHeartbeatResponse {
+	return &protocol.ServerHeartbeatResponse{
+		Session:           request.Session,
+		Revision:          reader.Revision(),
+		MapVersion:        s.clusterMap.version,
+		Assignments:       s.clusterMap.listAssignments(server, request.MapVersion),
+		DownServers:       s.detector.downServers,
+		HeartbeatInterval: int64(s.detector.interval),
+		Settings:          s.settings.Encode(),
+	}
+}
+
+func (s *Service) handleGetInitialSweepState(
+	ctx context.Context, request *protocol.GetInitialSweepStateRequest,
+) (*protocol.InitialSweepState, error) {
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.InitialSweepState, error) {
+		if row := initialSweepStateTable.Get(reader, state.NewKey(request.Cycle)); row != nil {
+			return row, nil
+		}
+		return nil, errcode.NotFound.Errorf("no partition was created at cycle=%d", request.Cycle)
+	})
+}

@@ -1,0 +1,88 @@
+package placement
+
+import (
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
+)
+
+const (
+	// maxDefaultHeartbeatInterval and missedHeartbeatLimit make status show a killed server within 2 s.
+	maxDefaultHeartbeatInterval = 500 * time.Millisecond
+	missedHeartbeatLimit        = 3
+)
+
+// contact is a server's latest heartbeat.
+type contact struct {
+	time        time.Duration
+	storeErrors []string
+}
+
+// failureDetector derives each server's liveness from the time of its latest heartbeat.
+type failureDetector struct {
+	interval     time.Duration
+	isLeading    bool
+	activityTime time.Duration
+	// listeningSince is when this replica took office or resumed from a stall. Silence before then means nothing.
+	listeningSince time.Duration
+	// inheritedDowntimes are the outages that earlier leaders had recorded by listeningSince.
+	inheritedDowntimes map[*serverEntry]time.Duration
+	// downServers has sorted names. It and downAddresses are replaced and never modified.
+	downServers, downAddresses []string
+}
+
+func (d *failureDetector) getTimeout() time.Duration {
+	return missedHeartbeatLimit * max(d.interval, maxDefaultHeartbeatInterval)
+}
+
+// recordActivity notes that this leader is running. At the start of a term, and after a stall,
+// it starts listening anew.
+func (d *failureDetector) recordActivity(servers []*serverEntry, now time.Duration) {
+	wasListening := d.isLeading && now-d.activityTime <= d.getTimeout()
+	d.activityTime = now
+	if wasListening {
+		return
+	}
+	d.isLeading = true
+	d.listeningSince = now
+	d.inheritedDowntimes = map[*serverEntry]time.Duration{}
+	for _, server := range servers {
+		d.inheritedDowntimes[server] = time.Duration(server.row.Downtime)
+	}
+}
+
+// getLiveness also returns how long a server that is down has been down.
+func (d *failureDetector) getLiveness(server *serverEntry, now time.Duration) (policy.Liveness, time.Duration) {
+	switch listeningTime := now - d.listeningSince; {
+	case d.isUp(server, now):
+		return policy.Up, 0
+	case server.contact != nil && server.contact.time >= d.listeningSince:
+		return policy.Down, now - server.contact.time
+	case !d.isLeading || d.isAwaitingServers(now) && server.row.Downtime == 0:
+		return policy.Unknown, 0
+	default:
+		return policy.Down, d.inheritedDowntimes[server] + listeningTime
+	}
+}
+
+// isAwaitingServers reports whether a running server may not have reached this leader yet. The second timeout is for
+// the server to find the new leader.
+func (d *failureDetector) isAwaitingServers(now time.Duration) bool {
+	return now-d.listeningSince <= 2*d.getTimeout()
+}
+
+func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {
+	return server.contact != nil && now-server.contact.time <= d.getTimeout()
+}
+
+func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Duration) {
+	var names, addresses []string
+	for _, server := range servers {
+		if liveness, _ := d.getLiveness(server, now); liveness == policy.Down && len(server.stores) > 0 {
+			names, addresses = append(names, server.row.Registration.Name), append(addresses, server.row.Registration.Address)
+		}
+	}
+	slices.Sort(names)
+	d.downServers, d.downAddresses = names, addresses
+}

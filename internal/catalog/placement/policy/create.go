@@ -1,0 +1,91 @@
+package policy
+
+import (
+	"cmp"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+// Partition counts, in percent of Cluster.ReplicasPerStore.
+const (
+	// growingPercent applies while servers are still registering. Creating most partitions afterwards spreads
+	// them over all servers without any move.
+	growingPercent = 25
+	// minPercent triggers the creation of partitions. Until then, an added store is filled by moves alone, and
+	// so receives its share of the existing data.
+	minPercent = 75
+	// maxPercent bounds the partitions that are created to keep the cluster writable.
+	maxPercent = 150
+)
+
+// minWritableReplicasPerStore is what must be writable now, and also after the loss of any one rack.
+const minWritableReplicasPerStore = 2
+
+func (c *Cluster) scaleReplicasPerStore(percent int) int {
+	return cmp.Or(c.ReplicasPerStore, ReplicasPerStore) * percent / 100
+}
+
+func countPartitions(storeCount, replicasPerStore int) int {
+	return (storeCount*replicasPerStore + block.ReplicaCount - 1) / block.ReplicaCount
+}
+
+// IsBootstrapping reports whether most of a new cluster's partitions are yet to be created.
+func (c *Cluster) IsBootstrapping() bool {
+	return len(c.Partitions) == 0 ||
+		c.IsGrowing && len(c.Partitions) <= countPartitions(len(c.Stores), c.scaleReplicasPerStore(growingPercent))
+}
+
+func (p *planner) planCreations() {
+	existingCount, storeCount := len(p.Partitions), len(p.destinations)
+	switch {
+	case p.IsGrowing:
+		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(growingPercent))-existingCount, "")
+	case existingCount < countPartitions(storeCount, p.scaleReplicasPerStore(minPercent)):
+		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(100))-existingCount, "")
+	case len(p.plan.Replacements) == 0:
+		p.keepWritableWithout("")
+		if len(p.racks) > 1 && len(p.racks) <= block.ReplicaCount {
+			for _, rack := range p.racks {
+				p.keepWritableWithout(rack)
+			}
+		}
+	}
+}
+
+// keepWritableWithout creates partitions if too few would be writable without excludedRack, which may be empty.
+func (p *planner) keepWritableWithout(excludedRack string) {
+	isUsable := func(store *Store) bool {
+		return store.Liveness == Up && store.FreeBytes >= p.MinFreeBytes && (excludedRack == "" || store.Rack != excludedRack)
+	}
+	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
+	for index := 0; index < len(p.Partitions) && deficit > 0; index++ {
+		if countFunc(p.Partitions[index].Members,
+			func(member Member) bool { return isUsable(member.Store) }) == block.ReplicaCount {
+			deficit--
+		}
+	}
+	allowance := countPartitions(len(p.Stores), p.scaleReplicasPerStore(maxPercent)) - len(
+		p.Partitions) - len(p.plan.Creations)
+	p.createPartitions(min(deficit, allowance), excludedRack)
+}
+
+// createPartitions plans up to count partitions. It stops if there are not three suitable machines.
+func (p *planner) createPartitions(count int, excludedRack string) {
+	partition := &Partition{ExcludedRack: excludedRack}
+	for range count {
+		members := make([]*Store, 0, block.ReplicaCount)
+		for range block.ReplicaCount {
+			store := p.chooseDestination(partition, members)
+			if store == nil || excludedRack != "" && store.Rack == excludedRack {
+				return
+			}
+			members = append(members, store)
+		}
+		creation := Creation{ExcludedRack: excludedRack}
+		for index, store := range members {
+			creation.Members[index] = store.ID
+			p.allocate(partition, store, true)
+		}
+		p.plan.Creations = append(p.plan.Creations, creation)
+	}
+}

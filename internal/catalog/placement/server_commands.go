@@ -1,0 +1,117 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+var (
+	registerServerCommand = state.NewCommand[placementpb.RegisterServer, protocol.Empty](96, "RegisterServer")
+	setServerStateCommand = state.NewCommand[protocol.SetServerStateRequest, protocol.Empty](97, "SetServerState")
+	recordDowntimeCommand = state.NewCommand[placementpb.RecordDowntime, protocol.Empty](98, "RecordDowntime")
+)
+
+func applyRegisterServer(tx *state.Tx, command *placementpb.RegisterServer) (*protocol.Empty, error) {
+	registration := command.Registration
+	old := getServer(tx, registration.Name)
+	if old.GetVersion() != command.ExpectedVersion {
+		return nil, errcode.Unavailable.Errorf("block server %q has version=%d, expected %d",
+			registration.Name, old.GetVersion(), command.ExpectedVersion)
+	}
+	for _, store := range old.GetRegistration().GetStores() {
+		if !slices.ContainsFunc(registration.Stores, matchStore(store.Id)) {
+			declareStoreLost(tx, store.Id)
+		}
+	}
+	hasNewAddress := old.GetRegistration().GetAddress() != registration.Address
+	for _, store := range registration.Stores {
+		row := storeTable.Get(tx, state.NewKey(store.Id))
+		if row != nil && row.Server != registration.Name {
+			detachStore(tx, row.Server, store.Id)
+		}
+		if hasNewAddress || row.GetBootId() != store.BootId || row.GetServer() != registration.Name {
+			recordStoreBoot(tx, registration.Name, store)
+		}
+	}
+	putServer(tx, &placementpb.Server{Version: old.GetVersion(), Registration: registration, State: old.GetState()})
+	return &protocol.Empty{}, nil
+}
+
+func matchStore(id uint64) func(*protocol.ServerRegistration_Store) bool {
+	return func(store *protocol.ServerRegistration_Store) bool { return store.Id == id }
+}
+
+// detachStore takes a disk that was moved to another server off its old one. The store keeps its partitions.
+func detachStore(tx *state.Tx, serverName string, store uint64) {
+	server := getServer(tx, serverName)
+	server.Registration.Stores = slices.DeleteFunc(server.Registration.Stores, matchStore(store))
+	putServer(tx, server)
+}
+
+// recordStoreBoot voids every listing and release of the store's earlier boots, because it may have an old disk (R13).
+func recordStoreBoot(tx *state.Tx, serverName string, store *protocol.ServerRegistration_Store) {
+	storeTable.Put(tx, state.NewKey(store.Id), &placementpb.Store{Server: serverName, BootId: store.BootId})
+	updateStorePartitions(tx, store.Id, func(partition *placementpb.Partition) {
+		if former := findFormerMember(partition, store.Id); former != nil {
+			former.ReleasedBootId = nil
+		}
+		startSyncRound(partition)
+	})
+}
+
+// declareStoreLost takes the store off every list. If it returns, its copies register as former members.
+func declareStoreLost(tx *state.Tx, store uint64) {
+	storeTable.Delete(tx, state.NewKey(store))
+	updateStorePartitions(tx, store, func(partition *placementpb.Partition) {
+		if slices.Contains(partition.Members, store) {
+			partition.Generation++
+		}
+		removeStore(partition, store)
+		startSyncRound(partition)
+	})
+}
+
+func applySetServerState(tx *state.Tx, command *protocol.SetServerStateRequest) (*protocol.Empty, error) {
+	if _, isKnown := protocol.ServerState_name[int32(command.State)]; !isKnown {
+		return nil, errcode.InvalidArgument.Errorf("server state %d is unknown", command.State)
+	}
+	server := getServer(tx, command.Name)
+	if server == nil {
+		return nil, errcode.NotFound.Errorf("no block server is named %q: `cowstore server ls` lists them", command.Name)
+	}
+	if isActive(server) && command.State != protocol.ServerState_SERVER_STATE_ACTIVE {
+		if machineCount := countOtherActiveMachines(tx, command.Name); machineCount < block.ReplicaCount {
+			return nil, errcode.Conflict.Errorf("without %q, %d machines would remain for %d copies: add a block server first",
+				command.Name, machineCount, block.ReplicaCount)
+		}
+	}
+	server.State = command.State
+	putServer(tx, server)
+	return &protocol.Empty{}, nil
+}
+
+func isActive(server *placementpb.Server) bool {
+	return server.State == protocol.ServerState_SERVER_STATE_ACTIVE
+}
+
+func countOtherActiveMachines(reader state.Reader, excludedServer string) int {
+	machines := map[string]bool{}
+	for _, server := range serverTable.Scan(reader, nil, nil) {
+		if isActive(server) && server.Registration.Name != excludedServer && len(server.Registration.Stores) > 0 {
+			machines[server.Registration.Machine] = true
+		}
+	}
+	return len(machines)
+}
+
+func applyRecordDowntime(tx *state.Tx, command *placementpb.RecordDowntime) (*protocol.Empty, error) {
+	server := getServer(tx, command.Server)
+	server.Downtime = command.Downtime
+	putServer(tx, server)
+	return &protocol.Empty{}, nil
+}

@@ -1,0 +1,145 @@
+// Package placement is the catalog's side of placement and repair. It replicates the cluster map, receives the block
+// servers' heartbeats, and runs the controller that turns the decisions of package policy into map commands.
+// Package repair is the block servers' side.
+package placement
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
+)
+
+// RegisterCommands adds the commands of the cluster map to machine.
+func RegisterCommands(machine *state.Machine) {
+	registerServerCommand.Register(machine, applyRegisterServer)
+	setServerStateCommand.Register(machine, applySetServerState)
+	recordDowntimeCommand.Register(machine, applyRecordDowntime)
+	createPartitionsCommand.Register(machine, applyCreatePartitions)
+	updatePartitionsCommand.Register(machine, applyUpdatePartitions)
+}
+
+// Options are the dependencies of a Service.
+type Options struct {
+	Scheduler   sched.Scheduler
+	Database    *state.Database
+	Logger      *slog.Logger
+	GetSettings func(state.Reader) settings.Settings
+	// GetReleasedSweepState returns the sweep state of the newest released GC cycle.
+	GetReleasedSweepState func(state.Reader) frontier.SweepState
+	// PollInterval is the period of the controller and of every block server's heartbeats. 0 derives it from the settings.
+	PollInterval time.Duration
+	// ReplicasPerStore is the mean number of partition replicas on a store. 0 selects policy.ReplicasPerStore.
+	ReplicasPerStore int
+}
+
+// Statistics counts what this process has received and proposed.
+type Statistics struct {
+	HeartbeatCount, CreatedPartitionCount, ReplacementCount, ReleaseCount uint64
+}
+
+// Service is the placement service of one catalog replica.
+type Service struct {
+	options Options
+	// changed wakes the controller.
+	changed sched.Signal
+	// writable is read without the mutex, because every lease renewal samples it.
+	writable atomic.Pointer[writableRoutes]
+
+	mutex      sync.Mutex
+	clusterMap *clusterMap
+	settings   settings.Settings
+	detector   failureDetector
+	sessions   map[string]*session
+	// growthDeadline is the time until which further new stores are expected.
+	growthDeadline time.Duration
+	moves          moveHistory
+	fills          fillHistory
+	// summary is nil or the latest result of computeSummary.
+	summary    *summary
+	statistics Statistics
+	// routeTable is immutable, and is replaced on the first request after routeTableExpiry.
+	routeTable       *protocol.RouteTable
+	routeTableExpiry time.Duration
+}
+
+// NewService returns a Service. It reads nothing until it is first used.
+func NewService(options Options) *Service {
+	return &Service{
+		options: options, changed: sched.NewSignal(), clusterMap: newClusterMap(), sessions: map[string]*session{},
+		growthDeadline: options.Scheduler.Now(), moves: moveHistory{},
+	}
+}
+
+// RegisterHandlers adds the service's methods to mux.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.SendServerHeartbeat, s.handleHeartbeat)
+	rpc.Handle(mux, protocol.GetInitialSweepState, s.handleGetInitialSweepState)
+	rpc.Handle(mux, protocol.GetRoutes, s.handleGetRoutes)
+	rpc.Handle(mux, protocol.GetRouteTable, s.handleGetRouteTable)
+	rpc.Handle(mux, protocol.ListRoutes, s.handleListRoutes)
+	rpc.Handle(mux, protocol.GetWritablePartitions, s.handleGetWritablePartitions)
+	rpc.Handle(mux, protocol.ListServers, s.handleListServers)
+	rpc.Handle(mux, protocol.SetServerState, s.handleSetServerState)
+}
+
+// Statistics returns the service's counters.
+func (s *Service) Statistics() Statistics {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.statistics
+}
+
+// lockMap locks the mutex and brings the in-memory map and settings up to reader.
+func (s *Service) lockMap(reader state.Reader) (unlock func()) {
+	s.mutex.Lock()
+	s.clusterMap.refresh(reader)
+	s.settings = s.options.GetSettings(reader)
+	s.detector.interval = s.options.PollInterval
+	if s.detector.interval == 0 {
+		s.detector.interval = min(s.settings.PollInterval(), maxDefaultHeartbeatInterval)
+	}
+	return s.mutex.Unlock
+}
+
+// readMap calls visit under the mutex, after a linearizable read.
+// It fails on a follower, unless ctx allows a follower read.
+func (s *Service) readMap(ctx context.Context, visit func(state.Reader) error) error {
+	return s.options.Database.Read(ctx, s.wrapWithLock(visit))
+}
+
+// readLocalMap is readMap without the confirmation of leadership.
+func (s *Service) readLocalMap(visit func(state.Reader) error) error {
+	return s.options.Database.ReadLocal(s.wrapWithLock(visit))
+}
+
+func (s *Service) wrapWithLock(visit func(state.Reader) error) func(state.Reader) error {
+	return func(reader state.Reader) error {
+		defer s.lockMap(reader)()
+		return visit(reader)
+	}
+}
+
+func (s *Service) handleSetServerState(
+	ctx context.Context, request *protocol.SetServerStateRequest,
+) (*protocol.Empty, error) {
+	defer s.changed.Notify()
+	err := s.readLocalMap(func(state.Reader) error {
+		if server := s.clusterMap.serversByName[request.Name]; server != nil && s.detector.isLeading {
+			server.isSilentSinceRemoval = request.State == protocol.ServerState_SERVER_STATE_REMOVED
+		}
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return setServerStateCommand.Propose(ctx, s.options.Database, request)
+}

@@ -1,0 +1,156 @@
+package placement
+
+import (
+	"context"
+	"net"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// summary is the state of the block servers and of replication.
+type summary struct {
+	// The summary may be reused at mapVersion until expiry.
+	mapVersion uint64
+	expiry     time.Duration
+
+	isBootstrapping bool
+	// servers omits the removed servers that hold nothing.
+	servers []*protocol.ServerInfo
+	// writeError is why no partition is writable.
+	writeError error
+
+	underReplicatedBlockCount, unavailableBlockCount int64
+	// Partitions that lack a member, that lost every copy, and in which a member has not listed every peer.
+	vacantPartitionCount, unauditedPartitionCount, unsyncedPartitionCount int
+}
+
+// getSummary requires the mutex. It reuses a recent result, so that status requests cannot starve heartbeats.
+func (s *Service) getSummary() *summary {
+	start := s.options.Scheduler.Now()
+	if s.summary == nil || s.summary.mapVersion != s.clusterMap.version || start >= s.summary.expiry {
+		s.summary = s.computeSummary()
+		end := s.options.Scheduler.Now()
+		s.summary.expiry = end + computeScanGap(end-start)
+	}
+	return s.summary
+}
+
+func (s *Service) computeSummary() *summary {
+	cluster := s.buildSnapshot()
+	result := &summary{mapVersion: s.clusterMap.version, isBootstrapping: cluster.IsBootstrapping()}
+	_, result.writeError = policy.FindWritable(cluster)
+	serversByStore := make([]*protocol.ServerInfo, len(cluster.Stores))
+	storeCounts := s.countStoresByFileSystem()
+	for _, server := range s.clusterMap.servers {
+		info := s.describeServer(server, storeCounts)
+		result.servers = append(result.servers, info)
+		for _, store := range server.stores {
+			serversByStore[store.index] = info
+		}
+	}
+	for index, partition := range s.clusterMap.partitions {
+		result.addPartition(partition, &cluster.Partitions[index], serversByStore)
+	}
+	result.servers = slices.DeleteFunc(result.servers, func(info *protocol.ServerInfo) bool {
+		return info.State == protocol.ServerState_SERVER_STATE_REMOVED && info.MemberCount+info.FormerMemberCount == 0
+	})
+	return result
+}
+
+// fileSystemID identifies a file system in the cluster. The host is that of the server's address, because the servers
+// of a development cluster share a host and name different machines.
+type fileSystemID struct{ host, device string }
+
+func newFileSystemID(server *serverEntry, usage *protocol.StoreUsage) fileSystemID {
+	host, _, _ := net.SplitHostPort(server.row.Registration.Address)
+	return fileSystemID{host, usage.GetDevice()}
+}
+
+// countStoresByFileSystem counts the stores that report the size of each file system as their capacity.
+func (s *Service) countStoresByFileSystem() map[fileSystemID]int64 {
+	counts := map[fileSystemID]int64{}
+	for _, server := range s.clusterMap.servers {
+		for _, store := range server.stores {
+			if store.usage.GetDevice() != "" && server.row.State != protocol.ServerState_SERVER_STATE_REMOVED {
+				counts[newFileSystemID(server, store.usage)]++
+			}
+		}
+	}
+	return counts
+}
+
+func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystemID]int64) *protocol.ServerInfo {
+	info := &protocol.ServerInfo{Registration: server.row.Registration, State: server.row.State}
+	info.Up = s.detector.isUp(server, s.options.Scheduler.Now())
+	if info.Up {
+		info.StoreErrors = server.contact.storeErrors
+		info.Current = len(info.StoreErrors) == 0
+	}
+	for _, store := range server.stores {
+		info.CapacityBytes += store.usage.GetCapacityBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])
+		info.UsedBytes += store.usage.GetUsedBytes()
+	}
+	return info
+}
+
+func (s *summary) addPartition(
+	partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo,
+) {
+	facts := partition.getFacts()
+	for index, member := range snapshot.Members {
+		server := serversByStore[member.Store.Index]
+		server.MemberCount++
+		isMoveDestination := index == len(snapshot.Members)-1 && snapshot.IsMoving()
+		if !isMoveDestination && (!member.IsCurrent || member.MissingCount > 0) {
+			server.Current = false
+		}
+	}
+	for _, former := range partition.formerMembers {
+		serversByStore[former.store.index].FormerMemberCount++
+	}
+	s.underReplicatedBlockCount += snapshot.CountUnderReplicatedBlocks()
+	s.unavailableBlockCount += facts.unavailableCount
+	incrementIf(&s.vacantPartitionCount, len(partition.members) < block.ReplicaCount)
+	incrementIf(&s.unauditedPartitionCount, facts.isUnaudited)
+	incrementIf(&s.unsyncedPartitionCount, facts.hasSkippedPeers)
+}
+
+func incrementIf(counter *int, condition bool) {
+	if condition {
+		*counter++
+	}
+}
+
+// ReportStatus adds the block servers, the state of replication and alerts to status. It clears status.Healthy unless
+// every block server is up and current and every block has three copies, and never sets it.
+func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStatus) {
+	defer s.lockMap(reader)()
+	result := s.getSummary()
+	isHealthy := !result.isBootstrapping && result.underReplicatedBlockCount == 0 &&
+		result.vacantPartitionCount+result.unauditedPartitionCount+result.unsyncedPartitionCount == 0
+	for _, server := range result.servers {
+		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
+			Name: server.Registration.Name, Role: "block-server", Address: server.Registration.Address,
+			Up: server.Up, Current: server.Current,
+		})
+		status.UsedBytes += uint64(server.UsedBytes)
+		status.CapacityBytes += uint64(server.CapacityBytes)
+		isHealthy = isHealthy && server.Current
+	}
+	status.Healthy = status.Healthy && isHealthy
+	status.UnderReplicatedBlocks = uint64(result.underReplicatedBlockCount)
+	status.Alerts = append(status.Alerts, result.listAlerts(s.settings)...)
+}
+
+func (s *Service) handleListServers(ctx context.Context, _ *protocol.Empty) (*protocol.ListServersResponse, error) {
+	response := &protocol.ListServersResponse{}
+	return response, s.readMap(ctx, func(state.Reader) error {
+		response.Servers = s.getSummary().servers
+		return nil
+	})
+}

@@ -1,0 +1,182 @@
+// Package server assembles the services of one catalog replica on a replicated log. It does no I/O of its own,
+// so the same assembly runs in a process (package node) and in the simulation.
+package server
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
+	"github.com/timbrel-animation/cowstore/internal/catalog/combiner"
+	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/statecheck"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// Log is the consensus layer, as implemented by consensus.Replica.
+type Log interface {
+	state.Log
+	// WaitForLeadership returns a context that ends when this replica stops leading.
+	WaitForLeadership(ctx context.Context) (context.Context, error)
+	// ReportStatus adds the leader, the catalog replicas and their alerts.
+	ReportStatus(*protocol.ClusterStatus)
+}
+
+// Options are the inputs of a Server.
+type Options struct {
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
+	ClusterID string
+	// Machine has been passed to RegisterCommands.
+	Machine *state.Machine
+	Log     Log
+	// Caller and Catalog make their calls as Identity, which has the server role.
+	Identity rpc.Peer
+	Caller   rpc.Caller
+	Catalog  *catalogclient.Client
+	TokenKey auth.LeaseTokenKey
+	// Authority signs certificates. It is zero in an insecure cluster.
+	Authority auth.KeyPair
+	// HasQuarantinedState is that of statecheck.Options.
+	HasQuarantinedState func() bool
+	// The following options override the defaults of placement and garbage collection if nonzero.
+	PollInterval     time.Duration
+	MaxShardVersions int
+	ReplicasPerStore int
+}
+
+// Server holds the services of one replica.
+type Server struct {
+	Database   *state.Database
+	Catalog    *namespace.Service
+	Access     *access.Service
+	Audit      *audit.Service
+	Placement  *placement.Service
+	Collector  *gc.Service
+	Combiner   *combiner.Service
+	Backups    *backup.Service
+	StateCheck *statecheck.Service
+
+	name      string
+	scheduler sched.Scheduler
+	log       Log
+	turns     *TurnQueue
+}
+
+// RegisterCommands registers every kind of log entry. It precedes the first Apply.
+func RegisterCommands(machine *state.Machine) {
+	namespace.RegisterCommands(machine)
+	access.RegisterCommands(machine)
+	audit.RegisterCommands(machine)
+	gc.RegisterCommands(machine)
+	placement.RegisterCommands(machine)
+	backup.RegisterCommands(machine)
+	statecheck.RegisterCommands(machine)
+}
+
+// New connects the services to each other.
+func New(options Options) *Server {
+	scheduler, logger := options.Scheduler, options.Logger
+	database := state.NewDatabase(options.Machine, options.Log)
+	server := &Server{
+		Database:  database,
+		name:      options.Identity.Name,
+		scheduler: scheduler,
+		log:       options.Log,
+		turns:     NewTurnQueue(scheduler, namespace.NewWriteAuthorizer(database)),
+	}
+	server.Access = access.NewService(database, options.Authority)
+	server.Audit = audit.NewService(scheduler, database)
+	server.Placement = placement.NewService(placement.Options{
+		Scheduler:             scheduler,
+		Database:              database,
+		Logger:                logger,
+		GetSettings:           namespace.GetSettings,
+		GetReleasedSweepState: gc.GetReleasedSweepState,
+		ReplicasPerStore:      options.ReplicasPerStore,
+		PollInterval:          options.PollInterval,
+	})
+	server.Catalog = namespace.NewService(namespace.Options{
+		Scheduler:             scheduler,
+		Database:              database,
+		Logger:                logger,
+		TokenKey:              options.TokenKey,
+		GetWritablePartitions: server.Placement.GetWritablePartitions,
+		GateCommit:            server.turns.GateCommit,
+	})
+	server.Backups = backup.NewService(backup.Options{
+		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
+	})
+	server.StateCheck = statecheck.NewService(statecheck.Options{
+		Scheduler:           scheduler,
+		Logger:              logger,
+		Machine:             options.Machine,
+		Database:            database,
+		Caller:              options.Caller,
+		Name:                options.Identity.Name,
+		ReportReplicas:      options.Log.ReportStatus,
+		HasQuarantinedState: options.HasQuarantinedState,
+		GetSettings:         namespace.GetSettings,
+	})
+	server.Collector = gc.NewService(gc.Options{
+		Scheduler:        scheduler,
+		Database:         database,
+		Logger:           logger,
+		MaxShardVersions: options.MaxShardVersions,
+		ConfirmInput:     server.StateCheck.ConfirmGCInput,
+		PollInterval:     options.PollInterval,
+	})
+	server.Combiner = combiner.NewService(combiner.Options{
+		Scheduler:     scheduler,
+		Logger:        logger,
+		Catalog:       server.Catalog,
+		CatalogClient: options.Catalog,
+		Database:      database,
+		Identity:      options.Identity,
+		GateCommit:    server.turns.GateCommit,
+		Caller:        options.Caller,
+	})
+	return server
+}
+
+// RegisterHandlers adds every catalog method except those of the consensus layer.
+func (s *Server) RegisterHandlers(mux *rpc.Mux) {
+	s.Catalog.RegisterHandlers(mux)
+	s.Access.RegisterHandlers(mux)
+	s.Placement.RegisterHandlers(mux)
+	s.Collector.RegisterHandlers(mux)
+	s.Combiner.RegisterHandlers(mux)
+	s.Backups.RegisterHandlers(mux)
+	s.StateCheck.RegisterHandlers(mux)
+	s.turns.RegisterHandlers(mux, s.Catalog.Lookup)
+	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
+	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
+	mux.Wrap(s.wrapHandler)
+	// Last, because it wraps the administrative handlers.
+	s.Audit.RegisterHandlers(mux)
+}
+
+// Run performs the leader's duties whenever this replica leads, until ctx ends.
+func (s *Server) Run(ctx context.Context) {
+	duties := []func(context.Context){
+		s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader, s.Backups.RunLeader,
+		s.StateCheck.RunLeader,
+	}
+	for {
+		term, err := s.log.WaitForLeadership(ctx)
+		if err != nil {
+			return
+		}
+		sched.RunAll(term, s.scheduler, duties...)
+	}
+}

@@ -1,0 +1,66 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// GetStatus collects the status of the whole cluster. Only the leader answers.
+func (s *Server) GetStatus(ctx context.Context, _ *protocol.Empty) (status *protocol.ClusterStatus, err error) {
+	err = s.Database.Read(ctx, func(reader state.Reader) error {
+		if rpc.GetPeer(ctx).Role >= rpc.RoleAdmin {
+			status = s.BuildStatus(reader)
+		} else {
+			status = s.buildUserStatus(reader)
+		}
+		return nil
+	})
+	return status, err
+}
+
+// BuildStatus is GetStatus on a snapshot of the leader's state.
+func (s *Server) BuildStatus(reader state.Reader) *protocol.ClusterStatus {
+	status := s.buildUserStatus(reader)
+	s.Collector.ReportStatus(reader, status)
+	return status
+}
+
+// buildUserStatus omits the alerts of garbage collection, which name damaged files.
+func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
+	status := &protocol.ClusterStatus{Healthy: true}
+	s.log.ReportStatus(status)
+	s.StateCheck.ReportStatus(status)
+	s.Placement.ReportStatus(reader, status)
+	s.Catalog.ReportStatus(reader, status)
+	s.Backups.ReportStatus(reader, status)
+	for _, node := range status.Nodes {
+		status.Healthy = status.Healthy && node.Up && node.Current
+	}
+	return status
+}
+
+// CheckReadiness returns nil if this replica knows a leader and is a voter that has caught up.
+func (s *Server) CheckReadiness() error {
+	var status protocol.ClusterStatus
+	s.log.ReportStatus(&status)
+	if status.Leader == "" {
+		return errors.New("this replica knows no leader")
+	}
+	if !slices.ContainsFunc(status.Nodes, func(replica *protocol.NodeStatus) bool {
+		return replica.Name == s.name && replica.Current
+	}) {
+		return errors.New("this replica has not caught up")
+	}
+	return nil
+}
+
+func (s *Server) getReplicaStatus(context.Context, *protocol.Empty) (*protocol.ClusterStatus, error) {
+	status := &protocol.ClusterStatus{}
+	s.log.ReportStatus(status)
+	return status, nil
+}

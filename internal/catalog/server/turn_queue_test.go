@@ -1,0 +1,60 @@
+package server
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func TestTurnsAreFIFOAndEndByCommitOrTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
+		network := rpctest.NewNetwork()
+		mux := &rpc.Mux{}
+		queue.RegisterHandlers(mux, func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+			return nil, nil
+		})
+		network.Attach("catalog", mux)
+		waitForTurn := func(transaction uint64) {
+			request := &protocol.WaitForTurnRequest{Path: "/hot", Transaction: transaction}
+			_, err := protocol.WaitForTurn.Call(t.Context(), network.NewCaller(rpc.Peer{Name: "artist"}), "catalog", request)
+			assert.NoError(t, err)
+		}
+		commitPath := func(path string, transaction uint64) {
+			queue.GateCommit(rpc.WithPeer(t.Context(), rpc.Peer{Name: "artist"}), &protocol.CommitRequest{
+				Attempt:    &protocol.Attempt{Transaction: transaction},
+				Operations: []*protocol.Operation{{Path: path}},
+			})()
+		}
+		granted := make(chan uint64, 4)
+		requireGranted := func(transaction uint64) {
+			synctest.Wait()
+			require.Len(t, granted, 1)
+			require.Equal(t, transaction, <-granted)
+		}
+		for transaction := range uint64(3) {
+			go func() { waitForTurn(transaction); granted <- transaction }()
+			synctest.Wait()
+		}
+		go func() { commitPath("/hot", 3); granted <- 3 }()
+
+		commitPath("/other", 9)
+		requireGranted(0)
+		commitPath("/hot", 0)
+		requireGranted(1)
+		commitPath("/hot", 1)
+		requireGranted(2)
+		time.Sleep(turnTimeout)
+		requireGranted(3)
+		require.Empty(t, queue.tickets)
+	})
+}

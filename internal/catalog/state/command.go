@@ -1,0 +1,68 @@
+package state
+
+import (
+	"context"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+)
+
+// Command is a kind of log entry, encoded as its ID followed by the Request protobuf message. The Response is only
+// handed to the proposer in the same process, so it may be any type.
+type Command[Request, Response any] struct {
+	id   uint8
+	name string
+}
+
+type result struct {
+	response any
+	err      error
+}
+
+// NewCommand declares a command. Its ID is part of the stored format.
+func NewCommand[Request, Response any](id uint8, name string) Command[Request, Response] {
+	return Command[Request, Response]{id, name}
+}
+
+// Register sets the function that applies the command. It must be deterministic. If it returns an error, its writes
+// are rolled back and the proposer receives the error.
+func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *Request) (*Response, error)) {
+	if _, ok := machine.handlers[c.id]; ok {
+		panic(fmt.Sprintf("register command %s: id=%d is in use", c.name, c.id))
+	}
+	machine.handlers[c.id] = func(tx *Tx, encoded []byte) result {
+		var response *Response
+		err := tx.Try(func() (err error) {
+			response, err = apply(tx, decodeStored[Request](encoded))
+			return err
+		})
+		return result{response, err}
+	}
+}
+
+// Encode returns the log entry for request.
+func (c Command[Request, Response]) Encode(request *Request) ([]byte, error) {
+	entry, err := proto.MarshalOptions{}.MarshalAppend([]byte{c.id}, any(request).(proto.Message))
+	if err != nil {
+		return nil, errcode.InvalidArgument.Errorf("encode %s command: %w", c.name, err)
+	}
+	return entry, nil
+}
+
+// Propose appends the command to the log and returns the result of applying it.
+func (c Command[Request, Response]) Propose(
+	ctx context.Context, database *Database, request *Request,
+) (*Response, error) {
+	entry, err := c.Encode(request)
+	if err != nil {
+		return nil, err
+	}
+	applied, err := database.log.Propose(ctx, entry)
+	if err != nil {
+		return nil, err
+	}
+	outcome := applied.(result)
+	return outcome.response.(*Response), outcome.err
+}

@@ -1,0 +1,204 @@
+// Package state is the replicated key-value state machine under the catalog: typed tables in Pebble, changed only by
+// deterministic commands from the log.
+//
+// Pebble runs without its write-ahead log, because the consensus log is one. Each batch stores the applied index with
+// the rows that it changed, so after a crash the state is that of some earlier index. A storage failure panics: a
+// replica that cannot apply an entry must stop rather than diverge.
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/pebblelog"
+)
+
+// FormatVersion covers the tables, the commands and the snapshot stream.
+const FormatVersion = 1
+
+const defaultCacheSize = 256 << 20
+
+// headerKey holds the format version, the applied index and the consensus metadata. No table has prefix 0.
+const headerKey = "\x00"
+
+// Options configure a Machine.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// Logger may be nil.
+	Logger *slog.Logger
+	// CacheSize bounds the block cache, from which the other memory limits derive. 0 selects 256 MiB.
+	CacheSize int64
+}
+
+// Machine is one replica's copy of the state.
+type Machine struct {
+	db         *pebble.DB
+	dbOptions  *pebble.Options
+	directory  string
+	handlers   map[uint8]func(*Tx, []byte) result
+	prefetcher *prefetcher
+	// flushErrors receives the error of a failed flush, which Pebble itself only retries.
+	flushErrors chan error
+	// tx is reused by every Apply.
+	tx          Tx
+	stagedFiles []string
+	checkpoint  atomic.Pointer[Checkpoint]
+}
+
+// Open opens or creates the state in options.Directory.
+func Open(options Options) (*Machine, error) {
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.DiscardHandler)
+	}
+	if options.CacheSize == 0 {
+		options.CacheSize = defaultCacheSize
+	}
+	dbOptions := newPebbleOptions(options)
+	flushErrors := make(chan error, 1)
+	dbOptions.AddEventListener(pebble.EventListener{FlushEnd: func(info pebble.FlushInfo) {
+		// A flush without output also has an error, which is not an errno.
+		if _, isIOError := errors.AsType[syscall.Errno](info.Err); isIOError {
+			select {
+			case flushErrors <- info.Err:
+			default:
+			}
+		}
+	}})
+	db, err := pebble.Open(options.Directory, dbOptions)
+	if errors.Is(err, syscall.EAGAIN) {
+		err = errcode.Conflict.Errorf("the directory is in use by another process")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open catalog state in %s: %w", options.Directory, err)
+	}
+	if header, ok := getValue(db, headerKey); ok && header[0] != FormatVersion {
+		return nil, errors.Join(newVersionError("catalog state in "+options.Directory, header[0]), db.Close())
+	}
+	machine := &Machine{
+		db:          db,
+		dbOptions:   dbOptions,
+		directory:   options.Directory,
+		handlers:    map[uint8]func(*Tx, []byte) result{},
+		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/16))},
+		flushErrors: flushErrors,
+		prefetcher:  startPrefetcher(),
+	}
+	machine.adjustPrefetch()
+	return machine, nil
+}
+
+func newPebbleOptions(options Options) *pebble.Options {
+	dbOptions := &pebble.Options{
+		FS:                          options.FS,
+		Logger:                      pebblelog.New(options.Logger),
+		FormatMajorVersion:          pebble.FormatColumnarBlocks,
+		DisableWAL:                  true,
+		CacheSize:                   options.CacheSize,
+		MemTableSize:                uint64(options.CacheSize / 8),
+		MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold:       100,
+		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
+	}
+	dbOptions.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	// A flushable ingestion is recorded only in the write-ahead log, so it would not be durable.
+	dbOptions.Experimental.DisableIngestAsFlushable = func() bool { return true }
+	dbOptions.EnsureDefaults()
+	return dbOptions
+}
+
+func newVersionError(subject string, version byte) error {
+	return errcode.UnsupportedVersion.Errorf(
+		"%s has format version %d, and this release supports version %d: upgrade cowstore",
+		subject, version, FormatVersion)
+}
+
+// Close releases the machine without syncing it. No read or snapshot may be open.
+func (m *Machine) Close() error {
+	m.prefetcher.stopWorkers()
+	m.checkpoint.Swap(nil).Close()
+	return m.db.Close()
+}
+
+// Apply executes the consecutive log entries that start at firstIndex, in one atomic batch, and returns a result for
+// each. An empty command does nothing. A nil metadata keeps the stored one.
+func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
+	tx := &m.tx
+	results := make([]any, len(commands))
+	for offset, command := range commands {
+		if len(command) == 0 {
+			continue
+		}
+		tx.revision = firstIndex + uint64(offset)
+		handler, ok := m.handlers[command[0]]
+		if !ok {
+			panic(fmt.Sprintf("log entry index=%d has unknown command id=%d: upgrade this replica", tx.revision, command[0]))
+		}
+		results[offset] = handler(tx, command[1:])
+	}
+	m.commitBatch(firstIndex+uint64(len(commands))-1, metadata)
+	return results
+}
+
+// Rewrite applies change as if it were the log entry at index. It prepares the state of a replica that has no log yet.
+func (m *Machine) Rewrite(index uint64, change func(*Tx)) {
+	m.tx.revision = index
+	change(&m.tx)
+	m.commitBatch(index, nil)
+}
+
+func (m *Machine) commitBatch(lastIndex uint64, metadata []byte) {
+	tx := &m.tx
+	if metadata == nil {
+		_, metadata = decodeHeader(tx.get(headerKey))
+	}
+	header := binary.BigEndian.AppendUint64([]byte{FormatVersion}, lastIndex)
+	tx.pending.writeRow(headerKey, row{append(header, metadata...), true})
+	tx.commit(m.db)
+}
+
+// GetApplied returns the index of the last applied entry and the metadata stored with it.
+func (m *Machine) GetApplied() (index uint64, metadata []byte) {
+	return decodeHeader(getValue(m.db, headerKey))
+}
+
+func decodeHeader(header []byte, exists bool) (index uint64, metadata []byte) {
+	if !exists {
+		return 0, nil
+	}
+	return binary.BigEndian.Uint64(header[1:]), header[9:]
+}
+
+// Sync makes every applied entry durable. Unlike Pebble's Flush, it returns if the disk is full or has failed.
+func (m *Machine) Sync() error {
+	select {
+	case <-m.flushErrors: //nolint:errcheck // The cause of an earlier error may have passed.
+	default:
+	}
+	flushed, err := m.db.AsyncFlush()
+	if err != nil {
+		return err
+	}
+	select {
+	case <-flushed:
+		m.adjustPrefetch()
+		return nil
+	case err := <-m.flushErrors:
+		return fmt.Errorf("flush catalog state in %s: %w", m.directory, err)
+	}
+}
+
+func checkStorage(err error) {
+	if err != nil {
+		panic(fmt.Errorf("catalog state storage failed: %w", err))
+	}
+}

@@ -1,0 +1,194 @@
+package statecheck
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// The pause between comparisons is the longest of intervalEpochCount epochs, minInterval, and pauseFactor times the
+	// leader's hashing time, which limits hashing to 1% of a core.
+	intervalEpochCount = 6
+	minInterval        = 2 * time.Second
+	pauseFactor        = 100
+	// maxHashingTime keeps a stall of the process from being multiplied by pauseFactor.
+	maxHashingTime = 3 * time.Second
+
+	requestTimeout = 20 * time.Second
+	// A follower applies an entry later than the leader, so a request is repeated for retryTimeout.
+	retryTimeout = 2 * time.Second
+)
+
+var backoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: time.Second}
+
+// RunLeader compares one range after another until ctx ends.
+func (s *Service) RunLeader(ctx context.Context) {
+	defer s.results.Store(nil)
+	var startKey []byte
+	var interval, hashingTime time.Duration
+	_ = s.options.Database.ReadLocal(func(reader state.Reader) error { // It returns only its callback's error.
+		startKey = cursorTable.Get(reader, cursorKey).GetStartKey()
+		interval = max(intervalEpochCount*s.options.GetSettings(reader).EpochInterval, minInterval)
+		return nil
+	})
+	for pause := minInterval; sched.Sleep(ctx, s.options.Scheduler, pause) == nil; pause = max(interval,
+		pauseFactor*hashingTime) {
+		startKey, hashingTime = s.compareRange(ctx, startKey)
+	}
+}
+
+// compareRange compares the range at startKey, and returns where the next comparison starts. A range is repeated until
+// a majority agrees and no replica is known to differ, so a mismatch is reported until it has been repaired.
+func (s *Service) compareRange(ctx context.Context, startKey []byte) (nextKey []byte, hashingTime time.Duration) {
+	replicas := s.listReplicas()
+	hashes := make([]*protocol.StateHash, len(replicas))
+	// After any error, a hash stays nil, which makes its replica's result Unknown.
+	compared, err := checkpointCommand.Propose(ctx, s.options.Database, &protocol.StateRange{StartKey: startKey})
+	if err == nil {
+		scheduler := s.options.Scheduler
+		group := sched.NewGroup(scheduler, 0)
+		for index, replica := range replicas {
+			group.Go(func() error {
+				if start := scheduler.Now(); replica.Name == s.options.Name {
+					hashes[index], _ = s.hashState(ctx, compared)
+					hashingTime = min(scheduler.Now()-start, maxHashingTime)
+				} else {
+					hashes[index] = requestHash(ctx, s, protocol.HashState, replica, compared)
+				}
+				return nil
+			})
+		}
+		_ = group.Wait() // The tasks return no errors.
+	}
+	agreed := s.recordResults(replicas, hashes)
+	if agreed == nil {
+		s.reportDivergence(ctx, compared, replicas, hashes)
+		return startKey, hashingTime
+	}
+	if len(agreed.NextKey) == 0 {
+		s.passCount.Add(1)
+	}
+	return agreed.NextKey, hashingTime
+}
+
+// recordResults returns the majority's hash, or nil if there is none or a replica has a mismatch.
+func (s *Service) recordResults(replicas []*protocol.NodeStatus, hashes []*protocol.StateHash) *protocol.StateHash {
+	results, hasMismatch := map[string]replicaResult{}, false
+	var agreed *protocol.StateHash
+	for index, replica := range replicas {
+		previous, result := s.getResult(replica.Name), classifyHash(hashes[index], hashes)
+		switch {
+		case result == Match:
+			agreed = hashes[index]
+		case result == Unknown && isMismatch(previous):
+			result = previous
+		case isMismatch(result) && result != previous:
+			s.options.Logger.Error("catalog replicas differ in state", "replica", replica.Name, "result", result)
+		}
+		results[replica.Name] = replicaResult{result, hashes[index].GetHasQuarantinedState()}
+		hasMismatch = hasMismatch || isMismatch(result)
+	}
+	s.results.Store(&results)
+	if hasMismatch {
+		return nil
+	}
+	return agreed
+}
+
+// classifyHash returns the result of the replica with hash.
+// hashes has one element for each replica, nil if it did not answer.
+func classifyHash(hash *protocol.StateHash, hashes []*protocol.StateHash) string {
+	if hash == nil {
+		return Unknown
+	}
+	countByDigest, highestCount := map[string]int{}, 0
+	for _, other := range hashes {
+		if other != nil {
+			countByDigest[string(other.Digest)]++
+			highestCount = max(highestCount, countByDigest[string(other.Digest)])
+		}
+	}
+	switch majority := len(hashes)/2 + 1; {
+	case countByDigest[string(hash.Digest)] >= majority:
+		return Match
+	case highestCount >= majority:
+		return Divergent
+	case len(countByDigest) > 1:
+		return Disputed
+	}
+	return Unknown
+}
+
+// requestHash returns nil if the replica is down, or does not catch up in time.
+func requestHash[Request any](
+	ctx context.Context,
+	s *Service,
+	method rpc.Method[Request, protocol.StateHash],
+	replica *protocol.NodeStatus,
+	request *Request,
+) *protocol.StateHash {
+	if !replica.Up {
+		return nil
+	}
+	ctx, cancel := s.options.Scheduler.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	var hash *protocol.StateHash
+	backoff.Retry(ctx, s.options.Scheduler, retryTimeout, func() bool {
+		var err error
+		hash, err = method.Call(ctx, s.options.Caller, replica.Address, request)
+		return err == nil
+	})
+	return hash
+}
+
+// ConfirmGCInput returns nil once another replica has derived the expected hash for input, or if the catalog has no
+// other replica. It returns errcode.Corrupt if the states differ, and errcode.Unavailable if no replica answers. It is
+// called on the leader.
+func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, expected *protocol.StateHash) error {
+	replicas := s.listReplicas()
+	if isMismatch(s.getResult(s.options.Name)) {
+		return errcode.Corrupt.Errorf("the state of catalog leader %s differs from another replica's: see `cowstore status`",
+			s.options.Name)
+	}
+	if len(replicas) <= 1 {
+		return nil
+	}
+	// All are asked at once, so that a slow follower costs nothing.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var isConfirmed, isContradicted atomic.Bool
+	group := sched.NewGroup(s.options.Scheduler, 0)
+	for _, replica := range replicas {
+		group.Go(func() error {
+			if replica.Name == s.options.Name {
+				return nil
+			}
+			if hash := requestHash(ctx, s, protocol.HashGCInput, replica, input); proto.Equal(hash, expected) {
+				isConfirmed.Store(true)
+				cancel()
+			} else if hash != nil {
+				isContradicted.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = group.Wait() // The tasks return no errors.
+	switch {
+	case isConfirmed.Load():
+		return nil
+	case isContradicted.Load():
+		return errcode.Corrupt.Errorf("the garbage collection input of catalog leader %s differs from another replica's",
+			s.options.Name)
+	}
+	return errcode.Unavailable.Errorf("no other catalog replica confirms the garbage collection input of leader %s",
+		s.options.Name)
+}

@@ -1,0 +1,96 @@
+// Package bench runs the standard workloads against a cluster through the public client library. Every byte that a
+// workload reads is checked. docs/performance.md describes the workloads.
+package bench
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+)
+
+// Options configure a run.
+type Options struct {
+	load.Options
+	Workload string
+	// FileCount and FileSize override the workload's defaults if nonzero.
+	FileCount int
+	FileSize  int64
+	// ClientCount is the number of independent clients, each with its own lease, connections and node cache.
+	ClientCount int
+	// Strict makes hot-file use compare-and-swap with retries instead of merge mode.
+	Strict bool
+	// StartTime is the earliest start of the timed part.
+	StartTime time.Time
+	// Dial returns a new client without a data cache.
+	Dial func(context.Context) (*cowstore.Client, error)
+	// OnLoadStarted is called when the files are ready and the timed part begins.
+	OnLoadStarted func()
+}
+
+type definition struct {
+	prepare   func(context.Context, *run) (load.Workload, error)
+	fileCount int
+	fileSize  int64
+}
+
+var definitions = map[string]definition{
+	"studio":   {prepareStudio, 1000, 2 << 30},
+	"publish":  {preparePublish, 16, 64 << 20},
+	"read":     {prepareRead, 16, 64 << 20},
+	"mix":      {prepareMix, 16, 64 << 20},
+	"hot-file": {prepareHotFile, 1, 64 << 20},
+	"clone":    {prepareClone, 16, 64 << 20},
+	"put":      {preparePut, 16, 64 << 20},
+	"get":      {prepareGet, 16, 64 << 20},
+}
+
+// ListWorkloads returns the names of the workloads.
+func ListWorkloads() []string { return slices.Sorted(maps.Keys(definitions)) }
+
+// Run creates the workload's files in a new directory, measures the workload and removes the directory.
+func Run(ctx context.Context, options Options) (report load.Report, err error) {
+	workload, ok := definitions[options.Workload]
+	if !ok {
+		return report, errcode.InvalidArgument.Errorf("workload %q is not one of %v", options.Workload, ListWorkloads())
+	}
+	options.FileCount = cmp.Or(options.FileCount, workload.fileCount)
+	options.FileSize = cmp.Or(options.FileSize, workload.fileSize)
+	if options.Duration <= 0 || options.Rate < 0 || min(options.Concurrency, options.ClientCount, options.FileCount) <= 0 {
+		return report, errcode.InvalidArgument.Errorf(
+			"duration=%s, concurrency=%d, clients=%d and files=%d must be positive, "+
+				"and rate=%g must not be negative", options.Duration, options.Concurrency, options.ClientCount,
+			options.FileCount, options.Rate)
+	}
+	current := &run{Options: options, directory: "/bench-" + rand.Text()[:10]}
+	defer current.closeClients()
+	if err := current.dialClients(ctx); err != nil {
+		return report, err
+	}
+	defer func() { err = errors.Join(err, current.removeDirectory(context.WithoutCancel(ctx))) }()
+
+	operations, err := workload.prepare(ctx, current)
+	if err != nil {
+		return report, fmt.Errorf("create the files of workload %s: %w", options.Workload, err)
+	}
+	if err := sched.Sleep(ctx, sched.System, time.Until(options.StartTime)); err != nil {
+		return report, err
+	}
+	options.OnLoadStarted()
+	report = load.Run(ctx, operations, options.Options)
+	for _, written := range current.listWritten() {
+		if err := verifyFile(ctx, current.clients[0], written); err != nil {
+			report.AddFailure(err)
+		}
+	}
+	return report, ctx.Err()
+}

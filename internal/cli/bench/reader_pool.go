@@ -1,0 +1,59 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
+)
+
+// renderDuration is how long a simulated render keeps reading one version before it opens the current one.
+const renderDuration = 5 * time.Second
+
+// readerPool holds the versions that one client's renders have open.
+type readerPool struct {
+	client *cowstore.Client
+	// versions maps a *trackedFile to its *openVersion.
+	versions sync.Map
+}
+
+type openVersion struct {
+	reader  *cowstore.Reader
+	content synthetic.Content
+	// inUse is read-locked during each read, and locked for good when the reader is closed.
+	inUse sync.RWMutex
+}
+
+// acquireVersion returns an open version of source with inUse read-locked.
+func (p *readerPool) acquireVersion(ctx context.Context, source *trackedFile) (*openVersion, error) {
+	if pooled, ok := p.versions.Load(source); ok && pooled.(*openVersion).inUse.TryRLock() {
+		return pooled.(*openVersion), nil
+	}
+	acknowledged := source.getAcknowledgedVersion()
+	reader, err := p.client.Open(ctx, source.path)
+	if err != nil {
+		return nil, err
+	}
+	info := reader.Info()
+	content, err := source.getContent(info.Version)
+	if err == nil && (info.Version < acknowledged || info.Size != content.Size()) {
+		err = fmt.Errorf("%w: opened %s with version=%d size=%d, expected version>=%d size=%d",
+			synthetic.ErrMismatch, info.Path, info.Version, info.Size, acknowledged, content.Size())
+	}
+	if err != nil {
+		_ = reader.Close()
+		return nil, err
+	}
+	opened := &openVersion{reader: reader, content: content}
+	opened.inUse.RLock()
+	p.versions.Store(source, opened)
+	time.AfterFunc(renderDuration, func() {
+		p.versions.CompareAndDelete(source, opened)
+		opened.inUse.Lock()
+		_ = reader.Close()
+	})
+	return opened, nil
+}

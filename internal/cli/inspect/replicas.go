@@ -1,0 +1,130 @@
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
+	"github.com/timbrel-animation/cowstore/internal/network/breaker"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// replicaChecker asks specific replicas about a block. A client's read would hide a damaged copy behind an intact one.
+type replicaChecker struct {
+	options VerifyOptions
+	servers *breaker.Breaker
+	// routes maps block.PartitionID to *protocol.Route.
+	routes sync.Map
+}
+
+// replicaCall sends request to the server at address.
+type replicaCall func(ctx context.Context, address string, request *protocol.GetBlockRequest) error
+
+// checkBlock has the servers compare their stored copies with the pointer, which transfers no content. A server
+// queues a damaged copy for repair.
+func (c *replicaChecker) checkBlock(ctx context.Context, family block.FamilyID, pointer block.Pointer) Damage {
+	isReadable, err := c.askReplicas(ctx, family, pointer, c.options.CheckData,
+		func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
+			_, err := protocol.CheckBlock.Call(ctx, c.options.Caller, address, request)
+			return err
+		})
+	switch {
+	case !isReadable:
+		return newUnreadable(err)
+	case err != nil:
+		return Damage{DegradedBlockCount: 1, Reason: err.Error()}
+	}
+	return Damage{}
+}
+
+// LoadNode implements tree.Loader.
+func (c *replicaChecker) LoadNode(
+	ctx context.Context, family block.FamilyID, pointer block.Pointer,
+) (tree.Node, error) {
+	var content []byte
+	_, err := c.askReplicas(ctx, family, pointer, false, func(
+		ctx context.Context, address string, request *protocol.GetBlockRequest,
+	) error {
+		_, payload, err := protocol.GetBlock.CallWithPayload(ctx, c.options.Caller, address, request, nil)
+		if err != nil {
+			return err
+		}
+		if payload != nil {
+			content = payload.Bytes
+		}
+		return pointer.Verify(content)
+	})
+	if err != nil {
+		return tree.Node{}, err
+	}
+	return tree.DecodeNode(content)
+}
+
+// askReplicas reports whether call succeeded on some replica. It returns an error if none did or, with requireAll, if
+// fewer than three did. Only a failure under a fresh route counts, because repair may have moved the partition.
+func (c *replicaChecker) askReplicas(
+	ctx context.Context, family block.FamilyID, pointer block.Pointer, requireAll bool, call replicaCall,
+) (isReadable bool, err error) {
+	askReplica := func(replica *protocol.Replica) error {
+		request := &protocol.GetBlockRequest{Store: replica.Store, Family: uint64(family), Pointer: pointer.Encode()}
+		err := c.servers.CallServer(ctx, replica.Address, func(ctx context.Context) error {
+			return call(ctx, replica.Address, request)
+		})
+		if err != nil {
+			return fmt.Errorf("block %s on %s: %w", pointer.ID, replica.Address, err)
+		}
+		return nil
+	}
+	if cached, ok := c.routes.Load(pointer.ID.Partition); ok {
+		if _, err := askRoute(cached.(*protocol.Route), requireAll, askReplica); err == nil {
+			return true, nil
+		}
+	}
+	route, err := c.refreshRoute(ctx, pointer.ID.Partition)
+	if err != nil {
+		return false, err
+	}
+	return askRoute(route, requireAll, askReplica)
+}
+
+// askRoute also counts the copies of former members, which hold the third one while a partition moves.
+func askRoute(
+	route *protocol.Route, requireAll bool, askReplica func(*protocol.Replica) error,
+) (isReadable bool, err error) {
+	if len(route.Members) < block.ReplicaCount {
+		err = fmt.Errorf("partition %d has %d of its %d members", route.Partition, len(route.Members), block.ReplicaCount)
+	}
+	copyCount := 0
+	for _, replica := range slices.Concat(route.Members, route.FormerMembers) {
+		if replicaError := askReplica(replica); replicaError != nil {
+			err = cmp.Or(err, replicaError)
+			continue
+		}
+		copyCount++
+		if !requireAll || copyCount == block.ReplicaCount {
+			return true, nil
+		}
+	}
+	return copyCount > 0, err
+}
+
+func (c *replicaChecker) refreshRoute(ctx context.Context, partition block.PartitionID) (*protocol.Route, error) {
+	request := &protocol.GetRoutesRequest{Partitions: []uint32{uint32(partition)}}
+	response, err := catalogclient.Call(ctx, c.options.Catalog, protocol.GetRoutes, request)
+	if err != nil {
+		return nil, err
+	}
+	for _, route := range response.Routes {
+		if block.PartitionID(route.Partition) == partition {
+			c.routes.Store(partition, route)
+			return route, nil
+		}
+	}
+	return nil, errcode.Corrupt.Errorf("partition %d is not in the cluster map", partition)
+}

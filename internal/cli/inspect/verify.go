@@ -1,0 +1,134 @@
+// Package inspect checks that the versions under a path can be read, and measures the space that they occupy.
+package inspect
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/breaker"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+const (
+	concurrentVersionCount = 16
+	defaultTimeout         = 30 * time.Second
+)
+
+// VerifyOptions configure Verify.
+type VerifyOptions struct {
+	Scheduler sched.Scheduler
+	Catalog   *catalogclient.Client
+	Caller    rpc.Caller
+	// Path is a file or a directory, which may have been deleted.
+	Path string
+	// CheckData checks every member's copy of each block. Otherwise one intact copy is enough.
+	CheckData bool
+	// Timeout bounds a request to a block server with its retries. 0 means 30 s.
+	Timeout time.Duration
+}
+
+// Damage describes what is wrong with a tree or a subtree. The zero value means that nothing is.
+type Damage struct {
+	// UnreadableBlockCount counts the blocks without an intact copy. Blocks below an unreadable node are unknown.
+	UnreadableBlockCount int64 `json:"unreadable_blocks"`
+	// DegradedBlockCount counts the readable blocks of which a member's copy is damaged, missing or unreachable.
+	DegradedBlockCount int64 `json:"degraded_blocks"`
+	// Reason is the error of the first unreadable block, or else of the first degraded one.
+	Reason string `json:"reason"`
+}
+
+func (d *Damage) addDamage(other Damage) {
+	if d.Reason == "" || d.UnreadableBlockCount == 0 && other.UnreadableBlockCount > 0 {
+		d.Reason = other.Reason
+	}
+	d.UnreadableBlockCount += other.UnreadableBlockCount
+	d.DegradedBlockCount += other.DegradedBlockCount
+}
+
+// DamagedVersion names a version that failed the check.
+type DamagedVersion struct {
+	Path    string `json:"path"`
+	Version uint64 `json:"version"`
+	Damage
+}
+
+// Report is the result of a complete Verify.
+type Report struct {
+	VersionCount int64 `json:"versions"`
+	// BlockCount counts the checked blocks, tree nodes included. Versions checked close together share a check.
+	BlockCount int64 `json:"blocks"`
+	// Damaged is sorted by path and version.
+	Damaged []DamagedVersion `json:"damaged"`
+}
+
+// Verify checks the versions in path order. It holds no lease and delays no purge, so it ignores a version that expires
+// or is renamed while it runs. An error means that the check did not finish.
+func Verify(ctx context.Context, options VerifyOptions) (Report, error) {
+	trees := &walker{
+		replicas: &replicaChecker{
+			options: options, servers: breaker.New(options.Scheduler, cmp.Or(options.Timeout, defaultTimeout)),
+		},
+		checks: map[subtree]*check{},
+	}
+	report := Report{Damaged: []DamagedVersion{}}
+	var reportMutex sync.Mutex
+	group := sched.NewGroup(options.Scheduler, concurrentVersionCount)
+	err := visitVersions(ctx, options, func(file *protocol.FileInfo) error {
+		report.VersionCount++
+		group.Go(func() error {
+			damage, err := checkVersion(ctx, options.Catalog, trees, file)
+			if damage != (Damage{}) {
+				reportMutex.Lock()
+				defer reportMutex.Unlock()
+				report.Damaged = append(report.Damaged, DamagedVersion{file.Path, file.Version, damage})
+			}
+			return err
+		})
+		return group.Err()
+	})
+	if err := cmp.Or(err, group.Wait()); err != nil {
+		return Report{}, err
+	}
+	report.BlockCount = trees.blockCount
+	slices.SortFunc(report.Damaged, func(left, right DamagedVersion) int {
+		return cmp.Or(cmp.Compare(left.Path, right.Path), cmp.Compare(left.Version, right.Version))
+	})
+	return report, nil
+}
+
+func visitVersions(ctx context.Context, options VerifyOptions, visit func(*protocol.FileInfo) error) error {
+	for file, err := range options.Catalog.ListFiles(ctx, protocol.ListVersions, options.Path) {
+		if err != nil {
+			return err
+		}
+		if err := visit(file); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkVersion(
+	ctx context.Context, catalog *catalogclient.Client, trees *walker, file *protocol.FileInfo,
+) (Damage, error) {
+	damage := trees.checkTree(ctx, file.Root)
+	if damage == (Damage{}) {
+		return damage, nil
+	}
+	// The version may have been collected since it was listed.
+	_, err := catalogclient.Call(ctx, catalog, protocol.Lookup, &protocol.LookupRequest{
+		Path: file.Path, Version: file.Version,
+	})
+	if errors.Is(err, errcode.NotFound) {
+		return Damage{}, nil
+	}
+	return damage, err
+}

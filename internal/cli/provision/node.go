@@ -1,0 +1,78 @@
+package provision
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+)
+
+// NodeOptions describes a new node. The fields have the meaning of those in config.Node.
+type NodeOptions struct {
+	Name           string
+	Address        string
+	ListenAddress  string
+	MetricsAddress string
+}
+
+// GetNodeConfigPath returns the path of the named node's configuration in a cluster directory.
+func GetNodeConfigPath(directory, name string) string {
+	return filepath.Join(directory, name, NodeFileName)
+}
+
+// AddCatalog writes the configuration of a replica that joins a running cluster. Its data directory is not
+// bootstrapped: the replica copies its state from the others. Configurations issued from now on list its address.
+func (a *Authority) AddCatalog(options NodeOptions) error {
+	extended := *a
+	extended.Members = append(extended.Members, config.Member{Name: options.Name, Address: options.Address})
+	if err := extended.writeCatalog(options); err != nil {
+		return err
+	}
+	*a = extended
+	return a.save()
+}
+
+// AddBlockServer completes server with the node's identity, and writes its configuration.
+func (a *Authority) AddBlockServer(options NodeOptions, server config.BlockServer) error {
+	return a.writeNode(options, &server.Node, &server)
+}
+
+func (a *Authority) writeCatalog(options NodeOptions) error {
+	catalog := config.Catalog{
+		DataDirectory: DataDirectoryName, MarkerDirectory: a.getMarkerDirectory(), CAKey: a.CAKey, Members: a.Members,
+	}
+	return a.writeNode(options, &catalog.Node, &catalog)
+}
+
+// writeNode fills in node, and saves document, which embeds it, in a new directory.
+func (a *Authority) writeNode(options NodeOptions, node *config.Node, document config.Document) error {
+	if err := config.ValidateName(options.Name); err != nil {
+		return errcode.InvalidArgument.Errorf("%w", err)
+	}
+	client, err := a.IssueClient(rpc.Peer{Name: options.Name, Role: rpc.RoleServer})
+	if err != nil {
+		return err
+	}
+	*node = config.Node{
+		Address:        options.Address,
+		ListenAddress:  options.ListenAddress,
+		MetricsAddress: options.MetricsAddress,
+		TokenKey:       a.TokenKey,
+		Client:         client,
+	}
+	if err := document.Validate(); err != nil {
+		return errcode.InvalidArgument.Errorf("node %s: %w", options.Name, err)
+	}
+	path := GetNodeConfigPath(a.directory, options.Name)
+	if err := os.Mkdir(filepath.Dir(path), 0o700); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists; give each node its own name", filepath.Dir(path))
+	} else if err != nil {
+		return err
+	}
+	return config.Save(path, document)
+}

@@ -1,0 +1,85 @@
+package provision
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/node"
+)
+
+// RestoreOptions describes a restore of the catalog.
+type RestoreOptions struct {
+	BackupPath string
+	// Client has the server role.
+	Client backup.Client
+	// Force accepts a survey that half or more of the block servers did not answer.
+	Force bool
+}
+
+// RestoreResult describes a finished restore.
+type RestoreResult struct {
+	Header *protocol.BackupHeader
+	Survey *backup.Survey
+}
+
+// RestoreCatalog writes the directory of every catalog replica from a backup, with a new configuration where there is
+// none. It changes no data directory that has content, and leaves none behind if it fails.
+func (a *Authority) RestoreCatalog(ctx context.Context, options RestoreOptions) (result RestoreResult, err error) {
+	replicas := make([]config.Catalog, len(a.Members))
+	for index, member := range a.Members {
+		if replicas[index], err = a.prepareRestore(ctx, member, options.Client); err != nil {
+			return result, fmt.Errorf("catalog replica %s: %w", member.Name, err)
+		}
+	}
+	getSurvey := func(addresses []string) (backup.Survey, error) {
+		if result.Survey == nil {
+			result.Survey = new(options.Client.SurveyServers(ctx, addresses))
+		}
+		if err := result.Survey.CheckMajority(); err != nil && !options.Force {
+			return backup.Survey{}, fmt.Errorf("%w: start them, or pass --force if they no longer exist", err)
+		}
+		return *result.Survey, ctx.Err()
+	}
+	for index, replica := range replicas {
+		if result.Header, err = node.RestoreCatalog(replica, options.BackupPath, getSurvey); err != nil {
+			for _, written := range replicas[:index+1] {
+				err = errors.Join(err, node.RemoveCatalogData(written))
+			}
+			return result, err
+		}
+	}
+	return result, a.RemoveMarkers()
+}
+
+// prepareRestore returns the configuration of a replica that is not running and has no data.
+func (a *Authority) prepareRestore(
+	ctx context.Context, member config.Member, client backup.Client,
+) (config.Catalog, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.Timeout)
+	defer cancel()
+	if _, err := protocol.GetReplicaStatus.Call(ctx, client.Caller, member.Address, &protocol.Empty{}); err == nil {
+		return config.Catalog{}, errcode.Conflict.Errorf("it is running at %s: stop every replica before a restore",
+			member.Address)
+	}
+	path := GetNodeConfigPath(a.directory, member.Name)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		if err := a.writeCatalog(NodeOptions{Name: member.Name, Address: member.Address}); err != nil {
+			return config.Catalog{}, err
+		}
+	}
+	replica, err := config.LoadCatalog(path)
+	if entries, _ := os.ReadDir(replica.DataDirectory); len(entries) > 0 {
+		return replica, errcode.Conflict.Errorf("%s is not empty and may be newer than the backup: move it away first",
+			replica.DataDirectory)
+	}
+	// The file lists the members at the time when it was issued.
+	replica.Members = a.Members
+	return replica, err
+}

@@ -1,0 +1,127 @@
+package transfer
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"os"
+	"slices"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+)
+
+// listLocalExtents returns the ranges of the first size bytes of file that are not holes.
+func listLocalExtents(file *os.File, size int64) ([]cowstore.Range, error) {
+	var extents []cowstore.Range
+	for end := int64(0); end < size; {
+		start, err := file.Seek(end, unix.SEEK_DATA)
+		if errors.Is(err, unix.ENXIO) || start >= size {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		if end, err = file.Seek(start, unix.SEEK_HOLE); err != nil {
+			return nil, err
+		}
+		extents = append(extents, cowstore.Range{Offset: start, Length: min(end, size) - start})
+	}
+	return extents, nil
+}
+
+// localBlockSize is the smallest hole of common file systems.
+const localBlockSize = 4096
+
+// writebackSize is how much a download writes before it starts the writeback,
+// so that the disk works during the transfer.
+const writebackSize = 8 << 20
+
+var zeroBlock [localBlockSize]byte
+
+// sparseWriter writes to a range of file that already reads as zeros, and skips the local blocks that are all zeros.
+// That restores the holes which are smaller than a stored block.
+type sparseWriter struct {
+	file   *os.File
+	offset int64
+	// dirtyBytes counts the bytes before offset whose writeback has not been started.
+	dirtyBytes int64
+}
+
+func (w *sparseWriter) Write(data []byte) (int, error) {
+	runStart := 0
+	for start, end := 0, 0; start < len(data); start = end {
+		end = min(start+localBlockSize-int((w.offset+int64(start))%localBlockSize), len(data))
+		if !bytes.Equal(data[start:end], zeroBlock[:end-start]) {
+			continue
+		}
+		if _, err := w.file.WriteAt(data[runStart:start], w.offset+int64(runStart)); err != nil {
+			return runStart, err
+		}
+		runStart = end
+	}
+	count, err := w.file.WriteAt(data[runStart:], w.offset+int64(runStart))
+	w.offset += int64(runStart + count)
+	w.dirtyBytes += int64(runStart + count)
+	if w.dirtyBytes >= writebackSize {
+		// This only starts the writes. The final sync waits for them and reports their errors.
+		_ = unix.SyncFileRange(int(w.file.Fd()), w.offset-w.dirtyBytes, w.dirtyBytes, unix.SYNC_FILE_RANGE_WRITE)
+		w.dirtyBytes = 0
+	}
+	return runStart + count, err
+}
+
+// copyExtents calls copyExtent for each of a file's extents, and reports the holes between them as progress.
+func (c *Copier) copyExtents(extents []cowstore.Range, size int64, copyExtent func(cowstore.Range) error) error {
+	var end int64
+	for _, extent := range extents {
+		c.progress.Advance(extent.Offset - end)
+		if err := copyExtent(extent); err != nil {
+			return err
+		}
+		end = extent.Offset + extent.Length
+	}
+	c.progress.Advance(size - end)
+	return nil
+}
+
+// isContentEqual compares a local file with a version by block digests, without downloading data. Sizes and times
+// would be cheaper, but a tool that preserves times would then get a changed file skipped.
+func (c *Copier) isContentEqual(localPath string, reader *cowstore.Reader) (bool, error) {
+	size, blockSize := reader.Size(), int64(reader.Info().BlockSize)
+	if local, err := os.Lstat(localPath); err != nil || !local.Mode().IsRegular() || local.Size() != size {
+		return false, nil
+	}
+	file, err := os.Open(localPath)
+	if err != nil {
+		return false, err
+	}
+	defer file.Close()
+	localExtents, localErr := listLocalExtents(file, size)
+	storedExtents, storedErr := reader.ListExtents()
+	if err := cmp.Or(localErr, storedErr); err != nil {
+		return false, err
+	}
+	// A block that is a hole on both sides needs no comparison.
+	extents := append(localExtents, storedExtents...)
+	slices.SortFunc(extents, func(a, b cowstore.Range) int { return cmp.Compare(a.Offset, b.Offset) })
+	localBlock := buffer.Get(int(min(blockSize, size)))
+	defer localBlock.Release()
+	var index int64
+	for _, extent := range extents {
+		for index = max(index, extent.Offset/blockSize); index*blockSize < extent.Offset+extent.Length; index++ {
+			content := localBlock.Bytes[:min(blockSize, size-index*blockSize)]
+			if _, err := file.ReadAt(content, index*blockSize); err != nil {
+				return false, err
+			}
+			if digest, err := reader.ReadDigest(index); err != nil || digest != cowstore.ComputeDigest(content) {
+				return false, err
+			}
+			// The comparison may stop at any block, so it is announced one block at a time.
+			c.progress.AddTotal(int64(len(content)))
+			c.progress.Advance(int64(len(content)))
+		}
+	}
+	return true, nil
+}

@@ -1,0 +1,219 @@
+// Package admission bounds the work that one client has in progress while the cluster is saturated.
+//
+// An operation that waits before it starts holds no buffer and no base version, whereas one that waits in the cluster
+// holds both, and meets more conflicts. journal/overload.md has the measurements.
+package admission
+
+import (
+	"container/list"
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+)
+
+const (
+	// Slow operations lower the limit to minLimit, which keeps a distant or slow cluster busy. Only those that take
+	// severeFactor times their target, as large blocks do under overload, lower it to severeMinLimit.
+	minLimit       = 16
+	severeMinLimit = 4
+	severeFactor   = 4
+	// The limit rises by 1 after this many fast operations. Fast reads must not outweigh the fewer commits that are slow.
+	fastCountPerIncrease = 16
+	// An operation is refused if maxQueueLength others wait, the first for longer than maxQueueDelay. The length spares a
+	// program with a fixed number of workers, and the delay spares a burst.
+	maxQueueLength = 256
+	maxQueueDelay  = 500 * time.Millisecond
+	// stallTimeout without any progress indicates an outage and not saturation. The operations in progress then use no
+	// resources, and must not block those that do not depend on the failed server.
+	stallTimeout = time.Second
+	// reservationTimeout bounds how long a reserved Permit counts, and is the interval at which waiters check timeouts.
+	reservationTimeout = 250 * time.Millisecond
+)
+
+// Limiter is an adaptive concurrency limit with one FIFO queue, so all kinds of operations are refused in proportion to
+// their arrivals. It has no limit until an operation is slow. Each slow one lowers the limit, and fast ones
+// raise it gradually. It is safe for concurrent use.
+type Limiter struct {
+	scheduler sched.Scheduler
+	timeout   time.Duration
+
+	mutex       sync.Mutex
+	limit       int
+	activeCount int
+	fastCount   int
+	// progressedAt is when an operation was last admitted or ended.
+	progressedAt time.Duration
+	// waiting and reserved list *Permit values, oldest first.
+	waiting, reserved list.List
+}
+
+// Permit counts one operation against the limit.
+type Permit struct {
+	limiter       *Limiter
+	isReservation bool
+	// granted is closed when a waiting Permit becomes active.
+	granted chan struct{}
+
+	// Limiter.mutex guards the remaining fields.
+	isActive bool
+	// startedAt is when the Permit began to wait or became active.
+	startedAt time.Duration
+	// element is the entry in Limiter.waiting or Limiter.reserved, if any.
+	element *list.Element
+}
+
+// NewLimiter returns an idle Limiter. timeout bounds the wait in its queue. With sched.NoTimeout it refuses nothing.
+func NewLimiter(scheduler sched.Scheduler, timeout time.Duration) *Limiter {
+	return &Limiter{scheduler: scheduler, timeout: timeout, limit: math.MaxInt32}
+}
+
+// Acquire waits for a Permit. It fails with ctx's error or with errcode.Overloaded.
+func (l *Limiter) Acquire(ctx context.Context) (*Permit, error) {
+	return l.waitForPermit(ctx, &Permit{limiter: l})
+}
+
+// Reserve is Acquire for a Permit that also expires, because its holder may stay idle for any length of time.
+func (l *Limiter) Reserve(ctx context.Context) (*Permit, error) {
+	return l.waitForPermit(ctx, &Permit{limiter: l, isReservation: true})
+}
+
+// ForceAcquire returns a Permit without waiting, for a later step of an operation that was admitted by Reserve.
+func (l *Limiter) ForceAcquire() *Permit {
+	permit := &Permit{limiter: l}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.activatePermit(permit, l.scheduler.Now())
+	return permit
+}
+
+// Finish releases the Permit, and adapts the limit by whether it was active for longer than targetLatency.
+// err is the operation's result.
+func (p *Permit) Finish(targetLatency time.Duration, err error) {
+	l := p.limiter
+	l.updateState(func(now time.Duration) {
+		// A timeout indicates an outage, which the waiting operations should report by their own errors.
+		if latency := now - p.startedAt; latency > targetLatency && !errcode.IsTransient(err) {
+			l.lowerLimit(latency > severeFactor*targetLatency)
+		} else {
+			l.recordFastOperation()
+		}
+		l.progressedAt = now
+		l.removePermit(p)
+	})
+}
+
+// Release ends the Permit without adapting the limit. It is idempotent.
+func (p *Permit) Release() {
+	p.limiter.updateState(func(time.Duration) { p.limiter.removePermit(p) })
+}
+
+func (l *Limiter) recordFastOperation() {
+	l.fastCount++
+	if l.fastCount%fastCountPerIncrease == 0 {
+		l.limit++
+	}
+}
+
+// lowerLimit first drops a limit that is far above the operations in progress. It leaves room beside them, because they
+// may all be waiting for one failed server.
+func (l *Limiter) lowerLimit(isSevere bool) {
+	floor := min(l.limit, minLimit)
+	if isSevere {
+		floor = severeMinLimit
+	}
+	l.limit = max(floor, min(l.limit, l.activeCount+minLimit)-1)
+}
+
+func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, error) {
+	var err error
+	l.updateState(func(now time.Duration) { err = l.addPermit(permit, now) })
+	for err == nil && permit.granted != nil && !l.scheduler.Wait(ctx, permit.granted, reservationTimeout) {
+		l.updateState(func(now time.Duration) {
+			if err = l.checkWaiter(ctx, now-permit.startedAt); err != nil {
+				l.removePermit(permit)
+			}
+		})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return permit, nil
+}
+
+// checkWaiter returns the error that ends a wait which has lasted queueDelay, or nil.
+func (l *Limiter) checkWaiter(ctx context.Context, queueDelay time.Duration) error {
+	if ctx.Err() == nil && l.timeout != sched.NoTimeout && queueDelay >= l.timeout {
+		return l.newOverloadError(l.timeout)
+	}
+	return ctx.Err()
+}
+
+// updateState runs change under the mutex. It then applies the timeouts, and admits the waiters that fit the limit.
+func (l *Limiter) updateState(change func(now time.Duration)) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := l.scheduler.Now()
+	change(now)
+	for l.reserved.Len() > 0 && now-getOldest(&l.reserved).startedAt >= reservationTimeout {
+		l.removePermit(getOldest(&l.reserved))
+	}
+	if l.waiting.Len() > 0 && now-l.progressedAt >= stallTimeout {
+		l.limit = max(l.limit, 2*l.activeCount)
+	}
+	for l.waiting.Len() > 0 && l.activeCount < l.limit {
+		next := getOldest(&l.waiting)
+		l.removePermit(next)
+		l.activatePermit(next, now)
+		close(next.granted)
+	}
+}
+
+// addPermit activates, queues or refuses a new permit.
+func (l *Limiter) addPermit(permit *Permit, now time.Duration) error {
+	if l.waiting.Len() == 0 && l.activeCount < l.limit {
+		l.activatePermit(permit, now)
+		return nil
+	}
+	isQueueFull := l.waiting.Len() >= maxQueueLength && now-getOldest(&l.waiting).startedAt > maxQueueDelay
+	if isQueueFull && l.timeout != sched.NoTimeout {
+		return l.newOverloadError(maxQueueDelay)
+	}
+	permit.granted, permit.startedAt, permit.element = make(chan struct{}), now, l.waiting.PushBack(permit)
+	return nil
+}
+
+func (l *Limiter) newOverloadError(queueDelay time.Duration) error {
+	return errcode.Overloaded.Errorf(
+		"the cluster is too slow for this client's load: %d operations are in progress and %d are queued, the first "+
+			"for at least %s",
+		l.activeCount, l.waiting.Len(), queueDelay)
+}
+
+func (l *Limiter) activatePermit(permit *Permit, now time.Duration) {
+	permit.isActive = true
+	permit.startedAt = now
+	l.progressedAt = now
+	l.activeCount++
+	if permit.isReservation {
+		permit.element = l.reserved.PushBack(permit)
+	}
+}
+
+// removePermit accepts a permit in any state.
+func (l *Limiter) removePermit(permit *Permit) {
+	owner := &l.waiting
+	if permit.isActive {
+		owner = &l.reserved
+		l.activeCount--
+	}
+	if permit.element != nil {
+		owner.Remove(permit.element)
+	}
+	permit.isActive, permit.element = false, nil
+}
+
+func getOldest(permits *list.List) *Permit { return permits.Front().Value.(*Permit) }

@@ -1,0 +1,158 @@
+package admission
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+)
+
+const (
+	targetLatency = 100 * time.Millisecond
+	serviceTime   = 10 * time.Millisecond
+)
+
+// server is a Limiter in front of a resource that serves one operation at a time.
+type server struct {
+	*Limiter
+	busy chan struct{}
+}
+
+func runServer(t *testing.T, timeout time.Duration, test func(*testing.T, *server)) {
+	synctest.Test(t, func(t *testing.T) { test(t, &server{NewLimiter(sched.System, timeout), make(chan struct{}, 1)}) })
+}
+
+func (s *server) runOperation(ctx context.Context) error {
+	reservation, err := s.Reserve(ctx)
+	if err != nil {
+		return err
+	}
+	defer s.ForceAcquire().Finish(targetLatency, nil)
+	reservation.Release()
+	s.busy <- struct{}{}
+	time.Sleep(serviceTime)
+	<-s.busy
+	return nil
+}
+
+// offerTwiceTheCapacity runs an open loop for 5 s, and waits for its operations.
+func (s *server) offerTwiceTheCapacity(t *testing.T) (refusalCount int64) {
+	var operations sync.WaitGroup
+	var refusals atomic.Int64
+	for range 1000 {
+		time.Sleep(serviceTime / 2)
+		operations.Go(func() {
+			startedAt := time.Now()
+			if err := s.runOperation(t.Context()); err != nil {
+				assert.ErrorIs(t, err, errcode.Overloaded)
+				assert.Zero(t, time.Since(startedAt))
+				refusals.Add(1)
+			}
+		})
+	}
+	s.updateState(func(time.Duration) { assert.Equal(t, minLimit, s.activeCount) })
+	operations.Wait()
+	return refusals.Load()
+}
+
+// fillMinimumLimit lowers the limit to minLimit, and takes that many permits that are never released.
+func (s *server) fillMinimumLimit(t *testing.T, acquire func(context.Context) (*Permit, error)) {
+	slow, err := s.Acquire(t.Context())
+	require.NoError(t, err)
+	time.Sleep(2 * targetLatency)
+	slow.Finish(targetLatency, nil)
+	for range minLimit {
+		_, err := acquire(t.Context())
+		require.NoError(t, err)
+	}
+}
+
+func (s *server) requireQueueDelay(t *testing.T, expected time.Duration) {
+	startedAt := time.Now()
+	_, err := s.Acquire(t.Context())
+	require.NoError(t, err)
+	require.Equal(t, expected, time.Since(startedAt))
+}
+
+func TestExcessLoadIsRefusedWithoutWaiting(t *testing.T) {
+	runServer(t, time.Minute, func(t *testing.T, s *server) {
+		require.InDelta(t, 500-maxQueueLength-minLimit, s.offerTwiceTheCapacity(t), 2)
+		require.Zero(t, s.activeCount)
+	})
+}
+
+func TestUnboundedQueueRefusesNothing(t *testing.T) {
+	runServer(t, sched.NoTimeout, func(t *testing.T, s *server) { require.Zero(t, s.offerTwiceTheCapacity(t)) })
+}
+
+func TestClosedLoopAndBurstAreNotRefused(t *testing.T) {
+	for workerCount, operationCount := range map[int]int{maxQueueLength: 10, 10 * maxQueueLength: 1} {
+		runServer(t, time.Minute, func(t *testing.T, s *server) {
+			var workers sync.WaitGroup
+			for range workerCount {
+				workers.Go(func() {
+					for range operationCount {
+						assert.NoError(t, s.runOperation(t.Context()))
+					}
+				})
+			}
+			workers.Wait()
+		})
+	}
+}
+
+func TestIdleReservationsExpire(t *testing.T) {
+	runServer(t, time.Minute, func(t *testing.T, s *server) {
+		s.fillMinimumLimit(t, s.Reserve)
+		s.requireQueueDelay(t, reservationTimeout)
+	})
+}
+
+func TestStalledOperationsRaiseTheLimit(t *testing.T) {
+	runServer(t, time.Minute, func(t *testing.T, s *server) {
+		s.fillMinimumLimit(t, s.Acquire)
+		s.requireQueueDelay(t, stallTimeout)
+		s.requireQueueDelay(t, 0)
+	})
+}
+
+func TestWaiterLeavesTheQueueOnCancellationAndTimeout(t *testing.T) {
+	runServer(t, stallTimeout/2, func(t *testing.T, s *server) {
+		s.fillMinimumLimit(t, s.Acquire)
+		ctx, cancel := context.WithTimeout(t.Context(), serviceTime)
+		defer cancel()
+		require.ErrorIs(t, s.runOperation(ctx), context.DeadlineExceeded)
+		require.ErrorIs(t, s.runOperation(t.Context()), errcode.Overloaded)
+		require.Zero(t, s.waiting.Len())
+		require.Equal(t, minLimit, s.activeCount)
+	})
+}
+
+func TestMinorityOfSlowOperationsLowersTheLimit(t *testing.T) {
+	runServer(t, time.Minute, func(t *testing.T, s *server) {
+		runOperations := func(slowPeriod int, slowLatency time.Duration) {
+			for index := range 1000 {
+				permit, err := s.Acquire(t.Context())
+				require.NoError(t, err)
+				if index%slowPeriod == 0 {
+					time.Sleep(slowLatency)
+				}
+				permit.Finish(targetLatency, nil)
+			}
+		}
+		runOperations(1000, 2*targetLatency)
+		require.Equal(t, minLimit+1000/fastCountPerIncrease, s.limit)
+		runOperations(9, 2*targetLatency)
+		require.Equal(t, minLimit, s.limit)
+		runOperations(9, 2*severeFactor*targetLatency)
+		require.Equal(t, severeMinLimit, s.limit)
+	})
+}

@@ -1,0 +1,113 @@
+// Package blockio reads and writes blocks on the block servers. It hides routing, replication and failures: a get
+// succeeds while any replica answers, and a put while any writable partition has three working members.
+package blockio
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+const (
+	defaultTimeout       = 30 * time.Second
+	defaultNodeCacheSize = 16 << 20
+)
+
+var retryBackoff = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 2 * time.Second}
+
+// Options configures a Client.
+type Options struct {
+	Scheduler sched.Scheduler
+	Caller    rpc.Caller
+	Catalog   *catalogclient.Client
+	// CacheSize is the capacity of the data block cache in bytes. 0 disables it.
+	CacheSize int64
+	// NodeCacheSize is the capacity of the tree node cache in bytes. 0 means 16 MiB, and a negative size disables it.
+	NodeCacheSize int64
+	// ReadsWrittenNodes lets written nodes fill the whole node cache, for a client that keeps editing its own trees.
+	ReadsWrittenNodes bool
+	// Timeout bounds one get or put with its retries. 0 means 30 seconds.
+	Timeout time.Duration
+}
+
+// Statistics counts a Client's work since it was created.
+type Statistics struct {
+	// GetCount is the number of blocks downloaded, and HedgeCount the number of extra requests sent for slow gets.
+	GetCount, HedgeCount uint64
+	DownloadedBytes      uint64
+	// PutCount is the number of batches made durable, and RewriteCount the number of batches that failed or were slow.
+	PutCount, RewriteCount uint64
+	// UploadedBytes counts one replica of each durable batch.
+	UploadedBytes uint64
+}
+
+// Client is safe for concurrent use. An idle Client runs no goroutine or timer, and its caches grow on demand.
+type Client struct {
+	scheduler sched.Scheduler
+	caller    rpc.Caller
+	timeout   time.Duration
+	// lifetime is the context of work that is shared between callers.
+	lifetime context.Context
+	cancel   context.CancelFunc
+
+	routes   *routeCache
+	writable *writableSet
+	health   *healthTable
+	loads    *loadTable
+	nodes    *nodeCache
+	affinity partitionAffinity
+
+	getLatency, putLatency latencyTracker
+	hedges, rewrites       retryBudget
+
+	getCount, hedgeCount, downloadedBytes, putCount, rewriteCount, uploadedBytes atomic.Uint64
+}
+
+// New returns a Client. It makes no request.
+func New(options Options) *Client {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &Client{
+		scheduler: options.Scheduler,
+		caller:    options.Caller,
+		timeout:   cmp.Or(options.Timeout, defaultTimeout),
+		lifetime:  lifetime,
+		cancel:    cancel,
+		routes:    newRouteCache(lifetime, options.Scheduler, options.Catalog),
+		writable:  &writableSet{lifetime: lifetime, scheduler: options.Scheduler, catalog: options.Catalog},
+		health:    newHealthTable(lifetime, options.Scheduler, options.Caller),
+		loads:     newLoadTable(options.CacheSize),
+		nodes:     newNodeCache(cmp.Or(options.NodeCacheSize, defaultNodeCacheSize), options.ReadsWrittenNodes),
+		hedges:    retryBudget{successesPerToken: getsPerHedge},
+		rewrites:  retryBudget{successesPerToken: putsPerRewrite},
+	}
+}
+
+// Close cancels loads, route requests and probes.
+func (c *Client) Close() { c.cancel() }
+
+// SetWritable replaces the partitions that puts choose from. It ignores nil.
+func (c *Client) SetWritable(partitions *protocol.WritablePartitions) { c.writable.update(partitions) }
+
+// Statistics returns the current counters.
+func (c *Client) Statistics() Statistics {
+	return Statistics{
+		GetCount: c.getCount.Load(), HedgeCount: c.hedgeCount.Load(), DownloadedBytes: c.downloadedBytes.Load(),
+		PutCount: c.putCount.Load(), RewriteCount: c.rewriteCount.Load(), UploadedBytes: c.uploadedBytes.Load(),
+	}
+}
+
+// computeRequestTimeout bounds one request, so that a lost message leaves time for another try before deadline.
+func (c *Client) computeRequestTimeout(deadline time.Duration) time.Duration {
+	return min(c.timeout/2, deadline-c.scheduler.Now())
+}
+
+// computeBackoff returns the jittered delay after round earlier rounds have failed. It ends by deadline.
+func (c *Client) computeBackoff(round int, deadline time.Duration) time.Duration {
+	return max(0, min(retryBackoff.DrawDelay(c.scheduler, round), deadline-c.scheduler.Now()))
+}

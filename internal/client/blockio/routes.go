@@ -1,0 +1,170 @@
+package blockio
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+const (
+	// maxCachedRoutes bounds the route cache to about 16 MiB on a cluster of any size.
+	maxCachedRoutes = 32 << 10
+	// requestsPerTable GetRoutes calls show that a client reads widely enough to repay the download of the
+	// whole route table.
+	requestsPerTable = 8
+	// tableRefreshInterval is the minimum time between two such downloads.
+	tableRefreshInterval = 10 * time.Minute
+)
+
+type cachedRoute struct {
+	route    *protocol.Route
+	cachedAt time.Duration
+}
+
+// routeRequest is one GetRoutes call. err is set before done is closed.
+type routeRequest struct {
+	partitions []uint32
+	done       chan struct{}
+	err        error
+}
+
+// routeCache maps partitions to servers. It has one request in flight: the misses that occur meanwhile form the next.
+type routeCache struct {
+	lifetime  context.Context
+	scheduler sched.Scheduler
+	catalog   *catalogclient.Client
+	// staleTime is the cachedAt of a route of unknown age.
+	staleTime time.Duration
+
+	mutex      sync.Mutex
+	routes     *weightedCache[block.PartitionID, cachedRoute]
+	pending    map[block.PartitionID]*routeRequest
+	next       *routeRequest
+	isFetching bool
+	// table supplies the partitions that routes lacks. If its members fail, the partition's exact route is requested.
+	table *protocol.RouteTable
+	// requestCount counts the GetRoutes calls since table was last requested.
+	requestCount  int
+	nextTableTime time.Duration
+}
+
+func newRouteCache(lifetime context.Context, scheduler sched.Scheduler, catalog *catalogclient.Client) *routeCache {
+	return &routeCache{
+		lifetime:  lifetime,
+		scheduler: scheduler,
+		catalog:   catalog,
+		routes:    newWeightedCache[block.PartitionID, cachedRoute](maxCachedRoutes, nil),
+		pending:   map[block.PartitionID]*routeRequest{},
+
+		staleTime:     scheduler.Now() - routeRefreshInterval,
+		nextTableTime: scheduler.Now(),
+	}
+}
+
+// addRoutes keeps the newest generation of each partition.
+func (r *routeCache) addRoutes(routes ...*protocol.Route) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	for _, route := range routes {
+		partition := block.PartitionID(route.Partition)
+		if cached, ok := r.routes.get(partition); !ok || route.Generation > cached.route.Generation {
+			r.routes.add(partition, cachedRoute{route, r.staleTime}, 1)
+		}
+	}
+}
+
+// getRoute waits for the catalog only if the partition is not cached, so known partitions stay readable without it.
+func (r *routeCache) getRoute(ctx context.Context, partition block.PartitionID) (cachedRoute, error) {
+	if cached, ok := r.findRoute(partition); ok {
+		return cached, nil
+	}
+	request := r.startRefresh(partition)
+	if !r.scheduler.Wait(ctx, request.done, sched.NoTimeout) {
+		return cachedRoute{}, ctx.Err()
+	}
+	if cached, ok := r.findRoute(partition); ok {
+		return cached, nil
+	}
+	if request.err != nil {
+		return cachedRoute{}, fmt.Errorf("get route of partition %d: %w", partition, request.err)
+	}
+	return cachedRoute{}, errcode.Corrupt.Errorf("partition %d is not in the cluster map", partition)
+}
+
+func (r *routeCache) findRoute(partition block.PartitionID) (cachedRoute, bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if cached, ok := r.routes.get(partition); ok {
+		return cached, true
+	}
+	route := r.table.FindRoute(uint32(partition))
+	return cachedRoute{route, r.staleTime}, route != nil
+}
+
+// startRefresh returns the request that will update the partition's route.
+func (r *routeCache) startRefresh(partition block.PartitionID) *routeRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if request, ok := r.pending[partition]; ok {
+		return request
+	}
+	if r.next == nil {
+		r.next = &routeRequest{done: make(chan struct{})}
+	}
+	r.next.partitions = append(r.next.partitions, uint32(partition))
+	r.pending[partition] = r.next
+	if !r.isFetching {
+		r.isFetching = true
+		r.scheduler.Go(r.fetchRoutes)
+	}
+	return r.next
+}
+
+func (r *routeCache) fetchRoutes() {
+	for request := r.takeRequest(); request != nil; request = r.takeRequest() {
+		sentAt := r.scheduler.Now()
+		response, err := catalogclient.Call(r.lifetime, r.catalog, protocol.GetRoutes,
+			&protocol.GetRoutesRequest{Partitions: request.partitions})
+		r.mutex.Lock()
+		for _, route := range response.GetRoutes() {
+			r.routes.add(block.PartitionID(route.Partition), cachedRoute{route, sentAt}, 1)
+		}
+		for _, partition := range request.partitions {
+			delete(r.pending, block.PartitionID(partition))
+		}
+		r.requestCount++
+		if r.requestCount >= requestsPerTable && sentAt >= r.nextTableTime {
+			r.requestCount, r.nextTableTime = 0, sentAt+tableRefreshInterval
+			r.scheduler.Go(r.fetchTable)
+		}
+		r.mutex.Unlock()
+		request.err = err
+		close(request.done)
+	}
+}
+
+func (r *routeCache) fetchTable() {
+	table, err := catalogclient.Call(r.lifetime, r.catalog, protocol.GetRouteTable, &protocol.Empty{})
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if err == nil {
+		r.table = table
+	} else {
+		r.nextTableTime = r.scheduler.Now()
+	}
+}
+
+func (r *routeCache) takeRequest() *routeRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request := r.next
+	r.next, r.isFetching = nil, request != nil
+	return request
+}

@@ -1,0 +1,78 @@
+package blockio
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// writableSnapshot is the catalog's latest sample of writable partitions.
+type writableSnapshot struct {
+	routes []*protocol.Route
+	// err is why the latest answer had no routes.
+	err error
+	// refreshCount is the number of successful GetWritablePartitions calls so far.
+	refreshCount int
+}
+
+// writableSet holds the snapshot, and coalesces requests for a new one.
+type writableSet struct {
+	lifetime  context.Context
+	scheduler sched.Scheduler
+	catalog   *catalogclient.Client
+
+	mutex    sync.Mutex
+	snapshot writableSnapshot
+	// refreshed is non-nil while a request is in flight, and is closed when it ends.
+	refreshed chan struct{}
+}
+
+func (w *writableSet) getSnapshot() writableSnapshot {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.snapshot
+}
+
+// update keeps the previous routes if the catalog offers none for a reason other than space, as a new leader does
+// before its first heartbeats. That is safe, because the stores check the generation.
+func (w *writableSet) update(partitions *protocol.WritablePartitions) {
+	if partitions == nil {
+		return
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.snapshot.err = partitions.Error.Decode()
+	if len(partitions.Routes) > 0 || errors.Is(w.snapshot.err, errcode.NoSpace) {
+		w.snapshot.routes = partitions.Routes
+	}
+}
+
+// startRefresh returns a channel that is closed once the catalog has answered or the request has failed.
+func (w *writableSet) startRefresh() <-chan struct{} {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.refreshed == nil {
+		w.refreshed = make(chan struct{})
+		w.scheduler.Go(w.fetchPartitions)
+	}
+	return w.refreshed
+}
+
+func (w *writableSet) fetchPartitions() {
+	partitions, err := catalogclient.Call(w.lifetime, w.catalog, protocol.GetWritablePartitions, &protocol.Empty{})
+	w.update(partitions)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if err == nil {
+		w.snapshot.refreshCount++
+	} else {
+		w.snapshot.err = err
+	}
+	close(w.refreshed)
+	w.refreshed = nil
+}

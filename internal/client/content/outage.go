@@ -1,0 +1,57 @@
+package content
+
+import (
+	"context"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+)
+
+// restoreBlocks makes the blocks of an upload that timed out dirty again, so that the next flush or spill retries them.
+// The queue is restored too, because each of its batches would take another timeout.
+func (b *writeBuffer) restoreBlocks(sealed []*dirtyBlock, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.err != nil {
+		b.removeBlocks(sealed)
+		return
+	}
+	for _, dirty := range slices.Concat(sealed, b.queue) {
+		dirty.isSealed = false
+		b.sealedCount--
+	}
+	b.queue = nil
+	b.client.lastTimeout.Store(&err)
+	b.progress.Notify()
+}
+
+// CopyPatch repeats w's writes and truncations on target, which has an equal base and may belong to another
+// transaction. It uploads nothing for w, whose transaction may be closed: it reads w's buffer,
+// and downloads w's uploaded blocks.
+func (w *Writer) CopyPatch(ctx context.Context, target *Writer) error {
+	if err := w.acquireLock(ctx); err != nil {
+		return err
+	}
+	defer w.lock.Release()
+	if err := w.replayTruncation(ctx, target); err != nil {
+		return err
+	}
+	extents := w.written
+	if w.isFragmented {
+		extents = extentSet{newExtent(0, w.Size())}
+	}
+	chunk := buffer.Get(w.buffer.base.BlockSize)
+	defer chunk.Release()
+	for _, extent := range extents {
+		for offset := extent.Offset; offset < extent.End(); offset += int64(len(chunk.Bytes)) {
+			piece := chunk.Bytes[:min(int64(len(chunk.Bytes)), extent.End()-offset)]
+			if _, err := w.readLocked(ctx, piece, offset); err != nil {
+				return err
+			}
+			if _, err := target.WriteAt(ctx, piece, offset); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

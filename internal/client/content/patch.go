@@ -1,0 +1,82 @@
+package content
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// maxPatchBlocks keeps a MergeRequest within rpc.MaxMessageSize.
+const maxPatchBlocks = 1 << 17
+
+// FlushPatch makes the written data blocks durable, and returns the Changes, Size and MinimumSize of a merge. Blocks
+// that were written with their old content are included, because a concurrent change to them is a conflict.
+// AllowsGrowth is set if the patch is eligible for it.
+func (w *Writer) FlushPatch(ctx context.Context) (*protocol.MergeRequest, error) {
+	if err := w.acquireLock(ctx); err != nil {
+		return nil, err
+	}
+	defer w.lock.Release()
+	indexes, err := w.listWrittenBlocks()
+	if err != nil {
+		return nil, err
+	}
+	if err := w.flushData(ctx); err != nil {
+		return nil, err
+	}
+	base := w.buffer.base
+	patch := &protocol.MergeRequest{Size: uint64(w.Size()), MinimumSize: uint64(min(w.truncatedSize, base.Size))}
+	patch.AllowsGrowth = w.isEligibleForGrowth()
+	for _, index := range indexes {
+		previous, baseError := base.Lookup(ctx, index)
+		pointer, draftError := w.buffer.draft.lookupPointer(ctx, index)
+		if err := errors.Join(baseError, draftError); err != nil {
+			return nil, err
+		}
+		patch.Changes = append(patch.Changes, &protocol.BlockChange{
+			Index: index, Previous: previous.Encode(), Pointer: pointer.Encode(),
+		})
+	}
+	return patch, nil
+}
+
+// flushData moves every dirty block into the draft, for a merge or a rebase. Both need the written extents.
+func (w *Writer) flushData(ctx context.Context) error {
+	if w.isFragmented {
+		return errcode.LimitExceeded.Errorf("a patch of more than %d separate ranges cannot be merged or rebased",
+			maxWrittenExtents)
+	}
+	return w.buffer.flush(ctx, w.buffer.putBlocks)
+}
+
+// listWrittenBlocks returns the sorted indexes of the written blocks, and of the base block that a truncation cut.
+func (w *Writer) listWrittenBlocks() ([]uint64, error) {
+	base, written := w.buffer.base, w.written
+	if _, offset := base.SplitOffset(w.truncatedSize); w.truncatedSize < base.Size && offset > 0 {
+		written = slices.Clone(written)
+		written.add(w.truncatedSize-1, w.truncatedSize)
+	}
+	var indexes []uint64
+	var next uint64
+	for _, extent := range written {
+		first, _ := base.SplitOffset(extent.Offset)
+		for next = max(next, first); next < base.CountBlocks(extent.End()); next++ {
+			if len(indexes) == maxPatchBlocks {
+				return nil, errcode.LimitExceeded.Errorf("a merge can write at most %d blocks: commit in strict mode",
+					maxPatchBlocks)
+			}
+			indexes = append(indexes, next)
+		}
+	}
+	return indexes, nil
+}
+
+// isEligibleForGrowth reports whether the patch truncates nothing, and either keeps the size or only appends.
+// A write that leaves a gap is not an append: its offset was chosen, so it must not move.
+func (w *Writer) isEligibleForGrowth() bool {
+	baseSize := w.buffer.base.Size
+	return w.truncatedSize == notTruncated && (w.Size() == baseSize || w.written[0] == newExtent(baseSize, w.Size()))
+}

@@ -1,0 +1,269 @@
+package content
+
+import (
+	"cmp"
+	"container/list"
+	"context"
+	"math/bits"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
+)
+
+const (
+	// A large write changes partition after this many blocks or bytes, whichever is less.
+	maxBatchBlocks = 4
+	maxBatchSize   = block.MaxSize
+	// A write of up to one batch or this many bytes is a small commit: it is sent at flush, together with its nodes.
+	smallCommitSize = 1 << 20
+	// A file has at most this many blocks or bytes being uploaded before its writes wait.
+	maxSealedBlocks = 128
+	maxSealedSize   = 64 << 20
+	// maxExtentsPerBlock bounds the bookkeeping of a block that is written in many small pieces.
+	maxExtentsPerBlock = 4096
+)
+
+// writeBuffer holds one file's dirty blocks and moves them into its draft.
+//
+// Its Writer makes one call at a time. Uploads, and other files that need memory, enter concurrently through the mutex:
+// any block can be sealed whenever the mutex is not held.
+type writeBuffer struct {
+	client *Client
+	upload *blockio.Upload
+	base   tree.Tree
+	draft  *draft
+	// lifetime is the context of background uploads. It ends with the first error.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// progress is notified when sealed blocks leave or err is set.
+	progress      sched.Signal
+	isBaseDamaged atomic.Bool
+
+	mutex  sync.Mutex
+	blocks map[uint64]*dirtyBlock
+	// finished lists the unsealed blocks that have been written in full.
+	finished []*dirtyBlock
+	// queue lists the sealed blocks that no worker has taken.
+	queue                    []*dirtyBlock
+	sealedCount, workerCount int
+	isStreaming              bool
+	// element is the entry in client.buffers, while there are blocks.
+	element *list.Element
+	// err is permanent, because the bytes of a failed upload are gone.
+	err error
+}
+
+func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree) *writeBuffer {
+	lifetime, cancel := context.WithCancel(context.Background())
+	return &writeBuffer{
+		client: client, upload: upload, base: base, draft: newDraft(base),
+		lifetime: lifetime, cancel: cancel, progress: sched.NewSignal(), blocks: map[uint64]*dirtyBlock{},
+	}
+}
+
+func (b *writeBuffer) getBatchLength() int { return min(maxBatchBlocks, maxBatchSize/b.base.BlockSize) }
+
+func (b *writeBuffer) isSmallCommit(blockCount int) bool {
+	return blockCount <= max(b.getBatchLength(), smallCommitSize/b.base.BlockSize)
+}
+
+// lockWhen waits until isReady holds under the mutex, and returns with the mutex held unless it returns an error.
+func (b *writeBuffer) lockWhen(ctx context.Context, isReady func() bool) error {
+	for {
+		b.mutex.Lock()
+		err := b.err
+		if err == nil && isReady() {
+			return nil
+		}
+		b.mutex.Unlock()
+		if err != nil {
+			return err
+		}
+		if !b.client.scheduler.Wait(ctx, b.progress, sched.NoTimeout) {
+			return ctx.Err()
+		}
+	}
+}
+
+func (b *writeBuffer) isIdle() bool { return b.sealedCount == 0 }
+
+func (b *writeBuffer) isUnsealed(index uint64) bool {
+	dirty, ok := b.blocks[index]
+	return !ok || !dirty.isSealed
+}
+
+// modifyBlock runs modify on the dirty block at index, in a file of fileSize bytes.
+func (b *writeBuffer) modifyBlock(ctx context.Context, index uint64, fileSize int64, modify func(*dirtyBlock)) error {
+	// A file smaller than a block is charged by its size, so that thousands of them fit in the budget.
+	capacity := min(b.base.BlockSize, max(block.MinSize, 1<<bits.Len64(uint64(fileSize-1))))
+	sealedLimit := min(maxSealedBlocks, maxSealedSize/b.base.BlockSize)
+	var storage *buffer.Buffer
+	for {
+		if err := b.lockWhen(ctx, func() bool {
+			return b.isUnsealed(index) && (storage != nil || b.sealedCount < sealedLimit)
+		}); err != nil {
+			b.client.releaseStorage(storage)
+			return err
+		}
+		if storage != nil {
+			b.attachStorage(index, storage)
+		}
+		if dirty, ok := b.blocks[index]; ok && len(dirty.storage.Bytes) >= capacity {
+			modify(dirty)
+			b.recordWrite(dirty)
+			b.mutex.Unlock()
+			return nil
+		}
+		b.mutex.Unlock()
+		var err error
+		if storage, err = b.client.allocateStorage(ctx, capacity); err != nil {
+			return err
+		}
+	}
+}
+
+// attachStorage creates the dirty block at index, or moves it to larger storage.
+func (b *writeBuffer) attachStorage(index uint64, storage *buffer.Buffer) {
+	if dirty, ok := b.blocks[index]; ok {
+		copy(storage.Bytes, dirty.storage.Bytes[:dirty.length])
+		b.client.releaseStorage(dirty.storage)
+		dirty.storage = storage
+		return
+	}
+	if len(b.blocks) == 0 {
+		b.element = b.client.registerBuffer(b)
+	}
+	b.blocks[index] = &dirtyBlock{index: index, storage: storage}
+}
+
+// recordWrite starts the uploads that a write has made due. None starts until the write is too large for a small
+// commit, unless another write is waiting for memory.
+func (b *writeBuffer) recordWrite(dirty *dirtyBlock) {
+	dirty.writtenAt = b.client.scheduler.Now()
+	if len(dirty.written) > maxExtentsPerBlock {
+		b.queueBlocks(b.sealBlocks([]*dirtyBlock{dirty}))
+		return
+	}
+	if !dirty.isFinished(b.base.BlockSize) || slices.Contains(b.finished, dirty) {
+		return
+	}
+	b.finished = append(b.finished, dirty)
+	b.isStreaming = b.isStreaming || !b.isSmallCommit(len(b.finished))
+	count := len(b.finished)
+	if b.client.writeBudget.hasWaiters() {
+		b.queueFinished(count)
+	} else if b.isStreaming {
+		b.queueFinished(count - count%b.getBatchLength())
+	}
+}
+
+func (b *writeBuffer) queueFinished(count int) {
+	b.queueBlocks(b.sealBlocks(slices.Clone(b.finished[:count])))
+}
+
+// listUnsealed returns the unsealed blocks in index order.
+func (b *writeBuffer) listUnsealed() []*dirtyBlock {
+	unsealed := make([]*dirtyBlock, 0, len(b.blocks)-b.sealedCount)
+	for _, dirty := range b.blocks {
+		if !dirty.isSealed {
+			unsealed = append(unsealed, dirty)
+		}
+	}
+	slices.SortFunc(unsealed, func(left, right *dirtyBlock) int { return cmp.Compare(left.index, right.index) })
+	return unsealed
+}
+
+// sealBlocks returns blocks, which the caller must queue or pass to finishBlocks.
+func (b *writeBuffer) sealBlocks(blocks []*dirtyBlock) []*dirtyBlock {
+	for _, dirty := range blocks {
+		dirty.isSealed = true
+	}
+	b.sealedCount += len(blocks)
+	b.finished = slices.DeleteFunc(b.finished, func(dirty *dirtyBlock) bool { return dirty.isSealed })
+	return blocks
+}
+
+// removeBlocks frees sealed blocks.
+func (b *writeBuffer) removeBlocks(sealed []*dirtyBlock) {
+	for _, dirty := range sealed {
+		delete(b.blocks, dirty.index)
+		b.client.releaseStorage(dirty.storage)
+		if len(b.blocks) == 0 {
+			b.client.unregisterBuffer(b.element)
+		}
+	}
+	b.sealedCount -= len(sealed)
+	b.progress.Notify()
+}
+
+// finishBlocks frees sealed blocks that are now in the draft or, with an error, never will be. The first error also
+// frees every block that no upload is using.
+func (b *writeBuffer) finishBlocks(sealed []*dirtyBlock, err error) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if err != nil && b.err == nil {
+		b.err = err
+		b.cancel()
+		sealed, b.queue = slices.Concat(sealed, b.queue, b.sealBlocks(b.listUnsealed())), nil
+	}
+	b.removeBlocks(sealed)
+}
+
+// truncate shrinks the file from oldSize to size.
+func (b *writeBuffer) truncate(ctx context.Context, oldSize, size int64) error {
+	if index, offset := b.base.SplitOffset(size); offset > 0 {
+		err := b.modifyBlock(ctx, index, oldSize, func(dirty *dirtyBlock) { dirty.truncate(offset, b.base.BlockSize) })
+		if err != nil {
+			return err
+		}
+	}
+	// An upload that ended after the truncation would bring its blocks back.
+	if err := b.lockWhen(ctx, b.isIdle); err != nil {
+		// The truncation is half done.
+		b.finishBlocks(nil, err)
+		return err
+	}
+	defer b.mutex.Unlock()
+	keepCount := b.base.CountBlocks(size)
+	b.removeBlocks(b.sealBlocks(slices.DeleteFunc(b.listUnsealed(), func(dirty *dirtyBlock) bool {
+		return dirty.index < keepCount
+	})))
+	b.draft.truncate(keepCount)
+	return nil
+}
+
+// readWritten copies the buffered bytes from offset on into p. It returns the ranges of the file that are left to read
+// from the draft; no upload changes those bytes.
+func (b *writeBuffer) readWritten(ctx context.Context, p []byte, offset int64) (extentSet, error) {
+	var gaps extentSet
+	for len(p) > 0 {
+		index, start := b.base.SplitOffset(offset)
+		length := min(len(p), b.base.BlockSize-start)
+		if err := b.lockWhen(ctx, func() bool { return b.isUnsealed(index) }); err != nil {
+			return nil, err
+		}
+		var written extentSet
+		if dirty, ok := b.blocks[index]; ok {
+			dirty.read(p[:length], start)
+			written = dirty.written
+		}
+		for _, gap := range written.listGaps(int64(start), int64(start+length)) {
+			gaps.add(b.base.GetOffset(index)+gap.Offset, b.base.GetOffset(index)+gap.End())
+		}
+		b.mutex.Unlock()
+		p, offset = p[length:], offset+int64(length)
+	}
+	return gaps, nil
+}
+
+func (b *writeBuffer) getError() error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.err
+}

@@ -1,0 +1,161 @@
+package session
+
+import (
+	"context"
+	"errors"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// Transaction owns the transaction IDs of one commit. It protects the blocks uploaded under ID until it commits, is
+// abandoned or loses its lease. It is not safe for concurrent use.
+type Transaction struct {
+	ID block.TransactionID
+	// LeaseToken authorizes uploads under ID.
+	LeaseToken []byte
+	// BlockSize is the block size of new families.
+	BlockSize int
+
+	session       *Session
+	lease         *lease
+	hasFamily     bool
+	additionalIDs []uint64
+	attemptCount  uint32
+	isFinished    bool
+	// isAborted means that a commit found the transaction closed by ResolveTransaction.
+	isAborted bool
+}
+
+// Begin starts a transaction. It makes a round trip only if the session has no valid lease.
+func (s *Session) Begin(ctx context.Context) (transaction *Transaction, err error) {
+	err = s.useLease(ctx, func(held *lease) {
+		held.transactionCount++
+		transaction = &Transaction{
+			ID: held.allocateTransaction(), LeaseToken: held.token, BlockSize: s.settings.BlockSize, session: s, lease: held,
+		}
+	})
+	return transaction, err
+}
+
+// AllocateFamily returns the ID of a new family (R2): first the transaction's own ID, then further IDs of its lease,
+// which close together with it.
+func (t *Transaction) AllocateFamily() (block.FamilyID, error) {
+	if !t.hasFamily {
+		t.hasFamily = true
+		return block.FamilyID(t.ID), nil
+	}
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	if t.lease.nextTransaction.Lease() != t.lease.id {
+		return 0, errcode.LimitExceeded.Errorf(
+			"lease %d has no ID left for another new file in transaction %d: create it in a new transaction", t.lease.id, t.ID)
+	}
+	id := t.lease.allocateTransaction()
+	t.additionalIDs = append(t.additionalIDs, uint64(id))
+	return block.FamilyID(id), nil
+}
+
+// SendFunc completes and sends a request that has only its attempt and transactions. It returns errcode.OutcomeUnknown
+// if the attempt may still take effect; any other error is a refusal.
+type SendFunc func(*protocol.CommitRequest) (*protocol.CommitResult, error)
+
+// SubmitAttempt calls send with the transaction's next attempt, and records the outcome (R7). The committed versions
+// are protected until send returns, so send may pin them.
+//
+// After a refusal the transaction stays open. After an unknown outcome the session resolves it in the background.
+func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, error) {
+	t.attemptCount++
+	t.session.mutex.Lock()
+	inFlight := t.lease.startCall()
+	t.session.mutex.Unlock()
+
+	result, err := send(&protocol.CommitRequest{
+		Attempt:                &protocol.Attempt{Transaction: uint64(t.ID), Number: t.attemptCount},
+		AdditionalTransactions: t.additionalIDs,
+	})
+
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	inFlight.end()
+	switch {
+	case errors.Is(err, errcode.OutcomeUnknown):
+		// Reporting the transaction as received or abandoned would drop the result that its owner has yet to ask for.
+		t.finish()
+		t.session.options.Scheduler.Go(t.resolveOutcome)
+	case errors.Is(err, errcode.LeaseExpired), errors.Is(result.GetRefusal().Decode(), errcode.LeaseExpired):
+		t.lease.isSuspect = true
+		t.session.renewEarly.Notify()
+	case errors.Is(err, errcode.Aborted), errors.Is(result.GetRefusal().Decode(), errcode.Aborted):
+		t.isAborted = true
+	case err == nil && result.Refusal == nil:
+		t.finish()
+		t.reportClosed(&t.lease.received, uint64(t.ID))
+	}
+	return result, err
+}
+
+// Abandon gives up the transaction's blocks with the next renewal.
+// It has no effect after a commit or an unknown outcome.
+func (t *Transaction) Abandon() {
+	if t.isFinished {
+		return
+	}
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	t.finish()
+	t.reportClosed(&t.lease.abandoned, uint64(t.ID))
+	for _, id := range t.additionalIDs {
+		t.reportClosed(&t.lease.abandoned, id)
+	}
+}
+
+func (t *Transaction) finish() {
+	t.isFinished = true
+	t.lease.transactionCount--
+}
+
+// reportClosed appends id to one of the lease's queues for the next renewal.
+func (t *Transaction) reportClosed(queue *[]uint64, id uint64) {
+	*queue = append(*queue, id)
+	if len(t.lease.received)+len(t.lease.abandoned) == earlyRenewalCount {
+		t.session.renewEarly.Notify()
+	}
+}
+
+// resolveOutcome makes an unknown outcome final, so that a long-lived lease does not protect the blocks of a commit
+// that never arrived. The result stays cached in the catalog.
+func (t *Transaction) resolveOutcome() {
+	s := t.session
+	request := &protocol.ResolveTransactionRequest{Transaction: uint64(t.ID)}
+	for s.ctx.Err() == nil && !t.hasLeaseEnded() {
+		if _, err := catalogclient.Call(s.ctx, s.options.Catalog, protocol.ResolveTransaction, request); err == nil {
+			return
+		}
+		s.waitBeforeRetry()
+	}
+}
+
+// CheckLease returns errcode.LeaseExpired if the lease has ended, first renewing it if it may have.
+func (t *Transaction) CheckLease(ctx context.Context) error {
+	if err := t.session.useLease(ctx, func(*lease) {}); err != nil || !t.hasLeaseEnded() {
+		return err
+	}
+	return errcode.LeaseExpired.Errorf("lease %d of transaction %d has ended", t.lease.id, t.ID)
+}
+
+// mayBeClosed reports whether the transaction may have stopped protecting its blocks,
+// which can happen under a live lease.
+func (t *Transaction) mayBeClosed() bool {
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	return t.lease.hasEnded || t.isFinished || t.isAborted
+}
+
+func (t *Transaction) hasLeaseEnded() bool {
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	return t.lease.hasEnded
+}

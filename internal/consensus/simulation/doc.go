@@ -1,6 +1,0 @@
-// Package simulation tests the production consensus core and Raft log in one thread, on a virtual clock, network and
-// disk. A seed determines a run completely.
-//
-//	go test ./internal/consensus/simulation -run RandomFaults -timeout 1h -seeds 10000
-//	go test ./internal/consensus/simulation -run RandomFaults -v -first-seed 42 -seeds 1 -trace-events
-package simulation

@@ -1,0 +1,58 @@
+package frontier
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+func TestSetMatchesModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for range 200 {
+		var set Set
+		var model [70]bool
+		for range 10 {
+			first, length := random.IntN(64), random.IntN(6)
+			before, beforeEncoding := set, set.Encode()
+			set.Add(block.TransactionID(first), block.TransactionID(first+length))
+			require.Equal(t, beforeEncoding, before.Encode(), "Add changed a copy")
+			for offset := range length {
+				model[first+offset] = true
+			}
+		}
+		decoded, err := Decode(set.Encode())
+		require.NoError(t, err)
+		for id, expected := range model {
+			require.Equal(t, expected, decoded.Contains(block.TransactionID(id)))
+		}
+	}
+}
+
+func TestSkippedFamilyKeepsEarlierFrontier(t *testing.T) {
+	newKey := func(family block.FamilyID, transaction block.TransactionID) block.Key {
+		return block.Key{Family: family, ID: block.ID{Transaction: transaction}}
+	}
+	state := SweepState{}.Advance(1, NewSet(Range{1, 10}), nil)
+	state = state.Advance(2, NewSet(Range{1, 20}), []block.FamilyID{7})
+	state, err := DecodeSweepState(state.Advance(3, NewSet(Range{1, 30}), []block.FamilyID{7}).Encode())
+	require.NoError(t, err)
+	require.True(t, state.Covers(newKey(7, 9)))
+	require.False(t, state.Covers(newKey(7, 10)))
+	require.True(t, state.Covers(newKey(8, 29)))
+	require.True(t, state.Advance(4, state.Closed, nil).Covers(newKey(7, 29)))
+}
+
+func FuzzDecodeSweepState(f *testing.F) {
+	f.Add(SweepState{}.Advance(1, NewSet(Range{1, 4}, Range{9, 1 << 40}), []block.FamilyID{3}).Encode())
+	f.Fuzz(func(t *testing.T, input []byte) {
+		if state, err := DecodeSweepState(input); err == nil {
+			again, err := DecodeSweepState(state.Encode())
+			require.NoError(t, err)
+			require.Equal(t, state, again)
+			require.Equal(t, state.Closed, NewSet(state.Closed.Ranges()...))
+		}
+	})
+}

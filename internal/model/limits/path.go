@@ -1,0 +1,57 @@
+package limits
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+)
+
+// SplitPath validates path (absolute, and UTF-8 without NUL) and returns its components, without empty ones and ".".
+// It refuses "..", whose meaning after a symlink would differ between the catalog and a mounted file system.
+func SplitPath(path string) ([]string, error) {
+	if err := Check("path length in bytes", len(path), MaxPathLength); err != nil {
+		return nil, err
+	}
+	if !strings.HasPrefix(path, "/") {
+		return nil, errcode.InvalidArgument.Errorf("path %q is not absolute: start it with /", path)
+	}
+	if !utf8.ValidString(path) || strings.ContainsRune(path, 0) {
+		return nil, errcode.InvalidArgument.Errorf("path %q must be UTF-8 without NUL", path)
+	}
+	names := slices.DeleteFunc(strings.Split(path[1:], "/"), func(name string) bool { return name == "" || name == "." })
+	longestName := 0
+	for _, name := range names {
+		if name == ".." {
+			return nil, errcode.InvalidArgument.Errorf("path %q contains \"..\": name the directory itself", path)
+		}
+		longestName = max(longestName, len(name))
+	}
+	if err := cmp.Or(
+		Check("file name length in bytes", longestName, MaxNameLength),
+		Check("path depth", len(names), MaxPathDepth),
+	); err != nil {
+		return nil, err
+	}
+	return names, nil
+}
+
+// JoinPath is the inverse of SplitPath.
+func JoinPath(names []string) string { return "/" + strings.Join(names, "/") }
+
+// CleanPath validates path and returns its canonical form.
+func CleanPath(path string) (string, error) {
+	names, err := SplitPath(path)
+	if err != nil {
+		return "", err
+	}
+	return JoinPath(names), nil
+}
+
+// ContainsPath reports whether path is ancestor or is below it. Both are canonical.
+func ContainsPath(ancestor, path string) bool {
+	remainder, ok := strings.CutPrefix(path, ancestor)
+	return ok && (remainder == "" || remainder[0] == '/' || ancestor == "/")
+}

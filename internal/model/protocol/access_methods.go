@@ -1,0 +1,45 @@
+package protocol
+
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+)
+
+// Methods of the catalog leader for users, quotas and the audit log.
+var (
+	// AddUser is idempotent for one credential ID.
+	AddUser    = rpc.NewMethod[User, KeyPair](140, "AddUser", rpc.RoleAdmin)
+	ListUsers  = rpc.NewMethod[Empty, UserList](141, "ListUsers", rpc.RoleAdmin)
+	RevokeUser = rpc.NewMethod[RevokeUserRequest, Empty](142, "RevokeUser", rpc.RoleAdmin)
+	SetGrant   = rpc.NewMethod[SetGrantRequest, Empty](143, "SetGrant", rpc.RoleAdmin)
+	// RenewCertificate issues a new key and certificate with the caller's own identity.
+	RenewCertificate = rpc.NewMethod[Empty, KeyPair](144, "RenewCertificate", rpc.RoleUser)
+	ListRevocations  = rpc.NewMethod[ListRevocationsRequest, RevocationList](145, "ListRevocations", rpc.RoleServer)
+
+	SetQuota = rpc.NewMethod[Quota, Empty](150, "SetQuota", rpc.RoleAdmin)
+	// ListQuotas returns the quotas on the paths that the caller may read.
+	ListQuotas = rpc.NewMethod[Empty, QuotaList](151, "ListQuotas", rpc.RoleUser)
+
+	ListAuditRecords = rpc.NewMethod[ListAuditRecordsRequest, AuditPage](155, "ListAuditRecords", rpc.RoleAdmin)
+)
+
+// ComputeFingerprint returns 0 for an empty list. Credential IDs are random, so a polynomial hash suffices.
+func (l *RevocationList) ComputeFingerprint() (fingerprint uint64) {
+	for _, ids := range [][]uint64{l.CredentialIds, l.ValidCredentialIds} {
+		for _, id := range ids {
+			fingerprint = 31*fingerprint + id
+		}
+		fingerprint = 31*fingerprint + uint64(len(ids))
+	}
+	for _, restriction := range l.Restrictions {
+		fingerprint = 31*fingerprint + restriction.CredentialId + restriction.Revision
+	}
+	return fingerprint
+}
+
+// IsRevoked reports whether the list revokes credentialID.
+func (l *RevocationList) IsRevoked(credentialID uint64) bool {
+	_, isRevoked := slices.BinarySearch(l.GetCredentialIds(), credentialID)
+	return isRevoked
+}

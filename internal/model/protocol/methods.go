@@ -1,0 +1,59 @@
+// Package protocol defines the messages and RPC methods that clients and servers share.
+//
+// Method IDs are part of the wire format. Each subject has a range: 1-9 blocks, 10-49 leases, files and
+// commits, 50-59 cluster, 60-89 placement and repair, 90-119 garbage collection, 120-139 consensus, 140-169 access
+// control and backups.
+package protocol
+
+import "github.com/timbrel-animation/cowstore/internal/base/rpc"
+
+// Methods of a block server.
+var (
+	// PutBlocks returns once the blocks are durable in the store.
+	PutBlocks = rpc.NewMethod[PutBlocksRequest, Empty](1, "PutBlocks", rpc.RoleUser)
+	// GetBlock returns errcode.NotFound only from a replica that has synced the partition. The caller verifies the
+	// content, and reports a mismatch with CheckBlock.
+	GetBlock = rpc.NewMethod[GetBlockRequest, Empty](2, "GetBlock", rpc.RoleUser)
+	// CheckBlock verifies the stored content against its CRC without returning it. A damaged copy is queued for repair.
+	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser)
+	// Ping does nothing. Clients use it to learn that a server is responsive again.
+	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser)
+)
+
+// Methods of the catalog leader.
+var (
+	OpenLease    = rpc.NewMethod[Empty, LeaseGrant](10, "OpenLease", rpc.RoleUser)
+	RenewLease   = rpc.NewMethod[RenewLeaseRequest, RenewLeaseResponse](11, "RenewLease", rpc.RoleUser)
+	ReleaseLease = rpc.NewMethod[ReleaseLeaseRequest, Empty](12, "ReleaseLease", rpc.RoleUser)
+
+	Lookup        = rpc.NewMethod[LookupRequest, LookupResponse](20, "Lookup", rpc.RoleUser)
+	ListDirectory = rpc.NewMethod[ListRequest, ListResponse](21, "ListDirectory", rpc.RoleUser)
+	ListHistory   = rpc.NewMethod[ListRequest, ListResponse](22, "ListHistory", rpc.RoleUser)
+
+	Commit             = rpc.NewMethod[CommitRequest, CommitResult](30, "Commit", rpc.RoleUser)
+	Merge              = rpc.NewMethod[MergeRequest, CommitResult](31, "Merge", rpc.RoleUser)
+	CloneDirectory     = rpc.NewMethod[CloneDirectoryRequest, CommitResult](32, "CloneDirectory", rpc.RoleUser)
+	ResolveTransaction = rpc.NewMethod[ResolveTransactionRequest, CommitResult](33, "ResolveTransaction", rpc.RoleUser)
+	WaitForTurn        = rpc.NewMethod[WaitForTurnRequest, LookupResponse](34, "WaitForTurn", rpc.RoleUser)
+
+	GetRoutes             = rpc.NewMethod[GetRoutesRequest, GetRoutesResponse](50, "GetRoutes", rpc.RoleUser)
+	GetWritablePartitions = rpc.NewMethod[Empty, WritablePartitions](51, "GetWritablePartitions", rpc.RoleUser)
+	GetSettings           = rpc.NewMethod[Empty, Settings](52, "GetSettings", rpc.RoleUser)
+	SetSettings           = rpc.NewMethod[SetSettingsRequest, Settings](53, "SetSettings", rpc.RoleAdmin)
+	GetStatus             = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser)
+	GetRouteTable         = rpc.NewMethod[Empty, RouteTable](56, "GetRouteTable", rpc.RoleUser)
+)
+
+// IsServedByFollowers reports whether method is one of the leader's reads that a follower answers too,
+// with the same guarantees.
+func IsServedByFollowers(method *rpc.Descriptor) bool {
+	switch method {
+	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
+		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor:
+		return true
+	}
+	return false
+}
+
+// GetReplicaStatus is answered by any catalog replica from its own state. It explains why there is no leader.
+var GetReplicaStatus = rpc.NewMethod[Empty, ClusterStatus](55, "GetReplicaStatus", rpc.RoleUser)

@@ -1,0 +1,112 @@
+// Package settings defines the cluster-wide parameters and the timers that derive from them.
+package settings
+
+import (
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	minimumEpochInterval = 100 * time.Millisecond
+	// reclamationDeadline is promise 4. sweepAllowance is the part of it that is kept for the sweep itself.
+	reclamationDeadline = 24 * time.Hour
+	sweepAllowance      = time.Hour
+	// maximumDuration keeps sums of settings far from overflow.
+	maximumDuration = 20 * 365 * 24 * time.Hour
+)
+
+// Settings are stored in the catalog. docs/configuration.md describes each one.
+type Settings struct {
+	BlockSize     int
+	EpochInterval time.Duration
+	LeaseTTL      time.Duration
+	Retention     time.Duration
+	GracePeriod   time.Duration
+	CycleInterval time.Duration
+	RepairDelay   time.Duration
+	ScrubInterval time.Duration
+}
+
+// Default returns the settings of a production cluster.
+func Default() Settings {
+	return Settings{
+		BlockSize:     4 << 20,
+		EpochInterval: 10 * time.Second,
+		LeaseTTL:      15 * time.Minute,
+		Retention:     6 * time.Hour,
+		GracePeriod:   time.Hour,
+		CycleInterval: 2 * time.Hour,
+		RepairDelay:   3 * time.Hour,
+		ScrubInterval: 14 * 24 * time.Hour,
+	}
+}
+
+// Decode is the inverse of Settings.Encode.
+func Decode(message *protocol.Settings) Settings {
+	return Settings{
+		BlockSize:     int(message.GetBlockSize()),
+		EpochInterval: time.Duration(message.GetEpochInterval()),
+		LeaseTTL:      time.Duration(message.GetLeaseTtl()),
+		Retention:     time.Duration(message.GetRetention()),
+		GracePeriod:   time.Duration(message.GetGracePeriod()),
+		CycleInterval: time.Duration(message.GetCycleInterval()),
+		RepairDelay:   time.Duration(message.GetRepairDelay()),
+		ScrubInterval: time.Duration(message.GetScrubInterval()),
+	}
+}
+
+// Encode returns the stored and transmitted form of s.
+func (s Settings) Encode() *protocol.Settings {
+	return &protocol.Settings{
+		BlockSize:     uint32(s.BlockSize),
+		EpochInterval: int64(s.EpochInterval),
+		LeaseTtl:      int64(s.LeaseTTL),
+		Retention:     int64(s.Retention),
+		GracePeriod:   int64(s.GracePeriod),
+		CycleInterval: int64(s.CycleInterval),
+		RepairDelay:   int64(s.RepairDelay),
+		ScrubInterval: int64(s.ScrubInterval),
+	}
+}
+
+// CountEpochs converts duration to whole epochs, rounding up.
+func (s Settings) CountEpochs(duration time.Duration) uint64 {
+	return uint64((duration + s.EpochInterval - 1) / s.EpochInterval)
+}
+
+// HasElapsed reports whether duration has certainly passed since an event in startEpoch. The event may have been at
+// the very end of startEpoch, so that epoch does not count (R3).
+func (s Settings) HasElapsed(duration time.Duration, startEpoch, currentEpoch uint64) bool {
+	return currentEpoch > startEpoch+s.CountEpochs(duration)
+}
+
+// PollInterval is the default period of block server heartbeats.
+func (s Settings) PollInterval() time.Duration {
+	return min(max(s.EpochInterval/2, minimumEpochInterval), 500*time.Millisecond)
+}
+
+func (s Settings) validate() error {
+	invalid := errcode.InvalidArgument.Errorf
+	switch {
+	case s.BlockSize < block.MinSize || s.BlockSize > block.MaxSize || s.BlockSize&(s.BlockSize-1) != 0:
+		return invalid("block_size=%d must be a power of two from 4KiB to 16MiB, such as 64KiB or 4MiB", s.BlockSize)
+	case s.EpochInterval < minimumEpochInterval:
+		return invalid("epoch_interval=%s must be at least %s", s.EpochInterval, minimumEpochInterval)
+	case s.LeaseTTL == 0 || s.CycleInterval == 0 || s.ScrubInterval == 0:
+		return invalid("lease_ttl=%s, cycle_interval=%s and scrub_interval=%s must all be above 0",
+			s.LeaseTTL, s.CycleInterval, s.ScrubInterval)
+	}
+	var delay time.Duration
+	for _, step := range []time.Duration{0, s.LeaseTTL, s.LeaseTTL, s.CycleInterval, s.GracePeriod} {
+		delay += time.Duration(s.CountEpochs(step)+1) * s.EpochInterval
+	}
+	if limit := reclamationDeadline - sweepAllowance; delay > limit {
+		return invalid("2 x lease_ttl + cycle_interval + grace_period is %s in whole epochs, and deleted space must return "+
+			"within 24 hours: lower them to a total of %s", units.FormatDuration(delay), units.FormatDuration(limit))
+	}
+	return nil
+}

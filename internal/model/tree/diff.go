@@ -1,0 +1,74 @@
+package tree
+
+import (
+	"context"
+	"iter"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+// Difference is a block index at which two trees have different pointers. Their content may still be equal.
+type Difference struct {
+	Index    uint64
+	Old, New block.Pointer
+}
+
+// Diff yields the differences from index first on, in order. It loads no subtree that the trees share, so its cost is
+// proportional to what changed. An error ends the sequence.
+func Diff(ctx context.Context, oldTree, newTree Tree, first uint64) iter.Seq2[Difference, error] {
+	return func(yield func(Difference, error) bool) {
+		if oldTree.Fanout != newTree.Fanout {
+			yield(Difference{}, errcode.InvalidArgument.Errorf(
+				"cannot compare a tree of fanout=%d with one of fanout=%d", oldTree.Fanout, newTree.Fanout))
+			return
+		}
+		c := comparison{oldTree, newTree, first, max(oldTree.BlockCount(), newTree.BlockCount()), yield}
+		c.compareSubtrees(ctx, oldTree.getTop(), newTree.getTop(), max(oldTree.Height(), newTree.Height()), 0)
+	}
+}
+
+// Entries yields the data blocks from index first on, in order, skipping holes. An error ends the sequence.
+func (t Tree) Entries(ctx context.Context, first uint64) iter.Seq2[Entry, error] {
+	empty := t
+	empty.Pointer = block.Pointer{}
+	return func(yield func(Entry, error) bool) {
+		for difference, err := range Diff(ctx, empty, t, first) {
+			if !yield(Entry{difference.Index, difference.New}, err) {
+				return
+			}
+		}
+	}
+}
+
+type comparison struct {
+	oldTree, newTree Tree
+	first, end       uint64
+	yield            func(Difference, error) bool
+}
+
+// compareSubtrees compares the subtrees whose first block index is start. It returns false once the sequence has ended.
+func (c *comparison) compareSubtrees(ctx context.Context, oldSide, newSide subtree, level int, start uint64) bool {
+	if oldSide.pointer == newSide.pointer || start >= c.end || start+c.oldTree.computeSpan(level) <= c.first {
+		return true
+	}
+	if level == 0 {
+		return c.yield(Difference{start, oldSide.pointer, newSide.pointer}, nil)
+	}
+	oldBranch, err := c.oldTree.loadBranch(ctx, oldSide, level)
+	var newBranch branch
+	if err == nil {
+		newBranch, err = c.newTree.loadBranch(ctx, newSide, level)
+	}
+	if err != nil {
+		c.yield(Difference{}, err)
+		return false
+	}
+	span := c.oldTree.computeSpan(level - 1)
+	for slot := range max(1, oldBranch.node.Len(), newBranch.node.Len()) {
+		if !c.compareSubtrees(ctx, oldBranch.getChild(slot), newBranch.getChild(slot), level-1, start+uint64(slot)*span) {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,215 @@
+// Package catalogclient sends requests to whichever catalog replica leads, and reads to a follower if the
+// leader is busy.
+package catalogclient
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+var (
+	// leaderBackoff grows slowly, so that the end of an election is noticed quickly and a long outage causes
+	// little traffic.
+	leaderBackoff   = sched.Backoff{Initial: 5 * time.Millisecond, Limit: 700 * time.Millisecond, Factor: 1.07}
+	overloadBackoff = sched.Backoff{Initial: 100 * time.Millisecond, Limit: 2 * time.Second, Factor: 4}
+)
+
+const (
+	// backoffPerClient bounds the retries of all clients together while there is no leader.
+	backoffPerClient = 30 * time.Microsecond
+	// largeClientCount is the number of clients from which they spare the leader. With fewer, reading from the leader
+	// saves a round trip between replicas.
+	largeClientCount = 512
+)
+
+// Client is safe for concurrent use.
+type Client struct {
+	scheduler   sched.Scheduler
+	caller      rpc.Caller
+	timeout     time.Duration
+	leader      *leaderTracker
+	followers   *followerSelector
+	overload    *overloadBudget
+	clientCount atomic.Uint64
+}
+
+// New returns a Client for the replicas at addresses, of which there is at least one. The timeout bounds each call
+// with its retries.
+func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeout time.Duration) *Client {
+	leader := &leaderTracker{scheduler: scheduler, caller: caller, addresses: addresses, address: addresses[0]}
+	leader.lastResponse = scheduler.Now()
+	followers := &followerSelector{scheduler: scheduler, addresses: addresses, diversionEnd: scheduler.Now()}
+	overload := &overloadBudget{endTime: scheduler.Now()}
+	return &Client{
+		scheduler: scheduler, caller: caller, timeout: timeout, leader: leader, followers: followers, overload: overload,
+	}
+}
+
+// ObserveClientCount records an estimate of how many clients share the catalog. A lower estimate takes effect
+// gradually, because a new leader's is too low.
+func (c *Client) ObserveClientCount(count uint64) {
+	count = max(count, c.clientCount.Load()/2)
+	c.clientCount.Store(count)
+	c.leader.probeDelay.Store(int64(count) * int64(probeDelayPerClient))
+}
+
+func (c *Client) hasManyPeers() bool { return c.clientCount.Load() >= largeClientCount }
+
+// Call sends a request that is safe to repeat. It fails with errcode.NoQuorum if no leader answers in time.
+func Call[Request, Response any](
+	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	response, _, err := callWithRetries(ctx, client, method, request)
+	return response, err
+}
+
+// CallMutation sends a request that the catalog deduplicates. Once any try may have been appended to the log, every
+// failure is errcode.OutcomeUnknown (R7).
+func CallMutation[Request, Response any](
+	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
+) (*Response, error) {
+	response, ambiguous, err := callWithRetries(ctx, client, method, request)
+	if err != nil && ambiguous {
+		return nil, errcode.OutcomeUnknown.Errorf("the request may have taken effect: %s", err.Error())
+	}
+	return response, err
+}
+
+// callWithRetries reports as ambiguous whether any try of a mutation may have been executed without an answer.
+func callWithRetries[Request, Response any](
+	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
+) (response *Response, ambiguous bool, err error) {
+	send := func(ctx context.Context, address string) (err error) {
+		response, err = method.Call(ctx, client.caller, address, request)
+		return err
+	}
+	start, isRead := client.scheduler.Now(), protocol.IsServedByFollowers(method.Descriptor)
+	for tryCount := 1; ; tryCount++ {
+		if isRead {
+			err = client.tryRead(ctx, start, send)
+		} else {
+			err = client.tryLeader(ctx, start+client.timeout, send)
+		}
+		code := errcode.Classify(err)
+		ambiguous = ambiguous || code == errcode.NoResponse || code == errcode.OutcomeUnknown || code == errcode.Internal
+		if isAnswer(err) {
+			client.overload.recordAnswer()
+			return response, ambiguous, err
+		}
+		// Giving up on a mutation that may have taken effect would only make its caller resolve it.
+		isOverBudget := code == errcode.Overloaded && (isRead || !ambiguous) &&
+			!client.overload.allowRetry(client.scheduler.Now())
+		if isOverBudget || !client.waitForRetry(ctx, start, tryCount, err) {
+			return nil, ambiguous, client.describeFailure(ctx, method.Name, err)
+		}
+	}
+}
+
+// isAnswer reports whether err is a result that another try would not change.
+func isAnswer(err error) bool {
+	switch errcode.Classify(err) {
+	case errcode.NotLeader, errcode.NoQuorum, errcode.Unreachable, errcode.Unavailable, errcode.Overloaded,
+		errcode.NoResponse, errcode.OutcomeUnknown:
+		return false
+	default:
+		return true
+	}
+}
+
+// isReplicaFailure reports whether err is a reason to ask another replica without a backoff.
+func isReplicaFailure(err error) bool {
+	return !isAnswer(err) && errcode.Classify(err) != errcode.Overloaded
+}
+
+// sendFunc sends one try of a request to address.
+type sendFunc func(ctx context.Context, address string) error
+
+func (c *Client) tryLeader(ctx context.Context, deadline time.Duration, send sendFunc) error {
+	ctx, cancel := c.scheduler.WithTimeout(ctx, deadline-c.scheduler.Now())
+	defer cancel()
+	try := c.leader.beginTry(cancel)
+	err := send(ctx, try.address)
+	c.leader.endTry(try, err)
+	return err
+}
+
+// tryRead asks followers if the leader is, or is likely to be, busy.
+func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc) error {
+	if c.hasManyPeers() || c.followers.isDiverting() {
+		err := c.tryFollowers(ctx, start+c.timeout, send)
+		// Followers fail together when the leader is saturated, so falling back at once would send it every read.
+		isOverdue := c.scheduler.Now()-start >= min(leaderFallbackDelay, c.timeout/4)
+		mayFallBack := isOverdue || errcode.Classify(err) == errcode.Unreachable
+		if !isReplicaFailure(err) || !mayFallBack {
+			return err
+		}
+	}
+	err := c.tryLeader(ctx, start+c.timeout, send)
+	if errors.Is(err, errcode.Overloaded) {
+		c.followers.startDiversion()
+	}
+	return err
+}
+
+func (c *Client) tryFollowers(ctx context.Context, deadline time.Duration, send sendFunc) error {
+	var err error = errcode.Unreachable
+	for tryIndex := 0; tryIndex < followerTryCount && isReplicaFailure(err); tryIndex++ {
+		address, timeout := c.followers.selectFollower(c.leader.getAddress(), tryIndex)
+		if address == "" {
+			break
+		}
+		start := c.scheduler.Now()
+		tryContext, cancel := c.scheduler.WithTimeout(ctx, min(timeout, (deadline-start)/2))
+		err = send(tryContext, address)
+		cancel()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		c.followers.recordTry(address, c.scheduler.Now()-start, isAnswer(err))
+	}
+	return err
+}
+
+// waitForRetry reports whether there is time for another try after lastError.
+func (c *Client) waitForRetry(ctx context.Context, start time.Duration, tryCount int, lastError error) bool {
+	if delay := c.drawRetryDelay(tryCount, errcode.Convert(lastError)); delay > 0 {
+		if sched.Sleep(ctx, c.scheduler, min(delay, start+c.timeout-c.scheduler.Now())) != nil {
+			return false
+		}
+	}
+	return ctx.Err() == nil && c.scheduler.Now()-start < c.timeout
+}
+
+// drawRetryDelay returns 0 for the first try of each replica, unless many clients would search for the leader
+// without a hint.
+func (c *Client) drawRetryDelay(tryCount int, lastError *errcode.Error) time.Duration {
+	retryCount := tryCount - len(c.leader.addresses)
+	switch {
+	case lastError.Code == errcode.Overloaded:
+		return overloadBackoff.DrawDelay(c.scheduler, tryCount-1)
+	case retryCount < 0 && (lastError.LeaderAddress != "" || !c.hasManyPeers()):
+		return 0
+	}
+	backoff := leaderBackoff
+	backoff.Initial = max(backoff.Initial, time.Duration(c.clientCount.Load())*backoffPerClient)
+	return backoff.DrawDelay(c.scheduler, max(retryCount, 0))
+}
+
+func (c *Client) describeFailure(ctx context.Context, methodName string, lastError error) error {
+	switch {
+	case ctx.Err() != nil:
+		return errcode.NoQuorum.Errorf("%s: %w before a catalog leader answered (last error: %s)",
+			methodName, ctx.Err(), lastError.Error())
+	case errors.Is(lastError, errcode.Overloaded):
+		return lastError
+	}
+	return errcode.NoQuorum.Errorf("%s: no catalog leader answered within timeout=%s (last error: %s)",
+		methodName, c.timeout, lastError.Error())
+}

@@ -1,0 +1,82 @@
+package catalogclient
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+type replicaFunc func(ctx context.Context, address string, method *rpc.Descriptor) error
+
+func (f replicaFunc) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, _ []byte, _ [][]byte,
+) (rpc.Message, error) {
+	return rpc.Message{}, f(ctx, address, method)
+}
+
+// sendCommit returns the outcome of one commit and the virtual time that it took.
+func sendCommit(t *testing.T, replicas replicaFunc) (elapsed time.Duration, err error) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		client := New(sched.System, replicas, []string{"a", "b", "c"}, 10*time.Second)
+		_, err = CallMutation(t.Context(), client, protocol.Commit, &protocol.CommitRequest{})
+		elapsed = time.Since(start)
+		time.Sleep(time.Minute)
+	})
+	return elapsed, err
+}
+
+func TestCommitThatNoReplicaAppendedIsRefused(t *testing.T) {
+	elapsed, err := sendCommit(t, func(_ context.Context, address string, _ *rpc.Descriptor) error {
+		return map[string]error{"a": errcode.Unreachable, "b": errcode.NotLeader, "c": errcode.NoQuorum}[address]
+	})
+	require.ErrorIs(t, err, errcode.NoQuorum)
+	require.Equal(t, 10*time.Second, elapsed)
+}
+
+func TestUnknownOutcomeSurvivesLaterRefusals(t *testing.T) {
+	for _, refusal := range []errcode.Code{errcode.NoQuorum, errcode.LeaseExpired} {
+		var callCount atomic.Int64
+		_, err := sendCommit(t, func(context.Context, string, *rpc.Descriptor) error {
+			if callCount.Add(1) == 1 {
+				return errcode.NoResponse
+			}
+			return refusal
+		})
+		require.ErrorIs(t, err, errcode.OutcomeUnknown)
+		require.NotErrorIs(t, err, refusal)
+	}
+}
+
+func TestSilentLeaderIsAbandonedOnlyForAnotherLeader(t *testing.T) {
+	for leader, expected := range map[string]struct {
+		elapsed     time.Duration
+		commitCount int64
+	}{"a": {5 * time.Second, 1}, "c": {silenceThreshold, 2}} {
+		var commitCount atomic.Int64
+		elapsed, err := sendCommit(t, func(ctx context.Context, address string, method *rpc.Descriptor) error {
+			if method == protocol.Commit.Descriptor {
+				commitCount.Add(1)
+			}
+			switch address {
+			case "a":
+				return sched.Sleep(ctx, sched.System, 5*time.Second)
+			case leader:
+				return nil
+			}
+			return &errcode.Error{Code: errcode.NotLeader, LeaderAddress: leader}
+		})
+		require.NoError(t, err)
+		require.Equal(t, expected.elapsed, elapsed)
+		require.Equal(t, expected.commitCount, commitCount.Load())
+	}
+}

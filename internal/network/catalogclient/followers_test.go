@@ -1,0 +1,149 @@
+package catalogclient
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// testGroup is five replicas, of which "a" leads.
+type testGroup struct {
+	mutex      sync.Mutex
+	callCounts map[string]int
+	delays     map[string]time.Duration
+	failures   map[string]error
+}
+
+func runWithGroup(t *testing.T, test func(*testing.T, *testGroup)) {
+	synctest.Test(t, func(t *testing.T) {
+		test(t, &testGroup{callCounts: map[string]int{}, delays: map[string]time.Duration{}, failures: map[string]error{}})
+		time.Sleep(time.Minute)
+	})
+}
+
+func (g *testGroup) newClient(clientCount uint64) *Client {
+	client := New(sched.System, replicaFunc(func(ctx context.Context, address string, _ *rpc.Descriptor) error {
+		g.mutex.Lock()
+		g.callCounts[address]++
+		g.mutex.Unlock()
+		if err := sched.Sleep(ctx, sched.System, g.delays[address]); err != nil {
+			return err
+		}
+		return g.failures[address]
+	}), []string{"a", "b", "c", "d", "e"}, 30*time.Second)
+	client.ObserveClientCount(clientCount)
+	return client
+}
+
+// sendLookups requires count lookups to succeed, and returns the virtual time that they took.
+func sendLookups(t *testing.T, client *Client, count int) time.Duration {
+	start := time.Now()
+	for range count {
+		_, err := Call(t.Context(), client, protocol.Lookup, &protocol.LookupRequest{})
+		require.NoError(t, err)
+	}
+	return time.Since(start)
+}
+
+func TestFewClientsReadFromTheLeaderUnlessItIsOverloaded(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		client := group.newClient(1)
+		sendLookups(t, client, 10)
+		require.Equal(t, map[string]int{"a": 10}, group.callCounts)
+
+		group.failures["a"] = errcode.Overloaded
+		sendLookups(t, client, 10)
+		require.Equal(t, map[string]int{"a": 11, client.followers.address: 10}, group.callCounts)
+
+		clear(group.failures)
+		time.Sleep(diversionDuration)
+		sendLookups(t, client, 10)
+		require.Equal(t, 21, group.callCounts["a"])
+	})
+}
+
+func TestManyClientsSpreadReadsOverTheFollowers(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		for range 4000 {
+			sendLookups(t, group.newClient(4000), 1)
+		}
+		require.InDeltaMapValues(t, map[string]int{"b": 1000, "c": 1000, "d": 1000, "e": 1000}, group.callCounts, 250)
+	})
+}
+
+func TestPausedFollowerDelaysOneRead(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		client := group.newClient(largeClientCount)
+		sendLookups(t, client, 1)
+		group.delays[client.followers.address] = time.Hour
+		require.Equal(t, minimumFollowerTimeout, sendLookups(t, client, 100))
+		require.Zero(t, group.callCounts["a"])
+	})
+}
+
+func TestReadsAreNotDuplicatedIfAllFollowersAreSlow(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		client := group.newClient(largeClientCount)
+		for _, address := range client.leader.addresses {
+			group.delays[address] = 200 * time.Millisecond
+		}
+		require.Less(t, sendLookups(t, client, 100), 21*time.Second)
+	})
+}
+
+func TestLeaderServesReadsIfNoFollowerIsReachable(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		client := group.newClient(largeClientCount)
+		for _, address := range client.leader.addresses[1:] {
+			group.failures[address] = errcode.Unreachable
+		}
+		require.Zero(t, sendLookups(t, client, 10))
+	})
+}
+
+func TestReadsSpareTheLeaderWhileFollowersRefuseThem(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		client := group.newClient(largeClientCount)
+		for _, address := range client.leader.addresses[1:] {
+			group.failures[address] = errcode.NotLeader
+		}
+		require.GreaterOrEqual(t, sendLookups(t, client, 1), leaderFallbackDelay)
+		require.Equal(t, 1, group.callCounts["a"])
+	})
+}
+
+func TestLastingOverloadEndsRetries(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		client, start := group.newClient(1), time.Now()
+		group.failures["a"] = errcode.Overloaded
+		for range 100 {
+			_, err := CallMutation(t.Context(), client, protocol.Commit, &protocol.CommitRequest{})
+			require.ErrorIs(t, err, errcode.Overloaded)
+		}
+		require.InDelta(t, 107, group.callCounts["a"], 3)
+		require.WithinRange(t, time.Now(), start.Add(transientOverload), start.Add(2*transientOverload))
+	})
+}
+
+func TestManyClientsRetrySlowlyWithoutALeader(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		client := group.newClient(10_000)
+		for _, address := range client.leader.addresses {
+			group.failures[address] = errcode.NotLeader
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		_, err := CallMutation(ctx, client, protocol.Commit, &protocol.CommitRequest{})
+		require.ErrorIs(t, err, errcode.NoQuorum)
+		require.LessOrEqual(t, group.callCounts["a"], 2)
+	})
+}

@@ -1,0 +1,33 @@
+package catalogclient
+
+import (
+	"context"
+	"iter"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// ListMethod is a catalog method that returns one page of a listing.
+type ListMethod = rpc.Method[protocol.ListRequest, protocol.ListResponse]
+
+// ListFiles yields the entries that method lists for path, and requests each page when it is needed. An error ends
+// the iteration.
+func (c *Client) ListFiles(ctx context.Context, method ListMethod, path string) iter.Seq2[*protocol.FileInfo, error] {
+	return func(yield func(*protocol.FileInfo, error) bool) {
+		request := &protocol.ListRequest{Path: path}
+		for hasMore := true; hasMore; hasMore = len(request.PageToken) > 0 {
+			page, err := Call(ctx, c, method, request)
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, file := range page.Files {
+				if !yield(file, nil) {
+					return
+				}
+			}
+			request.PageToken = page.NextPageToken
+		}
+	}
+}

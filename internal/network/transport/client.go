@@ -1,0 +1,180 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"math"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+)
+
+const (
+	// defaultMaxConnections lets a busy client stay connected to every block server. A quiet one holds few, because
+	// idle connections are closed.
+	defaultMaxConnections = 4096
+	idleTimeout           = time.Minute
+)
+
+var (
+	// processConnectionCount counts the pooled connections of all Clients, which share the process's file descriptors.
+	processConnectionCount atomic.Int64
+	maxProcessConnections  = readDescriptorLimit() * 3 / 4
+)
+
+func readDescriptorLimit() int64 {
+	var limit syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
+	return int64(min(limit.Cur, math.MaxInt32))
+}
+
+// ClientOptions configure a Client.
+type ClientOptions struct {
+	// TLS is nil in an insecure cluster.
+	TLS *tls.Config
+	// Identity is what an insecure server is told.
+	Identity  rpc.Peer
+	ClusterID string
+	// MaxConnections bounds the open connections, except that none is closed while a call uses it. 0 selects 4,096.
+	// All Clients together are also bounded to three quarters of the process's file descriptors.
+	MaxConnections int
+}
+
+// Client is an rpc.Caller that keeps one connection to each address in use.
+type Client struct {
+	options ClientOptions
+	// lifetime ends when the client is closed.
+	lifetime context.Context
+	cancel   context.CancelFunc
+	// hasSucceeded is set by the first call that succeeds.
+	hasSucceeded atomic.Bool
+
+	mutex       sync.Mutex
+	connections map[string]*pooledConnection
+}
+
+// pooledConnection adds the fields that Client.mutex guards.
+type pooledConnection struct {
+	*connection
+	userCount int
+	lastUse   time.Time
+}
+
+// NewClient returns a Client without connections.
+func NewClient(options ClientOptions) *Client {
+	options.TLS = prepareTLS(options.TLS)
+	if options.MaxConnections == 0 {
+		options.MaxConnections = defaultMaxConnections
+	}
+	client := &Client{options: options, connections: map[string]*pooledConnection{}}
+	client.lifetime, client.cancel = context.WithCancel(context.Background())
+	go client.closeIdleConnections()
+	return client
+}
+
+// Close closes every connection and fails the calls in flight.
+func (c *Client) Close() { c.cancel() }
+
+// Call implements rpc.Caller.
+func (c *Client) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
+	if size := sumLengths(payload); size > rpc.MaxPayloadSize {
+		return rpc.Message{}, errcode.LimitExceeded.Errorf("%s payload has %d bytes, the limit is %d",
+			method.Name, size, rpc.MaxPayloadSize)
+	}
+	pooled := c.acquireConnection(address)
+	defer c.releaseConnection(pooled)
+	message, err := pooled.call(ctx, method, body, payload)
+	if err == nil {
+		c.hasSucceeded.CompareAndSwap(false, true)
+	}
+	return message, err
+}
+
+// CountConnections returns the number of addresses that were called recently.
+func (c *Client) CountConnections() int {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.connections)
+}
+
+// IsConnected reports whether a call to address would use an existing connection.
+func (c *Client) IsConnected(address string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pooled := c.connections[address]
+	return pooled != nil && pooled.lifetime.Err() == nil
+}
+
+func (c *Client) acquireConnection(address string) *pooledConnection {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	pooled := c.connections[address]
+	if pooled == nil {
+		processConnectionCount.Add(1)
+	}
+	if pooled == nil || pooled.lifetime.Err() != nil {
+		// The failure of the previous connection may have been a refusal, which only the reply reports as such.
+		mayPipeline := pooled == nil && c.hasSucceeded.Load()
+		pooled = &pooledConnection{connection: startConnection(c.lifetime, address, c.options, mayPipeline)}
+		c.connections[address] = pooled
+	}
+	pooled.userCount++
+	return pooled
+}
+
+func (c *Client) releaseConnection(released *pooledConnection) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	released.userCount--
+	// Only a new connection displaces one for the sake of the process, so no Client loses its last ones to the others.
+	isNew := released.lastUse.IsZero()
+	if released.userCount > 0 {
+		return
+	}
+	released.lastUse = time.Now()
+	isOverLimit := len(c.connections) > c.options.MaxConnections ||
+		isNew && processConnectionCount.Load() > maxProcessConnections
+	if !isOverLimit && c.lifetime.Err() == nil {
+		return
+	}
+	oldest := released
+	for _, pooled := range c.connections {
+		if pooled.userCount == 0 && pooled.lastUse.Before(oldest.lastUse) {
+			oldest = pooled
+		}
+	}
+	c.removeConnection(oldest)
+}
+
+func (c *Client) removeConnection(pooled *pooledConnection) {
+	pooled.fail(nil)
+	// A connection that failed earlier may have been replaced.
+	if c.connections[pooled.address] == pooled {
+		delete(c.connections, pooled.address)
+		processConnectionCount.Add(-1)
+	}
+}
+
+func (c *Client) closeIdleConnections() {
+	ticks := time.Tick(idleTimeout / 6)
+	for isClosed := false; !isClosed; {
+		select {
+		case <-c.lifetime.Done():
+			isClosed = true
+		case <-ticks:
+		}
+		c.mutex.Lock()
+		for _, pooled := range c.connections {
+			if isClosed || pooled.userCount == 0 && time.Since(pooled.lastUse) >= idleTimeout {
+				c.removeConnection(pooled)
+			}
+		}
+		c.mutex.Unlock()
+	}
+}

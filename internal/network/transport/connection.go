@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+)
+
+// connection multiplexes a client's calls to one address.
+type connection struct {
+	address string
+	// lifetime ends, with a cause, when the connection fails or is closed.
+	lifetime context.Context
+	fail     context.CancelCauseFunc
+
+	// ready is closed once either stream or dialError is set.
+	ready     chan struct{}
+	stream    *stream
+	dialError error
+
+	mutex         sync.Mutex
+	lastRequestID uint32
+	// waiters is nil once the connection has failed.
+	waiters map[uint32]chan response
+}
+
+// startConnection dials in the background. With mayPipeline, requests need not wait for the reply to the hello.
+func startConnection(ctx context.Context, address string, options ClientOptions, mayPipeline bool) *connection {
+	c := &connection{address: address, ready: make(chan struct{}), waiters: map[uint32]chan response{}}
+	c.lifetime, c.fail = context.WithCancelCause(ctx)
+	go func() {
+		if c.dialError = c.dial(options, mayPipeline); c.dialError != nil {
+			c.fail(c.dialError)
+		}
+		close(c.ready)
+		if c.dialError == nil {
+			c.fail(c.deliverResponses())
+			c.failWaiters()
+		}
+	}()
+	return c
+}
+
+func (c *connection) dial(options ClientOptions, mayPipeline bool) error {
+	ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
+	defer cancel()
+	socket, err := DialSocket(ctx, "tcp", c.address)
+	if err != nil {
+		return errcode.Unreachable.Errorf("%s", err.Error())
+	}
+	c.stream = newStream(socket, options.TLS, tls.Client)
+	context.AfterFunc(c.lifetime, c.stream.close)
+	return c.stream.sendHello(ctx, options, mayPipeline)
+}
+
+func (c *connection) call(
+	ctx context.Context, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
+	select {
+	case <-c.ready:
+	case <-ctx.Done():
+	}
+	if ctx.Err() != nil {
+		return rpc.Message{}, errcode.Unreachable.Errorf("%s was not sent to %s: %w", method.Name, c.address, ctx.Err())
+	}
+	if c.dialError != nil {
+		return rpc.Message{}, c.dialError
+	}
+	header := frameHeader{kind: kindOneWay, method: method.ID, timeout: maximumTimeout}
+	if deadline, ok := ctx.Deadline(); ok {
+		header.timeout = min(max(time.Until(deadline), 0)+time.Millisecond, maximumTimeout)
+	}
+	if method.OneWay {
+		return rpc.Message{}, c.classifySendError(method, c.stream.sendFrame(ctx, header, body, payload))
+	}
+
+	waiter := make(chan response, 1)
+	requestID, err := c.addWaiter(waiter)
+	if err == nil {
+		header.kind, header.requestID = kindRequest, requestID
+		err = c.stream.sendFrame(ctx, header, body, payload)
+	}
+	if err == nil {
+		select {
+		case result := <-waiter:
+			return result.message, result.failure
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	c.takeWaiter(requestID)
+	return rpc.Message{}, c.classifySendError(method, err)
+}
+
+func (c *connection) classifySendError(method *rpc.Descriptor, err error) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, errNotSent):
+		return errcode.Unreachable.Errorf("%s was not sent to %s: the connection is blocked or closed",
+			method.Name, c.address)
+	}
+	return errcode.NoResponse.Errorf("%s got no response from %s: %w", method.Name, c.address, err)
+}
+
+func (c *connection) addWaiter(waiter chan response) (requestID uint32, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.waiters == nil {
+		return 0, errNotSent
+	}
+	c.lastRequestID++
+	c.waiters[c.lastRequestID] = waiter
+	return c.lastRequestID, nil
+}
+
+func (c *connection) takeWaiter(requestID uint32) chan response {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	waiter := c.waiters[requestID]
+	delete(c.waiters, requestID)
+	return waiter
+}
+
+func (c *connection) deliverResponses() error {
+	for {
+		requestID, result, err := c.stream.readResponse()
+		if err != nil {
+			return err
+		}
+		if waiter := c.takeWaiter(requestID); waiter != nil {
+			waiter <- result
+		} else {
+			result.message.Payload.Release()
+		}
+	}
+}
+
+func (c *connection) failWaiters() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	failure := errcode.NoResponse.Errorf("connection to %s ended: %s", c.address, context.Cause(c.lifetime).Error())
+	for _, waiter := range c.waiters {
+		waiter <- response{failure: failure}
+	}
+	c.waiters = nil
+}

@@ -1,0 +1,72 @@
+package transport
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+)
+
+const (
+	// responseMemoryLimit bounds the response payloads that handlers have reserved.
+	responseMemoryLimit = 96 << 20
+	// connectionResponseLimit is one connection's part of it, so that a few stalled clients cannot hold it all.
+	connectionResponseLimit = 8 << 20
+	// stalledWriteTimeout is how long a write may make no progress while other responses wait for memory.
+	stalledWriteTimeout = time.Second
+)
+
+// evictStalledClients frees the response memory of clients that have stopped reading, until ctx ends. It closes their
+// connections only while a response waits for that memory, so a pause that delays nobody has the whole transferTimeout.
+func (s *Server) evictStalledClients(ctx context.Context) {
+	ticks := time.Tick(stalledWriteTimeout / 4)
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+		// Acquiring 0 bytes fails only if the semaphore has waiters.
+		if s.responseMemory.TryAcquire(0) {
+			continue
+		}
+		for key := range s.clients.Range {
+			if client := key.(*stream); client.socket.isWriteStalled(stalledWriteTimeout) {
+				s.options.Logger.Warn("closing a stalled connection to free response memory",
+					"remote_address", client.socket.RemoteAddr().String())
+				client.close()
+			}
+		}
+	}
+}
+
+// responseReservation is the memory of one response. It counts against both its connection and the server.
+type responseReservation struct {
+	connectionMemory, serverMemory *semaphore.Weighted
+	connectionBytes, serverBytes   int64
+}
+
+func (r *responseReservation) ReserveMemory(ctx context.Context, size int) (err error) {
+	r.connectionBytes, err = acquireBytes(ctx, r.connectionMemory, min(size, connectionResponseLimit))
+	if err == nil {
+		r.serverBytes, err = acquireBytes(ctx, r.serverMemory, size)
+	}
+	return err
+}
+
+func (r *responseReservation) release() {
+	if r.connectionBytes > 0 {
+		r.connectionMemory.Release(r.connectionBytes)
+		r.serverMemory.Release(r.serverBytes)
+	}
+}
+
+func acquireBytes(ctx context.Context, memory *semaphore.Weighted, size int) (int64, error) {
+	if memory.Acquire(ctx, int64(size)) != nil {
+		return 0, errcode.Overloaded.Errorf("the node had no memory for a response of %d bytes before the request ended",
+			size)
+	}
+	return int64(size), nil
+}

@@ -1,0 +1,251 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+)
+
+const (
+	// MaxServerConnections bounds the connections that one node accepts.
+	MaxServerConnections = 50_000
+	// requestMemoryLimit bounds the requests in progress, each counted as its size plus requestOverhead.
+	requestMemoryLimit = 96 << 20
+	requestOverhead    = 4 << 10
+	// admissionTimeout is how long a request waits for memory before it is refused.
+	admissionTimeout = time.Second
+	// transferTimeout bounds the transfer of one frame, so that a stalled client cannot hold memory.
+	transferTimeout = 30 * time.Second
+	// acceptsPerCore bounds the handshakes per second. Thousands at once would starve the open connections, and so
+	// depose a catalog leader. The others wait in the kernel's backlog.
+	acceptsPerCore   = 250
+	acceptBurst      = 64
+	acceptRetryDelay = 50 * time.Millisecond
+	workerLifetime   = 5 * time.Second
+)
+
+// ServerOptions configure a Server.
+type ServerOptions struct {
+	// TLS must verify client certificates. It is nil in an insecure cluster.
+	TLS       *tls.Config
+	ClusterID string
+	Logger    *slog.Logger
+}
+
+// Server executes the requests of many connections.
+type Server struct {
+	mux            *rpc.Mux
+	options        ServerOptions
+	connections    *semaphore.Weighted
+	requestMemory  *semaphore.Weighted
+	responseMemory *semaphore.Weighted
+	// clients has the *stream of each open connection as a key.
+	clients sync.Map
+	// idleWorkers hands a request to a goroutine whose stack has already grown.
+	idleWorkers chan func()
+	goroutines  sync.WaitGroup
+}
+
+// NewServer returns a Server for the handlers in mux.
+func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
+	options.TLS = prepareTLS(options.TLS)
+	return &Server{
+		mux:            mux,
+		options:        options,
+		connections:    semaphore.NewWeighted(MaxServerConnections),
+		requestMemory:  semaphore.NewWeighted(requestMemoryLimit),
+		responseMemory: semaphore.NewWeighted(responseMemoryLimit),
+		idleWorkers:    make(chan func()),
+	}
+}
+
+// Serve accepts connections until ctx ends. It then closes listener, waits for the handlers and returns nil.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) error {
+	defer s.goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	s.goroutines.Go(func() { s.evictStalledClients(ctx) })
+	limiter := rate.NewLimiter(rate.Limit(acceptsPerCore*runtime.GOMAXPROCS(0)), acceptBurst)
+	for {
+		time.Sleep(limiter.Reserve().Delay())
+		socket, err := listener.Accept()
+		switch {
+		case err == nil:
+			s.goroutines.Go(func() { s.serveSocket(ctx, socket) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.options.Logger.Warn("accept failed", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
+	ctx, cancel := context.WithCancel(serverContext)
+	defer cancel()
+	client := newStream(socket, s.options.TLS, tls.Server)
+	client.watchdog.timeout = transferTimeout
+	context.AfterFunc(ctx, client.close)
+	if !s.connections.TryAcquire(1) {
+		return
+	}
+	defer s.connections.Release(1)
+	s.clients.Store(client, nil)
+	defer s.clients.Delete(client)
+
+	peer, err := client.acceptHello(ctx, s.options.ClusterID)
+	ctx = rpc.WithPeer(ctx, peer)
+	connectionMemory := semaphore.NewWeighted(connectionResponseLimit)
+	for err == nil {
+		var execute func()
+		if execute, err = s.receiveRequest(ctx, client, connectionMemory); execute != nil {
+			s.runOnWorker(serverContext, execute)
+		}
+	}
+	if !errors.Is(err, io.EOF) && ctx.Err() == nil {
+		s.options.Logger.Debug("connection failed", "remote_address", socket.RemoteAddr().String(), "error", err)
+	}
+}
+
+// receiveRequest reads one request. It returns the function that executes it, unless it has already been handled.
+func (s *Server) receiveRequest(
+	ctx context.Context, client *stream, connectionMemory *semaphore.Weighted,
+) (execute func(), err error) {
+	header, err := readFrameHeader(client.reader)
+	if err != nil {
+		return nil, err
+	}
+	if header.kind != kindRequest && header.kind != kindOneWay {
+		return nil, errcode.Corrupt.Errorf("frame has kind=%d, expected a request", header.kind)
+	}
+	// Consensus messages bypass admission, because the requests that hold the memory wait for them.
+	if header.kind == kindOneWay && rpc.GetPeer(ctx).Role == rpc.RoleServer {
+		request, err := receiveContent(client, header)
+		if err == nil {
+			_, _ = s.dispatch(ctx, header, request)
+		}
+		return nil, err
+	}
+
+	size := header.bodyLength + header.payloadLength
+	cost := int64(size + requestOverhead)
+	if !s.admitRequest(ctx, cost) {
+		if _, err := client.reader.Discard(size); err != nil {
+			return nil, err
+		}
+		refusal := errcode.Overloaded.Errorf("the node at %s is overloaded: retry later", client.socket.LocalAddr())
+		respond(client, header, rpc.Message{}, refusal)
+		return nil, nil
+	}
+	request, err := receiveContent(client, header)
+	if err != nil {
+		s.requestMemory.Release(cost)
+		return nil, err
+	}
+	if s.executeInline(ctx, client, header, request) {
+		s.requestMemory.Release(cost)
+		return nil, nil
+	}
+	return func() {
+		defer s.requestMemory.Release(cost)
+		responder := &responder{
+			responseReservation: responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory},
+		}
+		defer responder.release()
+		requestContext, cancel := context.WithTimeout(ctx, header.timeout)
+		message, failure := s.dispatch(rpc.WithResponder(requestContext, responder), header, request)
+		cancel()
+		if responder.file == nil {
+			respond(client, header, message, failure)
+			return
+		}
+		defer responder.file.Release()
+		_ = client.sendFileResponse(header.requestID, message.Body, *responder.file)
+	}, nil
+}
+
+// executeInline reports whether it has answered the request.
+func (s *Server) executeInline(ctx context.Context, client *stream, header frameHeader, request rpc.Message) bool {
+	// Behind another write, the response would hold up the connection's next request for an unknown time.
+	if request.Payload != nil || !s.mux.AllowsInline(header.method) || client.isWriting() {
+		return false
+	}
+	message, failure := s.dispatch(rpc.WithInline(ctx), header, request)
+	if errors.Is(failure, rpc.ErrWouldBlock) {
+		return false
+	}
+	respond(client, header, message, failure)
+	return true
+}
+
+func (s *Server) admitRequest(ctx context.Context, cost int64) bool {
+	if s.requestMemory.TryAcquire(cost) {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
+	defer cancel()
+	return s.requestMemory.Acquire(ctx, cost) == nil
+}
+
+func (s *Server) dispatch(ctx context.Context, header frameHeader, request rpc.Message) (rpc.Message, error) {
+	var payload []byte
+	if request.Payload != nil {
+		defer request.Payload.Release()
+		payload = request.Payload.Bytes
+	}
+	return s.mux.Dispatch(ctx, header.method, request.Body, payload)
+}
+
+func receiveContent(client *stream, header frameHeader) (rpc.Message, error) {
+	if client.reader.Buffered() >= header.bodyLength+header.payloadLength {
+		return readFrameContent(client.reader, header)
+	}
+	if err := client.socket.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
+		return rpc.Message{}, err
+	}
+	request, err := readFrameContent(client.reader, header)
+	return request, errors.Join(err, client.socket.SetReadDeadline(time.Time{}))
+}
+
+func respond(client *stream, header frameHeader, message rpc.Message, failure error) {
+	// A write that fails or exceeds transferTimeout closes the connection, which ends serveSocket.
+	_ = client.sendResponse(context.Background(), header.requestID, message, failure)
+}
+
+func (s *Server) runOnWorker(ctx context.Context, task func()) {
+	select {
+	case s.idleWorkers <- task:
+	default:
+		s.goroutines.Go(func() { s.runWorker(ctx, task) })
+	}
+}
+
+func (s *Server) runWorker(ctx context.Context, task func()) {
+	// Workers take turns, so none would ever stay idle. A fixed lifetime shrinks the pool after a burst.
+	ctx, cancel := context.WithTimeout(ctx, workerLifetime)
+	defer cancel()
+	for {
+		task()
+		select {
+		case task = <-s.idleWorkers:
+		case <-ctx.Done():
+			return
+		}
+	}
+}

@@ -1,0 +1,46 @@
+package metrics
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+)
+
+// NewBlockServerSource describes a block server and its stores.
+func NewBlockServerSource(server *blockserver.Server, storesByDirectory map[string]*store.Store) Source {
+	return func(scrape Scrape) {
+		for directory, disk := range storesByDirectory {
+			addStore(scrape.withLabels(prometheus.Labels{"directory": directory}), disk)
+		}
+		repairs := server.Repair.Statistics()
+		addCounter(scrape, "repair_syncs_total", "Comparisons of a partition replica with its peers.", repairs.Syncs)
+		addCounter(scrape, "repair_copied_bytes_total", "Bytes copied from peers.", repairs.CopiedBytes)
+		addCounter(scrape, "repair_scrubbed_bytes_total", "Bytes read and checked by scrubbing.", repairs.ScrubbedBytes)
+		marks := server.Collector.Statistics()
+		addCounter(scrape, "gc_marked_shards_total", "Shards marked by this server.", marks.MarkedShardCount)
+		addCounter(scrape, "gc_fetched_nodes_total", "Tree nodes fetched for marking.", marks.FetchedNodeCount)
+	}
+}
+
+// addStore accepts a nil disk, for a store that could not be opened.
+func addStore(scrape Scrape, disk *store.Store) {
+	isOnline := disk != nil && disk.Err() == nil
+	addFlag(scrape, "store_online", "Whether the store works.", isOnline)
+	if !isOnline {
+		return
+	}
+	usage, work := disk.Usage(), disk.Statistics()
+	addGauge(scrape, "store_capacity_bytes", "Capacity of the store.", usage.CapacityBytes)
+	addGauge(scrape, "store_allocated_bytes", "Bytes that the store occupies.", usage.AllocatedBytes)
+	addGauge(scrape, "store_free_bytes", "Bytes that uploads may still use.", usage.FreeBytes)
+	addGauge(scrape, "store_live_bytes", "Total length of the stored blocks.", usage.LiveBytes)
+	addGauge(scrape, "store_blocks", "Stored blocks.", usage.BlockCount)
+	addGauge(scrape, "store_missing_blocks", "Blocks that wait for repair.", usage.MissingCount)
+	addCounter(scrape, "store_written_bytes_total", "Bytes of uploaded and repaired blocks.", work.PutBytes)
+	addCounter(scrape, "store_read_bytes_total", "Bytes of blocks read.", work.ReadBytes)
+	addCounter(scrape, "store_syncs_total", "Durable writes of a group of blocks.", work.GroupSyncs)
+	addCounter(scrape, "store_corrupt_blocks_total", "Blocks found damaged.", work.CorruptBlocks)
+	addCounter(scrape, "store_swept_bytes_total", "Bytes freed by garbage collection.", work.SweptBytes)
+	addCounter(scrape, "store_compacted_bytes_total", "Live bytes copied by compaction.", work.CompactedBytes)
+}

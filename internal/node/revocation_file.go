@@ -1,0 +1,59 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const revocationFormatVersion = 1
+
+// revocationFile is the path of a block server's saved copy of the list, which outlives the loss of the catalog. Only a restore
+// reads it. It never admits a user, because an old disk has an old list.
+type revocationFile string
+
+// RunSaver saves each new list of filter until ctx ends.
+// It is a task of its own, so that a stalled disk delays no revocation.
+func (f revocationFile) RunSaver(ctx context.Context, filter *revocationFilter) {
+	for ctx.Err() == nil && sched.System.Wait(ctx, filter.changed, sched.NoTimeout) {
+		if err := f.saveList(filter.list.Load()); err != nil {
+			slog.Warn("save revoked credentials", "path", f, "error", err)
+			_ = sched.Sleep(ctx, sched.System, pollInterval) // It fails only when ctx ends.
+			filter.changed.Notify()
+		}
+	}
+}
+
+func (f revocationFile) saveList(list *protocol.RevocationList) error {
+	content, err := proto.MarshalOptions{}.MarshalAppend([]byte{revocationFormatVersion}, list)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(string(f), content, 0o600, renameio.WithTempDir(filepath.Dir(string(f))))
+}
+
+// LoadList answers protocol.GetSavedRevocations.
+func (f revocationFile) LoadList(context.Context, *protocol.Empty) (*protocol.RevocationList, error) {
+	list := &protocol.RevocationList{}
+	switch content, err := os.ReadFile(string(f)); {
+	case errors.Is(err, fs.ErrNotExist):
+		return list, nil
+	case err != nil:
+		return nil, err
+	case len(content) == 0 || content[0] != revocationFormatVersion:
+		return nil, errcode.UnsupportedVersion.Errorf("revocation file %s does not have format version %d",
+			f, revocationFormatVersion)
+	default:
+		return list, proto.Unmarshal(content[1:], list)
+	}
+}
