@@ -120,8 +120,8 @@ func (fs *fileSystem) acquireHandle(header *fuse.InHeader, isWriter bool) (*file
 		}
 	}
 	handle, err := fs.openCurrentNode(requested, isWriter)
-	isGone := errors.Is(err, os.ErrNotExist) || errors.Is(err, cowstore.ErrIsDirectory) || errors.Is(err, os.ErrInvalid)
-	if isGone || err == nil && handle.node != requested {
+	isAbsent := errors.Is(err, os.ErrNotExist) || errors.Is(err, cowstore.ErrIsDirectory) || errors.Is(err, os.ErrInvalid)
+	if isAbsent || err == nil && handle.node != requested {
 		fs.expectRetry(header.Pid, &retry{staleNode: requested, handle: handle})
 		return nil, syscall.ESTALE
 	}

@@ -35,8 +35,8 @@ const (
 	storeDirectory = "store"
 	repairDelay    = time.Minute
 	waitTimeout    = 45 * time.Second
-	// settleTime is long enough for anything that could happen without a further event to have happened.
-	settleTime = 10 * time.Second
+	// quiescenceDelay is long enough for anything that could happen without a further event to have happened.
+	quiescenceDelay = 10 * time.Second
 )
 
 var discardLogger = slog.New(slog.DiscardHandler)

@@ -8,10 +8,10 @@ import (
 )
 
 const (
-	// A latencyAverage covers about this many puts. Without puts it fades over about this many heartbeats, so that a
+	// A latencyAverage covers about this many puts. Without puts it decays over about this many heartbeats, so that a
 	// store that was avoided is tried again.
-	averagedPutCount     = 16
-	fadingHeartbeatCount = 32
+	averagedPutCount    = 16
+	decayHeartbeatCount = 32
 )
 
 // latencyAverage is the recent mean latency of a store's puts.
@@ -30,7 +30,7 @@ func (a *latencyAverage) addSample(latency time.Duration) {
 func (a *latencyAverage) takeReport() time.Duration {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.mean -= a.mean / fadingHeartbeatCount
+	a.mean -= a.mean / decayHeartbeatCount
 	return a.mean
 }
 

@@ -108,10 +108,10 @@ func TestReturningServerIsReinstatedAndCopiesOnlyWhatItLacks(t *testing.T) {
 		oldBlockCount := returning.store.Usage().BlockCount
 		allowCopies := c.refuseCalls(protocol.CopyBlocks.Descriptor, nil)
 		c.stop(returning)
-		time.Sleep(repairDelay + settleTime)
+		time.Sleep(repairDelay + quiescenceDelay)
 		newBlocks := c.writeBlocks()
 		c.start(returning)
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		for _, replica := range returning.store.ListReplicas() {
 			require.True(t, replica.IsMember)
 		}
@@ -166,7 +166,7 @@ func TestOldDiskIsNotCurrentUntilItHasSynced(t *testing.T) {
 		newBlock := c.writeBlocks()[0]
 		allowListings := c.refuseCalls(protocol.ListPartition.Descriptor, s)
 		c.restartWithDisk(s, oldDisk)
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		require.False(t, c.getStatus().Healthy)
 		require.EqualValues(t, len(c.blocks), c.getStatus().UnderReplicatedBlocks)
 		require.ErrorIs(t, s.store.CheckBlock(newBlock.Family, newBlock.Pointer), errcode.Unavailable)
@@ -188,7 +188,7 @@ func TestFailedDiskIsReplacedAtOnce(t *testing.T) {
 			return nil
 		})
 		c.writeBlocks()
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		c.requireThreeCopies()
 		require.Contains(t, c.listAlertNames(), "store_failed")
 	})
@@ -213,7 +213,7 @@ func TestHungDiskIsReplacedAndReleasesQueuedPuts(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		require.NoError(t, s.store.Err(), "a stall of one minute is tolerated")
-		time.Sleep(time.Minute + 2*settleTime)
+		time.Sleep(time.Minute + 2*quiescenceDelay)
 		require.Contains(t, c.listAlertNames(), "store_failed")
 		c.requireThreeCopies()
 		require.Len(t, putErrors, 1)
@@ -228,14 +228,14 @@ func TestScrubCoversEveryBlockAcrossFrequentRestarts(t *testing.T) {
 			c.corruptBlock(s, damaged)
 		}
 		c.mutex.Lock()
-		c.settings.ScrubInterval = 3 * settleTime
+		c.settings.ScrubInterval = 3 * quiescenceDelay
 		c.mutex.Unlock()
 		var corruptCount int64
 		for range 4 {
 			require.NoError(t, s.store.SyncRevision()) // It flushes the index, as a sweep does.
 			c.stop(s)
 			c.start(s)
-			time.Sleep(settleTime)
+			time.Sleep(quiescenceDelay)
 			corruptCount += s.service.Statistics().CorruptBlocks
 		}
 		require.EqualValues(t, len(blocks), corruptCount)
@@ -251,12 +251,12 @@ func TestLossOfAllCopiesIsNeverHealthy(t *testing.T) {
 			s.disk = storetest.NewDisk()
 			c.start(s)
 		}
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		require.False(t, c.getStatus().Healthy)
 		require.Contains(t, c.listAlertNames(), "partitions_lost")
 		c.stop(c.servers...)
 		c.start(c.servers...)
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		require.False(t, c.getStatus().Healthy, "after a restart")
 		require.Contains(t, c.listAlertNames(), "partitions_lost")
 		for _, s := range c.servers {
@@ -266,7 +266,7 @@ func TestLossOfAllCopiesIsNeverHealthy(t *testing.T) {
 			}
 		}
 		c.collectGarbage()
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		require.False(t, c.getStatus().Healthy)
 		require.Contains(t, c.listAlertNames(), "blocks_unavailable")
 
@@ -283,12 +283,12 @@ func TestBlockIsNotUnavailableOnceItsLastHolderHasRestarted(t *testing.T) {
 			c.corruptBlock(s, damaged)
 			require.Error(t, s.store.CheckBlock(damaged.Family, damaged.Pointer))
 		}
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		require.Contains(t, c.listAlertNames(), "blocks_unavailable")
 
 		allowListings := c.refuseCalls(protocol.ListPartition.Descriptor, nil)
 		c.start(c.servers[0])
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		require.False(t, c.getStatus().Healthy)
 		require.NotContains(t, c.listAlertNames(), "blocks_unavailable")
 		allowListings()
@@ -307,7 +307,7 @@ func TestLastCopyOnARemovedServerIsRestoredWhenItReturns(t *testing.T) {
 		}
 		c.addServer(1 << 30)
 		getErrorClass := func() errcode.Code {
-			time.Sleep(settleTime)
+			time.Sleep(quiescenceDelay)
 			_, err := c.servers[1].store.Get(c.blocks[0].Family, c.blocks[0].Pointer)
 			return errcode.Classify(err)
 		}
@@ -342,9 +342,9 @@ func TestReadRepairAndScrubRestoreDamagedCopies(t *testing.T) {
 			c.corruptBlock(c.servers[(index+1)%3], damaged)
 		}
 		c.mutex.Lock()
-		c.settings.ScrubInterval = settleTime
+		c.settings.ScrubInterval = quiescenceDelay
 		c.mutex.Unlock()
-		time.Sleep(3 * settleTime)
+		time.Sleep(3 * quiescenceDelay)
 		require.EqualValues(t, 2*len(blocks)-1, c.countCopiedBlocks())
 		c.waitUntilStable()
 	})
@@ -379,7 +379,7 @@ func TestRemovalOfDownServerRepairsAtOnce(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
 		c.stop(c.servers[0])
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		require.NoError(t, c.setServerState(c.servers[0], protocol.ServerState_SERVER_STATE_REMOVED))
 		c.waitUntilStable()
 		c.start(c.servers[0])

@@ -89,7 +89,7 @@ func (r *replica) updateProgress(update func(*progress)) {
 	update(&r.progress)
 }
 
-// run pursues one target at a time. A role is thus adopted only after the previous role's repairs have stopped (R12).
+// run reconciles one target at a time. A role is thus adopted only after the previous role's repairs have stopped (R12).
 func (r *replica) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		targetContext, cancel := context.WithCancel(ctx)
@@ -98,13 +98,13 @@ func (r *replica) run(ctx context.Context) {
 		r.cancelTarget = cancel
 		r.service.mutex.Unlock()
 
-		r.pursueTarget(targetContext, current)
+		r.reconcileAssignment(targetContext, current)
 		r.service.options.Scheduler.Wait(targetContext, nil, sched.NoTimeout)
 		cancel()
 	}
 }
 
-func (r *replica) pursueTarget(ctx context.Context, current target) {
+func (r *replica) reconcileAssignment(ctx context.Context, current target) {
 	r.adoptRole(current)
 	switch current.GetRole() {
 	case protocol.PartitionAssignment_MEMBER:

@@ -16,7 +16,7 @@ func TestServerThatReturnsAfterItsRepairKeepsItsCopies(t *testing.T) {
 		returning := c.servers[0]
 		blockCount := returning.store.Usage().BlockCount
 		c.stop(returning)
-		time.Sleep(repairDelay + settleTime)
+		time.Sleep(repairDelay + quiescenceDelay)
 		require.Equal(t, blockCount, c.countCopiedBlocks())
 
 		c.start(returning)

@@ -35,9 +35,9 @@ func TestScenario09SourceKilledDuringRebalance(t *testing.T) {
 		source := c.findServer(routes[len(routes)-1].FormerMembers[0])
 		c.stop(source)
 		resume()
-		c.requireCopiesThroughout(settleTime)
+		c.requireCopiesThroughout(quiescenceDelay)
 		c.start(source)
-		c.requireCopiesThroughout(settleTime)
+		c.requireCopiesThroughout(quiescenceDelay)
 		c.waitUntilStable()
 		c.requireOnlyLiveBlocks()
 	})
@@ -87,7 +87,7 @@ func TestScenario11DelayedCopyIsRefusedAfterSweep(t *testing.T) {
 		c.writeBlocks()
 		resume := c.pauseResponses(protocol.CopyBlocks.Descriptor)
 		c.restartWithDisk(c.servers[0], storetest.NewDisk())
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		c.blocks = nil
 		c.collectGarbage()
 		resume()
@@ -106,7 +106,7 @@ func TestScenario11RowsSweptOnlyOnPeersRaiseNoAlert(t *testing.T) {
 		c.blocks = c.writeBlocks()[:20]
 		allowCopies := c.refuseCalls(protocol.CopyBlocks.Descriptor, nil)
 		c.restartWithDisk(c.servers[0], storetest.NewDisk())
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		sweep := c.releaseCycle()
 		sweep(c.servers[1:]...)
 		allowCopies()
@@ -127,7 +127,7 @@ func TestScenario14FullServersRestartAndResumeAfterGC(t *testing.T) {
 		c.waitUntilStable()
 		c.writeBlocks()
 		c.stop(c.servers[0])
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		isFull := func() bool {
 			return errcode.Classify(c.placement.GetWritablePartitions().Error.Decode()) == errcode.NoSpace
 		}
@@ -154,7 +154,7 @@ func TestScenario14FullServersRestartAndResumeAfterGC(t *testing.T) {
 				return !hasMore
 			})
 		}
-		time.Sleep(settleTime)
+		time.Sleep(quiescenceDelay)
 		require.NotEmpty(t, c.writeBlocks())
 		c.requireThreeCopies()
 	})

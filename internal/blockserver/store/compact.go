@@ -91,7 +91,7 @@ func (m *blockMover) addIndexedBlocks(segment.Space) error {
 	}
 	for _, key := range keys {
 		pointer, content, err := s.readBlock(key, nil)
-		if s.isBlockGone(err) {
+		if s.isBlockAbsent(err) {
 			continue
 		}
 		if err == nil {

@@ -242,8 +242,8 @@ func (s *Store) flushDamage() {
 	}
 }
 
-// isBlockGone reports whether an error of readBlock only says that the store does not hold the block, or no longer.
-func (s *Store) isBlockGone(err error) bool {
+// isBlockAbsent reports whether an error of readBlock only says that the store does not hold the block, or no longer.
+func (s *Store) isBlockAbsent(err error) bool {
 	switch errcode.Classify(err) {
 	case errcode.Corrupt, errcode.NotFound, errcode.Unavailable, errcode.StaleRoute:
 		return s.index.Err() == nil

@@ -63,7 +63,7 @@ func (s *Store) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
 	for _, key := range keys {
 		_, content, err := s.readBlock(key, nil)
 		content.Release()
-		if err != nil && !s.isBlockGone(err) {
+		if err != nil && !s.isBlockAbsent(err) {
 			return corruptCount, err
 		}
 		if errors.Is(err, errcode.Corrupt) {

@@ -34,7 +34,7 @@ type Replica struct {
 	logHandler  asyncHandler
 
 	mutex      sync.Mutex // guards the fields below
-	node       *core.Node
+	node       *core.Engine
 	leadership leadership
 	// isRunning is true from the start of Run until the node fails or stops.
 	isRunning bool
@@ -54,7 +54,7 @@ func Open(options Options) (*Replica, error) {
 	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) {
 		r.node.ReportUnreachable(address)
 	})
-	r.node, err = core.NewNode(core.Config{
+	r.node, err = core.NewEngine(core.Config{
 		Name: options.Name, Address: options.Address, Peers: options.Peers,
 		Environment: r.environment, Log: log, Machine: options.Machine,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: slog.New(r.logHandler),

@@ -60,7 +60,7 @@ type partitionEntry struct {
 	// unlisted are the other replicas that may have a copy.
 	unlisted []*replicaEntry
 	route    *protocol.Route
-	facts    memberFacts
+	summary  memberSummary
 }
 
 func newClusterMap() *clusterMap {
@@ -136,7 +136,7 @@ func (m *clusterMap) setPartition(row *placementpb.Partition) {
 	}
 	partition.row, partition.members, partition.formerMembers = row, replicas[:len(row.Members)], replicas[len(
 		row.Members):]
-	partition.route, partition.facts.isValid = partition.buildRoute(), false
+	partition.route, partition.summary.isValid = partition.buildRoute(), false
 	for _, replica := range slices.Concat(oldReplicas, replicas) {
 		replica.version = row.Version
 		replica.store.assignmentVersion = max(replica.store.assignmentVersion, row.Version)
@@ -166,7 +166,7 @@ func (m *clusterMap) setReport(store *storeEntry, partitionID uint32, report *pr
 	replica := store.getReplica(partitionID)
 	replica.report = report
 	if partition := m.getPartition(partitionID); partition != nil {
-		partition.facts.isValid = false
+		partition.summary.isValid = false
 		partition.trackUnlisted(replica)
 	} else {
 		m.trackUnknown(partitionID, replica)

@@ -208,20 +208,20 @@ func BenchmarkLeaderOf1200Machines(b *testing.B) {
 		}
 	})
 	// One round of heartbeats changes a report of every eighth partition.
-	invalidateFacts := func() {
+	invalidateMemberSummary := func() {
 		for index := 0; index < len(h.clusterMap.partitions); index += 8 {
-			h.clusterMap.partitions[index].facts.isValid = false
+			h.clusterMap.partitions[index].summary.isValid = false
 		}
 	}
 	b.Run("ControllerPass", func(b *testing.B) {
 		for b.Loop() {
-			invalidateFacts()
+			invalidateMemberSummary()
 			h.planProposals()
 		}
 	})
 	b.Run("Snapshot", func(b *testing.B) {
 		for b.Loop() {
-			invalidateFacts()
+			invalidateMemberSummary()
 			h.buildSnapshot()
 		}
 	})

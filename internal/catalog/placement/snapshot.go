@@ -36,9 +36,9 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 	return cluster
 }
 
-// memberFacts is what a partition's row and its members' reports imply. It is cached inline, because following the
+// memberSummary is what a partition's row and its members' reports imply. It is cached inline, because following the
 // pointers to 460,000 reports would dominate every scan of a large map.
-type memberFacts struct {
+type memberSummary struct {
 	isValid bool
 	// partition has neither list, and members have no Store: those refer to one snapshot.
 	partition                    policy.Partition
@@ -48,12 +48,12 @@ type memberFacts struct {
 	isUnaudited, hasSkippedPeers bool
 }
 
-func (p *partitionEntry) getFacts() *memberFacts {
-	facts := &p.facts
-	if facts.isValid {
-		return facts
+func (p *partitionEntry) getMemberSummary() *memberSummary {
+	summary := &p.summary
+	if summary.isValid {
+		return summary
 	}
-	*facts = memberFacts{
+	*summary = memberSummary{
 		isValid: true,
 		partition: policy.Partition{
 			ID: block.PartitionID(p.row.Id), Version: p.row.Version, ExcludedRack: p.row.ExcludedRack,
@@ -61,33 +61,33 @@ func (p *partitionEntry) getFacts() *memberFacts {
 	}
 	for index, member := range p.members {
 		report := member.report
-		facts.stores[index] = member.store
-		facts.members[index] = policy.Member{
+		summary.stores[index] = member.store
+		summary.members[index] = policy.Member{
 			AcceptsPuts: report.GetWritableGeneration() == p.row.Generation,
 			IsCurrent:   p.isCurrent(member), IsComplete: p.isComplete(member), MissingCount: report.GetMissingCount(),
 		}
-		facts.partition.BlockCount = max(facts.partition.BlockCount, report.GetBlockCount()+report.GetMissingCount())
-		facts.partition.Bytes = max(facts.partition.Bytes, report.GetLiveBytes())
+		summary.partition.BlockCount = max(summary.partition.BlockCount, report.GetBlockCount()+report.GetMissingCount())
+		summary.partition.Bytes = max(summary.partition.Bytes, report.GetLiveBytes())
 		if report.GetSync() != nil && report.MissingCount == 0 {
-			facts.members[index].Bytes = report.LiveBytes
+			summary.members[index].Bytes = report.LiveBytes
 		}
 		// A store that has returned since an earlier sync round may hold the blocks.
 		if p.isCurrent(member) {
-			facts.unavailableCount = max(facts.unavailableCount, report.GetUnavailableCount())
+			summary.unavailableCount = max(summary.unavailableCount, report.GetUnavailableCount())
 		}
-		facts.isUnaudited = facts.isUnaudited || report.GetIsUnaudited()
-		facts.hasSkippedPeers = facts.hasSkippedPeers || report.GetSync().GetHasSkippedPeers()
+		summary.isUnaudited = summary.isUnaudited || report.GetIsUnaudited()
+		summary.hasSkippedPeers = summary.hasSkippedPeers || report.GetSync().GetHasSkippedPeers()
 	}
-	return facts
+	return summary
 }
 
 // buildSnapshot appends the members to memberBuffer.
 func (p *partitionEntry) buildSnapshot(stores []*policy.Store, memberBuffer []policy.Member) policy.Partition {
-	facts := p.getFacts()
-	snapshot := facts.partition
-	snapshot.Members = append(memberBuffer, facts.members[:len(p.members)]...)
+	summary := p.getMemberSummary()
+	snapshot := summary.partition
+	snapshot.Members = append(memberBuffer, summary.members[:len(p.members)]...)
 	for index := range snapshot.Members {
-		snapshot.Members[index].Store = stores[facts.stores[index].index]
+		snapshot.Members[index].Store = stores[summary.stores[index].index]
 	}
 	for index, former := range p.formerMembers {
 		row := p.row.FormerMembers[index]

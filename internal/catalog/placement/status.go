@@ -101,7 +101,7 @@ func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystem
 func (s *summary) addPartition(
 	partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo,
 ) {
-	facts := partition.getFacts()
+	summary := partition.getMemberSummary()
 	for index, member := range snapshot.Members {
 		server := serversByStore[member.Store.Index]
 		server.MemberCount++
@@ -114,10 +114,10 @@ func (s *summary) addPartition(
 		serversByStore[former.store.index].FormerMemberCount++
 	}
 	s.underReplicatedBlockCount += snapshot.CountUnderReplicatedBlocks()
-	s.unavailableBlockCount += facts.unavailableCount
+	s.unavailableBlockCount += summary.unavailableCount
 	incrementIf(&s.vacantPartitionCount, len(partition.members) < block.ReplicaCount)
-	incrementIf(&s.unauditedPartitionCount, facts.isUnaudited)
-	incrementIf(&s.unsyncedPartitionCount, facts.hasSkippedPeers)
+	incrementIf(&s.unauditedPartitionCount, summary.isUnaudited)
+	incrementIf(&s.unsyncedPartitionCount, summary.hasSkippedPeers)
 }
 
 func incrementIf(counter *int, condition bool) {

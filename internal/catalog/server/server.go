@@ -166,9 +166,9 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Audit.RegisterHandlers(mux)
 }
 
-// Run performs the leader's duties whenever this replica leads, until ctx ends.
+// Run runs the leader's tasks whenever this replica leads, until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	duties := []func(context.Context){
+	leaderTasks := []func(context.Context){
 		s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader, s.Backups.RunLeader,
 		s.StateCheck.RunLeader,
 	}
@@ -177,6 +177,6 @@ func (s *Server) Run(ctx context.Context) {
 		if err != nil {
 			return
 		}
-		sched.RunAll(term, s.scheduler, duties...)
+		sched.RunAll(term, s.scheduler, leaderTasks...)
 	}
 }

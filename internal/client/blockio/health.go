@@ -39,13 +39,13 @@ type penaltyKey struct {
 }
 
 type penalty struct {
-	// debt is the number of successes after which the penalty is forgotten.
-	debt   int
-	endsAt time.Duration
+	// requiredSuccesses is the number of successes after which the penalty is forgotten.
+	requiredSuccesses int
+	endsAt            time.Duration
 }
 
-// computeMaxDebt returns the highest debt at which the next failure gets the given level of penaltyBackoff.
-func computeMaxDebt(level int) int { return (level+1)*successesPerLevel - 1 }
+// computeMaxRequiredSuccesses returns the highest requiredSuccesses at which the next failure gets the given level of penaltyBackoff.
+func computeMaxRequiredSuccesses(level int) int { return (level+1)*successesPerLevel - 1 }
 
 // suspect is a server that has not answered since one of its requests failed or was slow.
 type suspect struct {
@@ -98,8 +98,8 @@ func (h *healthTable) recordSuccess(replica *protocol.Replica, operation operati
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	key := penaltyKey{replica.Store, operation}
-	if current := h.penalties[key]; current.debt > 1 {
-		h.penalties[key] = penalty{debt: current.debt - 1, endsAt: current.endsAt}
+	if current := h.penalties[key]; current.requiredSuccesses > 1 {
+		h.penalties[key] = penalty{requiredSuccesses: current.requiredSuccesses - 1, endsAt: current.endsAt}
 	} else {
 		delete(h.penalties, key)
 	}
@@ -123,7 +123,7 @@ func (h *healthTable) recordSlowGet(replica *protocol.Replica, sentAt time.Durat
 	if _, ok := h.penalties[key]; ok {
 		h.raisePenalty(key, sentAt)
 	} else {
-		h.penalties[key] = penalty{debt: computeMaxDebt(0), endsAt: now}
+		h.penalties[key] = penalty{requiredSuccesses: computeMaxRequiredSuccesses(0), endsAt: now}
 	}
 	h.suspectServer(replica.Address, now-sentAt)
 }
@@ -132,9 +132,9 @@ func (h *healthTable) recordSlowGet(replica *protocol.Replica, sentAt time.Durat
 // requires the mutex.
 func (h *healthTable) raisePenalty(key penaltyKey, failedAt time.Duration) {
 	if previous, ok := h.penalties[key]; !ok || failedAt >= previous.endsAt {
-		level := min(previous.debt/successesPerLevel, maxPenaltyLevel)
+		level := min(previous.requiredSuccesses/successesPerLevel, maxPenaltyLevel)
 		endsAt := h.scheduler.Now() + penaltyBackoff.ComputeDelay(level)
-		h.penalties[key] = penalty{debt: computeMaxDebt(level + 1), endsAt: endsAt}
+		h.penalties[key] = penalty{requiredSuccesses: computeMaxRequiredSuccesses(level + 1), endsAt: endsAt}
 	}
 }
 

@@ -57,7 +57,7 @@ func (p *readAheadPool) holdBlock(w *window, family block.FamilyID, index uint64
 	if w.element != nil {
 		p.windows.MoveToBack(w.element)
 	}
-	for !p.hasRoom(w, size) {
+	for !p.canReserve(w, size) {
 		if !p.evictIdleWindow(w.usedAt) {
 			return false
 		}
@@ -71,8 +71,8 @@ func (p *readAheadPool) holdBlock(w *window, family block.FamilyID, index uint64
 	return true
 }
 
-// hasRoom keeps the last third of the pool for windows that are within an equal share of it.
-func (p *readAheadPool) hasRoom(w *window, size int) bool {
+// canReserve keeps the last third of the pool for windows that are within an equal share of it.
+func (p *readAheadPool) canReserve(w *window, size int) bool {
 	if w.size > 0 && w.size+size > p.capacity/p.windows.Len() {
 		return p.size+size <= p.capacity*2/3
 	}

@@ -15,8 +15,8 @@ import (
 
 const (
 	// A leader transfers leadership at most once in 10 s, so the faults of consecutive trials must begin further apart.
-	settleTime   = 4 * time.Second
-	baselineTime = 4 * time.Second
+	trialInterval = 4 * time.Second
+	baselineTime  = 4 * time.Second
 	// recoveryTime is how long after the start of a fault the rate must be back.
 	recoveryTime = 2 * time.Second
 	faultTime    = recoveryTime + baselineTime
@@ -69,7 +69,7 @@ type Trial struct {
 
 // RunTrial leaves the cluster undisturbed for a baseline, applies the fault, and waits for the cluster to recover.
 func (c Case) RunTrial(ctx context.Context, cluster *nemesis.Cluster) (Trial, error) {
-	if err := nemesis.Sleep(ctx, settleTime); err != nil {
+	if err := nemesis.Sleep(ctx, trialInterval); err != nil {
 		return Trial{}, err
 	}
 	catalogs, err := cluster.ListCatalogs(ctx)

@@ -28,7 +28,7 @@ func (a *applier) restart(base position, membership *consensuspb.Membership) {
 }
 
 // submitApply executes a MsgStorageApply.
-func (n *Node) submitApply(message *raftpb.Message) {
+func (n *Engine) submitApply(message *raftpb.Message) {
 	a, entries := &n.applier, message.Entries
 	term, membership := entries[len(entries)-1].GetTerm(), a.membership
 	commands := make([][]byte, len(entries))
@@ -58,7 +58,7 @@ func (n *Node) submitApply(message *raftpb.Message) {
 	})
 }
 
-func (n *Node) completeApply(message *raftpb.Message, membership *consensuspb.Membership, results []any) {
+func (n *Engine) completeApply(message *raftpb.Message, membership *consensuspb.Membership, results []any) {
 	entries, hasNewMembership := message.Entries, membership.GetIndex() != n.storage.membership.GetIndex()
 	n.applier.taskCount--
 	n.applier.progressTime = n.env.Now()

@@ -32,10 +32,10 @@ type election struct {
 	voteCount int
 }
 
-func (n *Node) isLeader() bool { return n.election.role == raft.StateLeader }
+func (n *Engine) isLeader() bool { return n.election.role == raft.StateLeader }
 
 // GetServingTerm returns the current term if this replica leads and has applied an entry of that term, and otherwise 0.
-func (n *Node) GetServingTerm() uint64 {
+func (n *Engine) GetServingTerm() uint64 {
 	if n.isLeader() && n.storage.applied.term == n.state.Term {
 		return n.state.Term
 	}
@@ -43,7 +43,7 @@ func (n *Node) GetServingTerm() uint64 {
 }
 
 // checkLeadership returns the error that refuses a request before it is appended, or nil.
-func (n *Node) checkLeadership() error {
+func (n *Engine) checkLeadership() error {
 	switch {
 	case !n.isLeader():
 		return n.newNotLeaderError()
@@ -53,7 +53,7 @@ func (n *Node) checkLeadership() error {
 	return nil
 }
 
-func (n *Node) newNotLeaderError() error {
+func (n *Engine) newNotLeaderError() error {
 	err := &errcode.Error{Code: errcode.NotLeader, Message: "catalog replica " + n.config.Name + " is not the leader"}
 	if leader := n.findPeer(n.election.leaderID); leader != nil {
 		err.LeaderAddress = leader.address
@@ -61,7 +61,7 @@ func (n *Node) newNotLeaderError() error {
 	return err
 }
 
-func (n *Node) tickElection() {
+func (n *Engine) tickElection() {
 	e := &n.election
 	if e.hasHeardLeader {
 		e.hasHeardLeader, e.silentTicks, e.voteCount = false, 0, 0
@@ -80,7 +80,7 @@ func (n *Node) tickElection() {
 }
 
 // drawCampaignOffset returns a delay in ticks that grows with this replica's rank among the followers.
-func (n *Node) drawCampaignOffset() int {
+func (n *Engine) drawCampaignOffset() int {
 	rank := 0
 	for _, member := range n.storage.membership.GetMembers() {
 		if member.IsVoter() && member.RaftId < n.state.RaftID && member.RaftId != n.election.leaderID {
@@ -91,13 +91,13 @@ func (n *Node) drawCampaignOffset() int {
 	return 2 + rank*campaignSpacingTicks + n.config.Random.IntN(2)
 }
 
-func (n *Node) drawVoteTimeout() int {
+func (n *Engine) drawVoteTimeout() int {
 	return voteTimeoutTicks + n.config.Random.IntN(voteTimeoutTicks)
 }
 
 // observeDurableVote gives the election time to finish. The other voters' fsyncs probably take as long as this one's
 // writeLatency; the backoff covers the case that they take longer.
-func (n *Node) observeDurableVote(vote uint64, writeLatency time.Duration) {
+func (n *Engine) observeDurableVote(vote uint64, writeLatency time.Duration) {
 	if e := &n.election; vote != raft.None {
 		timeout := n.drawVoteTimeout()<<min(e.voteCount, maxBackoffShift) + int(2*min(writeLatency, time.Second)/TickInterval)
 		e.campaignTicks = max(e.campaignTicks, timeout)
@@ -105,7 +105,7 @@ func (n *Node) observeDurableVote(vote uint64, writeLatency time.Duration) {
 	}
 }
 
-func (n *Node) observeRole(state raft.SoftState) {
+func (n *Engine) observeRole(state raft.SoftState) {
 	e := &n.election
 	wasLeader, hasLeaderChanged := n.isLeader(), state.Lead != e.leaderID
 	if hasLeaderChanged && state.Lead != raft.None {

@@ -29,7 +29,7 @@ type StateMachine interface {
 	InstallSnapshot() error
 }
 
-// Environment performs a Node's I/O. Only FetchImage may block, and no method calls the Node before it returns.
+// Environment performs a Engine's I/O. Only FetchImage may block, and no method calls the Engine before it returns.
 type Environment interface {
 	// Now reads a monotonic clock.
 	Now() time.Duration
@@ -55,9 +55,9 @@ const (
 
 // Task is one blocking operation.
 type Task struct {
-	// Run may execute concurrently with the Node, so it uses none of the Node's mutable state.
+	// Run may execute concurrently with the Engine, so it uses none of the Engine's mutable state.
 	Run func() error
-	// Complete is an input of the Node. It receives the result and the duration of Run.
+	// Complete is an input of the Engine. It receives the result and the duration of Run.
 	Complete func(err error, elapsed time.Duration)
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // OpenImage serves another replica's Environment.FetchImage. complete is called once, and must not block.
-func (n *Node) OpenImage(request *consensuspb.ImageRequest, complete func(*Image, error)) {
+func (n *Engine) OpenImage(request *consensuspb.ImageRequest, complete func(*Image, error)) {
 	if request.IncludeLog && n.storage.contains(position{request.AppliedTerm, request.AppliedIndex}) {
 		complete(n.buildImage(request, request.AppliedIndex, nil, io.NopCloser(bytes.NewReader(nil))), nil)
 		return
@@ -45,7 +45,7 @@ func (n *Node) OpenImage(request *consensuspb.ImageRequest, complete func(*Image
 	})
 }
 
-func (n *Node) buildImage(
+func (n *Engine) buildImage(
 	request *consensuspb.ImageRequest, baseIndex uint64, metadata *consensuspb.Metadata, snapshot io.ReadCloser,
 ) *Image {
 	s := n.storage
@@ -61,7 +61,7 @@ func (n *Node) buildImage(
 }
 
 // fetchImage copies an image from address and stages its snapshot. complete receives nil after a failure.
-func (n *Node) fetchImage(address string, includeLog bool, complete func(*Image)) {
+func (n *Engine) fetchImage(address string, includeLog bool, complete func(*Image)) {
 	request := &consensuspb.ImageRequest{
 		FromAddress:  n.config.Address,
 		IncludeLog:   includeLog,
@@ -94,7 +94,7 @@ func (n *Node) fetchImage(address string, includeLog bool, complete func(*Image)
 
 // fetchSnapshot handles a MsgSnap, which has no data. Raft sees the message once a snapshot is staged, with the
 // position of that snapshot.
-func (n *Node) fetchSnapshot(leader *peer, message *raftpb.Message) {
+func (n *Engine) fetchSnapshot(leader *peer, message *raftpb.Message) {
 	n.processReady()
 	isInstalling := n.applier.baseIndex > n.storage.applied.index
 	if n.isFetching || isInstalling || message.GetTerm() < n.state.Term {
@@ -120,7 +120,7 @@ func (n *Node) fetchSnapshot(leader *peer, message *raftpb.Message) {
 }
 
 // retrySnapshots makes Raft repeat each unanswered MsgSnap. A follower that is still fetching ignores the repetition.
-func (n *Node) retrySnapshots() {
+func (n *Engine) retrySnapshots() {
 	for _, member := range n.storage.membership.Members {
 		n.raft.ReportSnapshot(member.RaftId, raft.SnapshotFailure)
 	}

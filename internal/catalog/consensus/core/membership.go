@@ -13,7 +13,7 @@ import (
 const MaxMemberCount = 9
 
 // AddMember adds a learner, which any leader promotes once it has caught up. Adding an existing member succeeds.
-func (n *Node) AddMember(name, address string, complete func(error)) {
+func (n *Engine) AddMember(name, address string, complete func(error)) {
 	err := n.checkMembershipChange()
 	membership := n.storage.membership
 	existing := membership.Find(func(member *consensuspb.Member) bool {
@@ -36,7 +36,7 @@ func (n *Node) AddMember(name, address string, complete func(error)) {
 }
 
 // RemoveMember removes a replica, unless the remaining voters that are in contact would not be a quorum.
-func (n *Node) RemoveMember(name string, complete func(error)) {
+func (n *Engine) RemoveMember(name string, complete func(error)) {
 	if err := n.checkMembershipChange(); err != nil {
 		complete(err)
 		return
@@ -56,12 +56,12 @@ func (n *Node) RemoveMember(name string, complete func(error)) {
 	}
 }
 
-func (n *Node) hasQuorumWithout(member *consensuspb.Member) bool {
+func (n *Engine) hasQuorumWithout(member *consensuspb.Member) bool {
 	return n.storage.membership.Replace(0, member.Address).HasQuorum(n.hasContact)
 }
 
 // checkMembershipChange returns nil if the applied membership is the last one in the log, and a change can follow it.
-func (n *Node) checkMembershipChange() error {
+func (n *Engine) checkMembershipChange() error {
 	n.processReady()
 	if err := n.checkLeadership(); err != nil {
 		return err
@@ -73,7 +73,7 @@ func (n *Node) checkMembershipChange() error {
 }
 
 // replaceRaftID serves step 3 of R14. One entry removes the old ID and assigns the new, so any leader can continue.
-func (n *Node) replaceRaftID(address string, oldID, newID uint64) {
+func (n *Engine) replaceRaftID(address string, oldID, newID uint64) {
 	member := n.storage.membership.FindByAddress(address)
 	if member == nil || member.RaftId != oldID || n.checkMembershipChange() != nil {
 		return
@@ -88,7 +88,7 @@ func (n *Node) replaceRaftID(address string, oldID, newID uint64) {
 }
 
 // advanceMembership adds an assigned Raft ID as a learner, or promotes a learner that has caught up.
-func (n *Node) advanceMembership() {
+func (n *Engine) advanceMembership() {
 	for _, member := range n.storage.membership.Members {
 		switch {
 		case member.IsVoter() || n.checkMembershipChange() != nil:
@@ -103,13 +103,13 @@ func (n *Node) advanceMembership() {
 }
 
 // isReplicating reports whether a follower of this leader has all but the most recent entries.
-func (n *Node) isReplicating(member *consensuspb.Member) bool {
+func (n *Engine) isReplicating(member *consensuspb.Member) bool {
 	progress := n.raft.Status().Progress[member.RaftId]
 	return n.hasContact(member) && progress.State == tracker.StateReplicate &&
 		progress.Match >= max(n.monitor.getEarlierCommit(), n.storage.membership.Index)
 }
 
-func (n *Node) proposeRole(member *consensuspb.Member, role consensuspb.Role, complete func(error)) {
+func (n *Engine) proposeRole(member *consensuspb.Member, role consensuspb.Role, complete func(error)) {
 	changeType := raftpb.ConfChangeAddLearnerNode
 	if role == consensuspb.Role_ROLE_VOTER {
 		changeType = raftpb.ConfChangeAddNode
@@ -120,7 +120,7 @@ func (n *Node) proposeRole(member *consensuspb.Member, role consensuspb.Role, co
 }
 
 // proposeMembership appends an entry that holds the whole next membership. It requires checkMembershipChange.
-func (n *Node) proposeMembership(
+func (n *Engine) proposeMembership(
 	changeType raftpb.ConfChangeType, member *consensuspb.Member, replacements []*consensuspb.Member, complete func(error),
 ) {
 	next := n.storage.membership.Replace(n.lastIndex+1, member.Address, replacements...)
@@ -139,7 +139,7 @@ func (n *Node) proposeMembership(
 }
 
 // applyMembershipChanges passes applied changes to Raft, and makes their commit index durable.
-func (n *Node) applyMembershipChanges(entries []*raftpb.Entry) {
+func (n *Engine) applyMembershipChanges(entries []*raftpb.Entry) {
 	for _, entry := range entries {
 		// Raft may have restored a later snapshot while these entries were being applied.
 		if entry.GetType() == raftpb.EntryConfChange && entry.GetIndex() > n.applier.baseIndex {

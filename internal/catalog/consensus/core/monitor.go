@@ -53,9 +53,9 @@ type peerHealth struct {
 func (m *monitor) getEarlierCommit() uint64 { return m.commitHistory[0] }
 
 // ReceiveProbe handles a message that this process sent to itself at sendTime, through the queues that envelopes pass.
-func (n *Node) ReceiveProbe(sendTime time.Duration) { n.monitor.inputDelay = n.env.Now() - sendTime }
+func (n *Engine) ReceiveProbe(sendTime time.Duration) { n.monitor.inputDelay = n.env.Now() - sendTime }
 
-func (n *Node) tickMonitor(cpuTime time.Duration) {
+func (n *Engine) tickMonitor(cpuTime time.Duration) {
 	m, now := &n.monitor, n.env.Now()
 	delay := now - m.lastTickTime - TickInterval
 	m.tickDelays = append(m.tickDelays, max(delay.Abs(), m.inputDelay))
@@ -78,7 +78,7 @@ func (n *Node) tickMonitor(cpuTime time.Duration) {
 	}
 }
 
-func (n *Node) finishPeriod(now time.Duration) {
+func (n *Engine) finishPeriod(now time.Duration) {
 	m := &n.monitor
 	var writeLatency time.Duration
 	writeLatency, m.hasWritten = n.measureWriteLatency(now)
@@ -99,7 +99,7 @@ func (n *Node) finishPeriod(now time.Duration) {
 }
 
 // describeState returns the part of a Health that is not a measurement.
-func (n *Node) describeState() *consensuspb.Health {
+func (n *Engine) describeState() *consensuspb.Health {
 	health := &consensuspb.Health{
 		IsLowOnSpace: n.truncation.isLowOnSpace || n.writer.retry != nil, AppliedIndex: n.storage.applied.index,
 	}
@@ -111,7 +111,7 @@ func (n *Node) describeState() *consensuspb.Health {
 
 // measureWriteLatency returns the period's median, or the age of an operation that has stalled. An idle period repeats
 // the previous value.
-func (n *Node) measureWriteLatency(now time.Duration) (latency time.Duration, hasWritten bool) {
+func (n *Engine) measureWriteLatency(now time.Duration) (latency time.Duration, hasWritten bool) {
 	m := &n.monitor
 	latency = time.Duration(m.report.GetWriteLatency())
 	if len(m.writeLatencies) > 0 {
@@ -125,7 +125,7 @@ func (n *Node) measureWriteLatency(now time.Duration) (latency time.Duration, ha
 	return latency, hasWritten
 }
 
-func (n *Node) measureQuorumRoundTrip(now time.Duration) time.Duration {
+func (n *Engine) measureQuorumRoundTrip(now time.Duration) time.Duration {
 	times := []time.Duration{0}
 	for _, member := range n.storage.membership.GetMembers() {
 		if member.IsVoter() && !n.isSelf(member) {
@@ -142,18 +142,18 @@ func computeMedian(values []time.Duration) time.Duration {
 	return values[len(values)/2]
 }
 
-func (n *Node) sendPing(p *peer) {
+func (n *Engine) sendPing(p *peer) {
 	ping := &consensuspb.Ping{SendTime: int64(n.env.Now()), Health: n.monitor.report}
 	n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}}, nil)
 }
 
-func (n *Node) handlePing(p *peer, ping *consensuspb.Ping) {
+func (n *Engine) handlePing(p *peer, ping *consensuspb.Ping) {
 	p.health.report = ping.Health
 	reply := &consensuspb.PingReply{SendTime: ping.SendTime}
 	n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}}, nil)
 }
 
-func (n *Node) handlePingReply(p *peer, reply *consensuspb.PingReply) {
+func (n *Engine) handlePingReply(p *peer, reply *consensuspb.PingReply) {
 	health, now := &p.health, n.env.Now()
 	sample := now - time.Duration(reply.SendTime)
 	if health.lastReplyTime <= n.monitor.periodStart || sample < health.roundTripTime {

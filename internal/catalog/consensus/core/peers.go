@@ -43,7 +43,7 @@ type peer struct {
 	health     peerHealth
 }
 
-func (n *Node) getPeer(address string) *peer {
+func (n *Engine) getPeer(address string) *peer {
 	for _, p := range n.peers {
 		if p.address == address {
 			return p
@@ -55,7 +55,7 @@ func (n *Node) getPeer(address string) *peer {
 }
 
 // findPeer returns the peer with the given Raft ID, or nil.
-func (n *Node) findPeer(raftID uint64) *peer {
+func (n *Engine) findPeer(raftID uint64) *peer {
 	if member := n.storage.membership.FindByRaftID(raftID); member != nil && !n.isSelf(member) {
 		return n.getPeer(member.Address)
 	}
@@ -67,14 +67,14 @@ func (n *Node) findPeer(raftID uint64) *peer {
 	return nil
 }
 
-func (n *Node) isSelf(member *consensuspb.Member) bool { return member.Address == n.config.Address }
+func (n *Engine) isSelf(member *consensuspb.Member) bool { return member.Address == n.config.Address }
 
-func (n *Node) hasContact(member *consensuspb.Member) bool {
+func (n *Engine) hasContact(member *consensuspb.Member) bool {
 	return n.isSelf(member) || n.env.Now() < n.getPeer(member.Address).contactDeadline
 }
 
 // sendEnvelope addresses header to the peer's latest process.
-func (n *Node) sendEnvelope(p *peer, header *consensuspb.Header, message *raftpb.Message) {
+func (n *Engine) sendEnvelope(p *peer, header *consensuspb.Header, message *raftpb.Message) {
 	header.FromAddress = n.config.Address
 	header.FromProcess = n.processID
 	header.ToProcess = p.processID
@@ -83,7 +83,7 @@ func (n *Node) sendEnvelope(p *peer, header *consensuspb.Header, message *raftpb
 }
 
 // Receive handles an envelope from another replica.
-func (n *Node) Receive(envelope Envelope) {
+func (n *Engine) Receive(envelope Envelope) {
 	p := n.getPeer(envelope.Header.FromAddress)
 	if !n.admitEnvelope(p, envelope.Header) {
 		return
@@ -106,7 +106,7 @@ func (n *Node) Receive(envelope Envelope) {
 
 // admitEnvelope rejects an envelope that is addressed to an earlier process, or whose sender is not known to be the
 // latest process at its address (R14). It answers such an envelope with the challenge.
-func (n *Node) admitEnvelope(p *peer, header *consensuspb.Header) bool {
+func (n *Engine) admitEnvelope(p *peer, header *consensuspb.Header) bool {
 	isKnown := header.FromProcess == p.processID
 	if header.ToProcess != n.processID || !isKnown && header.ChallengeResponse != p.challenge {
 		sender := peer{
@@ -123,7 +123,7 @@ func (n *Node) admitEnvelope(p *peer, header *consensuspb.Header) bool {
 	return true
 }
 
-func (n *Node) handleRaftMessage(p *peer, message *raftpb.Message) {
+func (n *Engine) handleRaftMessage(p *peer, message *raftpb.Message) {
 	kind := message.GetType()
 	if n.raft == nil || message.GetTo() != n.state.RaftID || !n.hasCapacityFor(kind) {
 		return
@@ -144,7 +144,7 @@ func (n *Node) handleRaftMessage(p *peer, message *raftpb.Message) {
 }
 
 // hasCapacityFor bounds the memory of a follower whose log or state machine cannot keep up. Raft retransmits.
-func (n *Node) hasCapacityFor(kind raftpb.MessageType) bool {
+func (n *Engine) hasCapacityFor(kind raftpb.MessageType) bool {
 	if n.isLeader() || kind == raftpb.MsgHeartbeat {
 		return true
 	}
@@ -152,8 +152,8 @@ func (n *Node) hasCapacityFor(kind raftpb.MessageType) bool {
 	return len(n.writer.queued) <= maxQueuedWrites && (kind != raftpb.MsgApp || !hasApplyBacklog)
 }
 
-// ReportUnreachable tells the Node that an envelope to address could not be sent.
-func (n *Node) ReportUnreachable(address string) {
+// ReportUnreachable tells the Engine that an envelope to address could not be sent.
+func (n *Engine) ReportUnreachable(address string) {
 	p := n.getPeer(address)
 	p.upDeadline, p.contactDeadline = 0, 0
 	if n.raft != nil {
@@ -161,7 +161,7 @@ func (n *Node) ReportUnreachable(address string) {
 	}
 }
 
-func (n *Node) sendRaftMessage(message *raftpb.Message) {
+func (n *Engine) sendRaftMessage(message *raftpb.Message) {
 	p := n.findPeer(message.GetTo())
 	switch {
 	case p == nil:
@@ -176,7 +176,7 @@ func (n *Node) sendRaftMessage(message *raftpb.Message) {
 // delayCommit lowers the commit index that accompanies entries to that of the last tick. A follower then applies one
 // batch per tick, which takes less CPU time than many small ones. Raft's elections require that a follower with a
 // membership change in its log knows the previous one to be committed, so the commit of such a change is never delayed.
-func (n *Node) delayCommit(message *raftpb.Message) {
+func (n *Engine) delayCommit(message *raftpb.Message) {
 	if len(message.Entries) > 0 && n.GetServingTerm() != 0 && n.tickCommit >= n.storage.membership.GetIndex() {
 		message.Commit = new(min(message.GetCommit(), n.tickCommit))
 	}
@@ -204,7 +204,7 @@ type heldMessage struct {
 	processID uint64
 }
 
-func (n *Node) holdMessages(messages []*raftpb.Message) []heldMessage {
+func (n *Engine) holdMessages(messages []*raftpb.Message) []heldMessage {
 	held := make([]heldMessage, 0, len(messages))
 	for _, message := range messages {
 		if message.GetTo() == n.state.RaftID {
@@ -216,7 +216,7 @@ func (n *Node) holdMessages(messages []*raftpb.Message) []heldMessage {
 	return held
 }
 
-func (n *Node) releaseMessages(messages []heldMessage) {
+func (n *Engine) releaseMessages(messages []heldMessage) {
 	if n.raft == nil {
 		return
 	}

@@ -7,7 +7,7 @@ import (
 )
 
 // sendPolls polls the members and the configured peers, which may know a newer membership.
-func (n *Node) sendPolls(membership *consensuspb.Membership, poll *consensuspb.Poll) {
+func (n *Engine) sendPolls(membership *consensuspb.Membership, poll *consensuspb.Poll) {
 	addresses := slices.Clone(n.config.Peers)
 	for _, member := range membership.GetMembers() {
 		addresses = append(addresses, member.Address)
@@ -28,7 +28,7 @@ func (n *Node) sendPolls(membership *consensuspb.Membership, poll *consensuspb.P
 
 // handlePoll replies after the pending writes: a leader may already have counted the poller's lost acknowledgement of
 // an entry that is not yet on its own disk.
-func (n *Node) handlePoll(p *peer, poll *consensuspb.Poll) {
+func (n *Engine) handlePoll(p *peer, poll *consensuspb.Poll) {
 	if poll.NewRaftId != 0 {
 		n.replaceRaftID(p.address, poll.OldRaftId, poll.NewRaftId)
 	}
@@ -47,9 +47,9 @@ func (n *Node) handlePoll(p *peer, poll *consensuspb.Poll) {
 }
 
 // pollForReplacement is step 4 of R14: no leader contacts a Raft ID that a delayed rejoin request has replaced.
-func (n *Node) pollForReplacement() { n.sendPolls(n.storage.membership, &consensuspb.Poll{}) }
+func (n *Engine) pollForReplacement() { n.sendPolls(n.storage.membership, &consensuspb.Poll{}) }
 
-func (n *Node) handlePollReply(p *peer, reply *consensuspb.PollReply) {
+func (n *Engine) handlePollReply(p *peer, reply *consensuspb.PollReply) {
 	switch {
 	case n.recovery != nil:
 		n.recordPollReply(p, reply)

@@ -47,7 +47,7 @@ func (q *proposalQueue) complete(proposal Proposal, result any, err error) {
 }
 
 // Propose queues a command for the next batch.
-func (n *Node) Propose(proposal Proposal) {
+func (n *Engine) Propose(proposal Proposal) {
 	q, size := &n.proposals, len(proposal.Command)
 	switch {
 	case size > MaxCommandSize:
@@ -62,7 +62,7 @@ func (n *Node) Propose(proposal Proposal) {
 	}
 }
 
-func (n *Node) flushProposals() {
+func (n *Engine) flushProposals() {
 	q := &n.proposals
 	if len(q.waiting) == 0 {
 		return
@@ -82,12 +82,12 @@ func (n *Node) flushProposals() {
 }
 
 // canAppend is false during a leadership transfer, when the library would drop a proposal.
-func (n *Node) canAppend() bool {
+func (n *Engine) canAppend() bool {
 	return n.GetServingTerm() != 0 && n.raft.BasicStatus().LeadTransferee == raft.None
 }
 
 // appendProposals appends one batch. It requires canAppend. A nil entryType means normal entries.
-func (n *Node) appendProposals(entryType *raftpb.EntryType, proposals []Proposal) {
+func (n *Engine) appendProposals(entryType *raftpb.EntryType, proposals []Proposal) {
 	q := &n.proposals
 	values, entries := make([]raftpb.Entry, len(proposals)), make([]*raftpb.Entry, len(proposals))
 	for index, proposal := range proposals {
@@ -100,7 +100,7 @@ func (n *Node) appendProposals(entryType *raftpb.EntryType, proposals []Proposal
 }
 
 // completeProposals delivers the results of applied entries.
-func (n *Node) completeProposals(entries []*raftpb.Entry, results []any) {
+func (n *Engine) completeProposals(entries []*raftpb.Entry, results []any) {
 	q, count := &n.proposals, 0
 	for index, entry := range entries {
 		if count < len(q.appended) && q.appended[count].position == getPosition(entry) {
@@ -111,14 +111,14 @@ func (n *Node) completeProposals(entries []*raftpb.Entry, results []any) {
 	q.appended = slices.Delete(q.appended, 0, count)
 }
 
-func (n *Node) expireProposals() {
+func (n *Engine) expireProposals() {
 	if !n.isLeader() && n.tickCount >= n.proposals.expiryTick {
 		n.abandonProposals()
 	}
 }
 
 // abandonProposals fails the appended proposals of a term that has ended.
-func (n *Node) abandonProposals() {
+func (n *Engine) abandonProposals() {
 	q := &n.proposals
 	for _, proposal := range q.appended {
 		q.complete(proposal.Proposal, nil, errcode.OutcomeUnknown.Errorf(

@@ -56,14 +56,16 @@ type readQueue struct {
 
 // Read calls complete with nil once the state machine has every command that was committed before this call. A
 // follower asks its leader for that commit index. complete is called once, and must not block.
-func (n *Node) Read(complete func(error)) {
+func (n *Engine) Read(complete func(error)) {
 	n.reads.waiting = append(n.reads.waiting, pendingRead{complete: complete})
 }
 
 // ReadAsLeader is Read, except that success also shows that this replica led after the call.
-func (n *Node) ReadAsLeader(complete func(error)) { n.queueLeaderRead(pendingRead{complete: complete}) }
+func (n *Engine) ReadAsLeader(complete func(error)) {
+	n.queueLeaderRead(pendingRead{complete: complete})
+}
 
-func (n *Node) queueLeaderRead(read pendingRead) {
+func (n *Engine) queueLeaderRead(read pendingRead) {
 	if n.isLeader() {
 		n.reads.waiting = append(n.reads.waiting, read) // Stepping down aborts it.
 	} else {
@@ -71,7 +73,7 @@ func (n *Node) queueLeaderRead(read pendingRead) {
 	}
 }
 
-func (n *Node) flushReads() {
+func (n *Engine) flushReads() {
 	q := &n.reads
 	if len(q.waiting) == 0 {
 		return
@@ -94,14 +96,14 @@ func (n *Node) flushReads() {
 }
 
 // retryReads repeats a leader's request that the library may have dropped without notice.
-func (n *Node) retryReads() {
+func (n *Engine) retryReads() {
 	if q := &n.reads; n.tickCount >= q.requestTick+checkQuorumTicks {
 		q.waiting, q.requested = append(q.requested, q.waiting...), nil
 	}
 }
 
 // expireReads bounds the reads of a follower whose request was lost, or whose state machine is far behind.
-func (n *Node) expireReads() {
+func (n *Engine) expireReads() {
 	q := &n.reads
 	oldestTick := q.requestTick
 	if len(q.confirmed) > 0 {
@@ -114,7 +116,7 @@ func (n *Node) expireReads() {
 
 // handleReadRequest answers a follower's MsgReadIndex as part of the leader's own batch of reads. The library would
 // send a round of heartbeats for each request.
-func (n *Node) handleReadRequest(p *peer, request *raftpb.Message) {
+func (n *Engine) handleReadRequest(p *peer, request *raftpb.Message) {
 	n.processReady()
 	// A new leader's commit index may be too low until it has applied an entry of its term.
 	index, isIndexCurrent := n.state.Commit, n.GetServingTerm() != 0
@@ -143,7 +145,7 @@ func (p *peer) takeAwaitedCommit(message *raftpb.Message) bool {
 	return true
 }
 
-func (n *Node) confirmReads(states []raft.ReadState) {
+func (n *Engine) confirmReads(states []raft.ReadState) {
 	q := &n.reads
 	for _, state := range states {
 		if binary.LittleEndian.Uint64(state.RequestCtx) == q.requestID {
@@ -154,7 +156,7 @@ func (n *Node) confirmReads(states []raft.ReadState) {
 	}
 }
 
-func (n *Node) completeReads() {
+func (n *Engine) completeReads() {
 	q, count := &n.reads, 0
 	for ; count < len(q.confirmed) && q.confirmed[count].index <= n.storage.applied.index; count++ {
 		q.confirmed[count].reads.complete(nil)
@@ -163,7 +165,7 @@ func (n *Node) completeReads() {
 }
 
 // abortReads redirects every pending read to the leader.
-func (n *Node) abortReads() {
+func (n *Engine) abortReads() {
 	q, err := &n.reads, n.newNotLeaderError()
 	q.waiting.complete(err)
 	q.requested.complete(err)

@@ -36,7 +36,7 @@ type pollReply struct {
 	processID uint64
 }
 
-func (n *Node) beginRecovery(reason string, isStale bool) {
+func (n *Engine) beginRecovery(reason string, isStale bool) {
 	n.config.Logger.Warn("verifying the disk against the other catalog replicas", "reason", reason)
 	n.recovery = &recovery{
 		reason: reason, isStale: isStale, startTime: n.env.Now(), membership: n.storage.getCommittedMembership(),
@@ -48,14 +48,14 @@ func (n *Node) beginRecovery(reason string, isStale bool) {
 	n.evaluateRound()
 }
 
-func (n *Node) beginRound() {
+func (n *Engine) beginRound() {
 	r := n.recovery
 	r.nonce, r.roundStartTime = n.drawID(), n.env.Now()
 	r.previousReplies, r.replies = r.replies, map[string]pollReply{}
 	n.sendRecoveryPolls()
 }
 
-func (n *Node) sendRecoveryPolls() {
+func (n *Engine) sendRecoveryPolls() {
 	r := n.recovery
 	poll := &consensuspb.Poll{Nonce: r.nonce}
 	// Only a round that a leader has answered, and that is still incomplete, asks. Otherwise the return of the silent
@@ -67,14 +67,14 @@ func (n *Node) sendRecoveryPolls() {
 	n.sendPolls(r.membership, poll)
 }
 
-func (n *Node) continueRecovery() {
+func (n *Engine) continueRecovery() {
 	n.evaluateRound()
 	if !n.isFetching && !n.recovery.isFinishing {
 		n.sendRecoveryPolls()
 	}
 }
 
-func (n *Node) recordPollReply(p *peer, reply *consensuspb.PollReply) {
+func (n *Engine) recordPollReply(p *peer, reply *consensuspb.PollReply) {
 	r := n.recovery
 	if reply.Nonce != r.nonce || n.isFetching {
 		return
@@ -87,14 +87,14 @@ func (n *Node) recordPollReply(p *peer, reply *consensuspb.PollReply) {
 }
 
 // getNewestIdentity returns this replica's Raft ID, or 0 if neither its disk nor a reply has one.
-func (n *Node) getNewestIdentity() (raftID, assignedIndex uint64) {
+func (n *Engine) getNewestIdentity() (raftID, assignedIndex uint64) {
 	if member := n.recovery.membership.FindByAddress(n.config.Address); member.GetAssignedIndex() > n.state.AssignedIndex {
 		return member.RaftId, member.AssignedIndex
 	}
 	return n.state.RaftID, n.state.AssignedIndex
 }
 
-func (n *Node) evaluateRound() {
+func (n *Engine) evaluateRound() {
 	r := n.recovery
 	raftID, assignedIndex := n.getNewestIdentity()
 	switch {
@@ -119,7 +119,7 @@ func (n *Node) evaluateRound() {
 }
 
 // listSilentMembers returns the names of the members that have not replied in this round.
-func (n *Node) listSilentMembers() []string {
+func (n *Engine) listSilentMembers() []string {
 	var names []string
 	for _, member := range n.recovery.membership.GetMembers() {
 		if _, found := n.recovery.replies[member.Address]; !found && !n.isSelf(member) {
@@ -132,7 +132,7 @@ func (n *Node) listSilentMembers() []string {
 // hasStableReplies reports whether the same processes answered both rounds. They were then all running at one instant,
 // at which a majority of the disks had every committed entry. In a single round, each disk could be read just after
 // it was lost.
-func (n *Node) hasStableReplies() bool {
+func (n *Engine) hasStableReplies() bool {
 	r := n.recovery
 	return r.membership.Find(func(member *consensuspb.Member) bool {
 		return r.replies[member.Address].processID != r.previousReplies[member.Address].processID
@@ -140,7 +140,7 @@ func (n *Node) hasStableReplies() bool {
 }
 
 // adoptHighestLog completes step 2.
-func (n *Node) adoptHighestLog() {
+func (n *Engine) adoptHighestLog() {
 	term, end, source := n.summarizeReplies()
 	if source == "" {
 		n.finishPoll(term, &write{})
@@ -170,7 +170,7 @@ func (n *Node) adoptHighestLog() {
 }
 
 // summarizeReplies returns the highest term and log end. source is empty if this replica's own log is the highest.
-func (n *Node) summarizeReplies() (term uint64, end position, source string) {
+func (n *Engine) summarizeReplies() (term uint64, end position, source string) {
 	term, end = n.state.Term, n.storage.getEnd()
 	for _, p := range n.peers {
 		reply := n.recovery.replies[p.address]
@@ -187,7 +187,7 @@ func (n *Node) summarizeReplies() (term uint64, end position, source string) {
 }
 
 // findReplyingLeader returns the address of a replica that answered this round as leader of minTerm or later, or "".
-func (n *Node) findReplyingLeader(minTerm uint64) string {
+func (n *Engine) findReplyingLeader(minTerm uint64) string {
 	for _, p := range n.peers {
 		if reply := n.recovery.replies[p.address]; reply.GetIsLeader() && reply.Term >= minTerm {
 			return p.address
@@ -197,13 +197,13 @@ func (n *Node) findReplyingLeader(minTerm uint64) string {
 }
 
 // finishPoll records a vote for this replica, because an earlier process may have voted for another one in term.
-func (n *Node) finishPoll(term uint64, result *write) {
+func (n *Engine) finishPoll(term uint64, result *write) {
 	n.state.Term = term
 	n.state.Vote, _ = n.getNewestIdentity()
 	n.finishRecovery(result)
 }
 
-func (n *Node) finishRecovery(result *write) {
+func (n *Engine) finishRecovery(result *write) {
 	n.state.RaftID, n.state.AssignedIndex = n.getNewestIdentity()
 	if n.state.RaftID == n.unusedRaftID {
 		n.unusedRaftID = n.drawID()
@@ -215,7 +215,7 @@ func (n *Node) finishRecovery(result *write) {
 
 // TrustDisk lets a recovery end with the highest log among the replicas that answer (step 5 of R14). Commits that only
 // the silent replicas hold are lost.
-func (n *Node) TrustDisk() error {
+func (n *Engine) TrustDisk() error {
 	if n.recovery == nil {
 		return errcode.Conflict.Errorf("catalog replica %s is not waiting for the verification of its disk", n.config.Name)
 	}

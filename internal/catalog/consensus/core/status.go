@@ -25,7 +25,7 @@ type Statistics struct {
 }
 
 // Statistics returns the current values.
-func (n *Node) Statistics() Statistics {
+func (n *Engine) Statistics() Statistics {
 	s := n.statistics
 	s.IsLeader, s.IsRecovering = n.isLeader(), n.recovery != nil
 	s.Term, s.CommitIndex = n.state.Term, n.state.Commit
@@ -34,7 +34,7 @@ func (n *Node) Statistics() Statistics {
 	return s
 }
 
-func (n *Node) getNewestMembership() *consensuspb.Membership {
+func (n *Engine) getNewestMembership() *consensuspb.Membership {
 	if n.recovery != nil {
 		return n.recovery.membership
 	}
@@ -42,7 +42,7 @@ func (n *Node) getNewestMembership() *consensuspb.Membership {
 }
 
 // getHealth returns a member's last report, or nil if it is down.
-func (n *Node) getHealth(address string) *consensuspb.Health {
+func (n *Engine) getHealth(address string) *consensuspb.Health {
 	if address == n.config.Address {
 		return n.describeState()
 	}
@@ -53,18 +53,18 @@ func (n *Node) getHealth(address string) *consensuspb.Health {
 }
 
 // isCurrent reports whether member is a voter that has caught up.
-func (n *Node) isCurrent(member *consensuspb.Member, health *consensuspb.Health) bool {
+func (n *Engine) isCurrent(member *consensuspb.Member, health *consensuspb.Health) bool {
 	return member.IsVoter() && n.isCaughtUp(member, health)
 }
 
 // isCaughtUp reports whether member has applied all but the most recent entries.
-func (n *Node) isCaughtUp(member *consensuspb.Member, health *consensuspb.Health) bool {
+func (n *Engine) isCaughtUp(member *consensuspb.Member, health *consensuspb.Health) bool {
 	return health != nil && !health.IsRecovering && health.AppliedIndex >= n.monitor.getEarlierCommit() &&
 		(!n.isLeader() || n.isReplicating(member))
 }
 
 // ListReplicas describes the members as this replica sees them.
-func (n *Node) ListReplicas() *protocol.CatalogReplicaList {
+func (n *Engine) ListReplicas() *protocol.CatalogReplicaList {
 	var replicas []*protocol.CatalogReplica
 	for _, member := range n.getNewestMembership().GetMembers() {
 		health, role := n.getHealth(member.Address), "follower"
@@ -87,7 +87,7 @@ func (n *Node) ListReplicas() *protocol.CatalogReplicaList {
 }
 
 // ReportStatus adds the leader's name, the catalog nodes and their alerts to status.
-func (n *Node) ReportStatus(status *protocol.ClusterStatus) {
+func (n *Engine) ReportStatus(status *protocol.ClusterStatus) {
 	addAlert := func(name, remedy, format string, arguments ...any) {
 		status.Alerts = append(status.Alerts, &protocol.Alert{
 			Name: name, Message: fmt.Sprintf(format, arguments...), Remedy: remedy,

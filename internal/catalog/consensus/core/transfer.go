@@ -19,7 +19,7 @@ const (
 )
 
 // replaceSlowLeader runs at the end of each health period.
-func (n *Node) replaceSlowLeader() {
+func (n *Engine) replaceSlowLeader() {
 	m, now := &n.monitor, n.env.Now()
 	n.updateRoundTripBackoff(now)
 	for _, p := range n.peers {
@@ -62,12 +62,12 @@ func sumDelays(health *consensuspb.Health) int64 {
 }
 
 // TransferLeadership asks the fastest follower that has caught up to take over. It returns false if there is none.
-func (n *Node) TransferLeadership() bool {
+func (n *Engine) TransferLeadership() bool {
 	n.processReady()
 	return n.transferToFastest(0)
 }
 
-func (n *Node) transferToFastest(minFasterPeriodCount int) bool {
+func (n *Engine) transferToFastest(minFasterPeriodCount int) bool {
 	if !n.isLeader() {
 		return false
 	}

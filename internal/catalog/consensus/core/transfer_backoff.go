@@ -25,7 +25,7 @@ type roundTripBackoff struct {
 }
 
 // updateRoundTripBackoff runs at the end of each health period.
-func (n *Node) updateRoundTripBackoff(now time.Duration) {
+func (n *Engine) updateRoundTripBackoff(now time.Duration) {
 	b := &n.monitor.backoff
 	if now >= b.endTime {
 		b.toleratedRoundTrip = 0

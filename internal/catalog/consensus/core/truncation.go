@@ -22,7 +22,7 @@ type truncation struct {
 }
 
 // maintainLog starts a checkpoint or the recycling of segments, if one is due.
-func (n *Node) maintainLog() {
+func (n *Engine) maintainLog() {
 	t, baseIndex := &n.truncation, n.storage.getBaseIndex()
 	switch {
 	case t.isRunning || n.raft == nil:
@@ -38,11 +38,11 @@ func (n *Node) maintainLog() {
 	}
 }
 
-func (n *Node) recycleSegments(baseIndex uint64) {
+func (n *Engine) recycleSegments(baseIndex uint64) {
 	n.submitMaintenance("recycle log segments", func() error { return n.config.Log.Maintain(baseIndex) }, func() {})
 }
 
-func (n *Node) submitMaintenance(operation string, run func() error, onSuccess func()) {
+func (n *Engine) submitMaintenance(operation string, run func() error, onSuccess func()) {
 	t := &n.truncation
 	t.isRunning = true
 	n.env.Submit(MaintenanceQueue, Task{Run: run, Complete: func(err error, _ time.Duration) {
@@ -55,7 +55,7 @@ func (n *Node) submitMaintenance(operation string, run func() error, onSuccess f
 	}})
 }
 
-func (n *Node) truncateLog() {
+func (n *Engine) truncateLog() {
 	t, retainedIndex := &n.truncation, n.findRetainedIndex()
 	for len(t.checkpoints) > maxCheckpointCount || len(t.checkpoints) > 1 && t.checkpoints[0] <= retainedIndex {
 		if index := t.checkpoints[0]; index > n.storage.getBaseIndex() {
@@ -67,7 +67,7 @@ func (n *Node) truncateLog() {
 
 // findRetainedIndex returns the lowest log end of the followers that are catching up from an image. Without their
 // entries, a transfer that outlasts one truncation would be followed by another transfer, indefinitely.
-func (n *Node) findRetainedIndex() uint64 {
+func (n *Engine) findRetainedIndex() uint64 {
 	retainedIndex := uint64(math.MaxUint64)
 	if !n.isLeader() {
 		return retainedIndex

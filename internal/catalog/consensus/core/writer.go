@@ -50,13 +50,13 @@ func (w *writer) hasChanges() bool {
 	return slices.ContainsFunc(w.active, mustSync) || slices.ContainsFunc(w.queued, mustSync)
 }
 
-func (n *Node) enqueueWrite(w *write) {
+func (n *Engine) enqueueWrite(w *write) {
 	w.state = n.state
 	n.writer.queued = append(n.writer.queued, w)
 }
 
 // enqueueAppend queues a MsgStorageAppend. A change of only the commit index is stored with the next record.
-func (n *Node) enqueueAppend(message *raftpb.Message, mustSync bool) {
+func (n *Engine) enqueueAppend(message *raftpb.Message, mustSync bool) {
 	w := &write{mustSync: mustSync, entries: message.Entries, messages: n.holdMessages(message.Responses)}
 	if snapshot := message.Snapshot; snapshot != nil {
 		metadata, err := consensuspb.DecodeMetadata(snapshot.Data)
@@ -77,7 +77,7 @@ func (n *Node) enqueueAppend(message *raftpb.Message, mustSync bool) {
 }
 
 // flushWrites starts the next group of writes. It returns true if that group needed no I/O and has completed.
-func (n *Node) flushWrites() bool {
+func (n *Engine) flushWrites() bool {
 	w := &n.writer
 	if len(w.active) > 0 || len(w.queued) == 0 {
 		return false
@@ -103,7 +103,7 @@ func (n *Node) flushWrites() bool {
 	return false
 }
 
-func (n *Node) submitBatch() {
+func (n *Engine) submitBatch() {
 	batch := mergeWrites(n.writer.active)
 	n.submitWriteStep(LogQueue, "write the Raft log", func() error { return n.config.Log.Write(batch) }, func() {
 		n.recordBatch(n.writer.active[0], batch)
@@ -112,7 +112,7 @@ func (n *Node) submitBatch() {
 }
 
 // submitWriteStep runs one operation of the active group. A full disk stalls the group instead of ending the process.
-func (n *Node) submitWriteStep(queue Queue, operation string, run func() error, onSuccess func()) {
+func (n *Engine) submitWriteStep(queue Queue, operation string, run func() error, onSuccess func()) {
 	n.env.Submit(queue, Task{Run: run, Complete: func(err error, elapsed time.Duration) {
 		switch {
 		case err == nil:
@@ -130,7 +130,7 @@ func isOutOfSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
-func (n *Node) retryWrite() {
+func (n *Engine) retryWrite() {
 	if retry := n.writer.retry; retry != nil {
 		n.writer.retry = nil
 		retry()
@@ -154,7 +154,7 @@ func mergeWrites(writes []*write) raftlog.Batch {
 }
 
 // recordBatch mirrors a durable batch in memory.
-func (n *Node) recordBatch(first *write, batch raftlog.Batch) {
+func (n *Engine) recordBatch(first *write, batch raftlog.Batch) {
 	s := n.storage
 	if first.snapshot != nil {
 		s.applied, s.membership = *first.base, first.snapshot.Membership
@@ -173,7 +173,7 @@ func (n *Node) recordBatch(first *write, batch raftlog.Batch) {
 	n.statistics.SyncCount++
 }
 
-func (n *Node) releaseWrites() {
+func (n *Engine) releaseWrites() {
 	writes := n.writer.active
 	n.writer.active = nil
 	for _, w := range writes {

@@ -100,16 +100,16 @@ func (w *world) propose(r *replica, onComplete func(*request)) *request {
 			onComplete(proposal)
 		}
 	}
-	r.callNode(func(node *core.Node) { node.Propose(core.Proposal{Command: command, Complete: complete}) })
+	r.callNode(func(node *core.Engine) { node.Propose(core.Proposal{Command: command, Complete: complete}) })
 	return proposal
 }
 
-func (w *world) read(r *replica) *request { return w.startRead(r, (*core.Node).Read) }
+func (w *world) read(r *replica) *request { return w.startRead(r, (*core.Engine).Read) }
 
 // startRead checks linearizability: a successful read sees every entry that any replica had applied when it began.
-func (w *world) startRead(r *replica, method func(*core.Node, func(error))) *request {
+func (w *world) startRead(r *replica, method func(*core.Engine, func(error))) *request {
 	read, requiredIndex := &request{}, w.history.getLastIndex()
-	r.callNode(func(node *core.Node) {
+	r.callNode(func(node *core.Engine) {
 		method(node, func(err error) {
 			w.completeRequest(read, "read", err)
 			if err == nil && node.GetServingTerm() == 0 {
@@ -182,7 +182,7 @@ func (w *world) requireNoService(duration time.Duration) {
 				continue
 			}
 			reads = append(reads, w.read(r))
-			if !w.propose(r, nil).isRefused() || !w.startRead(r, (*core.Node).ReadAsLeader).isRefused() {
+			if !w.propose(r, nil).isRefused() || !w.startRead(r, (*core.Engine).ReadAsLeader).isRefused() {
 				w.failf("%s accepts a request", r.name)
 			}
 		}

@@ -21,7 +21,7 @@ var (
 // process implements core.Environment for one Node.
 type process struct {
 	replica   *replica
-	node      *core.Node
+	node      *core.Engine
 	startTime time.Duration
 	queues    [core.QueueCount]taskQueue
 	// pausedEvents run in order when the pause ends.
@@ -160,14 +160,14 @@ func (p *process) FetchImage(address string, request *consensuspb.ImageRequest) 
 		w.sendPacket(packet{from: source, to: p.replica, deliver: func() { finish(image, err) }})
 	}
 	w.sendPacket(packet{from: p.replica, to: source, deliver: func() {
-		source.callNode(func(node *core.Node) { node.OpenImage(request, respond) })
+		source.callNode(func(node *core.Engine) { node.OpenImage(request, respond) })
 	}})
 	w.schedule(fetchTimeout, func() { finish(nil, errFetchTimeout) })
 	return nil, errFetchPending
 }
 
 // callNode runs input on the replica's Node, if it has one.
-func (r *replica) callNode(input func(*core.Node)) {
+func (r *replica) callNode(input func(*core.Engine)) {
 	if p := r.process; p != nil {
 		p.execute(func() { input(p.node) })
 	}

@@ -273,7 +273,7 @@ func (f *faultInjector) changePartition() {
 	f.deliverPackets(slices.DeleteFunc(blocked, func(packet) bool { return f.drawEvent(0.7) }))
 }
 
-func (f *faultInjector) runOperatorCommand(leader *core.Node) {
+func (f *faultInjector) runOperatorCommand(leader *core.Engine) {
 	if f.now >= faultDuration {
 		return
 	}

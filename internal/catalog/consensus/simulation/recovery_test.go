@@ -206,7 +206,7 @@ func startWithSpares(t *testing.T, spareCount int) *world {
 }
 
 func (w *world) addMember(r *replica) {
-	w.findLeader().callNode(func(node *core.Node) {
+	w.findLeader().callNode(func(node *core.Engine) {
 		node.AddMember(r.name, r.name, func(err error) { require.NoError(w.t, err) })
 	})
 }
@@ -264,7 +264,7 @@ func TestTrustedDiskCopiesTheHighestLogThatAnswers(t *testing.T) {
 	w.blockPackets(nil)
 	w.requireNoService(5 * time.Second)
 	require.ErrorIs(t, c.process.node.TrustDisk(), errcode.Conflict)
-	b.callNode(func(node *core.Node) { require.NoError(t, node.TrustDisk()) })
+	b.callNode(func(node *core.Engine) { require.NoError(t, node.TrustDisk()) })
 	b.waitForRecovery()
 	require.GreaterOrEqual(t, b.getStatistics().DurableIndex, committed.index)
 	w.requireProgress(b, c)
@@ -282,6 +282,6 @@ func TestOnlyReplicaWithAnOldDiskWaitsForTheOperator(t *testing.T) {
 		w.requireNoService(5 * time.Second)
 	}
 	require.Contains(t, only.requireAlert("catalog_disk_unverified").Remedy, "trust-disk a")
-	only.callNode(func(node *core.Node) { require.NoError(t, node.TrustDisk()) })
+	only.callNode(func(node *core.Engine) { require.NoError(t, node.TrustDisk()) })
 	w.requireProgress(only)
 }

@@ -106,7 +106,7 @@ func (r *replica) start() {
 	if *traceEvents {
 		config.Logger = slog.New(slog.NewTextHandler(r, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
-	p.node, err = core.NewNode(config, contents)
+	p.node, err = core.NewEngine(config, contents)
 	require.NoError(w.t, err)
 	r.process = p
 	if p.node.Statistics().IsRecovering && !r.mayNeedRecovery {

@@ -55,7 +55,7 @@ func TestVoteRequestWaitsForDurableTerm(t *testing.T) {
 	w.runFor(600 * time.Millisecond)
 	w.blockPackets(func(p packet) bool { return p.to == c && !p.hasType(raftpb.MsgVote) })
 	b.stallEnd = never
-	a.callNode(func(node *core.Node) { require.True(t, node.TransferLeadership()) })
+	a.callNode(func(node *core.Engine) { require.True(t, node.TransferLeadership()) })
 	w.runFor(100 * time.Millisecond)
 	require.Greater(t, b.getStatistics().Term, uint64(2), "b is a candidate")
 	require.False(t, b.getStatistics().IsLeader)
@@ -90,7 +90,7 @@ func TestRemovalThatWouldLoseTheQuorumIsRefused(t *testing.T) {
 	w.runFor(time.Second)
 	removeMember := func(name string) (result error) {
 		result = errcode.NoResponse
-		a.callNode(func(node *core.Node) { node.RemoveMember(name, func(err error) { result = err }) })
+		a.callNode(func(node *core.Engine) { node.RemoveMember(name, func(err error) { result = err }) })
 		w.runFor(10 * time.Millisecond)
 		return result
 	}

@@ -174,7 +174,7 @@ func TestLeaderThatMeasuresItsOwnQueueingNeverTransfers(t *testing.T) {
 	w.startLoad()
 	w.saturateLeader()
 	for range 1000 {
-		a.callNode(func(node *core.Node) { node.ReceiveProbe(a.process.Now() - a.queueDelay) })
+		a.callNode(func(node *core.Engine) { node.ReceiveProbe(a.process.Now() - a.queueDelay) })
 		w.runFor(core.TickInterval)
 	}
 	require.EqualValues(t, 1, w.counts["election"])
@@ -217,7 +217,7 @@ func TestLeaderTransfersAtMostOnceInTenSeconds(t *testing.T) {
 	w.startLoad()
 	a.syncDelay = 50 * time.Millisecond
 	w.runFor(2 * time.Second)
-	w.findLeader().callNode(func(node *core.Node) { require.True(t, node.TransferLeadership()) })
+	w.findLeader().callNode(func(node *core.Engine) { require.True(t, node.TransferLeadership()) })
 	w.runFor(8 * time.Second)
 	require.Same(t, a, w.findLeader())
 	w.runFor(3 * time.Second)

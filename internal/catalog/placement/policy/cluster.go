@@ -115,15 +115,15 @@ func (f FormerMember) isReadable() bool { return f.Store.Liveness == Up && !f.Is
 
 func (m Member) isUp() bool { return m.Store.Liveness == Up }
 
-func (m Member) isSettled() bool { return m.isUp() && m.IsComplete }
+func (m Member) isStable() bool { return m.isUp() && m.IsComplete }
 
-func (p *Partition) hasSettledMembers() bool {
-	return countFunc(p.Members, Member.isSettled) == block.ReplicaCount
+func (p *Partition) hasStableMembers() bool {
+	return countFunc(p.Members, Member.isStable) == block.ReplicaCount
 }
 
-// isSettled reports whether the partition has three complete members and no move in progress.
-func (p *Partition) isSettled() bool {
-	return p.hasSettledMembers() && !slices.ContainsFunc(p.FormerMembers, FormerMember.isReadable)
+// isStable reports whether the partition has three complete members and no move in progress.
+func (p *Partition) isStable() bool {
+	return p.hasStableMembers() && !slices.ContainsFunc(p.FormerMembers, FormerMember.isReadable)
 }
 
 // MeasureUpMembers returns the largest Bytes of the members that are up. Other replicas have missed sweeps, and a move

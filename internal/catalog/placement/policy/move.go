@@ -27,11 +27,11 @@ const (
 	maxGapFraction = 0.8
 )
 
-// planMoves plans the replacements that are not urgent. They touch only settled partitions, so a move never begins
+// planMoves plans the replacements that are not urgent. They touch only stable partitions, so a move never begins
 // while a partition has fewer than three copies.
 func (p *planner) planMoves() {
 	for index := range p.Partitions {
-		if partition := &p.Partitions[index]; partition.isSettled() {
+		if partition := &p.Partitions[index]; partition.isStable() {
 			p.planEviction(partition)
 		}
 	}
@@ -102,7 +102,7 @@ func (p *planner) choosePartition(source, destination *Store, maxLoad float64) *
 	maxWeight, offset := maxLoad*destination.getCapacity(), p.random.IntN(max(len(partitions), 1))
 	for index := range partitions {
 		partition := partitions[(offset+index)%len(partitions)]
-		if p.getWeight(partition) > maxWeight || p.isReplaced[partition.ID] || !partition.isSettled() ||
+		if p.getWeight(partition) > maxWeight || p.isReplaced[partition.ID] || !partition.isStable() ||
 			p.isBeingSwept(partition) {
 			continue
 		}

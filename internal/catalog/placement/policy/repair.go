@@ -63,10 +63,10 @@ func (p *planner) planReinstatement(partition *Partition) bool {
 }
 
 // shouldReuseCopy reports whether to release the substitute's copy instead of the returned store's, which rebalancing
-// would otherwise fill again. A release also needs three settled members, and yields to a replacement in the same plan.
+// would otherwise fill again. A release also needs three stable members, and yields to a replacement in the same plan.
 func (p *planner) shouldReuseCopy(partition *Partition, substitute, returned *Store) bool {
 	others := partition.listOtherStores(substitute)
-	return partition.hasSettledMembers() && p.getLoad(returned) < p.getLoad(substitute) &&
+	return partition.hasStableMembers() && p.getLoad(returned) < p.getLoad(substitute) &&
 		p.getRackPenalty(partition, others, returned.Rack) <= p.getRackPenalty(partition, others, substitute.Rack)
 }
 

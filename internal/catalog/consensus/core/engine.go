@@ -1,13 +1,13 @@
 // Package core is the protocol logic of a catalog replica: Raft, recovery of an unverified disk (R14), membership and
 // the replacement of a slow leader.
 //
-// A Node is deterministic, single-threaded and free of I/O. Its inputs are ticks, envelopes, client requests and task
+// A Engine is deterministic, single-threaded and free of I/O. Its inputs are ticks, envelopes, client requests and task
 // completions; its outputs are envelopes and tasks, which an Environment executes. The caller must:
 //
 //  1. Serialize all calls, including Task.Complete.
 //  2. Call Tick every TickInterval, and omit the ticks that it missed.
 //  3. Call Flush after each group of inputs.
-//  4. Call Stop and discard the Node once Flush returns an error.
+//  4. Call Stop and discard the Engine once Flush returns an error.
 package core
 
 import (
@@ -22,7 +22,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
 )
 
-// TickInterval is the period of Node.Tick.
+// TickInterval is the period of Engine.Tick.
 const TickInterval = 20 * time.Millisecond
 
 const (
@@ -37,7 +37,7 @@ const (
 	maxApplyingBytes    = 1 << 20
 )
 
-// Config holds a Node's dependencies and limits.
+// Config holds a Engine's dependencies and limits.
 type Config struct {
 	Name, Address string
 	// Peers are polled in addition to the members that the disk lists.
@@ -57,11 +57,11 @@ type Config struct {
 	RejoinTimeout time.Duration
 }
 
-// Node is one process of one replica.
-type Node struct {
+// Engine is one process of one replica.
+type Engine struct {
 	config Config
 	env    Environment
-	// processID distinguishes this Node from earlier and later ones at its address.
+	// processID distinguishes this Engine from earlier and later ones at its address.
 	processID uint64
 	// unusedRaftID is the ID that a rejoin requests. No Raft instance has run under it.
 	unusedRaftID uint64
@@ -70,7 +70,7 @@ type Node struct {
 
 	// raft is nil until the disk is known to be current.
 	raft *raft.RawNode
-	// recovery is nil unless the Node is establishing that.
+	// recovery is nil unless the Engine is establishing that.
 	recovery *recovery
 	// state includes the writes that are queued; storage has only durable ones.
 	state   raftlog.State
@@ -94,13 +94,13 @@ type Node struct {
 	statistics Statistics
 }
 
-// NewNode starts a replica from the contents of config.Log and the state of config.Machine.
-func NewNode(config Config, contents raftlog.Contents) (*Node, error) {
+// NewEngine starts a replica from the contents of config.Log and the state of config.Machine.
+func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 	storage, isComplete, err := loadStorage(contents, config.Machine)
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{config: config, env: config.Environment, storage: storage, state: storage.state}
+	n := &Engine{config: config, env: config.Environment, storage: storage, state: storage.state}
 	n.processID, n.unusedRaftID = n.drawID(), n.drawID()
 	n.reads.requestID = n.processID
 	n.truncation = truncation{checkpoints: []uint64{storage.applied.index}, appliedSize: storage.measureAppliedEntries()}
@@ -120,10 +120,10 @@ func NewNode(config Config, contents raftlog.Contents) (*Node, error) {
 }
 
 // drawID returns a random value that is not 0 and not one of the Raft IDs that the library reserves.
-func (n *Node) drawID() uint64 { return 1 + n.config.Random.Uint64N(1<<63) }
+func (n *Engine) drawID() uint64 { return 1 + n.config.Random.Uint64N(1<<63) }
 
 // beginIncarnation stores n.state and first under a new incarnation, and then starts Raft.
-func (n *Node) beginIncarnation(first *write) {
+func (n *Engine) beginIncarnation(first *write) {
 	n.state.Incarnation = n.drawID()
 	if first.base == nil && n.storage.needsReset {
 		first.base = new(n.storage.applied)
@@ -132,7 +132,7 @@ func (n *Node) beginIncarnation(first *write) {
 	n.enqueueWrite(first)
 }
 
-func (n *Node) startRaft() {
+func (n *Engine) startRaft() {
 	n.recovery, n.lastIndex = nil, n.storage.getEnd().index
 	n.applier.restart(n.storage.applied, n.storage.membership)
 	n.raft, n.failure = raft.NewRawNode(&raft.Config{
@@ -159,7 +159,7 @@ func (n *Node) startRaft() {
 }
 
 // Tick advances the timers. cpuTime is the CPU time that the process has used since it started.
-func (n *Node) Tick(cpuTime time.Duration) {
+func (n *Engine) Tick(cpuTime time.Duration) {
 	n.processReady()
 	n.tickCount++
 	n.tickCommit = n.state.Commit
@@ -176,7 +176,7 @@ func (n *Node) Tick(cpuTime time.Duration) {
 	}
 }
 
-func (n *Node) retryOperations() {
+func (n *Engine) retryOperations() {
 	n.retryWrite()
 	n.maintainLog()
 	switch {
@@ -194,7 +194,7 @@ func (n *Node) retryOperations() {
 }
 
 // Flush turns the inputs since the last call into envelopes and tasks. It returns an error if storage has failed.
-func (n *Node) Flush() error {
+func (n *Engine) Flush() error {
 	n.processReady()
 	n.flushProposals()
 	n.flushReads()
@@ -208,7 +208,7 @@ func (n *Node) Flush() error {
 }
 
 // Stop ends Raft and fails every pending request.
-func (n *Node) Stop() {
+func (n *Engine) Stop() {
 	n.raft = nil
 	n.observeRole(raft.SoftState{})
 	n.abandonProposals()
@@ -217,7 +217,7 @@ func (n *Node) Stop() {
 }
 
 // processReady takes Raft's output. The fields that mirror Raft's state are exact only directly after it.
-func (n *Node) processReady() {
+func (n *Engine) processReady() {
 	for n.raft != nil && n.raft.HasReady() {
 		ready := n.raft.Ready()
 		if state := ready.HardState; state != nil {
@@ -248,7 +248,7 @@ func (n *Node) processReady() {
 	}
 }
 
-func (n *Node) recordFailure(operation string, err error) {
+func (n *Engine) recordFailure(operation string, err error) {
 	if n.failure == nil {
 		n.failure = fmt.Errorf("%s: %w", operation, err)
 	}
