@@ -55,16 +55,7 @@ func (s *spool) saveCopy(name string, size int64) (string, error) {
 	return savedPath, errors.Join(err, s.file.Truncate(size),
 		unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", s.file.Fd()), unix.AT_FDCWD, dataPath,
 			unix.AT_SYMLINK_FOLLOW),
-		s.file.Sync(), syncDirectory(directory), syncDirectory(s.directory))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	return directory.Sync()
+		s.file.Sync(), atomicfile.SyncDirectory(os.Open, directory), atomicfile.SyncDirectory(os.Open, s.directory))
 }
 
 // The patch script runs without the cluster, so it recognizes the base by its size and modification time. It changes a

@@ -13,13 +13,8 @@ import (
 // Save creates or replaces the file at path, with mode 0600 and the content that write produces. The path never names a
 // partial file.
 func Save(path string, write func(io.Writer) error) error {
-	directory, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer directory.Close()
-	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory.Name()),
-		renameio.WithStaticPermissions(0o600))
+	directory := filepath.Dir(path)
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(0o600))
 	if err != nil {
 		return err
 	}
@@ -28,5 +23,5 @@ func Save(path string, write func(io.Writer) error) error {
 		return err
 	}
 	// renameio syncs the file, but not the rename.
-	return cmp.Or(file.CloseAtomicallyReplace(), directory.Sync())
+	return cmp.Or(file.CloseAtomicallyReplace(), SyncDirectory(os.Open, directory))
 }

@@ -9,8 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
@@ -128,7 +128,7 @@ func (s *Store) createIdentity() error {
 // syncDirectoryPath syncs a directory and its ancestors, up to the first that this user cannot have created.
 func syncDirectoryPath(fileSystem vfs.FS, path string) error {
 	for {
-		err := segment.SyncDirectory(fileSystem, path)
+		err := atomicfile.SyncDirectory(fileSystem.OpenDir, path)
 		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS) || errors.Is(err, syscall.EINVAL) {
 			return nil
 		}

@@ -39,6 +39,7 @@ type Options struct {
 	Machine StateMachine
 	Caller  rpc.Caller
 	// Logger may block without delaying Raft. The default discards.
+	// Logger must not block (see asynclog), or a stalled log file would stop Raft.
 	Logger *slog.Logger
 	// MaxLogSize bounds the memory of applied entries, in bytes. The default is 64 MiB.
 	MaxLogSize int

@@ -7,7 +7,6 @@ package consensus
 import (
 	"context"
 	"errors"
-	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -31,7 +30,6 @@ type Replica struct {
 	inputs      *queue[func()]
 	environment *environment
 	images      *imageServer
-	logHandler  asyncHandler
 
 	mutex      sync.Mutex // guards the fields below
 	node       *core.Engine
@@ -49,7 +47,7 @@ func Open(options Options) (*Replica, error) {
 	}
 	r := &Replica{
 		name: options.Name, log: log, inputs: newQueue[func()](), images: newImageServer(),
-		logHandler: newAsyncHandler(options.Logger.Handler()), leadership: newLeadership(0),
+		leadership: newLeadership(0),
 	}
 	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) {
 		r.node.ReportUnreachable(address)
@@ -57,7 +55,7 @@ func Open(options Options) (*Replica, error) {
 	r.node, err = core.NewEngine(core.Config{
 		Name: options.Name, Address: options.Address, Peers: options.Peers,
 		Environment: r.environment, Log: log, Machine: options.Machine,
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: slog.New(r.logHandler),
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: options.Logger,
 		MaxLogSize: options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
 	}, contents)
 	if err != nil {
@@ -69,7 +67,6 @@ func Open(options Options) (*Replica, error) {
 // Run runs the replica until ctx ends, when it returns nil, or until its storage fails. It must be called once. After
 // it returns, the log is closed and the state machine is no longer in use.
 func (r *Replica) Run(ctx context.Context) error {
-	go r.logHandler.writeRecords()
 	r.environment.start()
 	err := r.processInputs(ctx)
 
@@ -86,7 +83,6 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.node.Stop()
 	r.mutex.Unlock()
 	r.images.close()
-	r.logHandler.close()
 	return errors.Join(err, r.log.Close())
 }
 

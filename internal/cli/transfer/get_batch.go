@@ -5,19 +5,14 @@ import (
 	"os"
 	"sync"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
 )
 
 // downloadFiles writes the files and symlinks of plan, whose directories exist, and counts them in its summary.
 func (c *Copier) downloadFiles(ctx context.Context, plan *listing) error {
-	var openFileLimit unix.Rlimit
-	if err := unix.Getrlimit(unix.RLIMIT_NOFILE, &openFileLimit); err != nil {
-		return err
-	}
 	// A batch keeps its files open. Three quarters of the descriptors remain for comparisons and connections.
-	maxEntries := int(min(maxBatchEntries, openFileLimit.Cur/4/maxConcurrentBatches))
+	maxEntries := min(maxBatchEntries, rlimit.GetDescriptorLimit()/4/maxConcurrentBatches)
 	var summaryMutex sync.Mutex
 	return forEachBatch(ctx, readEntries(&plan.files), maxEntries, func(batch []*entry) batchTask {
 		return func(ctx context.Context) error {

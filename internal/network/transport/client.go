@@ -3,13 +3,12 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"math"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 )
 
@@ -23,14 +22,8 @@ const (
 var (
 	// processConnectionCount counts the pooled connections of all Clients, which share the process's file descriptors.
 	processConnectionCount atomic.Int64
-	maxProcessConnections  = readDescriptorLimit() * 3 / 4
+	maxProcessConnections  = int64(rlimit.GetDescriptorLimit()) * 3 / 4
 )
-
-func readDescriptorLimit() int64 {
-	var limit syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit) // It fails only for invalid arguments.
-	return int64(min(limit.Cur, math.MaxInt32))
-}
 
 // ClientOptions configure a Client.
 type ClientOptions struct {

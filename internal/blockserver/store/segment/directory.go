@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 )
 
@@ -56,15 +57,6 @@ func NewDirectory(fileSystem vfs.FS, path string) *Directory {
 	return &Directory{fs: fileSystem, path: path, readers: map[ID]*sharedFile{}}
 }
 
-// SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
-}
-
 func (d *Directory) getPath(id ID) string { return d.fs.PathJoin(d.path, fmt.Sprintf(nameFormat, id)) }
 
 // List returns the IDs of the segment files in ascending order.
@@ -92,7 +84,7 @@ func (d *Directory) Sync(id ID) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
-	return info.Size(), errors.Join(file.SyncData(), SyncDirectory(d.fs, d.path))
+	return info.Size(), errors.Join(file.SyncData(), atomicfile.SyncDirectory(d.fs.OpenDir, d.path))
 }
 
 // Read calls read with the segment's file, which comes from a bounded cache of open files.

@@ -4,6 +4,8 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 )
 
 // maxWriteSize bounds the staging buffer. It lets a 4 MiB block and its tree nodes go out in one write.
@@ -72,7 +74,7 @@ func (w *Writer) Sync() error {
 	if err := w.file.SyncData(); err != nil || w.isEntryDurable {
 		return err
 	}
-	err := SyncDirectory(w.directory.fs, w.directory.path)
+	err := atomicfile.SyncDirectory(w.directory.fs.OpenDir, w.directory.path)
 	w.isEntryDurable = err == nil
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
@@ -73,11 +74,8 @@ func (l *Log) openDirectory() error {
 	if err := fs.MkdirAll(path, directoryMode); err != nil {
 		return err
 	}
-	parent, err := fs.OpenDir(fs.PathDir(path))
+	err := atomicfile.SyncDirectory(fs.OpenDir, fs.PathDir(path))
 	if err != nil {
-		return err
-	}
-	if err := errors.Join(parent.Sync(), parent.Close()); err != nil {
 		return err
 	}
 	if l.lock, err = fs.Lock(fs.PathJoin(path, "LOCK")); err != nil {
