@@ -6,6 +6,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 )
@@ -54,10 +55,12 @@ func RegisterCommands(machine *state.Machine) {
 	finishCloneCommand.Register(machine, applyFinishDirectoryClone)
 }
 
-// Initialize creates the root directory and stores the initial settings. Equal settings give equal states.
+// Initialize creates the root directory and the settings, at the newest level. Equal settings give equal states.
 func Initialize(ctx context.Context, database *state.Database, initial settings.Settings) error {
-	_, err := initializeCommand.Propose(ctx, database, initial.Encode())
-	return err
+	if _, err := initializeCommand.Propose(ctx, database, initial.Encode()); err != nil {
+		return err
+	}
+	return database.RaiseLevel(ctx, feature.SupportedLevel)
 }
 
 func applyInitialize(tx *state.Tx, initial *protocol.Settings) (*protocol.Empty, error) {

@@ -120,7 +120,10 @@ func (l *lease) extend(tx *state.Tx) {
 }
 
 func (l *lease) newGrant(reader state.Reader) *protocol.LeaseGrant {
-	return &protocol.LeaseGrant{Lease: uint64(l.id), Epoch: GetEpoch(reader), Settings: GetSettings(reader).Encode()}
+	return &protocol.LeaseGrant{
+		Lease: uint64(l.id), Epoch: GetEpoch(reader), Settings: GetSettings(reader).Encode(),
+		FeatureLevel: state.GetLevel(reader).Encode(),
+	}
 }
 
 func countLeaseEpochs(reader state.Reader) uint64 {

@@ -168,6 +168,7 @@ func (s *Service) buildHeartbeatResponse(
 		DownServers:       s.detector.downServers,
 		HeartbeatInterval: int64(s.detector.interval),
 		Settings:          s.settings.Encode(),
+		FeatureLevel:      state.GetLevel(reader).Encode(),
 	}
 }
 

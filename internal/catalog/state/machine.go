@@ -93,6 +93,7 @@ func Open(options Options) (*Machine, error) {
 		flushErrors: flushErrors,
 		prefetcher:  startPrefetcher(),
 	}
+	raiseLevelCommand.Register(machine, applyRaiseLevel)
 	machine.adjustPrefetch()
 	return machine, nil
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
@@ -178,6 +179,7 @@ func (s *Session) acknowledgeRenewal(
 func (s *Session) adoptGrant(held *lease, grant *protocol.LeaseGrant, sentAt instant) {
 	held.epoch = max(held.epoch, grant.GetEpoch())
 	s.settings = settings.Decode(grant.GetSettings())
+	s.level = feature.Decode(grant.GetFeatureLevel())
 	s.options.SetWritable(grant.GetWritable())
 	s.options.Catalog.ObserveClientCount(grant.GetLeaseCount())
 	held.renewalDeadline = sentAt.monotonic + s.getLeaseTTL()/renewalsPerTTL

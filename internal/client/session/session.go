@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -58,6 +59,7 @@ type Session struct {
 	leases     []*lease
 	pins       map[uint64]*pinnedVersion
 	settings   settings.Settings
+	level      feature.Level
 	isRenewing bool
 }
 
@@ -79,6 +81,12 @@ func New(options Options) *Session {
 func (s *Session) GetSettings(ctx context.Context) (current settings.Settings, err error) {
 	err = s.useLease(ctx, func(*lease) { current = s.settings })
 	return current, err
+}
+
+// GetFeatureLevel returns the cluster's feature level as of the last renewal.
+func (s *Session) GetFeatureLevel(ctx context.Context) (level feature.Level, err error) {
+	err = s.useLease(ctx, func(*lease) { level = s.level })
+	return level, err
 }
 
 // Close releases the leases, which aborts the open transactions and drops the pins.

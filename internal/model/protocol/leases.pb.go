@@ -32,7 +32,9 @@ type LeaseGrant struct {
 	// The renewal was refused because observed_epoch is more than lease_ttl old.
 	ObservedEpochTooOld bool `protobuf:"varint,6,opt,name=observed_epoch_too_old,json=observedEpochTooOld,proto3" json:"observed_epoch_too_old,omitempty"`
 	// An estimate of the number of live leases, which is too low just after an election.
-	LeaseCount    uint64 `protobuf:"varint,7,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	LeaseCount uint64 `protobuf:"varint,7,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	// The cluster's encoded feature.Level.
+	FeatureLevel  uint32 `protobuf:"varint,8,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -112,6 +114,13 @@ func (x *LeaseGrant) GetObservedEpochTooOld() bool {
 func (x *LeaseGrant) GetLeaseCount() uint64 {
 	if x != nil {
 		return x.LeaseCount
+	}
+	return 0
+}
+
+func (x *LeaseGrant) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
 	}
 	return 0
 }
@@ -357,7 +366,7 @@ var File_internal_model_protocol_leases_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\n" +
-	"$internal/model/protocol/leases.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\x8e\x02\n" +
+	"$internal/model/protocol/leases.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xb3\x02\n" +
 	"\n" +
 	"LeaseGrant\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x14\n" +
@@ -367,7 +376,8 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\bwritable\x18\x05 \x01(\v2\x1c.cowstore.WritablePartitionsR\bwritable\x123\n" +
 	"\x16observed_epoch_too_old\x18\x06 \x01(\bR\x13observedEpochTooOld\x12\x1f\n" +
 	"\vlease_count\x18\a \x01(\x04R\n" +
-	"leaseCount\"d\n" +
+	"leaseCount\x12#\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"d\n" +
 	"\x12WritablePartitions\x12'\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\"\x81\x02\n" +

@@ -793,8 +793,10 @@ type ServerHeartbeatResponse struct {
 	// In nanoseconds.
 	HeartbeatInterval int64     `protobuf:"varint,6,opt,name=heartbeat_interval,json=heartbeatInterval,proto3" json:"heartbeat_interval,omitempty"`
 	Settings          *Settings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The cluster's encoded feature.Level.
+	FeatureLevel  uint32 `protobuf:"varint,8,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResponse) Reset() {
@@ -874,6 +876,13 @@ func (x *ServerHeartbeatResponse) GetSettings() *Settings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *ServerHeartbeatResponse) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 type GetInitialSweepStateRequest struct {
@@ -1494,7 +1503,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\x11\n" +
 	"\rFORMER_MEMBER\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\xb3\x02\n" +
+	"\bRELEASED\x10\x03\"\xd8\x02\n" +
 	"\x17ServerHeartbeatResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -1503,7 +1512,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\vassignments\x18\x04 \x03(\v2\x1d.cowstore.PartitionAssignmentR\vassignments\x12!\n" +
 	"\fdown_servers\x18\x05 \x03(\tR\vdownServers\x12-\n" +
 	"\x12heartbeat_interval\x18\x06 \x01(\x03R\x11heartbeatInterval\x12.\n" +
-	"\bsettings\x18\a \x01(\v2\x12.cowstore.SettingsR\bsettings\"3\n" +
+	"\bsettings\x18\a \x01(\v2\x12.cowstore.SettingsR\bsettings\x12#\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"3\n" +
 	"\x1bGetInitialSweepStateRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"-\n" +
 	"\x11InitialSweepState\x12\x18\n" +

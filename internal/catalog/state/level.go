@@ -1,0 +1,46 @@
+package state
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+var (
+	featureLevel      = NewCounter(170)
+	raiseLevelCommand = NewCommand[protocol.FeatureLevel, protocol.Empty](170, "RaiseLevel")
+)
+
+// GetLevel returns the cluster's feature level. A command whose effect differs between levels selects it by this value.
+func GetLevel(reader Reader) feature.Level { return feature.Decode(uint32(featureLevel.Get(reader))) }
+
+// RaiseLevel sets the cluster's feature level, unless it is higher already.
+func (d *Database) RaiseLevel(ctx context.Context, level feature.Level) error {
+	_, err := raiseLevelCommand.Propose(ctx, d, &protocol.FeatureLevel{Level: level.Encode()})
+	return err
+}
+
+func applyRaiseLevel(tx *Tx, request *protocol.FeatureLevel) (*protocol.Empty, error) {
+	if feature.Decode(request.Level) > GetLevel(tx) {
+		featureLevel.Set(tx, uint64(request.Level))
+	}
+	return &protocol.Empty{}, nil
+}
+
+// GetLocalLevel returns the feature level that this replica has applied, which is at most the cluster's.
+func (d *Database) GetLocalLevel() (level feature.Level) {
+	_ = d.ReadLocal(func(reader Reader) error {
+		level = GetLevel(reader)
+		return nil
+	})
+	return level
+}
+
+// RequireLevel returns the error of feature.Level.Require for the cluster's current level.
+func (d *Database) RequireLevel(ctx context.Context, required feature.Level, subject string) error {
+	if d.GetLocalLevel() >= required {
+		return nil
+	}
+	return d.Read(ctx, func(reader Reader) error { return GetLevel(reader).Require(required, subject) })
+}
