@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -21,6 +22,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
+	"github.com/timbrel-animation/cowstore/internal/node/asynclog"
 )
 
 const (
@@ -85,8 +87,13 @@ func (g *testGroup) createReplica() *testReplica {
 		require.NoError(g.t, err)
 		address = r.listener.Addr().String()
 	}
+	// The logger of a node, on an output that stalls together with the replica's files.
+	logger, stopLogging := asynclog.NewLogger(r, func(output io.Writer) slog.Handler {
+		return slog.NewTextHandler(output, nil)
+	})
+	g.t.Cleanup(stopLogging)
 	r.options = consensus.Options{
-		FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(r.delayOperation)), Logger: slog.New(slog.NewTextHandler(r, nil)),
+		FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(r.delayOperation)), Logger: logger,
 		Directory: filepath.Join(r.dataDirectory, "raft"), MarkerDirectory: filepath.Join(g.directory, "markers"),
 		ClusterID: clusterID, Name: name, Address: address, MaxLogSize: g.maxLogSize,
 	}
