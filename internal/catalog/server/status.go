@@ -27,6 +27,7 @@ func (s *Server) GetStatus(ctx context.Context, _ *protocol.Empty) (status *prot
 func (s *Server) BuildStatus(reader state.Reader) *protocol.ClusterStatus {
 	status := s.buildUserStatus(reader)
 	s.Collector.ReportStatus(reader, status)
+	updateHealth(status)
 	return status
 }
 
@@ -38,10 +39,16 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	s.Placement.ReportStatus(reader, status)
 	s.Catalog.ReportStatus(reader, status)
 	s.Backups.ReportStatus(reader, status)
+	updateHealth(status)
+	return status
+}
+
+// updateHealth clears status.Healthy if a node is down or behind, or an alert is critical.
+func updateHealth(status *protocol.ClusterStatus) {
+	status.Healthy = status.Healthy && !slices.ContainsFunc(status.Alerts, (*protocol.Alert).GetCritical)
 	for _, node := range status.Nodes {
 		status.Healthy = status.Healthy && node.Up && node.Current
 	}
-	return status
 }
 
 // CheckReadiness returns nil if this replica knows a leader and is a voter that has caught up.

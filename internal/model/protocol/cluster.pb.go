@@ -215,7 +215,9 @@ type Alert struct {
 	Name    string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Message string `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	// What the operator does, as a command where there is one.
-	Remedy        string `protobuf:"bytes,3,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	Remedy string `protobuf:"bytes,3,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// A critical alert makes the cluster unhealthy. Any other is a warning.
+	Critical      bool `protobuf:"varint,4,opt,name=critical,proto3" json:"critical,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -269,6 +271,13 @@ func (x *Alert) GetRemedy() string {
 		return x.Remedy
 	}
 	return ""
+}
+
+func (x *Alert) GetCritical() bool {
+	if x != nil {
+		return x.Critical
+	}
+	return false
 }
 
 type NodeStatus struct {
@@ -466,11 +475,12 @@ const file_internal_model_protocol_cluster_proto_rawDesc = "" +
 	"\x06stores\x18\x01 \x03(\v2\x11.cowstore.ReplicaR\x06stores\x12\x18\n" +
 	"\amembers\x18\x02 \x03(\rR\amembers\"6\n" +
 	"\x12SetSettingsRequest\x12 \n" +
-	"\vassignments\x18\x01 \x03(\tR\vassignments\"M\n" +
+	"\vassignments\x18\x01 \x03(\tR\vassignments\"i\n" +
 	"\x05Alert\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12\x16\n" +
-	"\x06remedy\x18\x03 \x01(\tR\x06remedy\"\x99\x01\n" +
+	"\x06remedy\x18\x03 \x01(\tR\x06remedy\x12\x1a\n" +
+	"\bcritical\x18\x04 \x01(\bR\bcritical\"\x99\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
