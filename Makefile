@@ -2,19 +2,15 @@ export CGO_ENABLED := 0
 # Property tests draw the same cases in every run. RAPID_SEED=0 draws new ones.
 export RAPID_SEED ?= 1
 TOOL := go tool -modfile=tools/go.mod
-TEST_PACKAGES := curl git iproute2 prometheus systemd fuse3 fio hdf5-tools rsync sqlite3
 
-.PHONY: build release format-archive wheel test test-programs test-python lint generate
+.PHONY: build release format-archive wheel test test-python lint generate
 
 build:
 	go build -o bin/cowstore ./cmd/cowstore
 
-test: lint test-programs test-python
-	go test -timeout 40m ./...
-
-# Installs the Debian programs that the tests run. That requires root; the tests of a missing program are skipped.
-test-programs:
-	@scripts/install-packages.sh $(TEST_PACKAGES) || echo "The tests that need these packages will be skipped."
+# TEST_FLAGS=--forbid-skips fails if a test lacks its program or device.
+test:
+	scripts/test.sh $(TEST_FLAGS)
 
 test-python: build
 	scripts/test-python.sh
@@ -34,6 +30,7 @@ format-archive:
 
 lint:
 	$(TOOL) golangci-lint run ./...
+	linter=$$($(TOOL) -n golangci-lint) && cd bench && go build -o /dev/null ./... && $$linter run ./...
 
 # Regenerates the committed *.pb.go files. Requires protoc.
 generate:

@@ -14,7 +14,7 @@ archive_name=cowstore-$(<internal/base/release/VERSION)-linux-$(go env GOARCH).t
 
 # Completions come from a program for this machine, also in a cross build.
 install_completion() {
-  GOARCH= go run ./cmd/cowstore completion "$1" | install -D -m 644 /dev/stdin "$staging/share/$2"
+  GOARCH='' go run ./cmd/cowstore completion "$1" | install -D -m 644 /dev/stdin "$staging/share/$2"
 }
 
 go build -o "$staging/bin/cowstore" ./cmd/cowstore

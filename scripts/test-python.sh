@@ -6,14 +6,14 @@ cd "$(dirname "$0")/.."
 
 packages=(black flake8 git mypy python3-fsspec python3-pip python3-pytest python3-setuptools python3-wheel)
 if [[ -z ${PYTHON:-} ]] && ! scripts/install-packages.sh "${packages[@]}"; then
-	echo "The Python tests did NOT run. Install the packages, or set PYTHON to an interpreter that has these tools." >&2
+	echo "SKIPPED all Python tests: install the packages, or set PYTHON to an interpreter that has these tools"
 	# A user who cannot install packages still gets the Go tests. For root, a failed installation is an error.
 	exit $((EUID == 0))
 fi
 
 python=${PYTHON:-/usr/bin/python3}
-"$python" -m black --check --quiet --diff python
+"$python" -m black --check --quiet --diff python test
 # E203 contradicts black's formatting of slices.
-"$python" -m flake8 --max-line-length 120 --extend-ignore E203 python
+"$python" -m flake8 --max-line-length 120 --extend-ignore E203 python test
 "$python" -m mypy
 "$python" -m pytest --quiet "$@"

@@ -162,7 +162,7 @@ exit_status=0
 cowstore dev up --dir cluster --json --set "block_size=${BLOCK_SIZE:-4MiB}" >/dev/null
 start_mount
 ln -s "$large_directory" local
-head -c 1KB /dev/urandom >patch
+head -c 1KB /dev/urandom >./patch
 head -c 1KB /dev/urandom >local/small
 truncate --size 300GB local/sparse
 cat patch >>local/sparse

@@ -7,6 +7,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,6 +23,7 @@ const Timeout = 3 * time.Minute
 var Executable string
 
 // Main builds the cowstore binary, runs the tests and removes the binary. Call it from TestMain.
+// Under `go test -race`, the binary has the race detector too.
 func Main(m *testing.M) {
 	exitCode, err := buildAndRun(m)
 	if err != nil {
@@ -36,13 +39,27 @@ func buildAndRun(m *testing.M) (exitCode int, err error) {
 	}
 	defer os.RemoveAll(directory)
 	Executable = filepath.Join(directory, "cowstore")
-	build := exec.Command("go", "build", "-buildvcs=false", "-o", Executable,
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector()), "-o", Executable,
 		"github.com/timbrel-animation/cowstore/cmd/cowstore")
-	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return 1, fmt.Errorf("build cowstore: %w\n%s", err, output)
 	}
-	return m.Run(), nil
+	// Nodes are killed rather than awaited, so only these files show their races.
+	reportPrefix := filepath.Join(directory, "race")
+	if err := os.Setenv("GORACE", "atexit_sleep_ms=0 log_path="+reportPrefix); err != nil {
+		return 1, err
+	}
+	exitCode = m.Run()
+	if reportPaths, _ := filepath.Glob(reportPrefix + ".*"); len(reportPaths) > 0 {
+		report, _ := os.ReadFile(reportPaths[0])
+		return 1, fmt.Errorf("%d cowstore processes had data races; the first reported:\n%s", len(reportPaths), report)
+	}
+	return exitCode, nil
+}
+
+func hasRaceDetector() bool {
+	build, _ := debug.ReadBuildInfo()
+	return slices.Contains(build.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 }
 
 // Result is the outcome of one command.
@@ -84,8 +101,7 @@ func RequirePrograms(t testing.TB, names ...string) {
 	t.Helper()
 	for _, name := range names {
 		if _, err := exec.LookPath(name); err != nil {
-			t.Skipf("%s is not installed; `make test-programs` installs the programs of the quick tests, as root on Debian",
-				name)
+			t.Skipf("%s is not installed; as root on Debian, `make test` installs the programs that it needs", name)
 		}
 	}
 }

@@ -23,10 +23,10 @@ func TestPrograms(t *testing.T) {
 		"rsync":   {"rsync", "tar"},
 		"sqlite":  {"sqlite3"},
 	} {
+		if name == "blender" && !*runSlowTests {
+			continue
+		}
 		scenarios[name] = func(t *testing.T, m *mount) {
-			if name == "blender" && !*runSlowTests {
-				t.Skip("pass -slow to run Blender and the OpenEXR tools")
-			}
 			clustertest.RequirePrograms(t, programs...)
 			script, err := os.ReadFile(filepath.Join("testdata", name+".sh"))
 			require.NoError(t, err)

@@ -2,7 +2,7 @@
 home=$(mktemp -d)
 mount -t tmpfs tmpfs "$home"
 trap 'cd /; umount -l "$home"; rmdir "$home"' EXIT
-cd "$home"
+cd "$home" || exit
 install -m 755 "$1" cowstore
 install -m 600 -o 65534 "$2" user.toml
 # A workstation's /dev/fuse has mode 666, which udev sets. Within this namespace, so does that of a machine without udev.

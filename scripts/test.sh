@@ -1,0 +1,55 @@
+#!/usr/bin/env bash
+# Lints and tests everything, and ends with the list of what was skipped.
+# With --forbid-skips, that list must be empty.
+set -euo pipefail
+cd "$(dirname "$0")/.."
+
+packages=(curl fio fuse3 gcc git hdf5-tools iproute2 libc6-dev prometheus rsync shellcheck sqlite3 strace systemd)
+
+output_directory=$(mktemp -d)
+trap 'rm -r "$output_directory"' EXIT
+skip_list=$output_directory/skipped
+touch "$skip_list"
+
+# run_go_tests passes its arguments to `go test`.
+run_go_tests() {
+	go tool -modfile=tools/go.mod gotestsum --format-hide-empty-pkg --jsonfile "$output_directory/events" \
+		-- -timeout 40m "$@"
+	sed -nE 's/.*"Action":"skip","Package":"([^"]*)","Test":"([^"]*)".*/\1: \2/p' "$output_directory/events" >>"$skip_list"
+}
+
+# has_program reports whether the program $1 is installed. If it is not, the step $2 counts as skipped.
+has_program() {
+	command -v "$1" >/dev/null && return
+	echo "$2: $1 is not installed" >>"$skip_list"
+	return 1
+}
+
+# Installing requires root. For another user, each test that lacks its program is skipped.
+scripts/install-packages.sh "${packages[@]}" || ((EUID != 0))
+
+make --no-print-directory lint build
+if has_program shellcheck "lint of the shell scripts"; then
+	find .ci/run bench deploy scripts test \( -name '*.sh' -o -path .ci/run \) \
+		-exec shellcheck --shell bash --severity warning {} +
+fi
+
+scripts/test-python.sh -rfEs | tee "$output_directory/python"
+sed -n 's/^SKIPPED //p' "$output_directory/python" >>"$skip_list"
+
+run_go_tests ./...
+
+if has_program gcc "race detector"; then
+	# The excluded packages run no goroutines in parallel, and their seeded tests take minutes under the detector.
+	mapfile -t concurrent_packages < <(go list . ./internal/... | grep -vE '/(model/.*|simulation|policy)$')
+	CGO_ENABLED=1 RAPID_CHECKS=10 run_go_tests -race "${concurrent_packages[@]}"
+	CGO_ENABLED=1 run_go_tests -race ./test/cli -run 'TestFileCommands|TestDemo'
+fi
+
+if [[ -s $skip_list ]]; then
+	echo "Skipped:"
+	sort -u "$skip_list" | sed 's/^/  /'
+	[[ ${1:-} != --forbid-skips ]]
+else
+	echo "Nothing was skipped."
+fi
