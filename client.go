@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
@@ -26,6 +27,8 @@ type Client struct {
 	content    *content.Client
 	session    *session.Session
 	limiter    *admission.Limiter
+	// outage is nil if WithTimeout was given.
+	outage *outage.Waiter
 }
 
 // Dial returns a Client for the cluster that config describes. The Client connects on first use, and outlives ctx.
@@ -52,9 +55,13 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		}
 		caller = c.connection.Caller
 	}
+	if !parsed.hasTimeout {
+		c.outage = outage.NewWaiter(parsed.scheduler, parsed.timeout, parsed.reportOutage)
+	}
 	c.catalog = catalogclient.New(parsed.scheduler, caller, config.Catalogs, parsed.timeout)
 	c.blocks = blockio.New(blockio.Options{
 		Scheduler: parsed.scheduler, Caller: caller, Catalog: c.catalog, CacheSize: parsed.cacheSize, Timeout: parsed.timeout,
+		Outage: c.outage,
 	})
 	c.content = content.NewClient(parsed.scheduler, c.blocks)
 	c.content.IsResumable = parsed.isResumable
@@ -68,12 +75,19 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 // Close releases the client's lease and closes its connections. Transactions that are still open are aborted. If the
 // catalog cannot be reached, the lease expires by itself and Close still succeeds.
 func (c *Client) Close() error {
+	c.outage.Close()
 	c.blocks.Close()
 	c.session.Close()
 	if c.connection != nil {
 		c.connection.Close()
 	}
 	return nil
+}
+
+// NewTransferContext returns a context for the calls of a transfer that has begun, such as the lookups between the
+// files of a directory. Unless WithTimeout was given, they wait for 15 minutes during an outage, as open files do.
+func (c *Client) NewTransferContext(ctx context.Context) context.Context {
+	return outage.NewContext(ctx, c.outage)
 }
 
 // GetBlockSize returns the block size of new files. An existing file and its clones keep the one that it began with.

@@ -61,6 +61,9 @@ func isRetryable(err error) bool {
 }
 
 func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error) {
+	if slices.ContainsFunc(t.operations, func(o operation) bool { return o.file != nil }) {
+		ctx = t.client.NewTransferContext(ctx)
+	}
 	mergeIndex := slices.IndexFunc(t.operations, func(o operation) bool { return o.hasOption(kindMerge) })
 	switch {
 	case len(t.operations) == 0:

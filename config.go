@@ -64,12 +64,21 @@ type clientOptions struct {
 	scheduler sched.Scheduler
 	caller    rpc.Caller
 
-	isResumable bool
+	reportOutage func(message string)
+	hasTimeout   bool
+	isResumable  bool
 }
 
-// WithTimeout bounds each request with its retries, not a whole transfer. The default is 30 seconds.
+// WithTimeout bounds each request with its retries, not a whole transfer. Without it the timeout is 30 seconds, but 15
+// minutes for the calls of a Reader or a File, and for the Commit of a transaction that has a File.
 func WithTimeout(timeout time.Duration) Option {
-	return func(o *clientOptions) { o.timeout = timeout }
+	return func(o *clientOptions) { o.timeout, o.hasTimeout = timeout, true }
+}
+
+// WithOutageReporter calls report, once a minute, while a call has been waiting for the cluster for over 30 seconds.
+// By default the message goes to the logger of WithLogger.
+func WithOutageReporter(report func(message string)) Option {
+	return func(o *clientOptions) { o.reportOutage = report }
 }
 
 // WithCacheSize sets the size in bytes of the cache of file data. The default is 64 MiB, and 0 disables it.
@@ -104,6 +113,9 @@ func parseClientOptions(options []Option) (clientOptions, error) {
 		option(&parsed)
 	}
 	parsed.logger = cmp.Or(parsed.logger, slog.New(slog.DiscardHandler))
+	if parsed.reportOutage == nil {
+		parsed.reportOutage = func(message string) { parsed.logger.Warn(message) }
+	}
 	if parsed.timeout <= 0 || parsed.cacheSize < 0 {
 		return parsed, errcode.InvalidArgument.Errorf(
 			"timeout=%s must be positive and cache size=%d must not be negative", parsed.timeout, parsed.cacheSize)

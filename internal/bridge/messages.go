@@ -19,10 +19,10 @@ type handle uint64
 
 // hello is the first message on the control socket.
 type hello struct {
-	ProtocolVersion int           `json:"protocol_version"`
-	ConfigPath      string        `json:"config_path"`
-	Timeout         time.Duration `json:"timeout_ns"`
-	CacheSize       int64         `json:"cache_size"`
+	ProtocolVersion int            `json:"protocol_version"`
+	ConfigPath      string         `json:"config_path"`
+	Timeout         *time.Duration `json:"timeout_ns"`
+	CacheSize       int64          `json:"cache_size"`
 }
 
 // controlMessage releases an object, or adds the channel whose descriptors it carries. It has no response.

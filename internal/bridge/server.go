@@ -61,7 +61,14 @@ func dialCluster(ctx context.Context, greeting hello) (*cowstore.Client, error) 
 	if err != nil {
 		return nil, err
 	}
-	return cowstore.Dial(ctx, config, cowstore.WithTimeout(greeting.Timeout), cowstore.WithCacheSize(greeting.CacheSize))
+	options := []cowstore.Option{
+		cowstore.WithCacheSize(greeting.CacheSize),
+		cowstore.WithOutageReporter(func(message string) { fmt.Fprintln(os.Stderr, "cowstore:", message) }),
+	}
+	if greeting.Timeout != nil {
+		options = append(options, cowstore.WithTimeout(*greeting.Timeout))
+	}
+	return cowstore.Dial(ctx, config, options...)
 }
 
 func (s *server) serveControl(ctx context.Context, control *net.UnixConn) error {

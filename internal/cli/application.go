@@ -23,6 +23,8 @@ type application struct {
 	configPath string
 	jsonOutput bool
 	timeout    time.Duration
+	// hasTimeout means that --timeout was given.
+	hasTimeout bool
 
 	stdin  io.Reader
 	stdout io.Writer

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 
 	"github.com/spf13/cobra"
@@ -17,7 +18,8 @@ const streamArgument = "-"
 func (a *application) withClient(run func(context.Context, *cowstore.Client, []string) error) runFunc {
 	return func(command *cobra.Command, arguments []string) error {
 		// A command reads each block at most once, so a data cache would only use memory.
-		client, err := a.dialClient(command.Context(), cowstore.WithCacheSize(0))
+		client, err := a.dialClient(command.Context(), cowstore.WithCacheSize(0),
+			cowstore.WithOutageReporter(func(message string) { fmt.Fprintln(a.stderr, "warning:", message) }))
 		if err != nil {
 			return err
 		}
@@ -36,7 +38,10 @@ func (a *application) dialClient(ctx context.Context, options ...cowstore.Option
 	if err != nil {
 		return nil, err
 	}
-	return cowstore.Dial(ctx, configuration, append(options, cowstore.WithTimeout(a.timeout))...)
+	if a.hasTimeout {
+		options = append(options, cowstore.WithTimeout(a.timeout))
+	}
+	return cowstore.Dial(ctx, configuration, options...)
 }
 
 // commitFile commits the one operation that stage adds, and prints the entry that it wrote.

@@ -52,7 +52,7 @@ func (a *application) registerPathCompletions(root *cobra.Command) {
 // listPathsWithPrefix returns the entries of one directory, subdirectories with a trailing slash. After an error, which
 // a shell could not show, it returns those found so far.
 func (a *application) listPathsWithPrefix(ctx context.Context, prefix string) (paths []string) {
-	a.timeout = completionTimeout
+	a.timeout, a.hasTimeout = completionTimeout, true
 	ctx, cancel := context.WithTimeout(ctx, completionTimeout)
 	defer cancel()
 	client, err := a.dialClient(ctx, cowstore.WithCacheSize(0))

@@ -30,6 +30,7 @@ func Run(arguments []string) int {
 	root.SetArgs(arguments)
 	isCommandLineValid := false
 	root.PersistentPreRunE = func(command *cobra.Command, _ []string) error {
+		app.hasTimeout = command.Flags().Changed("timeout")
 		if app.timeout <= 0 {
 			return newUsageError("--timeout must be positive")
 		}
@@ -54,7 +55,8 @@ func newRootCommand(app *application) *cobra.Command {
 	flags := root.PersistentFlags()
 	flags.StringVar(&app.configPath, "config", "", "configuration `FILE` (default $"+configVariable+")")
 	flags.BoolVar(&app.jsonOutput, "json", false, "print one JSON value")
-	flags.Var((*durationFlag)(&app.timeout), "timeout", "limit for each request with its retries")
+	flags.Var((*durationFlag)(&app.timeout), "timeout",
+		"limit for each request with its retries; unless it is given, transfers and open files wait for 15m")
 
 	addCommandSection(root, fileSection,
 		newPutCommand(app),

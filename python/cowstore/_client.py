@@ -20,17 +20,21 @@ class Client(Operations[FileInfo]):
     """A connection to one cluster. It can be shared by threads, inherited by a forked child, and pickled.
 
     `config` is the path of the user's TOML file, by default $COWSTORE_CONFIG. `timeout` bounds each request with its
-    retries, in seconds. `cache_size` is the size of the cache of file data, in bytes.
+    retries, in seconds. The default is 30, but open files wait for 15 minutes during an outage. `cache_size` is the
+    size of the cache of file data, in bytes.
     """
 
-    def __init__(self, config: StrPath | None = None, *, timeout: float = 30, cache_size: int = 64 << 20) -> None:
+    def __init__(
+        self, config: StrPath | None = None, *, timeout: float | None = None, cache_size: int = 64 << 20
+    ) -> None:
         config = config or os.environ.get("COWSTORE_CONFIG")
         if not config:
             raise ValueError("no configuration: pass config or set COWSTORE_CONFIG")
-        if timeout <= 0 or cache_size < 0:
+        if (timeout is not None and timeout <= 0) or cache_size < 0:
             raise ValueError(f"timeout={timeout} must be positive and cache_size={cache_size} must not be negative")
+        timeout_ns = None if timeout is None else int(timeout * 1e9)
         self._launcher = Launcher(
-            {"config_path": os.path.abspath(config), "timeout_ns": int(timeout * 1e9), "cache_size": int(cache_size)}
+            {"config_path": os.path.abspath(config), "timeout_ns": timeout_ns, "cache_size": int(cache_size)}
         )
         self._launcher.get_bridge()  # Reports an invalid configuration at once.
 

@@ -16,6 +16,10 @@ import (
 // GetTree copies the tree at root to localRoot. It skips identical files, replaces the others, and keeps local files
 // that the tree lacks. It follows no symlink below localRoot, so it never writes outside it.
 func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, error) {
+	ctx, err := c.beginTreeTransfer(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
 	var plan listing
 	defer plan.closeSpools()
 	if err := c.planDownload(ctx, &plan, root, localRoot); err != nil {

@@ -16,6 +16,10 @@ var ErrPartialUpload = errors.New("part of the tree may be committed")
 // PutTree copies the tree at localRoot to root, skipping identical files. A file that exists with other content is
 // replaced if force is set; otherwise PutTree fails with a conflict before it commits anything.
 func (c *Copier) PutTree(ctx context.Context, localRoot, root string, force bool) (Summary, error) {
+	ctx, err := c.beginTreeTransfer(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
 	var plan listing
 	defer plan.closeSpools()
 	if err := c.planUpload(ctx, &plan, localRoot, root, force); err != nil {

@@ -5,6 +5,8 @@
 package transfer
 
 import (
+	"context"
+
 	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore"
@@ -37,6 +39,13 @@ type Copier struct {
 // NewCopier returns a Copier that reports to progress.
 func NewCopier(client *cowstore.Client, progress Progress) *Copier {
 	return &Copier{client: client, progress: progress, memory: semaphore.NewWeighted(memoryBudget)}
+}
+
+// beginTreeTransfer contacts the catalog, so that an unreachable cluster is reported after the ordinary timeout. Calls
+// with the returned context wait during a later outage.
+func (c *Copier) beginTreeTransfer(ctx context.Context) (context.Context, error) {
+	_, err := c.client.GetBlockSize(ctx)
+	return c.client.NewTransferContext(ctx), err
 }
 
 // progressWriter reports the bytes written to it.

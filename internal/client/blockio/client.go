@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -34,6 +35,8 @@ type Options struct {
 	ReadsWrittenNodes bool
 	// Timeout bounds one get or put with its retries. 0 means 30 seconds.
 	Timeout time.Duration
+	// Outage, which may be nil, extends Timeout.
+	Outage *outage.Waiter
 }
 
 // Statistics counts a Client's work since it was created.
@@ -52,6 +55,7 @@ type Client struct {
 	scheduler sched.Scheduler
 	caller    rpc.Caller
 	timeout   time.Duration
+	outage    *outage.Waiter
 	// lifetime is the context of work that is shared between callers.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -76,6 +80,7 @@ func New(options Options) *Client {
 		scheduler: options.Scheduler,
 		caller:    options.Caller,
 		timeout:   cmp.Or(options.Timeout, defaultTimeout),
+		outage:    options.Outage,
 		lifetime:  lifetime,
 		cancel:    cancel,
 		routes:    newRouteCache(lifetime, options.Scheduler, options.Catalog),
@@ -110,4 +115,9 @@ func (c *Client) computeRequestTimeout(deadline time.Duration) time.Duration {
 // computeBackoff returns the jittered delay after round earlier rounds have failed. It ends by deadline.
 func (c *Client) computeBackoff(round int, deadline time.Duration) time.Duration {
 	return max(0, min(retryBackoff.DrawDelay(c.scheduler, round), deadline-c.scheduler.Now()))
+}
+
+// extendDeadline returns the end of another timeout period, a whole number of seconds after startedAt.
+func (c *Client) extendDeadline(startedAt time.Duration) time.Duration {
+	return startedAt + (c.scheduler.Now() + c.timeout - startedAt).Round(time.Second)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
@@ -41,8 +42,10 @@ type download struct {
 	client    *Client
 	key       blockKey
 	startedAt time.Duration
-	ctx       context.Context
-	cancel    context.CancelFunc
+	// deadline holds a time.Duration.
+	deadline atomic.Int64
+	ctx      context.Context
+	cancel   context.CancelFunc
 	// finish receives each worker's result.
 	finish func(*buffer.Buffer, error)
 
@@ -59,6 +62,7 @@ type download struct {
 
 func (d *download) start(client *Client, key blockKey, finish func(*buffer.Buffer, error)) {
 	d.client, d.key, d.finish, d.startedAt = client, key, finish, client.scheduler.Now()
+	d.deadline.Store(int64(d.startedAt + client.timeout))
 	d.ctx, d.cancel = context.WithCancel(client.lifetime)
 	d.startWorker()
 }
@@ -94,7 +98,10 @@ func (d *download) runWorker() (*buffer.Buffer, error) {
 		chosen, round := d.takeSource()
 		if chosen == nil {
 			if err := d.startRound(round); err != nil {
-				return nil, err
+				if !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err) {
+					return nil, err
+				}
+				d.deadline.Store(int64(d.client.extendDeadline(d.startedAt)))
 			}
 			continue
 		}
@@ -138,7 +145,7 @@ func (d *download) takeSource() (chosen *source, round int) {
 	return chosen, d.round
 }
 
-func (d *download) getDeadline() time.Duration { return d.startedAt + d.client.timeout }
+func (d *download) getDeadline() time.Duration { return time.Duration(d.deadline.Load()) }
 
 // startRound starts the round after the given one, unless another worker has.
 func (d *download) startRound(round int) error {
@@ -198,7 +205,7 @@ func (d *download) checkExhausted() error {
 			len(d.sources), d.key.pointer.ID, reason)
 	case d.client.scheduler.Now() >= d.getDeadline():
 		return errcode.Unavailable.Errorf("no replica served block %s within %s; last error: %s",
-			d.key.pointer.ID, d.client.timeout, reason)
+			d.key.pointer.ID, d.getDeadline()-d.startedAt, reason)
 	}
 	return nil
 }

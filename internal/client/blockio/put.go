@@ -23,6 +23,7 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 	client := u.client
 	state := failover{
 		client:              client,
+		startedAt:           client.scheduler.Now(),
 		deadline:            client.scheduler.Now() + client.timeout,
 		initialRefreshCount: client.writable.getSnapshot().refreshCount,
 	}
@@ -93,7 +94,7 @@ func hasUsableRoute(routes []*protocol.Route, failures []putFailure) bool {
 // writable partition, and the next starts after a backoff, with new routes from the catalog.
 type failover struct {
 	client              *Client
-	deadline            time.Duration
+	startedAt, deadline time.Duration
 	initialRefreshCount int
 
 	round     int
@@ -161,8 +162,12 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 			return errcode.NoSpace.Errorf("the cluster is full: delete files or add block servers (%s)", cause.Error())
 		}
 		if f.client.scheduler.Now() >= f.deadline {
-			return errcode.Unavailable.Errorf("no partition stored %d replicas within %s; last error: %s",
-				block.ReplicaCount, f.client.timeout, fmt.Sprint(cmp.Or(snapshot.err, f.lastError)))
+			err := errcode.Unavailable.Errorf("no partition stored %d replicas within %s; last error: %s",
+				block.ReplicaCount, f.deadline-f.startedAt, fmt.Sprint(cmp.Or(snapshot.err, f.lastError)))
+			if !f.client.outage.WaitForRetry(ctx, f.startedAt, err) {
+				return err
+			}
+			f.deadline = f.client.extendDeadline(f.startedAt)
 		}
 		if hasUsableRoute(snapshot.routes, f.failures) {
 			return nil

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -105,11 +106,11 @@ func (s *Session) Close() {
 
 // useLease calls use, with the mutex held, on a lease that accepts new work.
 func (s *Session) useLease(ctx context.Context, use func(*lease)) error {
-	for s.ctx.Err() == nil {
+	for start := s.options.Scheduler.Now(); s.ctx.Err() == nil; {
 		if s.tryLease(use) {
 			return nil
 		}
-		if err := s.waitForLease(ctx); err != nil {
+		if err := s.waitForLease(ctx); err != nil && !outage.FromContext(ctx).WaitForRetry(ctx, start, err) {
 			return err
 		}
 	}

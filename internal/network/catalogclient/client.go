@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -91,7 +92,7 @@ func callWithRetries[Request, Response any](
 		return err
 	}
 	start, isRead := client.scheduler.Now(), protocol.IsServedByFollowers(method.Descriptor)
-	for tryCount := 1; ; tryCount++ {
+	for tryCount, firstStart := 1, start; ; tryCount++ {
 		if isRead {
 			err = client.tryRead(ctx, start, send)
 		} else {
@@ -107,7 +108,11 @@ func callWithRetries[Request, Response any](
 		isOverBudget := code == errcode.Overloaded && (isRead || !ambiguous) &&
 			!client.overload.allowRetry(client.scheduler.Now())
 		if isOverBudget || !client.waitForRetry(ctx, start, tryCount, err) {
-			return nil, ambiguous, client.describeFailure(ctx, method.Name, err)
+			err = client.describeFailure(ctx, method.Name, err)
+			if !outage.FromContext(ctx).WaitForRetry(ctx, firstStart, err) {
+				return nil, ambiguous, err
+			}
+			start = client.scheduler.Now()
 		}
 	}
 }
