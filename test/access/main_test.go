@@ -105,7 +105,7 @@ func requireDenied[Request, Response any](u *user, method rpc.Method[Request, Re
 
 // beginAttempt opens a lease and returns its first transaction.
 func (u *user) beginAttempt() (*protocol.Attempt, *protocol.LeaseGrant) {
-	lease := callCatalog(u, protocol.OpenLease, &protocol.Empty{})
+	lease := callCatalog(u, protocol.OpenLease, &protocol.ClientInfo{})
 	first, _ := block.LeaseID(lease.Lease).Transactions()
 	return &protocol.Attempt{Transaction: uint64(first)}, lease
 }

@@ -109,7 +109,7 @@ func (m *mount) getEpoch() uint64 {
 	admin, err := m.cluster.OpenConnection()
 	require.NoError(m.t, err)
 	defer admin.Close()
-	grant, err := catalogclient.Call(m.t.Context(), admin.Catalog, protocol.OpenLease, &protocol.Empty{})
+	grant, err := catalogclient.Call(m.t.Context(), admin.Catalog, protocol.OpenLease, &protocol.ClientInfo{})
 	require.NoError(m.t, err)
 	return grant.Epoch
 }

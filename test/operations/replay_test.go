@@ -165,7 +165,7 @@ func (f *fixture) runEveryCommand() {
 	pinned, err := f.Dial(f.t).Open(f.t.Context(), "/show/a")
 	require.NoError(f.t, err)
 	defer pinned.Close()
-	expiring := callCatalog(f, protocol.OpenLease, &protocol.Empty{})
+	expiring := callCatalog(f, protocol.OpenLease, &protocol.ClientInfo{})
 	transaction, _ := block.LeaseID(expiring.Lease).Transactions()
 	f.MustFail(f.t, exitRefused, "resolve", fmt.Sprint(uint64(transaction)))
 	runCommands(

@@ -65,7 +65,7 @@ func (f *fixture) addBlockServers(count int) {
 }
 
 func (f *fixture) openLease() uint64 {
-	return callCatalog(f, protocol.OpenLease, &protocol.Empty{}).Lease
+	return callCatalog(f, protocol.OpenLease, &protocol.ClientInfo{}).Lease
 }
 
 func (f *fixture) listRoutes() []*protocol.Route {

@@ -272,7 +272,7 @@ func TestScenario13CyclesCompleteUnderLoad(t *testing.T) {
 	}
 	gctest.Run(t, options, func(t *testing.T, cluster *gctest.Cluster) {
 		files := slices.Repeat([]gctest.File{cluster.CreateFile("/0", 64), cluster.CreateFile("/1", 64)}, 5)
-		grant := gctest.CallCatalog(cluster, protocol.OpenLease, &protocol.Empty{})
+		grant := gctest.CallCatalog(cluster, protocol.OpenLease, &protocol.ClientInfo{})
 		var peakBlockCounts [2]int64
 		for step := range 800 {
 			index := step % len(files)

@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -17,6 +18,9 @@ import (
 // endedLeaseRetention is how long the row and the cached results of an ended lease are kept. They protect no block.
 // They let a user resolve a commit after the client has exited, or after a workstation has slept overnight.
 const endedLeaseRetention = 24 * time.Hour
+
+// leaseClients is keyed by live lease. It is apart from liveLeases, whose rows every commit rewrites.
+var leaseClients = state.NewTable[protocol.ClientInfo](143)
 
 // lease is a row of liveLeases or endedLeases. Changes take effect when it is saved.
 type lease struct {
@@ -103,6 +107,7 @@ func (l *lease) save(tx *state.Tx) {
 		return
 	}
 	liveLeases.Delete(tx, l.getKey())
+	leaseClients.Delete(tx, l.getKey())
 	endedLeases.Put(tx, l.getKey(), l.Lease)
 	epoch := GetEpoch(tx)
 	if pins.Has(tx, l.getKey()) {
@@ -137,6 +142,9 @@ func applyOpenLease(tx *state.Tx, caller *catalogpb.Caller) (*protocol.LeaseGran
 		id:    block.LeaseID(lastLease.Increment(tx)),
 	}
 	opened.extend(tx)
+	if state.GetLevel(tx) >= feature.Level2 {
+		leaseClients.Put(tx, opened.getKey(), caller.Client)
+	}
 	return opened.newGrant(tx), nil
 }
 
@@ -146,6 +154,9 @@ func applyReleaseLease(tx *state.Tx, command *catalogpb.ReleaseLease) (*protocol
 			return nil, err
 		}
 		released.EndReason = "its client released it"
+		if state.GetLevel(tx) >= feature.Level2 && command.Administrator != "" {
+			released.EndReason = fmt.Sprintf("administrator %q ended it", command.Administrator)
+		}
 		released.save(tx)
 	}
 	return &protocol.Empty{}, nil
@@ -176,10 +187,19 @@ func GetFrontier(reader state.Reader) frontier.Set {
 
 // isTransactionClosed reports whether GetFrontier contains transaction.
 func isTransactionClosed(reader state.Reader, transaction block.TransactionID) bool {
-	if row := liveLeases.Get(reader, state.NewKey(uint64(transaction.Lease()))); row != nil {
-		return decodeClosedSet(row).Contains(transaction)
+	return loadClosedSet(reader, transaction.Lease()).Contains(transaction)
+}
+
+// loadClosedSet returns the part of GetFrontier that belongs to one lease.
+func loadClosedSet(reader state.Reader, id block.LeaseID) frontier.Set {
+	if row := liveLeases.Get(reader, state.NewKey(uint64(id))); row != nil {
+		return decodeClosedSet(row)
 	}
-	return isLeaseIssued(reader, transaction.Lease())
+	if !isLeaseIssued(reader, id) {
+		return frontier.Set{}
+	}
+	first, end := id.Transactions()
+	return frontier.NewSet(frontier.Range{First: first, End: end})
 }
 
 func decodeClosedSet(row *catalogpb.Lease) frontier.Set {

@@ -6,11 +6,14 @@ import (
 	"math/rand/v2"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
@@ -21,6 +24,8 @@ const (
 	largeLeaseCount = 1024
 	smallSampleSize = 32
 )
+
+const maxClientInfoSize = 1024
 
 // Options are the inputs of a Service.
 type Options struct {
@@ -51,6 +56,9 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.OpenLease, s.OpenLease)
 	rpc.Handle(mux, protocol.RenewLease, s.RenewLease)
 	rpc.Handle(mux, protocol.ReleaseLease, s.ReleaseLease)
+	rpc.Handle(mux, protocol.ListLeases, s.ListLeases)
+	rpc.Handle(mux, protocol.EndLease, s.EndLease)
+	rpc.Handle(mux, protocol.ListClosedTransactions, s.listClosedTransactions)
 	rpc.Handle(mux, protocol.Lookup, s.Lookup)
 	rpc.Handle(mux, protocol.ListDirectory, s.ListDirectory)
 	rpc.Handle(mux, protocol.ListHistory, s.ListHistory)
@@ -73,8 +81,13 @@ func (s *Service) newCaller(ctx context.Context) *catalogpb.Caller {
 }
 
 // OpenLease grants the caller a new lease.
-func (s *Service) OpenLease(ctx context.Context, _ *protocol.Empty) (*protocol.LeaseGrant, error) {
-	grant, err := openLeaseCommand.Propose(ctx, s.options.Database, s.newCaller(ctx))
+func (s *Service) OpenLease(ctx context.Context, client *protocol.ClientInfo) (*protocol.LeaseGrant, error) {
+	if err := limits.Check("size of a client's description in bytes", proto.Size(client), maxClientInfoSize); err != nil {
+		return nil, err
+	}
+	caller := s.newCaller(ctx)
+	caller.Client = client
+	grant, err := openLeaseCommand.Propose(ctx, s.options.Database, caller)
 	if err != nil {
 		return nil, err
 	}

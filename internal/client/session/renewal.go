@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
 	"slices"
 	"time"
 
@@ -93,7 +94,8 @@ func (s *Session) refreshLeases(ctx context.Context, hasNewWork bool) error {
 
 func (s *Session) openLease(ctx context.Context) (*lease, error) {
 	sentAt := readClocks(s.options.Scheduler)
-	grant, err := catalogclient.Call(ctx, s.options.Catalog, protocol.OpenLease, &protocol.Empty{})
+	host, _ := os.Hostname() // It is only displayed.
+	grant, err := catalogclient.Call(ctx, s.options.Catalog, protocol.OpenLease, &protocol.ClientInfo{Host: host})
 	if err != nil {
 		return nil, fmt.Errorf("open lease: %w", err)
 	}

@@ -362,6 +362,299 @@ func (x *ReleaseLeaseRequest) GetLease() uint64 {
 	return 0
 }
 
+// ClientInfo is what a client says about itself when it opens a lease.
+type ClientInfo struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Host          string                 `protobuf:"bytes,1,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClientInfo) Reset() {
+	*x = ClientInfo{}
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClientInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClientInfo) ProtoMessage() {}
+
+func (x *ClientInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClientInfo.ProtoReflect.Descriptor instead.
+func (*ClientInfo) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_leases_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *ClientInfo) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+type ListLeasesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	FirstLease    uint64                 `protobuf:"varint,1,opt,name=first_lease,json=firstLease,proto3" json:"first_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListLeasesRequest) Reset() {
+	*x = ListLeasesRequest{}
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListLeasesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListLeasesRequest) ProtoMessage() {}
+
+func (x *ListLeasesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListLeasesRequest.ProtoReflect.Descriptor instead.
+func (*ListLeasesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_leases_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListLeasesRequest) GetFirstLease() uint64 {
+	if x != nil {
+		return x.FirstLease
+	}
+	return 0
+}
+
+type LeaseInfo struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lease uint64                 `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	User  string                 `protobuf:"bytes,2,opt,name=user,proto3" json:"user,omitempty"`
+	// Absent for a lease that was opened at feature level 1.
+	Client             *ClientInfo `protobuf:"bytes,3,opt,name=client,proto3" json:"client,omitempty"`
+	PinnedVersionCount uint64      `protobuf:"varint,4,opt,name=pinned_version_count,json=pinnedVersionCount,proto3" json:"pinned_version_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *LeaseInfo) Reset() {
+	*x = LeaseInfo{}
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseInfo) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseInfo) ProtoMessage() {}
+
+func (x *LeaseInfo) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseInfo.ProtoReflect.Descriptor instead.
+func (*LeaseInfo) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_leases_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *LeaseInfo) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *LeaseInfo) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *LeaseInfo) GetClient() *ClientInfo {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
+func (x *LeaseInfo) GetPinnedVersionCount() uint64 {
+	if x != nil {
+		return x.PinnedVersionCount
+	}
+	return 0
+}
+
+type LeasePage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Live leases in ascending order. An empty page ends the listing.
+	Leases        []*LeaseInfo `protobuf:"bytes,1,rep,name=leases,proto3" json:"leases,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeasePage) Reset() {
+	*x = LeasePage{}
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeasePage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeasePage) ProtoMessage() {}
+
+func (x *LeasePage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeasePage.ProtoReflect.Descriptor instead.
+func (*LeasePage) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_leases_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *LeasePage) GetLeases() []*LeaseInfo {
+	if x != nil {
+		return x.Leases
+	}
+	return nil
+}
+
+type TransactionList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted.
+	Transactions  []uint64 `protobuf:"varint,1,rep,packed,name=transactions,proto3" json:"transactions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransactionList) Reset() {
+	*x = TransactionList{}
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransactionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransactionList) ProtoMessage() {}
+
+func (x *TransactionList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransactionList.ProtoReflect.Descriptor instead.
+func (*TransactionList) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_leases_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *TransactionList) GetTransactions() []uint64 {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+// UncommittedBytes is what one block server holds for open transactions.
+type UncommittedBytes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	BytesByLease  map[uint64]int64       `protobuf:"bytes,1,rep,name=bytes_by_lease,json=bytesByLease,proto3" json:"bytes_by_lease,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UncommittedBytes) Reset() {
+	*x = UncommittedBytes{}
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UncommittedBytes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UncommittedBytes) ProtoMessage() {}
+
+func (x *UncommittedBytes) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UncommittedBytes.ProtoReflect.Descriptor instead.
+func (*UncommittedBytes) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_leases_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *UncommittedBytes) GetBytesByLease() map[uint64]int64 {
+	if x != nil {
+		return x.BytesByLease
+	}
+	return nil
+}
+
 var File_internal_model_protocol_leases_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_leases_proto_rawDesc = "" +
@@ -392,7 +685,27 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x05grant\x18\x01 \x01(\v2\x14.cowstore.LeaseGrantR\x05grant\x12#\n" +
 	"\rrejected_pins\x18\x02 \x03(\x04R\frejectedPins\"+\n" +
 	"\x13ReleaseLeaseRequest\x12\x14\n" +
-	"\x05lease\x18\x01 \x01(\x04R\x05leaseB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\" \n" +
+	"\n" +
+	"ClientInfo\x12\x12\n" +
+	"\x04host\x18\x01 \x01(\tR\x04host\"4\n" +
+	"\x11ListLeasesRequest\x12\x1f\n" +
+	"\vfirst_lease\x18\x01 \x01(\x04R\n" +
+	"firstLease\"\x95\x01\n" +
+	"\tLeaseInfo\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x12\n" +
+	"\x04user\x18\x02 \x01(\tR\x04user\x12,\n" +
+	"\x06client\x18\x03 \x01(\v2\x14.cowstore.ClientInfoR\x06client\x120\n" +
+	"\x14pinned_version_count\x18\x04 \x01(\x04R\x12pinnedVersionCount\"8\n" +
+	"\tLeasePage\x12+\n" +
+	"\x06leases\x18\x01 \x03(\v2\x13.cowstore.LeaseInfoR\x06leases\"5\n" +
+	"\x0fTransactionList\x12\"\n" +
+	"\ftransactions\x18\x01 \x03(\x04R\ftransactions\"\xa7\x01\n" +
+	"\x10UncommittedBytes\x12R\n" +
+	"\x0ebytes_by_lease\x18\x01 \x03(\v2,.cowstore.UncommittedBytes.BytesByLeaseEntryR\fbytesByLease\x1a?\n" +
+	"\x11BytesByLeaseEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_leases_proto_rawDescOnce sync.Once
@@ -406,28 +719,38 @@ func file_internal_model_protocol_leases_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_leases_proto_rawDescData
 }
 
-var file_internal_model_protocol_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_model_protocol_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_model_protocol_leases_proto_goTypes = []any{
 	(*LeaseGrant)(nil),          // 0: cowstore.LeaseGrant
 	(*WritablePartitions)(nil),  // 1: cowstore.WritablePartitions
 	(*RenewLeaseRequest)(nil),   // 2: cowstore.RenewLeaseRequest
 	(*RenewLeaseResponse)(nil),  // 3: cowstore.RenewLeaseResponse
 	(*ReleaseLeaseRequest)(nil), // 4: cowstore.ReleaseLeaseRequest
-	(*Settings)(nil),            // 5: cowstore.Settings
-	(*Route)(nil),               // 6: cowstore.Route
-	(*Error)(nil),               // 7: cowstore.Error
+	(*ClientInfo)(nil),          // 5: cowstore.ClientInfo
+	(*ListLeasesRequest)(nil),   // 6: cowstore.ListLeasesRequest
+	(*LeaseInfo)(nil),           // 7: cowstore.LeaseInfo
+	(*LeasePage)(nil),           // 8: cowstore.LeasePage
+	(*TransactionList)(nil),     // 9: cowstore.TransactionList
+	(*UncommittedBytes)(nil),    // 10: cowstore.UncommittedBytes
+	nil,                         // 11: cowstore.UncommittedBytes.BytesByLeaseEntry
+	(*Settings)(nil),            // 12: cowstore.Settings
+	(*Route)(nil),               // 13: cowstore.Route
+	(*Error)(nil),               // 14: cowstore.Error
 }
 var file_internal_model_protocol_leases_proto_depIdxs = []int32{
-	5, // 0: cowstore.LeaseGrant.settings:type_name -> cowstore.Settings
-	1, // 1: cowstore.LeaseGrant.writable:type_name -> cowstore.WritablePartitions
-	6, // 2: cowstore.WritablePartitions.routes:type_name -> cowstore.Route
-	7, // 3: cowstore.WritablePartitions.error:type_name -> cowstore.Error
-	0, // 4: cowstore.RenewLeaseResponse.grant:type_name -> cowstore.LeaseGrant
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	12, // 0: cowstore.LeaseGrant.settings:type_name -> cowstore.Settings
+	1,  // 1: cowstore.LeaseGrant.writable:type_name -> cowstore.WritablePartitions
+	13, // 2: cowstore.WritablePartitions.routes:type_name -> cowstore.Route
+	14, // 3: cowstore.WritablePartitions.error:type_name -> cowstore.Error
+	0,  // 4: cowstore.RenewLeaseResponse.grant:type_name -> cowstore.LeaseGrant
+	5,  // 5: cowstore.LeaseInfo.client:type_name -> cowstore.ClientInfo
+	7,  // 6: cowstore.LeasePage.leases:type_name -> cowstore.LeaseInfo
+	11, // 7: cowstore.UncommittedBytes.bytes_by_lease:type_name -> cowstore.UncommittedBytes.BytesByLeaseEntry
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_leases_proto_init() }
@@ -442,7 +765,7 @@ func file_internal_model_protocol_leases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_leases_proto_rawDesc), len(file_internal_model_protocol_leases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

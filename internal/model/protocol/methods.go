@@ -18,13 +18,21 @@ var (
 	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser)
 	// Ping does nothing. Clients use it to learn that a server is responsive again.
 	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser)
+	// GetUncommittedBytes counts the uploads since the server started.
+	GetUncommittedBytes = rpc.NewMethod[Empty, UncommittedBytes](16, "GetUncommittedBytes", rpc.RoleAdmin)
 )
 
 // Methods of the catalog leader.
 var (
-	OpenLease    = rpc.NewMethod[Empty, LeaseGrant](10, "OpenLease", rpc.RoleUser)
+	OpenLease    = rpc.NewMethod[ClientInfo, LeaseGrant](10, "OpenLease", rpc.RoleUser)
 	RenewLease   = rpc.NewMethod[RenewLeaseRequest, RenewLeaseResponse](11, "RenewLease", rpc.RoleUser)
 	ReleaseLease = rpc.NewMethod[ReleaseLeaseRequest, Empty](12, "ReleaseLease", rpc.RoleUser)
+	ListLeases   = rpc.NewMethod[ListLeasesRequest, LeasePage](13, "ListLeases", rpc.RoleAdmin)
+	// EndLease is ReleaseLease for the lease of any user.
+	EndLease = rpc.NewMethod[ReleaseLeaseRequest, Empty](14, "EndLease", rpc.RoleAdmin)
+	// ListClosedTransactions returns those of the request's transactions that are closed.
+	ListClosedTransactions = rpc.NewMethod[TransactionList, TransactionList](15,
+		"ListClosedTransactions", rpc.RoleServer)
 
 	Lookup        = rpc.NewMethod[LookupRequest, LookupResponse](20, "Lookup", rpc.RoleUser)
 	ListDirectory = rpc.NewMethod[ListRequest, ListResponse](21, "ListDirectory", rpc.RoleUser)
@@ -49,7 +57,7 @@ var (
 func IsServedByFollowers(method *rpc.Descriptor) bool {
 	switch method {
 	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
-		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor:
+		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor:
 		return true
 	}
 	return false

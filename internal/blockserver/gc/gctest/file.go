@@ -144,7 +144,7 @@ func (c *Cluster) CloneFile(file File, directory string, cloneCount int) {
 }
 
 func (c *Cluster) openLease() block.LeaseID {
-	return block.LeaseID(CallCatalog(c, protocol.OpenLease, &protocol.Empty{}).Lease)
+	return block.LeaseID(CallCatalog(c, protocol.OpenLease, &protocol.ClientInfo{}).Lease)
 }
 
 func (c *Cluster) releaseLease(lease block.LeaseID) {

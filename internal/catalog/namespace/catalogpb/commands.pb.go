@@ -29,8 +29,10 @@ type Caller struct {
 	User  string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Admin bool   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
 	// The leader's wall clock in Unix nanoseconds, for modification times only.
-	Time          int64  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
-	CredentialId  uint64 `protobuf:"fixed64,4,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	Time         int64  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
+	CredentialId uint64 `protobuf:"fixed64,4,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
+	// Set in OpenLease only.
+	Client        *protocol.ClientInfo `protobuf:"bytes,15,opt,name=client,proto3" json:"client,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -93,6 +95,13 @@ func (x *Caller) GetCredentialId() uint64 {
 	return 0
 }
 
+func (x *Caller) GetClient() *protocol.ClientInfo {
+	if x != nil {
+		return x.Client
+	}
+	return nil
+}
+
 type RenewLease struct {
 	state         protoimpl.MessageState      `protogen:"open.v1"`
 	Caller        *Caller                     `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -146,9 +155,11 @@ func (x *RenewLease) GetRequest() *protocol.RenewLeaseRequest {
 }
 
 type ReleaseLease struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Lease         uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Caller *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Lease  uint64                 `protobuf:"varint,2,opt,name=lease,proto3" json:"lease,omitempty"`
+	// The administrator who ends the lease in the name of caller, if any.
+	Administrator string `protobuf:"bytes,3,opt,name=administrator,proto3" json:"administrator,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +206,13 @@ func (x *ReleaseLease) GetLease() uint64 {
 		return x.Lease
 	}
 	return 0
+}
+
+func (x *ReleaseLease) GetAdministrator() string {
+	if x != nil {
+		return x.Administrator
+	}
+	return ""
 }
 
 type Commit struct {
@@ -1068,19 +1086,21 @@ var File_internal_catalog_namespace_catalogpb_commands_proto protoreflect.FileDe
 
 const file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"3internal/catalog/namespace/catalogpb/commands.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a$internal/model/protocol/leases.proto\"k\n" +
+	"3internal/catalog/namespace/catalogpb/commands.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a$internal/model/protocol/leases.proto\"\x99\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x10R\x04time\x12#\n" +
-	"\rcredential_id\x18\x04 \x01(\x06R\fcredentialId\"u\n" +
+	"\rcredential_id\x18\x04 \x01(\x06R\fcredentialId\x12,\n" +
+	"\x06client\x18\x0f \x01(\v2\x14.cowstore.ClientInfoR\x06client\"u\n" +
 	"\n" +
 	"RenewLease\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x125\n" +
-	"\arequest\x18\x02 \x01(\v2\x1b.cowstore.RenewLeaseRequestR\arequest\"V\n" +
+	"\arequest\x18\x02 \x01(\v2\x1b.cowstore.RenewLeaseRequestR\arequest\"|\n" +
 	"\fReleaseLease\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x12\x14\n" +
-	"\x05lease\x18\x02 \x01(\x04R\x05lease\"m\n" +
+	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12$\n" +
+	"\radministrator\x18\x03 \x01(\tR\radministrator\"m\n" +
 	"\x06Commit\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x121\n" +
 	"\arequest\x18\x02 \x01(\v2\x17.cowstore.CommitRequestR\arequest\"h\n" +
@@ -1169,45 +1189,47 @@ var file_internal_catalog_namespace_catalogpb_commands_proto_goTypes = []any{
 	(*AdvanceEpoch)(nil),                   // 15: cowstore.catalog.AdvanceEpoch
 	(*RunTasks)(nil),                       // 16: cowstore.catalog.RunTasks
 	(*RunTasksResponse)(nil),               // 17: cowstore.catalog.RunTasksResponse
-	(*protocol.RenewLeaseRequest)(nil),     // 18: cowstore.RenewLeaseRequest
-	(*protocol.CommitRequest)(nil),         // 19: cowstore.CommitRequest
-	(*protocol.Attempt)(nil),               // 20: cowstore.Attempt
-	(*protocol.CommitResult)(nil),          // 21: cowstore.CommitResult
-	(*protocol.Error)(nil),                 // 22: cowstore.Error
-	(*protocol.FileInfo)(nil),              // 23: cowstore.FileInfo
-	(*protocol.CloneDirectoryRequest)(nil), // 24: cowstore.CloneDirectoryRequest
+	(*protocol.ClientInfo)(nil),            // 18: cowstore.ClientInfo
+	(*protocol.RenewLeaseRequest)(nil),     // 19: cowstore.RenewLeaseRequest
+	(*protocol.CommitRequest)(nil),         // 20: cowstore.CommitRequest
+	(*protocol.Attempt)(nil),               // 21: cowstore.Attempt
+	(*protocol.CommitResult)(nil),          // 22: cowstore.CommitResult
+	(*protocol.Error)(nil),                 // 23: cowstore.Error
+	(*protocol.FileInfo)(nil),              // 24: cowstore.FileInfo
+	(*protocol.CloneDirectoryRequest)(nil), // 25: cowstore.CloneDirectoryRequest
 }
 var file_internal_catalog_namespace_catalogpb_commands_proto_depIdxs = []int32{
-	0,  // 0: cowstore.catalog.RenewLease.caller:type_name -> cowstore.catalog.Caller
-	18, // 1: cowstore.catalog.RenewLease.request:type_name -> cowstore.RenewLeaseRequest
-	0,  // 2: cowstore.catalog.ReleaseLease.caller:type_name -> cowstore.catalog.Caller
-	0,  // 3: cowstore.catalog.Commit.caller:type_name -> cowstore.catalog.Caller
-	19, // 4: cowstore.catalog.Commit.request:type_name -> cowstore.CommitRequest
-	0,  // 5: cowstore.catalog.ResolveTransaction.caller:type_name -> cowstore.catalog.Caller
-	20, // 6: cowstore.catalog.Patch.attempt:type_name -> cowstore.Attempt
-	21, // 7: cowstore.catalog.Patch.refusal:type_name -> cowstore.CommitResult
-	0,  // 8: cowstore.catalog.CommitPatches.caller:type_name -> cowstore.catalog.Caller
-	19, // 9: cowstore.catalog.CommitPatches.request:type_name -> cowstore.CommitRequest
-	5,  // 10: cowstore.catalog.CommitPatches.patches:type_name -> cowstore.catalog.Patch
-	21, // 11: cowstore.catalog.PatchOutcome.result:type_name -> cowstore.CommitResult
-	22, // 12: cowstore.catalog.PatchOutcome.error:type_name -> cowstore.Error
-	21, // 13: cowstore.catalog.CommitPatchesResponse.result:type_name -> cowstore.CommitResult
-	7,  // 14: cowstore.catalog.CommitPatchesResponse.outcomes:type_name -> cowstore.catalog.PatchOutcome
-	0,  // 15: cowstore.catalog.BeginDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	20, // 16: cowstore.catalog.BeginDirectoryClone.attempt:type_name -> cowstore.Attempt
-	21, // 17: cowstore.catalog.BeginDirectoryCloneResponse.result:type_name -> cowstore.CommitResult
-	23, // 18: cowstore.catalog.ClonedEntry.source:type_name -> cowstore.FileInfo
-	0,  // 19: cowstore.catalog.ExtendDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	11, // 20: cowstore.catalog.ExtendDirectoryClone.entries:type_name -> cowstore.catalog.ClonedEntry
-	0,  // 21: cowstore.catalog.FinishDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	24, // 22: cowstore.catalog.FinishDirectoryClone.request:type_name -> cowstore.CloneDirectoryRequest
-	23, // 23: cowstore.catalog.FinishDirectoryClone.source:type_name -> cowstore.FileInfo
-	21, // 24: cowstore.catalog.FinishDirectoryClone.refusal:type_name -> cowstore.CommitResult
-	25, // [25:25] is the sub-list for method output_type
-	25, // [25:25] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	18, // 0: cowstore.catalog.Caller.client:type_name -> cowstore.ClientInfo
+	0,  // 1: cowstore.catalog.RenewLease.caller:type_name -> cowstore.catalog.Caller
+	19, // 2: cowstore.catalog.RenewLease.request:type_name -> cowstore.RenewLeaseRequest
+	0,  // 3: cowstore.catalog.ReleaseLease.caller:type_name -> cowstore.catalog.Caller
+	0,  // 4: cowstore.catalog.Commit.caller:type_name -> cowstore.catalog.Caller
+	20, // 5: cowstore.catalog.Commit.request:type_name -> cowstore.CommitRequest
+	0,  // 6: cowstore.catalog.ResolveTransaction.caller:type_name -> cowstore.catalog.Caller
+	21, // 7: cowstore.catalog.Patch.attempt:type_name -> cowstore.Attempt
+	22, // 8: cowstore.catalog.Patch.refusal:type_name -> cowstore.CommitResult
+	0,  // 9: cowstore.catalog.CommitPatches.caller:type_name -> cowstore.catalog.Caller
+	20, // 10: cowstore.catalog.CommitPatches.request:type_name -> cowstore.CommitRequest
+	5,  // 11: cowstore.catalog.CommitPatches.patches:type_name -> cowstore.catalog.Patch
+	22, // 12: cowstore.catalog.PatchOutcome.result:type_name -> cowstore.CommitResult
+	23, // 13: cowstore.catalog.PatchOutcome.error:type_name -> cowstore.Error
+	22, // 14: cowstore.catalog.CommitPatchesResponse.result:type_name -> cowstore.CommitResult
+	7,  // 15: cowstore.catalog.CommitPatchesResponse.outcomes:type_name -> cowstore.catalog.PatchOutcome
+	0,  // 16: cowstore.catalog.BeginDirectoryClone.caller:type_name -> cowstore.catalog.Caller
+	21, // 17: cowstore.catalog.BeginDirectoryClone.attempt:type_name -> cowstore.Attempt
+	22, // 18: cowstore.catalog.BeginDirectoryCloneResponse.result:type_name -> cowstore.CommitResult
+	24, // 19: cowstore.catalog.ClonedEntry.source:type_name -> cowstore.FileInfo
+	0,  // 20: cowstore.catalog.ExtendDirectoryClone.caller:type_name -> cowstore.catalog.Caller
+	11, // 21: cowstore.catalog.ExtendDirectoryClone.entries:type_name -> cowstore.catalog.ClonedEntry
+	0,  // 22: cowstore.catalog.FinishDirectoryClone.caller:type_name -> cowstore.catalog.Caller
+	25, // 23: cowstore.catalog.FinishDirectoryClone.request:type_name -> cowstore.CloneDirectoryRequest
+	24, // 24: cowstore.catalog.FinishDirectoryClone.source:type_name -> cowstore.FileInfo
+	22, // 25: cowstore.catalog.FinishDirectoryClone.refusal:type_name -> cowstore.CommitResult
+	26, // [26:26] is the sub-list for method output_type
+	26, // [26:26] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_commands_proto_init() }

@@ -1,0 +1,131 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
+)
+
+const (
+	serverQueryConcurrency = 64
+	maxServerQueryTimeout  = 10 * time.Second
+)
+
+type leaseReport struct {
+	ID               uint64 `json:"id"`
+	User             string `json:"user"`
+	Host             string `json:"host"`
+	UncommittedBytes int64  `json:"uncommitted_bytes"`
+	PinnedVersions   uint64 `json:"pinned_versions"`
+}
+
+func newLeaseCommand(app *application) *cobra.Command {
+	list := &cobra.Command{
+		Use:   "ls",
+		Short: "List the clients' leases, with their uncommitted bytes and pinned versions",
+		Args:  cobra.NoArgs,
+		RunE:  app.withCluster(app.listLeases),
+	}
+	end := &cobra.Command{
+		Use:   "end ID",
+		Short: "End a lease, which aborts its transactions and releases what it holds",
+		Args:  cobra.ExactArgs(1),
+		RunE:  app.withCluster(app.endLease),
+	}
+	return newGroupCommand("lease", "List and end the leases of clients", list, end)
+}
+
+func (a *application) endLease(ctx context.Context, cluster *connection.Connection, arguments []string) error {
+	id, err := strconv.ParseUint(arguments[0], 10, 64)
+	if err != nil {
+		return newUsageError("ID=%q is not a number from `cowstore lease ls`", arguments[0])
+	}
+	request := &protocol.ReleaseLeaseRequest{Lease: id}
+	if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.EndLease, request); err != nil {
+		return err
+	}
+	return a.printMessage(map[string]uint64{"id": id}, "Ended lease %d.", id)
+}
+
+func (a *application) listLeases(ctx context.Context, cluster *connection.Connection, _ []string) error {
+	leases, err := fetchLeases(ctx, cluster.Catalog)
+	if err != nil {
+		return err
+	}
+	storedBytes, err := a.sumUncommittedBytes(ctx, cluster)
+	if err != nil {
+		return err
+	}
+	reports := []leaseReport{}
+	rows := [][]string{{"ID", "USER", "HOST", "UNCOMMITTED", "PINNED"}}
+	for _, lease := range leases {
+		report := leaseReport{
+			ID: lease.Lease, User: lease.User, Host: lease.Client.GetHost(),
+			UncommittedBytes: storedBytes[lease.Lease] / block.ReplicaCount, PinnedVersions: lease.PinnedVersionCount,
+		}
+		reports = append(reports, report)
+		rows = append(rows, []string{
+			fmt.Sprint(report.ID), report.User, report.Host, units.FormatSize(report.UncommittedBytes),
+			fmt.Sprint(report.PinnedVersions),
+		})
+	}
+	return a.printTable(reports, rows)
+}
+
+func fetchLeases(ctx context.Context, catalog *catalogclient.Client) (leases []*protocol.LeaseInfo, err error) {
+	request := &protocol.ListLeasesRequest{}
+	for {
+		page, err := catalogclient.Call(ctx, catalog, protocol.ListLeases, request)
+		if err != nil || len(page.Leases) == 0 {
+			return leases, err
+		}
+		leases = append(leases, page.Leases...)
+		request.FirstLease = leases[len(leases)-1].Lease + 1
+	}
+}
+
+// sumUncommittedBytes returns the bytes of all replicas by lease. It warns of a running server that does not answer.
+func (a *application) sumUncommittedBytes(
+	ctx context.Context, cluster *connection.Connection,
+) (map[uint64]int64, error) {
+	list, err := catalogclient.Call(ctx, cluster.Catalog, protocol.ListServers, &protocol.Empty{})
+	if err != nil {
+		return nil, err
+	}
+	var mutex sync.Mutex
+	sums := map[uint64]int64{}
+	group := sched.NewGroup(sched.System, serverQueryConcurrency)
+	for _, server := range list.Servers {
+		if !server.Up {
+			continue
+		}
+		group.Go(func() error {
+			callContext, cancel := context.WithTimeout(ctx, min(a.timeout, maxServerQueryTimeout))
+			defer cancel()
+			address := server.Registration.Address
+			response, err := protocol.GetUncommittedBytes.Call(callContext, cluster.Caller, address, &protocol.Empty{})
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil {
+				fmt.Fprintf(a.stderr, "warning: the uploads on block server %q are not counted: %s\n",
+					server.Registration.Name, escapeText(err.Error()))
+			}
+			for lease, byteCount := range response.GetBytesByLease() {
+				sums[lease] += byteCount
+			}
+			return ctx.Err()
+		})
+	}
+	return sums, group.Wait()
+}
