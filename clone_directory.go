@@ -12,8 +12,8 @@ import (
 // CloneDirectory makes path, which must not exist, a copy of the directory source as of one instant. It copies no file
 // data, and the copy appears all at once. It has the same three outcomes as Transaction.Commit.
 func (c *Client) CloneDirectory(ctx context.Context, source, path string) (FileInfo, error) {
-	source, sourceError := limits.CleanPath(source)
-	path, pathError := limits.CleanPath(path)
+	source, sourceError := limits.CleanEntryPath(source)
+	path, pathError := limits.CleanEntryPath(path)
 	if err := cmp.Or(sourceError, pathError); err != nil {
 		return FileInfo{}, err
 	}

@@ -39,6 +39,8 @@ var (
 	ErrNotDirectory error = errcode.NotDirectory
 	// ErrNotEmpty means that a directory to remove or replace has entries.
 	ErrNotEmpty error = errcode.NotEmpty
+	// ErrStale means that the inode of a path from JoinInodePath has been deleted.
+	ErrStale error = errcode.Stale
 )
 
 var (

@@ -1,6 +1,7 @@
 package cowstore
 
 import (
+	"cmp"
 	"io/fs"
 	"time"
 
@@ -31,9 +32,16 @@ type FileInfo struct {
 	Size    int64    `json:"size"`
 	// Inode identifies the entry across versions and renames.
 	Inode uint64 `json:"inode"`
+	// Identity is the inode number in the sense of POSIX: a file that is renamed over another one keeps its Identity,
+	// whereas it continues the Inode and the history of the destination.
+	Identity uint64 `json:"identity"`
 	// Mode holds the permission, setuid, setgid and sticky bits. The store records them and does not enforce them.
 	Mode         fs.FileMode `json:"mode"`
 	ModifiedTime time.Time   `json:"modified_time"`
+	// ChangedTime is when the content, the attributes, the name or a directory's entries last changed, and CommitTime
+	// when this version was committed. No client can set them.
+	ChangedTime time.Time `json:"changed_time"`
+	CommitTime  time.Time `json:"commit_time"`
 	// Owner created the entry, and Author this version of it.
 	Owner         string `json:"owner"`
 	Author        string `json:"author"`
@@ -42,6 +50,8 @@ type FileInfo struct {
 	BlockSize int `json:"block_size,omitempty"`
 	// ExtendedAttributes is filled by Stat and Open, and not in listings or commit results.
 	ExtendedAttributes map[string][]byte `json:"extended_attributes,omitempty"`
+	// WriteAccess is filled by Stat and Open. That of a directory applies to new entries in it.
+	WriteAccess WriteAccess `json:"-"`
 }
 
 func decodeFileType(fileType protocol.FileType) FileType {
@@ -64,6 +74,10 @@ func decodeFileInfo(file *protocol.FileInfo) FileInfo {
 		Inode:         file.GetInode(),
 		Mode:          filemode.Decode(file.GetMode()),
 		ModifiedTime:  time.Unix(0, file.GetModifiedTime()),
+		ChangedTime:   time.Unix(0, cmp.Or(file.GetChangedTime(), file.GetModifiedTime())),
+		CommitTime:    time.Unix(0, cmp.Or(file.GetCommitTime(), file.GetModifiedTime())),
+		Identity:      file.ResolveIdentity(),
+		WriteAccess:   decodeWriteAccess(file.GetWriteAccess()),
 		Owner:         file.GetOwner(),
 		Author:        file.GetAuthor(),
 		SymlinkTarget: file.GetSymlinkTarget(),

@@ -46,7 +46,7 @@ func (c *Client) listFiles(
 	ctx context.Context, method catalogclient.ListMethod, path string,
 ) iter.Seq2[FileInfo, error] {
 	return func(yield func(FileInfo, error) bool) {
-		path, err := limits.CleanPath(path)
+		path, err := limits.CleanEntryPath(path)
 		if err != nil {
 			yield(FileInfo{}, err)
 			return
@@ -64,13 +64,16 @@ func (c *Client) listFiles(
 }
 
 func (c *Client) lookUp(ctx context.Context, path string, version Version) (*protocol.LookupResponse, error) {
-	path, err := limits.CleanPath(path)
+	return c.sendLookup(ctx, &protocol.LookupRequest{Path: path, Version: uint64(version)})
+}
+
+func (c *Client) sendLookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
+	path, err := limits.CleanEntryPath(request.Path)
 	if err != nil {
 		return nil, err
 	}
-	return catalogclient.Call(ctx, c.catalog, protocol.Lookup, &protocol.LookupRequest{
-		Path: path, Version: uint64(version),
-	})
+	request.Path = path
+	return catalogclient.Call(ctx, c.catalog, protocol.Lookup, request)
 }
 
 func (c *Client) pinVersion(ctx context.Context, path string, version Version) (*session.Pin, error) {

@@ -145,7 +145,7 @@ type operationOptions struct {
 func parseOperationOptions(
 	method, path string, accepted optionKind, options []OperationOption,
 ) (operationOptions, error) {
-	path, err := limits.CleanPath(path)
+	path, err := limits.CleanEntryPath(path)
 	if err != nil {
 		return operationOptions{}, err
 	}

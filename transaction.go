@@ -26,6 +26,8 @@ type Transaction struct {
 	upload *blockio.Upload
 	// reservation keeps the capacity for which Begin waited, for a Commit that follows soon.
 	reservation *admission.Permit
+	// initialUploadedBytes is the client's total at Begin.
+	initialUploadedBytes uint64
 
 	mutex sync.Mutex
 	state transactionState
@@ -73,7 +75,10 @@ func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
 		return nil, err
 	}
 	upload := c.blocks.NewUpload(leased.ID, leased.LeaseToken)
-	return &Transaction{ctx: ctx, client: c, lease: leased, upload: upload, reservation: reservation}, nil
+	return &Transaction{
+		ctx: ctx, client: c, lease: leased, upload: upload, reservation: reservation,
+		initialUploadedBytes: c.Statistics().UploadedBytes,
+	}, nil
 }
 
 // Update runs build in a new transaction and commits it. It aborts the transaction if either fails.

@@ -98,7 +98,7 @@ func (t *Transaction) Symlink(target, path string, options ...OperationOption) e
 
 // parseSourceOperation parses an operation that has a source path, which it returns cleaned.
 func parseSourceOperation(method, source, path string, options []OperationOption) (string, operationOptions, error) {
-	source, err := limits.CleanPath(source)
+	source, err := limits.CleanEntryPath(source)
 	if err != nil {
 		return "", operationOptions{}, err
 	}

@@ -48,6 +48,8 @@ const (
 	NotEmpty           Code = 22
 	// Aborted means that the transaction was closed without committing.
 	Aborted Code = 23
+	// Stale means that the inode at which a path starts has been deleted.
+	Stale Code = 24
 )
 
 var descriptions = map[Code]string{
@@ -74,6 +76,7 @@ var descriptions = map[Code]string{
 	IsDirectory:        "is a directory",
 	NotEmpty:           "directory not empty",
 	Aborted:            "transaction aborted",
+	Stale:              "stale inode",
 }
 
 var standardErrors = map[Code]error{

@@ -51,7 +51,7 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 	b.current, err = b.session.OpenVersion(b.ctx, func() (*protocol.LookupResponse, error) {
 		return b.options.Catalog.Lookup(b.ctx, &protocol.LookupRequest{Path: b.path})
 	})
-	if err != nil && !errors.Is(err, errcode.NotFound) {
+	if err != nil && !isPathFailure(err) {
 		return err
 	}
 	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
@@ -149,7 +149,7 @@ func (b *batch) refusePatches(cause error, patches ...*patch) {
 	if errors.Is(cause, errcode.Conflict) && b.current != nil {
 		// The refusal is stored once per patch, so it omits the bulk of the entry.
 		refusal.Current = proto.CloneOf(b.current.File)
-		refusal.Current.ExtendedAttributes = nil
+		refusal.Current.ExtendedAttributes, refusal.Current.WriteAccess = nil, nil
 	}
 	for _, refused := range patches {
 		refused.refusal = refusal
@@ -249,6 +249,12 @@ func (b *batch) releaseResources() {
 func isCombinerFailure(err error) bool {
 	code := errcode.Classify(err)
 	return code == errcode.Conflict || code == errcode.Aborted || code == errcode.LeaseExpired
+}
+
+// isPathFailure reports whether a lookup has failed because of its path, so that repeating it would not help.
+func isPathFailure(err error) bool {
+	code := errcode.Classify(err)
+	return code == errcode.NotFound || code == errcode.Stale || code == errcode.LimitExceeded
 }
 
 func failPatches(patches []*patch, err error) {

@@ -7,6 +7,7 @@
 package combiner
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync/atomic"
@@ -111,8 +112,8 @@ func (s *Service) RunLeader(ctx context.Context) {
 }
 
 func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest) (*protocol.CommitResult, error) {
-	path, err := limits.CleanPath(request.Path)
-	if err != nil {
+	path, err := limits.CleanEntryPath(request.Path)
+	if err := cmp.Or(err, s.options.Catalog.CheckInodePaths(ctx, path)); err != nil {
 		return nil, err
 	}
 	if request.Attempt.GetTransaction() == 0 || request.BaseVersion == 0 {

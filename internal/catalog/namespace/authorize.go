@@ -66,7 +66,7 @@ func (e *editor) authorizeOperation(target *resolvedPath, operation *protocol.Op
 func AuthorizeMerge(reader state.Reader, peer rpc.Peer, request *protocol.MergeRequest) error {
 	permissions := access.LoadPermissions(reader, peer)
 	return cmp.Or(
-		permissions.CheckPath(writeLevel, cleanPath(request.Path)),
+		authorizeWrite(reader, permissions, request.Path),
 		authorizeBase(reader, permissions, request.Attempt.Transaction, request.BaseVersion),
 	)
 }
@@ -75,7 +75,7 @@ func AuthorizeMerge(reader state.Reader, peer rpc.Peer, request *protocol.MergeR
 func NewWriteAuthorizer(database *state.Database) func(ctx context.Context, path string) error {
 	return func(ctx context.Context, path string) error {
 		checkGrant := func(reader state.Reader) error {
-			return access.LoadPermissions(reader, rpc.GetPeer(ctx)).CheckPath(writeLevel, cleanPath(path))
+			return authorizeWrite(reader, access.LoadPermissions(reader, rpc.GetPeer(ctx)), path)
 		}
 		if database.ReadLocal(checkGrant) == nil {
 			return nil
@@ -85,12 +85,20 @@ func NewWriteAuthorizer(database *state.Database) func(ctx context.Context, path
 	}
 }
 
+func authorizeWrite(reader state.Reader, permissions access.Permissions, path string) error {
+	path, err := expandPath(reader, permissions, path)
+	return cmp.Or(err, permissions.CheckPath(writeLevel, path))
+}
+
+// authorizeDirectoryClone requires the grants for request, and returns it with absolute paths.
 func authorizeDirectoryClone(
 	reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest,
-) error {
+) (*protocol.CloneDirectoryRequest, error) {
 	permissions := loadCallerPermissions(reader, caller)
-	return cmp.Or(permissions.CheckTree(readLevel, cleanPath(request.SourcePath)),
-		permissions.CheckTree(writeLevel, cleanPath(request.Path)))
+	source, sourceError := expandPath(reader, permissions, request.SourcePath)
+	path, pathError := expandPath(reader, permissions, request.Path)
+	return &protocol.CloneDirectoryRequest{Attempt: request.Attempt, SourcePath: source, Path: path},
+		cmp.Or(sourceError, pathError, permissions.CheckTree(readLevel, source), permissions.CheckTree(writeLevel, path))
 }
 
 // authorizeBase accepts a base that is readable, or that transaction's lease pinned while it was.
@@ -120,10 +128,10 @@ func isVersionForbidden(reader state.Reader, permissions access.Permissions, ver
 	return permissions.CheckTree(readLevel, "/") != nil
 }
 
-// resolveVisiblePath is resolvePath for a caller who may read path, or for whom it is a directory above a
+// resolveVisiblePath is resolveCallerPath for a caller who may read path, or for whom it is a directory above a
 // readable path.
 func resolveVisiblePath(reader state.Reader, permissions access.Permissions, path string) (*resolvedPath, error) {
-	resolved, err := resolvePath(reader, path)
+	resolved, err := resolveCallerPath(reader, permissions, path)
 	if err != nil || permissions.IsAdmin() ||
 		resolved.file.GetType() == directoryType && permissions.IsVisible(resolved.String()) {
 		return resolved, err

@@ -29,9 +29,12 @@ func executeCommit(
 ) *protocol.CommitResult {
 	transactions := slices.Concat([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions, patchTransactions)
 	slices.Sort(transactions)
-	editor := &editor{tx: tx, caller: caller, permissions: loadCallerPermissions(tx, caller), transactions: transactions}
+	editor := newEditor(tx, caller)
+	editor.transactions = transactions
 	files := make([]*protocol.FileInfo, 0, len(request.Operations))
-	affectedQuotas := findAffectedQuotas(tx, request.Operations...)
+	for _, operation := range request.Operations {
+		editor.quotas.addOperation(tx, operation)
+	}
 	err := tx.Try(func() error {
 		for _, operation := range request.Operations {
 			file, err := editor.executeOperation(operation)
@@ -40,7 +43,7 @@ func executeCommit(
 			}
 			files = append(files, file)
 		}
-		return checkQuotas(tx, affectedQuotas)
+		return editor.quotas.checkUsage(tx)
 	})
 	if errors.Is(err, errcode.QuotaExceeded) {
 		return newRefusal(err)

@@ -30,7 +30,7 @@ func applyExtendDirectoryClone(
 	if err := checkDirectoryClone(tx, command.Inode); err != nil {
 		return nil, err
 	}
-	editor := &editor{tx: tx, caller: command.Caller}
+	editor := newEditor(tx, command.Caller)
 	response := &catalogpb.ExtendDirectoryCloneResponse{Inodes: make([]uint64, len(command.Entries))}
 	for index, entry := range command.Entries {
 		if entry.Source.Type == fileType {
@@ -69,18 +69,20 @@ func applyFinishDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryC
 
 // linkDirectoryClone makes the whole detached directory visible with one entry.
 func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (*protocol.FileInfo, error) {
+	request, err := authorizeDirectoryClone(tx, command.Caller, command.Request)
+	if err != nil {
+		return nil, err
+	}
+	command.Request = request
 	target, err := resolvePath(tx, command.Request.Path)
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(
-		authorizeDirectoryClone(tx, command.Caller, command.Request), checkDirectoryClone(tx, command.Inode),
-		target.checkPrecondition(nil),
-	); err != nil {
+	if err := cmp.Or(checkDirectoryClone(tx, command.Inode), target.checkPrecondition(nil)); err != nil {
 		return nil, err
 	}
-	editor := &editor{tx: tx, caller: command.Caller}
-	affectedQuotas := findAffectedQuotas(tx, &protocol.Operation{Path: command.Request.Path})
+	editor := newEditor(tx, command.Caller)
+	editor.quotas.addPath(tx, request.Path, true)
 	if err := editor.createParents(target); err != nil {
 		return nil, err
 	}
@@ -89,7 +91,7 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 	linkEntry(tx, target.getLocation(), directory)
 	directoryClones.Delete(tx, state.NewKey(command.Inode))
 	updateUsage(tx, append(target.ancestors, directory.Inode), 0, command.LogicalBytes)
-	return summarizeFile(target.String(), directory), checkQuotas(tx, affectedQuotas)
+	return summarizeFile(target.String(), directory), editor.quotas.checkUsage(tx)
 }
 
 // checkDirectoryClone requires that the detached directory can still be linked.

@@ -8,6 +8,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -20,6 +21,13 @@ type editor struct {
 	// transactions are those that the commit closes, sorted.
 	transactions       []uint64
 	implicitEntryCount int
+	lastStampedVersion uint64
+	level              feature.Level
+	quotas             affectedQuotas
+}
+
+func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
+	return &editor{tx: tx, caller: caller, permissions: loadCallerPermissions(tx, caller), level: state.GetLevel(tx)}
 }
 
 // newInode returns an entry that is not linked yet. It has the type, content and attributes of template.
@@ -30,6 +38,7 @@ func (e *editor) newInode(template *protocol.FileInfo) *protocol.FileInfo {
 		Type: template.Type, Root: template.Root, SymlinkTarget: template.SymlinkTarget,
 		Mode: template.Mode, ExtendedAttributes: template.ExtendedAttributes,
 	}
+	e.stampVersion(file)
 	if file.Type == fileType {
 		insertVersion(e.tx, file, 0)
 	}
@@ -46,11 +55,13 @@ func (e *editor) addVersion(file *protocol.FileInfo, root *protocol.Root) {
 	previousVersion := file.Version
 	file.Version, file.Root = lastID.Increment(e.tx), root
 	file.Author, file.ModifiedTime = e.caller.User, e.caller.Time
+	e.stampVersion(file)
 	insertVersion(e.tx, file, previousVersion)
 }
 
-// createParents creates the missing ancestors of target.
+// createParents prepares for a new entry at target: it creates the missing ancestors, and touches the last existing one.
 func (e *editor) createParents(target *resolvedPath) error {
+	e.touchParent(&resolvedPath{names: target.names[:len(target.ancestors)], ancestors: target.ancestors})
 	for index := len(target.ancestors) - 1; index < len(target.names)-1; index++ {
 		location := &catalogpb.Location{Parent: target.ancestors[index], Name: target.names[index]}
 		if entries.Has(e.tx, newEntryKey(location.Parent, location.Name)) {
@@ -76,7 +87,7 @@ func (e *editor) replaceEntry(target *resolvedPath, file *protocol.FileInfo) err
 		case existing.Type != directoryType && file.Type == directoryType:
 			return errcode.NotDirectory.Errorf("%q is not a directory, so a directory cannot replace it", target)
 		}
-		if err := e.removeEntry(target, false); err != nil {
+		if err := e.removeEntry(target, nil); err != nil {
 			return err
 		}
 	}
@@ -88,15 +99,15 @@ func (e *editor) replaceEntry(target *resolvedPath, file *protocol.FileInfo) err
 	return nil
 }
 
-// removeEntry moves the entry at target to the trash.
-func (e *editor) removeEntry(target *resolvedPath, recursive bool) error {
+// removeEntry moves the entry at target to the trash. remove is nil if another entry replaces it.
+func (e *editor) removeEntry(target *resolvedPath, remove *protocol.Remove) error {
 	if target.isRoot() {
 		return errcode.InvalidArgument.Errorf("the root directory cannot be removed or replaced")
 	}
-	if !recursive && hasChildren(e.tx, target.file) {
+	if !remove.GetRecursive() && hasChildren(e.tx, target.file) {
 		return errcode.NotEmpty.Errorf("directory %q is not empty", target)
 	}
-	moveToTrash(e.tx, target)
+	e.moveToTrash(target, remove)
 	return nil
 }
 

@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
@@ -35,12 +34,16 @@ type resolvedPath struct {
 	file *protocol.FileInfo
 }
 
-// resolvePath validates and follows path. Every path of every request passes through it.
+// resolvePath validates and follows an absolute path.
 func resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
 	names, err := limits.SplitPath(path)
 	if err != nil {
 		return nil, err
 	}
+	return resolveNames(reader, names), nil
+}
+
+func resolveNames(reader state.Reader, names []string) *resolvedPath {
 	resolved := &resolvedPath{names: names, ancestors: make([]uint64, 0, len(names))}
 	if resolved.isRoot() {
 		resolved.file = entries.Get(reader, newEntryKey(0, ""))
@@ -58,7 +61,7 @@ func resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
 		}
 		directory = header.Inode
 	}
-	return resolved, nil
+	return resolved
 }
 
 // resolveDirectory is resolveVisiblePath for a path that must be a directory.
@@ -91,6 +94,12 @@ func (p *resolvedPath) getLocation() *catalogpb.Location {
 func (p *resolvedPath) getEntryKey() state.Key {
 	location := p.getLocation()
 	return newEntryKey(location.Parent, location.Name)
+}
+
+// getParent returns the path's directory, without its entry. Every ancestor must exist.
+func (p *resolvedPath) getParent() *resolvedPath {
+	last := len(p.names) - 1
+	return &resolvedPath{names: p.names[:last], ancestors: p.ancestors[:last]}
 }
 
 func (p *resolvedPath) newNotFoundError() error {
@@ -148,18 +157,4 @@ func hasChildren(reader state.Reader, file *protocol.FileInfo) bool {
 		}
 	}
 	return false
-}
-
-// findInodePath follows parent pointers. It fails for an inode in a directory that is purged or detached.
-func findInodePath(reader state.Reader, inode uint64) (path string, ok bool) {
-	var names []string
-	for inode != rootInode {
-		location := locations.Get(reader, state.NewKey(inode))
-		if location == nil {
-			return "", false
-		}
-		names, inode = append(names, location.Name), location.Parent
-	}
-	slices.Reverse(names)
-	return limits.JoinPath(names), true
 }

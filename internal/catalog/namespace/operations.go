@@ -6,12 +6,13 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // executeOperation returns the entry that operation wrote or removed.
 func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.FileInfo, error) {
-	target, err := resolvePath(e.tx, operation.Path)
+	target, err := e.resolveOperation(operation)
 	if err != nil {
 		return nil, err
 	}
@@ -25,6 +26,9 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	if operation.GetRemove() == nil {
 		if err := changeAttributes(target.file, operation.Attributes); err != nil {
 			return nil, err
+		}
+		if target.file.Version != e.lastStampedVersion {
+			e.stampChange(target.file)
 		}
 		entries.Put(e.tx, target.getEntryKey(), target.file)
 		newSize = getLogicalSize(e.tx, target.file)
@@ -67,7 +71,7 @@ func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operatio
 		if err := target.checkExists(precondition.GetVersion()); err != nil {
 			return err
 		}
-		return e.removeEntry(target, kind.Remove.Recursive)
+		return e.removeEntry(target, kind.Remove)
 	case *protocol.Operation_SetAttributes:
 		return target.checkExists(precondition.GetVersion())
 	case *protocol.Operation_Restore:
@@ -155,7 +159,9 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 		target.file.Mode = moved.Mode
 		target.file.ModifiedTime = moved.ModifiedTime
 		target.file.ExtendedAttributes = moved.ExtendedAttributes
-		moveToTrash(e.tx, source)
+		e.setIdentity(target.file, moved.ResolveIdentity())
+		e.touchParent(target)
+		e.moveToTrash(source, nil)
 		return nil
 	}
 	// The source is unlinked last: a target that is its parent must not look empty.
@@ -163,7 +169,14 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 		return err
 	}
 	entries.Delete(e.tx, source.getEntryKey())
+	e.touchParent(source)
 	return nil
+}
+
+func (e *editor) setIdentity(file *protocol.FileInfo, identity uint64) {
+	if e.level >= feature.Level2 {
+		file.Identity = identity
+	}
 }
 
 // areFiles reports whether source and destination, which may be nil, are both regular files.

@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // prefetchCommit reads command's lease, the entries that it names, and the versions that it would supersede or use as a
@@ -14,17 +15,23 @@ import (
 func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
 	loadLease(reader, block.TransactionID(command.Request.GetAttempt().GetTransaction()).Lease())
 	for _, operation := range command.Request.Operations {
-		if target, err := resolvePath(reader, operation.Path); err == nil && target.file != nil {
+		if target := prefetchPath(reader, operation.Path); target != nil && target.file != nil {
 			versions.Has(reader, state.NewKey(target.file.Version))
 		}
-		sourcePath := cmp.Or(operation.GetClone().GetSourcePath(), operation.GetRename().GetSourcePath())
-		if sourcePath != "" {
-			_, _ = resolvePath(reader, sourcePath) // applyCommit reports an invalid path.
+		if sourcePath := operation.GetSourcePath(); sourcePath != "" {
+			prefetchPath(reader, sourcePath)
 		}
 		if baseVersion := operation.GetWrite().GetBaseVersion(); baseVersion != 0 {
 			versions.Has(reader, state.NewKey(baseVersion))
 		}
 	}
+}
+
+// prefetchPath returns nil for an invalid path, which applyCommit reports.
+func prefetchPath(reader state.Reader, path string) *resolvedPath {
+	inode, remainder := limits.CutInodePath(path)
+	resolved, _ := resolveInodePath(reader, cmp.Or(inode, rootInode), remainder)
+	return resolved
 }
 
 // prefetchRenewal reads command's lease and the versions that it would pin or unpin.

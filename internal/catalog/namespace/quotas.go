@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -57,38 +58,80 @@ func measureQuotaUsage(reader state.Reader, quota *protocol.Quota) uint64 {
 	return getLogicalSize(reader, resolved.file)
 }
 
-// findAffectedQuotas returns each quota to which operations can add bytes, with its usage before they execute.
-func findAffectedQuotas(reader state.Reader, operations ...*protocol.Operation) []*protocol.Quota {
-	if quotaCount.Get(reader) == 0 {
-		return nil
-	}
-	var affected []*protocol.Quota
-	seenPaths := map[string]bool{}
-	addQuota := func(quota *protocol.Quota) {
-		if quota != nil && !seenPaths[quota.Path] {
-			seenPaths[quota.Path], quota.UsedBytes = true, measureQuotaUsage(reader, quota)
-			affected = append(affected, quota)
-		}
-	}
-	for _, operation := range operations {
-		names, _ := limits.SplitPath(operation.Path) // The request has been validated.
+// scanCoveringQuotas yields the quotas on a path and on its ancestors.
+func scanCoveringQuotas(reader state.Reader, names []string) iter.Seq[*protocol.Quota] {
+	return func(yield func(*protocol.Quota) bool) {
 		for depth := range len(names) + 1 {
-			addQuota(quotas.Get(reader, newQuotaKey(limits.JoinPath(names[:depth]))))
-		}
-		// The frequent kinds cannot link a directory, so they skip the scan.
-		if operation.GetWrite() == nil && operation.GetClone() == nil && operation.GetRemove() == nil {
-			for _, quota := range quotas.ScanPrefix(reader, newQuotaKey(limits.JoinPath(names)+"/")) {
-				addQuota(quota)
+			if quota := quotas.Get(reader, newQuotaKey(limits.JoinPath(names[:depth]))); quota != nil && !yield(quota) {
+				return
 			}
 		}
 	}
-	return affected
 }
 
-// checkQuotas refuses a commit that has both raised a usage and left it above its limit. Only the net change counts,
+// findWriteAccess returns nil if nothing restricts writes to path.
+func findWriteAccess(reader state.Reader, permissions access.Permissions, path *resolvedPath) *protocol.WriteAccess {
+	if !permissions.Allows(writeLevel, path.String()) {
+		return &protocol.WriteAccess{IsDenied: true}
+	}
+	if quotaCount.Get(reader) == 0 {
+		return nil
+	}
+	var tightest *protocol.WriteAccess
+	for quota := range scanCoveringQuotas(reader, path.names) {
+		remainingBytes := quota.GetLimitBytes() - min(quota.GetLimitBytes(), measureQuotaUsage(reader, quota))
+		if tightest == nil || remainingBytes < tightest.GetRemainingBytes() {
+			tightest = &protocol.WriteAccess{RemainingBytes: &remainingBytes}
+		}
+	}
+	return tightest
+}
+
+// affectedQuotas are the quotas to which a commit can add bytes, each with its usage before the commit.
+type affectedQuotas struct {
+	quotas    []*protocol.Quota
+	seenPaths map[string]bool
+}
+
+func (a *affectedQuotas) addOperation(reader state.Reader, operation *protocol.Operation) {
+	// The frequent kinds cannot link a directory, so they skip the scan.
+	a.addPath(reader, operation.Path,
+		operation.GetWrite() == nil && operation.GetClone() == nil && operation.GetRemove() == nil)
+}
+
+// addPath ignores an inode path.
+func (a *affectedQuotas) addPath(reader state.Reader, path string, includesDescendants bool) {
+	if quotaCount.Get(reader) == 0 {
+		return
+	}
+	names, err := limits.SplitPath(path)
+	if err != nil {
+		return
+	}
+	for quota := range scanCoveringQuotas(reader, names) {
+		a.addQuota(reader, quota)
+	}
+	if includesDescendants {
+		for _, quota := range quotas.ScanPrefix(reader, newQuotaKey(limits.JoinPath(names)+"/")) {
+			a.addQuota(reader, quota)
+		}
+	}
+}
+
+func (a *affectedQuotas) addQuota(reader state.Reader, quota *protocol.Quota) {
+	if a.seenPaths == nil {
+		a.seenPaths = map[string]bool{}
+	}
+	if !a.seenPaths[quota.Path] {
+		a.seenPaths[quota.Path], quota.UsedBytes = true, measureQuotaUsage(reader, quota)
+		a.quotas = append(a.quotas, quota)
+	}
+}
+
+// checkUsage refuses a commit that has both raised a usage and left it above its limit. Only the net change counts,
 // so deletes and renames within a directory pass even when it is over its quota.
-func checkQuotas(reader state.Reader, affected []*protocol.Quota) error {
-	for _, quota := range affected {
+func (a *affectedQuotas) checkUsage(reader state.Reader) error {
+	for _, quota := range a.quotas {
 		if usedBytes := measureQuotaUsage(reader, quota); usedBytes > max(quota.GetLimitBytes(), quota.UsedBytes) {
 			return errcode.QuotaExceeded.Errorf("%q would hold %d bytes, and its quota is %d bytes",
 				quota.Path, usedBytes, quota.GetLimitBytes())

@@ -27,8 +27,9 @@ func (e *editor) restoreEntry(target *resolvedPath, restore *protocol.Restore) e
 			return e.undeleteEntry(target, entry, source)
 		}
 		// A deleted directory that earlier restores have emptied must not hide an older one.
-		movedCount, err := e.mergeDirectories(target.String(), entry, storedEntry{file: target.file})
+		movedCount, err := e.mergeDirectories(target.String(), entry, storedEntry{file: target.file, key: target.getEntryKey()})
 		if err != nil || movedCount > 0 || restore.Version != 0 {
+			target.file = entries.Get(e.tx, target.getEntryKey())
 			return err
 		}
 	}
@@ -48,6 +49,8 @@ func (e *editor) undeleteEntry(target *resolvedPath, entry storedEntry, source *
 	if source.Type == fileType {
 		e.addVersion(target.file, source.Root)
 		target.file.ModifiedTime = source.ModifiedTime
+		// A file that this one was renamed over has its former identity.
+		e.setIdentity(target.file, target.file.Version)
 	}
 	return nil
 }
@@ -65,9 +68,10 @@ func (e *editor) mergeDirectories(directoryPath string, deleted, existing stored
 			return 0, fmt.Errorf("cannot restore into the existing directory %q, rename it first: %w", directoryPath, err)
 		}
 		entry := storedEntry{file: file, key: newEntryKey(deleted.file.Inode, name), ancestors: deleted.getChildAncestors()}
-		if counterpart := entries.Get(e.tx, newEntryKey(existing.file.Inode, name)); counterpart != nil {
+		key := newEntryKey(existing.file.Inode, name)
+		if counterpart := entries.Get(e.tx, key); counterpart != nil {
 			count, err := e.mergeDirectories(path.Join(directoryPath, name), entry, storedEntry{
-				file: counterpart, ancestors: existing.getChildAncestors(),
+				file: counterpart, key: key, ancestors: existing.getChildAncestors(),
 			})
 			if err != nil {
 				return 0, err
@@ -77,6 +81,7 @@ func (e *editor) mergeDirectories(directoryPath string, deleted, existing stored
 		}
 		entry.moveTo(e.tx, &catalogpb.Location{Parent: existing.file.Inode, Name: name})
 		updateUsage(e.tx, existing.getChildAncestors(), 0, getLogicalSize(e.tx, file))
+		e.touchDirectory(existing.key)
 		movedCount++
 	}
 	return movedCount, nil

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 
 	"google.golang.org/protobuf/proto"
@@ -36,7 +37,8 @@ type cloneRun struct {
 func (s *Service) CloneDirectory(
 	ctx context.Context, request *protocol.CloneDirectoryRequest,
 ) (*protocol.CommitResult, error) {
-	if err := validatePaths(request.SourcePath, request.Path); err != nil {
+	if err := cmp.Or(validatePaths(request.SourcePath, request.Path),
+		s.CheckInodePaths(ctx, request.SourcePath, request.Path)); err != nil {
 		return nil, err
 	}
 	caller := s.newCaller(ctx)
@@ -89,7 +91,8 @@ func (s *Service) runDirectoryClone(
 func findCloneSource(
 	reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest,
 ) (*protocol.FileInfo, error) {
-	if err := authorizeDirectoryClone(reader, caller, request); err != nil {
+	request, err := authorizeDirectoryClone(reader, caller, request)
+	if err != nil {
 		return nil, err
 	}
 	source, err := resolveDirectory(reader, loadCallerPermissions(reader, caller), request.SourcePath)

@@ -13,6 +13,11 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 	if err := validateCommit(request); err != nil {
 		return nil, err
 	}
+	for _, operation := range request.Operations {
+		if err := s.CheckInodePaths(ctx, operation.Path, operation.GetSourcePath()); err != nil {
+			return nil, err
+		}
+	}
 	if s.options.GateCommit != nil {
 		done := s.options.GateCommit(ctx, request)
 		defer done()

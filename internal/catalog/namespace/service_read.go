@@ -29,11 +29,13 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 		if err != nil {
 			return nil, err
 		}
-		file, err := findVersion(reader, path, request.Version)
-		if err != nil {
-			return nil, err
+		file := &protocol.FileInfo{}
+		if !request.IsWriteAccessOnly {
+			if file, err = findVersion(reader, path, request.Version); err != nil {
+				return nil, err
+			}
 		}
-		file.Path = path.String()
+		file.Path, file.WriteAccess = path.String(), findWriteAccess(reader, permissions, path)
 		return &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}, nil
 	})
 }
@@ -61,11 +63,12 @@ func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListReque
 // version; if that has been retired meanwhile, so have the older ones, and the page is empty.
 func (s *Service) ListHistory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
-		path, err := resolvePath(reader, request.Path)
+		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
+		path, err := resolveCallerPath(reader, permissions, request.Path)
 		if err != nil {
 			return nil, err
 		}
-		if err := access.LoadPermissions(reader, rpc.GetPeer(ctx)).CheckPath(readLevel, path.String()); err != nil {
+		if err := permissions.CheckPath(readLevel, path.String()); err != nil {
 			return nil, err
 		}
 		firstVersion, _ := binary.Uvarint(request.PageToken)

@@ -31,6 +31,7 @@ var (
 
 	directoryUsage = state.NewTable[catalogpb.Usage](14) // directory inode
 	quotas         = state.NewTable[protocol.Quota](15)  // path
+	keptUploads    = state.NewTable[catalogpb.Usage](16) // user
 )
 
 // The queues. Each comment gives the key.

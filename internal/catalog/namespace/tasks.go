@@ -71,9 +71,8 @@ func (b *taskBatch) runTask(position, subject uint64, task *catalogpb.Task) bool
 	case catalogpb.Task_PURGE_VERSION:
 		purgeVersion(b.tx, subject)
 	case catalogpb.Task_PURGE_TRASH_ENTRY:
-		if row := trash.Get(b.tx, task.Key); row != nil {
-			trash.Delete(b.tx, task.Key)
-			purgeInode(b.tx, position, row.File)
+		if file := deleteTrashRow(b.tx, task.Key); file != nil {
+			purgeInode(b.tx, position, file)
 		}
 	case catalogpb.Task_PURGE_DIRECTORY:
 		end := state.NewKey(state.Key(task.Key).Uint64(0) + 1)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -18,12 +19,29 @@ func newTrashKey(location *catalogpb.Location, deletion uint64) state.Key {
 }
 
 // moveToTrash deletes the entry at target, and with it everything below it, in constant time.
-func moveToTrash(tx *state.Tx, target *resolvedPath) {
+func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove) {
+	tx := e.tx
 	deletion, epoch := lastID.Increment(tx), GetEpoch(tx)
 	key := newTrashKey(target.getLocation(), deletion)
 	entries.Delete(tx, target.getEntryKey())
-	trash.Put(tx, key, &catalogpb.TrashEntry{File: target.file, DeletedEpoch: epoch})
+	e.touchParent(target)
+	row := &catalogpb.TrashEntry{File: target.file, DeletedEpoch: epoch}
+	if e.level >= feature.Level2 {
+		row.KeptBytes = min(remove.GetKeptBytes(), target.file.Root.GetSize())
+		updateKeptBytes(tx, row.File.Author, 0, row.KeptBytes)
+	}
+	trash.Put(tx, key, row)
 	purgeQueue.push(tx, epoch, deletion, &catalogpb.Task{Kind: catalogpb.Task_PURGE_TRASH_ENTRY, Key: key})
+}
+
+// deleteTrashRow returns the entry that the row held, or nil if there is no row.
+func deleteTrashRow(tx *state.Tx, key state.Key) *protocol.FileInfo {
+	row := trash.Get(tx, key)
+	if row != nil {
+		trash.Delete(tx, key)
+		updateKeptBytes(tx, row.File.Author, row.KeptBytes, 0)
+	}
+	return row.GetFile()
 }
 
 // storedEntry is an inode and the row that holds it.
@@ -46,7 +64,7 @@ func (e storedEntry) getChildAncestors() []uint64 {
 // The caller adds the usage at location.
 func (e storedEntry) moveTo(tx *state.Tx, location *catalogpb.Location) {
 	if e.inTrash {
-		trash.Delete(tx, e.key)
+		deleteTrashRow(tx, e.key)
 	} else {
 		entries.Delete(tx, e.key)
 	}

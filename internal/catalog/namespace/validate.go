@@ -88,7 +88,7 @@ func validateText(description, text string, maximumLength int) error {
 
 func validatePaths(paths ...string) error {
 	for _, path := range paths {
-		if _, err := limits.SplitPath(path); err != nil {
+		if _, err := limits.CleanEntryPath(path); err != nil {
 			return err
 		}
 	}

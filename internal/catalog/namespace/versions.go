@@ -32,6 +32,7 @@ func supersedeVersion(tx *state.Tx, file *protocol.FileInfo) {
 	row.SupersededEpoch = GetEpoch(tx)
 	row.Author = file.Author
 	row.ModifiedTime = file.ModifiedTime
+	row.CommitTime = file.CommitTime
 	versions.Put(tx, key, row)
 	purgeQueue.push(tx, row.SupersededEpoch, file.Version, &catalogpb.Task{Kind: catalogpb.Task_PURGE_VERSION})
 }
@@ -86,6 +87,7 @@ func scanInodeVersions(
 			if !yield(&protocol.FileInfo{
 				Inode: newest.Inode, Mode: newest.Mode, Owner: newest.Owner, ExtendedAttributes: newest.ExtendedAttributes,
 				Version: version, Root: getRoot(reader, row.Family, version), Author: row.Author, ModifiedTime: row.ModifiedTime,
+				CommitTime: row.CommitTime, ChangedTime: row.CommitTime,
 			}) {
 				return
 			}

@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 )
 
 // Log orders commands and applies them to a Machine.
@@ -18,10 +19,12 @@ type Log interface {
 type Database struct {
 	machine *Machine
 	log     Log
+	// hasSupportedLevel saves reading a level that can no longer change.
+	hasSupportedLevel atomic.Bool
 }
 
 // NewDatabase joins machine and log.
-func NewDatabase(machine *Machine, log Log) *Database { return &Database{machine, log} }
+func NewDatabase(machine *Machine, log Log) *Database { return &Database{machine: machine, log: log} }
 
 // Read calls read with a linearizable snapshot.
 func (d *Database) Read(ctx context.Context, read func(Reader) error) error {

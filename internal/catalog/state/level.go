@@ -30,10 +30,16 @@ func applyRaiseLevel(tx *Tx, request *protocol.FeatureLevel) (*protocol.Empty, e
 
 // GetLocalLevel returns the feature level that this replica has applied, which is at most the cluster's.
 func (d *Database) GetLocalLevel() (level feature.Level) {
+	if d.hasSupportedLevel.Load() {
+		return feature.SupportedLevel
+	}
 	_ = d.ReadLocal(func(reader Reader) error {
 		level = GetLevel(reader)
 		return nil
 	})
+	if level == feature.SupportedLevel {
+		d.hasSupportedLevel.Store(true)
+	}
 	return level
 }
 

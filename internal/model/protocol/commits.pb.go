@@ -466,8 +466,10 @@ func (x *CloneFile) GetSourceVersion() uint64 {
 }
 
 type Remove struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Recursive     bool                   `protobuf:"varint,1,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Recursive bool                   `protobuf:"varint,1,opt,name=recursive,proto3" json:"recursive,omitempty"`
+	// The bytes that were uploaded for a file which this commit writes only to keep it as a deleted entry.
+	KeptBytes     uint64 `protobuf:"varint,2,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -507,6 +509,13 @@ func (x *Remove) GetRecursive() bool {
 		return x.Recursive
 	}
 	return false
+}
+
+func (x *Remove) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
 }
 
 // Rename over an existing file adds one version to the destination's history.
@@ -1160,9 +1169,11 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\tCloneFile\x12\x1f\n" +
 	"\vsource_path\x18\x01 \x01(\tR\n" +
 	"sourcePath\x12%\n" +
-	"\x0esource_version\x18\x02 \x01(\x04R\rsourceVersion\"&\n" +
+	"\x0esource_version\x18\x02 \x01(\x04R\rsourceVersion\"E\n" +
 	"\x06Remove\x12\x1c\n" +
-	"\trecursive\x18\x01 \x01(\bR\trecursive\"P\n" +
+	"\trecursive\x18\x01 \x01(\bR\trecursive\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x02 \x01(\x04R\tkeptBytes\"P\n" +
 	"\x06Rename\x12\x1f\n" +
 	"\vsource_path\x18\x01 \x01(\tR\n" +
 	"sourcePath\x12%\n" +

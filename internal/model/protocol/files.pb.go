@@ -89,7 +89,16 @@ type FileInfo struct {
 	// Sorted by name. Filled by Lookup only.
 	ExtendedAttributes []*ExtendedAttribute `protobuf:"bytes,11,rep,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
 	// A hint that this version came from a merge that raced with another commit, so a strict commit would probably lose.
-	IsContended   bool `protobuf:"varint,12,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	IsContended bool `protobuf:"varint,12,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	// When the content, the attributes, the name or a directory's entries last changed. It grows with each change.
+	// This and commit_time are 0 in an entry that was written below feature level 2.
+	ChangedTime int64 `protobuf:"fixed64,13,opt,name=changed_time,json=changedTime,proto3" json:"changed_time,omitempty"`
+	// When this version was committed.
+	CommitTime int64 `protobuf:"fixed64,14,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// Follows a file that is renamed over another one, whose inode stays. 0 stands for inode.
+	Identity uint64 `protobuf:"varint,15,opt,name=identity,proto3" json:"identity,omitempty"`
+	// Filled by Lookup only. Absent if the caller may write without a quota.
+	WriteAccess   *WriteAccess `protobuf:"bytes,16,opt,name=write_access,json=writeAccess,proto3" json:"write_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -208,6 +217,88 @@ func (x *FileInfo) GetIsContended() bool {
 	return false
 }
 
+func (x *FileInfo) GetChangedTime() int64 {
+	if x != nil {
+		return x.ChangedTime
+	}
+	return 0
+}
+
+func (x *FileInfo) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
+}
+
+func (x *FileInfo) GetIdentity() uint64 {
+	if x != nil {
+		return x.Identity
+	}
+	return 0
+}
+
+func (x *FileInfo) GetWriteAccess() *WriteAccess {
+	if x != nil {
+		return x.WriteAccess
+	}
+	return nil
+}
+
+// WriteAccess anticipates the checks of a commit to one path.
+type WriteAccess struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	IsDenied bool                   `protobuf:"varint,1,opt,name=is_denied,json=isDenied,proto3" json:"is_denied,omitempty"`
+	// The bytes that the tightest quota on the path or its ancestors still admits.
+	RemainingBytes *uint64 `protobuf:"varint,2,opt,name=remaining_bytes,json=remainingBytes,proto3,oneof" json:"remaining_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *WriteAccess) Reset() {
+	*x = WriteAccess{}
+	mi := &file_internal_model_protocol_files_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteAccess) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteAccess) ProtoMessage() {}
+
+func (x *WriteAccess) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_files_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteAccess.ProtoReflect.Descriptor instead.
+func (*WriteAccess) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *WriteAccess) GetIsDenied() bool {
+	if x != nil {
+		return x.IsDenied
+	}
+	return false
+}
+
+func (x *WriteAccess) GetRemainingBytes() uint64 {
+	if x != nil && x.RemainingBytes != nil {
+		return *x.RemainingBytes
+	}
+	return 0
+}
+
 type ExtendedAttribute struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -218,7 +309,7 @@ type ExtendedAttribute struct {
 
 func (x *ExtendedAttribute) Reset() {
 	*x = ExtendedAttribute{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -230,7 +321,7 @@ func (x *ExtendedAttribute) String() string {
 func (*ExtendedAttribute) ProtoMessage() {}
 
 func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -243,7 +334,7 @@ func (x *ExtendedAttribute) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendedAttribute.ProtoReflect.Descriptor instead.
 func (*ExtendedAttribute) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{1}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ExtendedAttribute) GetName() string {
@@ -264,14 +355,16 @@ type LookupRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Path  string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
 	// A current or retained version of path, which may have been deleted. 0 selects the current version.
-	Version       uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// The response has only the path and write_access, and the path need not exist.
+	IsWriteAccessOnly bool `protobuf:"varint,3,opt,name=is_write_access_only,json=isWriteAccessOnly,proto3" json:"is_write_access_only,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -283,7 +376,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -296,7 +389,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{2}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LookupRequest) GetPath() string {
@@ -313,6 +406,13 @@ func (x *LookupRequest) GetVersion() uint64 {
 	return 0
 }
 
+func (x *LookupRequest) GetIsWriteAccessOnly() bool {
+	if x != nil {
+		return x.IsWriteAccessOnly
+	}
+	return false
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -324,7 +424,7 @@ type LookupResponse struct {
 
 func (x *LookupResponse) Reset() {
 	*x = LookupResponse{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -336,7 +436,7 @@ func (x *LookupResponse) String() string {
 func (*LookupResponse) ProtoMessage() {}
 
 func (x *LookupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -349,7 +449,7 @@ func (x *LookupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupResponse.ProtoReflect.Descriptor instead.
 func (*LookupResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *LookupResponse) GetFile() *FileInfo {
@@ -377,7 +477,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +489,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +502,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -430,7 +530,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -442,7 +542,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -455,7 +555,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListResponse) GetFiles() []*FileInfo {
@@ -483,7 +583,7 @@ type WaitForTurnRequest struct {
 
 func (x *WaitForTurnRequest) Reset() {
 	*x = WaitForTurnRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +595,7 @@ func (x *WaitForTurnRequest) String() string {
 func (*WaitForTurnRequest) ProtoMessage() {}
 
 func (x *WaitForTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +608,7 @@ func (x *WaitForTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitForTurnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *WaitForTurnRequest) GetPath() string {
@@ -529,7 +629,7 @@ var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\x99\x03\n" +
+	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xb3\x04\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
@@ -543,13 +643,23 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x0esymlink_target\x18\n" +
 	" \x01(\tR\rsymlinkTarget\x12L\n" +
 	"\x13extended_attributes\x18\v \x03(\v2\x1b.cowstore.ExtendedAttributeR\x12extendedAttributes\x12!\n" +
-	"\fis_contended\x18\f \x01(\bR\visContended\"=\n" +
+	"\fis_contended\x18\f \x01(\bR\visContended\x12!\n" +
+	"\fchanged_time\x18\r \x01(\x10R\vchangedTime\x12\x1f\n" +
+	"\vcommit_time\x18\x0e \x01(\x10R\n" +
+	"commitTime\x12\x1a\n" +
+	"\bidentity\x18\x0f \x01(\x04R\bidentity\x128\n" +
+	"\fwrite_access\x18\x10 \x01(\v2\x15.cowstore.WriteAccessR\vwriteAccess\"l\n" +
+	"\vWriteAccess\x12\x1b\n" +
+	"\tis_denied\x18\x01 \x01(\bR\bisDenied\x12,\n" +
+	"\x0fremaining_bytes\x18\x02 \x01(\x04H\x00R\x0eremainingBytes\x88\x01\x01B\x12\n" +
+	"\x10_remaining_bytes\"=\n" +
 	"\x11ExtendedAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"=\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"n\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
-	"\aversion\x18\x02 \x01(\x04R\aversion\"_\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
+	"\x14is_write_access_only\x18\x03 \x01(\bR\x11isWriteAccessOnly\"_\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
 	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"@\n" +
@@ -581,29 +691,31 @@ func file_internal_model_protocol_files_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_files_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_model_protocol_files_proto_goTypes = []any{
 	(FileType)(0),              // 0: cowstore.FileType
 	(*FileInfo)(nil),           // 1: cowstore.FileInfo
-	(*ExtendedAttribute)(nil),  // 2: cowstore.ExtendedAttribute
-	(*LookupRequest)(nil),      // 3: cowstore.LookupRequest
-	(*LookupResponse)(nil),     // 4: cowstore.LookupResponse
-	(*ListRequest)(nil),        // 5: cowstore.ListRequest
-	(*ListResponse)(nil),       // 6: cowstore.ListResponse
-	(*WaitForTurnRequest)(nil), // 7: cowstore.WaitForTurnRequest
-	(*Root)(nil),               // 8: cowstore.Root
+	(*WriteAccess)(nil),        // 2: cowstore.WriteAccess
+	(*ExtendedAttribute)(nil),  // 3: cowstore.ExtendedAttribute
+	(*LookupRequest)(nil),      // 4: cowstore.LookupRequest
+	(*LookupResponse)(nil),     // 5: cowstore.LookupResponse
+	(*ListRequest)(nil),        // 6: cowstore.ListRequest
+	(*ListResponse)(nil),       // 7: cowstore.ListResponse
+	(*WaitForTurnRequest)(nil), // 8: cowstore.WaitForTurnRequest
+	(*Root)(nil),               // 9: cowstore.Root
 }
 var file_internal_model_protocol_files_proto_depIdxs = []int32{
 	0, // 0: cowstore.FileInfo.type:type_name -> cowstore.FileType
-	8, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
-	2, // 2: cowstore.FileInfo.extended_attributes:type_name -> cowstore.ExtendedAttribute
-	1, // 3: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
-	1, // 4: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
-	5, // [5:5] is the sub-list for method output_type
-	5, // [5:5] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	9, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
+	3, // 2: cowstore.FileInfo.extended_attributes:type_name -> cowstore.ExtendedAttribute
+	2, // 3: cowstore.FileInfo.write_access:type_name -> cowstore.WriteAccess
+	1, // 4: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
+	1, // 5: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_files_proto_init() }
@@ -612,13 +724,14 @@ func file_internal_model_protocol_files_proto_init() {
 		return
 	}
 	file_internal_model_protocol_common_proto_init()
+	file_internal_model_protocol_files_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_files_proto_rawDesc), len(file_internal_model_protocol_files_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

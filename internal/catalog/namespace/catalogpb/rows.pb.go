@@ -192,9 +192,11 @@ func (x *Location) GetName() string {
 
 // TrashEntry is a removed directory entry. The entries below a removed directory stay where they were.
 type TrashEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *protocol.FileInfo     `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	DeletedEpoch  uint64                 `protobuf:"varint,2,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	File         *protocol.FileInfo     `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	DeletedEpoch uint64                 `protobuf:"varint,2,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
+	// Charged to file.author while this row exists.
+	KeptBytes     uint64 `protobuf:"varint,3,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *TrashEntry) GetDeletedEpoch() uint64 {
 	return 0
 }
 
+func (x *TrashEntry) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
 // Version is a file version that is not purged.
 type Version struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -257,7 +266,8 @@ type Version struct {
 	// The number of leases that pin the version.
 	PinCount uint32 `protobuf:"varint,7,opt,name=pin_count,json=pinCount,proto3" json:"pin_count,omitempty"`
 	// Only pins prevent the purge. Releasing the last one purges the version.
-	PurgeDeferred bool `protobuf:"varint,8,opt,name=purge_deferred,json=purgeDeferred,proto3" json:"purge_deferred,omitempty"`
+	PurgeDeferred bool  `protobuf:"varint,8,opt,name=purge_deferred,json=purgeDeferred,proto3" json:"purge_deferred,omitempty"`
+	CommitTime    int64 `protobuf:"fixed64,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,6 +356,13 @@ func (x *Version) GetPurgeDeferred() bool {
 		return x.PurgeDeferred
 	}
 	return false
+}
+
+func (x *Version) GetCommitTime() int64 {
+	if x != nil {
+		return x.CommitTime
+	}
+	return 0
 }
 
 // VersionRoot is a row of the (family, version) index that garbage collection marks from.
@@ -867,11 +884,13 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\"6\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"Y\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"x\n" +
 	"\n" +
 	"TrashEntry\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12#\n" +
-	"\rdeleted_epoch\x18\x02 \x01(\x04R\fdeletedEpoch\"\xff\x01\n" +
+	"\rdeleted_epoch\x18\x02 \x01(\x04R\fdeletedEpoch\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x03 \x01(\x04R\tkeptBytes\"\xa0\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1a\n" +
@@ -880,7 +899,9 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x06author\x18\x05 \x01(\tR\x06author\x12#\n" +
 	"\rmodified_time\x18\x06 \x01(\x10R\fmodifiedTime\x12\x1b\n" +
 	"\tpin_count\x18\a \x01(\rR\bpinCount\x12%\n" +
-	"\x0epurge_deferred\x18\b \x01(\bR\rpurgeDeferred\"\x85\x01\n" +
+	"\x0epurge_deferred\x18\b \x01(\bR\rpurgeDeferred\x12\x1f\n" +
+	"\vcommit_time\x18\t \x01(\x10R\n" +
+	"commitTime\"\x85\x01\n" +
 	"\vVersionRoot\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12)\n" +
 	"\x10created_revision\x18\x02 \x01(\x04R\x0fcreatedRevision\x12'\n" +

@@ -1,0 +1,23 @@
+package cowstore
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+)
+
+// JoinInodePath returns a path that names relativePath below a directory's FileInfo.Inode, wherever that directory is
+// when the catalog evaluates the path. An empty relativePath names the inode itself, which may then be a file. Every
+// call accepts such a path. Grants and quotas apply to the current absolute path, which results report. If the inode
+// has been deleted, the call fails with ErrStale.
+func JoinInodePath(inode uint64, relativePath string) string {
+	return limits.JoinInodePath(inode, relativePath)
+}
+
+// SupportsInodePaths reports whether the cluster accepts the paths of JoinInodePath, which it does unless an upgrade
+// from v0.1.0 has yet to be finalized. It normally makes no round trip.
+func (c *Client) SupportsInodePaths(ctx context.Context) (bool, error) {
+	level, err := c.session.GetFeatureLevel(ctx)
+	return level >= feature.Level2, err
+}

@@ -1,0 +1,114 @@
+package namespace
+
+import (
+	"context"
+	"math"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// resolveCallerPath is resolvePath that also accepts an inode path. The result has the current absolute path, on which
+// the caller still has to check the grants.
+func resolveCallerPath(reader state.Reader, permissions access.Permissions, path string) (*resolvedPath, error) {
+	inode, remainder := limits.CutInodePath(path)
+	if inode == 0 {
+		return resolvePath(reader, path)
+	}
+	resolved, err := resolveInodePath(reader, inode, remainder)
+	if err == nil && !permissions.IsAdmin() && !permissions.IsVisible(resolved.String()) {
+		// The errors of Permissions would reveal the absolute path.
+		return nil, errcode.PermissionDenied.Errorf("no grant covers %q", path)
+	}
+	return resolved, err
+}
+
+func resolveInodePath(reader state.Reader, inode uint64, remainder string) (*resolvedPath, error) {
+	relativeNames, err := limits.SplitPath(remainder)
+	if err != nil {
+		return nil, err
+	}
+	names, isComplete := findInodeNames(reader, inode, limits.MaxPathDepth+1)
+	names = append(names, relativeNames...)
+	if err := measurePath(names).checkLimits(); err != nil {
+		return nil, err
+	}
+	// A deleted inode keeps its parent pointer, so only the way down shows that it is still linked.
+	resolved := resolveNames(reader, names)
+	if !isComplete || resolved.file.GetInode() != inode && !slices.Contains(resolved.ancestors, inode) {
+		return nil, errcode.Stale.Errorf("inode %d has been deleted, or is not a directory", inode)
+	}
+	return resolved, nil
+}
+
+// findInodeNames follows up to maxDepth parent pointers. The result is incomplete for an inode that is deeper, or in a
+// directory that is purged or detached.
+func findInodeNames(reader state.Reader, inode uint64, maxDepth int) (names []string, isComplete bool) {
+	for inode != rootInode && len(names) < maxDepth {
+		location := locations.Get(reader, state.NewKey(inode))
+		if location == nil {
+			break
+		}
+		names, inode = append(names, location.Name), location.Parent
+	}
+	slices.Reverse(names)
+	return names, inode == rootInode
+}
+
+// findInodePath returns the current or last path of inode.
+func findInodePath(reader state.Reader, inode uint64) (path string, ok bool) {
+	maxDepth := limits.MaxPathDepth
+	if state.GetLevel(reader) < feature.Level2 {
+		maxDepth = math.MaxInt
+	}
+	names, ok := findInodeNames(reader, inode, maxDepth)
+	return limits.JoinPath(names), ok
+}
+
+// expandPath returns the canonical absolute form of path.
+func expandPath(reader state.Reader, permissions access.Permissions, path string) (string, error) {
+	if !limits.IsInodePath(path) {
+		return limits.CleanPath(path)
+	}
+	resolved, err := resolveCallerPath(reader, permissions, path)
+	if err != nil {
+		return "", err
+	}
+	return resolved.String(), nil
+}
+
+// resolveOperation returns operation's target, and replaces its inode paths with absolute ones. The earlier operations
+// of the commit may have moved those inodes, so their quotas are known only now.
+func (e *editor) resolveOperation(operation *protocol.Operation) (*resolvedPath, error) {
+	target, err := resolveCallerPath(e.tx, e.permissions, operation.Path)
+	if err != nil || !hasInodePath(operation) {
+		return target, err
+	}
+	operation.Path = target.String()
+	e.quotas.addOperation(e.tx, operation)
+	if clone := operation.GetClone(); clone != nil {
+		clone.SourcePath, err = expandPath(e.tx, e.permissions, clone.SourcePath)
+	}
+	if rename := operation.GetRename(); rename != nil {
+		rename.SourcePath, err = expandPath(e.tx, e.permissions, rename.SourcePath)
+		e.quotas.addPath(e.tx, rename.SourcePath, false)
+	}
+	return target, err
+}
+
+func hasInodePath(operation *protocol.Operation) bool {
+	return limits.IsInodePath(operation.Path) || limits.IsInodePath(operation.GetSourcePath())
+}
+
+// CheckInodePaths keeps inode paths out of the log while it may have a v0.1.0 replica, which would refuse them.
+func (s *Service) CheckInodePaths(ctx context.Context, paths ...string) error {
+	if !slices.ContainsFunc(paths, limits.IsInodePath) {
+		return nil
+	}
+	return s.options.Database.RequireLevel(ctx, feature.Level2, "a path that starts at an inode")
+}
