@@ -32,17 +32,22 @@ type candidate struct {
 	matchCount int
 }
 
+// baseFinder chooses the file whose blocks a new file reuses.
+type baseFinder struct {
+	*volume
+}
+
 // findBase opens the file in n's directory that shares the most blocks with the staged bytes of n. If none
 // shares any, it trusts a name that looks temporary. It returns nil if there is no such file. Errors only cost uploads,
 // so it ignores them.
-func (fs *fileSystem) findBase(n *node, staged *stagingBuffer) *cowstore.Reader {
-	parent, name := fs.nodes.getLocation(n)
-	candidates := fs.rankCandidates(parent, name)
+func (f *baseFinder) findBase(n *kernelInode, staged *stagingBuffer) *cowstore.Reader {
+	parent, name := f.inodes.getLocation(n)
+	candidates := f.rankCandidates(parent, name)
 	getDigests := sync.OnceValue(staged.computeDigests)
 	var group sync.WaitGroup
 	for _, c := range candidates {
 		group.Go(func() {
-			c.reader, _ = fs.client.Open(fs.ctx, fs.nodes.getChildPath(parent, c.name))
+			c.reader, _ = f.client.Open(f.ctx, f.inodes.getChildPath(parent, c.name))
 			if c.reader != nil {
 				c.matchCount = countMatches(c.reader, getDigests())
 			}
@@ -63,8 +68,8 @@ func (fs *fileSystem) findBase(n *node, staged *stagingBuffer) *cowstore.Reader 
 }
 
 // rankCandidates returns the likeliest files: by name, then those that this mount opened last, then the newest.
-func (fs *fileSystem) rankCandidates(parent *node, newName string) []*candidate {
-	candidates := slices.DeleteFunc(fs.listCandidates(parent), func(c *candidate) bool {
+func (f *baseFinder) rankCandidates(parent *kernelInode, newName string) []*candidate {
+	candidates := slices.DeleteFunc(f.listCandidates(parent), func(c *candidate) bool {
 		return c.info.Type != cowstore.TypeFile || c.info.Version == 0 || c.info.Size <= int64(c.info.BlockSize)
 	})
 	for _, c := range candidates {
@@ -81,10 +86,10 @@ func (fs *fileSystem) rankCandidates(parent *node, newName string) []*candidate 
 	return candidates[:min(len(candidates), maxComparedCandidates)]
 }
 
-// listCandidates returns the first entries of the directory, and those that this mount has nodes for.
-func (fs *fileSystem) listCandidates(parent *node) []*candidate {
+// listCandidates returns the first entries of the directory, and those that this mount has inodes for.
+func (f *baseFinder) listCandidates(parent *kernelInode) []*candidate {
 	byName := map[string]*candidate{}
-	for info, err := range fs.client.ReadDir(fs.ctx, fs.nodes.getPath(parent)) {
+	for info, err := range f.client.ReadDir(f.ctx, f.inodes.getPath(parent)) {
 		if err != nil {
 			break
 		}
@@ -93,7 +98,7 @@ func (fs *fileSystem) listCandidates(parent *node) []*candidate {
 			break
 		}
 	}
-	for name, sibling := range fs.nodes.listChildren(parent) {
+	for name, sibling := range f.inodes.listChildren(parent) {
 		// The caller holds the mutex of one sibling, so waiting for another could deadlock.
 		if sibling.mutex.TryRLock() {
 			known := cmp.Or(byName[name], &candidate{name: name, info: sibling.info})

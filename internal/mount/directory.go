@@ -24,61 +24,70 @@ type directoryHandle struct {
 	mutex    sync.Mutex
 	entries  []directoryEntry
 	listedAt time.Time
-	// removalCount is that of the directory's node before the listing.
+	// removalCount is that of the directory's inode before the listing.
 	removalCount uint64
 }
 
+// directoryHandler serves the requests on open directories.
+type directoryHandler struct {
+	*volume
+	resolver    *resolver
+	directories handleTable[directoryHandle]
+}
+
 // OpenDir implements fuse.RawFileSystem.
-func (fs *fileSystem) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	out.Fh = fs.directories.addHandle(&directoryHandle{})
+func (h *directoryHandler) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	out.Fh = h.directories.addHandle(&directoryHandle{})
 	return fuse.OK
 }
 
 // ReleaseDir implements fuse.RawFileSystem.
-func (fs *fileSystem) ReleaseDir(in *fuse.ReleaseIn) { fs.directories.removeHandle(in.Fh) }
+func (h *directoryHandler) ReleaseDir(in *fuse.ReleaseIn) { h.directories.removeHandle(in.Fh) }
 
 // FsyncDir implements fuse.RawFileSystem. Changes to a directory are durable when they return.
-func (fs *fileSystem) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
+func (h *directoryHandler) FsyncDir(<-chan struct{}, *fuse.FsyncIn) fuse.Status { return fuse.OK }
 
 // ReadDirPlus implements fuse.RawFileSystem. The kernel sends no plain READDIR, because READDIRPLUS_AUTO is off.
-func (fs *fileSystem) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	directory, handle := fs.nodes.getNode(in.NodeId), fs.directories.getHandle(in.Fh)
+func (h *directoryHandler) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	directory, handle := h.inodes.getInode(in.NodeId), h.directories.getHandle(in.Fh)
 	handle.mutex.Lock()
 	defer handle.mutex.Unlock()
-	removalCount := fs.nodes.countRemovals(directory)
+	removalCount := h.inodes.countRemovals(directory)
 	if in.Offset == 0 || handle.entries == nil {
-		entries, err := fs.listDirectory(directory)
+		entries, err := h.listDirectory(directory)
 		if err != nil {
-			return fs.convertError(err)
+			return h.convertError(err)
 		}
 		handle.entries, handle.listedAt, handle.removalCount = entries, time.Now(), removalCount
 	}
 	isFresh := handle.removalCount == removalCount && time.Since(handle.listedAt) < listingTimeout
 	for _, entry := range handle.entries[min(in.Offset, uint64(len(handle.entries))):] {
-		if !fs.addEntry(out, directory, entry, isFresh && entry.name != "." && entry.name != "..") {
+		if !h.addEntry(out, directory, entry, isFresh && entry.name != "." && entry.name != "..") {
 			break
 		}
 	}
 	return fuse.OK
 }
 
-// addEntry returns false if out is full. The kernel looks up an entry that has no node by itself.
-func (fs *fileSystem) addEntry(out *fuse.DirEntryList, directory *node, entry directoryEntry, includeNode bool) bool {
-	var child *node
-	if includeNode {
-		child = fs.acquireListedNode(directory, entry)
+// addEntry returns false if out is full. The kernel looks up an entry that has no inode by itself.
+func (h *directoryHandler) addEntry(
+	out *fuse.DirEntryList, directory *kernelInode, entry directoryEntry, includeInode bool,
+) bool {
+	var child *kernelInode
+	if includeInode {
+		child = h.acquireListedInode(directory, entry)
 	}
 	inodeNumber := entry.info.Inode
-	if known := cmp.Or(child, fs.nodes.getChild(directory, entry.name)); known != nil {
+	if known := cmp.Or(child, h.inodes.getChild(directory, entry.name)); known != nil {
 		inodeNumber = known.inodeNumber
 	}
 	reply := out.AddDirLookupEntry(fuse.DirEntry{Name: entry.name, Mode: typeBits[entry.info.Type], Ino: inodeNumber})
 	if reply == nil {
-		fs.nodes.releaseNode(child, 1)
+		h.inodes.releaseInode(child, 1)
 		return false
 	}
 	if child != nil {
-		fs.fillEntry(child, reply)
+		h.fillEntry(child, reply)
 		// No OPEN revalidates a symbolic link, so a cached one could lead an open to an outdated target.
 		if child.fileType == cowstore.TypeFile {
 			reply.SetEntryTimeout(entryTimeout)
@@ -87,14 +96,14 @@ func (fs *fileSystem) addEntry(out *fuse.DirEntryList, directory *node, entry di
 	return true
 }
 
-// acquireListedNode returns the node of entry with a reference, or nil if the name has a node of another version: only
-// a lookup can tell which of them is newer.
-func (fs *fileSystem) acquireListedNode(directory *node, entry directoryEntry) *node {
-	known := fs.nodes.acquireChild(directory, entry.name)
+// acquireListedInode returns the inode of entry with a reference, or nil if the name has an inode of another
+// version: only a lookup can tell which of them is newer.
+func (h *directoryHandler) acquireListedInode(directory *kernelInode, entry directoryEntry) *kernelInode {
+	known := h.inodes.acquireChild(directory, entry.name)
 	if known == nil {
-		child := newNode(getChildKind(directory, entry.name), entry.info)
+		child := newInode(getChildKind(directory, entry.name), entry.info)
 		child.isFromListing = true
-		if fs.nodes.insertChild(directory, entry.name, nil, child) {
+		if h.inodes.insertChild(directory, entry.name, nil, child) {
 			return child
 		}
 		return nil
@@ -103,23 +112,23 @@ func (fs *fileSystem) acquireListedNode(directory *node, entry directoryEntry) *
 		info.ModifiedTime.Equal(entry.info.ModifiedTime) {
 		return known
 	}
-	fs.nodes.releaseNode(known, 1)
+	h.inodes.releaseInode(known, 1)
 	return nil
 }
 
 // listDirectory returns the committed entries, and the new files of this mount.
-func (fs *fileSystem) listDirectory(directory *node) ([]directoryEntry, error) {
-	fs.pathLock.RLock()
-	defer fs.pathLock.RUnlock()
-	parent, _ := fs.nodes.getLocation(directory)
+func (h *directoryHandler) listDirectory(directory *kernelInode) ([]directoryEntry, error) {
+	h.pathLock.RLock()
+	defer h.pathLock.RUnlock()
+	parent, _ := h.inodes.getLocation(directory)
 	entries := []directoryEntry{{".", directory.getInfo()}, {"..", cmp.Or(parent, directory).getInfo()}}
 	// New files are collected first, so that one which is committed meanwhile is not missed.
-	newFiles := fs.listNewFiles(directory)
-	list := fs.client.ReadDir
+	newFiles := h.resolver.listNewFiles(directory)
+	list := h.client.ReadDir
 	if directory.kind == kindHistory {
-		list = fs.client.History
+		list = h.client.History
 	}
-	for info, err := range list(fs.ctx, fs.nodes.getPath(directory)) {
+	for info, err := range list(h.ctx, h.inodes.getPath(directory)) {
 		if err != nil {
 			return nil, err
 		}
@@ -135,9 +144,9 @@ func (fs *fileSystem) listDirectory(directory *node) ([]directoryEntry, error) {
 }
 
 // listNewFiles returns, by name, the files of directory that have not been committed yet.
-func (fs *fileSystem) listNewFiles(directory *node) map[string]cowstore.FileInfo {
+func (r *resolver) listNewFiles(directory *kernelInode) map[string]cowstore.FileInfo {
 	files := map[string]cowstore.FileInfo{}
-	for name, child := range fs.nodes.listChildren(directory) {
+	for name, child := range r.inodes.listChildren(directory) {
 		if info := child.getInfo(); info.Type == cowstore.TypeFile && info.Version == 0 {
 			files[name] = info
 		}

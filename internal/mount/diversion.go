@@ -22,18 +22,18 @@ const (
 
 var errWriterKilled = errors.New("a process was killed while it was writing the file")
 
-// diversion redirects a node's commits to another name in its directory.
+// diversion redirects an inode's commits to another name in its directory.
 type diversion struct {
 	name  string
 	cause error
 }
 
-// divertNode leaves n's name to the committed version, and gives n's draft a new one. It requires n's mutex.
-func (fs *fileSystem) divertNode(n *node, label string, cause error) {
+// divertInode leaves n's name to the committed version, and gives n's draft a new one. It requires n's mutex.
+func (p *publisher) divertInode(n *kernelInode, label string, cause error) {
 	if n.diversion == nil && !n.isUnlinked {
-		_, name := fs.nodes.getLocation(n)
+		_, name := p.inodes.getLocation(n)
 		n.diversion, n.info.Version = &diversion{name: formatDivertedName(name, label), cause: cause}, 0
-		fs.nodes.detachNode(n)
+		p.inodes.detachInode(n)
 	}
 }
 
@@ -51,33 +51,33 @@ func formatDivertedName(name, label string) string {
 	return strings.ToValidUTF8(stem[:min(len(stem), limits.MaxNameLength-len(suffix))], "") + suffix
 }
 
-func (fs *fileSystem) logDiversion(intendedPath, actualPath string, cause error) {
-	fs.logger.Warn("saved under another name", "path", intendedPath, "saved_as", actualPath, "cause", cause)
+func (v *volume) logDiversion(intendedPath, actualPath string, cause error) {
+	v.logger.Warn("saved under another name", "path", intendedPath, "saved_as", actualPath, "cause", cause)
 }
 
 // recoverInBackground retries the commit of a diverted draft until the catalog answers. A handle of its own keeps the
 // draft alive, and visible to shutDown. It requires n's mutex.
-func (fs *fileSystem) recoverInBackground(n *node) {
+func (p *publisher) recoverInBackground(n *kernelInode) {
 	for _, handle := range n.handles {
 		handle.isDirty = false
 	}
-	handle := fs.attachHandle(n, false)
-	id := fs.files.addHandle(handle)
+	handle := p.attachHandle(n, false)
+	id := p.files.addHandle(handle)
 	go func() {
 		for hasDraft := true; hasDraft; {
 			select {
-			case <-fs.stopping:
+			case <-p.stopping:
 				return
 			case <-time.After(recoveryRetryInterval):
 			}
-			unlock := fs.lockPathAndNode(n)
-			if err := fs.commitDraft(n); err != nil {
-				fs.logger.Error("recovery failed", "path", fs.nodes.getPath(n), "will_retry", n.draft != nil, "error", err)
+			unlock := p.lockPathAndInode(n)
+			if err := p.commitDraft(n); err != nil {
+				p.logger.Error("recovery failed", "path", p.inodes.getPath(n), "will_retry", n.draft != nil, "error", err)
 			}
 			hasDraft = n.draft != nil
 			unlock()
 		}
-		fs.releaseAndLog(handle)
-		fs.files.removeHandle(id)
+		p.releaseAndLog(handle)
+		p.files.removeHandle(id)
 	}()
 }

@@ -1,12 +1,12 @@
 // Package mount serves a cluster as a Linux FUSE file system, through the public client library.
 //
-// The kernel keeps one page cache and one lock table for each inode, so a node of this package is one line of content,
-// not one name: a name gets a new node when another machine commits, and when a writer opens a file that only readers
+// The kernel keeps one page cache and one lock table for each inode, so a kernelInode is one line of content,
+// not one name: a name gets a new inode when another machine commits, and when a writer opens a file that only readers
 // have open. The inode API of go-fuse cannot express that, so the package implements the raw protocol.
 //
-// Writes collect in a node's draft. fsync publishes the draft, and so does the last close (close.go), which the
+// Writes collect in an inode's draft. fsync publishes the draft, and so does the last close (close.go), which the
 // package tells from other closes by inspecting /proc (process.go).
 //
-// Locks are taken in this order: node.closeMutex, fileSystem.pathLock, node.mutex (two by ascending ID), and last the
-// mutex of one table.
+// Locks are taken in this order: kernelInode.closeMutex, volume.pathLock, kernelInode.mutex (two by ascending ID), and
+// last the mutex of one table.
 package mount

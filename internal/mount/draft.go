@@ -10,15 +10,15 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
-// draft is the uncommitted content of a node, whose mutex guards it.
+// draft is the uncommitted content of an inode, whose mutex guards it.
 //
 // A file can reuse only the blocks of a base that is chosen before its first upload (R2). The draft of an empty file is
 // therefore staged: it stays in memory until there is enough of it to find a similar file.
 type draft struct {
-	fs    *fileSystem
-	node  *node
-	size  int64
-	spool spool
+	volume *volume
+	inode  *kernelInode
+	size   int64
+	spool  spool
 
 	// file and transaction are nil while the draft is staged.
 	staged      stagingBuffer
@@ -35,12 +35,13 @@ type draft struct {
 }
 
 // newDraft returns a draft with the content of n.
-func (fs *fileSystem) newDraft(n *node) (*draft, error) {
-	blockSize, err := fs.client.GetBlockSize(fs.ctx)
-	d := &draft{fs: fs, node: n, size: n.info.Size, staged: stagingBuffer{budget: fs.stagingBudget, blockSize: blockSize}}
+func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
+	blockSize, err := p.client.GetBlockSize(p.ctx)
+	d := &draft{volume: p.volume, inode: n, size: n.info.Size}
+	d.staged = stagingBuffer{budget: p.stagingBudget, blockSize: blockSize}
 	base := n.info
-	base.Path = fs.nodes.getPath(n)
-	d.spool = newSpool(fs.recoveryDirectory, base)
+	base.Path = p.inodes.getPath(n)
+	d.spool = newSpool(p.recoveryDirectory, base)
 	if err == nil && d.size > 0 {
 		err = d.beginFile(n.reader)
 	}
@@ -52,10 +53,10 @@ func (fs *fileSystem) newDraft(n *node) (*draft, error) {
 
 // beginFile replaces the draft's file with a clone of base, or with an empty file if base is nil.
 func (d *draft) beginFile(base *cowstore.Reader) error {
-	path := d.fs.nodes.getPath(d.node)
+	path := d.volume.inodes.getPath(d.inode)
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
 		if base == nil {
-			return transaction.Create(d.fs.ctx, path, cowstore.KeepOpen())
+			return transaction.Create(d.volume.ctx, path, cowstore.KeepOpen())
 		}
 		return transaction.CloneReader(base, path, cowstore.KeepOpen())
 	})
@@ -63,7 +64,7 @@ func (d *draft) beginFile(base *cowstore.Reader) error {
 
 // replaceFile replaces the draft's file with the one that addFile adds to a new transaction. A failure changes nothing.
 func (d *draft) replaceFile(addFile func(*cowstore.Transaction) (*cowstore.File, error)) error {
-	transaction, err := d.fs.client.Begin(d.fs.ctx)
+	transaction, err := d.volume.client.Begin(d.volume.ctx)
 	if err != nil {
 		return err
 	}
@@ -99,19 +100,19 @@ func (d *draft) prepareFile() error {
 // renewTransaction moves file to a new transaction if its own has ended, as it does while a workstation is suspended.
 func (d *draft) renewTransaction() error {
 	if !d.hasLostTransaction {
-		if err := d.transaction.CheckLease(d.fs.ctx); !errors.Is(err, cowstore.ErrLeaseExpired) {
+		if err := d.transaction.CheckLease(d.volume.ctx); !errors.Is(err, cowstore.ErrLeaseExpired) {
 			return err
 		}
 	}
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
-		return transaction.Adopt(d.fs.ctx, d.file)
+		return transaction.Adopt(d.volume.ctx, d.file)
 	})
 }
 
 func (d *draft) endStaging() error {
 	var base *cowstore.Reader
-	if d.size > int64(d.staged.blockSize) && !d.node.isUnlinked {
-		if base = d.fs.findBase(d.node, &d.staged); base != nil {
+	if d.size > int64(d.staged.blockSize) && !d.inode.isUnlinked {
+		if base = (&baseFinder{d.volume}).findBase(d.inode, &d.staged); base != nil {
 			defer base.Close()
 		}
 	}
@@ -202,7 +203,7 @@ func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
 	return nil
 }
 
-// commit publishes the draft at path, which must be at the node's version, and opens the new version.
+// commit publishes the draft at path, which must be at the inode's version, and opens the new version.
 func (d *draft) commit(path string) (*cowstore.Reader, error) {
 	reader, err := d.tryCommit(path)
 	if d.hasLostTransaction && isTransactionClosed(err) {
@@ -218,22 +219,22 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if err := d.file.SaveAs(path, d.listOptions()...); err != nil {
 		return nil, err
 	}
-	_, err := d.transaction.Commit(d.fs.ctx)
+	_, err := d.transaction.Commit(d.volume.ctx)
 	isUnknown := errors.Is(err, cowstore.ErrOutcomeUnknown)
 	d.hasLostTransaction = isUnknown || isTransactionClosed(err)
 	if !isUnknown {
 		return d.file.Committed(), err
 	}
-	result, err := d.fs.client.Resolve(d.fs.ctx, d.transaction.ID())
+	result, err := d.volume.client.Resolve(d.volume.ctx, d.transaction.ID())
 	if err != nil {
 		return nil, err
 	}
-	return d.fs.client.OpenVersion(d.fs.ctx, path, result.Files[0].Version)
+	return d.volume.client.OpenVersion(d.volume.ctx, path, result.Files[0].Version)
 }
 
 // listOptions returns the precondition and the attributes of the commit.
 func (d *draft) listOptions() []cowstore.OperationOption {
-	info := d.node.info
+	info := d.inode.info
 	options := []cowstore.OperationOption{cowstore.IfVersion(info.Version), cowstore.WithModifiedTime(info.ModifiedTime)}
 	if info.Version != 0 {
 		return slices.Concat(d.attributeChanges, options)

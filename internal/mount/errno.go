@@ -32,7 +32,7 @@ var errnos = []struct {
 }
 
 // convertError returns the status for err, which may be nil.
-func (fs *fileSystem) convertError(err error) fuse.Status {
+func (v *volume) convertError(err error) fuse.Status {
 	if err == nil {
 		return fuse.OK
 	}
@@ -47,7 +47,7 @@ func (fs *fileSystem) convertError(err error) fuse.Status {
 		}
 	}
 	if isLogged {
-		fs.logger.Error("operation failed", "errno", errno, "error", err)
+		v.logger.Error("operation failed", "errno", errno, "error", err)
 	}
 	return fuse.Status(errno)
 }

@@ -9,23 +9,32 @@ import (
 
 // fileHandle is one open file description, which any number of descriptors, processes and mappings may share.
 type fileHandle struct {
-	node     *node
+	inode    *kernelInode
 	isWriter bool
 	// isDirect means that writes bypass the page cache, which saves a copy.
 	isDirect bool
 
-	// The node's mutex guards the remaining fields, which only writers use.
+	// The inode's mutex guards the remaining fields, which only writers use.
 	opener opener
-	// isDirty means that the handle has contributed to the node's draft.
+	// isDirty means that the handle has contributed to the inode's draft.
 	isDirty bool
 	// writers maps the threads that wrote data to the draft through this handle to their processes.
 	writers map[int]int
-	// writtenBackAt is when the kernel last wrote pages of a shared mapping to the node.
+	// writtenBackAt is when the kernel last wrote pages of a shared mapping to the inode.
 	writtenBackAt time.Time
 	// mapperID is the process that still had the file mapped when the last descriptor was closed, or 0.
 	mapperID int
 	// wasFlushed means that some descriptor has been closed, and isClosed that all of them have.
 	wasFlushed, isClosed bool
+}
+
+// attachHandle requires n's mutex.
+func (v *volume) attachHandle(n *kernelInode, isWriter bool) *fileHandle {
+	handle := &fileHandle{inode: n, isWriter: isWriter}
+	n.handles, n.provenance.openedAt = append(n.handles, handle), time.Now()
+	v.inodes.addReference(n)
+	v.inodes.countHandle(handle, 1)
+	return handle
 }
 
 // listWriters returns the IDs of the processes that wrote through the handle.

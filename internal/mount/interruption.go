@@ -6,7 +6,7 @@ import (
 )
 
 // interruption records that a process was killed while it was producing a draft. A close does not publish such a draft.
-// The functions of this file require the node's mutex.
+// The functions of this file require the inode's mutex.
 type interruption uint8
 
 const (
@@ -20,10 +20,12 @@ const (
 // unmapTimeout bounds the time from the writeback that an unmapping causes to its RELEASE.
 const unmapTimeout = 2 * time.Second
 
-func (n *node) isInterrupted() bool { return n.draft != nil && n.draft.interruption != notInterrupted }
+func (n *kernelInode) isInterrupted() bool {
+	return n.draft != nil && n.draft.interruption != notInterrupted
+}
 
 // getPendingError returns the error for a close that is not the last, if the last one is known not to publish.
-func (n *node) getPendingError() error {
+func (n *kernelInode) getPendingError() error {
 	if n.isInterrupted() && n.draft.interruption == interruptedInWrite {
 		return errWriterKilled
 	}
@@ -32,7 +34,7 @@ func (n *node) getPendingError() error {
 
 // recordWriter notes that a thread writes data through the handle.
 func (h *fileHandle) recordWriter(threadID int) {
-	if d := h.node.draft; d.interruption == interruptedBeforeWrite {
+	if d := h.inode.draft; d.interruption == interruptedBeforeWrite {
 		d.interruption = notInterrupted
 	}
 	if _, ok := h.writers[threadID]; ok {
@@ -52,7 +54,7 @@ func (h *fileHandle) recordWriter(threadID int) {
 // recordWriteback notes a write of mapped pages. The request names no process and an arbitrary handle, so it counts for
 // every handle that can be mapped. A killed process waits for the writeback of its pages, and sends no FLUSH if it has
 // closed its descriptor before.
-func (n *node) recordWriteback() {
+func (n *kernelInode) recordWriteback() {
 	for _, handle := range n.handles {
 		if !handle.opener.canMap {
 			continue
@@ -67,7 +69,7 @@ func (n *node) recordWriteback() {
 // recordKill notes that a process which held the handle was killed. One that merely inherited the descriptor of another
 // writer interrupts nothing.
 func (h *fileHandle) recordKill(processID int) {
-	switch d := h.node.draft; {
+	switch d := h.inode.draft; {
 	case h.isWrittenBy(processID):
 		d.interruption = interruptedInWrite
 	case len(h.writers) == 0:
@@ -89,7 +91,7 @@ func (h *fileHandle) detectKills() {
 func (h *fileHandle) detectMapperKill() {
 	state, err := inspectThread(h.mapperID)
 	if state.isKilled || err != nil && time.Since(h.writtenBackAt) > unmapTimeout {
-		h.node.draft.interruption = interruptedInWrite
+		h.inode.draft.interruption = interruptedInWrite
 	}
 }
 

@@ -22,13 +22,13 @@ const (
 )
 
 // saveLocalCopy keeps the writes of n's draft, which the cluster could not store. It requires n's mutex.
-func (fs *fileSystem) saveLocalCopy(n *node, cause error) {
+func (p *publisher) saveLocalCopy(n *kernelInode, cause error) {
 	d := n.draft
 	if d == nil || d.size == 0 || n.isUnlinked || d.spool.isUnused() {
 		return
 	}
-	_, name := fs.nodes.getLocation(n)
-	logger := fs.logger.With("path", fs.nodes.getPath(n), "cause", cause)
+	_, name := p.inodes.getLocation(n)
+	logger := p.logger.With("path", p.inodes.getPath(n), "cause", cause)
 	if savedPath, err := d.spool.saveCopy(name, d.size); err != nil {
 		logger.Error("unsaved writes could not be kept on the local disk", "error", err)
 	} else {

@@ -8,10 +8,8 @@ import (
 	"os"
 	"os/exec"
 	"strings"
-	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
@@ -27,32 +25,6 @@ type Options struct {
 	// RecoveryDirectory is the local directory for the writes that the cluster cannot store. If empty, they are discarded.
 	RecoveryDirectory string
 	Logger            *slog.Logger
-}
-
-// fileSystem implements the FUSE operations. They ignore interrupts: the client's timeout bounds each of them, and an
-// interrupted commit would have an unknown outcome.
-type fileSystem struct {
-	fuse.RawFileSystem
-	// ctx is never canceled, so that drafts can be saved during the shutdown.
-	ctx               context.Context
-	client            *cowstore.Client
-	logger            *slog.Logger
-	owner             fuse.Owner
-	server            *fuse.Server
-	recoveryDirectory string
-	// stopping is closed when the shutdown begins.
-	stopping chan struct{}
-	// getDevice returns the st_dev of the mounted files.
-	getDevice func() (uint64, error)
-
-	// pathLock is held for writing to rename a directory, and for reading while a node's path is in use.
-	pathLock      sync.RWMutex
-	nodes         *nodeTable
-	files         handleTable[fileHandle]
-	directories   handleTable[directoryHandle]
-	retries       retryTable
-	stagingBudget *semaphore.Weighted
-	usage         usageCache
 }
 
 // Serve mounts the store and serves it until ctx ends or the directory is unmounted. Writes to files that are still
@@ -91,29 +63,8 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	case <-ctx.Done():
 		err = detachMount(options.Directory)
 	}
-	return errors.Join(err, fs.shutDown())
+	return errors.Join(err, fs.publisher.shutDown())
 }
-
-func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, options Options) *fileSystem {
-	return &fileSystem{
-		RawFileSystem:     fuse.NewDefaultRawFileSystem(),
-		ctx:               ctx,
-		client:            client,
-		logger:            options.Logger,
-		owner:             *fuse.CurrentOwner(),
-		recoveryDirectory: options.RecoveryDirectory,
-		stopping:          make(chan struct{}),
-		getDevice: sync.OnceValues(func() (uint64, error) {
-			identity, err := identifyFile(options.Directory)
-			return identity.device, err
-		}),
-		nodes:         newNodeTable(root),
-		stagingBudget: semaphore.NewWeighted(stagingBudgetSize),
-	}
-}
-
-// Init implements fuse.RawFileSystem.
-func (fs *fileSystem) Init(server *fuse.Server) { fs.server = server }
 
 // newMountOptions leaves EnableLocks off, so that the kernel keeps the locks of each inode itself.
 func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
@@ -126,7 +77,7 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 		Logger:        slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		// Replies come from memory, so a pipe would only add a copy.
 		DisableSplice: true,
-		// A node's content changes only through the kernel, so its cached pages are never stale.
+		// An inode's content changes only through the kernel, so its cached pages are never stale.
 		ExplicitDataCacheControl: true,
 		// ATOMIC_O_TRUNC makes O_TRUNC a part of OPEN; a separate SETATTR would look like truncate(2), which commits.
 		// HANDLE_KILLPRIV_V2 saves a GETXATTR before each WRITE. For DIRECT_IO_ALLOW_MMAP, see fillOpen.
@@ -135,8 +86,8 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 }
 
 // raiseReadAhead lets the kernel read maxRequestSize ahead on this mount instead of 128 KiB, which only root may do.
-func (fs *fileSystem) raiseReadAhead() error {
-	device, err := fs.getDevice()
+func (v *volume) raiseReadAhead() error {
+	device, err := v.getDevice()
 	if err != nil {
 		return err
 	}

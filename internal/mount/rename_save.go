@@ -31,61 +31,61 @@ func (p provenance) isTemporary() bool {
 
 // isSaveConflict reports whether another machine has committed target, which may be nil, since this mount began to save
 // it by creating temporary. It requires the mutexes of both.
-func isSaveConflict(temporary, target *node) bool {
+func isSaveConflict(temporary, target *kernelInode) bool {
 	return target != nil && target.fileType == cowstore.TypeFile && temporary.provenance.isTemporary() &&
 		target.info.Version > temporary.provenance.startVersion && target.provenance.committedAt.IsZero()
 }
 
 // divertSave moves a temporary file to a conflict name beside target, because an application deletes its temporary file
-// after a failed rename. It returns the conflict. It requires pathLock and the mutexes of both nodes.
-func (fs *fileSystem) divertSave(temporary, target operand) error {
-	n := temporary.node
-	if err := fs.publishBeforeRename(n); err != nil {
+// after a failed rename. It returns the conflict. It requires pathLock and the mutexes of both inodes.
+func (h *renameHandler) divertSave(temporary, target operand) error {
+	n := temporary.inode
+	if err := h.publishBeforeRename(n); err != nil {
 		return err
 	}
 	name := formatDivertedName(target.name, conflictLabel)
-	path := fs.nodes.getChildPath(target.parent, name)
-	_, err := fs.commitOperations(func(transaction *cowstore.Transaction) error {
+	path := h.inodes.getChildPath(target.parent, name)
+	_, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
 		return transaction.Rename(temporary.path, path, cowstore.SourceVersion(temporary.getVersion()))
 	})
 	if err != nil {
 		return err
 	}
 	conflict := fmt.Errorf("%s committed version %d during this save: %w",
-		target.node.info.Author, target.getVersion(), cowstore.ErrConflict)
+		target.inode.info.Author, target.getVersion(), cowstore.ErrConflict)
 	n.diversion = &diversion{name: name, cause: conflict}
-	fs.nodes.detachNode(n)
-	fs.logDiversion(target.path, path, conflict)
+	h.inodes.detachInode(n)
+	h.logDiversion(target.path, path, conflict)
 	return conflict
 }
 
-// divertOverwrittenSave examines a node that another machine has outdated. If two machines save through one temporary
+// divertOverwrittenSave examines an inode that another machine has outdated. If two machines save through one temporary
 // name, the second can overwrite the file between the first one's close and its rename. The overwritten version is then
 // copied to a conflict name, and the rename fails.
-func (fs *fileSystem) divertOverwrittenSave(n *node) {
-	parent, name := fs.nodes.getLocation(n)
+func (r *resolver) divertOverwrittenSave(n *kernelInode) {
+	parent, name := r.inodes.getLocation(n)
 	targetName, version := fixedTemporaryPattern.ReplaceAllString(name, ""), n.getInfo().Version
 	if targetName == name || version == 0 || !n.getProvenance().isTemporary() {
 		return
 	}
 	// The other machine may already have moved the file, and with it the history, to the target.
 	for _, sourceName := range []string{name, targetName} {
-		source := fs.nodes.getChildPath(parent, sourceName)
-		newest, err := fs.findNewestVersion(source)
+		source := r.inodes.getChildPath(parent, sourceName)
+		newest, err := r.findNewestVersion(source)
 		if err != nil || newest.Version == version {
 			continue
 		}
 		if sourceName == name {
 			parent.overwrites.Store(newest.Version, nil)
 		}
-		conflictPath := fs.nodes.getChildPath(parent, formatDivertedName(targetName, conflictLabel))
-		_, err = fs.commitOperations(func(transaction *cowstore.Transaction) error {
+		conflictPath := r.inodes.getChildPath(parent, formatDivertedName(targetName, conflictLabel))
+		_, err = r.commitOperations(func(transaction *cowstore.Transaction) error {
 			return transaction.Copy(source, conflictPath, cowstore.SourceVersion(version))
 		})
 		if err == nil {
-			fs.logDiversion(source, conflictPath, errTemporaryReplaced)
+			r.logDiversion(source, conflictPath, errTemporaryReplaced)
 		} else if !errors.Is(err, os.ErrNotExist) {
-			fs.logger.Error("no conflict copy was saved", "path", source, "version", version, "error", err)
+			r.logger.Error("no conflict copy was saved", "path", source, "version", version, "error", err)
 		}
 	}
 }
@@ -93,23 +93,23 @@ func (fs *fileSystem) divertOverwrittenSave(n *node) {
 // checkBackup recognizes the middle step of a save that keeps a backup, as Blender's does: write scene.blend@, rename
 // scene.blend to scene.blend1, rename scene.blend@ to scene.blend. The last step finds no target, so a conflict must be
 // detected here.
-func (fs *fileSystem) checkBackup(source, target operand) (isBackup bool, err error) {
-	if source.node.fileType != cowstore.TypeFile || source.parent != target.parent ||
+func (h *renameHandler) checkBackup(source, target operand) (isBackup bool, err error) {
+	if source.inode.fileType != cowstore.TypeFile || source.parent != target.parent ||
 		!strings.HasPrefix(target.name, source.name) {
 		return false, nil
 	}
-	for name, sibling := range fs.nodes.listChildren(source.parent) {
+	for name, sibling := range h.inodes.listChildren(source.parent) {
 		if name == target.name || !isTemporaryNameOf(name, source.name) || !sibling.getProvenance().isTemporary() {
 			continue
 		}
-		current, _ := fs.lookUpChild(source.parent, name)
-		fs.nodes.releaseNode(current, 1)
+		current, _ := h.resolver.lookUpChild(source.parent, name)
+		h.inodes.releaseInode(current, 1)
 		if current != sibling {
 			return true, errTemporaryReplaced
 		}
-		defer lockNodes(sibling, source.node)()
-		if isSaveConflict(sibling, source.node) {
-			err = fs.divertSave(operand{source.parent, name, fs.nodes.getChildPath(source.parent, name), sibling}, source)
+		defer lockInodes(sibling, source.inode)()
+		if isSaveConflict(sibling, source.inode) {
+			err = h.divertSave(operand{source.parent, name, h.inodes.getChildPath(source.parent, name), sibling}, source)
 		}
 		return true, err
 	}

@@ -9,10 +9,10 @@ import (
 const retryTimeout = 5 * time.Second
 
 // retry is an open that was answered with ESTALE. The kernel then looks the path up again and repeats the open, but
-// only once. The handle is therefore opened in advance, and the thread's lookup returns its node even if that has been
+// only once. The handle is therefore opened in advance, and the thread's lookup returns its inode even if that has been
 // superseded in between.
 type retry struct {
-	staleNode *node
+	staleInode *kernelInode
 	// handle is nil if the name no longer has a regular file.
 	handle *fileHandle
 }
@@ -48,30 +48,30 @@ func (t *retryTable) swapRetry(threadID uint32, pending *retry) *retry {
 	return replaced
 }
 
-func (fs *fileSystem) expectRetry(threadID uint32, pending *retry) {
-	fs.cancelRetry(fs.retries.swapRetry(threadID, pending))
-	time.AfterFunc(retryTimeout, func() { fs.cancelRetry(fs.retries.takeRetry(threadID, pending)) })
+func (h *openHandler) expectRetry(threadID uint32, pending *retry) {
+	h.cancelRetry(h.retries.swapRetry(threadID, pending))
+	time.AfterFunc(retryTimeout, func() { h.cancelRetry(h.retries.takeRetry(threadID, pending)) })
 }
 
 // cancelRetry releases the handle of a retry that has left the table. It accepts nil.
-func (fs *fileSystem) cancelRetry(pending *retry) {
+func (h *openHandler) cancelRetry(pending *retry) {
 	if pending != nil && pending.handle != nil {
-		fs.releaseAndLog(pending.handle)
+		h.publisher.releaseAndLog(pending.handle)
 	}
 }
 
-// acquireReservedNode returns, with a reference, the node at name on which the thread has a reserved handle, or nil.
-func (fs *fileSystem) acquireReservedNode(threadID uint32, parent *node, name string) *node {
-	fs.retries.mutex.Lock()
-	defer fs.retries.mutex.Unlock()
-	pending := fs.retries.byThread[threadID]
+// acquireReservedInode returns, with a reference, the inode at name on which the thread has a reserved handle, or nil.
+func (h *openHandler) acquireReservedInode(threadID uint32, parent *kernelInode, name string) *kernelInode {
+	h.retries.mutex.Lock()
+	defer h.retries.mutex.Unlock()
+	pending := h.retries.byThread[threadID]
 	if pending == nil || pending.handle == nil {
 		return nil
 	}
-	reserved := pending.handle.node
-	if reservedParent, reservedName := fs.nodes.getLocation(reserved); reservedParent != parent || reservedName != name {
+	reserved := pending.handle.inode
+	if reservedParent, reservedName := h.inodes.getLocation(reserved); reservedParent != parent || reservedName != name {
 		return nil
 	}
-	fs.nodes.addReference(reserved)
+	h.inodes.addReference(reserved)
 	return reserved
 }

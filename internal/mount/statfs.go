@@ -16,27 +16,28 @@ const (
 	usageBlockSize = 4096
 )
 
-type usageCache struct {
+// usageHandler serves STATFS from a cache.
+type usageHandler struct {
+	*volume
 	mutex     sync.Mutex
 	value     cowstore.Usage
 	fetchedAt time.Time
 }
 
 // StatFs implements fuse.RawFileSystem. It reports no inode counts, because there is no limit on files.
-func (fs *fileSystem) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
-	cache := &fs.usage
-	cache.mutex.Lock()
-	defer cache.mutex.Unlock()
-	if time.Since(cache.fetchedAt) > usageTimeout {
-		usage, err := fs.client.GetUsage(fs.ctx)
+func (h *usageHandler) StatFs(_ <-chan struct{}, _ *fuse.InHeader, out *fuse.StatfsOut) fuse.Status {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if time.Since(h.fetchedAt) > usageTimeout {
+		usage, err := h.client.GetUsage(h.ctx)
 		if err != nil {
-			return fs.convertError(err)
+			return h.convertError(err)
 		}
-		cache.value, cache.fetchedAt = usage, time.Now()
+		h.value, h.fetchedAt = usage, time.Now()
 	}
-	freeCount := uint64(max(0, cache.value.CapacityBytes-cache.value.UsedBytes)) / usageBlockSize
+	freeCount := uint64(max(0, h.value.CapacityBytes-h.value.UsedBytes)) / usageBlockSize
 	*out = fuse.StatfsOut{
-		Blocks: uint64(cache.value.CapacityBytes) / usageBlockSize, Bfree: freeCount, Bavail: freeCount,
+		Blocks: uint64(h.value.CapacityBytes) / usageBlockSize, Bfree: freeCount, Bavail: freeCount,
 		Bsize: usageBlockSize, Frsize: usageBlockSize, NameLen: limits.MaxNameLength,
 	}
 	return fuse.OK

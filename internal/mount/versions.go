@@ -13,8 +13,8 @@ import (
 // a directory of that file's versions, as in .cowstore-versions/scene.blend/1207.blend.
 const versionIndexName = ".cowstore-versions"
 
-// getChildKind returns the kind of the node at name in parent.
-func getChildKind(parent *node, name string) nodeKind {
+// getChildKind returns the kind of the inode at name in parent.
+func getChildKind(parent *kernelInode, name string) inodeKind {
 	switch {
 	case parent.kind == kindHistory:
 		return kindVersion
@@ -27,15 +27,15 @@ func getChildKind(parent *node, name string) nodeKind {
 }
 
 // statVersionEntry describes a child of any kind but kindEntry.
-func (fs *fileSystem) statVersionEntry(parent *node, name string) (cowstore.FileInfo, error) {
+func (r *resolver) statVersionEntry(parent *kernelInode, name string) (cowstore.FileInfo, error) {
 	switch getChildKind(parent, name) {
 	case kindVersionIndex:
 		return describeVersionDirectory(parent.getInfo()), nil
 	case kindHistory:
-		newest, err := fs.findNewestVersion(fs.nodes.getChildPath(parent, name))
+		newest, err := r.findNewestVersion(r.inodes.getChildPath(parent, name))
 		return describeVersionDirectory(newest), err
 	}
-	reader, info, err := fs.openVersionEntry(parent, name)
+	reader, info, err := r.openVersionEntry(parent, name)
 	if err == nil {
 		reader.Close()
 	}
@@ -43,8 +43,8 @@ func (fs *fileSystem) statVersionEntry(parent *node, name string) (cowstore.File
 }
 
 // findNewestVersion describes the last regular file at filePath. Unlike Stat, it also finds a deleted one.
-func (fs *fileSystem) findNewestVersion(filePath string) (cowstore.FileInfo, error) {
-	for info, err := range fs.client.History(fs.ctx, filePath) {
+func (r *resolver) findNewestVersion(filePath string) (cowstore.FileInfo, error) {
+	for info, err := range r.client.History(r.ctx, filePath) {
 		if err != nil || info.Type == cowstore.TypeFile {
 			return info, err
 		}
@@ -52,13 +52,13 @@ func (fs *fileSystem) findNewestVersion(filePath string) (cowstore.FileInfo, err
 	return cowstore.FileInfo{}, os.ErrNotExist
 }
 
-func (fs *fileSystem) openVersionEntry(history *node, name string) (*cowstore.Reader, cowstore.FileInfo, error) {
-	filePath := fs.nodes.getPath(history)
+func (r *resolver) openVersionEntry(history *kernelInode, name string) (*cowstore.Reader, cowstore.FileInfo, error) {
+	filePath := r.inodes.getPath(history)
 	version, err := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(filePath)), 10, 64)
 	if err != nil || version == 0 {
 		return nil, cowstore.FileInfo{}, os.ErrNotExist
 	}
-	reader, err := fs.client.OpenVersion(fs.ctx, filePath, cowstore.Version(version))
+	reader, err := r.client.OpenVersion(r.ctx, filePath, cowstore.Version(version))
 	if err != nil {
 		return nil, cowstore.FileInfo{}, err
 	}
@@ -66,7 +66,7 @@ func (fs *fileSystem) openVersionEntry(history *node, name string) (*cowstore.Re
 }
 
 // presentEntry returns the entry for info in a directory of the given kind, or false if that directory omits it.
-func presentEntry(directoryKind nodeKind, info cowstore.FileInfo) (directoryEntry, bool) {
+func presentEntry(directoryKind inodeKind, info cowstore.FileInfo) (directoryEntry, bool) {
 	name, isFile := path.Base(info.Path), info.Type == cowstore.TypeFile
 	switch directoryKind {
 	case kindVersionIndex:

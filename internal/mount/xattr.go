@@ -19,15 +19,15 @@ import (
 const userNamespace = "user."
 
 // GetXAttr implements fuse.RawFileSystem.
-func (fs *fileSystem) GetXAttr(
+func (h *attributeHandler) GetXAttr(
 	_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte,
 ) (uint32, fuse.Status) {
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP
 	}
-	attributes, err := fs.loadExtendedAttributes(fs.nodes.getNode(header.NodeId))
+	attributes, err := h.loadExtendedAttributes(h.inodes.getInode(header.NodeId))
 	if err != nil {
-		return 0, fs.convertError(err)
+		return 0, h.convertError(err)
 	}
 	value, ok := attributes[name]
 	if !ok {
@@ -37,10 +37,10 @@ func (fs *fileSystem) GetXAttr(
 }
 
 // ListXAttr implements fuse.RawFileSystem.
-func (fs *fileSystem) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
-	attributes, err := fs.loadExtendedAttributes(fs.nodes.getNode(header.NodeId))
+func (h *attributeHandler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
+	attributes, err := h.loadExtendedAttributes(h.inodes.getInode(header.NodeId))
 	if err != nil {
-		return 0, fs.convertError(err)
+		return 0, h.convertError(err)
 	}
 	var names []byte
 	for _, name := range slices.Sorted(maps.Keys(attributes)) {
@@ -59,8 +59,8 @@ func copyReply(buffer, reply []byte) (uint32, fuse.Status) {
 }
 
 // SetXAttr implements fuse.RawFileSystem.
-func (fs *fileSystem) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return fs.editExtendedAttributes(in.NodeId, name, cowstore.WithExtendedAttribute(name, value),
+func (h *attributeHandler) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	return h.editExtendedAttributes(in.NodeId, name, cowstore.WithExtendedAttribute(name, value),
 		func(attributes map[string][]byte) error {
 			switch _, exists := attributes[name]; {
 			case exists && in.Flags&unix.XATTR_CREATE != 0:
@@ -89,8 +89,8 @@ func checkExtendedAttributes(attributes map[string][]byte) error {
 }
 
 // RemoveXAttr implements fuse.RawFileSystem.
-func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return fs.editExtendedAttributes(header.NodeId, name, cowstore.WithoutExtendedAttribute(name),
+func (h *attributeHandler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	return h.editExtendedAttributes(header.NodeId, name, cowstore.WithoutExtendedAttribute(name),
 		func(attributes map[string][]byte) error {
 			if _, exists := attributes[name]; !exists {
 				return syscall.ENODATA
@@ -100,18 +100,18 @@ func (fs *fileSystem) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name
 		})
 }
 
-// editExtendedAttributes passes edit a copy of the node's attributes, because readers use the map without the mutex.
-func (fs *fileSystem) editExtendedAttributes(
+// editExtendedAttributes passes edit a copy of the inode's attributes, because readers use the map without the mutex.
+func (h *attributeHandler) editExtendedAttributes(
 	id uint64, name string, change cowstore.OperationOption, edit func(map[string][]byte) error,
 ) fuse.Status {
 	if !strings.HasPrefix(name, userNamespace) {
 		return fuse.ENOTSUP
 	}
-	n := fs.nodes.getNode(id)
-	if _, err := fs.loadExtendedAttributes(n); err != nil {
-		return fs.convertError(err)
+	n := h.inodes.getInode(id)
+	if _, err := h.loadExtendedAttributes(n); err != nil {
+		return h.convertError(err)
 	}
-	return fs.convertError(fs.changeAttribute(n, change, func(info *cowstore.FileInfo) error {
+	return h.convertError(h.changeAttribute(n, change, func(info *cowstore.FileInfo) error {
 		attributes := map[string][]byte{}
 		maps.Copy(attributes, info.ExtendedAttributes)
 		info.ExtendedAttributes = attributes
@@ -120,10 +120,10 @@ func (fs *fileSystem) editExtendedAttributes(
 }
 
 // loadExtendedAttributes asks the catalog if n comes from a listing, which omits them.
-func (fs *fileSystem) loadExtendedAttributes(n *node) (map[string][]byte, error) {
-	defer fs.lockPathAndNode(n)()
+func (h *attributeHandler) loadExtendedAttributes(n *kernelInode) (map[string][]byte, error) {
+	defer h.lockPathAndInode(n)()
 	if n.isFromListing {
-		entry, err := fs.client.StatVersion(fs.ctx, fs.nodes.getPath(n), n.info.Version)
+		entry, err := h.client.StatVersion(h.ctx, h.inodes.getPath(n), n.info.Version)
 		if err != nil {
 			return nil, err
 		}

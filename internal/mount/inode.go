@@ -9,22 +9,22 @@ import (
 	"github.com/timbrel-animation/cowstore"
 )
 
-// nodeKind tells the entries of the store from those that present its history (versions.go).
-type nodeKind uint8
+// inodeKind tells the entries of the store from those that present its history (versions.go).
+type inodeKind uint8
 
 const (
-	kindEntry nodeKind = iota
+	kindEntry inodeKind = iota
 	kindVersionIndex
 	kindHistory
 	kindVersion
 )
 
-// node is one inode of the kernel.
-type node struct {
+// inode is one inode of the kernel.
+type kernelInode struct {
 	id uint64
 	// inodeNumber is st_ino, which programs expect not to change while they use a file.
 	inodeNumber uint64
-	kind        nodeKind
+	kind        inodeKind
 	fileType    cowstore.FileType
 	link        link
 
@@ -40,18 +40,18 @@ type node struct {
 	info cowstore.FileInfo
 	// isFromListing means that info lacks the extended attributes.
 	isFromListing bool
-	// commitCount counts this node's changes to the catalog.
+	// commitCount counts this inode's changes to the catalog.
 	commitCount uint64
 	provenance  provenance
 	handles     []*fileHandle
-	// reader has the content of info.Version while the node has handles, and extents caches its data extents.
+	// reader has the content of info.Version while the inode has handles, and extents caches its data extents.
 	reader  *cowstore.Reader
 	extents []cowstore.Range
-	// draft is nil if the node has no uncommitted changes.
+	// draft is nil if the inode has no uncommitted changes.
 	draft *draft
 	// isUnlinked means that the file was removed or replaced through this mount, so its writes are never committed.
 	isUnlinked bool
-	// diversion is set once the node's writes can no longer be published under its name.
+	// diversion is set once the inode's writes can no longer be published under its name.
 	diversion *diversion
 	// failure is set once uncommitted writes cannot be stored. Every later read, write and close returns it.
 	failure error
@@ -66,26 +66,26 @@ type provenance struct {
 	startVersion cowstore.Version
 }
 
-func newNode(kind nodeKind, info cowstore.FileInfo) *node {
-	return &node{inodeNumber: info.Inode, kind: kind, fileType: info.Type, info: info}
+func newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {
+	return &kernelInode{inodeNumber: info.Inode, kind: kind, fileType: info.Type, info: info}
 }
 
-func (n *node) isDirectory() bool { return n != nil && n.fileType == cowstore.TypeDirectory }
+func (n *kernelInode) isDirectory() bool { return n != nil && n.fileType == cowstore.TypeDirectory }
 
-func (n *node) getInfo() cowstore.FileInfo {
+func (n *kernelInode) getInfo() cowstore.FileInfo {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return n.info
 }
 
-func (n *node) getProvenance() provenance {
+func (n *kernelInode) getProvenance() provenance {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	return n.provenance
 }
 
-// getCommitCount waits for a commit in progress. It accepts a nil node.
-func (n *node) getCommitCount() uint64 {
+// getCommitCount waits for a commit in progress. It accepts a nil inode.
+func (n *kernelInode) getCommitCount() uint64 {
 	if n == nil {
 		return 0
 	}
@@ -96,39 +96,39 @@ func (n *node) getCommitCount() uint64 {
 
 // The remaining methods require the mutex.
 
-// matchesEntry reports whether the node represents entry, which is zero for an absent name.
-func (n *node) matchesEntry(entry cowstore.FileInfo) bool {
+// matchesEntry reports whether the inode represents entry, which is zero for an absent name.
+func (n *kernelInode) matchesEntry(entry cowstore.FileInfo) bool {
 	if n.isDirectory() {
 		return entry.Type == cowstore.TypeDirectory
 	}
 	return n.info.Version == entry.Version
 }
 
-// recordCommit notes that this mount has made version the current one of the node.
-func (n *node) recordCommit(version cowstore.Version) {
+// recordCommit notes that this mount has made version the current one of the inode.
+func (n *kernelInode) recordCommit(version cowstore.Version) {
 	n.info.Version, n.provenance.committedAt = version, time.Now()
 	n.commitCount++
 }
 
-// hasOnlyReaders reports whether the node has readers that are entitled to an unchanging version.
-func (n *node) hasOnlyReaders() bool {
+// hasOnlyReaders reports whether the inode has readers that are entitled to an unchanging version.
+func (n *kernelInode) hasOnlyReaders() bool {
 	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return !h.isWriter }) &&
 		!slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWriter && !h.isClosed }) && n.draft == nil
 }
 
-func (n *node) listDirtyHandles() []*fileHandle {
+func (n *kernelInode) listDirtyHandles() []*fileHandle {
 	return slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool { return !h.isDirty })
 }
 
 // setReader takes ownership of reader, which may be nil.
-func (n *node) setReader(reader *cowstore.Reader) {
+func (n *kernelInode) setReader(reader *cowstore.Reader) {
 	if n.reader != nil {
 		n.reader.Close()
 	}
 	n.reader, n.extents = reader, nil
 }
 
-func (n *node) dropDraft() {
+func (n *kernelInode) dropDraft() {
 	if n.draft != nil {
 		n.draft.close()
 		n.draft = nil
@@ -138,8 +138,8 @@ func (n *node) dropDraft() {
 	}
 }
 
-// lockNodes locks one node or two, and returns the function that unlocks them. second may be nil or equal to first.
-func lockNodes(first, second *node) (unlock func()) {
+// lockInodes locks one inode or two, and returns the function that unlocks them. second may be nil or equal to first.
+func lockInodes(first, second *kernelInode) (unlock func()) {
 	if second == nil || second == first {
 		first.mutex.Lock()
 		return first.mutex.Unlock

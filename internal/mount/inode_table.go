@@ -14,48 +14,48 @@ import (
 // localInodeBase is above the catalog's inode numbers. Nodes that have none, such as new files, are numbered from it.
 const localInodeBase = 1 << 62
 
-// link is a node's position in the namespace. The nodeTable's mutex guards it.
+// link is an inode's position in the namespace. The inodeTable's mutex guards it.
 type link struct {
-	// A detached node is no longer among its parent's children, but keeps parent and name.
-	parent   *node
+	// A detached inode is no longer among its parent's children, but keeps parent and name.
+	parent   *kernelInode
 	name     string
-	children map[string]*node
+	children map[string]*kernelInode
 	// removalCount counts the children that were detached or replaced, which outdates earlier listings.
 	removalCount uint64
-	// referenceCount is the kernel's lookup count, plus one for each handle and each operation that uses the node.
+	// referenceCount is the kernel's lookup count, plus one for each handle and each operation that uses the inode.
 	referenceCount uint64
 }
 
-// nodeTable holds the referenced nodes by ID and by name.
-type nodeTable struct {
+// inodeTable holds the referenced inodes by ID and by name.
+type inodeTable struct {
 	mutex  sync.Mutex
-	byID   map[uint64]*node
+	byID   map[uint64]*kernelInode
 	lastID uint64
-	// writerCounts counts the writing handles by inode number. A new node avoids those numbers, because the search for
-	// holders identifies a node by its number.
+	// writerCounts counts the writing handles by inode number. A new inode avoids those numbers, because the search for
+	// holders identifies an inode by its number.
 	writerCounts map[uint64]int
 }
 
-func newNodeTable(rootInfo cowstore.FileInfo) *nodeTable {
-	root := newNode(kindEntry, rootInfo)
+func newInodeTable(rootInfo cowstore.FileInfo) *inodeTable {
+	root := newInode(kindEntry, rootInfo)
 	root.id, root.link = fuse.FUSE_ROOT_ID, link{name: rootInfo.Path, referenceCount: 1}
-	return &nodeTable{byID: map[uint64]*node{root.id: root}, lastID: root.id, writerCounts: map[uint64]int{}}
+	return &inodeTable{byID: map[uint64]*kernelInode{root.id: root}, lastID: root.id, writerCounts: map[uint64]int{}}
 }
 
-func (t *nodeTable) getNode(id uint64) *node {
+func (t *inodeTable) getInode(id uint64) *kernelInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return t.byID[id]
 }
 
-func (t *nodeTable) getLocation(n *node) (parent *node, name string) {
+func (t *inodeTable) getLocation(n *kernelInode) (parent *kernelInode, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return n.link.parent, n.link.name
 }
 
 // getPath returns the path in the store that n presents. That of a history or a version is the path of its file.
-func (t *nodeTable) getPath(n *node) string {
+func (t *inodeTable) getPath(n *kernelInode) string {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	var names []string
@@ -68,19 +68,19 @@ func (t *nodeTable) getPath(n *node) string {
 	return path.Join(names...)
 }
 
-func (t *nodeTable) getChildPath(parent *node, name string) string {
+func (t *inodeTable) getChildPath(parent *kernelInode, name string) string {
 	return path.Join(t.getPath(parent), name)
 }
 
-// getChild returns the node that is attached at name, or nil.
-func (t *nodeTable) getChild(parent *node, name string) *node {
+// getChild returns the inode that is attached at name, or nil.
+func (t *inodeTable) getChild(parent *kernelInode, name string) *kernelInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return parent.link.children[name]
 }
 
 // acquireChild is getChild with a reference, which the caller releases.
-func (t *nodeTable) acquireChild(parent *node, name string) *node {
+func (t *inodeTable) acquireChild(parent *kernelInode, name string) *kernelInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	child := parent.link.children[name]
@@ -90,41 +90,41 @@ func (t *nodeTable) acquireChild(parent *node, name string) *node {
 	return child
 }
 
-func (t *nodeTable) listChildren(parent *node) map[string]*node {
+func (t *inodeTable) listChildren(parent *kernelInode) map[string]*kernelInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return maps.Clone(parent.link.children)
 }
 
-func (t *nodeTable) countRemovals(parent *node) uint64 {
+func (t *inodeTable) countRemovals(parent *kernelInode) uint64 {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return parent.link.removalCount
 }
 
 // addReference requires that n has a reference already.
-func (t *nodeTable) addReference(n *node) {
+func (t *inodeTable) addReference(n *kernelInode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n.link.referenceCount++
 }
 
 // countHandle records that a handle was opened (delta 1) or released (delta -1).
-func (t *nodeTable) countHandle(handle *fileHandle, delta int) {
+func (t *inodeTable) countHandle(handle *fileHandle, delta int) {
 	if !handle.isWriter {
 		return
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	number := handle.node.inodeNumber
+	number := handle.inode.inodeNumber
 	t.writerCounts[number] += delta
 	if t.writerCounts[number] == 0 {
 		delete(t.writerCounts, number)
 	}
 }
 
-// releaseNode drops count references, and with the last one the node. It accepts a nil node.
-func (t *nodeTable) releaseNode(n *node, count uint64) {
+// releaseInode drops count references, and with the last one the inode. It accepts a nil inode.
+func (t *inodeTable) releaseInode(n *kernelInode, count uint64) {
 	if n == nil || n.id == fuse.FUSE_ROOT_ID {
 		return
 	}
@@ -137,9 +137,9 @@ func (t *nodeTable) releaseNode(n *node, count uint64) {
 	}
 }
 
-// insertChild attaches a new node with one reference, provided that the node at name is still expected,
+// insertChild attaches a new inode with one reference, provided that the inode at name is still expected,
 // which may be nil.
-func (t *nodeTable) insertChild(parent *node, name string, expected, child *node) bool {
+func (t *inodeTable) insertChild(parent *kernelInode, name string, expected, child *kernelInode) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if parent.link.children[name] != expected {
@@ -155,16 +155,16 @@ func (t *nodeTable) insertChild(parent *node, name string, expected, child *node
 	return true
 }
 
-// detachNode makes the next lookup of n's name return another node.
-func (t *nodeTable) detachNode(n *node) {
+// detachInode makes the next lookup of n's name return another inode.
+func (t *inodeTable) detachInode(n *kernelInode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n.link.parent.link.removalCount++
 	removeLink(n)
 }
 
-// moveNode attaches n at name, and detaches the node that was there.
-func (t *nodeTable) moveNode(n, parent *node, name string) {
+// moveInode attaches n at name, and detaches the inode that was there.
+func (t *inodeTable) moveInode(n, parent *kernelInode, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	n.link.parent.link.removalCount++
@@ -172,9 +172,9 @@ func (t *nodeTable) moveNode(n, parent *node, name string) {
 	addLink(n, parent, name)
 }
 
-func addLink(n, parent *node, name string) {
+func addLink(n, parent *kernelInode, name string) {
 	if parent.link.children == nil {
-		parent.link.children = map[string]*node{}
+		parent.link.children = map[string]*kernelInode{}
 	}
 	if parent.link.children[name] != nil {
 		parent.link.removalCount++
@@ -182,7 +182,7 @@ func addLink(n, parent *node, name string) {
 	parent.link.children[name], n.link.parent, n.link.name = n, parent, name
 }
 
-func removeLink(n *node) {
+func removeLink(n *kernelInode) {
 	if siblings := n.link.parent.link.children; siblings[n.link.name] == n {
 		delete(siblings, n.link.name)
 	}

@@ -1,0 +1,60 @@
+package mount
+
+import (
+	"context"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// fileSystem combines the handlers of the FUSE requests. They ignore interrupts: the client's timeout bounds each
+// request, and an interrupted commit would have an unknown outcome.
+type fileSystem struct {
+	*volume
+	*attributeHandler
+	*directoryHandler
+	*entryHandler
+	*fileHandler
+	*openHandler
+	*renameHandler
+	*usageHandler
+	defaultHandler
+	publisher *publisher
+}
+
+// defaultHandler answers ENOSYS. Its methods are embedded one level deeper, so those of the other handlers hide them.
+type defaultHandler struct{ fuse.RawFileSystem }
+
+func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, options Options) *fileSystem {
+	v := &volume{
+		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(), inodes: newInodeTable(root),
+		getDevice: sync.OnceValues(func() (uint64, error) {
+			identity, err := identifyFile(options.Directory)
+			return identity.device, err
+		}),
+	}
+	resolver := &resolver{volume: v}
+	publisher := &publisher{
+		volume: v, recoveryDirectory: options.RecoveryDirectory,
+		stagingBudget: semaphore.NewWeighted(stagingBudgetSize), stopping: make(chan struct{}),
+	}
+	opens := &openHandler{volume: v, publisher: publisher, resolver: resolver}
+	return &fileSystem{
+		volume:           v,
+		attributeHandler: &attributeHandler{volume: v, opens: opens, publisher: publisher},
+		directoryHandler: &directoryHandler{volume: v, resolver: resolver},
+		entryHandler:     &entryHandler{volume: v, opens: opens, resolver: resolver},
+		fileHandler:      &fileHandler{volume: v, publisher: publisher},
+		renameHandler:    &renameHandler{volume: v, publisher: publisher, resolver: resolver},
+		usageHandler:     &usageHandler{volume: v},
+		openHandler:      opens,
+		defaultHandler:   defaultHandler{fuse.NewDefaultRawFileSystem()},
+		publisher:        publisher,
+	}
+}
+
+// Init implements fuse.RawFileSystem.
+func (fs *fileSystem) Init(server *fuse.Server) { fs.server = server }

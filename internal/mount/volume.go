@@ -1,0 +1,51 @@
+package mount
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// volume is the state that all parts of one mount share.
+type volume struct {
+	// ctx is never canceled, so that drafts can be saved during the shutdown.
+	ctx    context.Context
+	client *cowstore.Client
+	logger *slog.Logger
+	owner  fuse.Owner
+	server *fuse.Server
+	// getDevice returns the st_dev of the mounted files.
+	getDevice func() (uint64, error)
+
+	// pathLock is held for writing to rename a directory, and for reading while an inode's path is in use.
+	pathLock sync.RWMutex
+	inodes   *inodeTable
+	files    handleTable[fileHandle]
+}
+
+// lockPathAndInode takes the locks that a commit of n requires, and returns the function that releases them.
+func (v *volume) lockPathAndInode(n *kernelInode) (unlock func()) {
+	v.pathLock.RLock()
+	n.mutex.Lock()
+	return func() {
+		n.mutex.Unlock()
+		v.pathLock.RUnlock()
+	}
+}
+
+// commitOperations commits the operations that build adds, and returns the entry that the last one wrote.
+func (v *volume) commitOperations(build func(*cowstore.Transaction) error) (cowstore.FileInfo, error) {
+	result, err := v.client.Update(v.ctx, build)
+	if unknown, ok := errors.AsType[*cowstore.OutcomeUnknownError](err); ok {
+		result, err = v.client.Resolve(v.ctx, unknown.Transaction)
+	}
+	if err != nil {
+		return cowstore.FileInfo{}, err
+	}
+	return result.Files[len(result.Files)-1], nil
+}
