@@ -87,6 +87,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newUserCommand(app),
 		newGrantCommand(app),
 		newQuotaCommand(app),
+		newLockCommand(app),
 		newAuditCommand(app),
 		newRenewCertificateCommand(app),
 		newServerCommand(app),

@@ -106,6 +106,7 @@ func requireOnlyUserMethods(t *testing.T, cluster *clustertest.Cluster, caller *
 		protocol.Lookup.ID, protocol.ListDirectory.ID, protocol.ListHistory.ID,
 		protocol.Commit.ID, protocol.Merge.ID, protocol.CloneDirectory.ID, protocol.ResolveTransaction.ID,
 		protocol.WaitForTurn.ID,
+		protocol.ReportLocks.ID, protocol.SetLocks.ID, protocol.TestLock.ID, protocol.ListLocks.ID,
 		protocol.GetRoutes.ID, protocol.GetWritablePartitions.ID, protocol.GetSettings.ID, protocol.GetStatus.ID,
 		protocol.GetReplicaStatus.ID,
 		protocol.GetGCStatus.ID, protocol.ListCatalogReplicas.ID, protocol.RenewCertificate.ID, protocol.ListQuotas.ID,

@@ -48,6 +48,9 @@ const (
 	NotEmpty           Code = 22
 	// Aborted means that the transaction was closed without committing.
 	Aborted Code = 23
+	// Locked means that another holder has a conflicting lock, and LockLost that the caller's own has lapsed.
+	Locked   Code = 30
+	LockLost Code = 31
 	// Stale means that the inode at which a path starts has been deleted.
 	Stale Code = 24
 )
@@ -76,6 +79,8 @@ var descriptions = map[Code]string{
 	IsDirectory:        "is a directory",
 	NotEmpty:           "directory not empty",
 	Aborted:            "transaction aborted",
+	Locked:             "locked",
+	LockLost:           "lock lost",
 	Stale:              "stale inode",
 }
 

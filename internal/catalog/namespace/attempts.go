@@ -70,6 +70,8 @@ func decideAttempt(
 	if owner.hasClosed(additionalTransactions...) {
 		result = newRefusal(
 			errcode.Aborted.Errorf("an additional transaction of transaction %d is already closed", attempt.Transaction))
+	} else if err := checkLocks(tx, attempt); err != nil {
+		result = newRefusal(err)
 	} else {
 		result = execute()
 	}

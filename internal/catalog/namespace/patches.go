@@ -26,6 +26,9 @@ func applyCommitPatches(tx *state.Tx, command *catalogpb.CommitPatches) (*catalo
 		}
 	}
 	for _, patch := range command.Patches {
+		if err := checkLocks(tx, patch.Attempt); err != nil && !isNewCommit {
+			patch.Refusal = newRefusal(err)
+		}
 		var outcome Outcome
 		switch {
 		case patch.Refusal != nil:
@@ -60,7 +63,7 @@ func executeFoldedCommit(tx *state.Tx, command *catalogpb.CommitPatches) *protoc
 		if patch.Refusal != nil {
 			continue
 		}
-		if !GetOutcome(tx, patch.User, patch.Attempt).isUndecided() {
+		if !GetOutcome(tx, patch.User, patch.Attempt).isUndecided() || checkLocks(tx, patch.Attempt) != nil {
 			return newRefusal(
 				errcode.Aborted.Errorf("folded transaction %d is closed or has a result", patch.Attempt.GetTransaction()))
 		}

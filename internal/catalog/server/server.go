@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/combiner"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/locks"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -59,6 +60,7 @@ type Options struct {
 type Server struct {
 	Database   *state.Database
 	Catalog    *namespace.Service
+	Locks      *locks.Service
 	Access     *access.Service
 	Audit      *audit.Service
 	Placement  *placement.Service
@@ -76,6 +78,7 @@ type Server struct {
 // RegisterCommands registers every kind of log entry. It precedes the first Apply.
 func RegisterCommands(machine *state.Machine) {
 	namespace.RegisterCommands(machine)
+	locks.RegisterCommands(machine)
 	access.RegisterCommands(machine)
 	audit.RegisterCommands(machine)
 	gc.RegisterCommands(machine)
@@ -96,6 +99,7 @@ func New(options Options) *Server {
 		turns:     NewTurnQueue(scheduler, namespace.NewWriteAuthorizer(database)),
 	}
 	server.Access = access.NewService(database, options.Authority)
+	server.Locks = locks.NewService(scheduler, database, logger)
 	server.Audit = audit.NewService(scheduler, database)
 	server.Placement = placement.NewService(placement.Options{
 		Scheduler:             scheduler,
@@ -152,6 +156,7 @@ func New(options Options) *Server {
 // RegisterHandlers adds every catalog method except those of the consensus layer.
 func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Catalog.RegisterHandlers(mux)
+	s.Locks.RegisterHandlers(mux)
 	s.Access.RegisterHandlers(mux)
 	s.Placement.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
@@ -170,7 +175,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 func (s *Server) Run(ctx context.Context) {
 	leaderTasks := []func(context.Context){
 		s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader, s.Backups.RunLeader,
-		s.StateCheck.RunLeader,
+		s.StateCheck.RunLeader, s.Locks.RunLeader,
 	}
 	for {
 		term, err := s.log.WaitForLeadership(ctx)

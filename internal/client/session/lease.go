@@ -32,12 +32,14 @@ type lease struct {
 	// isSuspect is set by a commit that reported an expired lease, until the next renewal.
 	isSuspect bool
 	hasEnded  bool
+	// locks is nil until the lease uses one.
+	locks *lockTable
 }
 
 func (l *lease) isExhausted() bool { return l.nextTransaction >= l.rolloverTransaction }
 
 func (l *lease) isDrained() bool {
-	return l.isExhausted() && l.transactionCount == 0 && len(l.callCounts) == 0
+	return l.isExhausted() && l.transactionCount == 0 && len(l.callCounts) == 0 && l.locks.isEmpty()
 }
 
 func (l *lease) allocateTransaction() block.TransactionID {

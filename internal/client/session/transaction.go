@@ -18,6 +18,8 @@ type Transaction struct {
 	LeaseToken []byte
 	// BlockSize is the block size of new families.
 	BlockSize int
+	// RequiredLocks must be held when an attempt is applied.
+	RequiredLocks []*protocol.LockSet
 
 	session       *Session
 	lease         *lease
@@ -73,7 +75,7 @@ func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, erro
 	t.session.mutex.Unlock()
 
 	result, err := send(&protocol.CommitRequest{
-		Attempt:                &protocol.Attempt{Transaction: uint64(t.ID), Number: t.attemptCount},
+		Attempt:                &protocol.Attempt{Transaction: uint64(t.ID), Number: t.attemptCount, Locks: t.RequiredLocks},
 		AdditionalTransactions: t.additionalIDs,
 	})
 

@@ -34,6 +34,12 @@ const (
 	MaxTransactionsPerRenewal = 16_384
 )
 
+// Limits on one lease's locked ranges.
+const (
+	MaxLocksPerFile  = 1024
+	MaxLocksPerLease = 32_768
+)
+
 // Limits on access rules.
 const (
 	MaxGrantsPerUser = 1024

@@ -671,9 +671,11 @@ func (x *Restore) GetRecursive() bool {
 
 // Attempt is the deduplication key of a commit (R7).
 type Attempt struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Transaction   uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Number        uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Transaction uint64                 `protobuf:"varint,1,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Number      uint32                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"`
+	// The attempt is refused unless these exclusive locks are held.
+	Locks         []*LockSet `protobuf:"bytes,3,rep,name=locks,proto3" json:"locks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -720,6 +722,13 @@ func (x *Attempt) GetNumber() uint32 {
 		return x.Number
 	}
 	return 0
+}
+
+func (x *Attempt) GetLocks() []*LockSet {
+	if x != nil {
+		return x.Locks
+	}
+	return nil
 }
 
 // CommitRequest applies all of its operations, in order, or none (R6).
@@ -1135,7 +1144,7 @@ var File_internal_model_protocol_commits_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\n" +
-	"%internal/model/protocol/commits.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\">\n" +
+	"%internal/model/protocol/commits.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a#internal/model/protocol/locks.proto\">\n" +
 	"\fPrecondition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05force\x18\x02 \x01(\bR\x05force\"\x83\x02\n" +
@@ -1182,10 +1191,11 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\tR\x06target\"A\n" +
 	"\aRestore\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1c\n" +
-	"\trecursive\x18\x02 \x01(\bR\trecursive\"C\n" +
+	"\trecursive\x18\x02 \x01(\bR\trecursive\"l\n" +
 	"\aAttempt\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
-	"\x06number\x18\x02 \x01(\rR\x06number\"\xaa\x01\n" +
+	"\x06number\x18\x02 \x01(\rR\x06number\x12'\n" +
+	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\xaa\x01\n" +
 	"\rCommitRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x127\n" +
 	"\x17additional_transactions\x18\x02 \x03(\x04R\x16additionalTransactions\x123\n" +
@@ -1251,8 +1261,9 @@ var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*ExtendedAttribute)(nil),         // 16: cowstore.ExtendedAttribute
 	(*Empty)(nil),                     // 17: cowstore.Empty
 	(*Root)(nil),                      // 18: cowstore.Root
-	(*Error)(nil),                     // 19: cowstore.Error
-	(*FileInfo)(nil),                  // 20: cowstore.FileInfo
+	(*LockSet)(nil),                   // 19: cowstore.LockSet
+	(*Error)(nil),                     // 20: cowstore.Error
+	(*FileInfo)(nil),                  // 21: cowstore.FileInfo
 }
 var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	16, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
@@ -1267,19 +1278,20 @@ var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	17, // 9: cowstore.Operation.set_attributes:type_name -> cowstore.Empty
 	8,  // 10: cowstore.Operation.restore:type_name -> cowstore.Restore
 	18, // 11: cowstore.WriteFile.root:type_name -> cowstore.Root
-	9,  // 12: cowstore.CommitRequest.attempt:type_name -> cowstore.Attempt
-	2,  // 13: cowstore.CommitRequest.operations:type_name -> cowstore.Operation
-	19, // 14: cowstore.CommitResult.refusal:type_name -> cowstore.Error
-	20, // 15: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
-	20, // 16: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
-	9,  // 17: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
-	12, // 18: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
-	9,  // 19: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	20, // [20:20] is the sub-list for method output_type
-	20, // [20:20] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	19, // 12: cowstore.Attempt.locks:type_name -> cowstore.LockSet
+	9,  // 13: cowstore.CommitRequest.attempt:type_name -> cowstore.Attempt
+	2,  // 14: cowstore.CommitRequest.operations:type_name -> cowstore.Operation
+	20, // 15: cowstore.CommitResult.refusal:type_name -> cowstore.Error
+	21, // 16: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
+	21, // 17: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
+	9,  // 18: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
+	12, // 19: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
+	9,  // 20: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }
@@ -1289,6 +1301,7 @@ func file_internal_model_protocol_commits_proto_init() {
 	}
 	file_internal_model_protocol_common_proto_init()
 	file_internal_model_protocol_files_proto_init()
+	file_internal_model_protocol_locks_proto_init()
 	file_internal_model_protocol_commits_proto_msgTypes[1].OneofWrappers = []any{}
 	file_internal_model_protocol_commits_proto_msgTypes[2].OneofWrappers = []any{
 		(*Operation_Write)(nil),

@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access/accesstest"
 	"github.com/timbrel-animation/cowstore/internal/catalog/combiner"
+	"github.com/timbrel-animation/cowstore/internal/catalog/locks"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -48,6 +49,8 @@ type Cluster struct {
 	network      *rpctest.Network
 	stopCatalog  func()
 	stopCombiner func()
+	locks        *locks.Service
+	stopLocks    func()
 }
 
 // NewCluster starts a Cluster. It panics on failure, which needs a defect, as nothing leaves memory.
@@ -57,6 +60,7 @@ func NewCluster() *Cluster {
 	panicOnError(err)
 	namespace.RegisterCommands(machine)
 	access.RegisterCommands(machine)
+	locks.RegisterCommands(machine)
 	c := &Cluster{
 		Scheduler: scheduler{Scheduler: sched.System, origin: time.Now()},
 		Database:  state.NewDatabase(machine, state.NewLocalLog(machine)),
@@ -85,6 +89,9 @@ func NewCluster() *Cluster {
 
 	mux := &rpc.Mux{}
 	service.RegisterHandlers(mux)
+	c.locks = locks.NewService(c.Scheduler, c.Database, logger)
+	c.locks.RegisterHandlers(mux)
+	c.stopLocks = startTask(c.locks.RunLeader)
 	turns.RegisterHandlers(mux, service.Lookup)
 	c.Combiner.RegisterHandlers(mux)
 	c.Blocks.RegisterCatalogHandlers(mux)
@@ -99,6 +106,7 @@ func NewCluster() *Cluster {
 // Close stops the services.
 func (c *Cluster) Close() {
 	c.stopCombiner()
+	c.stopLocks()
 	c.stopCatalog()
 	panicOnError(c.machine.Close())
 }
@@ -107,6 +115,12 @@ func (c *Cluster) Close() {
 func (c *Cluster) RestartCombiner() {
 	c.stopCombiner()
 	c.stopCombiner = startTask(c.Combiner.RunLeader)
+}
+
+// RestartLocks ends the lock service's term and starts another, as a change of leader does.
+func (c *Cluster) RestartLocks() {
+	c.stopLocks()
+	c.stopLocks = startTask(c.locks.RunLeader)
 }
 
 // NewLink returns a network connection for user, who may write everywhere.

@@ -1,0 +1,73 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// ExclusiveLocks is written by package locks. Its key is the lease and the file's identity. A row of a lease that has
+// ended grants nothing.
+var ExclusiveLocks = state.NewTable[protocol.LockSet](190)
+
+// GetLiveLease returns nil unless the lease is live.
+func GetLiveLease(reader state.Reader, lease uint64) *catalogpb.Lease {
+	return liveLeases.Get(reader, state.NewKey(lease))
+}
+
+// GetLastID returns a number that no existing inode or version exceeds, and that every later one does.
+func GetLastID(reader state.Reader) uint64 { return lastID.Get(reader) }
+
+// FindLockedFile returns the last path of set's file, which must be readable, and its current version, which is nil if
+// the file has been removed or replaced.
+func FindLockedFile(
+	reader state.Reader, permissions access.Permissions, set *protocol.LockSet,
+) (path string, file *protocol.FileInfo, err error) {
+	path, _ = findInodePath(reader, set.Inode)
+	if resolved, err := resolvePath(reader, path); err == nil && resolved.file.ResolveIdentity() == set.Identity {
+		resolved.file.Path = path
+		return path, resolved.file, checkLockGrant(permissions, path, set)
+	}
+	path, isKnown := findInodePath(reader, set.Identity)
+	if !isKnown {
+		// The file could have been anywhere.
+		return "", nil, permissions.CheckTree(readLevel, "/")
+	}
+	return path, nil, checkLockGrant(permissions, path, set)
+}
+
+// checkLockGrant keeps path out of its error, because the caller has supplied only a number.
+func checkLockGrant(permissions access.Permissions, path string, set *protocol.LockSet) error {
+	if !permissions.Allows(readLevel, path) {
+		return errcode.PermissionDenied.Errorf("no read grant covers inode %d", set.Inode)
+	}
+	return nil
+}
+
+// checkLocks requires that the exclusive locks which attempt names are still held.
+func checkLocks(reader state.Reader, attempt *protocol.Attempt) error {
+	if len(attempt.GetLocks()) == 0 || state.GetLevel(reader) < feature.Level2 {
+		return nil
+	}
+	rangeCount := 0
+	for _, required := range attempt.Locks {
+		rangeCount += max(len(required.Ranges), 1)
+		if err := limits.Check("number of locks that a commit requires", rangeCount, limits.MaxLocksPerFile); err != nil {
+			return err
+		}
+		held := ExclusiveLocks.Get(reader, state.NewKey(required.Lease, required.Identity)).GetRanges()
+		isLost := GetLiveLease(reader, required.Lease) == nil ||
+			slices.ContainsFunc(required.Ranges, func(r *lockrange.Range) bool { return !lockrange.Covers(held, r) })
+		if isLost {
+			return errcode.LockLost.Errorf("lease %d no longer holds its lock on inode %d", required.Lease, required.Inode)
+		}
+	}
+	return nil
+}

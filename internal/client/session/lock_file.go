@@ -1,0 +1,117 @@
+package session
+
+import (
+	"cmp"
+	"context"
+	"errors"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// lockedFile holds one lease's locks on one file. Each request carries all of them, so the next request repairs one
+// whose outcome is unknown. Session.mutex guards it.
+type lockedFile struct {
+	table           *lockTable
+	identity, inode uint64
+	// sending serializes the requests.
+	sending *sched.Semaphore
+	owners  map[uint64]*LockOwner
+	// ranges gains a lock after the catalog has granted it, and loses one before the catalog is told.
+	ranges []*lockrange.Range
+	// isDirty means that the catalog may have more than ranges.
+	isDirty bool
+	// pendingSequence is that of the request in flight, or 0.
+	pendingSequence uint64
+}
+
+func (f *lockedFile) encodeSet(ranges []*lockrange.Range) *protocol.LockSet {
+	return &protocol.LockSet{Lease: uint64(f.table.lease.id), Identity: f.identity, Inode: f.inode, Ranges: ranges}
+}
+
+// sendRanges sends the file's ranges together with added, which may be nil, until the catalog applies or blocks them.
+func (f *lockedFile) sendRanges(ctx context.Context, added *lockrange.Range) (*protocol.SetLocksResponse, error) {
+	s := f.table.session
+	waitContext, cancel := s.options.Scheduler.WithTimeout(ctx, s.options.Timeout)
+	defer cancel()
+	if f.sending.Acquire(waitContext) != nil {
+		return nil, cmp.Or(ctx.Err(),
+			errcode.NoQuorum.Errorf("the catalog answered no lock request within timeout=%s", s.options.Timeout))
+	}
+	defer f.sending.Release()
+	for {
+		request := f.composeRequest(added)
+		if request == nil {
+			return &protocol.SetLocksResponse{}, nil
+		}
+		response, err := catalogclient.Call(ctx, s.options.Catalog, protocol.SetLocks, request.SetLocksRequest)
+		if errors.Is(err, errcode.UnsupportedVersion) && !added.GetIsExclusive() {
+			// This cluster grants no exclusive lock yet. The first report after its upgrade carries the shared ones.
+			response, err = &protocol.SetLocksResponse{}, nil
+		}
+		if f.recordResponse(request, response) || err != nil {
+			return response, f.table.observeError(err)
+		}
+		if err := f.table.sendReport(ctx); err != nil {
+			return nil, err
+		}
+	}
+}
+
+type lockRequest struct {
+	*protocol.SetLocksRequest
+	added    *lockrange.Range
+	wasDirty bool
+}
+
+// composeRequest returns nil if there is nothing to send.
+func (f *lockedFile) composeRequest(added *lockrange.Range) *lockRequest {
+	t := f.table
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	ranges := f.ranges
+	if added != nil {
+		ranges = lockrange.Add(ranges, added)
+	} else if !f.isDirty {
+		return nil
+	}
+	t.lastID++
+	request := &lockRequest{
+		&protocol.SetLocksRequest{View: t.view, Sequence: t.lastID, Set: f.encodeSet(ranges)}, added, f.isDirty,
+	}
+	f.pendingSequence, f.isDirty = t.lastID, false
+	return request
+}
+
+// recordResponse reports whether response, which is nil after an error, decides the request.
+func (f *lockedFile) recordResponse(request *lockRequest, response *protocol.SetLocksResponse) bool {
+	f.table.session.mutex.Lock()
+	defer f.table.session.mutex.Unlock()
+	defer f.removeIfUnused()
+	f.pendingSequence = 0
+	added := request.added
+	switch {
+	case response == nil || response.Status == protocol.SetLocksResponse_STALE || request.View != f.table.view:
+		f.isDirty = true
+		if added != nil && !added.IsExclusive {
+			// A duplicate of the request may have been applied.
+			f.ranges = lockrange.Downgrade(f.ranges, added)
+		}
+		return false
+	case response.Status == protocol.SetLocksResponse_BLOCKED:
+		f.isDirty = f.isDirty || request.wasDirty
+	case added != nil:
+		f.ranges = lockrange.Add(f.ranges, added)
+	}
+	return true
+}
+
+// removeIfUnused requires the mutex.
+func (f *lockedFile) removeIfUnused() {
+	if len(f.owners) == 0 && !f.isDirty && f.pendingSequence == 0 {
+		delete(f.table.files, f.identity)
+	}
+}
