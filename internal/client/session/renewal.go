@@ -26,6 +26,10 @@ const (
 	earlyRenewalCount = 1024
 	// retriesPerTTL paces the background requests that fail although the catalog client has already retried them.
 	retriesPerTTL = 50
+	// During an upgrade, each new leader learns a client's release from its next renewal, for which finalizing waits.
+	// Renewals are then upgradeRenewalInterval apart, plus upgradeRenewalDelayPerLease for each lease in the cluster.
+	upgradeRenewalInterval      = 3 * time.Second
+	upgradeRenewalDelayPerLease = 10 * time.Millisecond
 )
 
 // runRenewals keeps the leases alive until Close.
@@ -184,7 +188,11 @@ func (s *Session) adoptGrant(held *lease, grant *protocol.LeaseGrant, sentAt ins
 	s.level = feature.Decode(grant.GetFeatureLevel())
 	s.options.SetWritable(grant.GetWritable())
 	s.options.Catalog.ObserveClientCount(grant.GetLeaseCount())
-	held.renewalDeadline = sentAt.monotonic + s.getLeaseTTL()/renewalsPerTTL
+	interval := s.getLeaseTTL() / renewalsPerTTL
+	if s.level < feature.SupportedLevel {
+		interval = min(interval, upgradeRenewalInterval+time.Duration(grant.GetLeaseCount())*upgradeRenewalDelayPerLease)
+	}
+	held.renewalDeadline = sentAt.monotonic + interval
 	held.confirmedAt = sentAt
 	held.isSuspect = false
 }

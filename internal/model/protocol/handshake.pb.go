@@ -31,9 +31,12 @@ type Hello struct {
 	Role         string `protobuf:"bytes,4,opt,name=role,proto3" json:"role,omitempty"`
 	CredentialId uint64 `protobuf:"fixed64,5,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
 	// Requests follow at once, and the server replies to this message only to refuse it.
-	IsPipelined   bool `protobuf:"varint,6,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsPipelined bool `protobuf:"varint,6,opt,name=is_pipelined,json=isPipelined,proto3" json:"is_pipelined,omitempty"`
+	// The client's feature.Program. v0.1.0 neither sends nor reads them.
+	Release        string `protobuf:"bytes,7,opt,name=release,proto3" json:"release,omitempty"`
+	SupportedLevel uint32 `protobuf:"varint,8,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Hello) Reset() {
@@ -108,11 +111,25 @@ func (x *Hello) GetIsPipelined() bool {
 	return false
 }
 
+func (x *Hello) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *Hello) GetSupportedLevel() uint32 {
+	if x != nil {
+		return x.SupportedLevel
+	}
+	return 0
+}
+
 var File_internal_model_protocol_handshake_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_handshake_proto_rawDesc = "" +
 	"\n" +
-	"'internal/model/protocol/handshake.proto\x12\bcowstore\"\xc1\x01\n" +
+	"'internal/model/protocol/handshake.proto\x12\bcowstore\"\x84\x02\n" +
 	"\x05Hello\x12)\n" +
 	"\x10protocol_version\x18\x01 \x01(\rR\x0fprotocolVersion\x12\x1d\n" +
 	"\n" +
@@ -120,7 +137,9 @@ const file_internal_model_protocol_handshake_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12\x12\n" +
 	"\x04role\x18\x04 \x01(\tR\x04role\x12#\n" +
 	"\rcredential_id\x18\x05 \x01(\x06R\fcredentialId\x12!\n" +
-	"\fis_pipelined\x18\x06 \x01(\bR\visPipelinedB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\fis_pipelined\x18\x06 \x01(\bR\visPipelined\x12\x18\n" +
+	"\arelease\x18\a \x01(\tR\arelease\x12'\n" +
+	"\x0fsupported_level\x18\b \x01(\rR\x0esupportedLevelB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_handshake_proto_rawDescOnce sync.Once

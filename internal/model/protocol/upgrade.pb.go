@@ -66,13 +66,232 @@ func (x *FeatureLevel) GetLevel() uint32 {
 	return 0
 }
 
+// ProgramStatus describes the binary of one node or client. Its levels are not encoded.
+type ProgramStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node's name, or a client's user.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A node's HOST:PORT, or a client's host.
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Both are absent for a node that did not answer, and for a lease that was not renewed under this leader.
+	Release        string `protobuf:"bytes,3,opt,name=release,proto3" json:"release,omitempty"`
+	SupportedLevel uint32 `protobuf:"varint,4,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
+	// The level that a node has stored.
+	Level uint32 `protobuf:"varint,5,opt,name=level,proto3" json:"level,omitempty"`
+	// A client's lease.
+	Lease         uint64 `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ProgramStatus) Reset() {
+	*x = ProgramStatus{}
+	mi := &file_internal_model_protocol_upgrade_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ProgramStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ProgramStatus) ProtoMessage() {}
+
+func (x *ProgramStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_upgrade_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ProgramStatus.ProtoReflect.Descriptor instead.
+func (*ProgramStatus) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_upgrade_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ProgramStatus) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ProgramStatus) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ProgramStatus) GetRelease() string {
+	if x != nil {
+		return x.Release
+	}
+	return ""
+}
+
+func (x *ProgramStatus) GetSupportedLevel() uint32 {
+	if x != nil {
+		return x.SupportedLevel
+	}
+	return 0
+}
+
+func (x *ProgramStatus) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *ProgramStatus) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+// UpgradeStatus is the leader's view of an upgrade. Its levels are not encoded.
+type UpgradeStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Level uint32                 `protobuf:"varint,1,opt,name=level,proto3" json:"level,omitempty"`
+	// The level that FinalizeUpgrade sets.
+	SupportedLevel uint32           `protobuf:"varint,2,opt,name=supported_level,json=supportedLevel,proto3" json:"supported_level,omitempty"`
+	Nodes          []*ProgramStatus `protobuf:"bytes,3,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Clients        []*ProgramStatus `protobuf:"bytes,4,rep,name=clients,proto3" json:"clients,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *UpgradeStatus) Reset() {
+	*x = UpgradeStatus{}
+	mi := &file_internal_model_protocol_upgrade_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpgradeStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpgradeStatus) ProtoMessage() {}
+
+func (x *UpgradeStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_upgrade_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpgradeStatus.ProtoReflect.Descriptor instead.
+func (*UpgradeStatus) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_upgrade_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *UpgradeStatus) GetLevel() uint32 {
+	if x != nil {
+		return x.Level
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetSupportedLevel() uint32 {
+	if x != nil {
+		return x.SupportedLevel
+	}
+	return 0
+}
+
+func (x *UpgradeStatus) GetNodes() []*ProgramStatus {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+func (x *UpgradeStatus) GetClients() []*ProgramStatus {
+	if x != nil {
+		return x.Clients
+	}
+	return nil
+}
+
+type FinalizeUpgradeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Clients that are too old or of an unknown release do not prevent the change.
+	IgnoresClients bool `protobuf:"varint,1,opt,name=ignores_clients,json=ignoresClients,proto3" json:"ignores_clients,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *FinalizeUpgradeRequest) Reset() {
+	*x = FinalizeUpgradeRequest{}
+	mi := &file_internal_model_protocol_upgrade_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinalizeUpgradeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinalizeUpgradeRequest) ProtoMessage() {}
+
+func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_upgrade_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
+func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_upgrade_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FinalizeUpgradeRequest) GetIgnoresClients() bool {
+	if x != nil {
+		return x.IgnoresClients
+	}
+	return false
+}
+
 var File_internal_model_protocol_upgrade_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_upgrade_proto_rawDesc = "" +
 	"\n" +
 	"%internal/model/protocol/upgrade.proto\x12\bcowstore\"$\n" +
 	"\fFeatureLevel\x12\x14\n" +
-	"\x05level\x18\x01 \x01(\rR\x05levelB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x05level\x18\x01 \x01(\rR\x05level\"\xac\x01\n" +
+	"\rProgramStatus\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x18\n" +
+	"\arelease\x18\x03 \x01(\tR\arelease\x12'\n" +
+	"\x0fsupported_level\x18\x04 \x01(\rR\x0esupportedLevel\x12\x14\n" +
+	"\x05level\x18\x05 \x01(\rR\x05level\x12\x14\n" +
+	"\x05lease\x18\x06 \x01(\x04R\x05lease\"\xb0\x01\n" +
+	"\rUpgradeStatus\x12\x14\n" +
+	"\x05level\x18\x01 \x01(\rR\x05level\x12'\n" +
+	"\x0fsupported_level\x18\x02 \x01(\rR\x0esupportedLevel\x12-\n" +
+	"\x05nodes\x18\x03 \x03(\v2\x17.cowstore.ProgramStatusR\x05nodes\x121\n" +
+	"\aclients\x18\x04 \x03(\v2\x17.cowstore.ProgramStatusR\aclients\"A\n" +
+	"\x16FinalizeUpgradeRequest\x12'\n" +
+	"\x0fignores_clients\x18\x01 \x01(\bR\x0eignoresClientsB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_upgrade_proto_rawDescOnce sync.Once
@@ -86,16 +305,21 @@ func file_internal_model_protocol_upgrade_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_upgrade_proto_rawDescData
 }
 
-var file_internal_model_protocol_upgrade_proto_msgTypes = make([]protoimpl.MessageInfo, 1)
+var file_internal_model_protocol_upgrade_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_model_protocol_upgrade_proto_goTypes = []any{
-	(*FeatureLevel)(nil), // 0: cowstore.FeatureLevel
+	(*FeatureLevel)(nil),           // 0: cowstore.FeatureLevel
+	(*ProgramStatus)(nil),          // 1: cowstore.ProgramStatus
+	(*UpgradeStatus)(nil),          // 2: cowstore.UpgradeStatus
+	(*FinalizeUpgradeRequest)(nil), // 3: cowstore.FinalizeUpgradeRequest
 }
 var file_internal_model_protocol_upgrade_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	1, // 0: cowstore.UpgradeStatus.nodes:type_name -> cowstore.ProgramStatus
+	1, // 1: cowstore.UpgradeStatus.clients:type_name -> cowstore.ProgramStatus
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_upgrade_proto_init() }
@@ -109,7 +333,7 @@ func file_internal_model_protocol_upgrade_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_upgrade_proto_rawDesc), len(file_internal_model_protocol_upgrade_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   1,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -11,11 +11,12 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
-// ProtocolVersion covers the frames, the method IDs and the meaning of every message.
+// ProtocolVersion covers the frames and the handshake. Methods and messages change by feature.Level.
 const ProtocolVersion = 1
 
 const (
@@ -38,6 +39,8 @@ func (s *stream) sendHello(ctx context.Context, options ClientOptions, mayPipeli
 		Role:            options.Identity.Role.String(),
 		CredentialId:    options.Identity.CredentialID,
 		IsPipelined:     isPipelined,
+		Release:         feature.GetLocalProgram().Release,
+		SupportedLevel:  feature.SupportedLevel.Encode(),
 	})
 	var reply response
 	if err == nil && isPipelined {
@@ -89,31 +92,37 @@ func isCredentialError(err error) bool {
 	return ok && alert.Op == "remote error" || errors.Is(err, errcode.PermissionDenied)
 }
 
-// acceptHello performs the server's side of the handshake and returns the client's identity.
-func (s *stream) acceptHello(ctx context.Context, clusterID string) (rpc.Peer, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+// acceptHello performs the server's side of the handshake and returns ctx with the client's identity and program.
+func (s *stream) acceptHello(ctx context.Context, server *Server) (context.Context, error) {
+	handshakeContext, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	defer context.AfterFunc(ctx, s.close)()
+	defer context.AfterFunc(handshakeContext, s.close)()
 	header, err := readFrameHeader(s.reader)
 	if err != nil {
-		return rpc.Peer{}, err
+		return nil, err
 	}
 	if size := header.bodyLength + header.payloadLength; header.kind != kindHello || size > maximumHelloSize {
-		return rpc.Peer{}, errcode.Corrupt.Errorf("first frame has kind=%d size=%d, expected a hello", header.kind, size)
+		return nil, errcode.Corrupt.Errorf("first frame has kind=%d size=%d, expected a hello", header.kind, size)
 	}
 	message, err := readFrameContent(s.reader, header)
 	if err != nil {
-		return rpc.Peer{}, err
+		return nil, err
 	}
 	var hello protocol.Hello
 	if err := proto.Unmarshal(message.Body, &hello); err != nil {
-		return rpc.Peer{}, errcode.Corrupt.Errorf("decode hello: %w", err)
+		return nil, errcode.Corrupt.Errorf("decode hello: %w", err)
 	}
-	peer, err := s.identifyPeer(&hello, clusterID)
+	peer, err := s.identifyPeer(&hello, server.options.ClusterID)
+	host, _, _ := net.SplitHostPort(s.socket.RemoteAddr().String())
+	ctx = feature.WithCaller(rpc.WithPeer(ctx, peer),
+		feature.Caller{Program: feature.DecodeProgram(hello.Release, hello.SupportedLevel), Host: host})
+	if err == nil {
+		err = server.checkCallerLevel(ctx)
+	}
 	if err == nil && hello.IsPipelined {
-		return peer, nil
+		return ctx, nil
 	}
-	return peer, errors.Join(err, s.sendResponse(ctx, 0, rpc.Message{}, err))
+	return ctx, errors.Join(err, s.sendResponse(handshakeContext, 0, rpc.Message{}, err))
 }
 
 func (s *stream) identifyPeer(hello *protocol.Hello, clusterID string) (rpc.Peer, error) {
@@ -134,4 +143,21 @@ func (s *stream) identifyPeer(hello *protocol.Hello, clusterID string) (rpc.Peer
 	}
 	role, err := rpc.ParseRole(hello.Role)
 	return rpc.Peer{Name: hello.Name, Role: role, CredentialID: hello.CredentialId}, err
+}
+
+// checkCallerLevel refuses a caller that does not support the node's feature level.
+func (s *Server) checkCallerLevel(ctx context.Context) error {
+	caller := feature.GetCaller(ctx)
+	if caller.SupportedLevel >= feature.SupportedLevel || s.options.GetLevel == nil {
+		return nil
+	}
+	level := s.options.GetLevel()
+	if caller.SupportedLevel >= level {
+		return nil
+	}
+	err := errcode.UnsupportedVersion.Errorf("%q at %s runs cowstore %s, which supports feature level %d, and the "+
+		"cluster is at level %d: upgrade it to %s", rpc.GetPeer(ctx).Name, caller.Host, caller.Release,
+		caller.SupportedLevel, level, feature.GetLocalProgram().Release)
+	s.refusalLog.Do(func() { s.options.Logger.Warn("refused an earlier release", "error", err) })
+	return err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 const (
@@ -42,6 +43,8 @@ type ServerOptions struct {
 	TLS       *tls.Config
 	ClusterID string
 	Logger    *slog.Logger
+	// GetLevel, if set, returns the feature level that callers must support.
+	GetLevel func() feature.Level
 }
 
 // Server executes the requests of many connections.
@@ -56,6 +59,7 @@ type Server struct {
 	// idleWorkers hands a request to a goroutine whose stack has already grown.
 	idleWorkers chan func()
 	goroutines  sync.WaitGroup
+	refusalLog  rate.Sometimes
 }
 
 // NewServer returns a Server for the handlers in mux.
@@ -68,6 +72,7 @@ func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 		requestMemory:  semaphore.NewWeighted(requestMemoryLimit),
 		responseMemory: semaphore.NewWeighted(responseMemoryLimit),
 		idleWorkers:    make(chan func()),
+		refusalLog:     rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -109,12 +114,11 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 	s.clients.Store(client, nil)
 	defer s.clients.Delete(client)
 
-	peer, err := client.acceptHello(ctx, s.options.ClusterID)
-	ctx = rpc.WithPeer(ctx, peer)
+	callerContext, err := client.acceptHello(ctx, s)
 	connectionMemory := semaphore.NewWeighted(connectionResponseLimit)
 	for err == nil {
 		var execute func()
-		if execute, err = s.receiveRequest(ctx, client, connectionMemory); execute != nil {
+		if execute, err = s.receiveRequest(callerContext, client, connectionMemory); execute != nil {
 			s.runOnWorker(serverContext, execute)
 		}
 	}
@@ -208,6 +212,10 @@ func (s *Server) dispatch(ctx context.Context, header frameHeader, request rpc.M
 	if request.Payload != nil {
 		defer request.Payload.Release()
 		payload = request.Payload.Bytes
+	}
+	// The level may have risen since the handshake.
+	if err := s.checkCallerLevel(ctx); err != nil {
+		return rpc.Message{}, err
 	}
 	return s.mux.Dispatch(ctx, header.method, request.Body, payload)
 }

@@ -202,7 +202,7 @@ func TestCallEndsWhileTheServerReadsNothing(t *testing.T) {
 	go func() {
 		if socket, err := listener.Accept(); err == nil {
 			defer socket.Close()
-			_, _ = newStream(socket, nil, nil).acceptHello(t.Context(), "test")
+			_, _ = newStream(socket, nil, nil).acceptHello(t.Context(), NewServer(nil, ServerOptions{ClusterID: "test"}))
 			<-t.Context().Done()
 		}
 	}()
