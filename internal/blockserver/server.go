@@ -46,8 +46,8 @@ type Server struct {
 // New creates the services.
 func New(options Options) *Server {
 	server := &Server{scheduler: options.Scheduler, tokenKey: options.TokenKey, stores: map[block.StoreID]*store.Store{}}
-	for _, disk := range options.Stores {
-		server.stores[disk.ID()] = disk
+	for _, localStore := range options.Stores {
+		server.stores[localStore.ID()] = localStore
 	}
 	server.Repair = repair.NewService(repair.Options{
 		Scheduler: options.Scheduler,
@@ -88,8 +88,8 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 
 func (s *Server) getSeenRevision(context.Context, *protocol.Empty) (*protocol.Revision, error) {
 	seen := &protocol.Revision{}
-	for _, disk := range s.stores {
-		seen.Revision = max(seen.Revision, disk.GetRevision())
+	for _, localStore := range s.stores {
+		seen.Revision = max(seen.Revision, localStore.GetRevision())
 	}
 	return seen, nil
 }

@@ -23,12 +23,16 @@ type fetchPlan struct {
 	// deadCount missing rows are dead on a peer, and the next local sweep deletes them.
 	// No peer has unavailableCount others.
 	deadCount, unavailableCount int64
+	// localSuspectKeys is fetchSource.suspectKeys for this replica.
+	localSuspectKeys []block.Key
 }
 
 type fetchSource struct {
 	peer *protocol.PartitionAssignment_Peer
 	// keysByCopyCount has the missing blocks that the peer holds, by the number of peers that hold them.
 	keysByCopyCount map[int][]block.Key
+	// suspectKeys are the unavailable blocks of which the peer has a record that failed its last read.
+	suspectKeys []block.Key
 }
 
 func planFetch(missing []store.Row, listings []*listing) *fetchPlan {
@@ -49,7 +53,7 @@ func planFetch(missing []store.Row, listings []*listing) *fetchPlan {
 			}
 		}
 		if len(holders) == 0 {
-			plan.unavailableCount++
+			plan.addUnavailableRow(row, listings)
 		}
 		for _, holder := range holders {
 			holder.keysByCopyCount[len(holders)] = append(holder.keysByCopyCount[len(holders)], row.Key)
@@ -58,8 +62,39 @@ func planFetch(missing []store.Row, listings []*listing) *fetchPlan {
 	return plan
 }
 
-// needsSource reports whether the peer at index holds a block that is missing here and not dead.
-func (p *fetchPlan) needsSource(index int) bool { return len(p.sources[index].keysByCopyCount) > 0 }
+func (p *fetchPlan) addUnavailableRow(row store.Row, listings []*listing) {
+	p.unavailableCount++
+	if row.IsSuspect {
+		p.localSuspectKeys = append(p.localSuspectKeys, row.Key)
+	}
+	for index, listed := range listings {
+		if peerRow, _ := listed.findRow(row.Key); peerRow.IsSuspect {
+			p.sources[index].suspectKeys = append(p.sources[index].suspectKeys, row.Key)
+		}
+	}
+}
+
+// needsSource reports whether the peer at index may hold a block that is missing here and not dead.
+func (p *fetchPlan) needsSource(index int) bool {
+	return len(p.sources[index].keysByCopyCount)+len(p.sources[index].suspectKeys) > 0
+}
+
+// retrySuspects reads the suspect records of the unavailable blocks again. Each member reads its own, and those of the
+// former members, which run no sync. A failure leaves the block unavailable until the next sync.
+func (r *replica) retrySuspects(ctx context.Context, plan *fetchPlan) {
+	for _, key := range plan.localSuspectKeys {
+		_ = r.store.throttle.run(ctx, verificationPriority, func() (int64, error) {
+			pointer, content, err := r.store.ReadBlock(key)
+			content.Release()
+			return int64(pointer.Length), err
+		})
+	}
+	for _, source := range plan.sources {
+		if !source.peer.IsMember {
+			_ = r.fetchFromPeer(ctx, source.peer, source.suspectKeys, verificationPriority, nil)
+		}
+	}
+}
 
 // fetchBlocks is step 3 of a sync. It fetches the blocks with the fewest copies first, tries each block's holders in a
 // random order, and fails if any block remains.
@@ -100,7 +135,7 @@ func (r *replica) fetchFromPeer(
 ) error {
 	for len(keys) > 0 {
 		var pointers []block.Pointer
-		err := r.disk.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
+		err := r.store.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
 			pointers, byteCount, err = r.copyBatch(ctx, peer, keys[:min(len(keys), maxCopyRowCount)])
 			return byteCount, err
 		})
@@ -146,8 +181,8 @@ func (r *replica) copyBatch(
 		statistics.CopiedBlocks += int64(len(blocks))
 		statistics.CopiedBytes += int64(len(content))
 	})
-	filledCount, err := r.disk.Fill(blocks)
-	r.disk.filledBlockCount.Add(int64(filledCount))
+	filledCount, err := r.store.Fill(blocks)
+	r.store.filledBlockCount.Add(int64(filledCount))
 	return pointers, int64(len(content)), err
 }
 

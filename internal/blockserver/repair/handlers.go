@@ -26,15 +26,15 @@ const (
 func (s *Service) handleListPartition(
 	ctx context.Context, request *protocol.ListPartitionRequest,
 ) (*protocol.ListPartitionResponse, error) {
-	disk, err := s.findDisk(request.Store)
+	localStore, err := s.findStore(request.Store)
 	if err != nil {
 		return nil, err
 	}
-	if err := s.waitForGeneration(ctx, disk, block.PartitionID(request.Partition), request.Generation); err != nil {
+	if err := s.waitForGeneration(ctx, localStore, block.PartitionID(request.Partition), request.Generation); err != nil {
 		return nil, err
 	}
-	response := &protocol.ListPartitionResponse{BootId: disk.BootID()}
-	page, omitsCoveredRows, err := readPage(disk, request)
+	response := &protocol.ListPartitionResponse{BootId: localStore.BootID()}
+	page, omitsCoveredRows, err := readPage(localStore, request)
 	if errors.Is(err, errcode.NotFound) {
 		return response, nil
 	} else if err != nil {
@@ -58,12 +58,12 @@ func (s *Service) handleListPartition(
 // waitForGeneration returns once the store has adopted generation. From then on it indexes no put of an earlier one, so
 // a listing has every block that was or will be acknowledged without the caller.
 func (s *Service) waitForGeneration(
-	ctx context.Context, disk *disk, partition block.PartitionID, generation uint64,
+	ctx context.Context, localStore *managedStore, partition block.PartitionID, generation uint64,
 ) error {
 	var adopted uint64
 	backoff := sched.Backoff{Initial: minHeartbeatGap / 2, Limit: adoptionTimeout / 2}
 	backoff.Retry(ctx, s.options.Scheduler, adoptionTimeout, func() bool {
-		if replica := s.findReplica(disk, partition); replica != nil {
+		if replica := s.findReplica(localStore, partition); replica != nil {
 			adopted = replica.getProgress().generation
 		}
 		if adopted < generation {
@@ -77,37 +77,37 @@ func (s *Service) waitForGeneration(
 	return nil
 }
 
-func readPage(disk *disk, request *protocol.ListPartitionRequest) (page store.Page, omitsCoveredRows bool, err error) {
+func readPage(localStore *managedStore, request *protocol.ListPartitionRequest) (page store.Page, omitsCoveredRows bool, err error) {
 	partition := block.PartitionID(request.Partition)
 	var after block.Key
 	if request.After != nil {
 		after = decodeKey(partition, request.After)
 	}
-	if request.OmitsCoveredRows || matchesDigest(disk, request) {
-		page, err = disk.ListRows(partition, store.UncoveredRows, after, pageSize)
+	if request.OmitsCoveredRows || matchesDigest(localStore, request) {
+		page, err = localStore.ListRows(partition, store.UncoveredRows, after, pageSize)
 		// A sweep since the digest has covered rows that the caller may not have.
 		if request.OmitsCoveredRows || page.Replica.SweepState.Cycle == request.DigestCycle {
 			return page, true, err
 		}
 	}
-	page, err = disk.ListRows(partition, store.AllRows, after, pageSize)
+	page, err = localStore.ListRows(partition, store.AllRows, after, pageSize)
 	return page, false, err
 }
 
-func matchesDigest(disk *disk, request *protocol.ListPartitionRequest) bool {
+func matchesDigest(localStore *managedStore, request *protocol.ListPartitionRequest) bool {
 	partition := block.PartitionID(request.Partition)
-	if stored, _ := disk.GetReplica(partition); len(request.Digest) == 0 ||
+	if stored, _ := localStore.GetReplica(partition); len(request.Digest) == 0 ||
 		stored.SweepState.Cycle != request.DigestCycle {
 		return false
 	}
-	stored, digest, err := disk.ComputeDigest(partition)
+	stored, digest, err := localStore.ComputeDigest(partition)
 	return err == nil && stored.SweepState.Cycle == request.DigestCycle && bytes.Equal(digest[:], request.Digest)
 }
 
 func (s *Service) handleCopyBlocks(
 	_ context.Context, request *protocol.CopyBlocksRequest, _ []byte,
 ) (*protocol.CopyBlocksResponse, *buffer.Buffer, error) {
-	disk, err := s.findDisk(request.Store)
+	localStore, err := s.findStore(request.Store)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -115,7 +115,7 @@ func (s *Service) handleCopyBlocks(
 	var contents []*buffer.Buffer
 	byteCount := 0
 	for _, row := range request.Rows {
-		pointer, content, err := disk.ReadBlock(decodeKey(block.PartitionID(request.Partition), row))
+		pointer, content, err := localStore.ReadBlock(decodeKey(block.PartitionID(request.Partition), row))
 		if err != nil {
 			// The caller tries another holder. If the copy was damaged, it now has a missing row here too.
 			response.Pointers = append(response.Pointers, nil)
@@ -133,5 +133,5 @@ func (s *Service) handleCopyBlocks(
 		payload.Bytes = append(payload.Bytes, content.Bytes...)
 		content.Release()
 	}
-	return response, payload, disk.Err()
+	return response, payload, localStore.Err()
 }

@@ -30,7 +30,7 @@ type heartbeatLoop struct {
 	tasks                                      *sched.Group
 	incarnation, session, sequence, mapVersion uint64
 	downServers                                []string
-	// replicas are those of all disks, in order of creation.
+	// replicas are those of all stores, in order of creation.
 	replicas    []*replica
 	assignments map[*replica]*protocol.PartitionAssignment
 	// acknowledged has the reports that the leader is known to hold.
@@ -47,9 +47,9 @@ func newHeartbeatLoop(service *Service, tasks *sched.Group) *heartbeatLoop {
 }
 
 func (h *heartbeatLoop) run(ctx context.Context) {
-	for _, disk := range h.disks {
-		for _, existing := range disk.ListReplicas() {
-			h.startReplica(ctx, disk, existing.Partition)
+	for _, localStore := range h.stores {
+		for _, existing := range localStore.ListReplicas() {
+			h.startReplica(ctx, localStore, existing.Partition)
 		}
 	}
 	var previousCode errcode.Code
@@ -68,14 +68,14 @@ func (h *heartbeatLoop) run(ctx context.Context) {
 	}
 }
 
-// startReplica returns the replica of partition on disk, first starting its goroutine if it has none.
-func (h *heartbeatLoop) startReplica(ctx context.Context, disk *disk, partition block.PartitionID) *replica {
-	if existing := disk.replicas[partition]; existing != nil {
+// startReplica returns the replica of partition on localStore, first starting its goroutine if it has none.
+func (h *heartbeatLoop) startReplica(ctx context.Context, localStore *managedStore, partition block.PartitionID) *replica {
+	if existing := localStore.replicas[partition]; existing != nil {
 		return existing
 	}
-	started := &replica{service: h.Service, disk: disk, partition: partition, wakeup: sched.NewSignal()}
+	started := &replica{service: h.Service, store: localStore, partition: partition, wakeup: sched.NewSignal()}
 	h.mutex.Lock()
-	disk.replicas[partition] = started
+	localStore.replicas[partition] = started
 	h.mutex.Unlock()
 	h.replicas = append(h.replicas, started)
 	h.tasks.Go(func() error {
@@ -87,8 +87,8 @@ func (h *heartbeatLoop) startReplica(ctx context.Context, disk *disk, partition 
 
 func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	var highestRevision uint64
-	for _, disk := range h.disks {
-		highestRevision = max(highestRevision, disk.GetRevision())
+	for _, localStore := range h.stores {
+		highestRevision = max(highestRevision, localStore.GetRevision())
 	}
 	request := h.buildRequest()
 	sent := h.addReports(request)
@@ -107,8 +107,8 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		return nil
 	}
 	maps.Copy(h.acknowledged, sent)
-	for _, disk := range h.disks {
-		h.recordRevision(disk, response.Revision)
+	for _, localStore := range h.stores {
+		h.recordRevision(localStore, response.Revision)
 	}
 	h.applySettings(response)
 	h.applyMap(ctx, response)
@@ -117,11 +117,11 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 
 // recordRevision waits for the disk once after each restore of the catalog. The next restore must learn of this era
 // even after a power loss, or it would issue the same IDs again.
-func (h *heartbeatLoop) recordRevision(disk *disk, revision uint64) {
-	isNewEra := block.GetEra(revision) > block.GetEra(disk.GetRevision())
-	disk.RecordRevision(revision)
+func (h *heartbeatLoop) recordRevision(localStore *managedStore, revision uint64) {
+	isNewEra := block.GetEra(revision) > block.GetEra(localStore.GetRevision())
+	localStore.RecordRevision(revision)
 	if isNewEra {
-		if err := disk.SyncRevision(); err != nil {
+		if err := localStore.SyncRevision(); err != nil {
 			h.options.Logger.Warn("the catalog revision was not stored", "revision", revision, "error", err)
 		}
 	}
@@ -140,16 +140,16 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 		MapVersion:   h.mapVersion,
 		Registration: registration,
 	}
-	for _, disk := range h.disks {
-		if err := disk.Err(); err != nil {
+	for _, localStore := range h.stores {
+		if err := localStore.Err(); err != nil {
 			request.StoreErrors = append(request.StoreErrors, errcode.Convert(err).Message)
 			continue
 		}
-		id, usage := uint64(disk.ID()), disk.Usage()
-		registration.Stores = append(registration.Stores, &protocol.ServerRegistration_Store{Id: id, BootId: disk.BootID()})
+		id, usage := uint64(localStore.ID()), localStore.Usage()
+		registration.Stores = append(registration.Stores, &protocol.ServerRegistration_Store{Id: id, BootId: localStore.BootID()})
 		request.Usage = append(request.Usage, &protocol.StoreUsage{
 			Store: id, CapacityBytes: usage.CapacityBytes, UsedBytes: usage.AllocatedBytes, FreeBytes: usage.FreeBytes,
-			PutLatency: int64(disk.putLatency.takeReport()), Device: usage.Device,
+			PutLatency: int64(localStore.putLatency.takeReport()), Device: usage.Device,
 		})
 	}
 	return request
@@ -189,8 +189,8 @@ func (h *heartbeatLoop) applySettings(response *protocol.ServerHeartbeatResponse
 	h.settings, h.heartbeatInterval = settings.Decode(response.Settings), time.Duration(response.HeartbeatInterval)
 	h.contactDeadline = h.options.Scheduler.Now() + max(maxMissedHeartbeatCount*h.heartbeatInterval, minReadinessTimeout)
 	if h.settings != previous {
-		for _, disk := range h.disks {
-			disk.settingsChanged.Notify()
+		for _, localStore := range h.stores {
+			localStore.settingsChanged.Notify()
 		}
 	}
 }
@@ -205,8 +205,8 @@ func (h *heartbeatLoop) applyMap(ctx context.Context, response *protocol.ServerH
 	}
 	h.downServers = response.DownServers
 	for _, assignment := range response.Assignments {
-		if disk, err := h.findDisk(assignment.Store); err == nil {
-			h.assignments[h.startReplica(ctx, disk, block.PartitionID(assignment.Partition))] = assignment
+		if localStore, err := h.findStore(assignment.Store); err == nil {
+			h.assignments[h.startReplica(ctx, localStore, block.PartitionID(assignment.Partition))] = assignment
 		}
 	}
 	for _, replica := range h.replicas {

@@ -94,10 +94,10 @@ func (r *replica) listPeers(ctx context.Context, current target) ([]*listing, er
 // computeDigest returns no digest if it would cover no row, or if complete listings are needed to locate
 // missing blocks.
 func (r *replica) computeDigest() (digest []byte, cycle uint64, err error) {
-	if stored, _ := r.disk.GetReplica(r.partition); stored.SweepState.Cycle == 0 || stored.MissingCount > 0 {
+	if stored, _ := r.store.GetReplica(r.partition); stored.SweepState.Cycle == 0 || stored.MissingCount > 0 {
 		return nil, 0, nil
 	}
-	stored, sum, err := r.disk.ComputeDigest(r.partition)
+	stored, sum, err := r.store.ComputeDigest(r.partition)
 	return sum[:], stored.SweepState.Cycle, err
 }
 
@@ -121,7 +121,9 @@ func (r *replica) listPeer(
 	request.Digest, request.OmitsCoveredRows = nil, first.OmitsCoveredRows
 	for page := first; ; {
 		for _, row := range page.Rows {
-			result.rows = append(result.rows, store.Row{Key: decodeKey(r.partition, row), IsMissing: row.IsMissing})
+			result.rows = append(result.rows, store.Row{
+				Key: decodeKey(r.partition, row), IsMissing: row.IsMissing || row.IsSuspect, IsSuspect: row.IsSuspect,
+			})
 			request.After = row
 		}
 		if !page.HasMore {
@@ -150,7 +152,7 @@ func (r *replica) requestPage(
 func (r *replica) listLocalRows(filter store.RowFilter) (*listing, error) {
 	result := &listing{}
 	for after := (block.Key{}); ; after = result.rows[len(result.rows)-1].Key {
-		page, err := r.disk.ListRows(r.partition, filter, after, pageSize)
+		page, err := r.store.ListRows(r.partition, filter, after, pageSize)
 		if err != nil {
 			return nil, err
 		}
@@ -167,7 +169,8 @@ func (r *replica) listLocalRows(filter store.RowFilter) (*listing, error) {
 func encodeRow(row store.Row) *protocol.PartitionRow {
 	key := row.Key
 	return &protocol.PartitionRow{
-		Family: uint64(key.Family), Transaction: uint64(key.Transaction), Sequence: key.Sequence, IsMissing: row.IsMissing,
+		Family: uint64(key.Family), Transaction: uint64(key.Transaction), Sequence: key.Sequence,
+		IsMissing: row.IsMissing && !row.IsSuspect, IsSuspect: row.IsSuspect,
 	}
 }
 

@@ -36,7 +36,7 @@ func (a *latencyAverage) takeReport() time.Duration {
 
 // RecordPutLatency adds to the mean that heartbeats report for a store.
 func (s *Service) RecordPutLatency(store block.StoreID, latency time.Duration) {
-	if disk, err := s.findDisk(uint64(store)); err == nil {
-		disk.putLatency.addSample(latency)
+	if localStore, err := s.findStore(uint64(store)); err == nil {
+		localStore.putLatency.addSample(latency)
 	}
 }

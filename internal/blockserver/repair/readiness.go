@@ -22,11 +22,11 @@ func (s *Service) CheckReadiness() error {
 	if s.options.Scheduler.Now() >= contactDeadline {
 		return errors.New("no catalog leader answers this server's heartbeats")
 	}
-	for _, disk := range s.disks {
-		if err := disk.Err(); err != nil {
+	for _, localStore := range s.stores {
+		if err := localStore.Err(); err != nil {
 			return err
 		}
-		for _, stored := range disk.ListReplicas() {
+		for _, stored := range localStore.ListReplicas() {
 			if stored.IsMember && !stored.IsSynced {
 				return fmt.Errorf("partition %d has not been synced yet", stored.Partition)
 			}

@@ -18,6 +18,8 @@ const (
 	minRetryDelay = 20 * time.Millisecond
 	// maxRetryHeartbeatCount is the longest retry delay, in heartbeat intervals.
 	maxRetryHeartbeatCount = 8
+	// maxResyncHeartbeatCount is the longest delay between syncs while blocks are unavailable, in the same unit.
+	maxResyncHeartbeatCount = 60
 	// loggedFailureCount is the number of consecutive failures at which one is logged.
 	// Fewer are normal while the map changes.
 	loggedFailureCount = 8
@@ -48,10 +50,10 @@ func (t target) equals(other target) bool {
 		})
 }
 
-// replica maintains one partition on one disk.
+// replica maintains one partition on one store.
 type replica struct {
 	service   *Service
-	disk      *disk
+	store     *managedStore
 	partition block.PartitionID
 	// wakeup makes an idle member test whether it needs a sync.
 	wakeup sched.Signal
@@ -111,7 +113,7 @@ func (r *replica) reconcileAssignment(ctx context.Context, current target) {
 		r.serveAsMember(ctx, current)
 	case protocol.PartitionAssignment_RELEASED:
 		// A release of another boot was decided on a listing that this disk may not match (R13).
-		if current.ReleasedBootId == r.disk.BootID() {
+		if current.ReleasedBootId == r.store.BootID() {
 			r.retryWithBackoff(ctx, r.dropCopy)
 		}
 	default:
@@ -125,11 +127,11 @@ func (r *replica) adoptRole(current target) {
 	isMember := current.GetRole() == protocol.PartitionAssignment_MEMBER
 	// In a generation that it has not seen, the store may have been replaced and have missed puts.
 	if !isMember || generation > previousGeneration+1 {
-		r.disk.SetRole(r.partition, generation, false)
+		r.store.SetRole(r.partition, generation, false)
 		r.updateProgress(func(known *progress) { *known = progress{} })
 	}
 	if isMember {
-		r.disk.SetRole(r.partition, generation, true)
+		r.store.SetRole(r.partition, generation, true)
 	}
 	r.updateProgress(func(known *progress) { known.generation = generation })
 	if generation != previousGeneration {
@@ -139,7 +141,7 @@ func (r *replica) adoptRole(current target) {
 
 // retryWithBackoff calls operation with exponential backoff until it succeeds, ctx ends or the store goes offline.
 func (r *replica) retryWithBackoff(ctx context.Context, operation func() error) {
-	for failureCount := 1; ctx.Err() == nil && r.disk.Err() == nil; failureCount++ {
+	for failureCount := 1; ctx.Err() == nil && r.store.Err() == nil; failureCount++ {
 		err := operation()
 		if err == nil {
 			return
@@ -156,10 +158,10 @@ func (r *replica) retryWithBackoff(ctx context.Context, operation func() error) 
 }
 
 func (r *replica) dropCopy() error {
-	if _, hasCopy := r.disk.GetReplica(r.partition); !hasCopy {
+	if _, hasCopy := r.store.GetReplica(r.partition); !hasCopy {
 		return nil
 	}
-	if err := r.disk.DropReplica(r.partition); err != nil {
+	if err := r.store.DropReplica(r.partition); err != nil {
 		return err
 	}
 	r.service.updateStatistics(func(statistics *Statistics) { statistics.DroppedReplicas++ })
@@ -175,26 +177,40 @@ func (r *replica) serveAsMember(ctx context.Context, current target) {
 	needsSync := last.GetGeneration() != current.Generation || last.SyncRound != current.SyncRound ||
 		last.HasSkippedPeers ||
 		slices.ContainsFunc(current.upPeers, func(peer *protocol.PartitionAssignment_Peer) bool { return !peer.IsMember })
-	for ctx.Err() == nil {
+	for syncCount := 0; ctx.Err() == nil; syncCount++ {
 		if needsSync || r.getProgress().unavailableCount > 0 {
 			r.retryWithBackoff(ctx, func() error { return r.syncUntilConfirmed(ctx, current) })
 		}
-		for ctx.Err() == nil && !r.isSyncDue() {
-			r.service.options.Scheduler.Wait(ctx, r.wakeup, sched.NoTimeout)
-		}
+		r.waitUntilSyncIsDue(ctx, syncCount)
 		needsSync = true
+	}
+}
+
+// waitUntilSyncIsDue has a timeout while blocks are unavailable, because no event announces that a suspect record has
+// become readable. The timeout grows with syncCount.
+func (r *replica) waitUntilSyncIsDue(ctx context.Context, syncCount int) {
+	scheduler := r.service.options.Scheduler
+	if r.getProgress().unavailableCount > 0 {
+		_, interval := r.service.getSettings()
+		backoff := sched.Backoff{Initial: interval, Limit: maxResyncHeartbeatCount * interval}
+		var cancel context.CancelFunc
+		ctx, cancel = scheduler.WithTimeout(ctx, backoff.DrawDelay(scheduler, syncCount))
+		defer cancel()
+	}
+	for ctx.Err() == nil && !r.isSyncDue() {
+		scheduler.Wait(ctx, r.wakeup, sched.NoTimeout)
 	}
 }
 
 func (r *replica) isSyncDue() bool {
 	known := r.getProgress()
-	stored, _ := r.disk.GetReplica(r.partition)
-	return r.disk.Err() == nil && (known.isSyncRequested || known.isOutdated(&stored))
+	stored, _ := r.store.GetReplica(r.partition)
+	return r.store.Err() == nil && (known.isSyncRequested || known.isOutdated(&stored))
 }
 
 // createFirstReplica creates the replica of a partition's first member. Later members join through a sync.
 func (r *replica) createFirstReplica(ctx context.Context, current target) error {
-	if _, hasCopy := r.disk.GetReplica(r.partition); hasCopy || !block.IsFirstGeneration(current.Generation) {
+	if _, hasCopy := r.store.GetReplica(r.partition); hasCopy || !block.IsFirstGeneration(current.Generation) {
 		return nil
 	}
 	response, err := catalogclient.Call(ctx, r.service.options.Catalog, protocol.GetInitialSweepState,
@@ -207,5 +223,5 @@ func (r *replica) createFirstReplica(ctx context.Context, current target) error 
 		return err
 	}
 	defer r.service.heartbeatRequested.Notify()
-	return r.disk.CreateReplicas(map[block.PartitionID]frontier.SweepState{r.partition: sweepState})
+	return r.store.CreateReplicas(map[block.PartitionID]frontier.SweepState{r.partition: sweepState})
 }

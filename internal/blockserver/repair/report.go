@@ -54,7 +54,7 @@ type condition struct {
 func (r *replica) pollReport() report {
 	// Progress is read first: a sync result must not be paired with a missing count from before that sync.
 	known := r.getProgress()
-	stored, hasCopy := r.disk.GetReplica(r.partition)
+	stored, hasCopy := r.store.GetReplica(r.partition)
 	if !hasCopy {
 		return report{}
 	}
@@ -77,7 +77,7 @@ func (r *replica) pollReport() report {
 
 func (r report) encode(subject *replica) *protocol.PartitionReport {
 	return &protocol.PartitionReport{
-		Store: uint64(subject.disk.ID()), Partition: uint32(subject.partition),
+		Store: uint64(subject.store.ID()), Partition: uint32(subject.partition),
 		HasCopy: r.hasCopy, WritableGeneration: r.writableGeneration, Sync: r.sync,
 		BlockCount: r.blockCount, LiveBytes: r.liveBytes,
 		MissingCount: r.missingCount, UnavailableCount: r.unavailableCount, IsUnaudited: r.isUnaudited,

@@ -9,22 +9,22 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// runScrubber checks every block of disk once per scrub_interval, at an even pace and in key order. The store keeps the
+// runScrubber checks every block of a store once per scrub_interval, at an even pace and in key order. The store keeps the
 // position, so a server that restarts more often than that still checks them all.
-func (s *Service) runScrubber(ctx context.Context, disk *disk) {
-	for ctx.Err() == nil && disk.Err() == nil {
-		if replicas := disk.ListReplicas(); len(replicas) > 0 {
-			s.scrubNextReplica(ctx, disk, replicas)
+func (s *Service) runScrubber(ctx context.Context, localStore *managedStore) {
+	for ctx.Err() == nil && localStore.Err() == nil {
+		if replicas := localStore.ListReplicas(); len(replicas) > 0 {
+			s.scrubNextReplica(ctx, localStore, replicas)
 		} else {
-			s.waitForScrubSchedule(ctx, disk, s.options.Scheduler.Now(), 1)
+			s.waitForScrubSchedule(ctx, localStore, s.options.Scheduler.Now(), 1)
 		}
 	}
 }
 
 // scrubNextReplica scrubs from the store's position to the end of a replica, in that replica's share of the interval. A
 // member then compares its index with its peers'.
-func (s *Service) scrubNextReplica(ctx context.Context, disk *disk, replicas []store.Replica) {
-	start, position := s.options.Scheduler.Now(), disk.GetScrubPosition()
+func (s *Service) scrubNextReplica(ctx context.Context, localStore *managedStore, replicas []store.Replica) {
+	start, position := s.options.Scheduler.Now(), localStore.GetScrubPosition()
 	stored := replicas[max(0, slices.IndexFunc(replicas, func(stored store.Replica) bool {
 		return stored.Partition >= position.Partition
 	}))]
@@ -35,14 +35,14 @@ func (s *Service) scrubNextReplica(ctx context.Context, disk *disk, replicas []s
 	dueBytes := int64(batchSize)
 	waitForStep := func(previous store.ScrubResult) {
 		dueBytes += previous.CheckedBytes
-		s.waitForScrubSchedule(ctx, disk, start,
+		s.waitForScrubSchedule(ctx, localStore, start,
 			min(float64(dueBytes)/float64(max(stored.LiveBytes, 1)), 1)/float64(len(replicas)))
 	}
 	waitForStep(store.ScrubResult{})
-	if replica := s.findReplica(disk, stored.Partition); replica != nil && ctx.Err() == nil {
+	if replica := s.findReplica(localStore, stored.Partition); replica != nil && ctx.Err() == nil {
 		// Scrubbing fails only if ctx has ended, the replica was dropped or the store is offline, which heartbeats report.
 		err := replica.scrubBlocks(ctx, scrubPriority, position, func(step store.ScrubResult) {
-			disk.RecordScrubPosition(step.Last)
+			localStore.RecordScrubPosition(step.Last)
 			waitForStep(step)
 		})
 		if err == nil {
@@ -51,19 +51,19 @@ func (s *Service) scrubNextReplica(ctx context.Context, disk *disk, replicas []s
 		}
 	}
 	if ctx.Err() == nil {
-		disk.RecordScrubPosition(block.Key{ID: block.ID{Partition: stored.Partition + 1}})
+		localStore.RecordScrubPosition(block.Key{ID: block.ID{Partition: stored.Partition + 1}})
 	}
 }
 
 // waitForScrubSchedule returns once fraction of the current scrub_interval has passed since start, or ctx has ended.
-func (s *Service) waitForScrubSchedule(ctx context.Context, disk *disk, start time.Duration, fraction float64) {
+func (s *Service) waitForScrubSchedule(ctx context.Context, localStore *managedStore, start time.Duration, fraction float64) {
 	for ctx.Err() == nil {
 		current, _ := s.getSettings()
 		remaining := time.Duration(fraction*float64(current.ScrubInterval)) - (s.options.Scheduler.Now() - start)
 		if remaining <= 0 {
 			return
 		}
-		s.options.Scheduler.Wait(ctx, disk.settingsChanged, remaining)
+		s.options.Scheduler.Wait(ctx, localStore.settingsChanged, remaining)
 	}
 }
 
@@ -74,8 +74,8 @@ func (r *replica) scrubBlocks(
 ) error {
 	result := store.ScrubResult{Last: after}
 	for {
-		err := r.disk.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
-			result, err = r.disk.Scrub(r.partition, result.Last, batchSize)
+		err := r.store.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
+			result, err = r.store.Scrub(r.partition, result.Last, batchSize)
 			return result.CheckedBytes, err
 		})
 		if err != nil {

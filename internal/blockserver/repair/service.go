@@ -58,12 +58,12 @@ type Statistics struct {
 // Service maintains the partition replicas of one block server.
 type Service struct {
 	options Options
-	disks   []*disk
+	stores  []*managedStore
 	// heartbeatRequested makes the next heartbeat early.
 	heartbeatRequested sched.Signal
 	listingPermits     *sched.Semaphore
 
-	// mutex also guards the shared fields of each disk and replica.
+	// mutex also guards the shared fields of each store and replica.
 	mutex             sync.Mutex
 	settings          settings.Settings
 	heartbeatInterval time.Duration
@@ -72,8 +72,8 @@ type Service struct {
 	contactDeadline time.Duration
 }
 
-// disk is a store and the state of its maintenance.
-type disk struct {
+// managedStore is a store and the state of its maintenance.
+type managedStore struct {
 	*store.Store
 	throttle        *throttle
 	settingsChanged sched.Signal
@@ -84,8 +84,8 @@ type disk struct {
 	putLatency       latencyAverage
 }
 
-func newDisk(blockStore *store.Store, options Options) *disk {
-	d := &disk{Store: blockStore, settingsChanged: sched.NewSignal(), replicas: map[block.PartitionID]*replica{}}
+func newManagedStore(blockStore *store.Store, options Options) *managedStore {
+	d := &managedStore{Store: blockStore, settingsChanged: sched.NewSignal(), replicas: map[block.PartitionID]*replica{}}
 	d.throttle = &throttle{
 		scheduler: options.Scheduler, bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond),
 		nextStart: options.Scheduler.Now(), lastEnd: options.Scheduler.Now(),
@@ -106,7 +106,7 @@ func NewService(options Options) *Service {
 		settings:       settings.Default(), heartbeatInterval: initialHeartbeatInterval,
 	}
 	for _, blockStore := range options.Stores {
-		s.disks = append(s.disks, newDisk(blockStore, options))
+		s.stores = append(s.stores, newManagedStore(blockStore, options))
 	}
 	return s
 }
@@ -120,16 +120,16 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 // Run returns once ctx has ended and none of the service's goroutines uses a store any more.
 func (s *Service) Run(ctx context.Context) {
 	tasks := sched.NewGroup(s.options.Scheduler, 0)
-	for _, disk := range s.disks {
+	for _, localStore := range s.stores {
 		tasks.Go(func() error {
-			s.runScrubber(ctx, disk)
+			s.runScrubber(ctx, localStore)
 			return nil
 		})
 	}
 	tasks.Go(func() error {
 		for sched.Sleep(ctx, s.options.Scheduler, store.StallCheckInterval) == nil {
-			for _, disk := range s.disks {
-				disk.CheckForStall()
+			for _, localStore := range s.stores {
+				localStore.CheckForStall()
 			}
 		}
 		return nil
@@ -143,11 +143,11 @@ func (s *Service) RequestMapUpdate() { s.heartbeatRequested.Notify() }
 
 // RequestRepair starts the repair of a replica in which a read has found a damaged block. It does not block.
 func (s *Service) RequestRepair(storeID block.StoreID, partition block.PartitionID) {
-	disk, err := s.findDisk(uint64(storeID))
+	localStore, err := s.findStore(uint64(storeID))
 	if err != nil {
 		return
 	}
-	if replica := s.findReplica(disk, partition); replica != nil {
+	if replica := s.findReplica(localStore, partition); replica != nil {
 		replica.wakeup.Notify()
 	}
 }
@@ -171,18 +171,18 @@ func (s *Service) getSettings() (current settings.Settings, heartbeatInterval ti
 	return s.settings, s.heartbeatInterval
 }
 
-func (s *Service) findDisk(storeID uint64) (*disk, error) {
-	for _, disk := range s.disks {
-		if disk.ID() == block.StoreID(storeID) {
-			return disk, nil
+func (s *Service) findStore(storeID uint64) (*managedStore, error) {
+	for _, localStore := range s.stores {
+		if localStore.ID() == block.StoreID(storeID) {
+			return localStore, nil
 		}
 	}
 	return nil, errcode.StaleRoute.Errorf("block server %q has no store %016x", s.options.Name, storeID)
 }
 
-// findReplica returns nil if the disk has had neither a copy nor an assignment of the partition.
-func (s *Service) findReplica(disk *disk, partition block.PartitionID) *replica {
+// findReplica returns nil if the store has had neither a copy nor an assignment of the partition.
+func (s *Service) findReplica(localStore *managedStore, partition block.PartitionID) *replica {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return disk.replicas[partition]
+	return localStore.replicas[partition]
 }

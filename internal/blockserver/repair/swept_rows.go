@@ -19,13 +19,13 @@ const sweptCycleTimeout = 2 * time.Second
 func (s *Service) ListSweptRows(
 	ctx context.Context, storeID block.StoreID, partition block.PartitionID, cycle uint64,
 ) ([]store.Row, error) {
-	disk, err := s.findDisk(uint64(storeID))
+	localStore, err := s.findStore(uint64(storeID))
 	if err != nil {
 		return nil, err
 	}
 	var current target
 	s.mutex.Lock()
-	replica := disk.replicas[partition]
+	replica := localStore.replicas[partition]
 	if replica != nil {
 		current = replica.target
 	}

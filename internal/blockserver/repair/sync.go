@@ -32,7 +32,8 @@ func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error 
 				return err
 			}
 			r.verifiedGeneration = current.Generation
-		} else if len(r.getProgress().sync.Confirmations) == formerCount {
+		} else if known := r.getProgress(); len(known.sync.Confirmations) == formerCount || known.unavailableCount > 0 {
+			// With unavailable blocks, serveAsMember repeats the sync after a delay.
 			return nil
 		}
 	}
@@ -48,6 +49,7 @@ func (r *replica) syncWithPeers(ctx context.Context, current target) error {
 	if plan == nil {
 		return err
 	}
+	defer r.retrySuspects(ctx, plan)
 	return errors.Join(err, r.fetchBlocks(ctx, plan))
 }
 
@@ -64,6 +66,11 @@ func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPla
 	}
 	if err := r.addMissingRows(current, listings); err != nil {
 		return nil, err
+	}
+	if hasAuditedSource(listings) {
+		if err := r.store.MarkAudited(r.partition); err != nil {
+			return nil, err
+		}
 	}
 	missing, err := r.listLocalRows(store.MissingRows)
 	if err != nil {
@@ -88,6 +95,10 @@ func hasSource(listings []*listing) bool {
 	return slices.ContainsFunc(listings, func(listed *listing) bool { return listed.hasCopy })
 }
 
+func hasAuditedSource(listings []*listing) bool {
+	return slices.ContainsFunc(listings, func(listed *listing) bool { return listed.hasCopy && !listed.isUnaudited })
+}
+
 // addMissingRows is step 2 of a sync. One call to the store tests R11 locally, inserts the rows and, for a joining
 // replica, adopts the sweep state: a sweep or a crash between any two of those would lose or revive blocks.
 func (r *replica) addMissingRows(current target, listings []*listing) error {
@@ -97,7 +108,7 @@ func (r *replica) addMissingRows(current target, listings []*listing) error {
 			statistics.ListedRows += int64(len(listed.rows))
 		}
 	})
-	if _, hasCopy := r.disk.GetReplica(r.partition); !hasCopy {
+	if _, hasCopy := r.store.GetReplica(r.partition); !hasCopy {
 		return r.joinPartition(current, listings)
 	}
 	filter := store.UncoveredRows
@@ -118,7 +129,7 @@ func (r *replica) addMissingRows(current target, listings []*listing) error {
 			known.inFlightCount = int64(len(keys))
 		}
 	})
-	_, err = r.disk.AddMissing(r.partition, keys, nil)
+	_, err = r.store.AddMissing(r.partition, keys, nil)
 	return err
 }
 
@@ -133,13 +144,13 @@ func (r *replica) joinPartition(current target, listings []*listing) error {
 			newest = listed.sweepState
 		}
 	}
-	if !slices.ContainsFunc(listings, func(listed *listing) bool { return listed.hasCopy && !listed.isUnaudited }) {
+	if !hasAuditedSource(listings) {
 		// Every listing is at cycle 0, in which no block is dead, so the replica may exist before its rows.
-		if err := r.disk.CreateUnauditedReplica(r.partition); err != nil {
+		if err := r.store.CreateUnauditedReplica(r.partition); err != nil {
 			return err
 		}
 	}
-	if _, err := r.disk.AddMissing(r.partition, findNewKeys(&listing{}, listings), &newest); err != nil {
+	if _, err := r.store.AddMissing(r.partition, findNewKeys(&listing{}, listings), &newest); err != nil {
 		return err
 	}
 	// The store checks the CRC of every block that it receives from now on.
@@ -192,7 +203,7 @@ func (r *replica) publishSyncResult(current target, listings []*listing, plan *f
 	}
 	// Otherwise the listed peers may all have old disks, and "not found" could be wrong.
 	if hasSyncedMember || memberCount == block.ReplicaCount || !result.HasSkippedPeers {
-		r.disk.MarkSynced(r.partition)
+		r.store.MarkSynced(r.partition)
 	}
 	r.updateProgress(func(known *progress) {
 		if !proto.Equal(known.sync, result) {

@@ -29,11 +29,11 @@ const (
 	maxExtendedPause = 500 * time.Millisecond
 )
 
-// throttle runs the background steps of one disk one at a time, by priority, within a rate limit.
+// throttle runs the background steps of one store one at a time, by priority, within a rate limit.
 type throttle struct {
 	scheduler      sched.Scheduler
 	bytesPerSecond int64
-	// countForegroundBlocks returns counters that grow while clients use the disk.
+	// countForegroundBlocks returns counters that grow while clients use the store.
 	countForegroundBlocks func() (putCount, readCount int64)
 
 	mutex     sync.Mutex
@@ -53,7 +53,7 @@ type waiter struct {
 	granted sched.Signal
 }
 
-// run waits for its turn and calls step, which returns the number of bytes that it moved. While clients use the disk,
+// run waits for its turn and calls step, which returns the number of bytes that it moved. While clients use the store,
 // the turn is followed by a pause at least as long as the step, unless the step saved a last copy.
 func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64, error)) error {
 	if !t.acquireTurn(ctx, urgency) {
@@ -79,7 +79,7 @@ func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64
 	return err
 }
 
-// computePause returns the pause after a step of stepDuration on a disk to which clients put putRate blocks per second.
+// computePause returns the pause after a step of stepDuration on a store to which clients put putRate blocks per second.
 func computePause(stepDuration time.Duration, putRate float64) time.Duration {
 	extended := time.Duration(min(putRate/busyPutRate, maxPauseFactor) * float64(stepDuration))
 	return max(stepDuration, min(extended, maxExtendedPause))

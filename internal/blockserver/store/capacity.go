@@ -89,9 +89,10 @@ func (s *Store) Usage() Usage {
 		FreeBytes:      s.countFreeBytes(writePut, availableBytes),
 	}
 	for _, r := range s.replicas {
-		usage.LiveBytes += r.LiveBytes
-		usage.BlockCount += r.BlockCount
-		usage.MissingCount += r.MissingCount
+		replica := s.describeReplica(r)
+		usage.LiveBytes += replica.LiveBytes
+		usage.BlockCount += replica.BlockCount
+		usage.MissingCount += replica.MissingCount
 	}
 	return usage
 }

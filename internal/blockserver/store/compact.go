@@ -2,8 +2,10 @@ package store
 
 import (
 	"bytes"
+	"errors"
 	"io"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 )
@@ -11,9 +13,19 @@ import (
 // moveBatchSize bounds a compaction's memory, and the delay that it adds to the puts in the same group.
 const moveBatchSize = 2 << 20
 
+var errHasSuspects = errors.New("the segment has unreadable records")
+
+// isCompactionDeferred reports whether compactSegment must wait for free space or for the repair of a suspect.
+func isCompactionDeferred(err error) bool {
+	return errors.Is(err, errcode.NoSpace) || errors.Is(err, errHasSuspects)
+}
+
 // compactSegment appends a segment's live records to the log, and unlinks the segment once their new rows are durable.
 // Each batch is an ordinary write, so after an error or a crash every row references one intact copy or the other.
 func (s *Store) compactSegment(state *segmentState) error {
+	if state.suspectCount.Load() > 0 {
+		return errHasSuspects
+	}
 	if space, _ := s.cloneSpace(state); !space.IsSealed {
 		if err := s.sealIfActive(state); err != nil {
 			return err
@@ -82,7 +94,7 @@ func (m *blockMover) addScannedBlocks(space segment.Space) (writeErr error) {
 	return writeErr
 }
 
-// addIndexedBlocks reads each block that still references the segment, which turns the damaged ones into missing rows.
+// addIndexedBlocks reads each block that still references the segment. It stops at an unreadable one.
 func (m *blockMover) addIndexedBlocks(segment.Space) error {
 	s := m.store
 	keys, err := s.findKeysInSegments(map[segment.ID]bool{m.source: true})
@@ -91,6 +103,9 @@ func (m *blockMover) addIndexedBlocks(segment.Space) error {
 	}
 	for _, key := range keys {
 		pointer, content, err := s.readBlock(key, nil)
+		if errors.Is(err, errcode.Corrupt) {
+			return errHasSuspects
+		}
 		if s.isBlockAbsent(err) {
 			continue
 		}

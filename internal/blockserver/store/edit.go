@@ -1,6 +1,8 @@
 package store
 
 import (
+	"sync/atomic"
+
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
@@ -17,6 +19,8 @@ type segmentState struct {
 	// lastFreeingEdit numbers the edit that must be durable before the dead extents are deallocated.
 	lastFreeingEdit uint64
 	isQueued        bool
+	// suspectCount is also read without the mutex. A segment with suspects is not compacted.
+	suspectCount atomic.Int64
 }
 
 // sharedSweepState is the one copy of a sweep state that all replicas in that state reference.
@@ -80,6 +84,7 @@ func (e *edit) replaceRow(key block.Key, oldRow, newRow index.Row) {
 	e.countRow(r, oldRow, -1)
 	e.countRow(r, newRow, +1)
 	if oldRow.Status == index.Present {
+		e.setSuspect(key, oldRow, false)
 		e.markDead(s.segments[oldRow.Segment], getExtent(oldRow))
 	}
 	if oldRow.Status == index.Absent && r.recentFamilies != nil {

@@ -88,7 +88,7 @@ func newWorkload() (w workload) {
 	})
 	w.addSweep(newFullPass(2, 4), newKeys(1, 3, 0, 3, 19))
 	w.addPuts(newKeys(1, 6, 0, 1, 2))
-	w.addStep(true, func(m model) { m.dropReplica(2) }, func(s *store.Store) error { return s.DropReplica(2) })
+	w.addStep(true, func(m model) { m.dropReplica(2) }, func(s *store.Store) error { return releaseReplica(s, 2) })
 	w.addSweep(newFullPass(3, 7), newKeys(1, 6, 0))
 	w.addSweep(newFullPass(4, 7), nil)
 	return w

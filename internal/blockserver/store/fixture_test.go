@@ -159,6 +159,13 @@ func (f *fixture) sweepPartition(plan store.SweepPlan, live []store.Block) store
 	return result
 }
 
+// releaseReplica drops a replica as a former member does.
+func releaseReplica(s *store.Store, partition block.PartitionID) error {
+	replica, _ := s.GetReplica(partition)
+	s.SetRole(partition, replica.Generation, false)
+	return s.DropReplica(partition)
+}
+
 func reclaimAll(s *store.Store) error {
 	for {
 		if hasMore, err := s.Reclaim(); !hasMore {

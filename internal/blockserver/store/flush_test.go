@@ -57,10 +57,10 @@ func TestRepeatedDropFailsUntilItIsDurable(t *testing.T) {
 		return nil
 	})
 	for range 2 {
-		require.ErrorIs(t, f.DropReplica(1), errcode.NoSpace)
+		require.ErrorIs(t, releaseReplica(f.Store, 1), errcode.NoSpace)
 	}
 	f.getDisk().SetFault(nil)
-	require.Eventually(t, func() bool { return f.DropReplica(1) == nil }, 30*time.Second, 10*time.Millisecond)
+	require.Eventually(t, func() bool { return releaseReplica(f.Store, 1) == nil }, 30*time.Second, 10*time.Millisecond)
 }
 
 func TestCheckpointFlushesTheIndexAfter256MiB(t *testing.T) {
@@ -96,7 +96,8 @@ func TestDetectedDamageSurvivesACrash(t *testing.T) {
 			f.corruptBlock(blocks[0], 50)
 			detectDamage(t, f, blocks[0])
 			f.crashAndRestart()
-			require.Equal(t, []store.Row{{Key: blocks[0].Key(), IsMissing: true}}, f.listRows(1, store.AllRows))
+			require.Equal(t, []store.Row{{Key: blocks[0].Key(), IsMissing: true, IsSuspect: true}},
+				f.listRows(1, store.AllRows))
 		})
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 // Get returns the verified content of a block in a Buffer that the caller owns.
 //
-// It returns errcode.PermissionDenied unless pointer has the block's digest. A damaged copy becomes a missing row and
+// It returns errcode.PermissionDenied unless pointer has the block's digest. An unreadable copy becomes a suspect and
 // returns errcode.Corrupt. Any other lack of the block is errcode.NotFound if it is conclusive, errcode.Unavailable if
 // not, and errcode.StaleRoute if the store has no replica of the partition.
 func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
@@ -42,7 +42,11 @@ func (s *Store) GetCached(family block.FamilyID, pointer block.Pointer) (content
 // is deallocated.
 func (s *Store) OpenCached(family block.FamilyID, pointer block.Pointer) (content *buffer.FileRange) {
 	_ = s.runOperation(func() error {
-		row, err := s.findPresentRow(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
+		key := block.Key{Family: family, ID: pointer.ID}
+		if s.isSuspect(key) {
+			return nil
+		}
+		row, err := s.findPresentRow(key, &pointer.Digest)
 		var header [record.HeaderSize]byte
 		if err != nil || !s.files.ReadCached(row.Segment, header[:], row.Offset) || !s.hasValidHeader(header[:], row) {
 			return err
@@ -73,7 +77,7 @@ func (s *Store) serveBlock(
 ) (pointer block.Pointer, content *buffer.Buffer, err error) {
 	err = s.runOperation(func() error {
 		if pointer, content, err = s.readBlock(key, capability); errors.Is(err, errcode.Corrupt) {
-			s.flushDamage()
+			s.flushSuspects()
 		}
 		return err
 	})
@@ -91,13 +95,17 @@ func (s *Store) readBlock(key block.Key, capability *block.Digest) (block.Pointe
 			return block.Pointer{}, nil, err
 		}
 		content, readErr := s.readRecord(key, row)
+		if readErr == nil && s.isSuspect(key) {
+			// A failure takes the store offline, and the content is intact regardless.
+			_, _ = s.recordRead(key, row, nil)
+		}
 		if !errors.Is(readErr, errcode.Corrupt) {
 			return row.Pointer, content, readErr
 		}
-		if isMarked, err := s.markMissing(key, row); err != nil {
+		if isCurrent, err := s.recordRead(key, row, readErr); err != nil {
 			return block.Pointer{}, nil, err
-		} else if isMarked {
-			s.options.Logger.Warn("block is damaged", "error", readErr)
+		} else if isCurrent {
+			s.files.EvictCached(row.Segment, getExtent(row))
 			return block.Pointer{}, nil, readErr
 		}
 	}
@@ -142,8 +150,8 @@ func (s *Store) newAbsentBlockError(key block.Key, row index.Row) error {
 	}
 }
 
-// readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record is lost, and
-// another error if only this attempt failed, for example for lack of file descriptors.
+// readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record may be lost,
+// and another error if the failure is unrelated to it, for example for lack of file descriptors.
 func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error) {
 	if content := s.readCachedRecord(row); content != nil {
 		return content, nil
@@ -215,31 +223,6 @@ func (s *Store) hasValidHeader(encoded []byte, row index.Row) bool {
 func (s *Store) countRead(length int) {
 	s.counters.readBlocks.Add(1)
 	s.counters.readBytes.Add(int64(length))
-}
-
-// markMissing turns the row of key into a missing row if it still equals damaged. The row keeps its pointer, for R1.
-func (s *Store) markMissing(key block.Key, damaged index.Row) (isMarked bool, err error) {
-	err = s.applyEdit(func(e *edit) {
-		// A failed lookup takes the store offline, which applyEdit reports.
-		if row, _ := s.index.GetRow(key); row == damaged {
-			e.replaceRow(key, row, index.Row{Status: index.Missing, Pointer: row.Pointer})
-			s.counters.corruptBlocks.Add(1)
-			s.lastDamageEdit, isMarked = s.editCount, true
-		}
-	})
-	return isMarked, err
-}
-
-// flushDamage makes the rows of markMissing durable. Recovery cannot replay them from the segments, so after a crash a
-// damaged copy would count as intact until its next read.
-func (s *Store) flushDamage() {
-	s.mutex.Lock()
-	isDurable := s.lastDamageEdit <= s.durableEditCount
-	s.mutex.Unlock()
-	if !isDurable {
-		// A failure takes the store offline or, on a full file system, makes Reclaim repeat the flush.
-		_ = s.flushIndex()
-	}
 }
 
 // isBlockAbsent reports whether an error of readBlock only says that the store does not hold the block, or no longer.

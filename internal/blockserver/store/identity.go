@@ -43,8 +43,7 @@ func decodeIdentity(content string) (identity, error) {
 			"store format version %d is not supported, expected version %d", version, formatVersion)
 	}
 	if string(decoded.encode()) != content {
-		return identity{}, errcode.Corrupt.Errorf(
-			"file %s is damaged; empty the directory to use it as a new store", identityFileName)
+		return identity{}, errcode.Corrupt.Errorf("file %s is damaged", identityFileName)
 	}
 	return decoded, nil
 }
@@ -80,6 +79,12 @@ func (s *Store) claimDirectory() error {
 	return syncDirectoryPath(options.FS, options.Directory)
 }
 
+// ReadID returns the ID of the store in options.Directory without changing it, or fs.ErrNotExist if there is none.
+func ReadID(options Options) (block.StoreID, error) {
+	found, err := readIdentity(options)
+	return found.store, err
+}
+
 func readIdentity(options Options) (identity, error) {
 	file, err := options.FS.Open(options.getPath(identityFileName))
 	if err != nil {
@@ -105,7 +110,7 @@ func (s *Store) createIdentity() error {
 		return err
 	}
 	if len(ids) > 0 {
-		return errcode.Corrupt.Errorf("the directory has %d segments but no file %s; empty it to use it as a new store",
+		return errcode.Corrupt.Errorf("the directory has %d segments but no file %s",
 			len(ids), identityFileName)
 	}
 	s.identity = identity{

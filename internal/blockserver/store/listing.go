@@ -16,6 +16,8 @@ import (
 type Row struct {
 	Key       block.Key
 	IsMissing bool
+	// IsSuspect means that a missing row still has a record, which a later read may find intact.
+	IsSuspect bool
 }
 
 // RowFilter selects the rows of a listing.
@@ -70,7 +72,8 @@ func (s *Store) ListRows(partition block.PartitionID, filter RowFilter, after bl
 				return
 			}
 			for cursor.SeekAfter(after); cursor.IsValid; cursor.Next() {
-				row := Row{Key: cursor.Key, IsMissing: cursor.Row.Status == index.Missing}
+				isSuspect := replica.MissingCount > 0 && s.isSuspect(cursor.Key)
+				row := Row{Key: cursor.Key, IsMissing: isSuspect || cursor.Row.Status == index.Missing, IsSuspect: isSuspect}
 				if filter == MissingRows && !row.IsMissing || filter == UncoveredRows && replica.SweepState.Covers(row.Key) {
 					continue
 				}

@@ -131,7 +131,7 @@ func (f *fixture) readModel() model {
 // requireNoLeak drops every replica and checks that all space returns.
 func (f *fixture) requireNoLeak() {
 	for _, replica := range f.ListReplicas() {
-		require.NoError(f.t, f.DropReplica(replica.Partition))
+		require.NoError(f.t, releaseReplica(f.Store, replica.Partition))
 	}
 	require.NoError(f.t, reclaimAll(f.Store))
 	require.Empty(f.t, f.listFiles("segments"))

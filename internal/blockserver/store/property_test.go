@@ -155,7 +155,7 @@ func (m *stateMachine) CorruptBlock(t *rapid.T) {
 func (m *stateMachine) ReclaimSpace(t *rapid.T) { require.NoError(t, reclaimAll(m.f.Store)) }
 
 func (m *stateMachine) RemoveSecondReplica(t *rapid.T) {
-	require.NoError(t, m.f.DropReplica(2))
+	require.NoError(t, releaseReplica(m.f.Store, 2))
 	m.model.dropReplica(2)
 }
 

@@ -108,7 +108,7 @@ func (s *Store) admitBlock(request *writeRequest, b Block, row index.Row) (bool,
 	case isContentKnown && row.Pointer != b.Pointer:
 		return false, errcode.Conflict.Errorf("block %s already has another content", key)
 	case request.kind == writeFill:
-		return row.Status == index.Missing, nil
+		return s.needsFill(key, row), nil
 	case isContentKnown, request.kind == writeReplay && row.Status == index.Missing:
 		return true, nil
 	}
@@ -117,6 +117,11 @@ func (s *Store) admitBlock(request *writeRequest, b Block, row index.Row) (bool,
 		return false, errcode.Aborted.Errorf("the transaction of block %s is closed in swept_cycle=%d", key, state.Cycle)
 	}
 	return true, nil
+}
+
+// needsFill reports whether row, the row of key, is missing or a suspect. The caller holds s.mutex.
+func (s *Store) needsFill(key block.Key, row index.Row) bool {
+	return row.Status == index.Missing || s.replicas[key.Partition].suspects[key]
 }
 
 func (s *Store) checkMembership(request *writeRequest, partition block.PartitionID) error {
@@ -171,6 +176,7 @@ func (e *edit) indexBlock(rows *rowCache, request *writeRequest, b Block, locati
 	}
 	isAdmitted, err := e.store.admitBlock(request, b, oldRow)
 	if isAdmitted {
+		e.store.assertReplaceable(request.kind, b, oldRow)
 		newRow := index.Row{Status: index.Present, Pointer: b.Pointer, Location: location}
 		rows.staged[b.Key()] = newRow
 		e.indexRecord(b.Key(), oldRow, newRow)

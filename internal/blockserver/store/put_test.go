@@ -78,7 +78,7 @@ func TestGetNeedsDigestAndSaysNotFoundOnlyWhenSynced(t *testing.T) {
 	f.MarkSynced(1)
 	require.ErrorIs(t, f.CheckBlock(1, blocks[1].Pointer), errcode.NotFound)
 	require.ErrorIs(t, f.CheckBlock(2, blocks[0].Pointer), errcode.NotFound, "another family")
-	require.NoError(t, f.DropReplica(1))
+	require.NoError(t, releaseReplica(f.Store, 1))
 	require.ErrorIs(t, f.CheckBlock(1, blocks[0].Pointer), errcode.StaleRoute)
 }
 
@@ -93,7 +93,7 @@ func TestReplacedPartitionDeniesOnlySweptOrDamagedBlocks(t *testing.T) {
 	f.corruptBlock(damaged, 50)
 	require.ErrorIs(t, f.CheckBlock(1, damaged.Pointer), errcode.Corrupt)
 
-	require.ErrorIs(t, f.CheckBlock(1, damaged.Pointer), errcode.NotFound)
+	require.ErrorIs(t, f.CheckBlock(1, damaged.Pointer), errcode.Corrupt)
 	require.ErrorIs(t, f.CheckBlock(1, swept.Pointer), errcode.NotFound)
 	require.ErrorIs(t, f.CheckBlock(1, missing.Pointer), errcode.Unavailable)
 	require.ErrorIs(t, f.CheckBlock(unknown.Family, unknown.Pointer), errcode.Unavailable)
@@ -119,7 +119,7 @@ func TestPutInFlightIsRefusedByNewGeneration(t *testing.T) {
 
 func TestPutInFlightDoesNotRecreateDroppedReplica(t *testing.T) {
 	f := newFixture(t)
-	f.interceptOnce(storetest.Sync, func() error { return f.DropReplica(1) })
+	f.interceptOnce(storetest.Sync, func() error { return releaseReplica(f.Store, 1) })
 	require.ErrorIs(t, f.Put(1, generation, newBlocks(1, 1, 100)), errcode.StaleRoute)
 	f.crashAndRestart()
 	require.Empty(t, f.ListReplicas())

@@ -2,9 +2,7 @@ package store
 
 import (
 	"errors"
-	"fmt"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 )
 
@@ -34,7 +32,7 @@ func (s *Store) Reclaim() (hasMore bool, err error) {
 		}
 		if state := s.findWastefulSegment(); state != nil {
 			// Without room for the copies, the waste stays until a later sweep frees some.
-			if err := s.compactSegment(state); !errors.Is(err, errcode.NoSpace) {
+			if err := s.compactSegment(state); !isCompactionDeferred(err) {
 				return err
 			}
 		}
@@ -88,7 +86,7 @@ func isSparse(space segment.Space) bool {
 
 func (s *Store) reclaimSegment(state *segmentState) error {
 	if space, _ := s.cloneSpace(state); isSparse(space) {
-		if err := s.compactSegment(state); !errors.Is(err, errcode.NoSpace) {
+		if err := s.compactSegment(state); !isCompactionDeferred(err) {
 			return err
 		}
 	}
@@ -99,6 +97,9 @@ func (s *Store) punchSegment(state *segmentState) error {
 	space, err := s.cloneDurableSpace(state)
 	holes := space.ListHolesToPunch()
 	if err != nil || len(holes) == 0 {
+		return err
+	}
+	if err := s.checkPunchable(state.id, space); err != nil {
 		return err
 	}
 	err = s.files.PunchHoles(state.id, holes)
@@ -126,6 +127,9 @@ func (s *Store) findWastefulSegment() *segmentState {
 	var best *segmentState
 	bestRatio := 1.0 / (2 * wasteDivisor)
 	for _, state := range s.segments {
+		if state.suspectCount.Load() > 0 {
+			continue
+		}
 		// The copy is padded too. Without that page, a small segment would be compacted forever.
 		ratio := float64(state.allocatedBytes-state.UsedBytes-segment.PageSize) / float64(state.UsedBytes+1)
 		if ratio > bestRatio || ratio == bestRatio && (best == nil || state.id < best.id) {
@@ -142,8 +146,8 @@ func (s *Store) removeSegment(state *segmentState) error {
 		return err
 	}
 	if space.UsedBytes != 0 || !space.IsSealed {
-		return s.index.Fail(fmt.Errorf("invariant violated: removal of segment=%d with used_bytes=%d is_sealed=%t",
-			state.id, space.UsedBytes, space.IsSealed))
+		return s.failInvariant("removal of segment=%d with used_bytes=%d is_sealed=%t",
+			state.id, space.UsedBytes, space.IsSealed)
 	}
 	if err := s.files.Remove(state.id); err != nil {
 		return s.classifyWriteError(err)

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 
@@ -37,6 +36,9 @@ func (s *Store) recoverIndex() error {
 		return err
 	}
 	s.loadMetadata(metadata)
+	if err := s.loadSuspects(); err != nil {
+		return err
+	}
 	if err := s.replaySegments(ids); err != nil {
 		return err
 	}
@@ -153,31 +155,6 @@ func (s *Store) replaySegment(id segment.ID) error {
 	return s.applyEdit(func(e *edit) { e.sealSegment(state, fileLength) })
 }
 
-// scanTail returns the intact records after a segment's Length, without their content.
-//
-// Holes are punched only below the durable Length, so except in a rebuild, a gap between these records is not a hole.
-// It is a lost record if a later one was written when the gap was already durable. Otherwise it is a torn write.
-func (s *Store) scanTail(
-	state *segmentState, fileLength int64,
-) (records []record.Record, hasLostRecord bool, err error) {
-	err = s.files.Read(state.id, func(file io.ReaderAt) error {
-		firstGap := state.Length
-		for found, err := range record.Scan(file, s.getPosition(state.id, state.Length), fileLength) {
-			if err != nil {
-				return err
-			}
-			hasLostRecord = hasLostRecord || found.DurableLength > firstGap
-			if found.Offset == firstGap {
-				firstGap += found.Size()
-			}
-			found.Data = nil
-			records = append(records, found)
-		}
-		return nil
-	})
-	return records, hasLostRecord, err
-}
-
 func (e *edit) replayRecords(id segment.ID, records []record.Record) {
 	s := e.store
 	rows, request := s.newRowCache(), &writeRequest{kind: writeReplay}
@@ -189,9 +166,16 @@ func (e *edit) replayRecords(id segment.ID, records []record.Record) {
 			}
 			e.addReplica(partition, frontier.SweepState{})
 		}
+		replayed := Block{Family: found.Family, Pointer: found.Pointer}
+		// A failed lookup makes the edit fail.
+		if row, _ := rows.getRow(replayed.Key()); found.IsDamaged && row.Status == index.Present {
+			continue
+		}
 		location := index.Location{Segment: id, Offset: found.Offset, Padding: found.Padding}
-		// A record that is refused now was never acknowledged. A failed lookup makes the edit fail.
-		_, _ = e.indexBlock(rows, request, Block{Family: found.Family, Pointer: found.Pointer}, location)
+		// A record that is refused now was never acknowledged.
+		if isIndexed, _ := e.indexBlock(rows, request, replayed, location); isIndexed && found.IsDamaged {
+			e.setSuspect(replayed.Key(), rows.staged[replayed.Key()], true)
+		}
 	}
 }
 
@@ -202,7 +186,7 @@ func (e *edit) resetSweepStates() {
 	}
 }
 
-// markLostSegments turns the rows of the segments whose files are not among the sorted ids into missing rows.
+// markLostSegments turns the rows of the segments whose files are not among the sorted ids into suspects.
 func (s *Store) markLostSegments(ids []segment.ID) error {
 	lost := map[segment.ID]bool{}
 	for id, state := range s.segments {

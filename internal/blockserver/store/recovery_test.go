@@ -134,8 +134,9 @@ func TestScrubFindsDamagedContentAndHeaders(t *testing.T) {
 	}
 	require.EqualValues(t, len(live), checkedCount)
 	require.EqualValues(t, 2, corruptCount)
-	require.Equal(t, []store.Row{{Key: live[1].Key(), IsMissing: true}, {Key: live[11].Key(), IsMissing: true}},
-		f.listRows(1, store.MissingRows))
+	require.Equal(t, []store.Row{
+		{Key: live[1].Key(), IsMissing: true, IsSuspect: true}, {Key: live[11].Key(), IsMissing: true, IsSuspect: true},
+	}, f.listRows(1, store.MissingRows))
 }
 
 func TestCompactionTurnsDamagedRecordsIntoMissingRows(t *testing.T) {
@@ -146,6 +147,7 @@ func TestCompactionTurnsDamagedRecordsIntoMissingRows(t *testing.T) {
 	f.sweepPartition(newFullPass(1, 3), live)
 	require.NoError(t, reclaimAll(f.Store))
 	require.EqualValues(t, 200, f.Statistics().CompactedBytes)
-	require.Equal(t, []store.Row{{Key: live[1].Key(), IsMissing: true}}, f.listRows(1, store.MissingRows))
+	require.Equal(t, []store.Row{{Key: live[1].Key(), IsMissing: true, IsSuspect: true}},
+		f.listRows(1, store.MissingRows))
 	f.requireReadable(live[0], live[2])
 }

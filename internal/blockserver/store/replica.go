@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -20,9 +21,9 @@ type Replica struct {
 	Incarnation uint64
 	// SweepState is shared and must not be modified.
 	SweepState frontier.SweepState
-	// BlockCount and LiveBytes exclude the missing rows.
+	// BlockCount and LiveBytes exclude the missing rows, which include the suspects.
 	BlockCount, MissingCount, LiveBytes int64
-	// IsUnaudited holds from CreateUnauditedReplica until the first sweep.
+	// IsUnaudited holds from CreateUnauditedReplica until the first sweep or MarkAudited.
 	IsUnaudited bool
 }
 
@@ -40,6 +41,9 @@ type replica struct {
 	incarnation uint64
 	state       *sharedSweepState
 	isSynced    bool
+	// suspects and their total length are included in the BlockCount and LiveBytes of index.Replica.
+	suspects     map[block.Key]bool
+	suspectBytes int64
 	// creatingEdit must be durable before the replica accepts writes: recovery drops the records of unknown partitions.
 	creatingEdit uint64
 	// recentFamilies includes every family with a row whose transaction was not closed in recentSinceCycle. An
@@ -50,7 +54,9 @@ type replica struct {
 
 func (s *Store) registerReplica(partition block.PartitionID) *replica {
 	s.lastIncarnation++
-	r := &replica{partition: partition, incarnation: s.lastIncarnation, creatingEdit: s.editCount}
+	r := &replica{
+		partition: partition, incarnation: s.lastIncarnation, creatingEdit: s.editCount, suspects: map[block.Key]bool{},
+	}
 	s.replicas[partition] = r
 	return r
 }
@@ -64,9 +70,9 @@ func (s *Store) describeReplica(r *replica) Replica {
 		IsSynced:     r.isSynced,
 		Incarnation:  r.incarnation,
 		SweepState:   r.state.SweepState,
-		BlockCount:   r.BlockCount,
-		MissingCount: r.MissingCount,
-		LiveBytes:    r.LiveBytes,
+		BlockCount:   r.BlockCount - int64(len(r.suspects)),
+		MissingCount: r.MissingCount + int64(len(r.suspects)),
+		LiveBytes:    r.LiveBytes - r.suspectBytes,
 		IsUnaudited:  r.IsUnaudited,
 	}
 }
@@ -129,6 +135,19 @@ func (s *Store) createReplicas(states map[block.PartitionID]frontier.SweepState,
 	})
 }
 
+// MarkAudited records that a replica has a row for each block in the listing of a replica that is not unaudited.
+func (s *Store) MarkAudited(partition block.PartitionID) error {
+	return s.runMaintenance(func() error {
+		if replica, _ := s.GetReplica(partition); !replica.IsUnaudited {
+			return nil
+		}
+		return errors.Join(s.applyEdit(func(e *edit) {
+			r := s.replicas[partition]
+			r.IsUnaudited, e.changedReplicas[r] = false, struct{}{}
+		}), s.flushIndex())
+	})
+}
+
 // SetRole adopts a partition's generation from the cluster map, unless the store knows a higher one. When it returns,
 // every put of an earlier generation is either indexed or will be refused (R5).
 func (s *Store) SetRole(partition block.PartitionID, generation uint64, isMember bool) {
@@ -166,6 +185,7 @@ func (s *Store) DropReplica(partition block.PartitionID) error {
 			}
 			return nil
 		}, func(e *edit, scan *partitionScan) {
+			s.assertDroppable(partition)
 			for _, scanned := range append(rows, scan.insertedRows...) {
 				e.replaceRow(scanned.key, scan.getCurrentRow(scanned), index.Row{})
 			}

@@ -18,7 +18,7 @@ type ScrubResult struct {
 	CheckedCount, CheckedBytes, CorruptCount int64
 }
 
-// Scrub verifies the blocks of a replica with keys above after, and turns the damaged ones into missing rows. It stops
+// Scrub verifies the blocks of a replica with keys above after, and turns the unreadable ones into suspects. It stops
 // at the first block that brings their total length to byteLimit.
 func (s *Store) Scrub(partition block.PartitionID, after block.Key, byteLimit int64) (ScrubResult, error) {
 	result := ScrubResult{Last: after}
@@ -38,7 +38,7 @@ func (s *Store) Scrub(partition block.PartitionID, after block.Key, byteLimit in
 			return err
 		}
 		result.CorruptCount, err = s.verifyBlocks(keys)
-		s.flushDamage()
+		s.flushSuspects()
 		return err
 	})
 	return result, err
@@ -58,7 +58,7 @@ func (s *Store) RecordScrubPosition(position block.Key) {
 	s.header.ScrubPosition = position
 }
 
-// verifyBlocks reads the blocks with keys that the store still holds, and counts those that became missing rows.
+// verifyBlocks reads the blocks with keys that the store still holds, and counts those that are unreadable.
 func (s *Store) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
 	for _, key := range keys {
 		_, content, err := s.readBlock(key, nil)

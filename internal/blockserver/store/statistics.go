@@ -7,11 +7,12 @@ type Statistics struct {
 	// PutBlocks and PutBytes count puts and fills.
 	PutBlocks, PutBytes int64
 	// GroupSyncs counts the groups of writes, each of which takes one fdatasync.
-	GroupSyncs              int64
-	ReadBlocks, ReadBytes   int64
-	CorruptBlocks           int64
-	SweptBlocks, SweptBytes int64
-	PunchedBytes            int64
+	GroupSyncs            int64
+	ReadBlocks, ReadBytes int64
+	// CorruptBlocks counts the records that failed a read, and RecoveredBlocks those that then passed one.
+	CorruptBlocks, RecoveredBlocks int64
+	SweptBlocks, SweptBytes        int64
+	PunchedBytes                   int64
 	// CompactedBytes counts the live bytes that compaction copied.
 	CompactedBytes  int64
 	RemovedSegments int64
@@ -20,6 +21,7 @@ type Statistics struct {
 type counters struct {
 	putBlocks, putBytes, groupSyncs, readBlocks, readBytes, corruptBlocks  atomic.Int64
 	sweptBlocks, sweptBytes, punchedBytes, compactedBytes, removedSegments atomic.Int64
+	recoveredBlocks                                                        atomic.Int64
 }
 
 // Statistics returns the current counters.
@@ -32,6 +34,7 @@ func (s *Store) Statistics() Statistics {
 		ReadBlocks:      c.readBlocks.Load(),
 		ReadBytes:       c.readBytes.Load(),
 		CorruptBlocks:   c.corruptBlocks.Load(),
+		RecoveredBlocks: c.recoveredBlocks.Load(),
 		SweptBlocks:     c.sweptBlocks.Load(),
 		SweptBytes:      c.sweptBytes.Load(),
 		PunchedBytes:    c.punchedBytes.Load(),

@@ -17,6 +17,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -100,8 +101,10 @@ type Store struct {
 	maintenanceEdit uint64
 	// editCount numbers the committed edits, and those up to durableEditCount are durable.
 	editCount, durableEditCount uint64
-	// lastDamageEdit numbers the latest edit that turned a damaged block into a missing row.
-	lastDamageEdit uint64
+	// lastSuspectEdit numbers the latest edit in which a read marked or unmarked a suspect.
+	lastSuspectEdit uint64
+	// suspectCount is also read without the mutex.
+	suspectCount atomic.Int64
 }
 
 // Open opens the store in options.Directory and recovers it from any crash. It formats a directory that holds no store.

@@ -71,6 +71,7 @@ func (s *Store) Sweep(
 
 // replicaSweep is the sweep of one replica in progress.
 type replicaSweep struct {
+	store   *Store
 	plan    SweepPlan
 	replica *replica
 	// isIncremental means that only the families in plan.Marked and recentFamilies, both sorted, can have dead rows.
@@ -101,6 +102,7 @@ func (s *Store) prepareSweep(partition block.PartitionID, plan SweepPlan) (*repl
 			partition, swept, plan.Cycle, plan.SinceCycle)
 	}
 	sweep := &replicaSweep{
+		store:              s,
 		plan:               plan,
 		replica:            r,
 		isIncremental:      r.recentFamilies != nil && plan.SinceCycle >= r.recentSinceCycle,
@@ -133,6 +135,9 @@ func (w *replicaSweep) mergeLiveKeys(cursor *index.Cursor, live iter.Seq2[block.
 		}
 		previous = key
 		w.testRowsBefore(cursor, &key)
+		if count := len(w.deadRows); count > 0 && w.deadRows[count-1].key.Compare(key) >= 0 {
+			return w.store.failInvariant("R10: cycle=%d frees a block at or after live block %s", w.plan.Cycle, key)
+		}
 		if cursor.IsValid && cursor.Key == key {
 			w.keepRow(key)
 			cursor.Next()
@@ -200,7 +205,7 @@ func (w *replicaSweep) includeConcurrentWrites(scan *partitionScan) SweepResult 
 	for position := range w.deadRows {
 		dead := &w.deadRows[position]
 		dead.row = scan.getCurrentRow(*dead)
-		if dead.row.Status == index.Present {
+		if dead.row.Status == index.Present && !w.replica.suspects[dead.key] {
 			result.FreedCount++
 			result.FreedBytes += int64(dead.row.Pointer.Length)
 		}
@@ -211,10 +216,12 @@ func (w *replicaSweep) includeConcurrentWrites(scan *partitionScan) SweepResult 
 func (w *replicaSweep) apply(e *edit) {
 	r := w.replica
 	r.recentFamilies, r.recentSinceCycle = w.nextRecentFamilies, w.nextSinceCycle
+	next := r.state.Advance(w.plan.Cycle, w.plan.Closed, w.plan.Skipped)
 	for _, dead := range w.deadRows {
+		e.store.assertSweepable(dead.key, &w.plan, next)
 		e.replaceRow(dead.key, dead.row, index.Row{})
 	}
 	e.addMissingRows(w.absentKeys)
 	r.IsUnaudited = false
-	e.setSweepState(r, r.state.Advance(w.plan.Cycle, w.plan.Closed, w.plan.Skipped))
+	e.setSweepState(r, next)
 }

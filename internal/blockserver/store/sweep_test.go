@@ -2,6 +2,8 @@ package store_test
 
 import (
 	"errors"
+	"regexp"
+	"runtime"
 	"slices"
 	"sync"
 	"testing"
@@ -101,6 +103,13 @@ func TestAddMissingNeedsReplicaOrJoinState(t *testing.T) {
 	require.ErrorIs(t, err, errcode.InvalidArgument)
 }
 
+var blockedAddMissingPattern = regexp.MustCompile(`\[sync\.Mutex\.Lock.*\n(.+\n)*.*\(\*Store\)\.AddMissing`)
+
+func isAddMissingBlocked() bool {
+	stacks := make([]byte, 4<<20)
+	return blockedAddMissingPattern.Match(stacks[:runtime.Stack(stacks, true)])
+}
+
 func TestR11AddMissingDoesNotUndoAConcurrentSweep(t *testing.T) {
 	f := newFixture(t)
 	result := make(chan error, 1)
@@ -109,7 +118,8 @@ func TestR11AddMissingDoesNotUndoAConcurrentSweep(t *testing.T) {
 			_, err := f.AddMissing(1, []block.Key{newKey(1, 1, 1, 0)}, nil)
 			result <- err
 		}()
-		time.Sleep(100 * time.Millisecond) // An AddMissing that tests R11 before it waits for the sweep does so now.
+		// An AddMissing that tests R11 before it waits for the sweep has done so by then.
+		require.Eventually(t, isAddMissingBlocked, time.Minute, time.Millisecond)
 	})
 	require.NoError(t, errors.Join(err, <-result))
 	require.Empty(t, f.listRows(1, store.AllRows))

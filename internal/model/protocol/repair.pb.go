@@ -23,11 +23,13 @@ const (
 
 // PartitionRow is a row of a partition's index.
 type PartitionRow struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Family        uint64                 `protobuf:"varint,1,opt,name=family,proto3" json:"family,omitempty"`
-	Transaction   uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	Sequence      uint32                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	IsMissing     bool                   `protobuf:"varint,4,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Family      uint64                 `protobuf:"varint,1,opt,name=family,proto3" json:"family,omitempty"`
+	Transaction uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	Sequence    uint32                 `protobuf:"varint,3,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	IsMissing   bool                   `protobuf:"varint,4,opt,name=is_missing,json=isMissing,proto3" json:"is_missing,omitempty"`
+	// The record failed its last read. is_missing is then false, so that v0.1.0 does not release this copy.
+	IsSuspect     bool `protobuf:"varint,5,opt,name=is_suspect,json=isSuspect,proto3" json:"is_suspect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -86,6 +88,13 @@ func (x *PartitionRow) GetSequence() uint32 {
 func (x *PartitionRow) GetIsMissing() bool {
 	if x != nil {
 		return x.IsMissing
+	}
+	return false
+}
+
+func (x *PartitionRow) GetIsSuspect() bool {
+	if x != nil {
+		return x.IsSuspect
 	}
 	return false
 }
@@ -417,13 +426,15 @@ var File_internal_model_protocol_repair_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_repair_proto_rawDesc = "" +
 	"\n" +
-	"$internal/model/protocol/repair.proto\x12\bcowstore\"\x83\x01\n" +
+	"$internal/model/protocol/repair.proto\x12\bcowstore\"\xa2\x01\n" +
 	"\fPartitionRow\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12\x1a\n" +
 	"\bsequence\x18\x03 \x01(\rR\bsequence\x12\x1d\n" +
 	"\n" +
-	"is_missing\x18\x04 \x01(\bR\tisMissing\"\x81\x02\n" +
+	"is_missing\x18\x04 \x01(\bR\tisMissing\x12\x1d\n" +
+	"\n" +
+	"is_suspect\x18\x05 \x01(\bR\tisSuspect\"\x81\x02\n" +
 	"\x14ListPartitionRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +

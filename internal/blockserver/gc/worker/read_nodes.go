@@ -42,7 +42,7 @@ func (w *Worker) handleReadNodes(
 func (w *Worker) appendNode(
 	payload *buffer.Buffer, storeID block.StoreID, family block.FamilyID, pointer block.Pointer,
 ) error {
-	index := slices.IndexFunc(w.options.Stores, func(disk *store.Store) bool { return disk.ID() == storeID })
+	index := slices.IndexFunc(w.options.Stores, func(localStore *store.Store) bool { return localStore.ID() == storeID })
 	if index < 0 {
 		return errcode.StaleRoute.Errorf("%s has no store=%016x", w.options.Address, uint64(storeID))
 	}

@@ -12,15 +12,15 @@ import (
 const lowSpaceDivisor = 20
 
 // reclaimSpace returns the space of swept blocks and dropped replicas to the file system.
-func (w *Worker) reclaimSpace(ctx context.Context, disk *store.Store) {
-	for hasMore := disk.Err() == nil; hasMore; {
-		err := w.runBackgroundStep(ctx, disk, func() (err error) {
-			hasMore, err = disk.Reclaim()
+func (w *Worker) reclaimSpace(ctx context.Context, localStore *store.Store) {
+	for hasMore := localStore.Err() == nil; hasMore; {
+		err := w.runBackgroundStep(ctx, localStore, func() (err error) {
+			hasMore, err = localStore.Reclaim()
 			return err
 		})
 		if err != nil {
 			if ctx.Err() == nil {
-				w.options.Logger.Warn("reclaiming space failed", "store", disk.ID(), "error", err)
+				w.options.Logger.Warn("reclaiming space failed", "store", localStore.ID(), "error", err)
 			}
 			return
 		}
@@ -29,17 +29,17 @@ func (w *Worker) reclaimSpace(ctx context.Context, disk *store.Store) {
 
 // runBackgroundStep runs step and, if the store served other requests meanwhile, sleeps for as long as step took. So
 // the caller gets all of an idle disk's time, and half of a busy one's.
-func (w *Worker) runBackgroundStep(ctx context.Context, disk *store.Store, step func() error) error {
+func (w *Worker) runBackgroundStep(ctx context.Context, localStore *store.Store, step func() error) error {
 	scheduler := w.options.Scheduler
-	startTime, before := scheduler.Now(), disk.Statistics()
+	startTime, before := scheduler.Now(), localStore.Statistics()
 	if err := step(); err != nil {
 		return err
 	}
-	after := disk.Statistics()
+	after := localStore.Statistics()
 	if after.PutBlocks == before.PutBlocks && after.ReadBlocks == before.ReadBlocks {
 		return ctx.Err()
 	}
-	if usage := disk.Usage(); usage.FreeBytes < usage.CapacityBytes/lowSpaceDivisor {
+	if usage := localStore.Usage(); usage.FreeBytes < usage.CapacityBytes/lowSpaceDivisor {
 		return ctx.Err()
 	}
 	return sched.Sleep(ctx, scheduler, scheduler.Now()-startTime)

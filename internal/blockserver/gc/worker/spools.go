@@ -26,8 +26,8 @@ type spoolSet struct {
 
 func newSpoolSet(options Options) *spoolSet {
 	set := &spoolSet{options: options}
-	for _, disk := range options.Stores {
-		fileSystem, directory := disk.GetDirectory()
+	for _, localStore := range options.Stores {
+		fileSystem, directory := localStore.GetDirectory()
 		set.spools = append(set.spools, spool.New(fileSystem, fileSystem.PathJoin(directory, spoolDirectoryName)))
 	}
 	return set
@@ -90,12 +90,12 @@ func (s *spoolSet) removeCycle(cycle uint64) {
 
 // visitSpools returns the results of visit for the spools of online stores. It logs an error and continues.
 func visitSpools[T any](s *spoolSet, visit func(*spool.Spool) (T, error)) (results []T) {
-	for index, disk := range s.options.Stores {
-		result, err := runUnlessOffline(s.options.Scheduler, func() (T, error) { return visit(s.spools[index]) }, disk)
+	for index, localStore := range s.options.Stores {
+		result, err := runUnlessOffline(s.options.Scheduler, func() (T, error) { return visit(s.spools[index]) }, localStore)
 		if err == nil {
 			results = append(results, result)
-		} else if disk.Err() == nil {
-			s.options.Logger.Warn("spool cleanup failed", "store", disk.ID(), "error", err)
+		} else if localStore.Err() == nil {
+			s.options.Logger.Warn("spool cleanup failed", "store", localStore.ID(), "error", err)
 		}
 	}
 	return results

@@ -28,13 +28,13 @@ type localReplica struct {
 // listReplicas omits offline stores, which must not hold back S.
 func (w *Worker) listReplicas() []localReplica {
 	var replicas []localReplica
-	for _, disk := range w.options.Stores {
-		if disk.Err() != nil {
+	for _, localStore := range w.options.Stores {
+		if localStore.Err() != nil {
 			continue
 		}
-		revision := disk.GetRevision()
-		for _, replica := range disk.ListReplicas() {
-			replicas = append(replicas, localReplica{disk, replica.Partition, replica.SweepState.Cycle, revision})
+		revision := localStore.GetRevision()
+		for _, replica := range localStore.ListReplicas() {
+			replicas = append(replicas, localReplica{localStore, replica.Partition, replica.SweepState.Cycle, revision})
 		}
 	}
 	return replicas
@@ -85,9 +85,9 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64, openSource source
 	if result.sweptReplicaCount == 0 {
 		return result, err
 	}
-	for _, disk := range w.options.Stores {
-		if disk.Err() == nil {
-			result.firstFailure = cmp.Or(result.firstFailure, disk.Flush())
+	for _, localStore := range w.options.Stores {
+		if localStore.Err() == nil {
+			result.firstFailure = cmp.Or(result.firstFailure, localStore.Flush())
 		}
 	}
 	return result, err
@@ -163,8 +163,8 @@ func runUnlessOffline[T any](
 }
 
 func checkOnline(stores []*store.Store) (err error) {
-	for _, disk := range stores {
-		err = cmp.Or(err, disk.Err())
+	for _, localStore := range stores {
+		err = cmp.Or(err, localStore.Err())
 	}
 	return err
 }

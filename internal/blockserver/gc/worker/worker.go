@@ -115,8 +115,8 @@ func (w *Worker) Statistics() Statistics {
 func (w *Worker) Run(ctx context.Context) {
 	group := sched.NewGroup(w.options.Scheduler, 0)
 	var reclaimSignals []sched.Signal
-	for _, disk := range w.options.Stores {
-		reclaimSignals = append(reclaimSignals, w.startLoop(ctx, group, func() { w.reclaimSpace(ctx, disk) }))
+	for _, localStore := range w.options.Stores {
+		reclaimSignals = append(reclaimSignals, w.startLoop(ctx, group, func() { w.reclaimSpace(ctx, localStore) }))
 	}
 	notifyReclaimers := func() {
 		for _, signal := range reclaimSignals {

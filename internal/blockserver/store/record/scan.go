@@ -11,17 +11,30 @@ import (
 
 const maxScanBufferSize = 1 << 20
 
-// Record is a record whose header and content match their checksums.
+// Record is a record whose header matches its checksum.
 type Record struct {
 	Header
 	Offset int64
 	// Data is valid until the scan continues.
 	Data []byte
+	// IsDamaged means that Data does not match its checksum.
+	IsDamaged bool
 }
 
 // Scan yields the intact records of file that lie between start and the offset end or the end of the file. It skips
 // everything else: holes, torn writes and damage. A read error ends the scan.
 func Scan(file io.ReaderAt, start Position, end int64) iter.Seq2[Record, error] {
+	return func(yield func(Record, error) bool) {
+		for next, err := range ScanWithDamaged(file, start, end) {
+			if !next.IsDamaged && !yield(next, err) {
+				return
+			}
+		}
+	}
+}
+
+// ScanWithDamaged is Scan that also yields the records of which only the header is intact.
+func ScanWithDamaged(file io.ReaderAt, start Position, end int64) iter.Seq2[Record, error] {
 	return func(yield func(Record, error) bool) {
 		length := max(end-start.Offset, 0)
 		section := io.NewSectionReader(file, start.Offset, length)
@@ -42,22 +55,19 @@ type scanner struct {
 }
 
 func (s *scanner) readRecord() (Record, error) {
-	for {
-		header, err := s.findHeader()
-		if err != nil {
-			return Record{}, err
-		}
-		length := HeaderSize + int(header.Pointer.Length)
-		s.content = slices.Grow(s.content[:0], length)[:length]
-		if _, err := io.ReadFull(s.input, s.content); err != nil {
-			return Record{}, err
-		}
-		next := Record{Header: header, Offset: s.position.Offset, Data: s.content[HeaderSize:]}
-		s.position.Offset += int64(length)
-		if header.Pointer.Verify(next.Data) == nil {
-			return next, nil
-		}
+	header, err := s.findHeader()
+	if err != nil {
+		return Record{}, err
 	}
+	length := HeaderSize + int(header.Pointer.Length)
+	s.content = slices.Grow(s.content[:0], length)[:length]
+	if _, err := io.ReadFull(s.input, s.content); err != nil {
+		return Record{}, err
+	}
+	next := Record{Header: header, Offset: s.position.Offset, Data: s.content[HeaderSize:]}
+	next.IsDamaged = header.Pointer.Verify(next.Data) != nil
+	s.position.Offset += int64(length)
+	return next, nil
 }
 
 // findHeader advances to the next valid header and leaves it unread.

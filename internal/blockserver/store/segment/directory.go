@@ -17,6 +17,7 @@ import (
 const (
 	nameFormat     = "%016x.segment"
 	maxOpenReaders = 1024
+	maxFolioSize   = 2 << 20
 )
 
 // HolePuncher is a vfs.File without a file descriptor that can deallocate an extent, which then reads as zeros.
@@ -121,6 +122,15 @@ func (d *Directory) OpenCached(id ID, offset int64, length int) *buffer.FileRang
 	return &buffer.FileRange{Descriptor: int(shared.descriptor), Offset: offset, Length: length, Release: release}
 }
 
+// EvictCached makes the next read of an extent come from the disk, in case the page cache has a damaged copy.
+func (d *Directory) EvictCached(id ID, extent Extent) {
+	if shared := d.findReader(id); shared != nil {
+		defer d.releaseReader(shared)
+		// The kernel keeps a folio that the range covers only in part.
+		evictPageCache(shared.descriptor, Extent{Start: max(extent.Start-maxFolioSize, 0), End: extent.End + maxFolioSize})
+	}
+}
+
 func (d *Directory) releaseReader(shared *sharedFile) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -177,6 +187,10 @@ func (d *Directory) evictReader(id ID) {
 
 // PunchHoles deallocates extents of a segment. It returns errors.ErrUnsupported if the file system cannot.
 func (d *Directory) PunchHoles(id ID, holes []Extent) error {
+	// OpenReadWrite would create an empty file in place of a segment that is absent.
+	if _, err := d.fs.Stat(d.getPath(id)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
 	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err

@@ -67,3 +67,8 @@ func queryPageCache(descriptor uintptr, offset int64, length int) (bool, syscall
 	pageSize := int64(unix.Getpagesize())
 	return errno == 0 && int64(statistics.Cache)*pageSize >= offset%pageSize+int64(length), errno
 }
+
+func evictPageCache(descriptor uintptr, extent Extent) {
+	// The call is advisory: after a failure, the next read only finds the same pages.
+	_ = unix.Fadvise(int(descriptor), extent.Start, extent.Length(), unix.FADV_DONTNEED)
+}

@@ -48,7 +48,8 @@ type Operation struct {
 // Disk is a vfs.FS in memory that tracks what has been synced.
 type Disk struct {
 	*vfs.MemFS
-	fault atomic.Pointer[func(Operation) error]
+	fault     atomic.Pointer[func(Operation) error]
+	readFault atomic.Pointer[ReadFault]
 
 	// mutex makes Crash atomic with respect to operations, and guards unsyncedEntries.
 	mutex sync.Mutex
