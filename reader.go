@@ -135,6 +135,12 @@ func (r *Reader) ReadDigest(blockIndex int64) (Digest, error) {
 	})
 }
 
+// IsIntact reports whether a running server has an intact copy of each block of the version. The servers read the
+// blocks, and send no file data.
+func (r *Reader) IsIntact() (bool, error) {
+	return readVersion(r, func() (bool, error) { return r.content.IsIntact(r.ctx) })
+}
+
 // Diff returns the ranges in which two versions differ, in order and rounded to whole blocks. It returns none if their
 // content is identical. The versions may belong to unrelated files.
 func (r *Reader) Diff(other *Reader) ([]Range, error) {

@@ -73,7 +73,7 @@ func (c *Copier) compareFile(ctx context.Context, file *entry, force bool) (err 
 	case file.Info.Type == cowstore.TypeSymlink:
 		err = compareMetadata(ctx, c.client, file)
 	default:
-		err = c.compareContent(ctx, file)
+		err = c.compareContent(ctx, file, force)
 	}
 	if err == nil && file.Exists && !file.IsIdentical && !force {
 		return errcode.Conflict.Errorf("%q exists and differs from %q", file.Info.Path, file.LocalPath)
@@ -81,7 +81,7 @@ func (c *Copier) compareFile(ctx context.Context, file *entry, force bool) (err 
 	return err
 }
 
-func (c *Copier) compareContent(ctx context.Context, file *entry) error {
+func (c *Copier) compareContent(ctx context.Context, file *entry, force bool) error {
 	reader, err := c.client.Open(ctx, file.Info.Path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -94,8 +94,17 @@ func (c *Copier) compareContent(ctx context.Context, file *entry) error {
 	}
 	defer reader.Close()
 	file.recordDestination(reader.Info())
-	file.IsIdentical, err = c.isContentEqual(file.LocalPath, reader)
-	return err
+	isEqual, err := c.isContentEqual(file.LocalPath, reader)
+	if isEqual {
+		file.IsIdentical, err = reader.IsIntact()
+	}
+	switch isDamaged := errors.Is(err, cowstore.ErrCorrupt) || err == nil && isEqual && !file.IsIdentical; {
+	case !isDamaged:
+		return err
+	case !force:
+		return errcode.Conflict.Errorf("%q exists and has unreadable blocks", file.Info.Path)
+	}
+	return nil
 }
 
 // compareMetadata compares source with its destination, provided that at most one of them is a regular file.

@@ -46,6 +46,8 @@ type download struct {
 	deadline atomic.Int64
 	ctx      context.Context
 	cancel   context.CancelFunc
+	// isCheck has the server verify the block instead of sending it.
+	isCheck bool
 	// finish receives each worker's result.
 	finish func(*buffer.Buffer, error)
 
@@ -70,6 +72,15 @@ func (d *download) start(client *Client, key blockKey, finish func(*buffer.Buffe
 func (d *download) startWorker() {
 	d.workerCount++
 	d.client.scheduler.Go(func() { d.finish(d.runWorker()) })
+}
+
+func (d *download) waitWithHedging(ctx context.Context, done <-chan struct{}) error {
+	for !d.client.scheduler.Wait(ctx, done, d.hedgeIfDue()) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // hedgeIfDue adds a worker if the last request is slow. It returns the time until the next check.
@@ -193,6 +204,7 @@ func (d *download) listSources(route *protocol.Route) []*source {
 func (d *download) checkExhausted() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
+	isBusy := func(s *source) bool { return s.isBusy }
 	mayHoldBlock := func(s *source) bool { return s.isBusy || s.denialCount < maxDenialCount }
 	reason := fmt.Sprint(d.lastError)
 	switch {
@@ -203,6 +215,8 @@ func (d *download) checkExhausted() error {
 		}
 		return code.Errorf("none of the %d replicas of block %s serves an intact copy; last error: %s",
 			len(d.sources), d.key.pointer.ID, reason)
+	case d.isCheck && d.round >= maxCheckRoundCount && !slices.ContainsFunc(d.sources, isBusy):
+		return errcode.Unavailable.Errorf("no replica verified block %s; last error: %s", d.key.pointer.ID, reason)
 	case d.client.scheduler.Now() >= d.getDeadline():
 		return errcode.Unavailable.Errorf("no replica served block %s within %s; last error: %s",
 			d.key.pointer.ID, d.getDeadline()-d.startedAt, reason)
@@ -215,6 +229,10 @@ func (d *download) requestBlock(replica *protocol.Replica) (*buffer.Buffer, erro
 	defer cancel()
 	request := &protocol.GetBlockRequest{
 		Store: replica.Store, Family: uint64(d.key.family), Pointer: d.key.pointer.Encode(),
+	}
+	if d.isCheck {
+		_, err := protocol.CheckBlock.Call(ctx, d.client.caller, replica.Address, request)
+		return nil, err
 	}
 	_, content, err := protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
 	if err != nil {
@@ -243,9 +261,11 @@ func (c *Client) reportDamage(address string, request *protocol.GetBlockRequest)
 
 func (d *download) recordSuccess(winner *source) {
 	client, now := d.client, d.client.scheduler.Now()
-	client.getCount.Add(1)
+	if !d.isCheck {
+		client.getCount.Add(1)
+		client.downloadedBytes.Add(uint64(d.key.pointer.Length))
+	}
 	client.hedges.recordSuccess()
-	client.downloadedBytes.Add(uint64(d.key.pointer.Length))
 	client.health.recordSuccess(winner.replica, getOperation)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -36,10 +36,8 @@ func (l *Load) Wait(ctx context.Context) ([]byte, error) {
 	select {
 	case <-l.done:
 	default:
-		for !l.download.client.scheduler.Wait(ctx, l.done, l.download.hedgeIfDue()) {
-			if ctx.Err() != nil {
-				return nil, ctx.Err()
-			}
+		if err := l.download.waitWithHedging(ctx, l.done); err != nil {
+			return nil, err
 		}
 	}
 	if l.err != nil {

@@ -127,6 +127,7 @@ func countBatchChanges(changes []tree.Entry, fanout uint64) int {
 func putEdit(
 	ctx context.Context, upload *blockio.Upload, base tree.Tree, edit tree.Edit, blocks []newBlock,
 ) (root tree.Root, err error) {
+	edit.IsNodeLost = func(pointer block.Pointer) bool { return !upload.HasIntactCopy(ctx, base.Family, pointer) }
 	err = upload.Put(ctx, base.Family, func(batch *blockio.Batch) (err error) {
 		for _, added := range blocks {
 			if position, ok := slices.BinarySearchFunc(edit.Changes, added.index, compareIndex); ok {

@@ -1,11 +1,14 @@
 package content
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
@@ -76,6 +79,25 @@ func (r *Reader) Extents(ctx context.Context, offset int64) iter.Seq2[Extent, er
 func (r *Reader) GetDigest(ctx context.Context, blockIndex uint64) (block.Digest, error) {
 	pointer, err := r.tree.Lookup(ctx, blockIndex)
 	return pointer.Digest, err
+}
+
+// IsIntact reports whether the servers have an intact copy of each data block and tree node.
+func (r *Reader) IsIntact(ctx context.Context) (bool, error) {
+	client := r.stream.client
+	checks := sched.NewGroup(client.scheduler, maxParallelTasks)
+	err := r.tree.Walk(ctx, func(pointer block.Pointer, _ int) (descend bool, err error) {
+		checks.Go(func() error {
+			if !client.blocks.HasIntactCopy(ctx, r.tree.Family, pointer) {
+				return errcode.Corrupt
+			}
+			return nil
+		})
+		return true, checks.Err()
+	})
+	if err = cmp.Or(checks.Wait(), err); errors.Is(err, errcode.Corrupt) {
+		return false, ctx.Err()
+	}
+	return err == nil, err
 }
 
 // Close releases the blocks that were read ahead.

@@ -91,8 +91,8 @@ func (b *writeBuffer) storeBlocks(
 	return b.getError()
 }
 
-// prepareBlock completes and hashes a sealed block. If the block needs no upload, because it is a hole or has the
-// content that the base or the draft has at its index, prepareBlock records that pointer and returns an empty newBlock.
+// prepareBlock completes and hashes a sealed block. If the block needs no upload, because it is a hole or the base or the
+// draft has an intact copy of it at its index, prepareBlock records that pointer and returns an empty newBlock.
 func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newBlock, error) {
 	original, err := b.findReusablePointer(ctx, dirty.index)
 	if err != nil {
@@ -117,8 +117,8 @@ func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newB
 	if stored := dirty.getContent(); len(stored) > 0 {
 		content = blockio.NewBlock(stored)
 	}
-	for _, existing := range []block.Pointer{{}, original, previous} {
-		if content.Matches(existing) {
+	for _, existing := range slices.Compact([]block.Pointer{{}, original, previous}) {
+		if content.Matches(existing) && (existing.IsHole() || b.upload.HasIntactCopy(ctx, b.base.Family, existing)) {
 			b.draft.setPointer(dirty.index, existing)
 			return newBlock{}, nil
 		}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"io/fs"
+	"maps"
+	"slices"
 	"testing"
 	"testing/iotest"
 	"testing/synctest"
@@ -244,4 +246,25 @@ func TestDamagedFileCanBeOverwrittenButNotPatched(t *testing.T) {
 	root, err := replaced.Flush(ctx)
 	require.NoError(t, err)
 	h.requireContent(content, root)
+}
+
+func TestWritingEqualContentReplacesEachLostBlock(t *testing.T) {
+	// 6 data blocks, 2 leaves and the root. The writer has the nodes in its cache.
+	for lostIndex := range 9 {
+		h := newHarness(t, defaultMemoryLimits)
+		content := h.generateBytes(6 * testBlockSize)
+		base := h.createFile(content)
+		lost := slices.SortedFunc(maps.Keys(h.listReferences(base)), block.Key.Compare)[lostIndex]
+		h.cluster.DeleteBlock(lost)
+
+		repaired := h.patchFile(base, content, 0)
+		require.NotContains(t, h.listReferences(repaired), lost)
+		for root, expected := range map[*protocol.Root]bool{base: false, repaired: true} {
+			isIntact, err := h.openReader(root).IsIntact(ctx)
+			require.NoError(t, err)
+			require.Equal(t, expected, isIntact)
+		}
+		h.Client = NewClient(sched.System, h.cluster.NewClient(blockio.Options{}))
+		h.requireContent(content, repaired)
+	}
 }

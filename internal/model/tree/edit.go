@@ -28,6 +28,9 @@ type Edit struct {
 	Size int64
 	// Changes have strictly increasing indexes within Size.
 	Changes []Entry
+	// IsNodeLost, if not nil, is asked about each base node that the edit recreates. A lost one is stored again, since
+	// the Loader may have returned it from a cache.
+	IsNodeLost func(block.Pointer) bool
 }
 
 // Apply returns the root of the edited tree, which shares every unchanged subtree with t. It passes each new node to
@@ -38,7 +41,7 @@ func (t Tree) Apply(ctx context.Context, edit Edit, store func(Node) block.Point
 	if err := checkChanges(edit.Changes, result.BlockCount()); err != nil {
 		return Root{}, err
 	}
-	e := editor{base: t, keepCount: min(edit.KeepCount, result.BlockCount()), store: store}
+	e := editor{base: t, keepCount: min(edit.KeepCount, result.BlockCount()), store: store, isNodeLost: edit.IsNodeLost}
 	if e.keepCount >= t.BlockCount() {
 		e.keepCount = KeepAll
 	}
@@ -68,9 +71,10 @@ func checkChanges(changes []Entry, blockCount uint64) error {
 }
 
 type editor struct {
-	base      Tree
-	keepCount uint64
-	store     func(Node) block.Pointer
+	base       Tree
+	keepCount  uint64
+	store      func(Node) block.Pointer
+	isNodeLost func(block.Pointer) bool
 }
 
 // rewriteSubtree returns the pointer of the given level that replaces old, whose first block index is start.
@@ -97,7 +101,7 @@ func (e *editor) rewriteSubtree(
 	switch node, ok := builder.buildNode(level); {
 	case !ok:
 		return block.Pointer{}, nil
-	case bytes.Equal(node.encoded, children.node.encoded):
+	case bytes.Equal(node.encoded, children.node.encoded) && (e.isNodeLost == nil || !e.isNodeLost(old.pointer)):
 		return old.pointer, nil
 	default:
 		return e.store(node), nil
