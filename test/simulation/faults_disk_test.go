@@ -132,7 +132,7 @@ func (s *simulation) countMemberCopies(key block.Key) (count int) {
 // server's corruption is now detected.
 func (b *blockServer) scrubStores() bool {
 	for _, opened := range b.stores {
-		if !b.process.IsRunning() || opened.Err() != nil {
+		if !b.process.IsRunning() || b.hasHungDisk || opened.Err() != nil {
 			return false
 		}
 		for _, replica := range opened.ListReplicas() {

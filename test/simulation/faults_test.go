@@ -61,6 +61,8 @@ var faults = []action[func(*fault) bool]{
 	{"slow catalog disk", 1, (*fault).slowCatalogDisk},
 	{"full disk", 2, (*fault).fillDisk},
 	{"failed fsync", 1, (*fault).failSync},
+	{"transient read errors", 3, (*fault).failReads},
+	{"hung system calls", 2, (*fault).hangSystemCalls},
 	{"corruption", 2, newDamageFault((*fault).corruptDisk)},
 	{"old disk", 2, newDamageFault((*fault).restoreOldDisk)},
 	{"empty disk", 2, newDamageFault((*fault).emptyDisk)},

@@ -111,6 +111,8 @@ type blockServer struct {
 	views  []*storeView
 	// isRetiring means that the server is being drained, or has been removed.
 	isRetiring bool
+	// hasHungDisk means that only the tasks of the server may read its segments.
+	hasHungDisk bool
 }
 
 func (s *simulation) addBlockServer() {
@@ -167,7 +169,8 @@ func (b *blockServer) watchStores(server *blockserver.Server) {
 		changeCount := repairs.Syncs + repairs.DroppedReplicas + int64(server.Collector.Statistics().SweptReplicaCount)
 		for _, opened := range b.stores {
 			statistics := opened.Statistics()
-			changeCount += statistics.PutBlocks + statistics.CorruptBlocks + statistics.SweptBlocks
+			changeCount += statistics.PutBlocks + statistics.CorruptBlocks + statistics.RecoveredBlocks +
+				statistics.SweptBlocks
 		}
 		if changeCount != previousCount {
 			previousCount = changeCount

@@ -28,6 +28,8 @@ type storageOracle struct {
 type storeView struct {
 	server   string
 	replicas map[block.PartitionID]*replicaView
+	// hasTransientErrors means that reads of intact records fail.
+	hasTransientErrors bool
 }
 
 type replicaView struct {
@@ -60,7 +62,7 @@ func (s *storageOracle) inspectStores(views []*storeView, stores []*store.Store)
 		// The view stays complete meanwhile, because inspectReplica may count copies.
 		previous, current := view.replicas, map[block.PartitionID]*replicaView{}
 		for _, replica := range stores[index].ListReplicas() {
-			current[replica.Partition] = s.inspectReplica(view.server, stores[index], replica, previous[replica.Partition])
+			current[replica.Partition] = s.inspectReplica(view, stores[index], replica, previous[replica.Partition])
 		}
 		lostKeys = append(lostKeys, s.replaceReplicas(view, current)...)
 	}
@@ -96,8 +98,11 @@ func (s *storageOracle) replaceReplicas(
 
 // inspectReplica returns old, which may be nil, if the replica has not changed.
 func (s *storageOracle) inspectReplica(
-	server string, source *store.Store, replica store.Replica, old *replicaView,
+	view *storeView, source *store.Store, replica store.Replica, old *replicaView,
 ) *replicaView {
+	server := view.server
+	areSuspectsIntact := view.hasTransientErrors &&
+		!slices.ContainsFunc(s.damages, func(damage *damageRecord) bool { return damage.server == server })
 	summary := replicaSummary{replica.Incarnation, replica.SweepState.Cycle, replica.BlockCount, replica.MissingCount}
 	if old == nil {
 		old = &replicaView{freedCycles: map[block.Key]uint64{}}
@@ -111,7 +116,7 @@ func (s *storageOracle) inspectReplica(
 		s.countEvent(eventSweepUndone)
 	}
 	for _, row := range mustSucceed(source.ListRows(replica.Partition, store.AllRows, block.Key{}, math.MaxInt)).Rows {
-		current.rows[row.Key] = !row.IsMissing
+		current.rows[row.Key] = !row.IsMissing || row.IsSuspect && areSuspectsIntact
 		s.checkNotSwept(server, row.Key, replica.SweepState, current)
 		wasPresent, hadRow := old.rows[row.Key]
 		s.countEventIf(hadRow && !wasPresent && !row.IsMissing, eventBlockRepaired)
