@@ -50,6 +50,8 @@ type FileInfo struct {
 	BlockSize int `json:"block_size,omitempty"`
 	// ExtendedAttributes is filled by Stat and Open, and not in listings or commit results.
 	ExtendedAttributes map[string][]byte `json:"extended_attributes,omitempty"`
+	// IsDeleted is set by ReadDirWithDeleted.
+	IsDeleted bool `json:"deleted,omitempty"`
 	// WriteAccess is filled by Stat and Open. That of a directory applies to new entries in it.
 	WriteAccess WriteAccess `json:"-"`
 }
@@ -76,6 +78,7 @@ func decodeFileInfo(file *protocol.FileInfo) FileInfo {
 		ModifiedTime:  time.Unix(0, file.GetModifiedTime()),
 		ChangedTime:   time.Unix(0, cmp.Or(file.GetChangedTime(), file.GetModifiedTime())),
 		CommitTime:    time.Unix(0, cmp.Or(file.GetCommitTime(), file.GetModifiedTime())),
+		IsDeleted:     file.GetIsDeleted(),
 		Identity:      file.ResolveIdentity(),
 		WriteAccess:   decodeWriteAccess(file.GetWriteAccess()),
 		Owner:         file.GetOwner(),

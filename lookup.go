@@ -1,10 +1,12 @@
 package cowstore
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -34,24 +36,35 @@ func (c *Client) GetLatestVersion(ctx context.Context, directory string) (Versio
 // ReadDir iterates over the entries of a directory, sorted by name. It fetches them in pages, so an entry that is added
 // or removed during the iteration may or may not appear. An error ends the iteration.
 func (c *Client) ReadDir(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
-	return c.listFiles(ctx, protocol.ListDirectory, path)
+	return c.listFiles(ctx, protocol.ListDirectory, path, false)
+}
+
+// ReadDirWithDeleted is ReadDir that adds, for each name without a current entry, the entry that Restore would bring
+// back, with IsDeleted set. The directory itself may have been deleted. An upgrade from v0.1.0 must be finalized first.
+func (c *Client) ReadDirWithDeleted(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
+	return c.listFiles(ctx, protocol.ListDirectory, path, true)
 }
 
 // History iterates over the current and retained versions of a file, newest first. The file may have been deleted.
 func (c *Client) History(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
-	return c.listFiles(ctx, protocol.ListHistory, path)
+	return c.listFiles(ctx, protocol.ListHistory, path, false)
 }
 
 func (c *Client) listFiles(
-	ctx context.Context, method catalogclient.ListMethod, path string,
+	ctx context.Context, method catalogclient.ListMethod, path string, includesDeleted bool,
 ) iter.Seq2[FileInfo, error] {
 	return func(yield func(FileInfo, error) bool) {
-		path, err := limits.CleanEntryPath(path)
+		path, err := limits.CleanReadPath(path)
+		if err == nil && includesDeleted {
+			level, levelError := c.session.GetFeatureLevel(ctx)
+			err = cmp.Or(levelError, level.Require(feature.Level2, "listing deleted entries"))
+		}
 		if err != nil {
 			yield(FileInfo{}, err)
 			return
 		}
-		for file, err := range c.catalog.ListFiles(ctx, method, path) {
+		request := &protocol.ListRequest{Path: path, IncludesDeleted: includesDeleted}
+		for file, err := range c.catalog.ListPages(ctx, method, request) {
 			if err != nil {
 				yield(FileInfo{}, err)
 				return
@@ -68,7 +81,7 @@ func (c *Client) lookUp(ctx context.Context, path string, version Version) (*pro
 }
 
 func (c *Client) sendLookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
-	path, err := limits.CleanEntryPath(request.Path)
+	path, err := limits.CleanReadPath(request.Path)
 	if err != nil {
 		return nil, err
 	}

@@ -15,6 +15,8 @@ type CommitResult struct {
 	Files []FileInfo
 	// AppendShift is how far past their written offset the appended bytes of a MergeAppends edit were committed.
 	AppendShift int64
+	// OmittedDeletionCount is the number of earlier deletions that a recursive Restore has not undone.
+	OmittedDeletionCount int
 }
 
 // Resolve settles a commit that ended in ErrOutcomeUnknown. Any client of the same user may call it, also after the
@@ -52,7 +54,9 @@ func decodeOutcome(
 	for index, file := range result.Files {
 		files[index] = decodeFileInfo(file)
 	}
-	return CommitResult{Files: files, AppendShift: result.AppendShift}, nil
+	return CommitResult{
+		Files: files, AppendShift: result.AppendShift, OmittedDeletionCount: int(result.OmittedDeletionCount),
+	}, nil
 }
 
 func newConflictError(path string, current *protocol.FileInfo, message string) error {

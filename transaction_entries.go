@@ -50,7 +50,8 @@ func (t *Transaction) Remove(path string, options ...OperationOption) error {
 }
 
 // Restore makes a retained version current again, as a new version. Without SourceVersion it takes the last version of
-// a deleted entry, or the previous version of an existing file. A deleted directory needs Recursive.
+// a deleted entry, or the previous version of an existing file. A deleted directory needs Recursive. It returns with
+// the entries that the same client removed below it beforehand, back to a pause of 10 seconds.
 func (t *Transaction) Restore(path string, options ...OperationOption) error {
 	parsed, err := parseUnconditionalOperation("Restore", path, kindSourceVersion|kindRecursive, options)
 	if err != nil {

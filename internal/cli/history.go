@@ -14,7 +14,7 @@ func newHistoryCommand(app *application) *cobra.Command {
 		Short: "List a file's current and retained versions, newest first",
 		Args:  cobra.ExactArgs(1),
 		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
-			return app.printFiles(client.History(ctx, arguments[0]))
+			return app.printFiles(committedColumn, client.History(ctx, arguments[0]))
 		}),
 	}
 }

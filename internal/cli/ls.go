@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
@@ -20,7 +21,7 @@ import (
 const listingPageLength = 10_000
 
 func newListCommand(app *application) *cobra.Command {
-	var recursive bool
+	var recursive, includesDeleted bool
 	command := &cobra.Command{
 		Use:   "ls [PATH]",
 		Short: "List a directory (default /)",
@@ -30,20 +31,24 @@ func newListCommand(app *application) *cobra.Command {
 			if len(arguments) > 0 {
 				path = arguments[0]
 			}
+			if includesDeleted {
+				return app.printFiles(modifiedColumn, listWithDeleted(ctx, client, path, recursive))
+			}
 			root, err := client.Stat(ctx, path)
 			if err != nil {
 				return err
 			}
-			return app.printFiles(listFiles(ctx, client, root, recursive))
+			return app.printFiles(modifiedColumn, listFiles(ctx, client, root, recursive))
 		}),
 	}
 	registerRecursiveFlag(command, &recursive, "list subdirectories too")
+	command.Flags().BoolVar(&includesDeleted, "deleted", false, "also list deleted entries that can be restored")
 	return command
 }
 
 // listFiles yields the entries of root, or root itself if it is not a directory.
 func listFiles(
-	ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, recursive bool,
+	ctx context.Context, client transfer.DirectoryReader, root cowstore.FileInfo, recursive bool,
 ) iter.Seq2[cowstore.FileInfo, error] {
 	switch {
 	case root.Type != cowstore.TypeDirectory:
@@ -54,29 +59,52 @@ func listFiles(
 	return client.ReadDir(ctx, root.Path)
 }
 
+// listWithDeleted is listFiles for a path that may have been deleted, and with the deleted entries.
+func listWithDeleted(
+	ctx context.Context, client *cowstore.Client, path string, recursive bool,
+) iter.Seq2[cowstore.FileInfo, error] {
+	root, err := client.Stat(ctx, path)
+	if errors.Is(err, fs.ErrNotExist) {
+		for root, err = range client.History(ctx, path) {
+			root.IsDeleted = true
+			break
+		}
+	}
+	if err != nil {
+		return func(yield func(cowstore.FileInfo, error) bool) { yield(root, err) }
+	}
+	return listFiles(ctx, deletedEntryReader{client}, root, recursive)
+}
+
+type deletedEntryReader struct{ client *cowstore.Client }
+
+func (r deletedEntryReader) ReadDir(ctx context.Context, path string) iter.Seq2[cowstore.FileInfo, error] {
+	return r.client.ReadDirWithDeleted(ctx, path)
+}
+
 // printFiles prints a table or a JSON array, one page at a time. An error leaves the array unterminated, so that a
 // partial listing does not parse.
-func (a *application) printFiles(files iter.Seq2[cowstore.FileInfo, error]) error {
+func (a *application) printFiles(column timeColumn, files iter.Seq2[cowstore.FileInfo, error]) error {
 	page, isFirst := []cowstore.FileInfo{}, true
 	for info, err := range files {
 		if err != nil {
 			return err
 		}
 		if len(page) == listingPageLength {
-			if err := a.printPage(page, isFirst, false); err != nil {
+			if err := a.printPage(column, page, isFirst, false); err != nil {
 				return err
 			}
 			page, isFirst = page[:0], false
 		}
 		page = append(page, info)
 	}
-	return a.printPage(page, isFirst, true)
+	return a.printPage(column, page, isFirst, true)
 }
 
 // printPage prints a part of a listing. page is empty only if the listing is.
-func (a *application) printPage(page []cowstore.FileInfo, isFirst, isLast bool) error {
+func (a *application) printPage(column timeColumn, page []cowstore.FileInfo, isFirst, isLast bool) error {
 	if !a.jsonOutput {
-		return a.printTable(nil, formatFiles(page, isFirst && len(page) > 0))
+		return a.printTable(nil, formatFiles(column, page, isFirst && len(page) > 0))
 	}
 	encoded, err := json.MarshalIndent(page, "", "  ")
 	if err != nil {
@@ -92,18 +120,32 @@ func (a *application) printPage(page []cowstore.FileInfo, isFirst, isLast bool) 
 	return a.writeEscapedJSON(append(encoded, '\n'))
 }
 
-func formatFiles(files []cowstore.FileInfo, hasHeader bool) (rows [][]string) {
+// timeColumn is the time that a table shows.
+type timeColumn struct {
+	header  string
+	getTime func(cowstore.FileInfo) time.Time
+}
+
+var (
+	modifiedColumn  = timeColumn{"MODIFIED", func(info cowstore.FileInfo) time.Time { return info.ModifiedTime }}
+	committedColumn = timeColumn{"COMMITTED", func(info cowstore.FileInfo) time.Time { return info.CommitTime }}
+)
+
+func formatFiles(column timeColumn, files []cowstore.FileInfo, hasHeader bool) (rows [][]string) {
 	if hasHeader {
-		rows = append(rows, []string{"MODE", "VERSION", "SIZE", "MODIFIED", "AUTHOR", "PATH"})
+		rows = append(rows, []string{"MODE", "VERSION", "SIZE", column.header, "AUTHOR", "PATH"})
 	}
 	for _, info := range files {
 		name := info.Path
 		if info.Type == cowstore.TypeSymlink {
 			name += " -> " + info.SymlinkTarget
 		}
+		if info.IsDeleted {
+			name += " (deleted)"
+		}
 		rows = append(rows, []string{
 			formatMode(info), fmt.Sprint(info.Version), units.FormatSize(info.Size),
-			info.ModifiedTime.Local().Format(time.DateTime), cmp.Or(info.Author, info.Owner), name,
+			column.getTime(info).Local().Format(time.DateTime), cmp.Or(info.Author, info.Owner), name,
 		})
 	}
 	return rows

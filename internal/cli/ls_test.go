@@ -16,7 +16,7 @@ import (
 func printListing(t *testing.T, jsonOutput bool, fileCount int, finalError error) string {
 	var output strings.Builder
 	app := &application{stdout: &output, jsonOutput: jsonOutput}
-	err := app.printFiles(func(yield func(cowstore.FileInfo, error) bool) {
+	err := app.printFiles(modifiedColumn, func(yield func(cowstore.FileInfo, error) bool) {
 		for index := range fileCount {
 			require.True(t, yield(cowstore.FileInfo{Path: fmt.Sprint("/", index)}, nil))
 		}

@@ -137,6 +137,9 @@ func (b *batch) applyPatch(applied *patch, base *protocol.Root) (err error) {
 	if base == nil {
 		return errcode.Conflict.Errorf("base version %d of the patch for %q no longer exists", request.BaseVersion, b.path)
 	}
+	if err := base.VerifyChecksum(request.BaseVersion, request.BaseChecksum); err != nil {
+		return err
+	}
 	if applied.appendShift, err = b.fold.Apply(b.ctx, base, request); err != nil {
 		return fmt.Errorf("merge into %q: %w", b.path, err)
 	}
@@ -225,7 +228,10 @@ func (b *batch) commitPatches(
 				Path:         b.path,
 				Precondition: &protocol.Precondition{Version: version},
 				Kind: &protocol.Operation_Write{
-					Write: &protocol.WriteFile{Root: b.root, BaseVersion: version, IsContended: b.isContended},
+					Write: &protocol.WriteFile{
+						Root: b.root, BaseVersion: version, IsContended: b.isContended,
+						BaseChecksum: b.current.File.Root.ComputeChecksum(),
+					},
 				},
 			}}
 			result, outcomes, err = b.options.Catalog.CommitPatches(b.ctx, commit, patches)

@@ -101,6 +101,14 @@ func authorizeDirectoryClone(
 		cmp.Or(sourceError, pathError, permissions.CheckTree(readLevel, source), permissions.CheckTree(writeLevel, path))
 }
 
+// authorizeRestoredTree requires a read grant for all of a deleted entry, at the path at which it was deleted.
+func authorizeRestoredTree(permissions access.Permissions, entry *storedEntry) error {
+	if _, path := entry.findDeletion(); path != "" {
+		return permissions.CheckTree(readLevel, path)
+	}
+	return nil
+}
+
 // authorizeBase accepts a base that is readable, or that transaction's lease pinned while it was.
 func authorizeBase(reader state.Reader, permissions access.Permissions, transaction, base uint64) error {
 	if isVersionForbidden(reader, permissions, base) {

@@ -32,6 +32,8 @@ var (
 		31, "ExtendDirectoryClone")
 	finishCloneCommand = state.NewCommand[catalogpb.FinishDirectoryClone, protocol.CommitResult](
 		32, "FinishDirectoryClone")
+
+	relinkCommand = state.NewCommand[catalogpb.RelinkEntries, protocol.Empty](33, "RelinkEntries")
 )
 
 // RegisterCommands adds the catalog's commands to machine.
@@ -53,6 +55,7 @@ func RegisterCommands(machine *state.Machine) {
 	beginCloneCommand.Register(machine, applyBeginDirectoryClone)
 	extendCloneCommand.Register(machine, applyExtendDirectoryClone)
 	finishCloneCommand.Register(machine, applyFinishDirectoryClone)
+	relinkCommand.Register(machine, applyRelinkEntries)
 }
 
 // Initialize creates the root directory and the settings, at the newest level. Equal settings give equal states.

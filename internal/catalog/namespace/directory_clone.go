@@ -41,8 +41,8 @@ func applyExtendDirectoryClone(
 		file := editor.newInode(entry.Source)
 		// Build tools compare the times of a tree's files with each other.
 		file.ModifiedTime = entry.Source.ModifiedTime
+		editor.copyUsage(file, entry.Source, entry.Usage, entry.LogicalBytes)
 		linkEntry(tx, &catalogpb.Location{Parent: entry.Parent, Name: entry.Name}, file)
-		updateUsage(tx, []uint64{file.Inode}, 0, entry.LogicalBytes)
 		response.Inodes[index] = file.Inode
 	}
 	return response, nil
@@ -88,10 +88,29 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 	}
 	directory := editor.newInode(command.Source)
 	directory.Inode = command.Inode
+	editor.copyUsage(directory, command.Source, command.Usage, command.LogicalBytes)
 	linkEntry(tx, target.getLocation(), directory)
 	directoryClones.Delete(tx, state.NewKey(command.Inode))
-	updateUsage(tx, append(target.ancestors, directory.Inode), 0, command.LogicalBytes)
+	target.file = directory
+	if err := editor.recordLink(target, pathExtent{}, usage{}, getUsage(tx, directory)); err != nil {
+		return nil, err
+	}
 	return summarizeFile(target.String(), directory), editor.quotas.checkUsage(tx)
+}
+
+// copyUsage gives the clone of a directory the usage row of its source.
+func (e *editor) copyUsage(clone, source *protocol.FileInfo, row *catalogpb.Usage, logicalBytes uint64) {
+	if source.Type != directoryType {
+		return
+	}
+	// Only logicalBytes is set if a v0.1.0 leader has proposed the command.
+	total := decodeUsage(row)
+	total.lowBytes = logicalBytes
+	updateDirectory(e.tx, clone.Inode, usage{}, total, decodeExtent(row))
+	if source.CommitTime == 0 {
+		// The recorded extent is as incomplete as that of the source: see findSubtreeExtent.
+		clone.CommitTime = 0
+	}
 }
 
 // checkDirectoryClone requires that the detached directory can still be linked.

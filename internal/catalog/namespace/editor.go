@@ -21,13 +21,24 @@ type editor struct {
 	// transactions are those that the commit closes, sorted.
 	transactions       []uint64
 	implicitEntryCount int
+	measuredEntryCount int
+	budget             *workBudget
 	lastStampedVersion uint64
 	level              feature.Level
 	quotas             affectedQuotas
 }
 
 func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
-	return &editor{tx: tx, caller: caller, permissions: loadCallerPermissions(tx, caller), level: state.GetLevel(tx)}
+	e := &editor{tx: tx, caller: caller, permissions: loadCallerPermissions(tx, caller), level: state.GetLevel(tx)}
+	if e.level >= feature.Level2 {
+		e.budget = &workBudget{}
+		e.quotas.budget = e.budget
+	}
+	return e
+}
+
+func (e *editor) newHistory() history {
+	return history{reader: e.tx, permissions: e.permissions, budget: e.budget}
 }
 
 // newInode returns an entry that is not linked yet. It has the type, content and attributes of template.
@@ -49,9 +60,9 @@ func (e *editor) newDirectory() *protocol.FileInfo {
 	return e.newInode(&protocol.FileInfo{Type: directoryType, Mode: defaultModes[directoryType]})
 }
 
-// addVersion supersedes file's version with a new one that has root.
-func (e *editor) addVersion(file *protocol.FileInfo, root *protocol.Root) {
-	supersedeVersion(e.tx, file)
+// addVersion supersedes file's version, which was last current at path, with a new one that has root.
+func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol.Root) {
+	supersedeVersion(e.tx, file, path)
 	previousVersion := file.Version
 	file.Version, file.Root = lastID.Increment(e.tx), root
 	file.Author, file.ModifiedTime = e.caller.User, e.caller.Time

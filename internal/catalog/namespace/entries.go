@@ -34,13 +34,18 @@ type resolvedPath struct {
 	file *protocol.FileInfo
 }
 
-// resolvePath validates and follows an absolute path.
+// resolvePath validates and follows an absolute path. It accepts an existing path that exceeds the limits, so that
+// a tree that v0.1.0 admitted can be read. validatePaths keeps such a path out of the log.
 func resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
-	names, err := limits.SplitPath(path)
+	names, err := limits.SplitLongPath(path)
 	if err != nil {
 		return nil, err
 	}
-	return resolveNames(reader, names), nil
+	resolved := resolveNames(reader, names)
+	if resolved.file == nil {
+		err = limits.CheckPath(path, names)
+	}
+	return resolved, err
 }
 
 func resolveNames(reader state.Reader, names []string) *resolvedPath {

@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"cmp"
+	"math"
 	"path"
 	"slices"
 	"strings"
@@ -22,21 +24,23 @@ type modelNode struct {
 type modelVersion struct{ size, supersededEpoch uint64 }
 
 type modelDeletion struct {
-	name  string
-	epoch uint64
-	node  *modelNode
+	name            string
+	epoch, sequence uint64
+	node            *modelNode
 }
 
 // modelHistoryItem is a version of a path, with the inode that has it and that inode's directory.
 type modelHistoryItem struct {
 	size         uint64
 	node, parent *modelNode
+	// deletionSequence orders the times at which the inodes left the path.
+	deletionSequence uint64
 }
 
 // model's operations return the code of their refusal, or 0. After a refusal the caller discards the model.
 type model struct {
-	root  *modelNode
-	epoch uint64
+	root                 *modelNode
+	epoch, deletionCount uint64
 }
 
 func newModelNode(fileType protocol.FileType, size uint64) *modelNode {
@@ -96,7 +100,7 @@ func (m *model) findNode(target string) *modelNode {
 
 func (m *model) listHistory(target string) []modelHistoryItem {
 	if target == "/" {
-		return []modelHistoryItem{{node: m.root}}
+		return []modelHistoryItem{{node: m.root, deletionSequence: math.MaxUint64}}
 	}
 	var history []modelHistoryItem
 	for _, parent := range m.listHistory(path.Dir(target)) {
@@ -104,11 +108,17 @@ func (m *model) listHistory(target string) []modelHistoryItem {
 		for _, candidate := range append([]modelDeletion{current}, parent.node.deleted...) {
 			if candidate.node != nil && candidate.name == current.name {
 				for _, version := range candidate.node.versions {
-					history = append(history, modelHistoryItem{size: version.size, node: candidate.node, parent: parent.node})
+					history = append(history, modelHistoryItem{
+						size: version.size, node: candidate.node, parent: parent.node,
+						deletionSequence: cmp.Or(candidate.sequence, parent.deletionSequence),
+					})
 				}
 			}
 		}
 	}
+	slices.SortStableFunc(history, func(a, b modelHistoryItem) int {
+		return cmp.Compare(b.deletionSequence, a.deletionSequence)
+	})
 	return history
 }
 
@@ -151,7 +161,10 @@ func (m *model) removeNode(target string, recursive bool) errcode.Code {
 		return errcode.NotEmpty
 	}
 	delete(parent.children, path.Base(target))
-	parent.deleted = slices.Insert(parent.deleted, 0, modelDeletion{name: path.Base(target), epoch: m.epoch, node: node})
+	m.deletionCount++
+	parent.deleted = slices.Insert(parent.deleted, 0, modelDeletion{
+		name: path.Base(target), epoch: m.epoch, sequence: m.deletionCount, node: node,
+	})
 	return 0
 }
 

@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -19,22 +20,47 @@ func (e *editor) executeOperation(operation *protocol.Operation) (*protocol.File
 	if err := e.authorizeOperation(target, operation); err != nil {
 		return nil, err
 	}
-	oldSize, newSize := getLogicalSize(e.tx, target.file), uint64(0)
+	sourceNames := splitSourcePath(operation)
+	e.budget.chargeSteps(len(target.names) + len(sourceNames))
+	previous := target.file
+	removed, added := getUsage(e.tx, previous), usage{}
+	// An exhausted budget ends a search early, so it explains any other error.
 	if err := e.changeTarget(target, operation); err != nil {
-		return nil, err
+		return nil, cmp.Or(e.budget.checkLimits(), err)
 	}
 	if operation.GetRemove() == nil {
-		if err := changeAttributes(target.file, operation.Attributes); err != nil {
+		if err := e.storeTarget(target, operation.Attributes); err != nil {
 			return nil, err
 		}
-		if target.file.Version != e.lastStampedVersion {
-			e.stampChange(target.file)
-		}
-		entries.Put(e.tx, target.getEntryKey(), target.file)
-		newSize = getLogicalSize(e.tx, target.file)
+		added = getUsage(e.tx, target.file)
 	}
-	updateUsage(e.tx, target.ancestors, oldSize, newSize)
-	return summarizeFile(target.String(), target.file), nil
+	if target.file == previous {
+		updateUsage(e.tx, target.ancestors, removed, added)
+	} else if err := e.recordLink(target, measurePath(sourceNames), removed, added); err != nil {
+		return nil, err
+	}
+	path := target.String()
+	e.budget.chargeEntry(path, target.file)
+	return summarizeFile(path, target.file), e.budget.checkLimits()
+}
+
+// splitSourcePath returns the components of operation's source, which is valid or absent.
+func splitSourcePath(operation *protocol.Operation) (names []string) {
+	if path := operation.GetSourcePath(); path != "" {
+		names, _ = limits.SplitPath(path)
+	}
+	return names
+}
+
+func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeChanges) error {
+	if err := changeAttributes(target.file, changes); err != nil {
+		return err
+	}
+	if target.file.Version != e.lastStampedVersion {
+		e.stampChange(target.file)
+	}
+	entries.Put(e.tx, target.getEntryKey(), target.file)
+	return nil
 }
 
 // changeTarget updates target.file and every row except the target's own entry, which executeOperation writes once.
@@ -43,6 +69,9 @@ func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operatio
 	switch kind := operation.Kind.(type) {
 	case *protocol.Operation_Write:
 		if err := cmp.Or(target.checkPrecondition(precondition), e.checkRoot(kind.Write)); err != nil {
+			return err
+		}
+		if err := e.verifyBase(target, kind.Write); err != nil {
 			return err
 		}
 		// Only a write adds blocks to a family. Every other new version repeats the root of a version that is not purged,
@@ -107,6 +136,18 @@ func (e *editor) checkRoot(write *protocol.WriteFile) error {
 	return nil
 }
 
+// verifyBase requires that the client has derived its root from the true root of the base, which checkRoot has found.
+func (e *editor) verifyBase(target *resolvedPath, write *protocol.WriteFile) error {
+	if write.BaseVersion == 0 || e.level < feature.Level2 {
+		return nil
+	}
+	base := target.file.GetRoot()
+	if write.BaseVersion != target.file.GetVersion() {
+		base = GetVersionRoot(e.tx, write.BaseVersion)
+	}
+	return base.VerifyChecksum(write.BaseVersion, write.BaseChecksum)
+}
+
 func (e *editor) closesTransaction(transaction uint64) bool {
 	_, found := slices.BinarySearch(e.transactions, transaction)
 	return found
@@ -117,7 +158,7 @@ func (e *editor) writeContent(target *resolvedPath, source *protocol.FileInfo) e
 	if !areFiles(source, target.file) {
 		return e.replaceEntry(target, e.newInode(source))
 	}
-	e.addVersion(target.file, source.Root)
+	e.addVersion(target.file, target.String(), source.Root)
 	target.file.IsContended = source.IsContended
 	return nil
 }
@@ -127,7 +168,7 @@ func (e *editor) cloneFile(target *resolvedPath, precondition *protocol.Precondi
 	if err != nil {
 		return err
 	}
-	source, err := findVersion(e.tx, sourcePath, clone.SourceVersion)
+	source, err := e.newHistory().findVersion(sourcePath, clone.SourceVersion)
 	if err := cmp.Or(err, target.checkPrecondition(precondition)); err != nil {
 		return err
 	}
@@ -152,10 +193,10 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 	case slices.Contains(target.ancestors, moved.Inode):
 		return errcode.InvalidArgument.Errorf("cannot move directory %q to %q, which is inside it", source, target)
 	}
-	updateUsage(e.tx, source.ancestors, getLogicalSize(e.tx, moved), 0)
+	updateUsage(e.tx, source.ancestors, getUsage(e.tx, moved), usage{})
 	if areFiles(moved, target.file) {
 		// Applications save by renaming a temporary file, so the destination's history continues.
-		e.addVersion(target.file, moved.Root)
+		e.addVersion(target.file, target.String(), moved.Root)
 		target.file.Mode = moved.Mode
 		target.file.ModifiedTime = moved.ModifiedTime
 		target.file.ExtendedAttributes = moved.ExtendedAttributes

@@ -11,6 +11,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -63,6 +64,14 @@ type namespaceMachine struct {
 	lastSize uint64
 }
 
+// applyCommit proposes one Commit command, without the relinking that the service does before a restore.
+func (m *namespaceMachine) applyCommit(t *rapid.T, operations ...*protocol.Operation) *protocol.CommitResult {
+	c := m.client
+	result, err := c.proposeCommit(c.ctx, &catalogpb.Commit{Caller: c.newCaller(c.ctx), Request: c.newCommit(operations...)})
+	require.NoError(t, err)
+	return result
+}
+
 // compareCommit requires that the catalog's commit and the model's have the same outcome, and rolls back the model
 // after a refusal.
 func (m *namespaceMachine) compareCommit(t *rapid.T, commit func() (*protocol.CommitResult, errcode.Code)) {
@@ -80,7 +89,7 @@ func (m *namespaceMachine) commitOperations(t *rapid.T, operationCount int) {
 		for {
 			operation, expected := m.drawOperation(t)
 			if operations = append(operations, operation); expected != 0 || len(operations) == operationCount {
-				return m.client.sendCommit(m.client.newCommit(operations...)), expected
+				return m.applyCommit(t, operations...), expected
 			}
 		}
 	})
@@ -125,7 +134,7 @@ func (m *namespaceMachine) restoreVersion(t *rapid.T) {
 	index := rapid.IntRange(0, len(history)-1).Draw(t, "index")
 	m.compareCommit(t, func() (*protocol.CommitResult, errcode.Code) {
 		expected, _ := m.model.restoreItem(target, m.model.listHistory(target)[index])
-		return m.client.sendCommit(m.client.newCommit(newRestore(target, history[index].Version))), expected
+		return m.applyCommit(t, newRestore(target, history[index].Version)), expected
 	})
 }
 
@@ -158,11 +167,11 @@ func (m *namespaceMachine) comparePath(t *rapid.T, target string) {
 			inodePath, _ := findInodePath(reader, file.Inode)
 			require.Equal(t, target, inodePath)
 			if file.Type == directoryType {
-				var expectedUsage uint64
+				var expectedUsage usage
 				for _, child := range scanDirectory(reader, file.Inode, "") {
-					expectedUsage += getLogicalSize(reader, child)
+					expectedUsage = expectedUsage.replacePart(usage{}, getUsage(reader, child))
 				}
-				require.Equal(t, expectedUsage, getLogicalSize(reader, file), "usage of %s", target)
+				require.Equal(t, expectedUsage, getUsage(reader, file), "usage of %s", target)
 			}
 		})
 	}

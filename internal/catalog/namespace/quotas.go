@@ -45,7 +45,7 @@ func (s *Service) ListQuotas(ctx context.Context, _ *protocol.Empty) (*protocol.
 		list := &protocol.QuotaList{}
 		for _, quota := range quotas.Scan(reader, nil, nil) {
 			if permissions.Allows(readLevel, quota.Path) {
-				quota.UsedBytes = measureQuotaUsage(reader, quota)
+				quota.UsedBytes = measureQuotaUsage(reader, quota).getBytes()
 				list.Quotas = append(list.Quotas, quota)
 			}
 		}
@@ -53,9 +53,9 @@ func (s *Service) ListQuotas(ctx context.Context, _ *protocol.Empty) (*protocol.
 	})
 }
 
-func measureQuotaUsage(reader state.Reader, quota *protocol.Quota) uint64 {
+func measureQuotaUsage(reader state.Reader, quota *protocol.Quota) usage {
 	resolved, _ := resolvePath(reader, quota.Path) // SetQuota has validated the path.
-	return getLogicalSize(reader, resolved.file)
+	return getUsage(reader, resolved.file)
 }
 
 // scanCoveringQuotas yields the quotas on a path and on its ancestors.
@@ -79,7 +79,7 @@ func findWriteAccess(reader state.Reader, permissions access.Permissions, path *
 	}
 	var tightest *protocol.WriteAccess
 	for quota := range scanCoveringQuotas(reader, path.names) {
-		remainingBytes := quota.GetLimitBytes() - min(quota.GetLimitBytes(), measureQuotaUsage(reader, quota))
+		remainingBytes := quota.GetLimitBytes() - min(quota.GetLimitBytes(), measureQuotaUsage(reader, quota).getBytes())
 		if tightest == nil || remainingBytes < tightest.GetRemainingBytes() {
 			tightest = &protocol.WriteAccess{RemainingBytes: &remainingBytes}
 		}
@@ -89,8 +89,9 @@ func findWriteAccess(reader state.Reader, permissions access.Permissions, path *
 
 // affectedQuotas are the quotas to which a commit can add bytes, each with its usage before the commit.
 type affectedQuotas struct {
-	quotas    []*protocol.Quota
-	seenPaths map[string]bool
+	quotas       []*protocol.Quota
+	initialUsage map[string]usage
+	budget       *workBudget
 }
 
 func (a *affectedQuotas) addOperation(reader state.Reader, operation *protocol.Operation) {
@@ -105,7 +106,7 @@ func (a *affectedQuotas) addPath(reader state.Reader, path string, includesDesce
 		return
 	}
 	names, err := limits.SplitPath(path)
-	if err != nil {
+	if err != nil || !a.budget.chargeSteps(len(names)) {
 		return
 	}
 	for quota := range scanCoveringQuotas(reader, names) {
@@ -113,17 +114,18 @@ func (a *affectedQuotas) addPath(reader state.Reader, path string, includesDesce
 	}
 	if includesDescendants {
 		for _, quota := range quotas.ScanPrefix(reader, newQuotaKey(limits.JoinPath(names)+"/")) {
+			a.budget.chargeSteps(1)
 			a.addQuota(reader, quota)
 		}
 	}
 }
 
 func (a *affectedQuotas) addQuota(reader state.Reader, quota *protocol.Quota) {
-	if a.seenPaths == nil {
-		a.seenPaths = map[string]bool{}
+	if a.initialUsage == nil {
+		a.initialUsage = map[string]usage{}
 	}
-	if !a.seenPaths[quota.Path] {
-		a.seenPaths[quota.Path], quota.UsedBytes = true, measureQuotaUsage(reader, quota)
+	if _, ok := a.initialUsage[quota.Path]; !ok {
+		a.initialUsage[quota.Path] = measureQuotaUsage(reader, quota)
 		a.quotas = append(a.quotas, quota)
 	}
 }
@@ -132,9 +134,10 @@ func (a *affectedQuotas) addQuota(reader state.Reader, quota *protocol.Quota) {
 // so deletes and renames within a directory pass even when it is over its quota.
 func (a *affectedQuotas) checkUsage(reader state.Reader) error {
 	for _, quota := range a.quotas {
-		if usedBytes := measureQuotaUsage(reader, quota); usedBytes > max(quota.GetLimitBytes(), quota.UsedBytes) {
-			return errcode.QuotaExceeded.Errorf("%q would hold %d bytes, and its quota is %d bytes",
-				quota.Path, usedBytes, quota.GetLimitBytes())
+		used := measureQuotaUsage(reader, quota)
+		if used.hasMoreBytes(a.initialUsage[quota.Path]) && used.hasMoreBytes(usage{lowBytes: quota.GetLimitBytes()}) {
+			return errcode.QuotaExceeded.Errorf("%q would hold %s bytes, and its quota is %d bytes",
+				quota.Path, used.formatBytes(), quota.GetLimitBytes())
 		}
 	}
 	return nil

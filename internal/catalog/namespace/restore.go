@@ -1,33 +1,38 @@
 package namespace
 
 import (
+	"cmp"
 	"fmt"
-	"path"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // restoreEntry brings back the requested version of target, by default the newest that is not current.
 func (e *editor) restoreEntry(target *resolvedPath, restore *protocol.Restore) error {
-	for entry, source := range scanHistory(e.tx, target, restore.Version) {
+	for entry, source := range e.newHistory().scanPath(target, restore.Version) {
 		isCurrent := source.Version == target.file.GetVersion()
 		switch {
 		case isCurrent && restore.Version == 0:
 			continue
 		case areFiles(source, target.file):
-			e.addVersion(target.file, source.Root)
+			e.addVersion(target.file, target.String(), source.Root)
 			return nil
 		case isCurrent:
 			return nil
 		case source.Type == directoryType && !restore.Recursive:
 			return errcode.IsDirectory.Errorf("%q was a directory: restore it recursively", target)
-		case target.file == nil:
+		}
+		if err := authorizeRestoredTree(e.permissions, entry); err != nil {
+			return err
+		}
+		if target.file == nil {
 			return e.undeleteEntry(target, entry, source)
 		}
 		// A deleted directory that earlier restores have emptied must not hide an older one.
-		movedCount, err := e.mergeDirectories(target.String(), entry, storedEntry{file: target.file, key: target.getEntryKey()})
+		movedCount, err := e.mergeDirectories(target.names, entry, &storedEntry{file: target.file, key: target.getEntryKey()})
 		if err != nil || movedCount > 0 || restore.Version != 0 {
 			target.file = entries.Get(e.tx, target.getEntryKey())
 			return err
@@ -40,14 +45,15 @@ func (e *editor) restoreEntry(target *resolvedPath, restore *protocol.Restore) e
 }
 
 // undeleteEntry moves a deleted entry back to target. A file gets a new version with the content of source.
-func (e *editor) undeleteEntry(target *resolvedPath, entry storedEntry, source *protocol.FileInfo) error {
+func (e *editor) undeleteEntry(target *resolvedPath, entry *storedEntry, source *protocol.FileInfo) error {
 	if err := e.createParents(target); err != nil {
 		return err
 	}
 	entry.moveTo(e.tx, target.getLocation())
 	target.file = entry.file
 	if source.Type == fileType {
-		e.addVersion(target.file, source.Root)
+		_, deletedPath := entry.findDeletion()
+		e.addVersion(target.file, deletedPath, source.Root)
 		target.file.ModifiedTime = source.ModifiedTime
 		// A file that this one was renamed over has its former identity.
 		e.setIdentity(target.file, target.file.Version)
@@ -58,31 +64,41 @@ func (e *editor) undeleteEntry(target *resolvedPath, entry storedEntry, source *
 // mergeDirectories moves the entries of a deleted directory into the one that now has its path, as happens after one
 // of its files was restored or written again. It replaces nothing, and returns the number of entries that it moved.
 // The ancestors of existing start at the operation's target, because executeOperation updates the usage above it.
-func (e *editor) mergeDirectories(directoryPath string, deleted, existing storedEntry) (movedCount int, err error) {
+func (e *editor) mergeDirectories(names []string, deleted, existing *storedEntry) (movedCount int, err error) {
 	if deleted.file.Type != directoryType || existing.file.Type != directoryType {
 		return 0, errcode.Conflict.Errorf("cannot restore %q, because it was created again: rename or remove it first",
-			directoryPath)
+			limits.JoinPath(names))
 	}
 	for name, file := range scanDirectory(e.tx, deleted.file.Inode, "") {
-		if err := e.countImplicitEntry(); err != nil {
-			return 0, fmt.Errorf("cannot restore into the existing directory %q, rename it first: %w", directoryPath, err)
+		childNames := append(names, name) //nolint:gocritic // Siblings reuse the array, so memory is linear in the depth.
+		if err := e.countMergedEntry(childNames, file); err != nil {
+			return 0, fmt.Errorf("cannot restore into the existing directory %q, rename it first: %w",
+				limits.JoinPath(names), err)
 		}
-		entry := storedEntry{file: file, key: newEntryKey(deleted.file.Inode, name), ancestors: deleted.getChildAncestors()}
-		key := newEntryKey(existing.file.Inode, name)
-		if counterpart := entries.Get(e.tx, key); counterpart != nil {
-			count, err := e.mergeDirectories(path.Join(directoryPath, name), entry, storedEntry{
-				file: counterpart, key: key, ancestors: existing.getChildAncestors(),
-			})
+		entry := &storedEntry{file: file, key: newEntryKey(deleted.file.Inode, name), parent: deleted}
+		counterpart := &storedEntry{key: newEntryKey(existing.file.Inode, name), parent: existing}
+		if counterpart.file = entries.Get(e.tx, counterpart.key); counterpart.file != nil {
+			count, err := e.mergeDirectories(childNames, entry, counterpart)
 			if err != nil {
 				return 0, err
 			}
 			movedCount += count
 			continue
 		}
-		entry.moveTo(e.tx, &catalogpb.Location{Parent: existing.file.Inode, Name: name})
-		updateUsage(e.tx, existing.getChildAncestors(), 0, getLogicalSize(e.tx, file))
+		entry.moveTo(e.tx, decodeLocation(counterpart.key))
+		updateUsage(e.tx, counterpart.listAncestors(), usage{}, getUsage(e.tx, file))
 		e.touchDirectory(existing.key)
 		movedCount++
 	}
+	updateDirectory(e.tx, existing.file.Inode, usage{}, usage{}, getRecordedExtent(e.tx, deleted.file.Inode))
 	return movedCount, nil
+}
+
+func (e *editor) countMergedEntry(names []string, file *protocol.FileInfo) error {
+	if err := e.countImplicitEntry(); err != nil || e.level < feature.Level2 {
+		return err
+	}
+	e.budget.chargeSteps(len(names))
+	e.budget.chargeAttributes(file)
+	return cmp.Or(measurePath(names).checkLimits(), e.budget.checkLimits())
 }

@@ -70,16 +70,17 @@ func (s *Service) runDirectoryClone(
 	finish := &catalogpb.FinishDirectoryClone{Caller: caller, Request: request, Inode: begun.Inode}
 	// The snapshot is taken after the clone's observed epoch is in force, so none of its current versions is purged.
 	err = database.Read(ctx, func(reader state.Reader) error {
-		source, err := findCloneSource(reader, caller, request)
+		source, target, err := findCloneSource(reader, caller, request)
 		if err != nil {
 			finish.Refusal = newPathRefusal(reader, request.Path, err)
 			return nil
 		}
-		finish.Source, finish.LogicalBytes = source, getLogicalSize(reader, source)
+		finish.Source, finish.Usage = source, directoryUsage.Get(reader, state.NewKey(source.Inode))
+		finish.LogicalBytes = finish.Usage.GetLogicalBytes()
 		copier := &treeCopier{database: database, batch: &catalogpb.ExtendDirectoryClone{Caller: caller, Inode: begun.Inode}}
-		return copier.copyTree(ctx, reader, source.Inode)
+		return copier.copyTree(ctx, reader, source.Inode, measurePath(target.names))
 	})
-	if errcode.Classify(err) == errcode.Aborted {
+	if code := errcode.Classify(err); code == errcode.Aborted || code == errcode.LimitExceeded {
 		finish.Refusal = newRefusal(err)
 	} else if err != nil {
 		return nil, err
@@ -90,20 +91,20 @@ func (s *Service) runDirectoryClone(
 // findCloneSource also checks the destination, so that a clone which cannot be linked fails before it copies.
 func findCloneSource(
 	reader state.Reader, caller *catalogpb.Caller, request *protocol.CloneDirectoryRequest,
-) (*protocol.FileInfo, error) {
+) (*protocol.FileInfo, *resolvedPath, error) {
 	request, err := authorizeDirectoryClone(reader, caller, request)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	source, err := resolveDirectory(reader, loadCallerPermissions(reader, caller), request.SourcePath)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	target, err := resolvePath(reader, request.Path)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return source.file, target.checkPrecondition(nil)
+	return source.file, target, target.checkPrecondition(nil)
 }
 
 // treeCopier fills a detached directory breadth first, so that one batch spans many small directories.
@@ -111,22 +112,34 @@ type treeCopier struct {
 	database  *state.Database
 	batch     *catalogpb.ExtendDirectoryClone
 	batchSize int
+	// batchExtents has the extent of each entry of batch.
+	batchExtents []pathExtent
 	// pending lists the directories that have been created and not yet filled.
 	pending []directoryPair
 }
 
-type directoryPair struct{ source, destination uint64 }
+type directoryPair struct {
+	source, destination uint64
+	// extent is that of the destination's path.
+	extent pathExtent
+}
 
-func (c *treeCopier) copyTree(ctx context.Context, reader state.Reader, sourceInode uint64) error {
-	c.pending = []directoryPair{{source: sourceInode, destination: c.batch.Inode}}
+func (c *treeCopier) copyTree(ctx context.Context, reader state.Reader, sourceInode uint64, extent pathExtent) error {
+	c.pending = []directoryPair{{source: sourceInode, destination: c.batch.Inode, extent: extent}}
 	for len(c.pending) > 0 {
 		directory := c.pending[0]
 		c.pending = c.pending[1:]
 		for name, file := range scanDirectory(reader, directory.source, "") {
 			entry := &catalogpb.ClonedEntry{Parent: directory.destination, Name: name, Source: file}
-			if file.Type == directoryType {
-				entry.LogicalBytes = getLogicalSize(reader, file)
+			extent := directory.extent.addNames(name)
+			if err := extent.checkLimits(); err != nil {
+				return err
 			}
+			if file.Type == directoryType {
+				entry.Usage = directoryUsage.Get(reader, state.NewKey(file.Inode))
+				entry.LogicalBytes = entry.Usage.GetLogicalBytes()
+			}
+			c.batchExtents = append(c.batchExtents, extent)
 			c.batch.Entries, c.batchSize = append(c.batch.Entries, entry), c.batchSize+proto.Size(entry)
 			if len(c.batch.Entries) >= batchRowCount || c.batchSize >= cloneBatchSize {
 				if err := c.flushBatch(ctx); err != nil {
@@ -150,9 +163,11 @@ func (c *treeCopier) flushBatch(ctx context.Context) error {
 	}
 	for index, entry := range c.batch.Entries {
 		if entry.Source.Type == directoryType {
-			c.pending = append(c.pending, directoryPair{source: entry.Source.Inode, destination: response.Inodes[index]})
+			c.pending = append(c.pending, directoryPair{
+				source: entry.Source.Inode, destination: response.Inodes[index], extent: c.batchExtents[index],
+			})
 		}
 	}
-	c.batch.Entries, c.batchSize = nil, 0
+	c.batch.Entries, c.batchExtents, c.batchSize = nil, nil, 0
 	return nil
 }

@@ -3,7 +3,10 @@ package namespace
 import (
 	"context"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -22,11 +25,46 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 		done := s.options.GateCommit(ctx, request)
 		defer done()
 	}
-	result, err := commitCommand.Propose(ctx, s.options.Database, &catalogpb.Commit{
-		Caller: s.newCaller(ctx), Request: request,
-	})
+	omittedCount, err := s.prepareRestores(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.proposeCommit(ctx, &catalogpb.Commit{Caller: s.newCaller(ctx), Request: request})
+	if omittedCount > 0 && err == nil {
+		result.OmittedDeletionCount = uint64(omittedCount)
+	}
+	return result, err
+}
+
+func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) (*protocol.CommitResult, error) {
+	if refusal := s.screenCommit(command); refusal != nil {
+		// The refusal depends on the state, so it is final only once it is logged (R7).
+		_, outcomes, err := s.CommitPatches(ctx, nil, []Patch{
+			{Attempt: command.Request.Attempt, User: command.Caller.User, Refusal: refusal},
+		})
+		if err != nil {
+			return nil, err
+		}
+		return outcomes[0].Result, outcomes[0].Err
+	}
+	result, err := commitCommand.Propose(ctx, s.options.Database, command)
 	s.counters.countResult(result)
 	return result, err
+}
+
+// screenCommit protects a cluster at feature level 1, whose replicas must apply a commit without bounding its work or
+// verifying its bases. It returns the refusal that those checks would give, or nil.
+func (s *Service) screenCommit(command *catalogpb.Commit) (refusal *protocol.CommitResult) {
+	if s.options.Database.GetLocalLevel() >= feature.Level2 {
+		return nil
+	}
+	s.options.Database.SimulateCommand(feature.Level2, func(tx *state.Tx) {
+		result := executeCommit(tx, command.Caller, command.Request, nil)
+		if code := errcode.Classify(result.Refusal.Decode()); code == errcode.LimitExceeded || code == errcode.Corrupt {
+			refusal = result
+		}
+	})
+	return refusal
 }
 
 // ResolveTransaction returns the transaction's committed result, or closes it and returns a refusal. It fails with

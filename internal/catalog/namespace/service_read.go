@@ -20,7 +20,8 @@ const (
 // Lookup returns the current version of a path, or one of its retained versions.
 func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (*protocol.LookupResponse, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.LookupResponse, error) {
-		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
+		history := newPeerHistory(ctx, reader)
+		permissions := history.permissions
 		path, err := resolveVisiblePath(reader, permissions, request.Path)
 		if err == nil && request.Version != 0 {
 			// A directory that is only visible may have replaced a file.
@@ -31,7 +32,7 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 		}
 		file := &protocol.FileInfo{}
 		if !request.IsWriteAccessOnly {
-			if file, err = findVersion(reader, path, request.Version); err != nil {
+			if file, err = history.findVersion(path, request.Version); err != nil {
 				return nil, err
 			}
 		}
@@ -43,6 +44,9 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 // ListDirectory returns one page of a directory, sorted by name. The page token is the next name.
 func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
+		if request.IncludesDeleted {
+			return newPeerHistory(ctx, reader).listDirectory(request)
+		}
 		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
 		directory, err := resolveDirectory(reader, permissions, request.Path)
 		if err != nil {
@@ -73,7 +77,7 @@ func (s *Service) ListHistory(ctx context.Context, request *protocol.ListRequest
 		}
 		firstVersion, _ := binary.Uvarint(request.PageToken)
 		var page listPage
-		for _, file := range scanHistory(reader, path, firstVersion) {
+		for _, file := range newPeerHistory(ctx, reader).scanPath(path, firstVersion) {
 			if !page.addFile(path.String(), file) {
 				return &protocol.ListResponse{Files: page.files, NextPageToken: binary.AppendUvarint(nil, file.Version)}, nil
 			}

@@ -8,7 +8,6 @@ import (
 	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/sorted"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -22,106 +21,83 @@ func (s *Service) ListVersions(ctx context.Context, request *protocol.ListReques
 		if err != nil {
 			return nil, err
 		}
-		walk := versionWalk{reader: reader}
+		walk := versionWalk{history: newPeerHistory(ctx, reader), names: path.names}
+		inodes := slices.Collect(walk.scanInodes(path.names))
+		var start walkPosition
 		if len(request.PageToken) > 0 {
-			err = walk.decodeToken(request.PageToken)
-		} else if len(slices.Collect(scanPathInodes(reader, path.names))) == 0 {
+			start, err = decodeWalkToken(request.PageToken, len(path.names))
+		} else if len(inodes) == 0 {
 			err = path.newNotFoundError()
 		}
 		if err != nil {
 			return nil, err
 		}
-		token := walk.visitPath(path.names)
+		token := walk.visitPath(slices.Values(inodes), start)
 		return &protocol.ListResponse{Files: walk.page.files, NextPageToken: token}, nil
 	})
 }
 
-// versionWalk fills one page, starting at firstVersion of the path firstNames.
+// versionWalk fills one page. Its time and memory are linear in the size of the page and the depth of the tree.
 type versionWalk struct {
-	reader       state.Reader
-	firstNames   []string
-	firstVersion uint64
-	page         listPage
-	pathCount    int
+	history
+	// names is the path that is being visited.
+	names     []string
+	page      listPage
+	pathCount int
 }
 
-func encodeWalkToken(path *resolvedPath, version uint64) []byte {
-	return append(binary.AppendUvarint(nil, version), path.String()...)
+// walkPosition is a version of a relative path. The zero value is the newest version of the path itself.
+type walkPosition struct {
+	names   []string
+	version uint64
 }
 
-func (w *versionWalk) decodeToken(token []byte) error {
+func (w *versionWalk) encodeToken(version uint64) []byte {
+	return append(binary.AppendUvarint(nil, version), limits.JoinPath(w.names)...)
+}
+
+// decodeWalkToken returns the position of token relative to its ancestor at depth.
+func decodeWalkToken(token []byte, depth int) (walkPosition, error) {
 	version, length := binary.Uvarint(token)
-	if length <= 0 {
-		return errcode.InvalidArgument.Errorf("page token of %d bytes is malformed", len(token))
+	names := strings.Split(string(token[max(length, 0):]), "/")[1:]
+	if length <= 0 || len(names) < depth {
+		return walkPosition{}, errcode.InvalidArgument.Errorf("page token of %d bytes is malformed", len(token))
 	}
-	// Renaming a directory can make a path longer than limits.SplitPath accepts.
-	w.firstVersion, w.firstNames = version, strings.Split(string(token[length:]), "/")[1:]
-	return nil
+	return walkPosition{names: names[depth:], version: version}, nil
 }
 
-// visitPath adds the versions at and below a path. It returns the next page's token if the page is full.
-func (w *versionWalk) visitPath(names []string) []byte {
-	path := &resolvedPath{names: names}
-	var firstVersion uint64
+// visitPath adds the versions at and below the inodes of one path, from start on. It returns the next page's token if
+// the page is full.
+func (w *versionWalk) visitPath(inodes iter.Seq[*storedEntry], start walkPosition) []byte {
 	var firstChild string
-	if len(names) < len(w.firstNames) && slices.Equal(names, w.firstNames[:len(names)]) {
-		firstChild = w.firstNames[len(names)]
-	} else if slices.Equal(names, w.firstNames) {
-		firstVersion = w.firstVersion
+	if len(start.names) > 0 {
+		firstChild = start.names[0]
+	} else if token := w.addVersions(inodes, start.version); token != nil {
+		return token
 	}
-	if firstChild == "" {
-		if token := w.addHistory(path, firstVersion); token != nil {
+	for name, parents := range scanChildNames(w.reader, collectDirectories(inodes), firstChild) {
+		var childStart walkPosition
+		if name == firstChild {
+			childStart = walkPosition{names: start.names[1:], version: start.version}
+		}
+		w.names = append(w.names, name)
+		if token := w.visitPath(scanChildren(w.reader, parents, name), childStart); token != nil {
 			return token
 		}
-	}
-	for name := range scanChildNames(w.reader, names, firstChild) {
-		if token := w.visitPath(append(slices.Clip(names), name)); token != nil {
-			return token
-		}
+		w.names = w.names[:len(w.names)-1]
 	}
 	return nil
 }
 
-func (w *versionWalk) addHistory(path *resolvedPath, firstVersion uint64) []byte {
+func (w *versionWalk) addVersions(inodes iter.Seq[*storedEntry], firstVersion uint64) []byte {
 	w.pathCount++
 	if w.pathCount > pageEntryCount {
-		return encodeWalkToken(path, 0)
+		return w.encodeToken(0)
 	}
-	for _, file := range scanHistory(w.reader, path, firstVersion) {
-		if file.Type == fileType && !w.page.addFile(limits.JoinPath(path.names), file) {
-			return encodeWalkToken(path, file.Version)
+	for _, file := range w.scanVersions(inodes, firstVersion) {
+		if file.Type == fileType && !w.page.addFile(limits.JoinPath(w.names), file) {
+			return w.encodeToken(file.Version)
 		}
 	}
 	return nil
-}
-
-// scanChildNames yields, from firstName on, each name that exists or is in the trash in any directory that is or was
-// at the path.
-func scanChildNames(reader state.Reader, names []string, firstName string) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		var sources []sorted.Source[string]
-		for parent := range scanPathInodes(reader, names) {
-			if parent.file.Type != directoryType {
-				continue
-			}
-			nextEntry, stopEntries := iter.Pull(scanNames(reader, entries, parent.file.Inode, firstName))
-			defer stopEntries()
-			nextDeleted, stopDeleted := iter.Pull(scanNames(reader, trash, parent.file.Inode, firstName))
-			defer stopDeleted()
-			sources = append(sources, nextEntry, nextDeleted)
-		}
-		sorted.Union(sources, strings.Compare)(yield)
-	}
-}
-
-func scanNames[Row any](
-	reader state.Reader, table state.Table[Row], directory uint64, firstName string,
-) iter.Seq[string] {
-	return func(yield func(string) bool) {
-		for key := range table.Scan(reader, newEntryKey(directory, firstName), state.NewKey(directory+1)) {
-			if name, _, _ := strings.Cut(key.Text(1), "\x00"); !yield(name) {
-				return
-			}
-		}
-	}
 }

@@ -28,5 +28,6 @@ func (e *editor) touchDirectory(key state.Key) {
 		e.stampChange(directory)
 		directory.ModifiedTime = directory.ChangedTime
 		entries.Put(e.tx, key, directory)
+		e.budget.chargeAttributes(directory)
 	}
 }

@@ -1,11 +1,13 @@
 package namespace
 
 import (
-	"iter"
+	"math"
 	"slices"
+	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -18,6 +20,18 @@ func newTrashKey(location *catalogpb.Location, deletion uint64) state.Key {
 	return append(newTrashPrefix(location.Parent, location.Name), state.NewKey(^deletion)...)
 }
 
+func decodeDeletion(key state.Key) uint64 { return ^key[len(key)-8:].Uint64(0) }
+
+// decodeLocation returns the directory and the name in a key of entries or trash.
+func decodeLocation(key state.Key) *catalogpb.Location {
+	name, _, _ := strings.Cut(key.Text(1), "\x00")
+	return &catalogpb.Location{Parent: key.Uint64(0), Name: name}
+}
+
+func isRetained(reader state.Reader, row *catalogpb.TrashEntry) bool {
+	return row != nil && row.DeletedEpoch >= retiredBefore.Get(reader)
+}
+
 // moveToTrash deletes the entry at target, and with it everything below it, in constant time.
 func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove) {
 	tx := e.tx
@@ -27,6 +41,10 @@ func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove) {
 	e.touchParent(target)
 	row := &catalogpb.TrashEntry{File: target.file, DeletedEpoch: epoch}
 	if e.level >= feature.Level2 {
+		row.Path = target.String()
+		if remove != nil {
+			row.Lease, row.RemovedTime = uint64(block.TransactionID(e.transactions[0]).Lease()), e.caller.Time
+		}
 		row.KeptBytes = min(remove.GetKeptBytes(), target.file.Root.GetSize())
 		updateKeptBytes(tx, row.File.Author, 0, row.KeptBytes)
 	}
@@ -44,66 +62,75 @@ func deleteTrashRow(tx *state.Tx, key state.Key) *protocol.FileInfo {
 	return row.GetFile()
 }
 
+// notDeleted is the deletion of a current entry. It is newer than any other.
+const notDeleted = math.MaxUint64
+
 // storedEntry is an inode and the row that holds it.
 type storedEntry struct {
 	file *protocol.FileInfo
 	key  state.Key
-	// inTrash selects key's table. It is false for an entry inside a deleted directory.
-	inTrash bool
-	// ancestors are the directories whose usage includes the entry: those up to the root or to the nearest
-	// one in the trash.
-	ancestors []uint64
+	// trashRow is nil if the row is in entries, as it also is for an entry inside a deleted directory.
+	trashRow *catalogpb.TrashEntry
+	// parent is nil for the directory at which a search has started.
+	parent *storedEntry
+	// deletion is the ID of the deletion of this entry, or else of its nearest deleted ancestor.
+	deletion uint64
 }
 
-// getChildAncestors returns the ancestors of the entries in this directory.
-func (e storedEntry) getChildAncestors() []uint64 {
-	return append(slices.Clip(e.ancestors), e.file.Inode)
+// findChild returns the newest retained entry of name in this directory, or nil.
+func (e *storedEntry) findChild(reader state.Reader, name string) *storedEntry {
+	key := newEntryKey(e.file.Inode, name)
+	if file := entries.Get(reader, key); file != nil {
+		return &storedEntry{file: file, key: key, parent: e, deletion: e.deletion}
+	}
+	return e.findDeletedChild(reader, key)
+}
+
+// findDeletedChild returns the next older retained entry of the name in newerKey, or nil.
+func (e *storedEntry) findDeletedChild(reader state.Reader, newerKey state.Key) *storedEntry {
+	end := newEntryKey(e.file.Inode, decodeLocation(newerKey).Name+"\x01")
+	for key, row := range trash.Scan(reader, newerKey.AppendText("\x00"), end) {
+		if !isRetained(reader, row) {
+			break
+		}
+		return &storedEntry{file: row.File, key: key, trashRow: row, parent: e, deletion: decodeDeletion(key)}
+	}
+	return nil
+}
+
+// listAncestors returns the directories whose usage includes the entry: those up to the start of the search, or to the
+// nearest one in the trash.
+func (e *storedEntry) listAncestors() (ancestors []uint64) {
+	for entry := e; entry.trashRow == nil && entry.parent != nil; entry = entry.parent {
+		ancestors = append(ancestors, entry.parent.file.Inode)
+	}
+	return ancestors
+}
+
+// findDeletion returns the trash row of the entry or of its nearest deleted ancestor, and the entry's path at that
+// time. The path is empty if the entry is current, or if v0.1.0 has deleted it.
+func (e *storedEntry) findDeletion() (row *catalogpb.TrashEntry, deletedPath string) {
+	var names []string
+	entry := e
+	for ; entry.trashRow == nil && entry.parent != nil; entry = entry.parent {
+		names = append(names, entry.key.Text(1))
+	}
+	if entry.trashRow.GetPath() == "" {
+		return entry.trashRow, ""
+	}
+	names = append(names, entry.trashRow.Path)
+	slices.Reverse(names)
+	return entry.trashRow, strings.Join(names, "/")
 }
 
 // moveTo links the entry at location and removes its old row. A purge task for that row then finds nothing.
 // The caller adds the usage at location.
-func (e storedEntry) moveTo(tx *state.Tx, location *catalogpb.Location) {
-	if e.inTrash {
+func (e *storedEntry) moveTo(tx *state.Tx, location *catalogpb.Location) {
+	if e.trashRow != nil {
 		deleteTrashRow(tx, e.key)
 	} else {
 		entries.Delete(tx, e.key)
 	}
-	updateUsage(tx, e.ancestors, getLogicalSize(tx, e.file), 0)
+	updateUsage(tx, e.listAncestors(), getUsage(tx, e.file), usage{})
 	linkEntry(tx, location, e.file)
-}
-
-// scanPathInodes yields the inode that is at a path, then those that were at it when they or an ancestor were deleted
-// and are still retained, newest first.
-func scanPathInodes(reader state.Reader, names []string) iter.Seq[storedEntry] {
-	if len(names) == 0 {
-		return scanNameInodes(reader, 0, "")
-	}
-	last := len(names) - 1
-	return func(yield func(storedEntry) bool) {
-		for parent := range scanPathInodes(reader, names[:last]) {
-			for entry := range scanNameInodes(reader, parent.file.Inode, names[last]) {
-				if !entry.inTrash {
-					entry.ancestors = parent.getChildAncestors()
-				}
-				if !yield(entry) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// scanNameInodes is scanPathInodes for one name in one directory.
-func scanNameInodes(reader state.Reader, parent uint64, name string) iter.Seq[storedEntry] {
-	return func(yield func(storedEntry) bool) {
-		key := newEntryKey(parent, name)
-		if file := entries.Get(reader, key); file != nil && !yield(storedEntry{file: file, key: key}) {
-			return
-		}
-		for key, row := range trash.ScanPrefix(reader, newTrashPrefix(parent, name)) {
-			if row.DeletedEpoch < retiredBefore.Get(reader) || !yield(storedEntry{file: row.File, key: key, inTrash: true}) {
-				return
-			}
-		}
-	}
 }

@@ -1,31 +1,81 @@
 package namespace
 
 import (
+	"cmp"
+	"math"
+	"math/big"
+	"math/bits"
+
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// A directory's usage is the sum of the logical sizes of its entries. This holds for deleted directories too, so a
+// A directory's usage is the sum of the usages of its entries. This holds for deleted directories too, so a
 // directory of any size is renamed, deleted and restored by updating only its ancestors.
 
-// getLogicalSize returns the bytes of the current versions at and below file, which may be nil.
-func getLogicalSize(reader state.Reader, file *protocol.FileInfo) uint64 {
-	if file.GetType() == directoryType {
-		return directoryUsage.Get(reader, state.NewKey(file.Inode)).GetLogicalBytes()
-	}
-	return file.GetRoot().GetSize()
+// usage is the size of the current versions at and below an entry. Sparse files need more than 64 bits.
+type usage struct{ highBytes, lowBytes uint64 }
+
+func decodeUsage(row *catalogpb.Usage) usage {
+	return usage{highBytes: row.GetLogicalBytesHigh(), lowBytes: row.GetLogicalBytes()}
 }
 
-// updateUsage records that an entry below each of directories has changed from oldSize to newSize.
-func updateUsage(tx *state.Tx, directories []uint64, oldSize, newSize uint64) {
-	if oldSize == newSize {
-		return
+// getUsage returns the usage of file, which may be nil.
+func getUsage(reader state.Reader, file *protocol.FileInfo) usage {
+	if file.GetType() == directoryType {
+		return decodeUsage(directoryUsage.Get(reader, state.NewKey(file.Inode)))
 	}
-	for _, directory := range directories {
-		key := state.NewKey(directory)
+	return usage{lowBytes: file.GetRoot().GetSize()}
+}
+
+// replacePart returns u + added - removed.
+func (u usage) replacePart(removed, added usage) usage {
+	low, carry := bits.Add64(u.lowBytes, added.lowBytes, 0)
+	low, borrow := bits.Sub64(low, removed.lowBytes, 0)
+	high := u.highBytes + added.highBytes + carry
+	// A sum that v0.1.0 wrote may lack its high bits.
+	return usage{highBytes: high - min(high, removed.highBytes+borrow), lowBytes: low}
+}
+
+func (u usage) hasMoreBytes(other usage) bool {
+	return cmp.Or(cmp.Compare(u.highBytes, other.highBytes), cmp.Compare(u.lowBytes, other.lowBytes)) > 0
+}
+
+// getBytes saturates at the highest int64.
+func (u usage) getBytes() uint64 {
+	if u.highBytes != 0 {
+		return math.MaxInt64
+	}
+	return min(u.lowBytes, math.MaxInt64)
+}
+
+func (u usage) formatBytes() string {
+	return new(big.Int).SetBytes(state.NewKey(u.highBytes, u.lowBytes)).String()
+}
+
+// updateUsage records that an entry below each of directories has changed from removed to added.
+func updateUsage(tx *state.Tx, directories []uint64, removed, added usage) {
+	if removed != added {
+		for _, directory := range directories {
+			updateDirectory(tx, directory, removed, added, pathExtent{})
+		}
+	}
+}
+
+// updateDirectory is updateUsage for one directory, which also has a path of the given extent below it.
+func updateDirectory(tx *state.Tx, directory uint64, removed, added usage, extent pathExtent) {
+	key := state.NewKey(directory)
+	row := directoryUsage.Get(tx, key)
+	total, extent := decodeUsage(row).replacePart(removed, added), decodeExtent(row).union(extent)
+	if state.GetLevel(tx) < feature.Level2 {
+		total, extent = usage{lowBytes: total.lowBytes}, pathExtent{}
+	}
+	if total != decodeUsage(row) || extent != decodeExtent(row) {
 		directoryUsage.Put(tx, key, &catalogpb.Usage{
-			LogicalBytes: directoryUsage.Get(tx, key).GetLogicalBytes() - oldSize + newSize,
+			LogicalBytes: total.lowBytes, LogicalBytesHigh: total.highBytes,
+			MaximumDepth: extent.depth, MaximumLength: extent.length,
 		})
 	}
 }

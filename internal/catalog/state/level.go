@@ -13,7 +13,22 @@ var (
 )
 
 // GetLevel returns the cluster's feature level. A command whose effect differs between levels selects it by this value.
-func GetLevel(reader Reader) feature.Level { return feature.Decode(uint32(featureLevel.Get(reader))) }
+func GetLevel(reader Reader) feature.Level {
+	if tx, ok := reader.(*Tx); ok {
+		return tx.level
+	}
+	return readLevel(reader)
+}
+
+func readLevel(reader Reader) feature.Level { return feature.Decode(uint32(featureLevel.Get(reader))) }
+
+// SimulateCommand runs apply on a snapshot of this replica as if the cluster were at level, and discards its writes.
+func (d *Database) SimulateCommand(level feature.Level, apply func(*Tx)) {
+	const cacheSize = 1 << 20
+	snapshot := d.machine.db.NewSnapshot()
+	defer snapshot.Close()
+	apply(&Tx{level: level, pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(snapshot, cacheSize)})
+}
 
 // RaiseLevel sets the cluster's feature level, unless it is higher already.
 func (d *Database) RaiseLevel(ctx context.Context, level feature.Level) error {

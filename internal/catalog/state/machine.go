@@ -139,7 +139,7 @@ func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 		if len(command) == 0 {
 			continue
 		}
-		tx.revision = firstIndex + uint64(offset)
+		tx.beginCommand(firstIndex + uint64(offset))
 		handler, ok := m.handlers[command[0]]
 		if !ok {
 			panic(fmt.Sprintf("log entry index=%d has unknown command id=%d: upgrade this replica", tx.revision, command[0]))
@@ -152,7 +152,7 @@ func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 
 // Rewrite applies change as if it were the log entry at index. It prepares the state of a replica that has no log yet.
 func (m *Machine) Rewrite(index uint64, change func(*Tx)) {
-	m.tx.revision = index
+	m.tx.beginCommand(index)
 	change(&m.tx)
 	m.commitBatch(index, nil)
 }

@@ -6,14 +6,20 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // Tx is the view of a command that is being applied. It reads its own writes.
 type Tx struct {
 	revision uint64
-	pending  pendingRows
-	cache    *rowCache
+	// level is the feature level at the start of the command.
+	level   feature.Level
+	pending pendingRows
+	cache   *rowCache
 }
+
+func (t *Tx) beginCommand(revision uint64) { t.revision, t.level = revision, readLevel(t) }
 
 // Revision returns the log index of the command.
 func (t *Tx) Revision() uint64 { return t.revision }

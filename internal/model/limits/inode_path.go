@@ -35,11 +35,19 @@ func IsInodePath(path string) bool {
 }
 
 // CleanEntryPath is CleanPath that also accepts an inode path.
-func CleanEntryPath(path string) (string, error) {
+func CleanEntryPath(path string) (string, error) { return cleanEntryPath(path, SplitPath) }
+
+// CleanReadPath is CleanEntryPath with the limits of SplitLongPath.
+func CleanReadPath(path string) (string, error) { return cleanEntryPath(path, SplitLongPath) }
+
+func cleanEntryPath(path string, splitPath func(string) ([]string, error)) (string, error) {
 	inode, remainder := CutInodePath(path)
-	cleaned, err := CleanPath(remainder)
-	if err != nil || inode == 0 {
-		return cleaned, err
+	names, err := splitPath(remainder)
+	switch {
+	case err != nil:
+		return "", err
+	case inode == 0:
+		return JoinPath(names), nil
 	}
-	return JoinInodePath(inode, cleaned[1:]), nil
+	return JoinInodePath(inode, strings.Join(names, "/")), nil
 }

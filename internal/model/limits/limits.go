@@ -26,6 +26,12 @@ const (
 	// MaxImplicitEntriesPerCommit bounds the entries that a commit touches without naming them: the parent directories
 	// that it creates, and the deleted entries that a restore merges into an existing directory.
 	MaxImplicitEntriesPerCommit = 32_768
+	// MaxStepsPerCommit bounds the sum of a commit's path components, the quotas and deleted entries that it examines,
+	// and the size of the entries that it writes, in units of BytesPerStep.
+	MaxStepsPerCommit = 1 << 19
+	BytesPerStep      = 128
+	// MaxCommitResultSize keeps the entries of a commit's result within one message.
+	MaxCommitResultSize = 12 << 20
 
 	MaxPinsPerLease = 32_768
 	// MaxOpenTransactionsPerLease bounds the runs of open transactions between a lease's closed ones.

@@ -9,11 +9,28 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
+// maxReadPathLength leaves room in a message for a page of a listing and its token.
+const maxReadPathLength = 4 << 20
+
 // SplitPath validates path (absolute, and UTF-8 without NUL) and returns its components, without empty ones and ".".
 // It refuses "..", whose meaning after a symlink would differ between the catalog and a mounted file system.
 func SplitPath(path string) ([]string, error) {
-	if err := Check("path length in bytes", len(path), MaxPathLength); err != nil {
+	names, err := SplitLongPath(path)
+	if err := cmp.Or(CheckPath(path, names), err); err != nil {
 		return nil, err
+	}
+	return names, nil
+}
+
+// CheckPath applies MaxPathLength and MaxPathDepth to a path and its components.
+func CheckPath(path string, names []string) error {
+	return cmp.Or(Check("path length in bytes", len(path), MaxPathLength), Check("path depth", len(names), MaxPathDepth))
+}
+
+// SplitLongPath is SplitPath for reads, without CheckPath: renames in v0.1.0 could create paths above those limits.
+func SplitLongPath(path string) ([]string, error) {
+	if len(path) > maxReadPathLength {
+		return nil, CheckPath(path, nil)
 	}
 	if !strings.HasPrefix(path, "/") {
 		return nil, errcode.InvalidArgument.Errorf("path %q is not absolute: start it with /", path)
@@ -29,10 +46,7 @@ func SplitPath(path string) ([]string, error) {
 		}
 		longestName = max(longestName, len(name))
 	}
-	if err := cmp.Or(
-		Check("file name length in bytes", longestName, MaxNameLength),
-		Check("path depth", len(names), MaxPathDepth),
-	); err != nil {
+	if err := Check("file name length in bytes", longestName, MaxNameLength); err != nil {
 		return nil, err
 	}
 	return names, nil

@@ -356,7 +356,9 @@ type WriteFile struct {
 	// The version that root derives from. If 0, root.family must be a transaction of this commit.
 	BaseVersion uint64 `protobuf:"varint,2,opt,name=base_version,json=baseVersion,proto3" json:"base_version,omitempty"`
 	// Sets FileInfo.is_contended.
-	IsContended   bool `protobuf:"varint,3,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	IsContended bool `protobuf:"varint,3,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
+	// Root.ComputeChecksum of the base as the client read it. A v0.1.0 client sends 0, which is not checked.
+	BaseChecksum  uint64 `protobuf:"fixed64,4,opt,name=base_checksum,json=baseChecksum,proto3" json:"base_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -410,6 +412,13 @@ func (x *WriteFile) GetIsContended() bool {
 		return x.IsContended
 	}
 	return false
+}
+
+func (x *WriteFile) GetBaseChecksum() uint64 {
+	if x != nil {
+		return x.BaseChecksum
+	}
+	return 0
 }
 
 type CloneFile struct {
@@ -804,9 +813,11 @@ type CommitResult struct {
 	// After a conflict, the current entry at that operation's path, if there is one.
 	Current *FileInfo `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
 	// After a merge, how far its appended bytes were moved toward the end of the file.
-	AppendShift   int64 `protobuf:"varint,5,opt,name=append_shift,json=appendShift,proto3" json:"append_shift,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AppendShift int64 `protobuf:"varint,5,opt,name=append_shift,json=appendShift,proto3" json:"append_shift,omitempty"`
+	// The deleted entries below the restored directories that stay deleted. It is not logged.
+	OmittedDeletionCount uint64 `protobuf:"varint,6,opt,name=omitted_deletion_count,json=omittedDeletionCount,proto3" json:"omitted_deletion_count,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *CommitResult) Reset() {
@@ -870,6 +881,13 @@ func (x *CommitResult) GetCurrent() *FileInfo {
 func (x *CommitResult) GetAppendShift() int64 {
 	if x != nil {
 		return x.AppendShift
+	}
+	return 0
+}
+
+func (x *CommitResult) GetOmittedDeletionCount() uint64 {
+	if x != nil {
+		return x.OmittedDeletionCount
 	}
 	return 0
 }
@@ -950,7 +968,9 @@ type MergeRequest struct {
 	// The smallest size that the file had during the patch. Base blocks past it are removed before changes apply.
 	MinimumSize uint64 `protobuf:"varint,6,opt,name=minimum_size,json=minimumSize,proto3" json:"minimum_size,omitempty"`
 	// The patch also applies if the file has grown. It truncates nothing, and either keeps the size or only appends.
-	AllowsGrowth  bool `protobuf:"varint,7,opt,name=allows_growth,json=allowsGrowth,proto3" json:"allows_growth,omitempty"`
+	AllowsGrowth bool `protobuf:"varint,7,opt,name=allows_growth,json=allowsGrowth,proto3" json:"allows_growth,omitempty"`
+	// As in WriteFile.
+	BaseChecksum  uint64 `protobuf:"fixed64,8,opt,name=base_checksum,json=baseChecksum,proto3" json:"base_checksum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1032,6 +1052,13 @@ func (x *MergeRequest) GetAllowsGrowth() bool {
 		return x.AllowsGrowth
 	}
 	return false
+}
+
+func (x *MergeRequest) GetBaseChecksum() uint64 {
+	if x != nil {
+		return x.BaseChecksum
+	}
+	return 0
 }
 
 // CloneDirectoryRequest copies a directory as of one catalog revision. The destination must be absent.
@@ -1170,11 +1197,12 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\x0eset_attributes\x18\n" +
 	" \x01(\v2\x0f.cowstore.EmptyH\x00R\rsetAttributes\x12-\n" +
 	"\arestore\x18\v \x01(\v2\x11.cowstore.RestoreH\x00R\arestoreB\x06\n" +
-	"\x04kind\"u\n" +
+	"\x04kind\"\x9a\x01\n" +
 	"\tWriteFile\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12!\n" +
 	"\fbase_version\x18\x02 \x01(\x04R\vbaseVersion\x12!\n" +
-	"\fis_contended\x18\x03 \x01(\bR\visContended\"S\n" +
+	"\fis_contended\x18\x03 \x01(\bR\visContended\x12#\n" +
+	"\rbase_checksum\x18\x04 \x01(\x06R\fbaseChecksum\"S\n" +
 	"\tCloneFile\x12\x1f\n" +
 	"\vsource_path\x18\x01 \x01(\tR\n" +
 	"sourcePath\x12%\n" +
@@ -1201,17 +1229,18 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\x17additional_transactions\x18\x02 \x03(\x04R\x16additionalTransactions\x123\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x13.cowstore.OperationR\n" +
-	"operations\"\xdf\x01\n" +
+	"operations\"\x95\x02\n" +
 	"\fCommitResult\x12)\n" +
 	"\arefusal\x18\x01 \x01(\v2\x0f.cowstore.ErrorR\arefusal\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12)\n" +
 	"\x10failed_operation\x18\x03 \x01(\rR\x0ffailedOperation\x12,\n" +
 	"\acurrent\x18\x04 \x01(\v2\x12.cowstore.FileInfoR\acurrent\x12!\n" +
-	"\fappend_shift\x18\x05 \x01(\x03R\vappendShift\"Y\n" +
+	"\fappend_shift\x18\x05 \x01(\x03R\vappendShift\x124\n" +
+	"\x16omitted_deletion_count\x18\x06 \x01(\x04R\x14omittedDeletionCount\"Y\n" +
 	"\vBlockChange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1a\n" +
 	"\bprevious\x18\x02 \x01(\fR\bprevious\x12\x18\n" +
-	"\apointer\x18\x03 \x01(\fR\apointer\"\xff\x01\n" +
+	"\apointer\x18\x03 \x01(\fR\apointer\"\xa4\x02\n" +
 	"\fMergeRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12!\n" +
@@ -1219,7 +1248,8 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\achanges\x18\x04 \x03(\v2\x15.cowstore.BlockChangeR\achanges\x12\x12\n" +
 	"\x04size\x18\x05 \x01(\x04R\x04size\x12!\n" +
 	"\fminimum_size\x18\x06 \x01(\x04R\vminimumSize\x12#\n" +
-	"\rallows_growth\x18\a \x01(\bR\fallowsGrowth\"y\n" +
+	"\rallows_growth\x18\a \x01(\bR\fallowsGrowth\x12#\n" +
+	"\rbase_checksum\x18\b \x01(\x06R\fbaseChecksum\"y\n" +
 	"\x15CloneDirectoryRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x12\x1f\n" +
 	"\vsource_path\x18\x02 \x01(\tR\n" +

@@ -98,7 +98,9 @@ type FileInfo struct {
 	// Follows a file that is renamed over another one, whose inode stays. 0 stands for inode.
 	Identity uint64 `protobuf:"varint,15,opt,name=identity,proto3" json:"identity,omitempty"`
 	// Filled by Lookup only. Absent if the caller may write without a quota.
-	WriteAccess   *WriteAccess `protobuf:"bytes,16,opt,name=write_access,json=writeAccess,proto3" json:"write_access,omitempty"`
+	WriteAccess *WriteAccess `protobuf:"bytes,16,opt,name=write_access,json=writeAccess,proto3" json:"write_access,omitempty"`
+	// Set by ListDirectory with includes_deleted.
+	IsDeleted     bool `protobuf:"varint,17,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *FileInfo) GetWriteAccess() *WriteAccess {
 		return x.WriteAccess
 	}
 	return nil
+}
+
+func (x *FileInfo) GetIsDeleted() bool {
+	if x != nil {
+		return x.IsDeleted
+	}
+	return false
 }
 
 // WriteAccess anticipates the checks of a commit to one path.
@@ -468,11 +477,14 @@ func (x *LookupResponse) GetLatestVersion() uint64 {
 
 // ListRequest asks for one page of a directory (sorted by name) or of a file's history (newest first).
 type ListRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	PageToken     []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Path      string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	PageToken []byte                 `protobuf:"bytes,2,opt,name=page_token,json=pageToken,proto3" json:"page_token,omitempty"`
+	// ListDirectory also returns the newest restorable entry of each name that has no current one, and accepts a deleted
+	// directory.
+	IncludesDeleted bool `protobuf:"varint,3,opt,name=includes_deleted,json=includesDeleted,proto3" json:"includes_deleted,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -517,6 +529,13 @@ func (x *ListRequest) GetPageToken() []byte {
 		return x.PageToken
 	}
 	return nil
+}
+
+func (x *ListRequest) GetIncludesDeleted() bool {
+	if x != nil {
+		return x.IncludesDeleted
+	}
+	return false
 }
 
 type ListResponse struct {
@@ -629,7 +648,7 @@ var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xb3\x04\n" +
+	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xd2\x04\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
@@ -648,7 +667,9 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\vcommit_time\x18\x0e \x01(\x10R\n" +
 	"commitTime\x12\x1a\n" +
 	"\bidentity\x18\x0f \x01(\x04R\bidentity\x128\n" +
-	"\fwrite_access\x18\x10 \x01(\v2\x15.cowstore.WriteAccessR\vwriteAccess\"l\n" +
+	"\fwrite_access\x18\x10 \x01(\v2\x15.cowstore.WriteAccessR\vwriteAccess\x12\x1d\n" +
+	"\n" +
+	"is_deleted\x18\x11 \x01(\bR\tisDeleted\"l\n" +
 	"\vWriteAccess\x12\x1b\n" +
 	"\tis_denied\x18\x01 \x01(\bR\bisDenied\x12,\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04H\x00R\x0eremainingBytes\x88\x01\x01B\x12\n" +
@@ -662,11 +683,12 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x14is_write_access_only\x18\x03 \x01(\bR\x11isWriteAccessOnly\"_\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"@\n" +
+	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"k\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
-	"page_token\x18\x02 \x01(\fR\tpageToken\"`\n" +
+	"page_token\x18\x02 \x01(\fR\tpageToken\x12)\n" +
+	"\x10includes_deleted\x18\x03 \x01(\bR\x0fincludesDeleted\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"J\n" +

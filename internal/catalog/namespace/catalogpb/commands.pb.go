@@ -666,7 +666,9 @@ type ClonedEntry struct {
 	Name   string             `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Source *protocol.FileInfo `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
 	// The usage of a source that is a directory.
-	LogicalBytes  uint64 `protobuf:"varint,4,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	LogicalBytes uint64 `protobuf:"varint,4,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// The whole usage row, which feature level 2 copies.
+	Usage         *Usage `protobuf:"bytes,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -727,6 +729,13 @@ func (x *ClonedEntry) GetLogicalBytes() uint64 {
 		return x.LogicalBytes
 	}
 	return 0
+}
+
+func (x *ClonedEntry) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
 }
 
 type ExtendDirectoryClone struct {
@@ -843,7 +852,9 @@ type FinishDirectoryClone struct {
 	// If set, the attempt is refused with this result and the detached directory is discarded.
 	Refusal *protocol.CommitResult `protobuf:"bytes,5,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The usage of source.
-	LogicalBytes  uint64 `protobuf:"varint,6,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	LogicalBytes uint64 `protobuf:"varint,6,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	// The whole usage row, which feature level 2 copies.
+	Usage         *Usage `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -920,6 +931,58 @@ func (x *FinishDirectoryClone) GetLogicalBytes() uint64 {
 	return 0
 }
 
+func (x *FinishDirectoryClone) GetUsage() *Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+// RelinkEntries moves removed entries back into their directories, which are deleted too.
+type RelinkEntries struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TrashKeys     [][]byte               `protobuf:"bytes,1,rep,name=trash_keys,json=trashKeys,proto3" json:"trash_keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelinkEntries) Reset() {
+	*x = RelinkEntries{}
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelinkEntries) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelinkEntries) ProtoMessage() {}
+
+func (x *RelinkEntries) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelinkEntries.ProtoReflect.Descriptor instead.
+func (*RelinkEntries) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RelinkEntries) GetTrashKeys() [][]byte {
+	if x != nil {
+		return x.TrashKeys
+	}
+	return nil
+}
+
 // AdvanceEpoch carries what the leader found in a scan of the leases, which is too long for the state machine.
 type AdvanceEpoch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -937,7 +1000,7 @@ type AdvanceEpoch struct {
 
 func (x *AdvanceEpoch) Reset() {
 	*x = AdvanceEpoch{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1012,7 @@ func (x *AdvanceEpoch) String() string {
 func (*AdvanceEpoch) ProtoMessage() {}
 
 func (x *AdvanceEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1025,7 @@ func (x *AdvanceEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceEpoch.ProtoReflect.Descriptor instead.
 func (*AdvanceEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *AdvanceEpoch) GetFromEpoch() uint64 {
@@ -1003,7 +1066,7 @@ type RunTasks struct {
 
 func (x *RunTasks) Reset() {
 	*x = RunTasks{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1078,7 @@ func (x *RunTasks) String() string {
 func (*RunTasks) ProtoMessage() {}
 
 func (x *RunTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1091,7 @@ func (x *RunTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunTasks.ProtoReflect.Descriptor instead.
 func (*RunTasks) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RunTasks) GetRowLimit() uint32 {
@@ -1047,7 +1110,7 @@ type RunTasksResponse struct {
 
 func (x *RunTasksResponse) Reset() {
 	*x = RunTasksResponse{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1122,7 @@ func (x *RunTasksResponse) String() string {
 func (*RunTasksResponse) ProtoMessage() {}
 
 func (x *RunTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1135,7 @@ func (x *RunTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunTasksResponse.ProtoReflect.Descriptor instead.
 func (*RunTasksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RunTasksResponse) GetRowCount() uint64 {
@@ -1086,7 +1149,7 @@ var File_internal_catalog_namespace_catalogpb_commands_proto protoreflect.FileDe
 
 const file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"3internal/catalog/namespace/catalogpb/commands.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a$internal/model/protocol/leases.proto\"\x99\x01\n" +
+	"3internal/catalog/namespace/catalogpb/commands.proto\x12\x10cowstore.catalog\x1a/internal/catalog/namespace/catalogpb/rows.proto\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a$internal/model/protocol/leases.proto\"\x99\x01\n" +
 	"\x06Caller\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x12\n" +
@@ -1127,25 +1190,30 @@ const file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc = "" +
 	"\aattempt\x18\x02 \x01(\v2\x11.cowstore.AttemptR\aattempt\"c\n" +
 	"\x1bBeginDirectoryCloneResponse\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.cowstore.CommitResultR\x06result\x12\x14\n" +
-	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\x8a\x01\n" +
+	"\x05inode\x18\x02 \x01(\x04R\x05inode\"\xb9\x01\n" +
 	"\vClonedEntry\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +
 	"\x06source\x18\x03 \x01(\v2\x12.cowstore.FileInfoR\x06source\x12#\n" +
-	"\rlogical_bytes\x18\x04 \x01(\x04R\flogicalBytes\"\x97\x01\n" +
+	"\rlogical_bytes\x18\x04 \x01(\x04R\flogicalBytes\x12-\n" +
+	"\x05usage\x18\x05 \x01(\v2\x17.cowstore.catalog.UsageR\x05usage\"\x97\x01\n" +
 	"\x14ExtendDirectoryClone\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x127\n" +
 	"\aentries\x18\x03 \x03(\v2\x1d.cowstore.catalog.ClonedEntryR\aentries\"6\n" +
 	"\x1cExtendDirectoryCloneResponse\x12\x16\n" +
-	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"\x9c\x02\n" +
+	"\x06inodes\x18\x01 \x03(\x04R\x06inodes\"\xcb\x02\n" +
 	"\x14FinishDirectoryClone\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x129\n" +
 	"\arequest\x18\x02 \x01(\v2\x1f.cowstore.CloneDirectoryRequestR\arequest\x12\x14\n" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\x12*\n" +
 	"\x06source\x18\x04 \x01(\v2\x12.cowstore.FileInfoR\x06source\x120\n" +
 	"\arefusal\x18\x05 \x01(\v2\x16.cowstore.CommitResultR\arefusal\x12#\n" +
-	"\rlogical_bytes\x18\x06 \x01(\x04R\flogicalBytes\"\xb5\x01\n" +
+	"\rlogical_bytes\x18\x06 \x01(\x04R\flogicalBytes\x12-\n" +
+	"\x05usage\x18\a \x01(\v2\x17.cowstore.catalog.UsageR\x05usage\".\n" +
+	"\rRelinkEntries\x12\x1d\n" +
+	"\n" +
+	"trash_keys\x18\x01 \x03(\fR\ttrashKeys\"\xb5\x01\n" +
 	"\fAdvanceEpoch\x12\x1d\n" +
 	"\n" +
 	"from_epoch\x18\x01 \x01(\x04R\tfromEpoch\x124\n" +
@@ -1169,7 +1237,7 @@ func file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP() []by
 	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_catalog_namespace_catalogpb_commands_proto_goTypes = []any{
 	(*Caller)(nil),                         // 0: cowstore.catalog.Caller
 	(*RenewLease)(nil),                     // 1: cowstore.catalog.RenewLease
@@ -1186,50 +1254,54 @@ var file_internal_catalog_namespace_catalogpb_commands_proto_goTypes = []any{
 	(*ExtendDirectoryClone)(nil),           // 12: cowstore.catalog.ExtendDirectoryClone
 	(*ExtendDirectoryCloneResponse)(nil),   // 13: cowstore.catalog.ExtendDirectoryCloneResponse
 	(*FinishDirectoryClone)(nil),           // 14: cowstore.catalog.FinishDirectoryClone
-	(*AdvanceEpoch)(nil),                   // 15: cowstore.catalog.AdvanceEpoch
-	(*RunTasks)(nil),                       // 16: cowstore.catalog.RunTasks
-	(*RunTasksResponse)(nil),               // 17: cowstore.catalog.RunTasksResponse
-	(*protocol.ClientInfo)(nil),            // 18: cowstore.ClientInfo
-	(*protocol.RenewLeaseRequest)(nil),     // 19: cowstore.RenewLeaseRequest
-	(*protocol.CommitRequest)(nil),         // 20: cowstore.CommitRequest
-	(*protocol.Attempt)(nil),               // 21: cowstore.Attempt
-	(*protocol.CommitResult)(nil),          // 22: cowstore.CommitResult
-	(*protocol.Error)(nil),                 // 23: cowstore.Error
-	(*protocol.FileInfo)(nil),              // 24: cowstore.FileInfo
-	(*protocol.CloneDirectoryRequest)(nil), // 25: cowstore.CloneDirectoryRequest
+	(*RelinkEntries)(nil),                  // 15: cowstore.catalog.RelinkEntries
+	(*AdvanceEpoch)(nil),                   // 16: cowstore.catalog.AdvanceEpoch
+	(*RunTasks)(nil),                       // 17: cowstore.catalog.RunTasks
+	(*RunTasksResponse)(nil),               // 18: cowstore.catalog.RunTasksResponse
+	(*protocol.ClientInfo)(nil),            // 19: cowstore.ClientInfo
+	(*protocol.RenewLeaseRequest)(nil),     // 20: cowstore.RenewLeaseRequest
+	(*protocol.CommitRequest)(nil),         // 21: cowstore.CommitRequest
+	(*protocol.Attempt)(nil),               // 22: cowstore.Attempt
+	(*protocol.CommitResult)(nil),          // 23: cowstore.CommitResult
+	(*protocol.Error)(nil),                 // 24: cowstore.Error
+	(*protocol.FileInfo)(nil),              // 25: cowstore.FileInfo
+	(*Usage)(nil),                          // 26: cowstore.catalog.Usage
+	(*protocol.CloneDirectoryRequest)(nil), // 27: cowstore.CloneDirectoryRequest
 }
 var file_internal_catalog_namespace_catalogpb_commands_proto_depIdxs = []int32{
-	18, // 0: cowstore.catalog.Caller.client:type_name -> cowstore.ClientInfo
+	19, // 0: cowstore.catalog.Caller.client:type_name -> cowstore.ClientInfo
 	0,  // 1: cowstore.catalog.RenewLease.caller:type_name -> cowstore.catalog.Caller
-	19, // 2: cowstore.catalog.RenewLease.request:type_name -> cowstore.RenewLeaseRequest
+	20, // 2: cowstore.catalog.RenewLease.request:type_name -> cowstore.RenewLeaseRequest
 	0,  // 3: cowstore.catalog.ReleaseLease.caller:type_name -> cowstore.catalog.Caller
 	0,  // 4: cowstore.catalog.Commit.caller:type_name -> cowstore.catalog.Caller
-	20, // 5: cowstore.catalog.Commit.request:type_name -> cowstore.CommitRequest
+	21, // 5: cowstore.catalog.Commit.request:type_name -> cowstore.CommitRequest
 	0,  // 6: cowstore.catalog.ResolveTransaction.caller:type_name -> cowstore.catalog.Caller
-	21, // 7: cowstore.catalog.Patch.attempt:type_name -> cowstore.Attempt
-	22, // 8: cowstore.catalog.Patch.refusal:type_name -> cowstore.CommitResult
+	22, // 7: cowstore.catalog.Patch.attempt:type_name -> cowstore.Attempt
+	23, // 8: cowstore.catalog.Patch.refusal:type_name -> cowstore.CommitResult
 	0,  // 9: cowstore.catalog.CommitPatches.caller:type_name -> cowstore.catalog.Caller
-	20, // 10: cowstore.catalog.CommitPatches.request:type_name -> cowstore.CommitRequest
+	21, // 10: cowstore.catalog.CommitPatches.request:type_name -> cowstore.CommitRequest
 	5,  // 11: cowstore.catalog.CommitPatches.patches:type_name -> cowstore.catalog.Patch
-	22, // 12: cowstore.catalog.PatchOutcome.result:type_name -> cowstore.CommitResult
-	23, // 13: cowstore.catalog.PatchOutcome.error:type_name -> cowstore.Error
-	22, // 14: cowstore.catalog.CommitPatchesResponse.result:type_name -> cowstore.CommitResult
+	23, // 12: cowstore.catalog.PatchOutcome.result:type_name -> cowstore.CommitResult
+	24, // 13: cowstore.catalog.PatchOutcome.error:type_name -> cowstore.Error
+	23, // 14: cowstore.catalog.CommitPatchesResponse.result:type_name -> cowstore.CommitResult
 	7,  // 15: cowstore.catalog.CommitPatchesResponse.outcomes:type_name -> cowstore.catalog.PatchOutcome
 	0,  // 16: cowstore.catalog.BeginDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	21, // 17: cowstore.catalog.BeginDirectoryClone.attempt:type_name -> cowstore.Attempt
-	22, // 18: cowstore.catalog.BeginDirectoryCloneResponse.result:type_name -> cowstore.CommitResult
-	24, // 19: cowstore.catalog.ClonedEntry.source:type_name -> cowstore.FileInfo
-	0,  // 20: cowstore.catalog.ExtendDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	11, // 21: cowstore.catalog.ExtendDirectoryClone.entries:type_name -> cowstore.catalog.ClonedEntry
-	0,  // 22: cowstore.catalog.FinishDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	25, // 23: cowstore.catalog.FinishDirectoryClone.request:type_name -> cowstore.CloneDirectoryRequest
-	24, // 24: cowstore.catalog.FinishDirectoryClone.source:type_name -> cowstore.FileInfo
-	22, // 25: cowstore.catalog.FinishDirectoryClone.refusal:type_name -> cowstore.CommitResult
-	26, // [26:26] is the sub-list for method output_type
-	26, // [26:26] is the sub-list for method input_type
-	26, // [26:26] is the sub-list for extension type_name
-	26, // [26:26] is the sub-list for extension extendee
-	0,  // [0:26] is the sub-list for field type_name
+	22, // 17: cowstore.catalog.BeginDirectoryClone.attempt:type_name -> cowstore.Attempt
+	23, // 18: cowstore.catalog.BeginDirectoryCloneResponse.result:type_name -> cowstore.CommitResult
+	25, // 19: cowstore.catalog.ClonedEntry.source:type_name -> cowstore.FileInfo
+	26, // 20: cowstore.catalog.ClonedEntry.usage:type_name -> cowstore.catalog.Usage
+	0,  // 21: cowstore.catalog.ExtendDirectoryClone.caller:type_name -> cowstore.catalog.Caller
+	11, // 22: cowstore.catalog.ExtendDirectoryClone.entries:type_name -> cowstore.catalog.ClonedEntry
+	0,  // 23: cowstore.catalog.FinishDirectoryClone.caller:type_name -> cowstore.catalog.Caller
+	27, // 24: cowstore.catalog.FinishDirectoryClone.request:type_name -> cowstore.CloneDirectoryRequest
+	25, // 25: cowstore.catalog.FinishDirectoryClone.source:type_name -> cowstore.FileInfo
+	23, // 26: cowstore.catalog.FinishDirectoryClone.refusal:type_name -> cowstore.CommitResult
+	26, // 27: cowstore.catalog.FinishDirectoryClone.usage:type_name -> cowstore.catalog.Usage
+	28, // [28:28] is the sub-list for method output_type
+	28, // [28:28] is the sub-list for method input_type
+	28, // [28:28] is the sub-list for extension type_name
+	28, // [28:28] is the sub-list for extension extendee
+	0,  // [0:28] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_commands_proto_init() }
@@ -1237,13 +1309,14 @@ func file_internal_catalog_namespace_catalogpb_commands_proto_init() {
 	if File_internal_catalog_namespace_catalogpb_commands_proto != nil {
 		return
 	}
+	file_internal_catalog_namespace_catalogpb_rows_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -196,7 +196,12 @@ type TrashEntry struct {
 	File         *protocol.FileInfo     `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	DeletedEpoch uint64                 `protobuf:"varint,2,opt,name=deleted_epoch,json=deletedEpoch,proto3" json:"deleted_epoch,omitempty"`
 	// Charged to file.author while this row exists.
-	KeptBytes     uint64 `protobuf:"varint,3,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	KeptBytes uint64 `protobuf:"varint,3,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// The path at the time of the deletion. Reading the entry needs a grant for it, wherever its directory moves.
+	Path string `protobuf:"bytes,4,opt,name=path,proto3" json:"path,omitempty"`
+	// The lease that removed the entry, and when. They are 0 for an entry that was replaced or renamed over a file.
+	Lease         uint64 `protobuf:"varint,5,opt,name=lease,proto3" json:"lease,omitempty"`
+	RemovedTime   int64  `protobuf:"fixed64,6,opt,name=removed_time,json=removedTime,proto3" json:"removed_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -252,6 +257,27 @@ func (x *TrashEntry) GetKeptBytes() uint64 {
 	return 0
 }
 
+func (x *TrashEntry) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *TrashEntry) GetLease() uint64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *TrashEntry) GetRemovedTime() int64 {
+	if x != nil {
+		return x.RemovedTime
+	}
+	return 0
+}
+
 // Version is a file version that is not purged.
 type Version struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -268,6 +294,8 @@ type Version struct {
 	// Only pins prevent the purge. Releasing the last one purges the version.
 	PurgeDeferred bool  `protobuf:"varint,8,opt,name=purge_deferred,json=purgeDeferred,proto3" json:"purge_deferred,omitempty"`
 	CommitTime    int64 `protobuf:"fixed64,9,opt,name=commit_time,json=commitTime,proto3" json:"commit_time,omitempty"`
+	// The path at which the version was superseded. Reading the version needs a grant for it, wherever its file moves.
+	Path          string `protobuf:"bytes,10,opt,name=path,proto3" json:"path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +391,13 @@ func (x *Version) GetCommitTime() int64 {
 		return x.CommitTime
 	}
 	return 0
+}
+
+func (x *Version) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
 }
 
 // VersionRoot is a row of the (family, version) index that garbage collection marks from.
@@ -831,8 +866,13 @@ func (x *Cursor) GetKey() []byte {
 
 // Usage is the sum of the sizes of the current versions below a directory.
 type Usage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	LogicalBytes  uint64                 `protobuf:"varint,1,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The low and the high 64 bits.
+	LogicalBytes     uint64 `protobuf:"varint,1,opt,name=logical_bytes,json=logicalBytes,proto3" json:"logical_bytes,omitempty"`
+	LogicalBytesHigh uint64 `protobuf:"varint,2,opt,name=logical_bytes_high,json=logicalBytesHigh,proto3" json:"logical_bytes_high,omitempty"`
+	// The greatest depth and length, relative to the directory, of the paths linked below it at feature level 2.
+	MaximumDepth  uint64 `protobuf:"varint,3,opt,name=maximum_depth,json=maximumDepth,proto3" json:"maximum_depth,omitempty"`
+	MaximumLength uint64 `protobuf:"varint,4,opt,name=maximum_length,json=maximumLength,proto3" json:"maximum_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -874,6 +914,27 @@ func (x *Usage) GetLogicalBytes() uint64 {
 	return 0
 }
 
+func (x *Usage) GetLogicalBytesHigh() uint64 {
+	if x != nil {
+		return x.LogicalBytesHigh
+	}
+	return 0
+}
+
+func (x *Usage) GetMaximumDepth() uint64 {
+	if x != nil {
+		return x.MaximumDepth
+	}
+	return 0
+}
+
+func (x *Usage) GetMaximumLength() uint64 {
+	if x != nil {
+		return x.MaximumLength
+	}
+	return 0
+}
+
 var File_internal_catalog_namespace_catalogpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
@@ -884,13 +945,16 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x05inode\x18\x03 \x01(\x04R\x05inode\"6\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"x\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"\xc5\x01\n" +
 	"\n" +
 	"TrashEntry\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12#\n" +
 	"\rdeleted_epoch\x18\x02 \x01(\x04R\fdeletedEpoch\x12\x1d\n" +
 	"\n" +
-	"kept_bytes\x18\x03 \x01(\x04R\tkeptBytes\"\xa0\x02\n" +
+	"kept_bytes\x18\x03 \x01(\x04R\tkeptBytes\x12\x12\n" +
+	"\x04path\x18\x04 \x01(\tR\x04path\x12\x14\n" +
+	"\x05lease\x18\x05 \x01(\x04R\x05lease\x12!\n" +
+	"\fremoved_time\x18\x06 \x01(\x10R\vremovedTime\"\xb4\x02\n" +
 	"\aVersion\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x14\n" +
 	"\x05inode\x18\x02 \x01(\x04R\x05inode\x12\x1a\n" +
@@ -901,7 +965,9 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\tpin_count\x18\a \x01(\rR\bpinCount\x12%\n" +
 	"\x0epurge_deferred\x18\b \x01(\bR\rpurgeDeferred\x12\x1f\n" +
 	"\vcommit_time\x18\t \x01(\x10R\n" +
-	"commitTime\"\x85\x01\n" +
+	"commitTime\x12\x12\n" +
+	"\x04path\x18\n" +
+	" \x01(\tR\x04path\"\x85\x01\n" +
 	"\vVersionRoot\x12\"\n" +
 	"\x04root\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04root\x12)\n" +
 	"\x10created_revision\x18\x02 \x01(\x04R\x0fcreatedRevision\x12'\n" +
@@ -939,9 +1005,12 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\fDELETE_LEASE\x10\x05\x12\x17\n" +
 	"\x13DELETE_VERSION_ROOT\x10\x06\"\x1a\n" +
 	"\x06Cursor\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\",\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\xa6\x01\n" +
 	"\x05Usage\x12#\n" +
-	"\rlogical_bytes\x18\x01 \x01(\x04R\flogicalBytesBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"\rlogical_bytes\x18\x01 \x01(\x04R\flogicalBytes\x12,\n" +
+	"\x12logical_bytes_high\x18\x02 \x01(\x04R\x10logicalBytesHigh\x12#\n" +
+	"\rmaximum_depth\x18\x03 \x01(\x04R\fmaximumDepth\x12%\n" +
+	"\x0emaximum_length\x18\x04 \x01(\x04R\rmaximumLengthBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_rows_proto_rawDescOnce sync.Once

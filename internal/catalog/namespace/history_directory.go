@@ -1,0 +1,118 @@
+package namespace
+
+import (
+	"cmp"
+	"iter"
+	"slices"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// listDirectory returns one page of the newest entry of each name, in all the directories that are or were at a path.
+func (h history) listDirectory(request *protocol.ListRequest) (*protocol.ListResponse, error) {
+	path, err := resolveVisiblePath(h.reader, h.permissions, request.Path)
+	if err != nil {
+		return nil, err
+	}
+	directories := collectDirectories(h.scanInodes(path.names))
+	if len(directories) == 0 {
+		_, err := resolveDirectory(h.reader, h.permissions, request.Path)
+		return nil, err
+	}
+	prefix := strings.TrimSuffix(path.String(), "/") + "/"
+	var page listPage
+	for name, parents := range scanChildNames(h.reader, directories, string(request.PageToken)) {
+		entry := h.findNewestChild(parents, name)
+		if entry == nil {
+			continue
+		}
+		entry.file.IsDeleted = entry.deletion != notDeleted
+		isListed := h.permissions.Allows(readLevel, prefix+name) || !entry.file.IsDeleted && h.permissions.IsVisible(prefix+name)
+		if isListed && !page.addFile(prefix+name, entry.file) {
+			return &protocol.ListResponse{Files: page.files, NextPageToken: []byte(name)}, nil
+		}
+	}
+	return &protocol.ListResponse{Files: page.files}, nil
+}
+
+func (h history) findNewestChild(parents []*storedEntry, name string) (newest *storedEntry) {
+	for index := range parents {
+		for entry := range scanChildren(h.reader, parents[index:index+1], name) {
+			if newest != nil && entry.deletion < newest.deletion {
+				break
+			}
+			if h.isReadable(entry) {
+				newest = entry
+				break
+			}
+		}
+	}
+	return newest
+}
+
+func collectDirectories(inodes iter.Seq[*storedEntry]) (directories []*storedEntry) {
+	for entry := range inodes {
+		if entry.file.Type == directoryType {
+			directories = append(directories, entry)
+		}
+	}
+	return directories
+}
+
+// scanChildren yields the current and retained entries of name in each of parents.
+func scanChildren(reader state.Reader, parents []*storedEntry, name string) iter.Seq[*storedEntry] {
+	return func(yield func(*storedEntry) bool) {
+		for _, parent := range parents {
+			for entry := parent.findChild(reader, name); entry != nil; entry = parent.findDeletedChild(reader, entry.key) {
+				if !yield(entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// scanChildNames yields, from firstName on, each name that exists or is in the trash in any of directories, with the
+// directories that have it. It holds no iterator while it yields.
+func scanChildNames(
+	reader state.Reader, directories []*storedEntry, firstName string,
+) iter.Seq2[string, []*storedEntry] {
+	return func(yield func(string, []*storedEntry) bool) {
+		var byNextName btree.Map[string, []*storedEntry]
+		queueDirectories := func(directories []*storedEntry, lowestName string) {
+			for _, directory := range directories {
+				names := append(findNextName(reader, entryHeaders, directory, lowestName),
+					findNextName(reader, trash, directory, lowestName)...)
+				if len(names) > 0 {
+					queued, _ := byNextName.Get(slices.Min(names))
+					byNextName.Set(slices.Min(names), append(queued, directory))
+				}
+			}
+		}
+		queueDirectories(directories, firstName)
+		for byNextName.Len() > 0 {
+			name, parents, _ := byNextName.PopMin()
+			// The order must not depend on firstName, because a page can end between two versions of one name.
+			slices.SortFunc(parents, func(a, b *storedEntry) int { return cmp.Compare(b.deletion, a.deletion) })
+			if !yield(name, parents) {
+				return
+			}
+			queueDirectories(parents, name+"\x01")
+		}
+	}
+}
+
+// findNextName returns directory's first name in table from lowestName on, if it has one.
+func findNextName[Row any](
+	reader state.Reader, table state.Table[Row], directory *storedEntry, lowestName string,
+) []string {
+	inode := directory.file.Inode
+	for key := range table.Scan(reader, newEntryKey(inode, lowestName), state.NewKey(inode+1)) {
+		return []string{decodeLocation(key).Name}
+	}
+	return nil
+}

@@ -1,0 +1,51 @@
+package namespace
+
+import (
+	"cmp"
+
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// workBudget bounds the time and memory of one commit. Work stops once it is exhausted, and the commit is then refused,
+// so every charge is part of the stored format. A nil workBudget is unlimited.
+type workBudget struct{ stepCount, resultSize int }
+
+// chargeSteps reports whether the work may continue.
+func (b *workBudget) chargeSteps(count int) bool {
+	if b == nil {
+		return true
+	}
+	b.stepCount += count
+	return b.stepCount <= limits.MaxStepsPerCommit
+}
+
+// chargeEntry accounts for an entry that an operation has written and returns.
+func (b *workBudget) chargeEntry(path string, file *protocol.FileInfo) {
+	if b == nil {
+		return
+	}
+	// The other fields have at most this many bytes.
+	const fixedSize = 320
+	size := len(path) + len(file.SymlinkTarget)
+	b.resultSize += fixedSize + size
+	b.chargeSteps(size / limits.BytesPerStep)
+	b.chargeAttributes(file)
+}
+
+// chargeAttributes accounts for reading or writing file's extended attributes.
+func (b *workBudget) chargeAttributes(file *protocol.FileInfo) {
+	for _, attribute := range file.ExtendedAttributes {
+		b.chargeSteps(1 + (len(attribute.Name)+len(attribute.Value))/limits.BytesPerStep)
+	}
+}
+
+func (b *workBudget) checkLimits() error {
+	if b == nil {
+		return nil
+	}
+	return cmp.Or(
+		limits.Check("number of steps (path components, quotas, deleted entries and attributes) in one commit",
+			b.stepCount, limits.MaxStepsPerCommit),
+		limits.Check("size of a commit's result in bytes", b.resultSize, limits.MaxCommitResultSize))
+}
