@@ -28,7 +28,7 @@ func (c *Client) CloneDirectory(ctx context.Context, source, path string) (FileI
 	})
 	decoded, err := decodeOutcome(TransactionID(transaction.ID), path, result, err)
 	if err != nil {
-		return FileInfo{}, err
+		return FileInfo{}, markAbsenceRequired(err)
 	}
 	return decoded.Files[0], nil
 }

@@ -106,6 +106,9 @@ func (t *Transaction) commitStrict(ctx context.Context) (CommitResult, error) {
 		result, err := t.submitOperations(ctx)
 		failed := t.operations[min(int(result.GetFailedOperation()), len(t.operations)-1)]
 		decoded, err := decodeOutcome(t.ID(), failed.getPath(), result, err)
+		if failed.getExpectedVersion() == 0 {
+			err = markAbsenceRequired(err)
+		}
 		if !mayRebase || !errors.Is(err, ErrConflict) || !failed.hasOption(kindRebase) {
 			return decoded, err
 		}

@@ -1,6 +1,7 @@
 package cowstore
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 
@@ -50,18 +51,34 @@ var (
 	errFileDiscarded = errcode.InvalidArgument.Errorf("the file was discarded: %w", fs.ErrClosed)
 )
 
-// ConflictError reports a failed precondition. It matches ErrConflict.
+// ConflictError reports a failed precondition. It matches ErrConflict, and fs.ErrExist too if the path had to be
+// absent.
 type ConflictError struct {
 	Path string
 	// Current is the entry that the path had instead, or nil if it had none.
 	Current *FileInfo
 	// Message says which precondition failed.
 	Message string
+
+	requiresAbsence bool
 }
 
 func (e *ConflictError) Error() string { return e.Message }
 
 func (e *ConflictError) Unwrap() error { return ErrConflict }
+
+// Is reports whether target is fs.ErrExist and the conflict is that the path exists.
+func (e *ConflictError) Is(target error) bool {
+	return target == fs.ErrExist && e.requiresAbsence && e.Current != nil
+}
+
+// markAbsenceRequired records, if err is a conflict, that its operation expected no entry.
+func markAbsenceRequired(err error) error {
+	if conflict, ok := errors.AsType[*ConflictError](err); ok {
+		conflict.requiresAbsence = true
+	}
+	return err
+}
 
 // OutcomeUnknownError reports a commit that may have taken effect. It matches ErrOutcomeUnknown and no other class.
 type OutcomeUnknownError struct {

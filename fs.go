@@ -1,18 +1,14 @@
 package cowstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"io/fs"
 	"path"
 	"time"
-
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
-
-// maxSymlinkCount bounds the symbolic links followed for one name, as on Linux.
-const maxSymlinkCount = 40
 
 // FS returns a read-only view of the store, in which the name "show/a.usd" is the path "/show/a.usd". It follows
 // symbolic links, taking absolute targets as paths in the store. It implements fs.StatFS, fs.ReadDirFS and
@@ -74,42 +70,15 @@ func useEntry[T any](
 	if !fs.ValidPath(name) {
 		return zero, &fs.PathError{Op: operation, Path: name, Err: fs.ErrInvalid}
 	}
-	file, err := f.resolvePath(path.Join("/", name), followLast, new(int))
-	if err != nil {
+	entry, err := f.client.followSymlinks(f.ctx, path.Join("/", name), followLast)
+	if err := cmp.Or(err, entry.lookupError); err != nil {
 		return zero, &fs.PathError{Op: operation, Path: name, Err: err}
 	}
-	result, err := use(entryInfo{name: path.Base(name), file: file})
+	result, err := use(entryInfo{name: path.Base(name), file: entry.FileInfo})
 	if err != nil {
 		return zero, &fs.PathError{Op: operation, Path: name, Err: err}
 	}
 	return result, nil
-}
-
-// resolvePath follows the symbolic links in absolutePath. The catalog finds nothing below a link, so a path without
-// links costs one lookup, and the parents are examined only after a miss.
-func (f *fileSystem) resolvePath(absolutePath string, followLast bool, symlinkCount *int) (FileInfo, error) {
-	file, err := f.client.Stat(f.ctx, absolutePath)
-	if parentPath := path.Dir(absolutePath); errors.Is(err, fs.ErrNotExist) && parentPath != "/" {
-		parent, parentError := f.resolvePath(parentPath, true, symlinkCount)
-		if parentError != nil {
-			return FileInfo{}, parentError
-		}
-		if parent.Path != parentPath {
-			file, err = f.client.Stat(f.ctx, path.Join(parent.Path, path.Base(absolutePath)))
-		}
-	}
-	if err != nil || file.Type != TypeSymlink || !followLast {
-		return file, err
-	}
-	*symlinkCount++
-	if *symlinkCount > maxSymlinkCount {
-		return FileInfo{}, errcode.LimitExceeded.Errorf("more than %d levels of symbolic links", maxSymlinkCount)
-	}
-	directory := path.Dir(file.Path)
-	if path.IsAbs(file.SymlinkTarget) {
-		directory = "/"
-	}
-	return f.resolvePath(path.Join(directory, file.SymlinkTarget), true, symlinkCount)
 }
 
 func (f *fileSystem) listChildren(directory entryInfo) ([]fs.DirEntry, error) {

@@ -61,6 +61,13 @@ func (o operation) getPath() string {
 	return o.encoded.Path
 }
 
+func (o operation) getExpectedVersion() Version {
+	if o.file != nil {
+		return o.file.options.expectedVersion
+	}
+	return Version(o.encoded.GetPrecondition().GetVersion())
+}
+
 func (o operation) hasOption(kind optionKind) bool { return o.file != nil && o.file.options.has(kind) }
 
 // Begin starts a transaction, normally without a round trip. ctx also governs the reads and writes of its Files.

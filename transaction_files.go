@@ -169,7 +169,11 @@ func checkPrecondition(options operationOptions, current *protocol.FileInfo) err
 	}
 	message := fmt.Sprintf("%q is %s, expected it to be %s",
 		options.path, describeState(Version(current.GetVersion())), describeState(options.expectedVersion))
-	return newConflictError(options.path, current, message)
+	err := newConflictError(options.path, current, message)
+	if options.requiresAbsence() {
+		return markAbsenceRequired(err)
+	}
+	return err
 }
 
 func describeState(version Version) string {

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"io/fs"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -12,7 +13,7 @@ import (
 )
 
 // protocolVersion must equal PROTOCOL_VERSION in python/cowstore/_bridge.py.
-const protocolVersion = 1
+const protocolVersion = 2
 
 // handle identifies an open object. The parent chooses it, so it can release an object whose response it never read.
 type handle uint64
@@ -47,8 +48,11 @@ type request struct {
 	Force          bool             `json:"force"`
 	Merge          bool             `json:"merge"`
 	Recursive      bool             `json:"recursive"`
+	FollowLast     bool             `json:"follow_last"`
 	Permissions    *uint32          `json:"permissions"`
 	ModifiedTimeNs *int64           `json:"modified_time_ns"`
+	// ExtendedAttributes has a nil value for each name to remove.
+	ExtendedAttributes map[string][]byte `json:"extended_attributes"`
 
 	// buffer is the channel's shared memory. The parent does not touch it until it has the response.
 	buffer []byte
@@ -74,6 +78,13 @@ func (r *request) listOptions() []cowstore.OperationOption {
 	if r.ModifiedTimeNs != nil {
 		options = append(options, cowstore.WithModifiedTime(time.Unix(0, *r.ModifiedTimeNs)))
 	}
+	for name, value := range r.ExtendedAttributes {
+		if value == nil {
+			options = append(options, cowstore.WithoutExtendedAttribute(name))
+		} else {
+			options = append(options, cowstore.WithExtendedAttribute(name, value))
+		}
+	}
 	return options
 }
 
@@ -83,11 +94,12 @@ type response struct {
 }
 
 type failure struct {
-	Code        errcode.Code           `json:"code"`
-	Message     string                 `json:"message"`
-	Path        string                 `json:"path"`
-	Current     *fileInfo              `json:"current"`
-	Transaction cowstore.TransactionID `json:"transaction"`
+	Code          errcode.Code           `json:"code"`
+	Message       string                 `json:"message"`
+	Path          string                 `json:"path"`
+	AlreadyExists bool                   `json:"already_exists"`
+	Current       *fileInfo              `json:"current"`
+	Transaction   cowstore.TransactionID `json:"transaction"`
 }
 
 type fileInfo struct {
@@ -101,6 +113,8 @@ type fileInfo struct {
 	Author         string            `json:"author"`
 	SymlinkTarget  string            `json:"symlink_target"`
 	BlockSize      int               `json:"block_size"`
+	ChangedTimeNs  int64             `json:"changed_time_ns"`
+	CommitTimeNs   int64             `json:"commit_time_ns"`
 }
 
 func encodeFileInfo(info cowstore.FileInfo) *fileInfo {
@@ -108,6 +122,7 @@ func encodeFileInfo(info cowstore.FileInfo) *fileInfo {
 		Path: info.Path, Type: info.Type, Version: info.Version, Size: info.Size,
 		Permissions: filemode.Encode(info.Mode), ModifiedTimeNs: info.ModifiedTime.UnixNano(),
 		Owner: info.Owner, Author: info.Author, SymlinkTarget: info.SymlinkTarget, BlockSize: info.BlockSize,
+		ChangedTimeNs: info.ChangedTime.UnixNano(), CommitTimeNs: info.CommitTime.UnixNano(),
 	}
 }
 
@@ -115,7 +130,10 @@ func sendResponse(socket io.Writer, result any, err error) error {
 	if err == nil {
 		return json.NewEncoder(socket).Encode(response{Result: result})
 	}
-	encoded := &failure{Code: errcode.Classify(err), Message: err.Error()}
+	encoded := &failure{Code: errcode.Classify(err), Message: err.Error(), AlreadyExists: errors.Is(err, fs.ErrExist)}
+	if kept, ok := errors.AsType[*cowstore.KeptUploadError](err); ok {
+		encoded.Path = kept.RecoveryPath
+	}
 	if unknown, ok := errors.AsType[*cowstore.OutcomeUnknownError](err); ok {
 		encoded.Transaction = unknown.Transaction
 	}

@@ -23,8 +23,8 @@ func (s *server) executeRequest(ctx context.Context, encoded []byte, call *reque
 	switch object := object.(type) {
 	case *cowstore.Transaction:
 		return s.callTransaction(ctx, object, call)
-	case *cowstore.File:
-		return callFile(object, call)
+	case openFile:
+		return s.callFile(ctx, object, call)
 	case *cowstore.Reader:
 		return callReader(object, call)
 	}
@@ -36,6 +36,11 @@ func (s *server) callClient(ctx context.Context, call *request) (any, error) {
 	case "stat":
 		info, err := s.client.StatVersion(ctx, call.Path, call.Version)
 		return encodeFileInfo(info), err
+	case "get_extended_attributes":
+		info, err := s.client.Stat(ctx, call.Path)
+		return info.ExtendedAttributes, err
+	case "resolve_symlinks":
+		return s.client.EvalSymlinks(ctx, call.Path, call.FollowLast)
 	case "list_directory":
 		return collectEntries(s.client.ReadDir(ctx, call.Path))
 	case "list_history":
@@ -68,7 +73,7 @@ func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Tran
 		if err != nil {
 			return nil, err
 		}
-		s.objects.Store(call.NewHandle, file)
+		s.objects.Store(call.NewHandle, openFile{file, transaction.ID()})
 		return file.Size(), nil
 	}
 	switch options := call.listOptions(); call.Method {
@@ -96,11 +101,7 @@ func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Tran
 	case "set_attributes":
 		return nil, transaction.SetAttributes(call.Path, options...)
 	case "commit":
-		result, err := transaction.Commit(ctx)
-		if err == nil {
-			s.objects.Store(call.NewHandle, commitRecord{transaction.ID(), result})
-		}
-		return encodeCommitResult(result, err)
+		return s.commitTransaction(ctx, transaction.ID(), transaction.Commit, call)
 	}
 	return nil, newMethodError(call)
 }
@@ -110,6 +111,17 @@ func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Tran
 type commitRecord struct {
 	transaction cowstore.TransactionID
 	result      cowstore.CommitResult
+}
+
+func (s *server) commitTransaction(
+	ctx context.Context, transaction cowstore.TransactionID,
+	commit func(context.Context) (cowstore.CommitResult, error), call *request,
+) (any, error) {
+	result, err := commit(ctx)
+	if err == nil {
+		s.objects.Store(call.NewHandle, commitRecord{transaction, result})
+	}
+	return encodeCommitResult(result, err)
 }
 
 func (s *server) resolveTransaction(
@@ -123,8 +135,18 @@ func (s *server) resolveTransaction(
 	return s.client.Resolve(ctx, transaction)
 }
 
-func callFile(file *cowstore.File, call *request) (any, error) {
+type openFile struct {
+	*cowstore.File
+	transaction cowstore.TransactionID
+}
+
+func (s *server) callFile(ctx context.Context, file openFile, call *request) (any, error) {
 	switch call.Method {
+	case "check_write_access":
+		base, _ := file.Base()
+		return nil, s.client.CheckWriteAccess(s.client.NewTransferContext(ctx), call.Path, call.Size-base.Size)
+	case "commit":
+		return s.commitTransaction(ctx, file.transaction, file.CommitOrKeep, call)
 	case "write":
 		return transferData(file.WriteAt, call)
 	case "truncate":

@@ -25,7 +25,7 @@ const (
 
 type server struct {
 	client *cowstore.Client
-	// objects maps each handle to a *cowstore.Reader, *cowstore.File, *cowstore.Transaction or commitRecord.
+	// objects maps each handle to a *cowstore.Reader, openFile, *cowstore.Transaction or commitRecord.
 	objects sync.Map
 }
 

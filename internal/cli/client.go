@@ -25,6 +25,9 @@ func (a *application) withClient(run func(context.Context, *cowstore.Client, []s
 		}
 		// If the lease cannot be released, it expires. That does not change the command's outcome.
 		defer client.Close()
+		if err := resolveArguments(command, client, arguments); err != nil {
+			return err
+		}
 		return run(command.Context(), client, arguments)
 	}
 }

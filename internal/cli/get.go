@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"math"
 
@@ -28,11 +29,17 @@ With -r, LOCAL is the copy itself, and running the command again skips identical
 		Args:    cobra.ExactArgs(2),
 		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
 			path, local := arguments[0], arguments[1]
+			_, isDescriptor := findDescriptor(local)
+			if isDescriptor && isSameFile(local, "/proc/self/fd/1") {
+				local = streamArgument
+			}
 			switch {
 			case local == "":
 				return newUsageError("LOCAL is empty")
 			case local == streamArgument && (options.recursive || app.jsonOutput):
 				return newUsageError("stdout (-) cannot be the destination with -r or --json")
+			case isDescriptor && options.recursive:
+				return newUsageError("the file descriptor %q cannot be the destination with -r", local)
 			case !options.recursive:
 				return app.getFile(ctx, client, path, local, options)
 			}
@@ -66,10 +73,22 @@ func (a *application) getFile(
 		defer stopProgress()
 		return copier.GetStream(reader, options.selection, a.stdout)
 	}
-	err = copier.GetFile(reader, options.selection, local)
+	err = writeLocalFile(copier, reader, options.selection, local)
 	stopProgress()
 	if err != nil {
 		return err
 	}
 	return a.printFile(reader.Info())
+}
+
+func writeLocalFile(copier *transfer.Copier, reader *cowstore.Reader, selection cowstore.Range, local string) error {
+	descriptor, isDescriptor := findDescriptor(local)
+	if !isDescriptor {
+		return copier.GetFile(reader, selection, local)
+	}
+	output, err := duplicateInheritedDescriptor(descriptor, local)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(copier.GetStream(reader, selection, output), output.Close())
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"io"
 	"os"
-	"path"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -95,6 +94,10 @@ func (o *patchOptions) openFile(
 	if o.destination == "" {
 		return transaction.Edit(ctx, source, cowstore.IfVersion(o.ifVersion))
 	}
+	destination, err := client.EvalSymlinks(ctx, o.destination, false)
+	if err != nil {
+		return nil, err
+	}
 	base, err := client.Open(ctx, source)
 	if err != nil {
 		return nil, err
@@ -103,10 +106,10 @@ func (o *patchOptions) openFile(
 	precondition := o.buildOption()
 	// Versions are unique in the cluster, so --if-version identifies the file that it refers to. A stale version of
 	// either file is not the destination's current one, and is therefore a conflict.
-	if o.ifVersion == base.Info().Version && path.Clean(o.destination) != base.Info().Path {
+	if o.ifVersion == base.Info().Version && destination != base.Info().Path {
 		precondition = cowstore.IfAbsent()
 	}
-	return transaction.CloneReader(base, o.destination, precondition)
+	return transaction.CloneReader(base, destination, precondition)
 }
 
 func (a *application) applyPatch(

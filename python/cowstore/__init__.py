@@ -17,14 +17,19 @@ from ._errors import (
     NotEmptyError,
     NotFoundError,
     OutcomeUnknownError,
+    OverloadedError,
     PermissionDeniedError,
     QuotaExceededError,
     RefusedError,
+    StaleError,
     UnavailableError,
 )
 from ._files import BinaryReader, BinaryWriter, TextWriter
 from ._info import FileInfo
 from ._transaction import Transaction
+from ._version import read_version
+
+__version__ = read_version()
 
 __all__ = [
     "AbortedError",
@@ -46,9 +51,11 @@ __all__ = [
     "NotEmptyError",
     "NotFoundError",
     "OutcomeUnknownError",
+    "OverloadedError",
     "PermissionDeniedError",
     "QuotaExceededError",
     "RefusedError",
+    "StaleError",
     "TextWriter",
     "Transaction",
     "UnavailableError",

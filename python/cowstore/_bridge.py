@@ -14,7 +14,7 @@ from typing import Any, SupportsIndex
 
 from ._errors import BridgeError, decode_error
 
-PROTOCOL_VERSION = 1
+PROTOCOL_VERSION = 2
 BUFFER_SIZE = 4 << 20
 _RECEIVE_SIZE = 64 << 10
 _BUNDLED_BINARY = os.path.join(os.path.dirname(__file__), "bin", "cowstore")
@@ -49,9 +49,9 @@ def _exchange_messages(connection: socket.socket, request: bytes) -> Any:
     return json.loads(response)
 
 
-def _get_result(response: dict[str, Any], method: str) -> Any:
+def _get_result(response: dict[str, Any]) -> Any:
     if "error" in response:
-        raise decode_error(response["error"], method)
+        raise decode_error(response["error"])
     return response["result"]
 
 
@@ -101,7 +101,7 @@ class Bridge:
         _bridges.add(self)
         try:
             hello = _encode_message({"protocol_version": PROTOCOL_VERSION, **settings})
-            _get_result(_exchange_messages(self._control, hello), "hello")
+            _get_result(_exchange_messages(self._control, hello))
         except BaseException:
             self.close()
             raise
@@ -130,7 +130,7 @@ class Bridge:
         except ConnectionError as error:
             self.close()
             raise BridgeError(errno.EIO, f"`cowstore bridge` (pid={self.pid}) exited during {method!r}") from error
-        return _get_result(response, method)
+        return _get_result(response)
 
     def _send_request(self, request: bytes, data: memoryview | None, output: memoryview | None) -> Any:
         try:

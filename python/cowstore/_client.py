@@ -1,5 +1,6 @@
 """The connection to a cluster."""
 
+import base64
 import contextlib
 import io
 import os
@@ -149,6 +150,15 @@ class Client(Operations[FileInfo]):
     def stat(self, path: StrPath, *, version: int | None = None) -> FileInfo:
         """Describe `path`, or its retained `version`, without following a symlink."""
         return FileInfo(**self._call_method("stat", path=path, version=version))
+
+    def get_extended_attributes(self, path: StrPath) -> dict[str, bytes]:
+        """Return the extended attributes of `path`, which set_attributes changes."""
+        encoded = self._call_method("get_extended_attributes", path=path) or {}
+        return {name: base64.b64decode(value) for name, value in encoded.items()}
+
+    def resolve_symlinks(self, path: StrPath, *, follow_last: bool = True) -> str:
+        """Like os.path.realpath. Without `follow_last`, a symlink in the last component is kept."""
+        return str(self._call_method("resolve_symlinks", path=path, follow_last=follow_last))
 
     def exists(self, path: StrPath) -> bool:
         """Report whether `path` exists. An unreachable cluster raises an exception."""

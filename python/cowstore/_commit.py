@@ -47,7 +47,8 @@ class PendingCommit:
                 self.abort()
             raise
 
-    def commit(self) -> list[FileInfo]:
+    def commit(self, only_file: Handle | None = None) -> list[FileInfo]:
+        """Commit. If a quota refuses `only_file`, the bridge keeps it as a deleted entry."""
         self.check_open()
         bridge = self.handle.bridge
         bridge.check_open()
@@ -55,7 +56,8 @@ class PendingCommit:
         result_handle = next(bridge.handle_numbers)
         self._is_outcome_unknown = True
         try:
-            self.result = [FileInfo(**entry) for entry in self.handle.call_method("commit", new_handle=result_handle)]
+            entries = (only_file or self.handle).call_method("commit", new_handle=result_handle)
+            self.result = [FileInfo(**entry) for entry in entries]
         except BridgeError as error:
             raise self._build_unknown_error() from error
         except Error as error:

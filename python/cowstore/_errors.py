@@ -18,7 +18,7 @@ class ConflictError(Error):
 
 
 class AlreadyExistsError(ConflictError, FileExistsError):
-    """A path that was opened with mode "x" exists."""
+    """A path that had to be absent exists."""
 
 
 class OutcomeUnknownError(Error):
@@ -39,6 +39,10 @@ class UnavailableError(RefusedError):
     """The servers were unreachable or overloaded until the timeout."""
 
 
+class OverloadedError(UnavailableError):
+    """The cluster had no capacity for the request, or for the load of this client."""
+
+
 class LeaseExpiredError(RefusedError):
     """The client was out of contact for longer than lease_ttl. The client itself remains usable."""
 
@@ -52,7 +56,9 @@ class NoSpaceError(RefusedError):
 
 
 class QuotaExceededError(RefusedError):
-    """The commit would exceed a directory's quota."""
+    """The commit would exceed a directory's quota. If the upload was kept, pass `recovery_path` to Client.restore."""
+
+    recovery_path: str | None = None
 
 
 class PermissionDeniedError(RefusedError, PermissionError):
@@ -61,6 +67,10 @@ class PermissionDeniedError(RefusedError, PermissionError):
 
 class NotFoundError(Error, FileNotFoundError):
     """The path or version does not exist."""
+
+
+class StaleError(Error):
+    """The inode that a path starts from has been deleted."""
 
 
 class IsDirectoryError(Error, IsADirectoryError):
@@ -100,7 +110,7 @@ _CLASSES: dict[int, tuple[type[Error], int]] = {
     11: (QuotaExceededError, errno.EDQUOT),
     12: (UnavailableError, errno.EHOSTUNREACH),
     13: (UnavailableError, errno.ETIMEDOUT),
-    14: (UnavailableError, errno.EBUSY),
+    14: (OverloadedError, errno.EBUSY),
     15: (UnavailableError, errno.ETIMEDOUT),
     17: (CorruptError, errno.EIO),
     19: (InvalidArgumentError, errno.E2BIG),
@@ -108,12 +118,13 @@ _CLASSES: dict[int, tuple[type[Error], int]] = {
     21: (IsDirectoryError, errno.EISDIR),
     22: (NotEmptyError, errno.ENOTEMPTY),
     23: (AbortedError, errno.ECANCELED),
+    24: (StaleError, errno.ESTALE),
 }
 
 
-def decode_error(failure: dict[str, Any], method: str) -> Error:
+def decode_error(failure: dict[str, Any]) -> Error:
     error_class, error_number = _CLASSES.get(failure["code"], (Error, errno.EIO))
-    if error_class is ConflictError and method == "create":
+    if error_class is ConflictError and failure["already_exists"]:
         error_class, error_number = AlreadyExistsError, errno.EEXIST
     error = error_class(error_number, failure["message"])
     if isinstance(error, ConflictError):
@@ -121,4 +132,6 @@ def decode_error(failure: dict[str, Any], method: str) -> Error:
         error.current = failure["current"] and FileInfo(**failure["current"])
     elif isinstance(error, OutcomeUnknownError):
         error.transaction_id = failure["transaction"]
+    elif isinstance(error, QuotaExceededError):
+        error.recovery_path = failure["path"] or None
     return error

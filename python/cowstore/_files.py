@@ -48,6 +48,7 @@ class BinaryWriter(io.BufferedRandom):
         self._writer = raw
         self._pending = raw.pending
         self._commits_on_close = commits_on_close
+        raw.needs_access_check = commits_on_close
         self._exception_at_open = sys.exc_info()[1]
         self._is_aborted_implicitly = False
         super().__init__(raw, _WRITE_BUFFER_SIZE)
@@ -98,7 +99,7 @@ class BinaryWriter(io.BufferedRandom):
             self._writer.close()
         if self._commits_on_close:
             with self._pending.abort_on_error():
-                self._pending.commit()
+                self._writer.commit()
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: Any) -> None:
         if exception_type is None:

@@ -8,6 +8,10 @@ from typing import Literal, Union
 StrPath = Union[str, "os.PathLike[str]"]
 
 
+def _convert_time(time_ns: int) -> datetime.datetime:
+    return datetime.datetime.fromtimestamp(time_ns / 1e9, datetime.timezone.utc)
+
+
 @dataclasses.dataclass(frozen=True)
 class FileInfo:
     """A directory entry at one version. Versions are unique in the cluster and grow with each commit."""
@@ -22,8 +26,20 @@ class FileInfo:
     author: str
     symlink_target: str
     block_size: int
+    changed_time_ns: int = 0
+    commit_time_ns: int = 0
 
     @property
     def modified_time(self) -> datetime.datetime:
         """modified_time_ns as a datetime in UTC."""
-        return datetime.datetime.fromtimestamp(self.modified_time_ns / 1e9, datetime.timezone.utc)
+        return _convert_time(self.modified_time_ns)
+
+    @property
+    def changed_time(self) -> datetime.datetime:
+        """When the content, the attributes, the name or a directory's entries last changed. No client can set it."""
+        return _convert_time(self.changed_time_ns)
+
+    @property
+    def commit_time(self) -> datetime.datetime:
+        """When this version was committed. No client can set it."""
+        return _convert_time(self.commit_time_ns)

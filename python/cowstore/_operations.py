@@ -1,6 +1,8 @@
 """The operations on directory entries that Client and Transaction share."""
 
 import abc
+import base64
+from collections.abc import Mapping
 from typing import Any, Generic, TypeVar
 
 from ._info import StrPath
@@ -54,9 +56,22 @@ class Operations(abc.ABC, Generic[Result]):
         return self._apply_operation("symlink", source=target, path=path, force=force)
 
     def set_attributes(
-        self, path: StrPath, *, permissions: int | None = None, modified_time_ns: int | None = None
+        self,
+        path: StrPath,
+        *,
+        permissions: int | None = None,
+        modified_time_ns: int | None = None,
+        extended_attributes: Mapping[str, bytes | None] | None = None,
     ) -> Result:
-        """Change the permission bits or the modification time, without adding a version."""
+        """Change attributes without adding a version. A value of None in `extended_attributes` removes that name."""
+        encoded = {
+            name: None if value is None else base64.b64encode(value).decode()
+            for name, value in (extended_attributes or {}).items()
+        }
         return self._apply_operation(
-            "set_attributes", path=path, permissions=permissions, modified_time_ns=modified_time_ns
+            "set_attributes",
+            path=path,
+            permissions=permissions,
+            modified_time_ns=modified_time_ns,
+            extended_attributes=encoded,
         )

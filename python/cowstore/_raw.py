@@ -13,6 +13,8 @@ from ._errors import InvalidArgumentError
 from ._info import FileInfo, StrPath
 
 _MIN_READ_SIZE = 64 << 10
+# From this file size on, a refusal before the upload is worth a round trip.
+_ACCESS_CHECK_SIZE = 256 << 10
 
 
 def _split_buffer(buffer: memoryview, offset: int) -> Iterator[tuple[memoryview, int]]:
@@ -95,11 +97,12 @@ class RawReader(_RawFile):
 
 
 class RawWriter(_RawFile):
-    """Writes a file of a transaction. It never commits, and its handle outlives close() for the sake of save_as."""
+    """Writes a file of a transaction. Its handle outlives close(), for the sake of save_as and commit."""
 
     mode = "rb+"
     is_append_only = False
     ignores_writes = False
+    needs_access_check = False  # Set for a transaction's only file: another operation could free quota.
 
     def __init__(self, pending: PendingCommit, method: str, path: StrPath, **options: Any) -> None:
         self.pending = pending
@@ -115,7 +118,11 @@ class RawWriter(_RawFile):
             return memoryview(buffer).nbytes
         with self.pending.abort_on_error():
             data = memoryview(buffer).cast("B")
-            for chunk, offset in _split_buffer(data, self.size if self.is_append_only else self._offset):
+            start = self.size if self.is_append_only else self._offset
+            if self.needs_access_check and start + len(data) > max(self.size, _ACCESS_CHECK_SIZE):
+                self.needs_access_check = False
+                self._handle.call_method("check_write_access", path=self.name, size=start + len(data))
+            for chunk, offset in _split_buffer(data, start):
                 self._handle.call_method("write", data=chunk, offset=offset, size=len(chunk))
                 self._offset = offset + len(chunk)
                 self.size = max(self.size, self._offset)
@@ -127,6 +134,10 @@ class RawWriter(_RawFile):
             self._handle.call_method("truncate", size=size)
             self.size = size
             return size
+
+    def commit(self) -> None:
+        """Commit a transaction that has no other operation."""
+        self.pending.commit(self._handle)
 
     def save_as(self, path: StrPath) -> None:
         self._handle.call_method("save_as", path=path)

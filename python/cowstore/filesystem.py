@@ -4,21 +4,30 @@ import contextlib
 import dataclasses
 import datetime
 import errno
-import glob
-from collections.abc import Iterator
-from typing import Any
+import os
+import posixpath
+import time
+from collections.abc import Callable, Iterator
+from typing import Any, TypeVar
 
 from fsspec import AbstractFileSystem
+from fsspec.callbacks import NoOpCallback
 from fsspec.core import get_compression
+from fsspec.utils import isfilelike
 
 from ._client import Client
-from ._errors import ConflictError, NotDirectoryError
+from ._errors import InvalidArgumentError, NotDirectoryError, NotFoundError
 from ._files import parse_mode
+from ._fsspec_files import CacheableReader, open_deferred_writer
+from ._fsspec_moves import check_renames, drop_descendants, pair_paths
 from ._info import FileInfo, StrPath
 from ._transaction import Transaction
 
 _CLIENT_OPTIONS = ("timeout", "cache_size")
 _OPEN_OPTIONS = ("version", "if_version", "force", "encoding", "errors", "newline")
+_ABSENCE_ERRORS = (NotFoundError, NotDirectoryError)
+
+Result = TypeVar("Result")
 
 
 def _select_options(options: dict[str, Any], names: tuple[str, ...]) -> dict[str, Any]:
@@ -26,8 +35,9 @@ def _select_options(options: dict[str, Any], names: tuple[str, ...]) -> dict[str
     return {name: options[name] for name in names if options.get(name) is not None}
 
 
-def _describe_entry(info: FileInfo) -> dict[str, Any]:
-    return {**dataclasses.asdict(info), "name": info.path, "type": "link" if info.type == "symlink" else info.type}
+def _describe_entry(info: FileInfo, name: str) -> dict[str, Any]:
+    is_link = info.type == "symlink"
+    return {**dataclasses.asdict(info), "name": name, "type": "link" if is_link else info.type, "islink": is_link}
 
 
 class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec has no type annotations.
@@ -80,73 +90,209 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         **options: Any,
     ) -> Any:
         if get_compression(path, compression) is None:
-            return self._open(path, mode, **options)
+            return self._open_file(path, mode, **options)
         if parse_mode(mode) != "r":
             # fsspec would leave the underlying file to the garbage collector, which never commits.
             raise ValueError(f"to write with compression={compression!r}, use fsspec.open")
         return super().open(path, mode, compression=compression, **options)
 
-    def _open(self, path: str, mode: Any = "rb", **options: Any) -> Any:
-        target = self.client if parse_mode(mode) == "r" else self._target
-        return target.open(self._strip_protocol(path), mode, **_select_options(options, _OPEN_OPTIONS))
+    def _open(self, path: str, mode: str = "rb", block_size: int | None = None, **options: Any) -> Any:
+        file = self._open_file(path, mode, **options)
+        return CacheableReader(self, path, file, block_size) if mode == "rb" and "cache_type" in options else file
 
-    def info(self, path: str, version: int | None = None, **_: Any) -> dict[str, Any]:
-        return _describe_entry(self.client.stat(self._strip_protocol(path), version=version))
+    def _open_file(self, path: str, mode: Any, autocommit: bool = True, **options: Any) -> Any:
+        options = _select_options(options, _OPEN_OPTIONS)
+        if parse_mode(mode) == "r":
+            return self._read_path(path, lambda target: self.client.open(target, mode, **options))
+        path = self._resolve_path(path, follow_last=parse_mode(mode) != "x")
+        if autocommit or self._target is not self.client:
+            return self._target.open(path, mode, **options)
+        return open_deferred_writer(self.client.begin(), path, mode, **options)
 
-    def exists(self, path: str, **_: Any) -> bool:
-        return self.client.exists(self._strip_protocol(path))
+    def _resolve_path(self, path: str, follow_last: bool = False) -> str:
+        return self.client.resolve_symlinks(self._strip_protocol(path), follow_last=follow_last)
 
-    def modified(self, path: str) -> datetime.datetime:
-        return self.client.stat(self._strip_protocol(path)).modified_time
-
-    def ls(self, path: str, detail: bool = True, **_: Any) -> list[Any]:
+    def _read_path(self, path: str, read: Callable[[str], Result], follow_last: bool = True) -> Result:
+        """Call `read` with `path`, and after a failure that a symlink explains, with the resolved path."""
         path = self._strip_protocol(path)
         try:
-            entries = self.client.list_directory(path)
+            return read(path)
+        except (NotFoundError, NotDirectoryError, InvalidArgumentError):
+            resolved = self._resolve_path(path, follow_last)
+            if resolved == path:
+                raise
+        return read(resolved)
+
+    def _stat_link(self, path: str, version: int | None = None) -> FileInfo:
+        return self._read_path(path, lambda target: self.client.stat(target, version=version), follow_last=False)
+
+    def info(self, path: str, version: int | None = None, **_: Any) -> dict[str, Any]:
+        """Describe the target of a symlink, or the link itself if it is dangling or part of a loop."""
+        link = target = self._stat_link(path, version)
+        if link.type != "symlink":
+            return _describe_entry(link, self._strip_protocol(path))
+        with contextlib.suppress(*_ABSENCE_ERRORS, InvalidArgumentError):
+            target = self.client.stat(self._resolve_path(path, follow_last=True))
+        description = _describe_entry(target, self._strip_protocol(path))
+        return {**description, "islink": True, "symlink_target": link.symlink_target}
+
+    def _get_type(self, path: str, follow_last: bool = True) -> str | None:
+        """Return None for an absent path. The predicates of fsspec would also report absence during an outage."""
+        try:
+            return str(self.info(path)["type"]) if follow_last else self._stat_link(path).type
+        except _ABSENCE_ERRORS:
+            return None
+
+    def exists(self, path: str, **_: Any) -> bool:
+        return self._get_type(path) in ("file", "directory")
+
+    def lexists(self, path: str, **_: Any) -> bool:
+        return self._get_type(path, follow_last=False) is not None
+
+    def isfile(self, path: str) -> bool:
+        return self._get_type(path) == "file"
+
+    def isdir(self, path: str) -> bool:
+        return self._get_type(path) == "directory"
+
+    def islink(self, path: str) -> bool:
+        return self._get_type(path, follow_last=False) == "symlink"
+
+    def is_real_directory(self, path: str) -> bool:
+        """Report whether `path` is a directory, and not a symlink to one."""
+        return self._get_type(path, follow_last=False) == "directory"
+
+    def modified(self, path: str) -> datetime.datetime:
+        return self.client.stat(self._resolve_path(path, follow_last=True)).modified_time
+
+    def ls(self, path: str, detail: bool = True, walk_errors: list[OSError] | None = None, **_: Any) -> list[Any]:
+        try:
+            entries = self._list_entries(self._strip_protocol(path))
+        except OSError as error:
+            if walk_errors is not None and not isinstance(error, _ABSENCE_ERRORS):
+                walk_errors.append(error)
+            raise
+        return entries if detail else [entry["name"] for entry in entries]
+
+    def _list_entries(self, path: str) -> list[dict[str, Any]]:
+        try:
+            entries = self._read_path(path, self.client.list_directory)
         except NotDirectoryError:
-            entries = [self.client.stat(path)]
-        return [_describe_entry(entry) if detail else entry.path for entry in entries]
+            return [self.info(path)]
+        return [_describe_entry(entry, posixpath.join(path, posixpath.basename(entry.path))) for entry in entries]
+
+    def walk(self, path: str, *arguments: Any, **options: Any) -> Iterator[Any]:
+        """Raise the error of a failed listing. By default find, glob, du, get and copy would omit that directory."""
+        errors: list[OSError] = []
+        yield from super().walk(path, *arguments, **{**options, "walk_errors": errors})
+        if errors and "on_error" not in options:
+            raise errors[0]
 
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
         if not create_parents:
-            self.client.stat(self._parent(path))
+            self.info(self._parent(path))
         self.makedirs(path)
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
-        if exist_ok and self.isdir(path):
+        if not (exist_ok and self.isdir(path)):
+            self._target.mkdir(self._resolve_path(path), exist_ok=exist_ok)
+
+    def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
+        if truncate or not self.exists(path):
+            self.pipe_file(path, b"", mode="overwrite" if truncate else "create", **options)
+        else:
+            self._target.set_attributes(self._resolve_path(path, follow_last=True), modified_time_ns=time.time_ns())
+
+    def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
+        with self.open(path, "xb" if mode == "create" else "wb", **options) as file:
+            file.write(value)
+
+    def put_file(self, lpath: str, rpath: str, callback: Any = None, mode: str = "overwrite", **options: Any) -> None:
+        if os.path.isdir(lpath):
+            self.makedirs(rpath, exist_ok=True)
             return
-        try:
-            self._target.mkdir(self._strip_protocol(path), exist_ok=exist_ok)
-        except ConflictError as error:
-            raise FileExistsError(errno.EEXIST, error.strerror) from error
+        with open(lpath, "rb") as source, self.open(rpath, "xb" if mode == "create" else "wb", **options) as output:
+            self._copy_stream(source, output, os.path.getsize(lpath), callback)
+
+    def _copy_stream(self, source: Any, output: Any, size: int | None, callback: Any) -> None:
+        callback = callback or NoOpCallback()
+        callback.set_size(size)
+        while data := source.read(self.blocksize):
+            output.write(data)
+            callback.relative_update(len(data))
+
+    def _list_roots(self, path: Any, recursive: bool) -> set[str] | None:
+        """Return the paths at which a recursive copy starts. It follows these if they are symlinks."""
+        return set(self.expand_path(self._strip_protocol(path))) if recursive else None
+
+    def get(self, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        super().get(rpath, lpath, recursive, *arguments, roots=self._list_roots(rpath, recursive), **options)
+
+    def get_file(
+        self,
+        rpath: str,
+        lpath: Any = None,
+        callback: Any = None,
+        outfile: Any = None,
+        roots: set[str] | None = None,
+        **options: Any,
+    ) -> None:
+        """Below `roots`, recreate a symlink unless its target is a file."""
+        outfile = lpath if isfilelike(lpath) else outfile
+        if outfile is None:
+            entry = self.info(rpath, **options)
+            os.makedirs(os.path.dirname(lpath) or ".", exist_ok=True)
+            if entry["islink"] and entry["type"] != "file" and roots is not None and rpath not in roots:
+                if os.path.islink(lpath):
+                    os.remove(lpath)
+                return os.symlink(entry["symlink_target"], lpath)
+            if entry["type"] == "directory":
+                return os.makedirs(lpath, exist_ok=True)
+        with self.open(rpath, "rb", **options) as source:
+            with open(lpath, "wb") if outfile is None else contextlib.nullcontext(outfile) as output:
+                self._copy_stream(source, output, getattr(source, "size", None), callback)
+
+    def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        super().copy(path1, path2, recursive, *arguments, roots=self._list_roots(path1, recursive), **options)
+
+    def cp_file(self, path1: str, path2: str, roots: set[str] | None = None, **_: Any) -> None:
+        """Below `roots`, copy a symlink and not its target."""
+        entry = self.info(path1)
+        if entry["islink"] and roots is not None and path1 not in roots:
+            self._target.symlink(entry["symlink_target"], self._resolve_path(path2), force=True)
+        elif entry["type"] == "directory":
+            self.makedirs(path2, exist_ok=True)
+        else:
+            self._target.clone(entry["path"], self._resolve_path(path2, follow_last=True), force=True)
 
     def rmdir(self, path: str) -> None:
-        if self.info(path)["type"] != "directory":
+        if self._stat_link(path).type != "directory":
             raise NotDirectoryError(errno.ENOTDIR, f"{path!r} is not a directory")
         self.rm_file(path)
 
     def rm_file(self, path: str) -> None:
-        self._target.remove(self._strip_protocol(path))
+        self._target.remove(self._resolve_path(path))
 
-    def rm(self, path: str | list[str], recursive: bool = False, maxdepth: int | None = None) -> None:
-        if self._is_single_path(path) and maxdepth is None:
-            # One commit, which a recursive restore undoes.
-            self._target.remove(self._strip_protocol(path), recursive=recursive)
-        else:
-            super().rm(path, recursive, maxdepth)
-
-    def cp_file(self, path1: str, path2: str, **_: Any) -> None:
-        if self.isdir(path1):
-            self.makedirs(path2, exist_ok=True)
-        else:
-            self._target.clone(self._strip_protocol(path1), self._strip_protocol(path2), force=True)
+    def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
+        """Remove a symlink and not its target. Each directory tree is one commit, which a recursive restore undoes."""
+        paths = [self._resolve_path(match) for match in self.expand_path(self._strip_protocol(path))]
+        for root in drop_descendants(paths) if recursive else paths[::-1]:
+            if recursive and maxdepth is not None and self.is_real_directory(root):
+                for entry in sorted({root, *self.find(root, maxdepth, withdirs=True)}, reverse=True):
+                    self._target.remove(entry)
+            else:
+                self._target.remove(root, recursive=recursive)
 
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
-        is_new_name = isinstance(path2, str) and not path2.endswith("/") and not self.isdir(path2)
-        if self._is_single_path(path1) and is_new_name and maxdepth is None:
-            self._target.rename(self._strip_protocol(path1), self._strip_protocol(path2), force=True)
-        else:
-            super().mv(path1, path2, recursive=recursive, maxdepth=maxdepth)
-
-    def _is_single_path(self, path: Any) -> bool:
-        return not isinstance(path, list) and not glob.has_magic(self._strip_protocol(path))
+        """Rename each source. With `maxdepth`, rename only the files of a directory down to that depth."""
+        renames = []
+        for pair in pair_paths(self, path1, path2, recursive):
+            source, destination = map(self._resolve_path, pair)
+            paths = self.find(source, maxdepth) if maxdepth is not None and self.is_real_directory(source) else [source]
+            renames += [(path, destination + path.removeprefix(source)) for path in paths]
+        check_renames(renames)
+        for source, destination in renames:
+            if source == destination:
+                self._stat_link(source)  # Raises if it is absent.
+            else:
+                self._target.rename(source, destination, force=True)

@@ -25,6 +25,7 @@ func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, 
 	if err := c.planDownload(ctx, &plan, root, localRoot); err != nil {
 		return Summary{}, err
 	}
+	ancestors := listChangingAncestors(localRoot)
 	if err := forEachDirectory(ctx, &plan.preorder, prepareDirectory); err != nil {
 		return Summary{}, err
 	}
@@ -32,9 +33,10 @@ func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, 
 		return Summary{}, err
 	}
 	// Children come first, because a parent's final mode may deny access to them.
-	return plan.summary, forEachDirectory(ctx, &plan.postorder, func(directory *entry) error {
+	err = forEachDirectory(ctx, &plan.postorder, func(directory *entry) error {
 		return setAttributes(directory.LocalPath, directory.Info)
 	})
+	return plan.summary, cmp.Or(err, syncDirectories(ctx, ancestors, &plan.postorder))
 }
 
 func (c *Copier) planDownload(ctx context.Context, plan *listing, root, localRoot string) error {

@@ -36,6 +36,8 @@ type entry struct {
 	// The remaining fields serve the planning of an upload. hasSameAttributes means that the destination has the mode
 	// and the modification time of the source.
 	isRoot, isParentStored, hasSameAttributes bool
+	// storedSize is the size of the destination.
+	storedSize int64
 }
 
 // listing holds the entries of a tree that a transfer has to process. The zero value is empty.
@@ -45,6 +47,8 @@ type listing struct {
 	// files includes symlinks.
 	files   spool
 	summary Summary
+	// addedBytes is the net growth that an upload causes.
+	addedBytes int64
 }
 
 func (l *listing) closeSpools() {

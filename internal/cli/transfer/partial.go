@@ -36,7 +36,10 @@ func writeAtomically(localPath string, mode fs.FileMode, write func(*os.File) er
 	if err := write(file); err != nil {
 		return err
 	}
-	return partials.publishFiles()
+	if err := partials.publishFiles(); err != nil {
+		return err
+	}
+	return syncDirectory(filepath.Dir(localPath))
 }
 
 // partialSet holds temporary files that are made durable together, and only then get their final names.

@@ -1,6 +1,7 @@
 package transfer
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -19,4 +20,21 @@ func TestDownloadsAreSyncedBeforeTheirRenames(t *testing.T) {
 		return partials.publishFiles()
 	})
 	require.Equal(t, []string{"fsync", "fsync", "rename", "rename"}, calls)
+}
+
+func TestGetSyncsTheDirectoryAfterTheRename(t *testing.T) {
+	calls := synctrace.TraceCalls(t, func() error {
+		return writeAtomically(filepath.Join(t.TempDir(), "file"), 0o600, func(*os.File) error { return nil })
+	})
+	require.Equal(t, []string{"fsync", "rename", "fsync"}, calls)
+}
+
+func TestGetTreeSyncsEveryChangedDirectory(t *testing.T) {
+	calls := synctrace.TraceCalls(t, func() error {
+		copier, client, _ := newTestCopier(t)
+		client.PutFile("/show/shot/file", []byte("content"))
+		_, err := copier.GetTree(t.Context(), "/show", filepath.Join(t.TempDir(), "parent", "show"))
+		return err
+	})
+	require.Equal(t, []string{"fsync", "rename", "fsync", "fsync", "fsync", "fsync"}, calls)
 }

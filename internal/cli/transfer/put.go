@@ -1,8 +1,8 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
-	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -34,7 +34,8 @@ func (c *Copier) PutFile(
 		return c.PutStream(ctx, source, path, precondition)
 	}
 	c.progress.AddTotal(local.Size())
-	return c.replaceFile(ctx, path, func(file *cowstore.File) error { return c.uploadContent(file, source) },
+	return c.replaceFile(ctx, path, local.Size(),
+		func(file *cowstore.File) error { return c.uploadContent(file, source) },
 		precondition, cowstore.WithMode(local.Mode()&storedModeBits), cowstore.WithModifiedTime(local.ModTime()))
 }
 
@@ -42,7 +43,7 @@ func (c *Copier) PutFile(
 func (c *Copier) PutStream(
 	ctx context.Context, source io.Reader, path string, precondition cowstore.OperationOption,
 ) (cowstore.FileInfo, error) {
-	return c.replaceFile(ctx, path, func(file *cowstore.File) error {
+	return c.replaceFile(ctx, path, 0, func(file *cowstore.File) error {
 		_, err := c.WriteStream(file, 0, source)
 		return err
 	}, precondition)
@@ -56,16 +57,28 @@ func (c *Copier) WriteStream(file *cowstore.File, offset int64, source io.Reader
 	return file.ReadFrom(io.TeeReader(source, progressWriter{c.progress}))
 }
 
+// replaceFile checks the grants and the quota for minimumSize bytes before it calls write.
 func (c *Copier) replaceFile(
-	ctx context.Context, path string, write func(*cowstore.File) error, options ...cowstore.OperationOption,
+	ctx context.Context, path string, minimumSize int64, write func(*cowstore.File) error,
+	options ...cowstore.OperationOption,
 ) (cowstore.FileInfo, error) {
-	result, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error {
-		file, err := transaction.Replace(ctx, path, options...)
-		if err != nil {
-			return err
-		}
-		return write(file)
-	})
+	transaction, err := c.client.Begin(ctx)
+	if err != nil {
+		return cowstore.FileInfo{}, err
+	}
+	defer transaction.Abort()
+	file, err := transaction.Replace(ctx, path, options...)
+	if err != nil {
+		return cowstore.FileInfo{}, err
+	}
+	base, _ := file.Base()
+	if err := c.client.CheckWriteAccess(ctx, path, minimumSize-base.Size); err != nil {
+		return cowstore.FileInfo{}, err
+	}
+	if err := write(file); err != nil {
+		return cowstore.FileInfo{}, err
+	}
+	result, err := file.CommitOrKeep(ctx)
 	if err != nil {
 		return cowstore.FileInfo{}, err
 	}
@@ -75,34 +88,27 @@ func (c *Copier) replaceFile(
 // uploadContent writes a regular file to the empty file. It fails if source changes meanwhile, because the upload
 // could then mix two states of it.
 func (c *Copier) uploadContent(file *cowstore.File, source *os.File) error {
-	before, err := source.Stat()
+	snapshot, err := takeSnapshot(source)
 	if err != nil {
 		return err
 	}
-	if before.Size() == 0 {
+	size := snapshot.info.Size()
+	if size == 0 {
 		// Files in /proc have content although their size is 0.
-		_, err := c.WriteStream(file, 0, source)
-		return err
+		if _, err := c.WriteStream(file, 0, source); err != nil {
+			return err
+		}
+		return snapshot.checkUnchanged()
 	}
-	extents, err := listLocalExtents(source, before.Size())
-	if err != nil {
-		return err
-	}
-	isComplete := true
-	err = c.copyExtents(extents, before.Size(), func(extent cowstore.Range) error {
-		length, err := c.WriteStream(file, extent.Offset, io.NewSectionReader(source, extent.Offset, extent.Length))
-		isComplete = isComplete && length == extent.Length
+	err = c.copyExtents(snapshot.extents, size, func(extent cowstore.Range) error {
+		length, err := c.WriteStream(file, extent.Offset, snapshot.openExtent(extent))
+		if err == nil && length != extent.Length {
+			return snapshot.newChangeError()
+		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	after, err := source.Stat()
-	if err != nil {
-		return err
-	}
-	if !isComplete || after.Size() != before.Size() || !after.ModTime().Equal(before.ModTime()) {
-		return fmt.Errorf("%q changed while it was read; put it again once it is completely written", source.Name())
-	}
-	return file.Truncate(before.Size())
+	return cmp.Or(snapshot.checkUnchanged(), file.Truncate(size))
 }

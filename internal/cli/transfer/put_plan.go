@@ -54,6 +54,7 @@ func (l *listing) addUploads(batch []*entry) error {
 			destination = &l.preorder
 		default:
 			l.summary.countFile(added)
+			l.addedBytes += added.Info.Size - added.storedSize
 		}
 		if added.IsIdentical && added.hasSameAttributes {
 			continue
@@ -129,6 +130,6 @@ func compareMetadata(ctx context.Context, client *cowstore.Client, source *entry
 }
 
 func (e *entry) recordDestination(existing cowstore.FileInfo) {
-	e.Exists = true
+	e.Exists, e.storedSize = true, existing.Size
 	e.hasSameAttributes = existing.Mode == e.Info.Mode && existing.ModifiedTime.Equal(e.Info.ModifiedTime)
 }

@@ -25,6 +25,10 @@ func (c *Copier) PutTree(ctx context.Context, localRoot, root string, force bool
 	if err := c.planUpload(ctx, &plan, localRoot, root, force); err != nil {
 		return Summary{}, err
 	}
+	// Grants may allow writes in a part of the tree, so only a quota refuses the whole of it.
+	if err := c.client.CheckWriteAccess(ctx, root, plan.addedBytes); errors.Is(err, cowstore.ErrQuotaExceeded) {
+		return Summary{}, err
+	}
 	c.progress.AddTotal(plan.summary.CopiedBytes)
 	return plan.summary, c.commitBatches(ctx, &plan)
 }

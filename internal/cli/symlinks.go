@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// resolveArguments follows the symbolic links in the arguments that are paths in the store.
+func resolveArguments(command *cobra.Command, client *cowstore.Client, arguments []string) error {
+	indexes, hasStoredPaths := storedPathArguments[command.Name()]
+	for index, argument := range arguments {
+		if !hasStoredPaths || indexes != nil && !slices.Contains(indexes, index) {
+			continue
+		}
+		resolved, err := client.EvalSymlinks(command.Context(), argument, followsLastSymlink(command, argument))
+		if err != nil {
+			return err
+		}
+		if strings.HasSuffix(argument, "/") && resolved != "/" {
+			resolved += "/"
+		}
+		arguments[index] = resolved
+	}
+	return nil
+}
+
+// followsLastSymlink reports whether command acts on the target of a link that argument names, and not on the link.
+func followsLastSymlink(command *cobra.Command, argument string) bool {
+	switch command.Name() {
+	case "diff", "patch":
+		return true
+	case "get":
+		// A version belongs to the history of the name, which may have been a file before it became a link.
+		return !command.Flags().Changed("recursive") && !command.Flags().Changed("version") ||
+			strings.HasSuffix(argument, "/")
+	case "ls", "stat", "du":
+		return strings.HasSuffix(argument, "/")
+	}
+	return false
+}

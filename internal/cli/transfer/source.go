@@ -1,0 +1,79 @@
+package transfer
+
+import (
+	"fmt"
+	"hash"
+	"hash/crc32"
+	"io"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// sourceSnapshot detects that a regular file changes while it is uploaded.
+type sourceSnapshot struct {
+	file    *os.File
+	info    os.FileInfo
+	extents []cowstore.Range
+	// mayHaveWriter is the result of mayBeOpenForWriting before the upload.
+	mayHaveWriter bool
+	// checksum covers the bytes that the upload has read.
+	checksum hash.Hash32
+}
+
+func takeSnapshot(file *os.File) (snapshot *sourceSnapshot, err error) {
+	snapshot = &sourceSnapshot{
+		file: file, mayHaveWriter: mayBeOpenForWriting(file), checksum: crc32.New(crc32.MakeTable(crc32.Castagnoli)),
+	}
+	if snapshot.info, err = file.Stat(); err != nil {
+		return nil, err
+	}
+	snapshot.extents, err = listLocalExtents(file, snapshot.info.Size())
+	return snapshot, err
+}
+
+// mayBeOpenForWriting reports false only if the kernel grants a read lease, which it refuses while any process has the
+// file open or mapped for writing, and to a user who does not own the file.
+func mayBeOpenForWriting(file *os.File) bool {
+	_, err := unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_RDLCK)
+	if err == nil {
+		_, err = unix.FcntlInt(file.Fd(), unix.F_SETLEASE, unix.F_UNLCK)
+	}
+	return err != nil
+}
+
+// openExtent returns a reader of one of s.extents, which must be read in order.
+func (s *sourceSnapshot) openExtent(extent cowstore.Range) io.Reader {
+	return io.TeeReader(io.NewSectionReader(s.file, extent.Offset, extent.Length), s.checksum)
+}
+
+// checkUnchanged reads the file again if it may have a writer, because a store to a mapped page changes no time.
+func (s *sourceSnapshot) checkUnchanged() error {
+	current, err := takeSnapshot(s.file)
+	if err != nil {
+		return err
+	}
+	before, after := s.info.Sys().(*syscall.Stat_t), current.info.Sys().(*syscall.Stat_t)
+	if before.Size != after.Size || before.Mtim != after.Mtim || before.Ctim != after.Ctim {
+		return s.newChangeError()
+	}
+	if !s.mayHaveWriter && !current.mayHaveWriter {
+		return nil
+	}
+	for _, extent := range s.extents {
+		if _, err := io.Copy(io.Discard, current.openExtent(extent)); err != nil {
+			return err
+		}
+	}
+	if current.checksum.Sum32() != s.checksum.Sum32() {
+		return s.newChangeError()
+	}
+	return nil
+}
+
+func (s *sourceSnapshot) newChangeError() error {
+	return fmt.Errorf("%q changed while it was read; put it again once it is completely written", s.file.Name())
+}

@@ -1,0 +1,20 @@
+// Package filename generates the names under which a refused save is kept.
+package filename
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+)
+
+// FormatDiverted turns scene.blend into scene.blend.LABEL-HOST-TIME-RANDOM.
+func FormatDiverted(name, label string) string {
+	hostName, _ := os.Hostname()
+	hostName, _, _ = strings.Cut(hostName, ".")
+	suffix := fmt.Sprintf(".%s-%s-%s-%06x", label, hostName, time.Now().Format("20060102-150405"), rand.N(1<<24))
+	return strings.ToValidUTF8(name[:min(len(name), limits.MaxNameLength-len(suffix))], "") + suffix
+}
