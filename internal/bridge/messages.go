@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"net"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -54,6 +55,11 @@ type request struct {
 	// ExtendedAttributes has a nil value for each name to remove.
 	ExtendedAttributes map[string][]byte `json:"extended_attributes"`
 
+	LockMode cowstore.LockMode `json:"lock_mode"`
+	Blocking bool              `json:"blocking"`
+	Locks    []handle          `json:"locks"`
+
+	socket net.Conn
 	// buffer is the channel's shared memory. The parent does not touch it until it has the response.
 	buffer []byte
 }

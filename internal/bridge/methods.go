@@ -27,6 +27,11 @@ func (s *server) executeRequest(ctx context.Context, encoded []byte, call *reque
 		return s.callFile(ctx, object, call)
 	case *cowstore.Reader:
 		return callReader(object, call)
+	case *cowstore.Lock:
+		if call.Method != "unlock" {
+			return nil, newMethodError(call)
+		}
+		return nil, object.Close()
 	}
 	return nil, errcode.InvalidArgument.Errorf("handle=%d is not open", call.Handle)
 }
@@ -42,9 +47,13 @@ func (s *server) callClient(ctx context.Context, call *request) (any, error) {
 	case "resolve_symlinks":
 		return s.client.EvalSymlinks(ctx, call.Path, call.FollowLast)
 	case "list_directory":
-		return collectEntries(s.client.ReadDir(ctx, call.Path))
+		return collectEntries(s.client.ReadDir(ctx, call.Path), encodeFileInfo)
 	case "list_history":
-		return collectEntries(s.client.History(ctx, call.Path))
+		return collectEntries(s.client.History(ctx, call.Path), encodeFileInfo)
+	case "lock":
+		return nil, s.acquireLock(ctx, call)
+	case "list_locks":
+		return collectEntries(s.client.ListLocks(ctx, call.Path), func(lock cowstore.LockInfo) any { return lock })
 	case "clone_directory":
 		info, err := s.client.CloneDirectory(ctx, call.Source, call.Path)
 		return encodeFileInfo(info), err
@@ -98,6 +107,8 @@ func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Tran
 		return nil, transaction.Remove(call.Path, options...)
 	case "restore":
 		return nil, transaction.Restore(call.Path, options...)
+	case "require_locks":
+		return nil, s.requireLocks(transaction, call.Locks)
 	case "set_attributes":
 		return nil, transaction.SetAttributes(call.Path, options...)
 	case "commit":
@@ -177,13 +188,13 @@ func transferData(transfer func([]byte, int64) (int, error), call *request) (any
 	return count, err
 }
 
-func collectEntries(entries iter.Seq2[cowstore.FileInfo, error]) (any, error) {
-	encoded := []*fileInfo{}
+func collectEntries[Entry, Encoded any](entries iter.Seq2[Entry, error], encode func(Entry) Encoded) (any, error) {
+	encoded := []Encoded{}
 	for info, err := range entries {
 		if err != nil {
 			return nil, err
 		}
-		encoded = append(encoded, encodeFileInfo(info))
+		encoded = append(encoded, encode(info))
 	}
 	return encoded, nil
 }

@@ -25,7 +25,7 @@ const (
 
 type server struct {
 	client *cowstore.Client
-	// objects maps each handle to a *cowstore.Reader, openFile, *cowstore.Transaction or commitRecord.
+	// objects maps each handle to a *cowstore.Reader, openFile, *cowstore.Lock, *cowstore.Transaction or commitRecord.
 	objects sync.Map
 }
 
@@ -123,14 +123,14 @@ func shareMemory(socket *net.UnixConn, size int) ([]byte, error) {
 }
 
 // serveChannel executes one request at a time, until the parent closes socket.
-func (s *server) serveChannel(ctx context.Context, socket io.ReadWriter, buffer []byte) {
+func (s *server) serveChannel(ctx context.Context, socket net.Conn, buffer []byte) {
 	decoder := json.NewDecoder(socket)
 	for {
 		var encoded json.RawMessage
 		if decoder.Decode(&encoded) != nil {
 			return
 		}
-		call := request{buffer: buffer}
+		call := request{socket: socket, buffer: buffer}
 		result, err := s.executeRequest(ctx, encoded, &call)
 		if sendResponse(socket, result, err) != nil {
 			// The caller was interrupted, and its release message may have arrived before the object existed.
@@ -150,6 +150,8 @@ func (s *server) releaseObject(released handle) {
 		object.Close()
 	case *cowstore.Transaction:
 		object.Abort()
+	case *cowstore.Lock:
+		go object.Close()
 	}
 }
 

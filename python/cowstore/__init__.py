@@ -11,6 +11,8 @@ from ._errors import (
     InvalidArgumentError,
     IsDirectoryError,
     LeaseExpiredError,
+    LockedError,
+    LockLostError,
     NoQuorumError,
     NoSpaceError,
     NotDirectoryError,
@@ -26,6 +28,7 @@ from ._errors import (
 )
 from ._files import BinaryReader, BinaryWriter, TextWriter
 from ._info import FileInfo
+from ._lock import Lock, LockInfo
 from ._transaction import Transaction
 from ._version import read_version
 
@@ -45,6 +48,10 @@ __all__ = [
     "InvalidArgumentError",
     "IsDirectoryError",
     "LeaseExpiredError",
+    "Lock",
+    "LockInfo",
+    "LockLostError",
+    "LockedError",
     "NoQuorumError",
     "NoSpaceError",
     "NotDirectoryError",

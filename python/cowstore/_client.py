@@ -7,11 +7,12 @@ import os
 from collections.abc import Mapping
 from typing import Any, Literal, overload
 
-from ._bridge import Launcher
+from ._bridge import Handle, Launcher
 from ._commit import PendingCommit
 from ._errors import BridgeError, NotDirectoryError, NotFoundError, OutcomeUnknownError
 from ._files import BinaryReader, BinaryWriteMode, BinaryWriter, TextWriteMode, TextWriter, parse_mode
 from ._info import FileInfo, StrPath
+from ._lock import Lock, LockInfo
 from ._operations import Operations
 from ._raw import RawReader
 from ._transaction import Transaction, open_writer
@@ -174,6 +175,21 @@ class Client(Operations[FileInfo]):
     def list_history(self, path: StrPath) -> list[FileInfo]:
         """Return the current and retained versions of a file, newest first. The file may have been deleted."""
         return [FileInfo(**entry) for entry in self._call_method("list_history", path=path)]
+
+    def lock(
+        self, path: StrPath, *, shared: bool = False, blocking: bool = True, offset: int = 0, length: int = 0
+    ) -> Lock:
+        """Lock a range of the file at `path`, by default all of it. Without `blocking`, a conflict is a LockedError."""
+        handle = Handle(self._launcher.get_bridge())
+        mode = "shared" if shared else "exclusive"
+        handle.bridge.call_method(
+            "lock", new_handle=handle.number, path=path, lock_mode=mode, blocking=blocking, offset=offset, size=length
+        )
+        return Lock(handle)
+
+    def list_locks(self, path: StrPath = "/") -> list[LockInfo]:
+        """Return the locks on the readable files at or below `path`."""
+        return [LockInfo(**entry) for entry in self._call_method("list_locks", path=path)]
 
     def clone_directory(self, source: StrPath, path: StrPath) -> FileInfo:
         """Make `path`, which must be absent, a copy of the directory `source` as of one instant."""

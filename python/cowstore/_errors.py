@@ -65,6 +65,14 @@ class PermissionDeniedError(RefusedError, PermissionError):
     """The user's credentials or grants do not allow the request."""
 
 
+class LockedError(RefusedError, BlockingIOError):
+    """Another holder has a conflicting lock."""
+
+
+class LockLostError(RefusedError):
+    """A required lock has lapsed, because the client was out of contact or its lease was ended."""
+
+
 class NotFoundError(Error, FileNotFoundError):
     """The path or version does not exist."""
 
@@ -119,6 +127,8 @@ _CLASSES: dict[int, tuple[type[Error], int]] = {
     22: (NotEmptyError, errno.ENOTEMPTY),
     23: (AbortedError, errno.ECANCELED),
     24: (StaleError, errno.ESTALE),
+    30: (LockedError, errno.EAGAIN),
+    31: (LockLostError, errno.ENOLCK),
 }
 
 

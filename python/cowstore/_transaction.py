@@ -7,6 +7,7 @@ from ._commit import PendingCommit
 from ._errors import NotFoundError
 from ._files import BinaryWriteMode, BinaryWriter, TextWriteMode, TextWriter, parse_mode
 from ._info import FileInfo, StrPath
+from ._lock import Lock
 from ._operations import Operations
 from ._raw import RawWriter
 
@@ -89,6 +90,11 @@ class Transaction(Operations[None]):
         result = self._pending.commit()
         self._close_files()
         return result
+
+    def require_locks(self, *locks: Lock) -> None:
+        """Make the commit raise LockLostError if one of the exclusive `locks` has lapsed. It replaces earlier calls."""
+        numbers = [lock._get_handle_number(self._pending.handle.bridge) for lock in locks]
+        self._pending.add_operation("require_locks", locks=numbers)
 
     def abort(self) -> None:
         """Discard the operations. It does not undo a commit."""

@@ -4,6 +4,7 @@ import contextlib
 import dataclasses
 import datetime
 import errno
+import functools
 import os
 import posixpath
 import time
@@ -103,7 +104,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     def _open_file(self, path: str, mode: Any, autocommit: bool = True, **options: Any) -> Any:
         options = _select_options(options, _OPEN_OPTIONS)
         if parse_mode(mode) == "r":
-            return self._read_path(path, lambda target: self.client.open(target, mode, **options))
+            return self._read_path(path, functools.partial(self.client.open, mode=mode, **options))
         path = self._resolve_path(path, follow_last=parse_mode(mode) != "x")
         if autocommit or self._target is not self.client:
             return self._target.open(path, mode, **options)
@@ -194,8 +195,10 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         self.makedirs(path)
 
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
-        if not (exist_ok and self.isdir(path)):
+        if not self.lexists(path):
             self._target.mkdir(self._resolve_path(path), exist_ok=exist_ok)
+        elif not (exist_ok and self.isdir(path)):
+            self._target.mkdir(self._resolve_path(path))  # Raises, unless the transaction has removed the entry.
 
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         if truncate or not self.exists(path):
@@ -248,9 +251,9 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
                 return os.symlink(entry["symlink_target"], lpath)
             if entry["type"] == "directory":
                 return os.makedirs(lpath, exist_ok=True)
-        with self.open(rpath, "rb", **options) as source:
-            with open(lpath, "wb") if outfile is None else contextlib.nullcontext(outfile) as output:
-                self._copy_stream(source, output, getattr(source, "size", None), callback)
+        with self.open(rpath, "rb", **options) as source, contextlib.ExitStack() as stack:
+            output = stack.enter_context(open(lpath, "wb")) if outfile is None else outfile
+            self._copy_stream(source, output, getattr(source, "size", None), callback)
 
     def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         super().copy(path1, path2, recursive, *arguments, roots=self._list_roots(path1, recursive), **options)

@@ -108,7 +108,8 @@ def test_move_loses_no_source(
     source, destination = [
         path + names if isinstance(names, str) else [path + name for name in names] for names in (source, destination)
     ]
-    with contextlib.nullcontext() if isinstance(expected, dict) else pytest.raises(expected):
+    outcome: Any = contextlib.nullcontext() if isinstance(expected, dict) else pytest.raises(expected)
+    with outcome:
         filesystem.mv(source, destination, recursive=True)
     assert read_tree(filesystem, path) == (expected if isinstance(expected, dict) else UNMOVED)
 
@@ -143,6 +144,7 @@ def test_symlinks(filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.P
     assert read_tree(filesystem, path + "/d") == {"/v1/file": b"content"}
 
 
+@pytest.mark.filterwarnings("ignore:unclosed file:ResourceWarning")  # fsspec's MMapCache does not close its file.
 @pytest.mark.parametrize("cache", ["blockcache", "filecache", "simplecache"])
 def test_cache_reads_one_version(filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path, cache: str) -> None:
     content = os.urandom(6 << 20)

@@ -2,6 +2,7 @@
 
 import importlib
 import pathlib
+import uuid
 
 import fsspec
 import pytest
@@ -15,8 +16,8 @@ class Fixtures:
         return CowstoreFileSystem()
 
     @pytest.fixture
-    def fs_path(self, path: str) -> str:
-        return path
+    def fs_path(self) -> str:
+        return f"/tests/{uuid.uuid4()}"
 
 
 if (pathlib.Path(fsspec.__file__).parent / "tests/abstract").exists():

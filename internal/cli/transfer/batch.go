@@ -63,6 +63,15 @@ func waitForBatch(ctx context.Context, succeeded <-chan struct{}) error {
 	}
 }
 
+func hasSucceeded(succeeded chan struct{}) bool {
+	select {
+	case <-succeeded:
+		return true
+	default:
+		return false
+	}
+}
+
 // forEachFile runs task for files concurrently, within the memory budget, and stops at the first error.
 func (c *Copier) forEachFile(ctx context.Context, files []*entry, task func(*entry) error) error {
 	group, ctx := errgroup.WithContext(ctx)

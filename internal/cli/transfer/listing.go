@@ -32,6 +32,8 @@ type entry struct {
 	Exists bool
 	// IsIdentical means that the destination differs from the source at most in its attributes.
 	IsIdentical bool
+	// HasChangedEntries marks a directory whose attributes an upload sets after all other entries are committed.
+	HasChangedEntries bool
 
 	// The remaining fields serve the planning of an upload. hasSameAttributes means that the destination has the mode
 	// and the modification time of the source.
@@ -42,13 +44,15 @@ type entry struct {
 
 // listing holds the entries of a tree that a transfer has to process. The zero value is empty.
 type listing struct {
-	// preorder has each directory after its parent. postorder, which only a download fills, has it before its parent.
+	// preorder has each directory after its parent. postorder has it before its parent.
 	preorder, postorder spool
 	// files includes symlinks.
 	files   spool
 	summary Summary
 	// addedBytes is the net growth that an upload causes.
 	addedBytes int64
+	// ancestors are the directories that contain the latest entry of an upload.
+	ancestors []*entry
 }
 
 func (l *listing) closeSpools() {

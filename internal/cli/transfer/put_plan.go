@@ -45,6 +45,9 @@ func (c *Copier) planUpload(ctx context.Context, plan *listing, localRoot, root 
 
 func (l *listing) addUploads(batch []*entry) error {
 	for _, added := range batch {
+		if err := l.trackDirectories(added); err != nil {
+			return err
+		}
 		destination := &l.files
 		switch added.Info.Type {
 		case typeSpecial:

@@ -1,10 +1,12 @@
 package transfer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore"
@@ -22,7 +24,7 @@ func (c *Copier) PutTree(ctx context.Context, localRoot, root string, force bool
 	}
 	var plan listing
 	defer plan.closeSpools()
-	if err := c.planUpload(ctx, &plan, localRoot, root, force); err != nil {
+	if err := cmp.Or(c.planUpload(ctx, &plan, localRoot, root, force), plan.leaveDirectories("")); err != nil {
 		return Summary{}, err
 	}
 	// Grants may allow writes in a part of the tree, so only a quota refuses the whole of it.
@@ -33,21 +35,26 @@ func (c *Copier) PutTree(ctx context.Context, localRoot, root string, force bool
 	return plan.summary, c.commitBatches(ctx, &plan)
 }
 
-// commitBatches commits the batches with directories in order, and then the others concurrently.
+// commitBatches commits the batches that create directories in order, then those with files concurrently, and last
+// those that set the modification times of directories.
 func (c *Copier) commitBatches(ctx context.Context, plan *listing) error {
 	var mayHaveCommitted atomic.Bool
 	var lastDirectoryBatch chan struct{}
-	err := forEachBatch(ctx, readEntries(&plan.preorder, &plan.files), maxBatchEntries, func(batch []*entry) batchTask {
+	var runningBatches []chan struct{}
+	entries := readEntries(&plan.preorder, &plan.files, &plan.postorder)
+	err := forEachBatch(ctx, entries, maxBatchEntries, func(batch []*entry) batchTask {
 		previous, succeeded := lastDirectoryBatch, make(chan struct{})
 		if batch[0].Info.Type == cowstore.TypeDirectory {
 			lastDirectoryBatch = succeeded
 		}
+		earlierBatches := slices.DeleteFunc(slices.Clone(runningBatches), hasSucceeded)
+		runningBatches = append(slices.Clone(earlierBatches), succeeded)
 		return func(ctx context.Context) error {
 			if err := waitForBatch(ctx, previous); err != nil {
 				return err
 			}
 			_, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error {
-				return c.stageBatch(ctx, transaction, batch)
+				return c.stageBatch(ctx, transaction, batch, earlierBatches)
 			})
 			if err == nil || errors.Is(err, cowstore.ErrOutcomeUnknown) {
 				mayHaveCommitted.Store(true)
@@ -64,8 +71,27 @@ func (c *Copier) commitBatches(ctx context.Context, plan *listing) error {
 	return err
 }
 
-// stageBatch adds the directories at the start of batch in order, and then uploads its files concurrently.
-func (c *Copier) stageBatch(ctx context.Context, transaction *cowstore.Transaction, batch []*entry) error {
+// stageBatch adds the directories at the start of batch in order, and then uploads its files concurrently. The
+// directories at its end wait for earlierBatches, which may change their entries.
+func (c *Copier) stageBatch(
+	ctx context.Context, transaction *cowstore.Transaction, batch []*entry, earlierBatches []chan struct{},
+) error {
+	index := slices.IndexFunc(batch, func(staged *entry) bool { return staged.HasChangedEntries })
+	if index < 0 {
+		return c.stageEntries(ctx, transaction, batch)
+	}
+	if err := c.stageEntries(ctx, transaction, batch[:index]); err != nil {
+		return err
+	}
+	for _, earlier := range earlierBatches {
+		if err := waitForBatch(ctx, earlier); err != nil {
+			return err
+		}
+	}
+	return c.stageEntries(ctx, transaction, batch[index:])
+}
+
+func (c *Copier) stageEntries(ctx context.Context, transaction *cowstore.Transaction, batch []*entry) error {
 	for ; len(batch) > 0 && batch[0].Info.Type == cowstore.TypeDirectory; batch = batch[1:] {
 		if err := stageDirectory(transaction, batch[0]); err != nil {
 			return err

@@ -27,7 +27,7 @@ func TestPutDetectsChangesThatKeepTheModificationTime(t *testing.T) {
 			before, err := writer.Stat()
 			require.NoError(t, err)
 			progress.onAdvance = map[string]func(){
-				"mmap": func() { mapping[0] = '2' },
+				"mmap": func() { mapping[0]++ },
 				"pwrite": func() {
 					_, err := writer.WriteAt([]byte("2"), 0)
 					require.NoError(t, errors.Join(err, setModifiedTime(source, before.ModTime())))
