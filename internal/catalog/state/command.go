@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -34,11 +35,13 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 	}
 	machine.handlers[c.id] = func(tx *Tx, encoded []byte) result {
 		var response *Response
-		err := tx.Try(func() (err error) {
-			response, err = apply(tx, decodeStored[Request](encoded))
-			return err
+		err := tx.Try(func() error {
+			return machine.applyChecked(func() (err error) {
+				response, err = apply(tx, decodeStored[Request](encoded))
+				return err
+			})
 		})
-		return result{response, err}
+		return result{response, cmp.Or(machine.checkSuspension(errcode.OutcomeUnknown), err)}
 	}
 }
 

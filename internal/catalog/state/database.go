@@ -4,6 +4,8 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // Log orders commands and applies them to a Machine.
@@ -26,15 +28,18 @@ type Database struct {
 // NewDatabase joins machine and log.
 func NewDatabase(machine *Machine, log Log) *Database { return &Database{machine: machine, log: log} }
 
-// Read calls read with a linearizable snapshot.
+// Read calls read with a linearizable snapshot. It fails if read comes upon a damaged row.
 func (d *Database) Read(ctx context.Context, read func(Reader) error) error {
 	if err := d.log.ReadBarrier(ctx); err != nil {
 		return err
 	}
-	return d.ReadLocal(read)
+	if err := d.machine.checkSuspension(errcode.Unavailable); err != nil {
+		return err
+	}
+	return d.machine.catchDamage(errcode.Unavailable, func() error { return d.ReadLocal(read) })
 }
 
-// ReadLocal calls read with a snapshot of this replica, which may be stale.
+// ReadLocal calls read with a snapshot of this replica, which may be stale. A damaged row panics.
 func (d *Database) ReadLocal(read func(Reader) error) error {
 	snapshot := d.machine.db.NewSnapshot()
 	defer snapshot.Close()

@@ -20,6 +20,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/pebblelog"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // FormatVersion covers the tables, the commands and the snapshot stream.
@@ -53,6 +54,8 @@ type Machine struct {
 	tx          Tx
 	stagedFiles []string
 	checkpoint  atomic.Pointer[Checkpoint]
+	damage      sched.Signal
+	isSuspended atomic.Bool
 }
 
 // Open opens or creates the state in options.Directory.
@@ -91,6 +94,7 @@ func Open(options Options) (*Machine, error) {
 		handlers:    map[uint8]func(*Tx, []byte) result{},
 		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/16))},
 		flushErrors: flushErrors,
+		damage:      sched.NewSignal(),
 		prefetcher:  startPrefetcher(),
 	}
 	raiseLevelCommand.Register(machine, applyRaiseLevel)

@@ -4,6 +4,8 @@ import (
 	"iter"
 	"sync"
 	"sync/atomic"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 const (
@@ -17,7 +19,10 @@ const (
 // cache, and cannot change a result. It runs concurrently with Apply, so its rows may come from different revisions.
 func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func(Reader, *Request)) {
 	machine.prefetcher.handlers[c.id] = func(encoded []byte) {
-		read(prefetchReader{machine.tx.cache}, decodeStored[Request](encoded))
+		_ = machine.catchDamage(errcode.Unavailable, func() error {
+			read(prefetchReader{machine.tx.cache}, decodeStored[Request](encoded))
+			return nil
+		})
 	}
 }
 

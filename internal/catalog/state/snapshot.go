@@ -6,6 +6,9 @@ import (
 	"errors"
 	"io"
 	"iter"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // keySpaceEnd is above every key.
@@ -19,6 +22,9 @@ func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.Read
 	stream := snapshotStream{reader, make(chan error, 1)}
 	go func() {
 		_, err := writeSnapshot(writer, scanValues(snapshot, nil, nil))
+		if errors.Is(err, errcode.Corrupt) {
+			m.damage.Notify()
+		}
 		writer.CloseWithError(err)
 		stream.released <- snapshot.Close()
 		close(stream.released)
@@ -94,7 +100,7 @@ func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
 	var lastKey []byte
 	for key, value := range rows {
 		lastKey = append(lastKey[:0], t.encodeKey(key)...)
-		if err := stager.addRow(lastKey, encodeStored(value)); err != nil {
+		if err := stager.addRow(lastKey, encodeRow(feature.Level1, nil, value)); err != nil {
 			return errors.Join(err, stager.finishFiles(keySpaceEnd))
 		}
 	}

@@ -28,6 +28,9 @@ func writeSnapshot(output io.Writer, rows iter.Seq2[[]byte, []byte]) (checksum [
 	buffered := bufio.NewWriterSize(io.MultiWriter(hasher, output), streamBufferSize)
 	record := append([]byte(snapshotMagic), FormatVersion)
 	for key, value := range rows {
+		if _, ok := verifyRow(key[1:], value); !ok {
+			return nil, errcode.Corrupt.Errorf("write catalog snapshot: %w", damagedRowError{key[0]})
+		}
 		record = appendRow(record, key, value)
 		if _, err := buffered.Write(record); err != nil {
 			return nil, err

@@ -54,7 +54,7 @@ func (t Table[Row]) Get(reader Reader, key Key) *Row {
 	if !ok {
 		return nil
 	}
-	return decodeStored[Row](value)
+	return t.decodeRow(key, value)
 }
 
 // Has reports whether the row exists.
@@ -65,7 +65,7 @@ func (t Table[Row]) Has(reader Reader, key Key) bool {
 
 // Put inserts or replaces a row.
 func (t Table[Row]) Put(tx *Tx, key Key, value *Row) {
-	tx.pending.writeRow(t.encodeKey(key), row{encodeStored(value), true})
+	tx.pending.writeRow(t.encodeKey(key), row{encodeRow(tx.level, key, value), true})
 }
 
 // Delete removes a row if it exists.
@@ -90,7 +90,7 @@ func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
 			return
 		}
 		for key, value := range reader.scan(start, end) {
-			if !yield(slices.Clone(key[1:]), decodeStored[Row](value)) {
+			if !yield(slices.Clone(key[1:]), t.decodeRow(key[1:], value)) {
 				return
 			}
 		}
@@ -102,18 +102,15 @@ func (t Table[Row]) ScanPrefix(reader Reader, prefix Key) iter.Seq2[Key, *Row] {
 	return t.Scan(reader, prefix, prefix.findPrefixEnd())
 }
 
-func encodeStored(message any) []byte {
-	encoded, err := proto.MarshalOptions{Deterministic: true}.Marshal(message.(proto.Message))
-	checkStorage(err)
-	return encoded
-}
-
 func decodeStored[Message any](encoded []byte) *Message {
 	message := new(Message)
-	// Merge omits the reset of a message that is already empty.
-	checkStorage(
-		proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(encoded, any(message).(proto.Message)))
+	checkStorage(unmarshalStored(encoded, message))
 	return message
+}
+
+func unmarshalStored(encoded []byte, message any) error {
+	// Merge omits the reset of a message that is already empty.
+	return proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(encoded, message.(proto.Message))
 }
 
 // Counter is a stored number that starts at 0.

@@ -9,14 +9,18 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// ErrDivergent means that a majority of the replicas has contradicted this replica's state.
+// ErrDivergent means that a majority of the replicas has contradicted this replica's state, or that a row is damaged.
 var ErrDivergent = errors.New("the state of this catalog replica differs from the majority's")
 
 // WaitForDivergence returns ErrDivergent, or nil once ctx has ended. After ErrDivergent the caller must stop the
 // replica, and start it again only with an empty disk, which R14 then recovers.
 func (s *Service) WaitForDivergence(ctx context.Context) error {
-	if s.options.Scheduler.Wait(ctx, s.diverged, sched.NoTimeout) {
-		return ErrDivergent
+	for s.options.Scheduler.Wait(ctx, s.diverged, sched.NoTimeout) {
+		if len(s.listReplicas()) > 1 {
+			return ErrDivergent
+		}
+		s.options.Logger.Error("the only catalog replica has a damaged row: restore the catalog from a backup")
+		s.options.Machine.Resume()
 	}
 	return nil
 }

@@ -95,7 +95,7 @@ type replicaResult struct {
 // NewService returns a Service. The state machine must have RegisterCommands applied.
 func NewService(options Options) *Service {
 	options.RangeSize = cmp.Or(options.RangeSize, defaultRangeSize)
-	return &Service{options: options, diverged: sched.NewSignal()}
+	return &Service{options: options, diverged: options.Machine.Damage()}
 }
 
 // RegisterHandlers adds the methods that the leader calls to mux.

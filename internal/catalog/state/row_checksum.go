@@ -1,0 +1,104 @@
+package state
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+)
+
+// At feature level 2, a row that is not empty begins with the CRC32C of its key and the remainder of its value. Unlike
+// Pebble's checksums, it also covers the row's time in caches, memtables, compactions and snapshots. It is encoded as
+// the protobuf field 2047, which no message has, so rows with and without it decode alike.
+const (
+	checksumTag        = "\xfd\x7f"
+	checksumHeaderSize = len(checksumTag) + crc32.Size
+)
+
+var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
+
+// damagedRowError is the panic of a read that has found a checksum mismatch.
+type damagedRowError struct{ prefix byte }
+
+func (e damagedRowError) Error() string {
+	return fmt.Sprintf("a row of catalog table %d on this replica does not match its checksum", e.prefix)
+}
+
+func computeRowChecksum(key Key, message []byte) uint32 {
+	return crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, message)
+}
+
+func encodeRow(level feature.Level, key Key, message any) []byte {
+	typed := message.(proto.Message)
+	value := make([]byte, checksumHeaderSize, checksumHeaderSize+proto.Size(typed))
+	value, err := proto.MarshalOptions{Deterministic: true, UseCachedSize: true}.MarshalAppend(value, typed)
+	checkStorage(err)
+	encoded := value[checksumHeaderSize:]
+	if level < feature.Level2 || len(encoded) == 0 {
+		return encoded
+	}
+	binary.LittleEndian.PutUint32(value[copy(value, checksumTag):], computeRowChecksum(key, encoded))
+	return value
+}
+
+// verifyRow returns the message in value, and whether value matches its checksum or has none.
+func verifyRow(key Key, value []byte) (encoded []byte, ok bool) {
+	if len(value) < checksumHeaderSize || string(value[:len(checksumTag)]) != checksumTag {
+		return value, true
+	}
+	encoded = value[checksumHeaderSize:]
+	return encoded, binary.LittleEndian.Uint32(value[len(checksumTag):]) == computeRowChecksum(key, encoded)
+}
+
+func (t Table[Row]) decodeRow(key Key, value []byte) *Row {
+	encoded, ok := verifyRow(key, value)
+	message := new(Row)
+	if !ok || unmarshalStored(encoded, message) != nil {
+		panic(damagedRowError{t.prefix})
+	}
+	return message
+}
+
+// catchDamage runs read. If that finds a damaged row, it reports the row on Damage and returns an error of class code.
+func (m *Machine) catchDamage(code errcode.Code, read func() error) (err error) {
+	defer func() {
+		switch failure := recover().(type) {
+		case nil:
+		case damagedRowError:
+			m.damage.Notify()
+			err = code.Errorf("%w", failure)
+		default:
+			panic(failure)
+		}
+	}()
+	return read()
+}
+
+// applyChecked runs a command's apply function. A command that reads a damaged row fails on this replica alone, so it
+// suspends the machine's reads and results.
+func (m *Machine) applyChecked(apply func() error) error {
+	err := m.catchDamage(errcode.OutcomeUnknown, apply)
+	if _, isDamaged := errors.AsType[damagedRowError](err); isDamaged {
+		m.isSuspended.Store(true)
+	}
+	return err
+}
+
+func (m *Machine) checkSuspension(code errcode.Code) error {
+	if m.isSuspended.Load() {
+		return code.Errorf("this catalog replica has stopped at a damaged row")
+	}
+	return nil
+}
+
+// Damage is notified when a damaged row has been found.
+func (m *Machine) Damage() sched.Signal { return m.damage }
+
+// Resume ends the suspension after a damaged row, for a replica that has no other one to differ from.
+func (m *Machine) Resume() { m.isSuspended.Store(false) }
