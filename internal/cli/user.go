@@ -12,7 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
@@ -55,15 +57,20 @@ func newUserCommand(app *application) *cobra.Command {
 }
 
 func newUserAddCommand(app *application) *cobra.Command {
-	var outputPath string
+	var outputPath, authorityDirectory string
 	user := &protocol.User{}
 	command := &cobra.Command{
 		Use:   "add NAME --output FILE",
 		Short: "Create a user without grants, and write the user's configuration file",
 		Args:  cobra.ExactArgs(1),
-		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
-			// TOML integers are signed.
-			user.Name, user.CredentialId = arguments[0], 1+rand.Uint64N(math.MaxInt64)
+		RunE: func(command *cobra.Command, arguments []string) error {
+			ctx := command.Context()
+			cluster, err := app.openAsAdministrator(authorityDirectory)
+			if err != nil {
+				return err
+			}
+			defer cluster.Close()
+			user.Name, user.CredentialId = arguments[0], drawCredentialID()
 			// The file is created first, so that an unusable path leaves no user whose key nobody has.
 			placeholder, err := os.OpenFile(outputPath, os.O_CREATE|os.O_EXCL|os.O_WRONLY, 0o600)
 			if err != nil {
@@ -74,12 +81,35 @@ func newUserAddCommand(app *application) *cobra.Command {
 			}
 			return app.printMessage(map[string]string{"name": user.Name, "output": outputPath},
 				"Added user %s. %s holds the user's private key.", user.Name, outputPath)
-		}),
+		},
 	}
+	command.Flags().StringVar(&authorityDirectory, "dir", "",
+		"authenticate with the authority.toml in `DIRECTORY`, if no administrator has a key")
 	command.Flags().StringVar(&outputPath, "output", "", "configuration `FILE` to create")
 	command.Flags().BoolVar(&user.Admin, "admin", false, "allow every path and every administrative command")
 	cobra.CheckErr(command.MarkFlagRequired("output"))
 	return command
+}
+
+// drawCredentialID stays below 2^63, because TOML integers are signed.
+func drawCredentialID() uint64 { return 1 + rand.Uint64N(math.MaxInt64) }
+
+// openAsAdministrator uses the configuration file, or a temporary identity if authorityDirectory is not empty.
+func (a *application) openAsAdministrator(authorityDirectory string) (*connection.Connection, error) {
+	if authorityDirectory == "" {
+		return a.openCluster()
+	}
+	authority, err := provision.Open(authorityDirectory)
+	if err != nil {
+		return nil, err
+	}
+	identity, err := authority.IssueClient(rpc.Peer{
+		Name: provision.AuthorityFileName, Role: rpc.RoleAdmin, CredentialID: drawCredentialID(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	return connection.Open(identity, a.timeout)
 }
 
 func addUser(ctx context.Context, cluster *connection.Connection, user *protocol.User, outputPath string) error {

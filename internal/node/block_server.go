@@ -11,10 +11,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/uploads"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -69,7 +71,12 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
-	filter := installRevocationFilter(&mux, func(
+	var filter *revocationFilter
+	limiter := uploads.InstallLimiter(&mux, uploads.Options{
+		Scheduler: sched.System, Catalog: options.Catalog, GetFreeBytes: server.GetFreeBytes,
+		IsKnownWriter: func(credentialID uint64) bool { return filter.isWriter(credentialID) },
+	})
+	filter = installRevocationFilter(&mux, errcode.Unavailable, func(
 		ctx context.Context, request *protocol.ListRevocationsRequest,
 	) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
@@ -83,6 +90,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		newInfallibleTask(releaseIdleMemory),
 		newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run),
+		newInfallibleTask(limiter.Run),
 	)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
@@ -26,8 +27,9 @@ import (
 
 // Names inside a replica's data directory.
 const (
-	stateDirectoryName = "state"
-	logDirectoryName   = "raft"
+	stateDirectoryName  = "state"
+	logDirectoryName    = "raft"
+	backupDirectoryName = "backups"
 )
 
 // InitializeCatalog writes the first state of one replica of a new cluster.
@@ -112,12 +114,13 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		TokenKey:  auth.LeaseTokenKey(node.TokenKey),
 		Authority: auth.KeyPair{Certificate: node.CA, Key: node.CAKey},
 
-		HasQuarantinedState: getQuarantine(node).hasState,
+		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
+		HasQuarantinedState:  getQuarantine(node).hasState,
 	})
 	var mux rpc.Mux
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
-	filter := installRevocationFilter(&mux, server.Access.ListLocalRevocations)
+	filter := installRevocationFilter(&mux, errcode.PermissionDenied, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
 	return serveNode(ctx, node.Node, &mux,
 		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run),

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/http/pprof"
 	"strconv"
 	"time"
 
@@ -23,7 +24,7 @@ const (
 	metricsPortOffset = 2000
 )
 
-// newHTTPTask returns the task that serves the node's metrics, health and profiles. mux must have all of its handlers.
+// newHTTPTask returns the task that serves the node's metrics and health. mux must have all of its handlers.
 func newHTTPTask(
 	node config.Node, role string, mux *rpc.Mux, checkReadiness func() error, source metrics.Source,
 ) func(context.Context) error {
@@ -41,6 +42,21 @@ func newHTTPTask(
 		}
 		return nil
 	}
+}
+
+// serveProfiles uses a port of its own, because a profile slows the node and shows more than a scraper needs.
+func serveProfiles(ctx context.Context, node config.Node) error {
+	if node.ProfileAddress == "" {
+		return nil
+	}
+	handler := http.NewServeMux()
+	handler.HandleFunc("/debug/pprof/", pprof.Index)
+	handler.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	handler.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	if err := serveHTTP(ctx, node.ProfileAddress, handler); err != nil {
+		return fmt.Errorf("profile_address=%s: %w", node.ProfileAddress, err)
+	}
+	return nil
 }
 
 func getDefaultMetricsAddress(node config.Node) string {

@@ -48,6 +48,7 @@ func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...fun
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return server.Serve(ctx, listener) })
+	group.Go(func() error { return serveProfiles(ctx, node) })
 	for _, task := range tasks {
 		group.Go(func() error { return task(ctx) })
 	}

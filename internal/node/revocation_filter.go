@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -18,23 +19,29 @@ const (
 	fetchTimeout = 5 * time.Second
 )
 
+var errNotFetched = errcode.Unavailable.Errorf("this node has not yet fetched the revoked credentials from the catalog")
+
 // revocationSource answers protocol.ListRevocations.
 type revocationSource func(context.Context, *protocol.ListRevocationsRequest) (*protocol.RevocationList, error)
 
-// revocationFilter is a node's in-memory copy of the revoked credential IDs.
+// revocationFilter is a node's in-memory copy of the revoked credential IDs and of the identities.
 type revocationFilter struct {
 	source revocationSource
 	// list is nil until the first fetch, so that a restart readmits nobody.
 	list    atomic.Pointer[protocol.RevocationList]
 	changed sched.Signal
+	// identities is nil until a catalog replica has sent them, which one of v0.1.0 does not.
+	identities atomic.Pointer[protocol.IdentityList]
+	// unlistedCode refuses a node of rpc.KindUnlisted. It is retryable where the identities may lack a new member.
+	unlistedCode errcode.Code
 }
 
 // installRevocationFilter puts a revocationFilter in front of every handler that mux has.
-func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationFilter {
-	filter := &revocationFilter{source: source, changed: sched.NewSignal()}
-	mux.Wrap(func(_ *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+func installRevocationFilter(mux *rpc.Mux, unlistedCode errcode.Code, source revocationSource) *revocationFilter {
+	filter := &revocationFilter{source: source, changed: sched.NewSignal(), unlistedCode: unlistedCode}
+	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
-			if err := filter.checkPeer(rpc.GetPeer(ctx)); err != nil {
+			if err := filter.checkPeer(rpc.GetPeer(ctx), method); err != nil {
 				return rpc.Message{}, err
 			}
 			return next(ctx, body, payload)
@@ -43,18 +50,61 @@ func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationF
 	return filter
 }
 
-func (f *revocationFilter) checkPeer(peer rpc.Peer) error {
+func (f *revocationFilter) checkPeer(peer rpc.Peer, method *rpc.Descriptor) error {
+	if peer.Role == rpc.RoleServer {
+		return f.checkNode(peer, method)
+	}
 	if !peer.IsRevocable() {
 		return nil
 	}
 	list := f.list.Load()
 	if list == nil {
-		return errcode.Unavailable.Errorf("this node has not yet fetched the revoked credentials from the catalog")
+		return errNotFetched
 	}
 	if list.IsRevoked(peer.CredentialID) {
 		return errcode.PermissionDenied.Errorf("the credentials of user %q are revoked", peer.Name)
 	}
 	return nil
+}
+
+func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) error {
+	hasFetched, identities := f.list.Load() != nil, f.identities.Load()
+	kind, code := classifyNode(identities, peer), errcode.PermissionDenied
+	switch {
+	case !slices.ContainsFunc(rpc.AllKinds, method.AllowsNode):
+	case !hasFetched && !method.AllowsNode(rpc.KindUnlisted):
+		return errNotFetched
+	case method.AllowsNode(kind), hasFetched && identities == nil:
+		return nil
+	case kind == rpc.KindUnlisted:
+		code = f.unlistedCode
+	}
+	return code.Errorf("%q is a %s, which may not call %s", peer.Name, kind, method.Name)
+}
+
+// classifyNode goes by the name, because the certificates that v0.1.0 issued state no kind.
+func classifyNode(identities *protocol.IdentityList, peer rpc.Peer) rpc.NodeKind {
+	isListed := func(names []string) bool {
+		_, isFound := slices.BinarySearch(names, peer.Name)
+		return isFound
+	}
+	switch {
+	case peer.Kind != rpc.KindBlockServer && isListed(identities.GetCatalogs()):
+		return rpc.KindCatalog
+	case peer.Kind == rpc.KindCatalog:
+		return rpc.KindUnlisted
+	case isListed(identities.GetRemovedBlockServers()):
+		return rpc.KindRemoved
+	case peer.Kind == rpc.KindBlockServer || isListed(identities.GetBlockServers()):
+		return rpc.KindBlockServer
+	}
+	return rpc.KindUnlisted
+}
+
+// isWriter reports whether the user with credentialID had a write grant at the last fetch.
+func (f *revocationFilter) isWriter(credentialID uint64) bool {
+	_, isFound := slices.BinarySearch(f.identities.Load().GetWriterCredentialIds(), credentialID)
+	return isFound
 }
 
 // Run keeps the copy current until ctx ends. While the source fails, the last copy stays in force.
@@ -72,9 +122,14 @@ func (f *revocationFilter) Run(ctx context.Context) {
 func (f *revocationFilter) fetchRevocations(ctx context.Context, request *protocol.ListRevocationsRequest) error {
 	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
 	defer cancel()
+	request.IdentitiesFingerprint = new(f.identities.Load().GetFingerprint())
 	list, err := f.source(ctx, request)
 	if err != nil {
 		return err
+	}
+	if list.Identities != nil {
+		f.identities.Store(list.Identities)
+		list.Identities = nil
 	}
 	fingerprint := list.ComputeFingerprint()
 	if fingerprint == 0 {

@@ -277,6 +277,7 @@ func (r *logReplica) WaitForLeadership(ctx context.Context) (context.Context, er
 			return nil, ctx.Err()
 		}
 	}
+	r.elected.Notify() // Each leader task waits separately.
 	return r.ownTerm.ctx, nil
 }
 

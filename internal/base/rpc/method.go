@@ -6,6 +6,7 @@ package rpc
 
 import (
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -24,12 +25,20 @@ const (
 type Descriptor struct {
 	ID   uint16
 	Name string
-	// Role is the lowest role that may call the method.
+	// Role is RoleUser if users and administrators may call the method, RoleAdmin if only administrators may, and
+	// RoleServer if neither may.
 	Role Role
+	// NodeKinds are the kinds of node that may call the method. With RoleServer, an empty list means all.
+	NodeKinds []NodeKind
 	// OneWay methods have no response. A connection's one-way requests are handled in order, and must not block.
 	OneWay bool
 
 	newRequest func() any
+}
+
+// AllowsNode reports whether a node of kind may call the method.
+func (d *Descriptor) AllowsNode(kind NodeKind) bool {
+	return slices.Contains(d.NodeKinds, kind) || d.Role == RoleServer && len(d.NodeKinds) == 0
 }
 
 // DecodeRequest decodes the body of a call to the method.
@@ -59,15 +68,17 @@ type Caller interface {
 type Method[Request, Response any] struct{ *Descriptor }
 
 // NewMethod declares a method. Pointers to Request and Response must implement proto.Message.
-func NewMethod[Request, Response any](id uint16, name string, role Role) Method[Request, Response] {
-	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role, newRequest: func() any {
+func NewMethod[Request, Response any](id uint16, name string, role Role, kinds ...NodeKind) Method[Request, Response] {
+	return Method[Request, Response]{&Descriptor{ID: id, Name: name, Role: role, NodeKinds: kinds, newRequest: func() any {
 		return new(Request)
 	}}}
 }
 
 // NewOneWayMethod declares a method whose calls return an empty Response as soon as the request is sent.
-func NewOneWayMethod[Request, Response any](id uint16, name string, role Role) Method[Request, Response] {
-	method := NewMethod[Request, Response](id, name, role)
+func NewOneWayMethod[Request, Response any](
+	id uint16, name string, role Role, kinds ...NodeKind,
+) Method[Request, Response] {
+	method := NewMethod[Request, Response](id, name, role, kinds...)
 	method.OneWay = true
 	return method
 }

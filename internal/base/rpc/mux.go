@@ -76,7 +76,7 @@ func (m *Mux) Wrap(middleware func(method *Descriptor, next Handler) Handler) {
 	}
 }
 
-// Dispatch checks the role of ctx's Peer and executes one request.
+// Dispatch checks the role of ctx's Peer and executes one request. Package node checks a server's kind.
 func (m *Mux) Dispatch(ctx context.Context, methodID uint16, body, payload []byte) (Message, error) {
 	target, ok := m.routes[methodID]
 	if !ok {

@@ -7,10 +7,11 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
-// Role is a level of privilege. Each role includes the lower ones.
+// Role is the class of an identity. An administrator may call a user's methods. What a server may call depends on
+// its NodeKind.
 type Role uint8
 
-// The roles, from lowest to highest.
+// The roles.
 const (
 	RoleUser Role = iota
 	RoleAdmin
@@ -30,12 +31,31 @@ func ParseRole(name string) (Role, error) {
 	return Role(index), nil
 }
 
+// NodeKind is what an identity with RoleServer is to the cluster.
+type NodeKind string
+
+// The kinds of node.
+const (
+	// KindCatalog is a member of the catalog.
+	KindCatalog     NodeKind = "catalog replica"
+	KindBlockServer NodeKind = "block server"
+	// KindRemoved is a removed block server, which may still hold the last copy of a block.
+	KindRemoved NodeKind = "removed block server"
+	// KindUnlisted is any other: a catalog replica that joins or was removed, or a command that uses authority.toml.
+	KindUnlisted NodeKind = "node outside the membership"
+)
+
+// AllKinds lists every NodeKind.
+var AllKinds = []NodeKind{KindCatalog, KindBlockServer, KindRemoved, KindUnlisted}
+
 // Peer is the identity of a caller. With TLS, Name is its certificate's common name and Role the organizational unit.
 type Peer struct {
 	Name string
 	Role Role
 	// CredentialID is the serial number in the certificate's subject. It is 0 for nodes and the initial administrator.
 	CredentialID uint64
+	// Kind is KindCatalog or KindBlockServer in a node's certificate, unless v0.1.0 issued it.
+	Kind NodeKind
 }
 
 // IsRegistered reports whether the identity was issued to a registered user.

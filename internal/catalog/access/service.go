@@ -1,9 +1,12 @@
 // Package access keeps the users, their grants and the revoked credentials in the catalog's replicated state.
-// Package catalog enforces the grants, and package revocation the revocations.
+// Package namespace enforces the grants, and package node the revocations.
 package access
 
 import (
 	"context"
+	"fmt"
+	"hash/fnv"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +26,8 @@ const InitialAdminName = "admin"
 type Service struct {
 	database  *state.Database
 	authority auth.KeyPair
+	// identities is nil until SetIdentities is called.
+	identities atomic.Pointer[protocol.IdentityList]
 }
 
 // NewService returns the service of one catalog replica. authority is zero in an insecure cluster.
@@ -38,6 +43,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.SetGrant, s.SetGrant)
 	rpc.Handle(mux, protocol.RenewCertificate, s.renewCertificate)
 	rpc.Handle(mux, protocol.ListRevocations, s.listRevocations)
+	rpc.Handle(mux, protocol.AuthorizeUpload, s.authorizeUpload)
 }
 
 // NewPeer returns the identity in user's certificates.
@@ -115,11 +121,23 @@ func (s *Service) listRevocations(
 	return s.ListLocalRevocations(ctx, request)
 }
 
+// SetIdentities takes ownership of list, and adds it to the following answers to ListRevocations.
+func (s *Service) SetIdentities(list *protocol.IdentityList) {
+	hash := fnv.New64a()
+	fmt.Fprint(hash, list.Catalogs, list.BlockServers, list.RemovedBlockServers, list.WriterCredentialIds)
+	list.Fingerprint = hash.Sum64()
+	s.identities.Store(list)
+}
+
 // ListLocalRevocations answers ListRevocations from this replica's state, which may be stale.
 func (s *Service) ListLocalRevocations(
 	_ context.Context, request *protocol.ListRevocationsRequest,
 ) (*protocol.RevocationList, error) {
 	list := &protocol.RevocationList{}
+	identities := s.identities.Load()
+	if known := request.IdentitiesFingerprint; known != nil && *known != identities.GetFingerprint() {
+		list.Identities = identities
+	}
 	return list, s.database.ReadLocal(func(reader state.Reader) error {
 		if current := loadRevocations(reader); current.ComputeFingerprint() != request.Fingerprint {
 			proto.Merge(list, current)

@@ -6,11 +6,12 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 var (
-	scheduleTable = state.NewTable[protocol.BackupSchedule](160) // singletonKey; absent while backups are off
+	scheduleTable = state.NewTable[protocol.BackupSchedule](160) // singletonKey; absent until one is set
 	newestTable   = state.NewTable[protocol.BackupRecord](161)   // singletonKey
 	singletonKey  = state.NewKey(0)
 
@@ -27,7 +28,12 @@ func RegisterCommands(machine *state.Machine) {
 func applySetSchedule(tx *state.Tx, schedule *protocol.BackupSchedule) (*protocol.Empty, error) {
 	newestTable.Delete(tx, singletonKey)
 	if schedule.Directory == "" {
-		scheduleTable.Delete(tx, singletonKey)
+		if state.GetLevel(tx) >= feature.Level2 {
+			// An empty row turns the local backups off too.
+			scheduleTable.Put(tx, singletonKey, &protocol.BackupSchedule{})
+		} else {
+			scheduleTable.Delete(tx, singletonKey)
+		}
 		gc.SetReleaseLimit(tx, 0)
 		return nil, nil
 	}

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -32,8 +33,8 @@ func (s *Service) writeBackup(ctx context.Context, output io.Writer, reader stat
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
 		return err
 	}
-	compressor, err := zstd.NewWriter(cancelableWriter{ctx, output}, zstd.WithEncoderLevel(zstd.SpeedFastest),
-		zstd.WithEncoderConcurrency(1))
+	compressor, err := zstd.NewWriter(cancelableWriter{ctx, s.options.Scheduler, output},
+		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
 	}
@@ -41,12 +42,14 @@ func (s *Service) writeBackup(ctx context.Context, output io.Writer, reader stat
 }
 
 type cancelableWriter struct {
-	ctx    context.Context
-	output io.Writer
+	ctx       context.Context
+	scheduler sched.Scheduler
+	output    io.Writer
 }
 
 func (w cancelableWriter) Write(data []byte) (int, error) {
-	if err := w.ctx.Err(); err != nil {
+	// The wait ends a step of the leader's task, so a long backup does not count as stalled.
+	if err := sched.Sleep(w.ctx, w.scheduler, 0); err != nil {
 		return 0, err
 	}
 	return w.output.Write(data)

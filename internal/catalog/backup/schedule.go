@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -29,48 +30,105 @@ func (s *Service) RunLeader(ctx context.Context) {
 	defer s.failure.Store(nil)
 	defer func() { s.download.Swap(nil).close() }()
 	for ctx.Err() == nil {
-		var epochInterval time.Duration
-		err := s.options.Database.ReadLocal(func(reader state.Reader) error {
-			epochInterval = namespace.GetSettings(reader).EpochInterval
-			return s.writeDueBackup(ctx, reader)
-		})
-		if err == nil {
-			s.failure.Store(nil)
-		} else if s.failure.Swap(&err) == nil && ctx.Err() == nil {
-			s.options.Logger.Error("catalog backup failed", "error", err)
+		directory, pollInterval := s.readSchedule()
+		if directory != "" {
+			s.startWriter(ctx, directory)
+			s.waitForWriter(ctx, directory)
 		}
 		s.closeIdleDownload()
-		s.options.Scheduler.Wait(ctx, s.scheduleChanged, max(epochInterval, minPollInterval))
+		s.options.Scheduler.Wait(ctx, s.scheduleChanged, pollInterval)
 	}
+}
+
+func (s *Service) readSchedule() (directory string, pollInterval time.Duration) {
+	_ = s.options.Database.ReadLocal(func(reader state.Reader) error { // It returns only its callback's error.
+		directory = s.GetStatus(reader).Schedule.GetDirectory()
+		pollInterval = max(namespace.GetSettings(reader).EpochInterval, minPollInterval)
+		return nil
+	})
+	return directory, pollInterval
+}
+
+// startWriter writes the due backup in a goroutine of its own, because a system call on a network file system may
+// never return. A directory has at most one writer, which may belong to an earlier term.
+func (s *Service) startWriter(ctx context.Context, directory string) {
+	if _, isBusy := s.busyDirectories.LoadOrStore(directory, nil); isBusy {
+		return
+	}
+	s.writers.Go(func() error {
+		defer s.wakeup.Notify()
+		defer s.busyDirectories.Delete(directory)
+		err := s.options.Database.ReadLocal(func(reader state.Reader) error { return s.writeDueBackup(ctx, reader) })
+		if err == nil {
+			s.failure.Store(nil)
+		} else if ctx.Err() == nil && s.failure.Swap(&err) == nil {
+			s.options.Logger.Error("catalog backup failed", "error", err)
+		}
+		return nil
+	})
+}
+
+// waitForWriter also returns if the schedule no longer has directory.
+func (s *Service) waitForWriter(ctx context.Context, directory string) {
+	for {
+		_, isBusy := s.busyDirectories.Load(directory)
+		scheduledDirectory, _ := s.readSchedule()
+		if !isBusy || scheduledDirectory != directory || !s.options.Scheduler.Wait(ctx, s.wakeup, sched.NoTimeout) {
+			return
+		}
+	}
+}
+
+// WaitForWriters follows the last RunLeader, and precedes the closing of the state.
+func (s *Service) WaitForWriters() {
+	_ = s.writers.Wait() // They return no error.
+}
+
+func isIntervalOver(status *protocol.BackupStatus) bool {
+	return status.Newest == nil || status.Age >= status.Schedule.Interval
 }
 
 // writeDueBackup also writes a backup when a GC cycle waits for one, so that a long interval does not
 // delay reclamation.
 func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error {
 	status := s.GetStatus(reader)
-	schedule := status.Schedule
-	if schedule == nil ||
-		status.Newest != nil && status.Age < schedule.Interval && !gc.IsWaitingForBackup(reader) {
+	if status.IsLocal {
+		return s.writeDueLocalBackup(ctx, reader)
+	}
+	if status.Schedule == nil || !isIntervalOver(status) && !gc.IsWaitingForBackup(reader) {
 		return nil
 	}
-	// Names sort by revision, whatever the clocks did.
-	name := fmt.Sprintf("%s%020d-%s%s", s.getFilePrefix(), reader.Revision(),
-		s.options.Scheduler.WallTime().UTC().Format("20060102T150405Z"), fileSuffix)
-	written := &protocol.BackupRecord{
-		Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: namespace.GetEpoch(reader),
-	}
-	err := atomicfile.Save(written.Path, func(output io.Writer) error { return s.writeBackup(ctx, output, reader) })
+	written, err := s.saveBackup(ctx, reader, status.Schedule)
 	if err != nil {
 		return err
 	}
 	if _, err := recordBackupCommand.Propose(ctx, s.options.Database, written); err != nil {
 		return err
 	}
+	s.rotateBackups(reader, status.Schedule, written)
+	return nil
+}
+
+func (s *Service) saveBackup(
+	ctx context.Context, reader state.Reader, schedule *protocol.BackupSchedule,
+) (*protocol.BackupRecord, error) {
+	// Names sort by revision, whatever the clocks did.
+	name := fmt.Sprintf("%s%020d-%s%s", s.getFilePrefix(), reader.Revision(),
+		s.options.Scheduler.WallTime().UTC().Format("20060102T150405Z"), fileSuffix)
+	written := &protocol.BackupRecord{
+		Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: namespace.GetEpoch(reader),
+	}
+	return written, atomicfile.Save(written.Path, func(output io.Writer) error {
+		return s.writeBackup(ctx, output, reader)
+	})
+}
+
+// rotateBackups follows each new backup.
+func (s *Service) rotateBackups(_ state.Reader, schedule *protocol.BackupSchedule, written *protocol.BackupRecord) {
 	s.options.Logger.Info("wrote catalog backup", "path", written.Path, "revision", written.Revision)
-	if err := s.deleteOldFiles(schedule, name); err != nil {
+	if err := s.deleteOldFiles(schedule, filepath.Base(written.Path)); err != nil {
 		s.options.Logger.Warn("old catalog backups were not deleted", "error", err)
 	}
-	return nil
 }
 
 // getFilePrefix lets clusters share a directory.

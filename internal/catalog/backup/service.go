@@ -11,6 +11,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -28,21 +29,32 @@ type Options struct {
 	Database  *state.Database
 	Logger    *slog.Logger
 	ClusterID string
+	// LocalDirectory receives the backups until a schedule is set. If it is empty, there are none until then.
+	LocalDirectory string
 }
 
 // Service is the backup service of one catalog replica.
 type Service struct {
 	options         Options
 	scheduleChanged sched.Signal
+	// wakeup follows a change of the schedule and the end of a writer.
+	wakeup sched.Signal
 	// failure is the error of this term's last scheduled backup, or nil.
 	failure atomic.Pointer[error]
 	// download is the download in progress, unless a request is reading from it.
-	download atomic.Pointer[download]
+	download    atomic.Pointer[download]
+	newestLocal atomic.Pointer[localBackup]
+	// writers are the goroutines that write backups. busyDirectories has the directory of each.
+	writers         *sched.Group
+	busyDirectories sync.Map
 }
 
 // NewService returns a Service. The state machine must have RegisterCommands applied.
 func NewService(options Options) *Service {
-	return &Service{options: options, scheduleChanged: sched.NewSignal()}
+	return &Service{
+		options: options, scheduleChanged: sched.NewSignal(), wakeup: sched.NewSignal(),
+		writers: sched.NewGroup(options.Scheduler, 0),
+	}
 }
 
 // RegisterHandlers adds the service's methods to mux.
@@ -61,6 +73,7 @@ func (s *Service) handleSetSchedule(ctx context.Context, schedule *protocol.Back
 		}
 	}
 	defer s.scheduleChanged.Notify()
+	defer s.wakeup.Notify()
 	s.failure.Store(nil)
 	return setScheduleCommand.Propose(ctx, s.options.Database, schedule)
 }
@@ -93,7 +106,12 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.BackupStatus {
 	status := &protocol.BackupStatus{
 		Schedule: scheduleTable.Get(reader, singletonKey), Newest: newestTable.Get(reader, singletonKey),
 	}
-	if status.Newest != nil {
+	switch {
+	case status.Schedule == nil && s.options.LocalDirectory != "":
+		status = s.getLocalStatus()
+	case status.Schedule.GetDirectory() == "":
+		status.Schedule = nil
+	case status.Newest != nil:
 		status.Age = int64(namespace.GetEpoch(reader)-status.Newest.Epoch) * int64(namespace.GetSettings(reader).EpochInterval)
 	}
 	if failure := s.failure.Load(); failure != nil && status.Schedule != nil {
@@ -102,15 +120,24 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.BackupStatus {
 	return status
 }
 
-// ReportStatus adds an alert if the last scheduled backup failed.
+// ReportStatus adds an alert if the last backup failed, or if no backup would survive the catalog's machines.
 func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterStatus) {
-	if status := s.GetStatus(reader); status.Failure != "" {
-		cluster.Alerts = append(cluster.Alerts, &protocol.Alert{
-			Name:    "backup_failed",
-			Message: "the catalog backup failed, and deleted space does not return until one succeeds: " + status.Failure,
-			Remedy: fmt.Sprintf(
-				"make %s writable on every catalog machine, or run: cowstore catalog backup-schedule --directory DIRECTORY",
-				status.Schedule.Directory),
-		})
+	const scheduleCommand = "cowstore catalog backup-schedule --directory DIRECTORY"
+	const scheduleRemedy = "mount a network file system on every catalog machine, and run: " + scheduleCommand
+	addAlert := func(name, message, remedy string) {
+		cluster.Alerts = append(cluster.Alerts, &protocol.Alert{Name: name, Message: message, Remedy: remedy})
+	}
+	switch status := s.GetStatus(reader); {
+	case status.Schedule == nil:
+		addAlert("backups_disabled", "the catalog is not backed up: losing its machines loses every file", scheduleRemedy)
+	case status.IsLocal && status.Failure != "":
+		addAlert("backup_failed", "the catalog backup failed: "+status.Failure, scheduleRemedy)
+	case status.IsLocal:
+		addAlert("backups_local", "the catalog's backups are only on its own machines: losing those loses every file",
+			scheduleRemedy)
+	case status.Failure != "":
+		addAlert("backup_failed",
+			"the catalog backup failed, and deleted space does not return until one succeeds: "+status.Failure,
+			fmt.Sprintf("make %s writable on every catalog machine, or run: %s", status.Schedule.Directory, scheduleCommand))
 	}
 }

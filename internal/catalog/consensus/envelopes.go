@@ -23,7 +23,8 @@ const (
 	redialInterval = 50 * time.Millisecond
 )
 
-var deliverEnvelope = rpc.NewOneWayMethod[consensuspb.Header, protocol.Empty](130, "DeliverEnvelope", rpc.RoleServer)
+var deliverEnvelope = rpc.NewOneWayMethod[consensuspb.Header, protocol.Empty](130,
+	"DeliverEnvelope", rpc.RoleServer, rpc.KindCatalog, rpc.KindUnlisted)
 
 // sender is the bounded queue of one peer, so that a peer that does not read its socket delays no other.
 type sender struct {

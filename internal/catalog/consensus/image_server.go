@@ -25,8 +25,10 @@ const (
 )
 
 var (
-	openImage = rpc.NewMethod[consensuspb.ImageRequest, consensuspb.OpenImageResponse](131, "OpenImage", rpc.RoleServer)
-	readImage = rpc.NewMethod[consensuspb.ReadImageRequest, protocol.Empty](132, "ReadImage", rpc.RoleServer)
+	openImage = rpc.NewMethod[consensuspb.ImageRequest, consensuspb.OpenImageResponse](131,
+		"OpenImage", rpc.RoleServer, rpc.KindCatalog, rpc.KindUnlisted)
+	readImage = rpc.NewMethod[consensuspb.ReadImageRequest, protocol.Empty](132,
+		"ReadImage", rpc.RoleServer, rpc.KindCatalog, rpc.KindUnlisted)
 )
 
 // imageServer holds the images that other replicas are reading, at most one for each.

@@ -48,6 +48,8 @@ type Options struct {
 	TokenKey auth.LeaseTokenKey
 	// Authority signs certificates. It is zero in an insecure cluster.
 	Authority auth.KeyPair
+	// LocalBackupDirectory is backup.Options.LocalDirectory.
+	LocalBackupDirectory string
 	// HasQuarantinedState is that of statecheck.Options.
 	HasQuarantinedState func() bool
 	// The following options override the defaults of placement and garbage collection if nonzero.
@@ -73,6 +75,7 @@ type Server struct {
 	scheduler sched.Scheduler
 	log       Log
 	turns     *TurnQueue
+	tasks     []*leaderTask
 }
 
 // RegisterCommands registers every kind of log entry. It precedes the first Apply.
@@ -89,7 +92,7 @@ func RegisterCommands(machine *state.Machine) {
 
 // New connects the services to each other.
 func New(options Options) *Server {
-	scheduler, logger := options.Scheduler, options.Logger
+	scheduler, logger := taskScheduler{options.Scheduler}, options.Logger
 	database := state.NewDatabase(options.Machine, options.Log)
 	server := &Server{
 		Database:  database,
@@ -120,6 +123,7 @@ func New(options Options) *Server {
 	})
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
+		LocalDirectory: options.LocalBackupDirectory,
 	})
 	server.StateCheck = statecheck.NewService(statecheck.Options{
 		Scheduler:           scheduler,
@@ -150,6 +154,15 @@ func New(options Options) *Server {
 		GateCommit:    server.turns.GateCommit,
 		Caller:        options.Caller,
 	})
+	server.tasks = []*leaderTask{
+		newLeaderTask("epoch", server.Catalog.RunLeader),
+		newLeaderTask("placement", server.Placement.RunLeader),
+		newLeaderTask("garbage collection", server.Collector.RunLeader),
+		newLeaderTask("merge", server.Combiner.RunLeader),
+		newLeaderTask("backup", server.Backups.RunLeader),
+		newLeaderTask("state check", server.StateCheck.RunLeader),
+		newLeaderTask("lock", server.Locks.RunLeader),
+	}
 	return server
 }
 
@@ -169,19 +182,4 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	mux.Wrap(s.wrapHandler)
 	// Last, because it wraps the administrative handlers.
 	s.Audit.RegisterHandlers(mux)
-}
-
-// Run runs the leader's tasks whenever this replica leads, until ctx ends.
-func (s *Server) Run(ctx context.Context) {
-	leaderTasks := []func(context.Context){
-		s.Catalog.RunLeader, s.Placement.RunLeader, s.Collector.RunLeader, s.Combiner.RunLeader, s.Backups.RunLeader,
-		s.StateCheck.RunLeader, s.Locks.RunLeader,
-	}
-	for {
-		term, err := s.log.WaitForLeadership(ctx)
-		if err != nil {
-			return
-		}
-		sched.RunAll(term, s.scheduler, leaderTasks...)
-	}
 }

@@ -13,7 +13,7 @@ import (
 // GetStatus collects the status of the whole cluster. Only the leader answers.
 func (s *Server) GetStatus(ctx context.Context, _ *protocol.Empty) (status *protocol.ClusterStatus, err error) {
 	err = s.Database.Read(ctx, func(reader state.Reader) error {
-		if rpc.GetPeer(ctx).Role >= rpc.RoleAdmin {
+		if rpc.GetPeer(ctx).Role == rpc.RoleAdmin {
 			status = s.BuildStatus(reader)
 		} else {
 			status = s.buildUserStatus(reader)
@@ -39,6 +39,7 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	s.Placement.ReportStatus(reader, status)
 	s.Catalog.ReportStatus(reader, status)
 	s.Backups.ReportStatus(reader, status)
+	s.reportStalledTasks(reader, status)
 	updateHealth(status)
 	return status
 }

@@ -39,22 +39,24 @@ func (a *Authority) AddCatalog(options NodeOptions) error {
 
 // AddBlockServer completes server with the node's identity, and writes its configuration.
 func (a *Authority) AddBlockServer(options NodeOptions, server config.BlockServer) error {
-	return a.writeNode(options, &server.Node, &server)
+	return a.writeNode(options, rpc.KindBlockServer, &server.Node, &server)
 }
 
 func (a *Authority) writeCatalog(options NodeOptions) error {
 	catalog := config.Catalog{
 		DataDirectory: DataDirectoryName, MarkerDirectory: a.getMarkerDirectory(), CAKey: a.CAKey, Members: a.Members,
 	}
-	return a.writeNode(options, &catalog.Node, &catalog)
+	return a.writeNode(options, rpc.KindCatalog, &catalog.Node, &catalog)
 }
 
 // writeNode fills in node, and saves document, which embeds it, in a new directory.
-func (a *Authority) writeNode(options NodeOptions, node *config.Node, document config.Document) error {
+func (a *Authority) writeNode(
+	options NodeOptions, kind rpc.NodeKind, node *config.Node, document config.Document,
+) error {
 	if err := config.ValidateName(options.Name); err != nil {
 		return errcode.InvalidArgument.Errorf("%w", err)
 	}
-	client, err := a.IssueClient(rpc.Peer{Name: options.Name, Role: rpc.RoleServer})
+	client, err := a.IssueClient(rpc.Peer{Name: options.Name, Role: rpc.RoleServer, Kind: kind})
 	if err != nil {
 		return err
 	}

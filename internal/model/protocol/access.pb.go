@@ -391,9 +391,11 @@ func (x *KeyPair) GetKey() string {
 type ListRevocationsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The fingerprint of the previous nonempty response. If the list is unchanged, the response is empty.
-	Fingerprint   uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Fingerprint uint64 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	// If present, the response has the identities, unless they have this fingerprint.
+	IdentitiesFingerprint *uint64 `protobuf:"fixed64,2,opt,name=identities_fingerprint,json=identitiesFingerprint,proto3,oneof" json:"identities_fingerprint,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListRevocationsRequest) Reset() {
@@ -433,6 +435,13 @@ func (x *ListRevocationsRequest) GetFingerprint() uint64 {
 	return 0
 }
 
+func (x *ListRevocationsRequest) GetIdentitiesFingerprint() uint64 {
+	if x != nil && x.IdentitiesFingerprint != nil {
+		return *x.IdentitiesFingerprint
+	}
+	return 0
+}
+
 type RevocationList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The revoked credentials, sorted.
@@ -440,8 +449,10 @@ type RevocationList struct {
 	// The credentials of the registered users. A restore revokes those that its backup lacks.
 	ValidCredentialIds []uint64       `protobuf:"fixed64,2,rep,packed,name=valid_credential_ids,json=validCredentialIds,proto3" json:"valid_credential_ids,omitempty"`
 	Restrictions       []*Restriction `protobuf:"bytes,3,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only in a response. It is derived from other state, and never stored.
+	Identities    *IdentityList `protobuf:"bytes,4,opt,name=identities,proto3" json:"identities,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -495,6 +506,91 @@ func (x *RevocationList) GetRestrictions() []*Restriction {
 	return nil
 }
 
+func (x *RevocationList) GetIdentities() *IdentityList {
+	if x != nil {
+		return x.Identities
+	}
+	return nil
+}
+
+// IdentityList classifies the callers of a node. Each list is sorted.
+type IdentityList struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Fingerprint         uint64                 `protobuf:"fixed64,1,opt,name=fingerprint,proto3" json:"fingerprint,omitempty"`
+	Catalogs            []string               `protobuf:"bytes,2,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
+	BlockServers        []string               `protobuf:"bytes,3,rep,name=block_servers,json=blockServers,proto3" json:"block_servers,omitempty"`
+	RemovedBlockServers []string               `protobuf:"bytes,4,rep,name=removed_block_servers,json=removedBlockServers,proto3" json:"removed_block_servers,omitempty"`
+	// The credentials of the users who have a write grant.
+	WriterCredentialIds []uint64 `protobuf:"fixed64,5,rep,packed,name=writer_credential_ids,json=writerCredentialIds,proto3" json:"writer_credential_ids,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *IdentityList) Reset() {
+	*x = IdentityList{}
+	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IdentityList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IdentityList) ProtoMessage() {}
+
+func (x *IdentityList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IdentityList.ProtoReflect.Descriptor instead.
+func (*IdentityList) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *IdentityList) GetFingerprint() uint64 {
+	if x != nil {
+		return x.Fingerprint
+	}
+	return 0
+}
+
+func (x *IdentityList) GetCatalogs() []string {
+	if x != nil {
+		return x.Catalogs
+	}
+	return nil
+}
+
+func (x *IdentityList) GetBlockServers() []string {
+	if x != nil {
+		return x.BlockServers
+	}
+	return nil
+}
+
+func (x *IdentityList) GetRemovedBlockServers() []string {
+	if x != nil {
+		return x.RemovedBlockServers
+	}
+	return nil
+}
+
+func (x *IdentityList) GetWriterCredentialIds() []uint64 {
+	if x != nil {
+		return x.WriterCredentialIds
+	}
+	return nil
+}
+
 // Restriction records the last time that a user lost access to a path. A restore of an older backup removes the user's grants.
 type Restriction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -506,7 +602,7 @@ type Restriction struct {
 
 func (x *Restriction) Reset() {
 	*x = Restriction{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -518,7 +614,7 @@ func (x *Restriction) String() string {
 func (*Restriction) ProtoMessage() {}
 
 func (x *Restriction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -531,7 +627,7 @@ func (x *Restriction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restriction.ProtoReflect.Descriptor instead.
 func (*Restriction) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Restriction) GetCredentialId() uint64 {
@@ -562,7 +658,7 @@ type Quota struct {
 
 func (x *Quota) Reset() {
 	*x = Quota{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +670,7 @@ func (x *Quota) String() string {
 func (*Quota) ProtoMessage() {}
 
 func (x *Quota) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +683,7 @@ func (x *Quota) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Quota.ProtoReflect.Descriptor instead.
 func (*Quota) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Quota) GetPath() string {
@@ -621,7 +717,7 @@ type QuotaList struct {
 
 func (x *QuotaList) Reset() {
 	*x = QuotaList{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +729,7 @@ func (x *QuotaList) String() string {
 func (*QuotaList) ProtoMessage() {}
 
 func (x *QuotaList) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +742,7 @@ func (x *QuotaList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QuotaList.ProtoReflect.Descriptor instead.
 func (*QuotaList) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{10}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *QuotaList) GetQuotas() []*Quota {
@@ -675,7 +771,7 @@ type AuditRecord struct {
 
 func (x *AuditRecord) Reset() {
 	*x = AuditRecord{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +783,7 @@ func (x *AuditRecord) String() string {
 func (*AuditRecord) ProtoMessage() {}
 
 func (x *AuditRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[11]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +796,7 @@ func (x *AuditRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditRecord.ProtoReflect.Descriptor instead.
 func (*AuditRecord) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{11}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AuditRecord) GetSequence() uint64 {
@@ -763,7 +859,7 @@ type ListAuditRecordsRequest struct {
 
 func (x *ListAuditRecordsRequest) Reset() {
 	*x = ListAuditRecordsRequest{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -775,7 +871,7 @@ func (x *ListAuditRecordsRequest) String() string {
 func (*ListAuditRecordsRequest) ProtoMessage() {}
 
 func (x *ListAuditRecordsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[12]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -788,7 +884,7 @@ func (x *ListAuditRecordsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAuditRecordsRequest.ProtoReflect.Descriptor instead.
 func (*ListAuditRecordsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{12}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListAuditRecordsRequest) GetAfterSequence() uint64 {
@@ -816,7 +912,7 @@ type AuditPage struct {
 
 func (x *AuditPage) Reset() {
 	*x = AuditPage{}
-	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -828,7 +924,7 @@ func (x *AuditPage) String() string {
 func (*AuditPage) ProtoMessage() {}
 
 func (x *AuditPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_access_proto_msgTypes[13]
+	mi := &file_internal_model_protocol_access_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -841,7 +937,7 @@ func (x *AuditPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditPage.ProtoReflect.Descriptor instead.
 func (*AuditPage) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{13}
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AuditPage) GetRecords() []*AuditRecord {
@@ -884,13 +980,24 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x05grant\x18\x02 \x01(\v2\x0f.cowstore.GrantR\x05grant\"=\n" +
 	"\aKeyPair\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\tR\vcertificate\x12\x10\n" +
-	"\x03key\x18\x02 \x01(\tR\x03key\":\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"\x91\x01\n" +
 	"\x16ListRevocationsRequest\x12 \n" +
-	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\"\xa4\x01\n" +
+	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12:\n" +
+	"\x16identities_fingerprint\x18\x02 \x01(\x06H\x00R\x15identitiesFingerprint\x88\x01\x01B\x19\n" +
+	"\x17_identities_fingerprint\"\xdc\x01\n" +
 	"\x0eRevocationList\x12%\n" +
 	"\x0ecredential_ids\x18\x01 \x03(\x06R\rcredentialIds\x120\n" +
 	"\x14valid_credential_ids\x18\x02 \x03(\x06R\x12validCredentialIds\x129\n" +
-	"\frestrictions\x18\x03 \x03(\v2\x15.cowstore.RestrictionR\frestrictions\"N\n" +
+	"\frestrictions\x18\x03 \x03(\v2\x15.cowstore.RestrictionR\frestrictions\x126\n" +
+	"\n" +
+	"identities\x18\x04 \x01(\v2\x16.cowstore.IdentityListR\n" +
+	"identities\"\xd9\x01\n" +
+	"\fIdentityList\x12 \n" +
+	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1a\n" +
+	"\bcatalogs\x18\x02 \x03(\tR\bcatalogs\x12#\n" +
+	"\rblock_servers\x18\x03 \x03(\tR\fblockServers\x122\n" +
+	"\x15removed_block_servers\x18\x04 \x03(\tR\x13removedBlockServers\x122\n" +
+	"\x15writer_credential_ids\x18\x05 \x03(\x06R\x13writerCredentialIds\"N\n" +
 	"\vRestriction\x12#\n" +
 	"\rcredential_id\x18\x01 \x01(\x06R\fcredentialId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"p\n" +
@@ -932,7 +1039,7 @@ func file_internal_model_protocol_access_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_model_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_model_protocol_access_proto_goTypes = []any{
 	(Grant_Level)(0),                // 0: cowstore.Grant.Level
 	(*Grant)(nil),                   // 1: cowstore.Grant
@@ -943,26 +1050,28 @@ var file_internal_model_protocol_access_proto_goTypes = []any{
 	(*KeyPair)(nil),                 // 6: cowstore.KeyPair
 	(*ListRevocationsRequest)(nil),  // 7: cowstore.ListRevocationsRequest
 	(*RevocationList)(nil),          // 8: cowstore.RevocationList
-	(*Restriction)(nil),             // 9: cowstore.Restriction
-	(*Quota)(nil),                   // 10: cowstore.Quota
-	(*QuotaList)(nil),               // 11: cowstore.QuotaList
-	(*AuditRecord)(nil),             // 12: cowstore.AuditRecord
-	(*ListAuditRecordsRequest)(nil), // 13: cowstore.ListAuditRecordsRequest
-	(*AuditPage)(nil),               // 14: cowstore.AuditPage
+	(*IdentityList)(nil),            // 9: cowstore.IdentityList
+	(*Restriction)(nil),             // 10: cowstore.Restriction
+	(*Quota)(nil),                   // 11: cowstore.Quota
+	(*QuotaList)(nil),               // 12: cowstore.QuotaList
+	(*AuditRecord)(nil),             // 13: cowstore.AuditRecord
+	(*ListAuditRecordsRequest)(nil), // 14: cowstore.ListAuditRecordsRequest
+	(*AuditPage)(nil),               // 15: cowstore.AuditPage
 }
 var file_internal_model_protocol_access_proto_depIdxs = []int32{
 	0,  // 0: cowstore.Grant.level:type_name -> cowstore.Grant.Level
 	1,  // 1: cowstore.User.grants:type_name -> cowstore.Grant
 	2,  // 2: cowstore.UserList.users:type_name -> cowstore.User
 	1,  // 3: cowstore.SetGrantRequest.grant:type_name -> cowstore.Grant
-	9,  // 4: cowstore.RevocationList.restrictions:type_name -> cowstore.Restriction
-	10, // 5: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
-	12, // 6: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	10, // 4: cowstore.RevocationList.restrictions:type_name -> cowstore.Restriction
+	9,  // 5: cowstore.RevocationList.identities:type_name -> cowstore.IdentityList
+	11, // 6: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
+	13, // 7: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_access_proto_init() }
@@ -970,15 +1079,16 @@ func file_internal_model_protocol_access_proto_init() {
 	if File_internal_model_protocol_access_proto != nil {
 		return
 	}
-	file_internal_model_protocol_access_proto_msgTypes[9].OneofWrappers = []any{}
-	file_internal_model_protocol_access_proto_msgTypes[12].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[6].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[10].OneofWrappers = []any{}
+	file_internal_model_protocol_access_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_access_proto_rawDesc), len(file_internal_model_protocol_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,8 +14,12 @@ var (
 	RevokeUser = rpc.NewMethod[RevokeUserRequest, Empty](142, "RevokeUser", rpc.RoleAdmin)
 	SetGrant   = rpc.NewMethod[SetGrantRequest, Empty](143, "SetGrant", rpc.RoleAdmin)
 	// RenewCertificate issues a new key and certificate with the caller's own identity.
-	RenewCertificate = rpc.NewMethod[Empty, KeyPair](144, "RenewCertificate", rpc.RoleUser)
-	ListRevocations  = rpc.NewMethod[ListRevocationsRequest, RevocationList](145, "ListRevocations", rpc.RoleServer)
+	RenewCertificate = rpc.NewMethod[Empty, KeyPair](144,
+		"RenewCertificate", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer)
+	ListRevocations = rpc.NewMethod[ListRevocationsRequest, RevocationList](145,
+		"ListRevocations", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved, rpc.KindUnlisted)
+	// AuthorizeUpload returns errcode.PermissionDenied unless the user has a write grant.
+	AuthorizeUpload = rpc.NewMethod[User, Empty](146, "AuthorizeUpload", rpc.RoleServer, rpc.KindBlockServer)
 
 	SetQuota = rpc.NewMethod[Quota, Empty](150, "SetQuota", rpc.RoleAdmin)
 	// ListQuotas returns the quotas on the paths that the caller may read.

@@ -215,7 +215,9 @@ type BackupStatus struct {
 	// The age of newest in nanoseconds, counted in epochs.
 	Age int64 `protobuf:"varint,3,opt,name=age,proto3" json:"age,omitempty"`
 	// Why the leader's last attempt failed, or empty.
-	Failure       string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	Failure string `protobuf:"bytes,4,opt,name=failure,proto3" json:"failure,omitempty"`
+	// No schedule has been set, so schedule is the default one, which writes to the leader's own disk.
+	IsLocal       bool `protobuf:"varint,5,opt,name=is_local,json=isLocal,proto3" json:"is_local,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -276,6 +278,13 @@ func (x *BackupStatus) GetFailure() string {
 		return x.Failure
 	}
 	return ""
+}
+
+func (x *BackupStatus) GetIsLocal() bool {
+	if x != nil {
+		return x.IsLocal
+	}
+	return false
 }
 
 // ReadBackupRequest asks for the next part of a backup, which the response carries as its payload. An empty payload ends it.
@@ -395,12 +404,13 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
-	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xa0\x01\n" +
+	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\"\xbb\x01\n" +
 	"\fBackupStatus\x124\n" +
 	"\bschedule\x18\x01 \x01(\v2\x18.cowstore.BackupScheduleR\bschedule\x12.\n" +
 	"\x06newest\x18\x02 \x01(\v2\x16.cowstore.BackupRecordR\x06newest\x12\x10\n" +
 	"\x03age\x18\x03 \x01(\x03R\x03age\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"G\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
+	"\bis_local\x18\x05 \x01(\bR\aisLocal\"G\n" +
 	"\x11ReadBackupRequest\x12\x1a\n" +
 	"\bdownload\x18\x01 \x01(\x06R\bdownload\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\"&\n" +

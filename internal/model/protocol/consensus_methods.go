@@ -5,7 +5,8 @@ import "github.com/timbrel-animation/cowstore/internal/base/rpc"
 // Methods that manage the catalog's membership. IDs 130-139 are the replicas' own methods, in package consensus.
 var (
 	// ListCatalogReplicas is answered by any replica from its own state.
-	ListCatalogReplicas = rpc.NewMethod[Empty, CatalogReplicaList](120, "ListCatalogReplicas", rpc.RoleUser)
+	ListCatalogReplicas = rpc.NewMethod[Empty, CatalogReplicaList](120,
+		"ListCatalogReplicas", rpc.RoleUser, rpc.AllKinds...)
 	// AddCatalogReplica asks the leader to add a learner, which becomes a voter once it has caught up.
 	AddCatalogReplica = rpc.NewMethod[CatalogReplicaRequest, Empty](121, "AddCatalogReplica", rpc.RoleAdmin)
 	// RemoveCatalogReplica asks the leader to remove a replica.

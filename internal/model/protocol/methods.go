@@ -10,29 +10,29 @@ import "github.com/timbrel-animation/cowstore/internal/base/rpc"
 // Methods of a block server.
 var (
 	// PutBlocks returns once the blocks are durable in the store.
-	PutBlocks = rpc.NewMethod[PutBlocksRequest, Empty](1, "PutBlocks", rpc.RoleUser)
+	PutBlocks = rpc.NewMethod[PutBlocksRequest, Empty](1, "PutBlocks", rpc.RoleUser, rpc.KindCatalog)
 	// GetBlock returns errcode.NotFound only from a replica that has synced the partition. The caller verifies the
 	// content, and reports a mismatch with CheckBlock.
-	GetBlock = rpc.NewMethod[GetBlockRequest, Empty](2, "GetBlock", rpc.RoleUser)
+	GetBlock = rpc.NewMethod[GetBlockRequest, Empty](2, "GetBlock", rpc.RoleUser, rpc.KindCatalog)
 	// CheckBlock verifies the stored content against its CRC without returning it. A damaged copy is queued for repair.
-	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser)
+	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser, rpc.KindCatalog)
 	// Ping does nothing. Clients use it to learn that a server is responsive again.
-	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser)
+	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser, rpc.AllKinds...)
 	// GetUncommittedBytes counts the uploads since the server started.
 	GetUncommittedBytes = rpc.NewMethod[Empty, UncommittedBytes](16, "GetUncommittedBytes", rpc.RoleAdmin)
 )
 
 // Methods of the catalog leader.
 var (
-	OpenLease    = rpc.NewMethod[ClientInfo, LeaseGrant](10, "OpenLease", rpc.RoleUser)
-	RenewLease   = rpc.NewMethod[RenewLeaseRequest, RenewLeaseResponse](11, "RenewLease", rpc.RoleUser)
-	ReleaseLease = rpc.NewMethod[ReleaseLeaseRequest, Empty](12, "ReleaseLease", rpc.RoleUser)
+	OpenLease    = rpc.NewMethod[ClientInfo, LeaseGrant](10, "OpenLease", rpc.RoleUser, rpc.KindCatalog)
+	RenewLease   = rpc.NewMethod[RenewLeaseRequest, RenewLeaseResponse](11, "RenewLease", rpc.RoleUser, rpc.KindCatalog)
+	ReleaseLease = rpc.NewMethod[ReleaseLeaseRequest, Empty](12, "ReleaseLease", rpc.RoleUser, rpc.KindCatalog)
 	ListLeases   = rpc.NewMethod[ListLeasesRequest, LeasePage](13, "ListLeases", rpc.RoleAdmin)
 	// EndLease is ReleaseLease for the lease of any user.
 	EndLease = rpc.NewMethod[ReleaseLeaseRequest, Empty](14, "EndLease", rpc.RoleAdmin)
 	// ListClosedTransactions returns those of the request's transactions that are closed.
 	ListClosedTransactions = rpc.NewMethod[TransactionList, TransactionList](15,
-		"ListClosedTransactions", rpc.RoleServer)
+		"ListClosedTransactions", rpc.RoleServer, rpc.KindBlockServer)
 
 	Lookup        = rpc.NewMethod[LookupRequest, LookupResponse](20, "Lookup", rpc.RoleUser)
 	ListDirectory = rpc.NewMethod[ListRequest, ListResponse](21, "ListDirectory", rpc.RoleUser)
@@ -41,15 +41,18 @@ var (
 	Commit             = rpc.NewMethod[CommitRequest, CommitResult](30, "Commit", rpc.RoleUser)
 	Merge              = rpc.NewMethod[MergeRequest, CommitResult](31, "Merge", rpc.RoleUser)
 	CloneDirectory     = rpc.NewMethod[CloneDirectoryRequest, CommitResult](32, "CloneDirectory", rpc.RoleUser)
-	ResolveTransaction = rpc.NewMethod[ResolveTransactionRequest, CommitResult](33, "ResolveTransaction", rpc.RoleUser)
-	WaitForTurn        = rpc.NewMethod[WaitForTurnRequest, LookupResponse](34, "WaitForTurn", rpc.RoleUser)
+	ResolveTransaction = rpc.NewMethod[ResolveTransactionRequest, CommitResult](33,
+		"ResolveTransaction", rpc.RoleUser, rpc.KindCatalog)
+	WaitForTurn = rpc.NewMethod[WaitForTurnRequest, LookupResponse](34, "WaitForTurn", rpc.RoleUser)
 
-	GetRoutes             = rpc.NewMethod[GetRoutesRequest, GetRoutesResponse](50, "GetRoutes", rpc.RoleUser)
-	GetWritablePartitions = rpc.NewMethod[Empty, WritablePartitions](51, "GetWritablePartitions", rpc.RoleUser)
-	GetSettings           = rpc.NewMethod[Empty, Settings](52, "GetSettings", rpc.RoleUser)
-	SetSettings           = rpc.NewMethod[SetSettingsRequest, Settings](53, "SetSettings", rpc.RoleAdmin)
-	GetStatus             = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser)
-	GetRouteTable         = rpc.NewMethod[Empty, RouteTable](56, "GetRouteTable", rpc.RoleUser)
+	GetRoutes = rpc.NewMethod[GetRoutesRequest, GetRoutesResponse](50,
+		"GetRoutes", rpc.RoleUser, rpc.KindCatalog)
+	GetWritablePartitions = rpc.NewMethod[Empty, WritablePartitions](51,
+		"GetWritablePartitions", rpc.RoleUser, rpc.KindCatalog, rpc.KindUnlisted)
+	GetSettings   = rpc.NewMethod[Empty, Settings](52, "GetSettings", rpc.RoleUser, rpc.AllKinds...)
+	SetSettings   = rpc.NewMethod[SetSettingsRequest, Settings](53, "SetSettings", rpc.RoleAdmin)
+	GetStatus     = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser, rpc.KindUnlisted)
+	GetRouteTable = rpc.NewMethod[Empty, RouteTable](56, "GetRouteTable", rpc.RoleUser, rpc.KindCatalog)
 )
 
 // IsServedByFollowers reports whether method is one of the leader's reads that a follower answers too,
@@ -57,11 +60,12 @@ var (
 func IsServedByFollowers(method *rpc.Descriptor) bool {
 	switch method {
 	case Lookup.Descriptor, ListDirectory.Descriptor, ListHistory.Descriptor,
-		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor:
+		GetRoutes.Descriptor, GetRouteTable.Descriptor, ListRevocations.Descriptor, ListClosedTransactions.Descriptor,
+		AuthorizeUpload.Descriptor:
 		return true
 	}
 	return false
 }
 
 // GetReplicaStatus is answered by any catalog replica from its own state. It explains why there is no leader.
-var GetReplicaStatus = rpc.NewMethod[Empty, ClusterStatus](55, "GetReplicaStatus", rpc.RoleUser)
+var GetReplicaStatus = rpc.NewMethod[Empty, ClusterStatus](55, "GetReplicaStatus", rpc.RoleUser, rpc.AllKinds...)

@@ -2,6 +2,7 @@
 //
 // A certificate names an identity, not an address: the common name is the node's or user's name, the
 // organizational unit is its rpc.Role, and the subject's serial number is its credential ID.
+// A block server's organization is its rpc.NodeKind.
 // A node can therefore move to another address with the same certificate.
 package auth
 
@@ -67,11 +68,15 @@ func IssueCertificate(authority KeyPair, peer rpc.Peer) (KeyPair, error) {
 }
 
 func encodePeer(peer rpc.Peer) pkix.Name {
-	return pkix.Name{
+	subject := pkix.Name{
 		CommonName:         peer.Name,
 		OrganizationalUnit: []string{peer.Role.String()},
 		SerialNumber:       strconv.FormatUint(peer.CredentialID, 10),
 	}
+	if peer.Kind != "" {
+		subject.Organization = []string{string(peer.Kind)}
+	}
+	return subject
 }
 
 // DecodePeer returns the identity that a verified certificate names.
@@ -79,7 +84,8 @@ func DecodePeer(certificate *x509.Certificate) (rpc.Peer, error) {
 	subject := certificate.Subject
 	role, roleErr := rpc.ParseRole(strings.Join(subject.OrganizationalUnit, ","))
 	credentialID, err := strconv.ParseUint(cmp.Or(subject.SerialNumber, "0"), 10, 64)
-	return rpc.Peer{Name: subject.CommonName, Role: role, CredentialID: credentialID}, cmp.Or(roleErr, err)
+	kind := rpc.NodeKind(strings.Join(subject.Organization, ","))
+	return rpc.Peer{Name: subject.CommonName, Role: role, CredentialID: credentialID, Kind: kind}, cmp.Or(roleErr, err)
 }
 
 // createKeyPair signs template with issuer, or with the new key itself if issuer is nil.

@@ -17,6 +17,8 @@ type Node struct {
 	// ListenAddress defaults to Address.
 	ListenAddress  string `toml:"listen_address,omitempty"`
 	MetricsAddress string `toml:"metrics_address,omitempty"`
+	// ProfileAddress serves Go profiles. They are off if it is empty.
+	ProfileAddress string `toml:"profile_address,omitempty"`
 	// TokenKey signs lease tokens. All nodes of a cluster hold the same key, and no user does.
 	TokenKey Secret `toml:"token_key" json:"-"`
 	Client
@@ -33,6 +35,7 @@ func (n Node) Validate() error {
 		ValidateAddress("address", n.Address),
 		validateOptionalAddress("listen_address", n.ListenAddress),
 		validateOptionalAddress("metrics_address", n.MetricsAddress),
+		validateOptionalAddress("profile_address", n.ProfileAddress),
 		n.Client.Validate(),
 	)
 }

@@ -98,6 +98,9 @@ func addCollector(scrape Scrape, status *protocol.GCStatus) {
 }
 
 func addBackups(scrape Scrape, status *protocol.BackupStatus) {
+	if status.IsLocal {
+		status = &protocol.BackupStatus{}
+	}
 	addGauge(scrape, "backup_interval_seconds", "Interval of scheduled catalog backups, or 0 if there are none.",
 		time.Duration(status.Schedule.GetInterval()).Seconds())
 	if status.Newest != nil {

@@ -3,7 +3,6 @@ package metrics
 import (
 	"fmt"
 	"net/http"
-	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -27,9 +26,6 @@ func NewHandler(mux *rpc.Mux, checkReadiness func() error, sources ...Source) ht
 	}))
 	handler.Handle("/healthz", newCheckHandler(func() error { return nil }))
 	handler.Handle("/readyz", newCheckHandler(checkReadiness))
-	handler.HandleFunc("/debug/pprof/", pprof.Index)
-	handler.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	handler.HandleFunc("/debug/pprof/trace", pprof.Trace)
 	return handler
 }
 

@@ -1,0 +1,164 @@
+// Package uploads decides who may upload to a block server, and how much before a commit.
+//
+// Each server counts for itself, in memory, so a commit costs the catalog nothing and a client cannot misreport.
+package uploads
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+const (
+	pruneInterval  = 10 * time.Second
+	pruneBatchSize = 16_384
+)
+
+// Options are the dependencies of a Limiter.
+type Options struct {
+	Scheduler sched.Scheduler
+	Catalog   *catalogclient.Client
+	// IsKnownWriter reports whether a user lately had a write grant. The catalog is asked about any other.
+	IsKnownWriter func(credentialID uint64) bool
+	GetFreeBytes  func(store uint64) (int64, error)
+}
+
+// Limiter refuses the puts of a user who has no write grant, or whose uncommitted bytes on the store exceed its free
+// bytes. It counts those of administrators and nodes, and does not limit them.
+type Limiter struct {
+	options Options
+	ledger  ledger
+}
+
+// InstallLimiter puts a Limiter in front of mux's PutBlocks, and adds GetUncommittedBytes.
+func InstallLimiter(mux *rpc.Mux, options Options) *Limiter {
+	limiter := &Limiter{
+		options: options, ledger: ledger{bytesByCharge: map[charge]int64{}, bytesByAccount: map[account]int64{}},
+	}
+	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+		if method != protocol.PutBlocks.Descriptor {
+			return next
+		}
+		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+			return limiter.handlePut(ctx, body, payload, next)
+		}
+	})
+	rpc.Handle(mux, protocol.GetUncommittedBytes, limiter.getUncommittedBytes)
+	return limiter
+}
+
+func (l *Limiter) handlePut(ctx context.Context, body, payload []byte, next rpc.Handler) (rpc.Message, error) {
+	peer := rpc.GetPeer(ctx)
+	target, err := decodeCharge(peer, body)
+	if err == nil && peer.Role == rpc.RoleUser {
+		err = l.admitUser(ctx, peer, target.account)
+	}
+	if err != nil {
+		return rpc.Message{}, err
+	}
+	l.ledger.addBytes(target, int64(len(payload)))
+	response, err := next(ctx, body, payload)
+	if err != nil {
+		l.ledger.addBytes(target, -int64(len(payload)))
+	}
+	return response, err
+}
+
+// decodeCharge requires that all blocks of a put belong to one transaction.
+func decodeCharge(peer rpc.Peer, body []byte) (charge, error) {
+	decoded, err := protocol.PutBlocks.DecodeRequest(body)
+	if err != nil {
+		return charge{}, err
+	}
+	request := decoded.(*protocol.PutBlocksRequest)
+	target := charge{account: account{peer.GetPrincipal(), request.Store}}
+	for index, header := range request.Blocks {
+		pointer, err := block.DecodePointer(header.Pointer)
+		if err != nil {
+			return charge{}, err
+		}
+		transaction := uint64(pointer.ID.Transaction)
+		if index > 0 && transaction != target.transaction {
+			return charge{}, errcode.InvalidArgument.Errorf("one put has blocks of transactions %d and %d",
+				target.transaction, transaction)
+		}
+		target.transaction = transaction
+	}
+	return target, nil
+}
+
+func (l *Limiter) admitUser(ctx context.Context, peer rpc.Peer, target account) error {
+	if !l.options.IsKnownWriter(peer.CredentialID) {
+		user := &protocol.User{Name: peer.Name, CredentialId: peer.CredentialID}
+		_, err := catalogclient.Call(ctx, l.options.Catalog, protocol.AuthorizeUpload, user)
+		if err := convertCatalogError(err); err != nil {
+			return err
+		}
+	}
+	if err := l.checkLimit(target); !errors.Is(err, errcode.NoSpace) {
+		return err
+	}
+	if err := l.pruneLedger(ctx, func(other account) bool { return other == target }); err != nil {
+		return err
+	}
+	return l.checkLimit(target)
+}
+
+// checkLimit refuses with errcode.NoSpace, after which a client tries the partitions of other stores.
+func (l *Limiter) checkLimit(target account) error {
+	freeBytes, err := l.options.GetFreeBytes(target.store)
+	if uncommittedBytes := l.ledger.getBytes(target); err == nil && uncommittedBytes > max(freeBytes, 0) {
+		return errcode.NoSpace.Errorf("user %q has reached the limit on uncommitted bytes, with %s on a store that has %s "+
+			"free: commit or abort transactions, which `cowstore lease ls` shows",
+			target.user, units.FormatSize(uncommittedBytes), units.FormatSize(freeBytes))
+	}
+	return err
+}
+
+// pruneLedger drops the closed transactions of the selected accounts.
+func (l *Limiter) pruneLedger(ctx context.Context, isSelected func(account) bool) error {
+	for batch := range slices.Chunk(l.ledger.listTransactions(isSelected), pruneBatchSize) {
+		request := &protocol.TransactionList{Transactions: batch}
+		closed, err := catalogclient.Call(ctx, l.options.Catalog, protocol.ListClosedTransactions, request)
+		if err := convertCatalogError(err); err != nil {
+			return err
+		}
+		l.ledger.dropTransactions(cmp.Or(closed, request).Transactions)
+	}
+	return nil
+}
+
+// convertCatalogError returns nil if the catalog runs v0.1.0, which restricts no upload.
+func convertCatalogError(err error) error {
+	switch {
+	case err == nil || errors.Is(err, errcode.UnsupportedVersion):
+		return nil
+	case errors.Is(err, errcode.PermissionDenied):
+		return err
+	}
+	return errcode.Unavailable.Errorf("the block server could not check the upload with the catalog: %s", err.Error())
+}
+
+func selectAllAccounts(account) bool { return true }
+
+func (l *Limiter) getUncommittedBytes(ctx context.Context, _ *protocol.Empty) (*protocol.UncommittedBytes, error) {
+	err := l.pruneLedger(ctx, selectAllAccounts)
+	return &protocol.UncommittedBytes{BytesByLease: l.ledger.sumByLease()}, err
+}
+
+// Run bounds the memory of the counts until ctx ends.
+func (l *Limiter) Run(ctx context.Context) {
+	for sched.Sleep(ctx, l.options.Scheduler, pruneInterval) == nil {
+		_ = l.pruneLedger(ctx, selectAllAccounts) // The next interval repeats it.
+	}
+}

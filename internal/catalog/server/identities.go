@@ -1,0 +1,32 @@
+package server
+
+import (
+	"context"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// RefreshRevocations answers this replica's own periodic ListRevocations from its local state. It also derives the
+// identities, so that the block servers' requests cost no scan.
+func (s *Server) RefreshRevocations(
+	ctx context.Context, request *protocol.ListRevocationsRequest,
+) (*protocol.RevocationList, error) {
+	var status protocol.ClusterStatus
+	s.log.ReportStatus(&status)
+	names := []string{s.name}
+	for _, replica := range status.Nodes {
+		names = append(names, replica.Name)
+	}
+	identities := &protocol.IdentityList{Catalogs: slices.Compact(slices.Sorted(slices.Values(names)))}
+	_ = s.Database.ReadLocal(func(reader state.Reader) error { // It returns only its callback's error.
+		identities.BlockServers, identities.RemovedBlockServers = placement.ListServerNames(reader)
+		identities.WriterCredentialIds = access.ListWriters(reader)
+		return nil
+	})
+	s.Access.SetIdentities(identities)
+	return s.Access.ListLocalRevocations(ctx, request)
+}
