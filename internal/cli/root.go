@@ -88,6 +88,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newGrantCommand(app),
 		newQuotaCommand(app),
 		newLockCommand(app),
+		newLeaseCommand(app),
 		newAuditCommand(app),
 		newRenewCertificateCommand(app),
 		newServerCommand(app),

@@ -2,7 +2,6 @@ package access_test
 
 import (
 	"fmt"
-	"slices"
 	"strings"
 	"testing"
 
@@ -10,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
@@ -42,7 +40,6 @@ func TestUserCannotReachAnotherShow(t *testing.T) {
 	require.NotContains(t, listing, "secret")
 
 	requireIdentifiersAreUseless(t, owner, other)
-	requireOnlyUserMethods(t, cluster, other)
 
 	cluster.MustRun(t, "grant", "other", "read", "/shows/secret")
 	other.runCommand(0, "patch", "/shows/secret/scene", "--truncate", "1", "--to", "/shows/open/copy")
@@ -96,31 +93,6 @@ func requireIdentifiersAreUseless(t *testing.T, owner, other *user) {
 	}, [][]byte{content})
 	require.ErrorIs(t, err, errcode.PermissionDenied)
 	require.Nil(t, callCatalog(owner, protocol.Commit, &protocol.CommitRequest{Attempt: foreignAttempt}).Refusal)
-}
-
-// requireOnlyUserMethods calls every method ID on every node, so that a new method is open to users only by decision.
-func requireOnlyUserMethods(t *testing.T, cluster *clustertest.Cluster, caller *user) {
-	userMethodIDs := []uint16{
-		protocol.PutBlocks.ID, protocol.GetBlock.ID, protocol.CheckBlock.ID, protocol.Ping.ID,
-		protocol.OpenLease.ID, protocol.RenewLease.ID, protocol.ReleaseLease.ID,
-		protocol.Lookup.ID, protocol.ListDirectory.ID, protocol.ListHistory.ID,
-		protocol.Commit.ID, protocol.Merge.ID, protocol.CloneDirectory.ID, protocol.ResolveTransaction.ID,
-		protocol.WaitForTurn.ID,
-		protocol.ReportLocks.ID, protocol.SetLocks.ID, protocol.TestLock.ID, protocol.ListLocks.ID,
-		protocol.GetRoutes.ID, protocol.GetWritablePartitions.ID, protocol.GetSettings.ID, protocol.GetStatus.ID,
-		protocol.GetReplicaStatus.ID,
-		protocol.GetGCStatus.ID, protocol.ListCatalogReplicas.ID, protocol.RenewCertificate.ID, protocol.ListQuotas.ID,
-		protocol.GetRouteTable.ID,
-	}
-	for _, node := range listNodes(t, cluster) {
-		for id := range uint16(256) {
-			if !slices.Contains(userMethodIDs, id) {
-				_, err := caller.Caller.Call(t.Context(), node.Address, &rpc.Descriptor{ID: id}, nil, nil)
-				require.Contains(t, []errcode.Code{errcode.PermissionDenied, errcode.UnsupportedVersion},
-					errcode.Classify(err), "method id=%d", id)
-			}
-		}
-	}
 }
 
 func TestMalformedRootsHarmNoOtherFile(t *testing.T) {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -34,6 +35,9 @@ func (s *session) isCurrent(request *protocol.ServerHeartbeatRequest) bool {
 func (s *Service) handleHeartbeat(
 	ctx context.Context, request *protocol.ServerHeartbeatRequest,
 ) (*protocol.ServerHeartbeatResponse, error) {
+	if peer, name := rpc.GetPeer(ctx), request.Registration.GetName(); peer.Role == rpc.RoleServer && peer.Name != name {
+		return nil, errcode.PermissionDenied.Errorf("block server %q has the certificate of node %q", name, peer.Name)
+	}
 	var response *protocol.ServerHeartbeatResponse
 	var command *placementpb.RegisterServer
 	processHeartbeat := func(reader state.Reader) (err error) {

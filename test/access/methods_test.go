@@ -1,0 +1,136 @@
+package access_test
+
+import (
+	"errors"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/cli/provision"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
+)
+
+// methodsByCallers has every RPC method, under the roles that may call it. "removed" is a removed block server, and
+// "unlisted" a catalog replica that is not a member.
+var methodsByCallers = map[string]string{
+	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas`,
+	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
+		GetRouteTable`,
+	"user admin catalog block-server":                  `RenewCertificate`,
+	"user admin catalog block-server removed unlisted": `Ping GetSettings GetReplicaStatus ListCatalogReplicas`,
+	"user admin catalog unlisted":                      `GetWritablePartitions`,
+	"user admin unlisted":                              `GetStatus`,
+	"admin": `SetSettings ListServers SetServerState ConfigureGC RunGC ListVersions
+		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk
+		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
+		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification`,
+	"admin unlisted":   `GetSeenRevision GetSavedRevocations`,
+	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence`,
+	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks
+		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk ListClosedTransactions AuthorizeUpload`,
+	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,
+}
+
+const methodIDCount = 512
+
+var decodeErrorPattern = regexp.MustCompile(`decode (\w+) request`)
+
+// callUndecodable sends a request that passes the access checks at most, and then fails to decode.
+func (u *user) callUndecodable(address string, methodID uint16) error {
+	_, err := u.Caller.Call(u.t.Context(), address, &rpc.Descriptor{ID: methodID}, []byte{0xff}, nil)
+	return err
+}
+
+// openNode returns a node's identity. Without a kind, its certificate is like those that v0.1.0 issued.
+func openNode(t *testing.T, cluster *clustertest.Cluster, name string, kind rpc.NodeKind) *user {
+	authority, err := provision.Open(filepath.Dir(cluster.AdminConfigPath()))
+	require.NoError(t, err)
+	identity, err := authority.IssueClient(rpc.Peer{Name: name, Role: rpc.RoleServer, Kind: kind})
+	require.NoError(t, err)
+	path := filepath.Join(t.TempDir(), "node.toml")
+	require.NoError(t, config.Save(path, identity))
+	return openUser(t, path)
+}
+
+func TestEveryMethodAgainstEveryRole(t *testing.T) {
+	t.Parallel()
+	options := newOptions()
+	options.BlockServerCount = 4
+	cluster := clustertest.Start(t, options)
+	cluster.MustRun(t, "server", "remove", "block-server-4")
+	var addresses []string
+	for _, node := range listNodes(t, cluster) {
+		if node.Name == "catalog-1" || node.Name == "block-server-1" {
+			addresses = append(addresses, node.Address)
+			waitForRemoval(openNode(t, cluster, "block-server-4", ""), node.Address)
+		}
+	}
+	expected := map[string]string{}
+	for roles, methods := range methodsByCallers {
+		for method := range strings.FieldsSeq(methods) {
+			expected[method] = roles
+		}
+	}
+	artist, admin := addUser(t, cluster, "artist", "/show"), openUser(t, cluster.AdminConfigPath())
+	roles := []string{"user", "admin", "catalog", "block-server", "removed", "unlisted"}
+	for _, kinds := range []struct{ catalog, blockServer rpc.NodeKind }{{rpc.KindCatalog, rpc.KindBlockServer}, {}} {
+		actual := map[string]string{}
+		for index, caller := range []*user{
+			artist, admin, openNode(t, cluster, "catalog-1", kinds.catalog),
+			openNode(t, cluster, "block-server-2", kinds.blockServer), openNode(t, cluster, "block-server-4", kinds.blockServer),
+			openNode(t, cluster, "former-catalog", kinds.catalog),
+		} {
+			for method := range caller.listPermittedMethods(addresses) {
+				actual[method] = strings.TrimSpace(actual[method] + " " + roles[index])
+			}
+		}
+		require.Equal(t, expected, actual, "certificates with kinds=%v", kinds)
+	}
+}
+
+func waitForRemoval(removed *user, address string) {
+	var err error
+	testwait.Until(removed.t, clustertest.Timeout, pollInterval, func() bool {
+		err = errors.Join(removed.callUndecodable(address, protocol.PollGC.ID),
+			removed.callUndecodable(address, protocol.CopyBlocks.ID))
+		return strings.Contains(err.Error(), string(rpc.KindRemoved))
+	}, func() any { return err })
+}
+
+func (u *user) listPermittedMethods(addresses []string) map[string]bool {
+	methods := map[string]bool{}
+	for _, address := range addresses {
+		for id := range uint16(methodIDCount) {
+			err := u.callUndecodable(address, id)
+			require.Error(u.t, err)
+			if match := decodeErrorPattern.FindStringSubmatch(err.Error()); match != nil {
+				methods[match[1]] = true
+			} else if errcode.Classify(err) != errcode.UnsupportedVersion {
+				require.Regexp(u.t, "requires role=|may not call", err.Error())
+			}
+		}
+	}
+	return methods
+}
+
+func TestAuthorityFileAddsAnAdministratorAndNodeFilesDoNot(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, newOptions())
+	cluster.MustRun(t, "user", "add", "lost", "--admin", "--output", filepath.Join(t.TempDir(), "lost.toml"))
+	cluster.MustRun(t, "user", "revoke", "admin")
+
+	path := filepath.Join(t.TempDir(), "operator.toml")
+	arguments := []string{"user", "add", "operator", "--admin", "--output", path}
+	openNode(t, cluster, "block-server-1", "").runCommand(exitRefused, arguments...)
+	clustertest.RequireExitCode(t, 0,
+		clustertest.NewCommand(t, append(arguments, "--dir", filepath.Dir(cluster.AdminConfigPath()))...))
+	openUser(t, path).runCommand(0, "user", "revoke", "lost")
+}
