@@ -21,7 +21,8 @@ import (
 // methodsByCallers has every RPC method, under the roles that may call it. "removed" is a removed block server, and
 // "unlisted" a catalog replica that is not a member.
 var methodsByCallers = map[string]string{
-	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas`,
+	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
+		ReportLocks SetLocks TestLock ListLocks`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
 		GetRouteTable`,
 	"user admin catalog block-server":                  `RenewCertificate`,
@@ -32,8 +33,8 @@ var methodsByCallers = map[string]string{
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification`,
-	"admin unlisted":   `GetSeenRevision GetSavedRevocations`,
-	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence`,
+	"admin catalog unlisted": `GetSeenRevision GetSavedRevocations`,
+	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks
 		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk ListClosedTransactions AuthorizeUpload`,
 	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,

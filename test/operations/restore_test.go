@@ -14,7 +14,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
-	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
@@ -308,12 +307,11 @@ func TestRevokedInitialAdminStaysRevokedAfterARestore(t *testing.T) {
 	require.Equal(t, []struct{ Name string }{{"named"}}, users)
 	require.NoError(t, f.Up(t.Context()))
 
-	// A node's identity remains for an operator without any other.
-	require.NoError(t, config.Save(namedPath, f.loadReplicaConfig(f.listNodes(catalogRole)[0].Name).Client))
 	f.waitForSavedRevocation()
 	f.destroyCatalog()
 	f.MustRun(t, f.newRestoreArguments(backupPath)...)
 	f.startNodes(f.listNodes(catalogRole)...)
-	f.MustRun(t, "user", "add", "next", "--admin", "--output", namedPath+".next", "--config", namedPath)
+	f.MustRun(t, "user", "add", "next", "--admin", "--output", namedPath+".next",
+		"--dir", filepath.Dir(f.AdminConfigPath()))
 	require.True(t, isAdminRevoked())
 }

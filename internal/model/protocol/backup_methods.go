@@ -9,10 +9,11 @@ var (
 	// ReadBackup starts a download on the leader, and continues it on the same replica.
 	ReadBackup = rpc.NewMethod[ReadBackupRequest, Empty](162, "ReadBackup", rpc.RoleAdmin)
 	// GetSeenRevision asks a block server for the highest catalog revision that any of its stores has seen.
-	GetSeenRevision = rpc.NewMethod[Empty, Revision](163, "GetSeenRevision", rpc.RoleAdmin, rpc.KindUnlisted)
+	GetSeenRevision = rpc.NewMethod[Empty, Revision](163,
+		"GetSeenRevision", rpc.RoleAdmin, rpc.KindCatalog, rpc.KindUnlisted)
 	// RecordVerification reports that `cowstore verify` has checked every version, which a restored catalog waits for.
 	RecordVerification = rpc.NewMethod[Empty, Empty](164, "RecordVerification", rpc.RoleAdmin)
 	// GetSavedRevocations asks a block server for the last list that it fetched from the catalog.
 	GetSavedRevocations = rpc.NewMethod[Empty, RevocationList](167,
-		"GetSavedRevocations", rpc.RoleAdmin, rpc.KindUnlisted)
+		"GetSavedRevocations", rpc.RoleAdmin, rpc.KindCatalog, rpc.KindUnlisted)
 )
