@@ -80,6 +80,10 @@ func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buff
 	if errors.Is(err, errcode.Corrupt) {
 		s.Repair.RequestRepair(requested.store.ID(), requested.pointer.ID.Partition)
 	}
+	if errors.Is(err, errcode.Unavailable) && requested.store.Err() == nil &&
+		s.Repair.IsLossConfirmed(requested.pointer.ID.Partition) {
+		return nil, errcode.NotFound.Errorf("block %s is lost: no store of the cluster has a copy", requested.pointer.ID)
+	}
 	return content, err
 }
 

@@ -26,6 +26,9 @@ type Options struct {
 	Catalog  *catalogclient.Client
 	TokenKey auth.LeaseTokenKey
 	Stores   []*store.Store
+	// OpenErrors and BootHistories are those of repair.Options.
+	OpenErrors    []error
+	BootHistories map[block.StoreID][]uint64
 
 	Name, Address, Machine, Rack string
 
@@ -50,15 +53,17 @@ func New(options Options) *Server {
 		server.stores[localStore.ID()] = localStore
 	}
 	server.Repair = repair.NewService(repair.Options{
-		Scheduler: options.Scheduler,
-		Logger:    options.Logger,
-		Caller:    options.Caller,
-		Catalog:   options.Catalog,
-		Stores:    options.Stores,
-		Name:      options.Name,
-		Address:   options.Address,
-		Machine:   options.Machine,
-		Rack:      options.Rack,
+		Scheduler:     options.Scheduler,
+		Logger:        options.Logger,
+		Caller:        options.Caller,
+		Catalog:       options.Catalog,
+		Stores:        options.Stores,
+		OpenErrors:    options.OpenErrors,
+		BootHistories: options.BootHistories,
+		Name:          options.Name,
+		Address:       options.Address,
+		Machine:       options.Machine,
+		Rack:          options.Rack,
 	})
 	server.Collector = worker.New(worker.Options{
 		Scheduler:       options.Scheduler,
@@ -80,7 +85,6 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, protocol.GetBlock, s.getBlock)
 	mux.AllowInline(protocol.GetBlock.Descriptor)
 	rpc.Handle(mux, protocol.CheckBlock, s.checkBlock)
-	rpc.Handle(mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
 	rpc.Handle(mux, protocol.GetSeenRevision, s.getSeenRevision)
 	s.Repair.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)

@@ -24,19 +24,22 @@ const (
 )
 
 type serverReport struct {
-	Name               string   `json:"name"`
-	Address            string   `json:"address"`
-	Machine            string   `json:"machine"`
-	Rack               string   `json:"rack"`
-	State              string   `json:"state"`
-	Up                 bool     `json:"up"`
-	Current            bool     `json:"current"`
-	StoreCount         int      `json:"store_count"`
-	StoreErrors        []string `json:"store_errors"`
-	ReplicaCount       int64    `json:"replica_count"`
-	FormerReplicaCount int64    `json:"former_replica_count"`
-	UsedBytes          int64    `json:"used_bytes"`
-	CapacityBytes      int64    `json:"capacity_bytes"`
+	Name                  string   `json:"name"`
+	Address               string   `json:"address"`
+	Machine               string   `json:"machine"`
+	Rack                  string   `json:"rack"`
+	State                 string   `json:"state"`
+	Up                    bool     `json:"up"`
+	Current               bool     `json:"current"`
+	StoreCount            int      `json:"store_count"`
+	StoreErrors           []string `json:"store_errors"`
+	ReplicaCount          int64    `json:"replica_count"`
+	FormerReplicaCount    int64    `json:"former_replica_count"`
+	AwaitingFullPassCount int64    `json:"awaiting_full_pass_count"`
+	ProbeError            string   `json:"probe_error,omitempty"`
+	Refusal               string   `json:"refusal,omitempty"`
+	UsedBytes             int64    `json:"used_bytes"`
+	CapacityBytes         int64    `json:"capacity_bytes"`
 }
 
 func newServerCommand(app *application) *cobra.Command {
@@ -134,12 +137,24 @@ func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.
 		}
 		remainingCount := countUndrainedReplicas(servers, name)
 		if remainingCount > 0 && elapsed%drainProgressInterval == 0 {
-			fmt.Fprintf(a.stderr, "%d partitions to move; each needs free space elsewhere and its other two servers up\n",
-				remainingCount)
+			fmt.Fprintf(a.stderr, "%d partitions to move; %s\n", remainingCount, explainDrainDelay(servers))
 		}
 		elapsed += drainPollInterval
 		return remainingCount == 0, nil
 	})
+}
+
+func explainDrainDelay(servers []serverReport) string {
+	for _, server := range servers {
+		switch {
+		case server.AwaitingFullPassCount > 0:
+			return "after a restore, copies are released only by a full GC pass: run `cowstore verify`, " +
+				"then `cowstore gc resume`"
+		case server.ProbeError != "":
+			return fmt.Sprintf("block server %q is unreachable: check its address and firewall, or stop it", server.Name)
+		}
+	}
+	return "each needs free space elsewhere and its other two servers up"
 }
 
 func countUndrainedReplicas(servers []serverReport, name string) int64 {
@@ -164,6 +179,7 @@ func listServers(ctx context.Context, cluster *connection.Connection) ([]serverR
 			State: formatServerState(server.State), Up: server.Up, Current: server.Current,
 			StoreCount: len(registration.Stores), StoreErrors: append([]string{}, server.StoreErrors...),
 			ReplicaCount: server.MemberCount, FormerReplicaCount: server.FormerMemberCount,
+			AwaitingFullPassCount: server.AwaitingFullPassCount, ProbeError: server.ProbeError, Refusal: server.Refusal,
 			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes,
 		})
 	}
@@ -176,6 +192,10 @@ func formatServerState(state protocol.ServerState) string {
 
 func (s serverReport) describeHealth() string {
 	switch {
+	case s.Refusal != "":
+		return "refused"
+	case s.ProbeError != "":
+		return "unreachable"
 	case !s.Up:
 		return "down"
 	case len(s.StoreErrors) > 0:

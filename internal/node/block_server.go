@@ -7,9 +7,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"syscall"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -46,26 +43,14 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Rack:      node.Rack,
 	}
 	options.Catalog.ObserveClientCount(assumedServerCount)
-	var revocations revocationFile
-	storesByDirectory := map[string]*store.Store{}
-	for _, disk := range node.Stores {
-		opened, err := openStore(node, disk)
-		storesByDirectory[disk.Directory] = opened
-		if errors.Is(err, syscall.EIO) {
-			// One failed disk must not take the machine's other disks out of service.
-			slog.Error("store is unreadable and stays offline", "directory", disk.Directory, "error", err)
-			continue
-		}
-		if err != nil {
-			return err
-		}
-		defer opened.Close()
-		options.Stores = append(options.Stores, opened)
-		revocations = revocationFile(filepath.Join(disk.Directory, "REVOCATIONS"))
+	stores := openStores(node)
+	defer stores.closeAll()
+	if len(stores.opened) == 0 {
+		return fmt.Errorf("none of the %d configured stores is usable: %w", len(node.Stores), errors.Join(stores.errors...))
 	}
-	if len(options.Stores) == 0 {
-		return fmt.Errorf("none of the %d configured stores is readable: replace the disks", len(node.Stores))
-	}
+	options.Stores, options.OpenErrors, options.BootHistories = stores.opened, stores.errors, stores.bootHistories
+	_, lastDirectory := stores.opened[len(stores.opened)-1].GetDirectory()
+	revocations := revocationFile(filepath.Join(lastDirectory, "REVOCATIONS"))
 
 	server := blockserver.New(options)
 	var mux rpc.Mux
@@ -81,7 +66,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
 	})
-	metricSource := metrics.NewBlockServerSource(server, storesByDirectory)
+	metricSource := metrics.NewBlockServerSource(server, stores.byDirectory)
 	cacheSize := cmp.Or(int64(node.CacheSize), store.DefaultCacheSize*int64(len(node.Stores)))
 	return serveNode(ctx, node.Node, &mux,
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
@@ -92,16 +77,4 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		newInfallibleTask(filter.Run),
 		newInfallibleTask(limiter.Run),
 	)
-}
-
-func openStore(node config.BlockServer, disk config.Store) (*store.Store, error) {
-	return store.Open(store.Options{
-		FS:        vfs.Default,
-		Directory: disk.Directory,
-		ClusterID: node.ClusterID,
-		CacheSize: int64(node.CacheSize) / int64(len(node.Stores)),
-		Capacity:  int64(disk.Capacity),
-		Random:    sched.System,
-		Logger:    slog.Default().With("store_directory", disk.Directory),
-	})
 }

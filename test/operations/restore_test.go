@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -210,8 +209,11 @@ func TestRestoreOfAnOldBackupKeepsTheLastCopy(t *testing.T) {
 	getHolder := func() *protocol.ServerInfo { return callCatalog(f, protocol.ListServers, &protocol.Empty{}).Servers[0] }
 	waitUntil(t, "a partition has moved", func() bool { return getHolder().FormerMemberCount > 0 })
 	before := getHolder()
-	time.Sleep(3 * time.Second)
-	after := getHolder()
+	var after *protocol.ServerInfo
+	waitUntil(t, "the members have confirmed the release of every former membership", func() bool {
+		after = getHolder()
+		return after.AwaitingFullPassCount == after.FormerMemberCount
+	})
 	require.Equal(t, before.MemberCount+before.FormerMemberCount,
 		after.MemberCount+after.FormerMemberCount, "released copies")
 

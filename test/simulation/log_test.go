@@ -14,8 +14,8 @@ import (
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
 
-// firstLogIndex follows the entry with which openMachine initializes a state.
-const firstLogIndex = 2
+// firstLogIndex follows the entries with which openMachine initializes a state.
+const firstLogIndex = 3
 
 // readRefusalProbability is how often the leader claims to be overloaded, which sends the client to the followers.
 const readRefusalProbability = 0.2

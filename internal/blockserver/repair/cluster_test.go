@@ -141,7 +141,7 @@ func (c *cluster) serve(address string, registerHandlers func(*rpc.Mux), run fun
 
 func (c *cluster) startLeader() {
 	c.placement = placement.NewService(placement.Options{
-		Scheduler: sched.System, Database: c.database, Logger: discardLogger,
+		Scheduler: sched.System, Database: c.database, Logger: discardLogger, Caller: c.newCaller(catalogAddress),
 		GetSettings: func(state.Reader) settings.Settings {
 			c.mutex.Lock()
 			defer c.mutex.Unlock()

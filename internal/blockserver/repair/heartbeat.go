@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -96,6 +97,9 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	switch {
 	case err != nil:
 		return err
+	case len(response.RefusedStores) > 0:
+		h.takeStoresOffline(response.RefusedStores)
+		return nil
 	case response.Revision < highestRevision:
 		return errcode.Conflict.Errorf(
 			"the catalog is at revision=%d, and this server has seen revision=%d: ignoring its cluster map",
@@ -113,6 +117,15 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	h.applySettings(response)
 	h.applyMap(ctx, response)
 	return nil
+}
+
+func (h *heartbeatLoop) takeStoresOffline(reasons map[uint64]string) {
+	for _, localStore := range h.stores {
+		if reason, isRefused := reasons[uint64(localStore.ID())]; isRefused {
+			localStore.TakeOffline(errors.New(reason))
+		}
+	}
+	h.heartbeatRequested.Notify()
 }
 
 // recordRevision waits for the disk once after each restore of the catalog. The next restore must learn of this era
@@ -134,11 +147,15 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 		Name: options.Name, Address: options.Address, Machine: options.Machine, Rack: options.Rack,
 	}
 	request := &protocol.ServerHeartbeatRequest{
-		Incarnation:  h.incarnation,
-		Session:      h.session,
-		Sequence:     h.sequence,
-		MapVersion:   h.mapVersion,
-		Registration: registration,
+		Incarnation:          h.incarnation,
+		Session:              h.session,
+		Sequence:             h.sequence,
+		MapVersion:           h.mapVersion,
+		Registration:         registration,
+		AcceptsRefusedStores: true,
+	}
+	for _, err := range options.OpenErrors {
+		request.StoreErrors = append(request.StoreErrors, err.Error())
 	}
 	for _, localStore := range h.stores {
 		if err := localStore.Err(); err != nil {
@@ -151,6 +168,9 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 			Store: id, CapacityBytes: usage.CapacityBytes, UsedBytes: usage.AllocatedBytes, FreeBytes: usage.FreeBytes,
 			PutLatency: int64(localStore.putLatency.takeReport()), Device: usage.Device,
 		})
+		if h.mapVersion == 0 {
+			request.Usage[len(request.Usage)-1].BootHistory = options.BootHistories[localStore.ID()]
+		}
 	}
 	return request
 }
@@ -165,6 +185,9 @@ func (h *heartbeatLoop) addReports(request *protocol.ServerHeartbeatRequest) map
 		index := (first + offset) % len(h.replicas)
 		replica := h.replicas[index]
 		current := replica.pollReport()
+		if current.unavailableCount > 0 {
+			request.IncompletePartitions = append(request.IncompletePartitions, uint32(replica.partition))
+		}
 		previous, isKnown := h.acknowledged[replica]
 		switch {
 		case !isKnown || current.condition != previous.condition:
@@ -188,6 +211,7 @@ func (h *heartbeatLoop) applySettings(response *protocol.ServerHeartbeatResponse
 	previous := h.settings
 	h.settings, h.heartbeatInterval = settings.Decode(response.Settings), time.Duration(response.HeartbeatInterval)
 	h.contactDeadline = h.options.Scheduler.Now() + max(maxMissedHeartbeatCount*h.heartbeatInterval, minReadinessTimeout)
+	h.lostBlockPartitions = response.LostBlockPartitions
 	if h.settings != previous {
 		for _, localStore := range h.stores {
 			localStore.settingsChanged.Notify()

@@ -22,6 +22,9 @@ func (s *Service) CheckReadiness() error {
 	if s.options.Scheduler.Now() >= contactDeadline {
 		return errors.New("no catalog leader answers this server's heartbeats")
 	}
+	if err := errors.Join(s.options.OpenErrors...); err != nil {
+		return err
+	}
 	for _, localStore := range s.stores {
 		if err := localStore.Err(); err != nil {
 			return err

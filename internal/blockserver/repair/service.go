@@ -9,6 +9,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,6 +39,10 @@ type Options struct {
 	Caller    rpc.Caller
 	Catalog   *catalogclient.Client
 	Stores    []*store.Store
+	// OpenErrors has the error of each configured store that is not in Stores.
+	OpenErrors []error
+	// BootHistories has protocol.StoreUsage.BootHistory for each store.
+	BootHistories map[block.StoreID][]uint64
 	// Name and Address identify the server. Machine, which defaults to Name, and Rack are its failure domains.
 	Name, Address, Machine, Rack string
 	// BytesPerSecond limits the repair traffic into each store. 0 selects 128 MiB/s.
@@ -70,6 +75,8 @@ type Service struct {
 	statistics        Statistics
 	// contactDeadline is when the leader's last answer stops counting for CheckReadiness.
 	contactDeadline time.Duration
+	// lostBlockPartitions is that field of the leader's last answer.
+	lostBlockPartitions []uint32
 }
 
 // managedStore is a store and the state of its maintenance.
@@ -111,8 +118,9 @@ func NewService(options Options) *Service {
 	return s
 }
 
-// RegisterHandlers adds the methods that peers call to mux.
+// RegisterHandlers adds the methods that peers and the leader call to mux.
 func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
 	rpc.Handle(mux, protocol.ListPartition, s.handleListPartition)
 	rpc.HandleWithPayload(mux, protocol.CopyBlocks, s.handleCopyBlocks)
 }
@@ -150,6 +158,14 @@ func (s *Service) RequestRepair(storeID block.StoreID, partition block.Partition
 	if replica := s.findReplica(localStore, partition); replica != nil {
 		replica.wakeup.Notify()
 	}
+}
+
+// IsLossConfirmed reports whether the leader has concluded that no store outside of the route of partition can have the
+// blocks that its members lack.
+func (s *Service) IsLossConfirmed(partition block.PartitionID) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.options.Scheduler.Now() < s.contactDeadline && slices.Contains(s.lostBlockPartitions, uint32(partition))
 }
 
 // Statistics returns the service's counters.

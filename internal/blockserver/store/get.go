@@ -133,7 +133,7 @@ func hasDigest(row index.Row, digest *block.Digest) bool {
 }
 
 // newAbsentBlockError explains why a row is not present. Clients take errcode.NotFound from every replica as proof of
-// a loss, but a route omits failed disks, which may return. So once a member has been replaced, that answer requires
+// a loss, but a route omits failed stores, which may return. So once a member has been replaced, that answer requires
 // that this replica has swept the block or has found its own copy damaged.
 func (s *Store) newAbsentBlockError(key block.Key, row index.Row) error {
 	replica, exists := s.GetReplica(key.Partition)
@@ -144,7 +144,7 @@ func (s *Store) newAbsentBlockError(key block.Key, row index.Row) error {
 	case !replica.IsSynced:
 		return errcode.Unavailable.Errorf("store %016x lacks block %s and has not synced its partition", id, key)
 	case replica.IsUnaudited, !isSwept && !isDamaged && !block.IsFirstGeneration(replica.Generation):
-		return errcode.Unavailable.Errorf("store %016x lacks block %s, which may be on a disk that is offline", id, key)
+		return errcode.Unavailable.Errorf("store %016x lacks block %s, which may be on a store that is offline", id, key)
 	default:
 		return errcode.NotFound.Errorf("store %016x has no intact copy of block %s", id, key)
 	}

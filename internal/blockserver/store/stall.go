@@ -40,7 +40,12 @@ func (s *Store) CheckForStall() {
 	if max(s.reads.measureStall(), s.writes.measureStall(), s.flushes.measureStall()) < stallTimeout {
 		return
 	}
-	err := s.index.Fail(fmt.Errorf("the disk has not completed an operation for %s", stallTimeout))
+	s.TakeOffline(fmt.Errorf("the disk has not completed an operation for %s", stallTimeout))
+}
+
+// TakeOffline makes every later operation fail with cause. The store then changes nothing on its disk.
+func (s *Store) TakeOffline(cause error) {
+	err := s.index.Fail(cause)
 	// The queued requests hold memory that the server needs for its other stores.
 	for group := s.log.takeGroup(); len(group) > 0; group = s.log.takeGroup() {
 		finishGroup(group, err)

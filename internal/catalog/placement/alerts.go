@@ -3,6 +3,7 @@ package placement
 import (
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
@@ -27,38 +28,68 @@ func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
 	var alerts alertList
 	s.addReplicationAlerts(&alerts)
 	for _, server := range s.servers {
-		name := server.Registration.Name
-		if !server.Up {
-			alerts.add("block_server_down",
-				fmt.Sprintf("block server %q at %s sends no heartbeat", name, server.Registration.Address),
-				fmt.Sprintf(
-					"start it; its data is copied elsewhere after repair_delay (%s), or at once with `cowstore server remove %s`",
-					units.FormatDuration(current.RepairDelay), name))
-		}
-		for _, storeError := range server.StoreErrors {
-			alerts.add("store_failed", fmt.Sprintf("block server %q has a store offline: %s", name, storeError),
-				"replace the disk or take it out of the server's configuration, then restart the server")
-		}
+		s.addServerAlerts(&alerts, server, current)
 	}
 	s.addCapacityAlerts(&alerts)
 	return alerts
 }
 
-func (s *summary) addReplicationAlerts(alerts *alertList) {
-	const lossRemedy = "start the block servers that are down, with their disks; `cowstore verify` names " +
-		"the affected files"
-	if s.unavailableBlockCount > 0 {
-		alerts.add("blocks_unavailable",
-			fmt.Sprintf("%d blocks have no intact copy on a running server", s.unavailableBlockCount), lossRemedy)
+func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo, current settings.Settings) {
+	name, address := server.Registration.Name, server.Registration.Address
+	switch {
+	case server.ProbeError != "":
+		alerts.add("block_server_unreachable",
+			fmt.Sprintf("block server %q sends heartbeats but does not answer at %s: %s", name, address, server.ProbeError),
+			"check its address and firewall; moves from or to it wait until it answers or is stopped")
+	case server.Refusal != "":
+		alerts.add("block_server_refused", fmt.Sprintf("block server %q is running but refused: %s", name, server.Refusal),
+			"correct its configuration, then restart it")
+	case !server.Up:
+		alerts.add("block_server_down", fmt.Sprintf("block server %q at %s sends no heartbeat", name, address),
+			"start it, or read its log if it is running; "+s.describeRepair(name, current))
 	}
-	if s.unauditedPartitionCount > 0 {
-		alerts.add("partitions_lost",
-			fmt.Sprintf("%d partitions lost all of their disks", s.unauditedPartitionCount), lossRemedy)
+	for _, storeError := range server.StoreErrors {
+		alerts.add("store_failed", fmt.Sprintf("block server %q has a store offline: %s", name, storeError),
+			"correct the cause or take the store out of the server's configuration, then restart the server; "+
+				"keep its data until the cluster is healthy")
+	}
+}
+
+// hasUnavailableBlocks reports whether a server that is down may have the last copy of a block.
+func (s *summary) hasUnavailableBlocks() bool {
+	return s.unavailableBlockCount > 0 || s.unreadablePartitionCount+s.unauditedPartitionCount > 0
+}
+
+func (s *summary) describeRepair(downServer string, current settings.Settings) string {
+	if s.hasUnavailableBlocks() {
+		return "it may have the last copies of blocks, so keep it in the cluster with its disks"
+	}
+	return fmt.Sprintf("its data is copied elsewhere after repair_delay (%s), or at once with `cowstore server remove %s`",
+		units.FormatDuration(current.RepairDelay), downServer)
+}
+
+func (s *summary) addReplicationAlerts(alerts *alertList) {
+	remedy := "repair is automatic; `cowstore server ls` shows the servers that are down or catching up"
+	if s.hasUnavailableBlocks() {
+		remedy = "start the block servers that are down, with their disks; `cowstore verify` names the affected files"
+	}
+	var causes []string
+	if s.unavailableBlockCount > 0 {
+		causes = append(causes, fmt.Sprintf("%d blocks have no intact copy on a running server", s.unavailableBlockCount))
+	}
+	if s.unreadablePartitionCount > 0 {
+		causes = append(causes,
+			fmt.Sprintf("%d partitions have all of their copies on servers that are down", s.unreadablePartitionCount))
+	}
+	if len(causes) > 0 {
+		alerts.add("blocks_unavailable", strings.Join(causes, ", and "), remedy)
+	}
+	if s.lostPartitionCount > 0 {
+		alerts.add("partitions_lost", fmt.Sprintf("%d partitions lost all of their stores", s.lostPartitionCount), remedy)
 	}
 	if s.underReplicatedBlockCount > 0 {
 		alerts.add("blocks_under_replicated",
-			fmt.Sprintf("up to %d blocks have fewer than %d copies", s.underReplicatedBlockCount, block.ReplicaCount),
-			"repair is automatic; `cowstore server ls` shows the servers that are down or catching up")
+			fmt.Sprintf("up to %d blocks have fewer than %d copies", s.underReplicatedBlockCount, block.ReplicaCount), remedy)
 	}
 	if s.vacantPartitionCount > 0 {
 		alerts.add("partitions_without_replacement",

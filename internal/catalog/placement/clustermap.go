@@ -14,6 +14,8 @@ import (
 // Rows, routes and reports are replaced and never modified, so responses may share them.
 type clusterMap struct {
 	version uint64
+	// eraBase is the value of eraBaseCounter.
+	eraBase uint64
 	// servers is sorted by name.
 	servers       []*serverEntry
 	serversByName map[string]*serverEntry
@@ -32,6 +34,8 @@ type serverEntry struct {
 	contact *contact
 	// isSilentSinceRemoval is true from a removal request until the server's next heartbeat or the end of the term.
 	isSilentSinceRemoval bool
+	outages              outageHistory
+	probe                probeState
 }
 
 type storeEntry struct {
@@ -101,7 +105,7 @@ func (m *clusterMap) refresh(reader state.Reader) {
 	for _, id := range changedPartitions {
 		m.setPartition(getPartition(reader, id))
 	}
-	m.version = version
+	m.version, m.eraBase = version, eraBaseCounter.Get(reader)
 }
 
 func (m *clusterMap) setServer(row *placementpb.Server) {

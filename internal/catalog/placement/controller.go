@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -37,10 +38,13 @@ func newProposal[Request any](command state.Command[Request, protocol.Empty], re
 // RunLeader runs the controller until ctx ends.
 func (s *Service) RunLeader(ctx context.Context) {
 	defer s.endTerm()
+	probes := sched.NewGroup(s.options.Scheduler, 0)
+	defer func() { _ = probes.Wait() }() // No probe returns an error.
 	scheduler := s.options.Scheduler
 	for ctx.Err() == nil {
 		start := scheduler.Now()
 		proposals, err := s.planPass()
+		s.startProbes(ctx, probes)
 		gap := max(minPassGap, computeScanGap(scheduler.Now()-start))
 		for index := 0; index < len(proposals) && err == nil; index++ {
 			if err = proposals[index](ctx, s.options.Database); err == nil {
@@ -94,7 +98,7 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		s.detector.recordActivity(s.clusterMap.servers, now)
 		s.detector.updateDownServers(s.clusterMap.servers, now)
 		cluster, routes := s.buildSnapshot(), s.clusterMap.listRoutes()
-		formerMemberUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores, eraBaseCounter.Get(reader))
+		formerMemberUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores)
 		serverUpdates, adoptions := s.planServerUpdates(now), s.clusterMap.planAdoptions()
 		s.fills.annotateCluster(cluster, now, s.settings.CycleInterval)
 		isAwaitingServers := cluster.IsGrowing || s.detector.isAwaitingServers(now)

@@ -25,6 +25,9 @@ type session struct {
 	offeredToken uint64
 	// token, incarnation and sequence are those of the latest accepted heartbeat.
 	token, incarnation, sequence uint64
+	// refusal is the error of the latest heartbeat, which arrived at refusalTime.
+	refusal     error
+	refusalTime time.Duration
 }
 
 func (s *session) isCurrent(request *protocol.ServerHeartbeatRequest) bool {
@@ -49,8 +52,12 @@ func (s *Service) handleHeartbeat(
 		case server != nil && proto.Equal(server.row.Registration, request.Registration):
 			s.recordHeartbeat(server, request)
 			response = s.buildHeartbeatResponse(reader, server, request)
+			s.sessions[name].refusal = nil
 		default:
-			command, err = s.prepareRegistration(server, request.Registration)
+			if response, err = s.validateRegistration(server, request); response == nil && err == nil {
+				command = s.prepareRegistration(server, request)
+			}
+			s.sessions[name].refusal, s.sessions[name].refusalTime = err, s.options.Scheduler.Now()
 		}
 		return err
 	}
@@ -86,49 +93,6 @@ func (s *Service) admitHeartbeat(request *protocol.ServerHeartbeatRequest) bool 
 	return true
 }
 
-// prepareRegistration returns the command that records registration. server is nil for a new name.
-func (s *Service) prepareRegistration(
-	server *serverEntry, registration *protocol.ServerRegistration,
-) (*placementpb.RegisterServer, error) {
-	now := s.options.Scheduler.Now()
-	if err := s.validateRegistration(server, registration, now); err != nil {
-		return nil, err
-	}
-	command := &placementpb.RegisterServer{Registration: registration}
-	if server != nil {
-		command.ExpectedVersion = server.row.Version
-	}
-	if server == nil || len(registration.Stores) > len(server.stores) {
-		s.growthDeadline = now + computeGrowthPeriod(len(s.clusterMap.servers))
-	}
-	return command, nil
-}
-
-// validateRegistration refuses a name or a store that another running process has. Each would otherwise undo the
-// other's registration at every heartbeat.
-func (s *Service) validateRegistration(
-	server *serverEntry, registration *protocol.ServerRegistration, now time.Duration,
-) error {
-	if registration.GetName() == "" || registration.Address == "" || registration.Machine == "" {
-		return errcode.InvalidArgument.Errorf(
-			"a block server needs a name, an address and a machine, and has name=%q address=%q machine=%q",
-			registration.GetName(), registration.GetAddress(), registration.GetMachine())
-	}
-	if server != nil && s.detector.isUp(server, now) && server.row.Registration.Address != registration.Address {
-		return errcode.Conflict.Errorf("block server %q is already running at %s: give each server its own name",
-			registration.Name, server.row.Registration.Address)
-	}
-	for index, registered := range registration.Stores {
-		store := s.clusterMap.storesByID[registered.Id]
-		isInUse := store != nil && store.server != server && store.isRegistered() && s.detector.isUp(store.server, now)
-		if isInUse || slices.ContainsFunc(registration.Stores[:index], matchStore(registered.Id)) {
-			return errcode.Conflict.Errorf("store %016x is already in use: empty the directory that is a copy of another",
-				registered.Id)
-		}
-	}
-	return nil
-}
-
 func (s *storeEntry) isRegistered() bool { return slices.Contains(s.server.stores, s) }
 
 func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerHeartbeatRequest) {
@@ -138,10 +102,14 @@ func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerH
 		s.detector.recordActivity(s.clusterMap.servers, now)
 	}
 	wasUp := s.detector.isUp(server, now)
+	if !wasUp {
+		server.outages.recordReturn(now, s.detector.measureOutage(server, now), s.settings.RepairDelay)
+		server.probe.err, server.probe.nextTime = nil, now
+	}
 	if request.MapVersion == 0 {
 		s.clusterMap.clearReports(server)
 	}
-	server.contact = &contact{time: now, storeErrors: request.StoreErrors}
+	server.contact = &contact{time: now, storeErrors: request.StoreErrors, registration: request.Registration}
 	server.isSilentSinceRemoval = false
 	for _, usage := range request.Usage {
 		if store := s.clusterMap.storesByID[usage.Store]; store != nil {
@@ -165,14 +133,15 @@ func (s *Service) buildHeartbeatResponse(
 	reader state.Reader, server *serverEntry, request *protocol.ServerHeartbeatRequest,
 ) *protocol.ServerHeartbeatResponse {
 	return &protocol.ServerHeartbeatResponse{
-		Session:           request.Session,
-		Revision:          reader.Revision(),
-		MapVersion:        s.clusterMap.version,
-		Assignments:       s.clusterMap.listAssignments(server, request.MapVersion),
-		DownServers:       s.detector.downServers,
-		HeartbeatInterval: int64(s.detector.interval),
-		Settings:          s.settings.Encode(),
-		FeatureLevel:      state.GetLevel(reader).Encode(),
+		Session:             request.Session,
+		Revision:            reader.Revision(),
+		MapVersion:          s.clusterMap.version,
+		Assignments:         s.clusterMap.listAssignments(server, request.MapVersion),
+		LostBlockPartitions: s.filterLostBlockPartitions(request.IncompletePartitions),
+		DownServers:         s.detector.downServers,
+		HeartbeatInterval:   int64(s.detector.interval),
+		Settings:            s.settings.Encode(),
+		FeatureLevel:        state.GetLevel(reader).Encode(),
 	}
 }
 

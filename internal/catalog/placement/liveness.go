@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
@@ -15,8 +16,9 @@ const (
 
 // contact is a server's latest heartbeat.
 type contact struct {
-	time        time.Duration
-	storeErrors []string
+	time         time.Duration
+	storeErrors  []string
+	registration *protocol.ServerRegistration
 }
 
 // failureDetector derives each server's liveness from the time of its latest heartbeat.
@@ -64,6 +66,15 @@ func (d *failureDetector) getLiveness(server *serverEntry, now time.Duration) (p
 	default:
 		return policy.Down, d.inheritedDowntimes[server] + listeningTime
 	}
+}
+
+// measureOutage returns the downtime of a server whose heartbeat arrives now, or 0 if it has just joined the cluster.
+func (d *failureDetector) measureOutage(server *serverEntry, now time.Duration) time.Duration {
+	if _, wasRegistered := d.inheritedDowntimes[server]; !wasRegistered && server.contact == nil {
+		return 0
+	}
+	_, downtime := d.getLiveness(server, now)
+	return downtime
 }
 
 // isAwaitingServers reports whether a running server may not have reached this leader yet. The second timeout is for

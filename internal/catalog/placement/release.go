@@ -9,12 +9,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-func (m *clusterMap) planFormerMemberUpdates(
-	stores []*policy.Store, minSweptCycle uint64,
-) []*placementpb.PartitionUpdate {
+func (m *clusterMap) planFormerMemberUpdates(stores []*policy.Store) []*placementpb.PartitionUpdate {
 	var updates []*placementpb.PartitionUpdate
 	for _, partition := range m.partitions {
-		if update := partition.planFormerMemberUpdate(stores, minSweptCycle); update != nil {
+		if update := partition.planFormerMemberUpdate(stores, m.eraBase); update != nil {
 			updates = append(updates, update)
 		}
 	}
@@ -87,4 +85,10 @@ func (p *partitionEntry) isReleaseConfirmed(formerStore, bootID, minSweptCycle u
 		isVerified = isVerified || confirmations[index].IsVerified
 	}
 	return isVerified && len(p.members) == block.ReplicaCount
+}
+
+// isAwaitingFullPass reports whether only minSweptCycle keeps former, a registered store, from being released.
+func (p *partitionEntry) isAwaitingFullPass(former *storeEntry, minSweptCycle uint64) bool {
+	bootID := former.getBootID()
+	return p.isReleaseConfirmed(former.id, bootID, 0) && !p.isReleaseConfirmed(former.id, bootID, minSweptCycle)
 }

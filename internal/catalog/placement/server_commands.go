@@ -46,7 +46,7 @@ func matchStore(id uint64) func(*protocol.ServerRegistration_Store) bool {
 	return func(store *protocol.ServerRegistration_Store) bool { return store.Id == id }
 }
 
-// detachStore takes a disk that was moved to another server off its old one. The store keeps its partitions.
+// detachStore takes a store that was moved to another server off its old one. The store keeps its partitions.
 func detachStore(tx *state.Tx, serverName string, store uint64) {
 	server := getServer(tx, serverName)
 	server.Registration.Stores = slices.DeleteFunc(server.Registration.Stores, matchStore(store))

@@ -29,9 +29,11 @@ func RegisterCommands(machine *state.Machine) {
 
 // Options are the dependencies of a Service.
 type Options struct {
-	Scheduler   sched.Scheduler
-	Database    *state.Database
-	Logger      *slog.Logger
+	Scheduler sched.Scheduler
+	Database  *state.Database
+	Logger    *slog.Logger
+	// Caller reaches the block servers.
+	Caller      rpc.Caller
 	GetSettings func(state.Reader) settings.Settings
 	// GetReleasedSweepState returns the sweep state of the newest released GC cycle.
 	GetReleasedSweepState func(state.Reader) frontier.SweepState

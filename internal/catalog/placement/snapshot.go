@@ -24,7 +24,9 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 				Index: store.index, ID: block.StoreID(store.id),
 				Machine: server.row.Registration.Machine, Rack: server.row.Registration.Rack,
 				Liveness: liveness, Downtime: downtime, IsDraining: !isActive(server.row),
-				UsedBytes: store.usage.GetUsedBytes(), FreeBytes: store.usage.GetFreeBytes(),
+				EarlierDowntime: server.outages.getDowntime(now - downtime),
+				IsUnreliable:    server.outages.isFlapping(now, cluster.RepairDelay) || s.detector.isUnreachable(server),
+				UsedBytes:       store.usage.GetUsedBytes(), FreeBytes: store.usage.GetFreeBytes(),
 				PutLatency: time.Duration(store.usage.GetPutLatency()),
 			})
 		}

@@ -25,8 +25,10 @@ type summary struct {
 	writeError error
 
 	underReplicatedBlockCount, unavailableBlockCount int64
-	// Partitions that lack a member, that lost every copy, and in which a member has not listed every peer.
+	// Partitions that lack a member, that have an unaudited one, and in which a member has not listed every peer.
 	vacantPartitionCount, unauditedPartitionCount, unsyncedPartitionCount int
+	// Partitions whose copies are all on servers that are down, and unaudited ones of which no store reports a copy.
+	unreadablePartitionCount, lostPartitionCount int
 }
 
 // getSummary requires the mutex. It reuses a recent result, so that status requests cannot starve heartbeats.
@@ -53,8 +55,12 @@ func (s *Service) computeSummary() *summary {
 			serversByStore[store.index] = info
 		}
 	}
+	isAwaitingServers := s.detector.isAwaitingServers(s.options.Scheduler.Now())
 	for index, partition := range s.clusterMap.partitions {
-		result.addPartition(partition, &cluster.Partitions[index], serversByStore)
+		result.addPartition(partition, &cluster.Partitions[index], serversByStore, s.clusterMap.eraBase)
+		incrementIf(&result.unreadablePartitionCount, partition.isUnreadable(cluster.Stores))
+		incrementIf(&result.lostPartitionCount,
+			partition.getMemberSummary().isUnaudited && !isAwaitingServers && !partition.hasAuditedCopy())
 	}
 	result.servers = slices.DeleteFunc(result.servers, func(info *protocol.ServerInfo) bool {
 		return info.State == protocol.ServerState_SERVER_STATE_REMOVED && info.MemberCount+info.FormerMemberCount == 0
@@ -89,7 +95,12 @@ func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystem
 	info.Up = s.detector.isUp(server, s.options.Scheduler.Now())
 	if info.Up {
 		info.StoreErrors = server.contact.storeErrors
-		info.Current = len(info.StoreErrors) == 0
+		if s.detector.isUnreachable(server) {
+			info.ProbeError = server.probe.err.Error()
+		}
+		info.Current = len(info.StoreErrors) == 0 && info.ProbeError == ""
+	} else {
+		info.Refusal = s.getRefusal(info.Registration.Name)
 	}
 	for _, store := range server.stores {
 		info.CapacityBytes += store.usage.GetCapacityBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])
@@ -99,7 +110,7 @@ func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystem
 }
 
 func (s *summary) addPartition(
-	partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo,
+	partition *partitionEntry, snapshot *policy.Partition, serversByStore []*protocol.ServerInfo, eraBase uint64,
 ) {
 	summary := partition.getMemberSummary()
 	for index, member := range snapshot.Members {
@@ -112,6 +123,9 @@ func (s *summary) addPartition(
 	}
 	for _, former := range partition.formerMembers {
 		serversByStore[former.store.index].FormerMemberCount++
+		if partition.isAwaitingFullPass(former.store, eraBase) {
+			serversByStore[former.store.index].AwaitingFullPassCount++
+		}
 	}
 	s.underReplicatedBlockCount += snapshot.CountUnderReplicatedBlocks()
 	s.unavailableBlockCount += summary.unavailableCount
@@ -127,11 +141,11 @@ func incrementIf(counter *int, condition bool) {
 }
 
 // ReportStatus adds the block servers, the state of replication and alerts to status. It clears status.Healthy unless
-// every block server is up and current and every block has three copies, and never sets it.
+// every block server is up and current, every block has three copies and uploads are accepted, and never sets it.
 func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStatus) {
 	defer s.lockMap(reader)()
 	result := s.getSummary()
-	isHealthy := !result.isBootstrapping && result.underReplicatedBlockCount == 0 &&
+	isHealthy := !result.isBootstrapping && result.writeError == nil && result.underReplicatedBlockCount == 0 &&
 		result.vacantPartitionCount+result.unauditedPartitionCount+result.unsyncedPartitionCount == 0
 	for _, server := range result.servers {
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{

@@ -105,6 +105,7 @@ func New(options Options) *Server {
 	server.Locks = locks.NewService(scheduler, database, logger)
 	server.Audit = audit.NewService(scheduler, database)
 	server.Placement = placement.NewService(placement.Options{
+		Caller:                options.Caller,
 		Scheduler:             scheduler,
 		Database:              database,
 		Logger:                logger,

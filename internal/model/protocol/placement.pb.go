@@ -213,7 +213,9 @@ type StoreUsage struct {
 	// The recent mean latency of puts, in nanoseconds.
 	PutLatency int64 `protobuf:"varint,5,opt,name=put_latency,json=putLatency,proto3" json:"put_latency,omitempty"`
 	// If capacity_bytes is the size of the whole file system, its device number on the server's host.
-	Device        string `protobuf:"bytes,6,opt,name=device,proto3" json:"device,omitempty"`
+	Device string `protobuf:"bytes,6,opt,name=device,proto3" json:"device,omitempty"`
+	// The latest boot IDs that this directory has had. They are sent while map_version is 0, if they are known.
+	BootHistory   []uint64 `protobuf:"fixed64,7,rep,packed,name=boot_history,json=bootHistory,proto3" json:"boot_history,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -288,6 +290,13 @@ func (x *StoreUsage) GetDevice() string {
 		return x.Device
 	}
 	return ""
+}
+
+func (x *StoreUsage) GetBootHistory() []uint64 {
+	if x != nil {
+		return x.BootHistory
+	}
+	return nil
 }
 
 // ReleaseConfirmation states that a member holds every block in a former member's listing that is not dead (R13).
@@ -569,9 +578,13 @@ type ServerHeartbeatRequest struct {
 	// Reports that changed since the session last acknowledged them.
 	Reports []*PartitionReport `protobuf:"bytes,8,rep,name=reports,proto3" json:"reports,omitempty"`
 	// A report changed in more than its size, so the controller runs at once.
-	IsUrgent      bool `protobuf:"varint,9,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsUrgent bool `protobuf:"varint,9,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
+	// The server acts on ServerHeartbeatResponse.refused_stores, which v0.1.0 does not.
+	AcceptsRefusedStores bool `protobuf:"varint,20,opt,name=accepts_refused_stores,json=acceptsRefusedStores,proto3" json:"accepts_refused_stores,omitempty"`
+	// The partitions in which a store of this server lacks blocks that no peer has.
+	IncompletePartitions []uint32 `protobuf:"varint,21,rep,packed,name=incomplete_partitions,json=incompletePartitions,proto3" json:"incomplete_partitions,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatRequest) Reset() {
@@ -665,6 +678,20 @@ func (x *ServerHeartbeatRequest) GetIsUrgent() bool {
 		return x.IsUrgent
 	}
 	return false
+}
+
+func (x *ServerHeartbeatRequest) GetAcceptsRefusedStores() bool {
+	if x != nil {
+		return x.AcceptsRefusedStores
+	}
+	return false
+}
+
+func (x *ServerHeartbeatRequest) GetIncompletePartitions() []uint32 {
+	if x != nil {
+		return x.IncompletePartitions
+	}
+	return nil
 }
 
 // PartitionAssignment is one store's view of a partition's entry in the cluster map.
@@ -794,9 +821,13 @@ type ServerHeartbeatResponse struct {
 	HeartbeatInterval int64     `protobuf:"varint,6,opt,name=heartbeat_interval,json=heartbeatInterval,proto3" json:"heartbeat_interval,omitempty"`
 	Settings          *Settings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
 	// The cluster's encoded feature.Level.
-	FeatureLevel  uint32 `protobuf:"varint,8,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FeatureLevel uint32 `protobuf:"varint,8,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The reason for each store that the server must take offline. If there is any, no other field is set.
+	RefusedStores map[uint64]string `protobuf:"bytes,20,rep,name=refused_stores,json=refusedStores,proto3" json:"refused_stores,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// Those of the request's incomplete_partitions whose missing blocks no store that is offline can have.
+	LostBlockPartitions []uint32 `protobuf:"varint,21,rep,packed,name=lost_block_partitions,json=lostBlockPartitions,proto3" json:"lost_block_partitions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResponse) Reset() {
@@ -883,6 +914,20 @@ func (x *ServerHeartbeatResponse) GetFeatureLevel() uint32 {
 		return x.FeatureLevel
 	}
 	return 0
+}
+
+func (x *ServerHeartbeatResponse) GetRefusedStores() map[uint64]string {
+	if x != nil {
+		return x.RefusedStores
+	}
+	return nil
+}
+
+func (x *ServerHeartbeatResponse) GetLostBlockPartitions() []uint32 {
+	if x != nil {
+		return x.LostBlockPartitions
+	}
+	return nil
 }
 
 type GetInitialSweepStateRequest struct {
@@ -1152,8 +1197,14 @@ type ServerInfo struct {
 	MemberCount       int64    `protobuf:"varint,7,opt,name=member_count,json=memberCount,proto3" json:"member_count,omitempty"`
 	FormerMemberCount int64    `protobuf:"varint,8,opt,name=former_member_count,json=formerMemberCount,proto3" json:"former_member_count,omitempty"`
 	StoreErrors       []string `protobuf:"bytes,9,rep,name=store_errors,json=storeErrors,proto3" json:"store_errors,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Why the leader cannot call the server, although it receives its heartbeats.
+	ProbeError string `protobuf:"bytes,20,opt,name=probe_error,json=probeError,proto3" json:"probe_error,omitempty"`
+	// Why the heartbeats of a running server are not accepted.
+	Refusal string `protobuf:"bytes,21,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The former memberships whose release waits only for the full GC pass that follows a restore.
+	AwaitingFullPassCount int64 `protobuf:"varint,22,opt,name=awaiting_full_pass_count,json=awaitingFullPassCount,proto3" json:"awaiting_full_pass_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1247,6 +1298,27 @@ func (x *ServerInfo) GetStoreErrors() []string {
 		return x.StoreErrors
 	}
 	return nil
+}
+
+func (x *ServerInfo) GetProbeError() string {
+	if x != nil {
+		return x.ProbeError
+	}
+	return ""
+}
+
+func (x *ServerInfo) GetRefusal() string {
+	if x != nil {
+		return x.Refusal
+	}
+	return ""
+}
+
+func (x *ServerInfo) GetAwaitingFullPassCount() int64 {
+	if x != nil {
+		return x.AwaitingFullPassCount
+	}
+	return 0
 }
 
 type ListServersResponse struct {
@@ -1427,7 +1499,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\".cowstore.ServerRegistration.StoreR\x06stores\x1a0\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xc0\x01\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xe3\x01\n" +
 	"\n" +
 	"StoreUsage\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12%\n" +
@@ -1438,7 +1510,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"free_bytes\x18\x04 \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vput_latency\x18\x05 \x01(\x03R\n" +
 	"putLatency\x12\x16\n" +
-	"\x06device\x18\x06 \x01(\tR\x06device\"\xa0\x01\n" +
+	"\x06device\x18\x06 \x01(\tR\x06device\x12!\n" +
+	"\fboot_history\x18\a \x03(\x06R\vbootHistory\"\xa0\x01\n" +
 	"\x13ReleaseConfirmation\x12!\n" +
 	"\fformer_store\x18\x01 \x01(\x06R\vformerStore\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +
@@ -1467,7 +1540,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\rmissing_count\x18\b \x01(\x03R\fmissingCount\x12+\n" +
 	"\x11unavailable_count\x18\t \x01(\x03R\x10unavailableCount\x12!\n" +
 	"\fis_unaudited\x18\n" +
-	" \x01(\bR\visUnaudited\"\xf4\x02\n" +
+	" \x01(\bR\visUnaudited\"\xdf\x03\n" +
 	"\x16ServerHeartbeatRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x18\n" +
 	"\asession\x18\x02 \x01(\x06R\asession\x12\x1a\n" +
@@ -1478,7 +1551,9 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x05usage\x18\x06 \x03(\v2\x14.cowstore.StoreUsageR\x05usage\x12!\n" +
 	"\fstore_errors\x18\a \x03(\tR\vstoreErrors\x123\n" +
 	"\areports\x18\b \x03(\v2\x19.cowstore.PartitionReportR\areports\x12\x1b\n" +
-	"\tis_urgent\x18\t \x01(\bR\bisUrgent\"\x9a\x04\n" +
+	"\tis_urgent\x18\t \x01(\bR\bisUrgent\x124\n" +
+	"\x16accepts_refused_stores\x18\x14 \x01(\bR\x14acceptsRefusedStores\x123\n" +
+	"\x15incomplete_partitions\x18\x15 \x03(\rR\x14incompletePartitions\"\x9a\x04\n" +
 	"\x13PartitionAssignment\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x126\n" +
@@ -1503,7 +1578,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\x11\n" +
 	"\rFORMER_MEMBER\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\xd8\x02\n" +
+	"\bRELEASED\x10\x03\"\xab\x04\n" +
 	"\x17ServerHeartbeatResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -1513,7 +1588,12 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\fdown_servers\x18\x05 \x03(\tR\vdownServers\x12-\n" +
 	"\x12heartbeat_interval\x18\x06 \x01(\x03R\x11heartbeatInterval\x12.\n" +
 	"\bsettings\x18\a \x01(\v2\x12.cowstore.SettingsR\bsettings\x12#\n" +
-	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"3\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\x12[\n" +
+	"\x0erefused_stores\x18\x14 \x03(\v24.cowstore.ServerHeartbeatResponse.RefusedStoresEntryR\rrefusedStores\x122\n" +
+	"\x15lost_block_partitions\x18\x15 \x03(\rR\x13lostBlockPartitions\x1a@\n" +
+	"\x12RefusedStoresEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +
 	"\x1bGetInitialSweepStateRequest\x12\x14\n" +
 	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"-\n" +
 	"\x11InitialSweepState\x12\x18\n" +
@@ -1527,7 +1607,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x0edown_addresses\x18\x04 \x03(\tR\rdownAddresses\"X\n" +
 	"\x15SetServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xe1\x02\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xd5\x03\n" +
 	"\n" +
 	"ServerInfo\x12@\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1c.cowstore.ServerRegistrationR\fregistration\x12+\n" +
@@ -1539,7 +1619,11 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"used_bytes\x18\x06 \x01(\x03R\tusedBytes\x12!\n" +
 	"\fmember_count\x18\a \x01(\x03R\vmemberCount\x12.\n" +
 	"\x13former_member_count\x18\b \x01(\x03R\x11formerMemberCount\x12!\n" +
-	"\fstore_errors\x18\t \x03(\tR\vstoreErrors\"E\n" +
+	"\fstore_errors\x18\t \x03(\tR\vstoreErrors\x12\x1f\n" +
+	"\vprobe_error\x18\x14 \x01(\tR\n" +
+	"probeError\x12\x18\n" +
+	"\arefusal\x18\x15 \x01(\tR\arefusal\x127\n" +
+	"\x18awaiting_full_pass_count\x18\x16 \x01(\x03R\x15awaitingFullPassCount\"E\n" +
 	"\x13ListServersResponse\x12.\n" +
 	"\aservers\x18\x01 \x03(\v2\x14.cowstore.ServerInfoR\aservers*[\n" +
 	"\vServerState\x12\x17\n" +
@@ -1560,7 +1644,7 @@ func file_internal_model_protocol_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_model_protocol_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_model_protocol_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_model_protocol_placement_proto_goTypes = []any{
 	(ServerState)(0),                    // 0: cowstore.ServerState
 	(PartitionAssignment_Role)(0),       // 1: cowstore.PartitionAssignment.Role
@@ -1581,8 +1665,9 @@ var file_internal_model_protocol_placement_proto_goTypes = []any{
 	(*ListServersResponse)(nil),         // 16: cowstore.ListServersResponse
 	(*ServerRegistration_Store)(nil),    // 17: cowstore.ServerRegistration.Store
 	(*PartitionAssignment_Peer)(nil),    // 18: cowstore.PartitionAssignment.Peer
-	(*Settings)(nil),                    // 19: cowstore.Settings
-	(*Route)(nil),                       // 20: cowstore.Route
+	nil,                                 // 19: cowstore.ServerHeartbeatResponse.RefusedStoresEntry
+	(*Settings)(nil),                    // 20: cowstore.Settings
+	(*Route)(nil),                       // 21: cowstore.Route
 }
 var file_internal_model_protocol_placement_proto_depIdxs = []int32{
 	17, // 0: cowstore.ServerRegistration.stores:type_name -> cowstore.ServerRegistration.Store
@@ -1594,17 +1679,18 @@ var file_internal_model_protocol_placement_proto_depIdxs = []int32{
 	1,  // 6: cowstore.PartitionAssignment.role:type_name -> cowstore.PartitionAssignment.Role
 	18, // 7: cowstore.PartitionAssignment.peers:type_name -> cowstore.PartitionAssignment.Peer
 	8,  // 8: cowstore.ServerHeartbeatResponse.assignments:type_name -> cowstore.PartitionAssignment
-	19, // 9: cowstore.ServerHeartbeatResponse.settings:type_name -> cowstore.Settings
-	20, // 10: cowstore.ListRoutesResponse.routes:type_name -> cowstore.Route
-	0,  // 11: cowstore.SetServerStateRequest.state:type_name -> cowstore.ServerState
-	2,  // 12: cowstore.ServerInfo.registration:type_name -> cowstore.ServerRegistration
-	0,  // 13: cowstore.ServerInfo.state:type_name -> cowstore.ServerState
-	15, // 14: cowstore.ListServersResponse.servers:type_name -> cowstore.ServerInfo
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	20, // 9: cowstore.ServerHeartbeatResponse.settings:type_name -> cowstore.Settings
+	19, // 10: cowstore.ServerHeartbeatResponse.refused_stores:type_name -> cowstore.ServerHeartbeatResponse.RefusedStoresEntry
+	21, // 11: cowstore.ListRoutesResponse.routes:type_name -> cowstore.Route
+	0,  // 12: cowstore.SetServerStateRequest.state:type_name -> cowstore.ServerState
+	2,  // 13: cowstore.ServerInfo.registration:type_name -> cowstore.ServerRegistration
+	0,  // 14: cowstore.ServerInfo.state:type_name -> cowstore.ServerState
+	15, // 15: cowstore.ListServersResponse.servers:type_name -> cowstore.ServerInfo
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_placement_proto_init() }
@@ -1619,7 +1705,7 @@ func file_internal_model_protocol_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_placement_proto_rawDesc), len(file_internal_model_protocol_placement_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

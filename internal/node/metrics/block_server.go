@@ -10,8 +10,8 @@ import (
 // NewBlockServerSource describes a block server and its stores.
 func NewBlockServerSource(server *blockserver.Server, storesByDirectory map[string]*store.Store) Source {
 	return func(scrape Scrape) {
-		for directory, disk := range storesByDirectory {
-			addStore(scrape.withLabels(prometheus.Labels{"directory": directory}), disk)
+		for directory, localStore := range storesByDirectory {
+			addStore(scrape.withLabels(prometheus.Labels{"directory": directory}), localStore)
 		}
 		repairs := server.Repair.Statistics()
 		addCounter(scrape, "repair_syncs_total", "Comparisons of a partition replica with its peers.", repairs.Syncs)
@@ -23,14 +23,14 @@ func NewBlockServerSource(server *blockserver.Server, storesByDirectory map[stri
 	}
 }
 
-// addStore accepts a nil disk, for a store that could not be opened.
-func addStore(scrape Scrape, disk *store.Store) {
-	isOnline := disk != nil && disk.Err() == nil
+// addStore accepts a nil localStore, for a store that could not be opened.
+func addStore(scrape Scrape, localStore *store.Store) {
+	isOnline := localStore != nil && localStore.Err() == nil
 	addFlag(scrape, "store_online", "Whether the store works.", isOnline)
 	if !isOnline {
 		return
 	}
-	usage, work := disk.Usage(), disk.Statistics()
+	usage, work := localStore.Usage(), localStore.Statistics()
 	addGauge(scrape, "store_capacity_bytes", "Capacity of the store.", usage.CapacityBytes)
 	addGauge(scrape, "store_allocated_bytes", "Bytes that the store occupies.", usage.AllocatedBytes)
 	addGauge(scrape, "store_free_bytes", "Bytes that uploads may still use.", usage.FreeBytes)

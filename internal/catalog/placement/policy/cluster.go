@@ -50,7 +50,7 @@ func (c *Cluster) HasUnknownLiveness() bool {
 	return slices.ContainsFunc(c.Stores, func(store *Store) bool { return store.Liveness == Unknown })
 }
 
-// Store is one disk.
+// Store is a registered store.
 type Store struct {
 	// Index is the store's position in Cluster.Stores.
 	Index         int
@@ -59,6 +59,10 @@ type Store struct {
 	Liveness      Liveness
 	Downtime      time.Duration
 	IsDraining    bool
+	// EarlierDowntime is the part of earlier outages that counts towards repair_delay.
+	EarlierDowntime time.Duration
+	// IsUnreliable means that the server keeps going down, or accepts no connections. It is the last choice for a replica.
+	IsUnreliable bool
 	// UsedBytes and FreeBytes are 0 before the first heartbeat.
 	UsedBytes, FreeBytes int64
 	// RecentMove is the direction of the store's last rebalancing move, or 0.
@@ -121,6 +125,30 @@ func (p *Partition) hasStableMembers() bool {
 	return countFunc(p.Members, Member.isStable) == block.ReplicaCount
 }
 
+// countUpMachines returns the number of distinct machines that have a member that is up.
+func (p *Partition) countUpMachines() (count int) {
+	for index, member := range p.Members {
+		if member.isUp() && !slices.ContainsFunc(p.Members[:index], func(earlier Member) bool {
+			return earlier.isUp() && earlier.Store.Machine == member.Store.Machine
+		}) {
+			count++
+		}
+	}
+	return count
+}
+
+// findColocatedStore returns a member that is on the machine of an earlier one, as after a disk was moved, or nil.
+func (p *Partition) findColocatedStore() *Store {
+	for index, member := range p.Members {
+		for _, earlier := range p.Members[:index] {
+			if earlier.Store.Machine == member.Store.Machine {
+				return member.Store
+			}
+		}
+	}
+	return nil
+}
+
 // isStable reports whether the partition has three complete members and no move in progress.
 func (p *Partition) isStable() bool {
 	return p.hasStableMembers() && !slices.ContainsFunc(p.FormerMembers, FormerMember.isReadable)
@@ -144,10 +172,10 @@ func (p *Partition) IsMoving() bool {
 	})
 }
 
-// CountUnderReplicatedBlocks returns an upper bound of the blocks that have fewer than three copies on stores that are
+// CountUnderReplicatedBlocks returns an upper bound of the blocks that are on fewer than three machines that are
 // up. A member that is absent, down or not current counts as having no block.
 func (p *Partition) CountUnderReplicatedBlocks() int64 {
-	if countFunc(p.Members, Member.isUp) < block.ReplicaCount {
+	if p.countUpMachines() < block.ReplicaCount {
 		return p.BlockCount
 	}
 	members := p.Members

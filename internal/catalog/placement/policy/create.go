@@ -59,7 +59,7 @@ func (p *planner) keepWritableWithout(excludedRack string) {
 	}
 	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
 	for index := 0; index < len(p.Partitions) && deficit > 0; index++ {
-		if countFunc(p.Partitions[index].Members,
+		if p.Partitions[index].findColocatedStore() == nil && countFunc(p.Partitions[index].Members,
 			func(member Member) bool { return isUsable(member.Store) }) == block.ReplicaCount {
 			deficit--
 		}

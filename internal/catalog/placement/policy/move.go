@@ -55,7 +55,7 @@ func (p *planner) planEviction(partition *Partition) {
 		} else if penalty := p.getRackPenalty(partition, others, old.Rack); penalty > 0 &&
 			penalty > p.getLowestRackPenalty(partition, others) {
 			destination := p.chooseDestination(partition, others)
-			if destination != nil && p.getRackPenalty(partition, others, destination.Rack) < penalty {
+			if destination != nil && !destination.IsUnreliable && p.getRackPenalty(partition, others, destination.Rack) < penalty {
 				p.replace(partition, old, destination, RackSpread)
 			}
 		}
@@ -74,7 +74,7 @@ func (p *planner) planRebalancing() {
 	for _, destination := range slices.SortedFunc(slices.Values(p.destinations), compareLoads) {
 		// A store that has returned looks empty until its former memberships are reinstated or released.
 		allocated := p.allocations[destination.Index]
-		if allocated.incomingCount >= maxMovesPerStore || allocated.outgoingCount > 0 {
+		if allocated.incomingCount >= maxMovesPerStore || allocated.outgoingCount > 0 || destination.IsUnreliable {
 			continue
 		}
 		for index := len(sources) - 1; index >= max(0, len(sources)-maxSourcesPerDestination); index-- {

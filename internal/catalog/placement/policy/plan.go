@@ -16,6 +16,8 @@ const (
 	// emptyLoad is the load of a store with ReplicasPerStore empty partitions. It stands for their future growth, and
 	// makes an empty cluster balance by partition count.
 	emptyLoad = 0.1
+	// unreliablePenalty exceeds every result of getRackPenalty.
+	unreliablePenalty = block.ReplicaCount + 1
 )
 
 // Reason is why a member is replaced.
@@ -28,11 +30,12 @@ const (
 	MemberReturned Reason = "member_returned"
 	CopyReused     Reason = "copy_reused"
 	Drain          Reason = "drain"
+	MachineSpread  Reason = "machine_spread"
 	RackSpread     Reason = "rack_spread"
 	Rebalance      Reason = "rebalance"
 )
 
-// IsPlanned reports whether the replaced member is up and complete.
+// IsPlanned reports whether the replaced member is up and complete, and counts as a copy during the move.
 func (r Reason) IsPlanned() bool {
 	return r == CopyReused || r == Drain || r == RackSpread || r == Rebalance
 }
@@ -69,9 +72,7 @@ func ComputePlan(cluster *Cluster, source rand.Source) Plan {
 	if len(p.destinations) == 0 {
 		return Plan{}
 	}
-	for index := range cluster.Partitions {
-		p.planRepair(&cluster.Partitions[index])
-	}
+	p.planRepairs()
 	p.planCreations()
 	if !cluster.IsGrowing && len(p.plan.Replacements)+len(p.plan.Creations) == 0 {
 		p.planMoves()
@@ -221,6 +222,9 @@ func (p *planner) chooseDestination(partition *Partition, others []*Store) *Stor
 			continue
 		}
 		penalty := p.getRackPenalty(partition, others, store.Rack)
+		if store.IsUnreliable {
+			penalty += unreliablePenalty
+		}
 		if best == nil || penalty < bestPenalty || penalty == bestPenalty && p.getLoad(store) < p.getLoad(best) {
 			best, bestPenalty = store, penalty
 		}

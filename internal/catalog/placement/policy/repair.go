@@ -1,6 +1,7 @@
 package policy
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -10,7 +11,56 @@ import (
 // maxLastCopyDelay bounds repair_delay for a partition with only one member up.
 const maxLastCopyDelay = 5 * time.Minute
 
-// planRepair replaces a member that is lost or has been down for too long, or reinstates one that has returned.
+// planRepairs gives the free space to the partitions that have one copy left, largest first, and then to the others.
+func (p *planner) planRepairs() {
+	var lastCopies []*Partition
+	for index := range p.Partitions {
+		if partition := &p.Partitions[index]; partition.hasLastCopy() {
+			lastCopies = append(lastCopies, partition)
+		}
+	}
+	slices.SortStableFunc(lastCopies, func(a, b *Partition) int { return cmp.Compare(b.Bytes, a.Bytes) })
+	for _, partition := range lastCopies {
+		p.planRepair(partition)
+	}
+	for _, partition := range lastCopies {
+		if !p.isReplaced[partition.ID] {
+			p.reserveSpace(partition)
+		}
+	}
+	for index := range p.Partitions {
+		if partition := &p.Partitions[index]; !partition.hasLastCopy() {
+			p.planRepair(partition)
+		}
+	}
+}
+
+func (p *Partition) hasLastCopy() bool { return p.countUpMachines() <= 1 && p.hasSource() }
+
+// reserveSpace withholds space from third copies for a partition that waits for its delay, or for more free space.
+func (p *planner) reserveSpace(partition *Partition) {
+	others := partition.listOtherStores(nil)
+	reserved := p.chooseDestination(partition, others)
+	if reserved == nil {
+		reserved = p.findEmptiestStore(others)
+	}
+	if reserved != nil {
+		p.allocations[reserved.Index].incomingBytes += partition.Bytes
+	}
+}
+
+// findEmptiestStore returns the destination with the most free bytes outside the machines of others, or nil.
+func (p *planner) findEmptiestStore(others []*Store) (emptiest *Store) {
+	for _, store := range p.destinations {
+		if !sharesMachine(store, others) && (emptiest == nil || store.FreeBytes > emptiest.FreeBytes) {
+			emptiest = store
+		}
+	}
+	return emptiest
+}
+
+// planRepair replaces a member that is lost, has been down for too long or shares a machine with another, or reinstates
+// one that has returned.
 func (p *planner) planRepair(partition *Partition) {
 	switch {
 	case !partition.hasSource():
@@ -20,6 +70,8 @@ func (p *planner) planRepair(partition *Partition) {
 	default:
 		if old := p.findExpiredMember(partition); old != nil {
 			p.replace(partition, old, p.chooseRepairDestination(partition, old), MemberDown)
+		} else if old := partition.findColocatedStore(); old != nil {
+			p.replace(partition, old, p.chooseRepairDestination(partition, old), MachineSpread)
 		}
 	}
 }
@@ -32,11 +84,13 @@ func (p *Partition) hasSource() bool {
 
 func (p *planner) findExpiredMember(partition *Partition) *Store {
 	delay := p.RepairDelay
-	if countFunc(partition.Members, Member.isUp) <= 1 {
+	if partition.hasLastCopy() {
 		delay = min(delay, maxLastCopyDelay)
 	}
 	for _, member := range partition.Members {
-		if store := member.Store; store.Liveness == Down && (store.Downtime >= delay || store.IsDraining) {
+		store := member.Store
+		isExpired := store.Downtime >= delay || store.EarlierDowntime+store.Downtime >= p.RepairDelay
+		if store.Liveness == Down && (isExpired || store.IsDraining) {
 			return store
 		}
 	}
@@ -49,6 +103,7 @@ func (p *planner) planReinstatement(partition *Partition) bool {
 		for _, member := range partition.Members {
 			switch {
 			case member.Store.ID != former.Substitute || !former.canRejoin(partition.listOtherStores(member.Store)):
+			case former.Store.IsUnreliable && member.isUp():
 			// The returned store's restart makes every member sync again, so IsComplete is false for a finished one too.
 			case !member.isUp() || !member.AcceptsPuts || member.MissingCount > 0:
 				p.replace(partition, member.Store, former.Store, MemberReturned)

@@ -108,7 +108,7 @@ func reduceSlowShares(cluster *Cluster, shares []float64) {
 }
 
 func computeWriteWeight(partition *Partition, shares []float64) float64 {
-	if len(partition.Members) < block.ReplicaCount {
+	if len(partition.Members) < block.ReplicaCount || partition.findColocatedStore() != nil {
 		return 0
 	}
 	weight := math.MaxFloat64

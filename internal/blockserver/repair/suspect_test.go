@@ -1,0 +1,50 @@
+package repair_test
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func (c *cluster) waitForAlert(name string) {
+	c.waitUntil("alert "+name, func() bool { return slices.Contains(c.listAlertNames(), name) })
+}
+
+func TestUnreadableLastCopyIsKeptAndRetried(t *testing.T) {
+	for name, isDrained := range map[string]bool{"on a member": false, "on a former member": true} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, 4, func(t *testing.T, c *cluster) {
+				route := c.listRoutes()[0]
+				suspect, holder := c.newBlock(route.Partition, 0), c.findServer(route.Members[0])
+				require.NoError(t, c.putBlocks(route, suspect))
+				holder.disk.SetReadFault(func([]byte) error { return syscall.EIO })
+				for _, member := range route.Members[1:] {
+					c.corruptBlock(c.findServer(member), suspect)
+				}
+				require.Empty(t, c.listHolders(suspect))
+				c.waitForAlert("blocks_unavailable")
+				if isDrained {
+					c.drainServer(holder)
+					c.waitUntil("the other replicas are dropped", func() bool { return len(holder.store.ListReplicas()) <= 1 })
+				}
+
+				holder.disk.SetReadFault(nil)
+				c.waitUntilHealthy()
+			})
+		})
+	}
+}
+
+func TestServerThatAcceptsNoCallsIsNotHealthy(t *testing.T) {
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		allow := c.refuseCalls(protocol.Ping.Descriptor, nil)
+		c.waitForAlert("block_server_unreachable")
+		require.False(t, c.getStatus().Healthy)
+		allow()
+		c.waitUntilHealthy()
+	})
+}

@@ -1,0 +1,114 @@
+package placement
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
+)
+
+// runFor advances the clock by duration, while only the servers of requests send heartbeats.
+func (h *harness) runFor(duration time.Duration, requests []*protocol.ServerHeartbeatRequest) {
+	all := h.requests
+	defer func() { h.requests = all }()
+	h.requests = requests
+	for end := h.now + duration; h.now < end; {
+		h.now += time.Second
+		h.sendHeartbeats()
+		h.runPass()
+	}
+}
+
+func (h *harness) getServerInfo(index int) *protocol.ServerInfo {
+	return h.computeSummary().servers[index]
+}
+
+func (h *harness) setRepairDelay(delay time.Duration) {
+	current := settings.Default()
+	current.RepairDelay = delay
+	h.options.GetSettings = func(state.Reader) settings.Settings { return current }
+}
+
+func TestRepeatedOutagesAddUpToRepairDelay(t *testing.T) {
+	h := newHarness(t, 5, 1)
+	h.setRepairDelay(time.Minute)
+	for range 10 {
+		h.runFor(10*time.Second, h.requests[1:])
+		h.runFor(2*time.Second, h.requests)
+	}
+	require.Zero(t, h.getServerInfo(0).MemberCount)
+}
+
+func TestRestartAfterOneLongOutageStartsNoRepair(t *testing.T) {
+	h := newHarness(t, 5, 1)
+	h.setRepairDelay(time.Minute)
+	for _, outage := range []time.Duration{55 * time.Second, 20 * time.Second} {
+		h.runFor(outage, h.requests[1:])
+		h.runFor(2*time.Second, h.requests)
+	}
+	require.Zero(t, h.Statistics().ReplacementCount)
+}
+
+func TestOutageOfAllCopiesIsReportedAsUnavailable(t *testing.T) {
+	h := newHarness(t, 5, 1)
+	h.runFor(5*time.Second, h.requests[2:])
+	require.NotContains(t, fmt.Sprint(h.getStatus().Alerts), "blocks_unavailable")
+	for range 2 {
+		h.runFor(5*time.Second, h.requests[3:])
+		alerts := fmt.Sprint(h.getStatus().Alerts)
+		require.Contains(t, alerts, "blocks_unavailable")
+		require.NotRegexp(t, "server remove|automatic", alerts)
+		h.endTerm()
+	}
+}
+
+func TestClusterThatRefusesUploadsIsNotHealthy(t *testing.T) {
+	h := newHarness(t, 3, 1)
+	h.requests[0].Usage[0].FreeBytes = 0
+	h.runFor(time.Second, h.requests)
+	require.False(t, h.getStatus().Healthy)
+}
+
+func TestMovedStoreIsAcceptedAndItsOlderImageIsNot(t *testing.T) {
+	h := newHarness(t, 5, 1)
+	h.runFor(5*time.Second, h.requests[1:])
+	original, request := h.requests[0].Registration.Stores[0], h.requests[1]
+	usage := &protocol.StoreUsage{Store: original.Id, BootHistory: []uint64{original.BootId + 1}}
+	request.AcceptsRefusedStores, request.Usage = true, append(request.Usage, usage)
+	request.Registration.Stores = append(request.Registration.Stores, &protocol.ServerRegistration_Store{Id: original.Id})
+	response, err := h.handleHeartbeat(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, []uint64{original.Id}, slices.Collect(maps.Keys(response.RefusedStores)))
+
+	usage.BootHistory = append(usage.BootHistory, original.BootId)
+	h.runFor(time.Second, h.requests[1:])
+	require.Len(t, h.getServerInfo(1).Registration.Stores, 2)
+
+	// A server of v0.1.0 cannot take one store offline.
+	_, err = h.handleHeartbeat(t.Context(), h.requests[0])
+	require.ErrorIs(t, err, errcode.Conflict)
+	alerts := fmt.Sprint(h.getStatus().Alerts)
+	require.Contains(t, alerts, "block_server_refused")
+	require.NotContains(t, alerts, "block_server_down")
+}
+
+func TestLossIsConfirmedOnlyWhileNoStoreIsOffline(t *testing.T) {
+	h, partitions := newHarness(t, 5, 1), []uint32{1}
+	require.Equal(t, partitions, h.filterLostBlockPartitions(partitions))
+	for _, request := range h.requests {
+		request.StoreErrors = []string{"offline"}
+		h.sendHeartbeats()
+		require.Empty(t, h.filterLostBlockPartitions(partitions))
+		request.StoreErrors = nil
+	}
+	h.runFor(5*time.Second, h.requests[1:])
+	require.Empty(t, h.filterLostBlockPartitions(partitions))
+}

@@ -1,0 +1,55 @@
+package policy
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+func TestPartitionWithTwoMembersOnOneMachineTakesNoUploadsAndMoves(t *testing.T) {
+	m := newBalancedModel(t, 6, 1, 1)
+	partition := &m.Partitions[0]
+	partition.BlockCount = 10
+	partition.Members[2].Store.Machine = partition.Members[0].Store.Machine
+	require.EqualValues(t, 10, partition.CountUnderReplicatedBlocks())
+	writable, err := FindWritable(&m.Cluster)
+	require.NoError(t, err)
+	require.NotContains(t, writable.partitions, partition.ID)
+	m.converge()
+}
+
+func TestThirdCopyLeavesSpaceForLastCopy(t *testing.T) {
+	const unit = 1 << 30
+	for name, test := range map[string]struct {
+		downtime      time.Duration
+		lastCopyBytes int64
+		expected      []block.PartitionID
+	}{
+		"that is due":               {time.Hour, 2 * unit, []block.PartitionID{2}},
+		"that waits for its delay":  {time.Minute, 2 * unit, nil},
+		"that waits for more space": {time.Hour, 4 * unit, nil},
+		"that leaves enough":        {time.Hour, unit, []block.PartitionID{2, 1}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newModel(t)
+			for _, freeBytes := range []int64{0, 0, 0, 0, 3 * unit} {
+				m.addMachine(0, 1, freeBytes)
+			}
+			for _, store := range m.Stores[2:4] {
+				store.Liveness, store.Downtime = Down, test.downtime
+			}
+			m.Partitions = []Partition{
+				{ID: 1, Bytes: 2 * unit, Members: []Member{m.newMember(1), m.newMember(2)}},
+				{ID: 2, Bytes: test.lastCopyBytes, Members: []Member{m.newMember(1), m.newMember(3), m.newMember(4)}},
+			}
+			var repaired []block.PartitionID
+			for _, replacement := range ComputePlan(&m.Cluster, m.random).Replacements {
+				repaired = append(repaired, replacement.Partition)
+			}
+			require.Equal(t, test.expected, repaired)
+		})
+	}
+}

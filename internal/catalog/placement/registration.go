@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// prepareRegistration returns the command that records the registration of request. server is nil for a new name.
+func (s *Service) prepareRegistration(
+	server *serverEntry, request *protocol.ServerHeartbeatRequest,
+) *placementpb.RegisterServer {
+	command := &placementpb.RegisterServer{Registration: request.Registration}
+	if server != nil {
+		command.ExpectedVersion = server.row.Version
+	}
+	if server == nil || len(request.Registration.Stores) > len(server.stores) {
+		s.growthDeadline = s.options.Scheduler.Now() + computeGrowthPeriod(len(s.clusterMap.servers))
+	}
+	return command
+}
+
+// validateRegistration refuses a name that another running process has with an error, and duplicate stores with a
+// response. Each process would otherwise undo the other's registration at every heartbeat.
+func (s *Service) validateRegistration(
+	server *serverEntry, request *protocol.ServerHeartbeatRequest,
+) (*protocol.ServerHeartbeatResponse, error) {
+	registration, now := request.Registration, s.options.Scheduler.Now()
+	if registration.GetName() == "" || registration.Address == "" || registration.Machine == "" {
+		return nil, errcode.InvalidArgument.Errorf(
+			"a block server needs a name, an address and a machine, and has name=%q address=%q machine=%q",
+			registration.GetName(), registration.GetAddress(), registration.GetMachine())
+	}
+	if server != nil && s.detector.isUp(server, now) && server.row.Registration.Address != registration.Address {
+		return nil, errcode.Conflict.Errorf("block server %q is already running at %s: give each server its own name",
+			registration.Name, server.row.Registration.Address)
+	}
+	var response *protocol.ServerHeartbeatResponse
+	for index, registered := range registration.Stores {
+		if slices.ContainsFunc(registration.Stores[:index], matchStore(registered.Id)) {
+			return nil, errcode.Conflict.Errorf("store %016x is in the server's configuration twice", registered.Id)
+		}
+		reason := s.explainDuplicate(server, registered.Id, request.Usage)
+		if reason == "" {
+			continue
+		}
+		if !request.AcceptsRefusedStores {
+			return nil, errcode.Conflict.Errorf("%s", reason)
+		}
+		response = cmp.Or(response, &protocol.ServerHeartbeatResponse{RefusedStores: map[uint64]string{}})
+		response.RefusedStores[registered.Id] = reason
+	}
+	return response, nil
+}
+
+// explainDuplicate returns why server may not register the store with id, or "". A disk that was moved has had the boot
+// that its previous server registered last, and an older image of it has not.
+func (s *Service) explainDuplicate(server *serverEntry, id uint64, usages []*protocol.StoreUsage) string {
+	store := s.clusterMap.storesByID[id]
+	if store == nil || store.server == server || !store.isRegistered() {
+		return ""
+	}
+	owner := store.server.row.Registration.Name
+	if s.detector.isUp(store.server, s.options.Scheduler.Now()) {
+		return fmt.Sprintf("store %016x is in use on block server %q", id, owner)
+	}
+	for _, usage := range usages {
+		if usage.Store == id && len(usage.BootHistory) > 0 && !slices.Contains(usage.BootHistory, store.getBootID()) {
+			return fmt.Sprintf("it is an older image of store %016x of block server %q, "+
+				"and is accepted only once that server has been removed or runs without the store", id, owner)
+		}
+	}
+	return ""
+}
+
+// getRefusal returns why a server that is running and not up was refused, or "".
+func (s *Service) getRefusal(name string) string {
+	current := s.sessions[name]
+	if current == nil || current.refusal == nil || s.options.Scheduler.Now()-current.refusalTime > s.detector.getTimeout() {
+		return ""
+	}
+	return current.refusal.Error()
+}
