@@ -73,6 +73,10 @@ func (system) Wait(ctx context.Context, signal <-chan struct{}, timeout time.Dur
 		return true
 	default:
 	}
+	// A timer that has expired at its creation can crash the race detector inside a synctest bubble.
+	if timeout <= 0 && timeout != NoTimeout {
+		return false
+	}
 	var expired <-chan time.Time
 	if timeout != NoTimeout {
 		timer := time.NewTimer(timeout)
