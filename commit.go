@@ -53,7 +53,7 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 
 func isRetryable(err error) bool {
 	switch errcode.Classify(err) {
-	case errcode.Conflict, errcode.NoQuorum, errcode.Overloaded, errcode.QuotaExceeded:
+	case errcode.Conflict, errcode.NoQuorum, errcode.Overloaded, errcode.QuotaExceeded, errcode.LockLost:
 		return true
 	default:
 		return false

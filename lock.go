@@ -35,6 +35,10 @@ type LockOptions struct {
 	ProcessID int
 }
 
+// MinPrivateIdentity is above every Identity of the catalog. A FileInfo with such an Identity and the Inode of a readable
+// directory lets a mount lock something that has no entry.
+const MinPrivateIdentity = lockrange.MinPrivateIdentity
+
 // NewLock returns a Lock on file that holds no range yet. It makes no round trip.
 func (c *Client) NewLock(file FileInfo, options LockOptions) *Lock {
 	return &Lock{owner: c.session.NewLockOwner(file.Identity, file.Inode), options: options}
@@ -131,7 +135,8 @@ func (l *Lock) Release(ctx context.Context, bytes Range) error {
 func (l *Lock) Close() error { return l.Release(context.Background(), Range{}) }
 
 // RequireLocks makes Commit fail with ErrLockLost unless the exclusive ranges that locks hold now are still held when
-// the catalog applies the commit. Each of locks must hold a range. A call replaces the previous one.
+// the catalog applies the commit. Each of locks must hold a range. A call replaces the previous one. After
+// ErrLockLost the transaction stays open, as after a conflict.
 func (t *Transaction) RequireLocks(locks ...*Lock) error {
 	var sets []*protocol.LockSet
 	for _, lock := range locks {
@@ -140,7 +145,7 @@ func (t *Transaction) RequireLocks(locks ...*Lock) error {
 			return err
 		}
 		if len(set.Ranges) == 0 {
-			return errcode.InvalidArgument.Errorf("RequireLocks: a lock holds no range")
+			return errcode.LockLost.Errorf("a required lock holds no range")
 		}
 		set.Ranges = lockrange.FilterExclusive(set.Ranges)
 		sets = append(sets, set)

@@ -30,6 +30,8 @@ const (
 	LockKindLibrary LockKind = "library"
 	LockKindFlock   LockKind = "flock"
 	LockKindPOSIX   LockKind = "posix"
+	// LockKindName reserves the name of a file that a mount is creating with O_EXCL in the directory at LockInfo.Path.
+	LockKindName LockKind = "name"
 )
 
 // LockInfo describes one locked range. A Length of 0 extends past the end of the file.

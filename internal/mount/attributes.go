@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"syscall"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	// attributeTimeout can be long, because GETATTR has no newer information than the kernel: it is LOOKUP that refreshes
 	// an inode.
 	attributeTimeout = time.Second
+	// refreshTimeout bounds the wait for the attributes of a directory.
+	refreshTimeout = time.Second
 	// sectorSize is the unit of st_blocks.
 	sectorSize = 512
 )
@@ -32,9 +35,41 @@ type attributeHandler struct {
 
 // GetAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	out.Attr = h.encodeAttributes(h.inodes.getInode(in.NodeId))
-	out.SetTimeout(attributeTimeout)
+	n := h.inodes.getInode(in.NodeId)
+	if n.isDirectory() && n.kind == kindEntry {
+		h.refreshDirectory(n)
+	}
+	out.Attr = h.encodeAttributes(n)
+	out.SetTimeout(n.getAttributeTimeout())
 	return fuse.OK
+}
+
+func (n *kernelInode) getAttributeTimeout() time.Duration {
+	if n.isDirectory() {
+		return entryTimeout
+	}
+	return attributeTimeout
+}
+
+// refreshDirectory serves the directories that get no LOOKUP: the root, working directories and open ones. After an
+// error it keeps the old attributes, because a mount point must answer during an outage.
+func (h *attributeHandler) refreshDirectory(n *kernelInode) {
+	ctx, cancel := context.WithTimeout(h.ctx, refreshTimeout)
+	defer cancel()
+	commitCount := n.getCommitCount()
+	entry, err := h.client.Stat(ctx, h.inodes.getCatalogPath(n))
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err == nil && n.commitCount == commitCount && n.matchesEntry(entry) {
+		n.setEntry(entry)
+	}
+}
+
+// touchDirectory advances the times of a directory for a change that the catalog does not know of.
+func (n *kernelInode) touchDirectory() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	n.entriesChangedAt = time.Now()
 }
 
 // encodeAttributes counts holes in st_blocks, because cp reads a file that looks sparse instead of cloning it.
@@ -46,10 +81,12 @@ func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
 		Ino: n.inodeNumber, Size: size, Blocks: (size + sectorSize - 1) / sectorSize, Blksize: maxRequestSize,
 		Mode: typeBits[n.fileType] | filemode.Encode(n.info.Mode), Owner: v.owner,
 	}
-	if !n.isUnlinked {
+	if !n.isUnlinked && !n.isRemoved {
 		attributes.Nlink = 1
 	}
-	attributes.SetTimes(&n.info.ModifiedTime, &n.info.ModifiedTime, &n.info.ModifiedTime)
+	modified := cmp.Or(n.entriesChangedAt, n.info.ModifiedTime)
+	changed := cmp.Or(n.entriesChangedAt, n.info.ChangedTime, modified)
+	attributes.SetTimes(&modified, &modified, &changed)
 	return attributes
 }
 
@@ -110,18 +147,20 @@ func (h *attributeHandler) changeAttribute(
 	if err := cmp.Or(n.failure, apply(&info)); err != nil {
 		return err
 	}
+	info.ChangedTime = time.Now()
 	if n.draft != nil {
 		n.draft.attributeChanges = append(n.draft.attributeChanges, change)
 	} else if !n.isUnlinked {
-		_, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-			return transaction.SetAttributes(h.inodes.getPath(n), change, cowstore.IfVersion(info.Version))
+		entry, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
+			return transaction.SetAttributes(h.inodes.getFilePath(n), change, cowstore.IfVersion(info.Version))
 		})
 		if err != nil {
 			return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
 		}
 		n.commitCount++
+		info.ChangedTime = entry.ChangedTime
 	}
-	n.info = info
+	n.info, n.entriesChangedAt = info, time.Time{}
 	return nil
 }
 

@@ -89,7 +89,7 @@ func (f *baseFinder) rankCandidates(parent *kernelInode, newName string) []*cand
 // listCandidates returns the first entries of the directory, and those that this mount has inodes for.
 func (f *baseFinder) listCandidates(parent *kernelInode) []*candidate {
 	byName := map[string]*candidate{}
-	for info, err := range f.client.ReadDir(f.ctx, f.inodes.getPath(parent)) {
+	for info, err := range f.client.ReadDir(f.ctx, f.inodes.getCatalogPath(parent)) {
 		if err != nil {
 			break
 		}

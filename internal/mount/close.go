@@ -114,7 +114,6 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 		err = p.closeDraft(n)
 	}
 	handle.isDirty = false
-	p.inodes.countHandle(handle, -1)
 	n.handles = slices.DeleteFunc(n.handles, func(h *fileHandle) bool { return h == handle })
 	if len(n.handles) == 0 {
 		n.dropDraft()

@@ -55,7 +55,10 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 		}
 	}
 	path := p.inodes.getChildPath(parent, name)
-	reader, err := n.draft.commit(path)
+	if n.diversion == nil {
+		path = p.inodes.getFilePath(n)
+	}
+	reader, err := p.commitUnderLocks(n, path)
 	switch {
 	case errors.Is(err, cowstore.ErrConflict) && n.diversion == nil:
 		p.divertInode(n, conflictLabel, err)
@@ -68,9 +71,10 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 	}
 	n.dropDraft()
 	n.setReader(reader)
-	n.recordCommit(reader.Info().Version)
+	n.recordCommit(reader.Info())
+	p.inodes.registerIdentity(n, reader.Info().Identity)
 	if n.diversion != nil {
-		p.logDiversion(p.inodes.getPath(n), path, n.diversion.cause)
+		p.logDiversion(p.inodes.getPath(n), reader.Info().Path, n.diversion.cause)
 	}
 	return nil
 }

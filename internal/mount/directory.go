@@ -77,7 +77,7 @@ func (h *directoryHandler) addEntry(
 	if includeInode {
 		child = h.acquireListedInode(directory, entry)
 	}
-	inodeNumber := entry.info.Inode
+	inodeNumber := entry.info.Identity
 	if known := cmp.Or(child, h.inodes.getChild(directory, entry.name)); known != nil {
 		inodeNumber = known.inodeNumber
 	}
@@ -101,6 +101,9 @@ func (h *directoryHandler) addEntry(
 func (h *directoryHandler) acquireListedInode(directory *kernelInode, entry directoryEntry) *kernelInode {
 	known := h.inodes.acquireChild(directory, entry.name)
 	if known == nil {
+		if entry.info.Type == cowstore.TypeDirectory && h.inodes.hasIdentity(entry.info.Identity) {
+			return nil
+		}
 		child := newInode(getChildKind(directory, entry.name), entry.info)
 		child.isFromListing = true
 		if h.inodes.insertChild(directory, entry.name, nil, child) {
@@ -109,7 +112,7 @@ func (h *directoryHandler) acquireListedInode(directory *kernelInode, entry dire
 		return nil
 	}
 	if info := known.getInfo(); info.Version == entry.info.Version && info.Mode == entry.info.Mode &&
-		info.ModifiedTime.Equal(entry.info.ModifiedTime) {
+		info.ModifiedTime.Equal(entry.info.ModifiedTime) && info.ChangedTime.Equal(entry.info.ChangedTime) {
 		return known
 	}
 	h.inodes.releaseInode(known, 1)
@@ -128,7 +131,7 @@ func (h *directoryHandler) listDirectory(directory *kernelInode) ([]directoryEnt
 	if directory.kind == kindHistory {
 		list = h.client.History
 	}
-	for info, err := range list(h.ctx, h.inodes.getPath(directory)) {
+	for info, err := range list(h.ctx, h.inodes.getCatalogPath(directory)) {
 		if err != nil {
 			return nil, err
 		}

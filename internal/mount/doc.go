@@ -1,6 +1,6 @@
 // Package mount serves a cluster as a Linux FUSE file system, through the public client library.
 //
-// The kernel keeps one page cache and one lock table for each inode, so a kernelInode is one line of content,
+// The kernel keeps one page cache for each inode, so a kernelInode is one line of content,
 // not one name: a name gets a new inode when another machine commits, and when a writer opens a file that only readers
 // have open. The inode API of go-fuse cannot express that, so the package implements the raw protocol.
 //

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"slices"
@@ -29,6 +30,9 @@ type draft struct {
 	// hasLostTransaction means that a commit has ended transaction, and file still has the content.
 	hasLostTransaction bool
 
+	changes changeSet
+	// requiredLocks fence the next commit.
+	requiredLocks []*cowstore.Lock
 	// attributeChanges are committed together with the content.
 	attributeChanges []cowstore.OperationOption
 	interruption     interruption
@@ -39,6 +43,7 @@ func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
 	blockSize, err := p.client.GetBlockSize(p.ctx)
 	d := &draft{volume: p.volume, inode: n, size: n.info.Size}
 	d.staged = stagingBuffer{budget: p.stagingBudget, blockSize: blockSize}
+	d.changes.baseSize = d.size
 	base := n.info
 	base.Path = p.inodes.getPath(n)
 	d.spool = newSpool(p.recoveryDirectory, base)
@@ -53,7 +58,7 @@ func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
 
 // beginFile replaces the draft's file with a clone of base, or with an empty file if base is nil.
 func (d *draft) beginFile(base *cowstore.Reader) error {
-	path := d.volume.inodes.getPath(d.inode)
+	path := d.volume.inodes.getCatalogPath(d.inode)
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
 		if base == nil {
 			return transaction.Create(d.volume.ctx, path, cowstore.KeepOpen())
@@ -147,6 +152,7 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 		return syscall.EFBIG
 	}
 	d.spool.writeAt(p, offset)
+	d.changes.addWrite(offset, int64(len(p)))
 	if d.file == nil {
 		d.size = max(d.size, end)
 		if d.staged.tryWrite(p, offset) {
@@ -177,6 +183,7 @@ func (d *draft) truncate(size int64) error {
 		return syscall.EFBIG
 	}
 	d.spool.truncate(size)
+	d.changes.addTruncation(d.size, size)
 	if d.file == nil {
 		d.staged.truncate(size)
 		d.size = size
@@ -199,6 +206,7 @@ func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
 		d.clonedVersion = version
 	}
 	d.size = size
+	d.changes.addWrite(0, size)
 	d.spool.replaceBase(source.Info(), size)
 	return nil
 }
@@ -216,7 +224,7 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if err := d.prepareFile(); err != nil {
 		return nil, err
 	}
-	if err := d.file.SaveAs(path, d.listOptions()...); err != nil {
+	if err := cmp.Or(d.file.SaveAs(path, d.listOptions()...), d.transaction.RequireLocks(d.requiredLocks...)); err != nil {
 		return nil, err
 	}
 	_, err := d.transaction.Commit(d.volume.ctx)

@@ -97,17 +97,20 @@ func (h *entryHandler) removeEntry(parent *kernelInode, name string, isDirectory
 	if err := h.resolver.checkRemovable(n, isDirectory); err != nil {
 		return err
 	}
+	if n.getInfo().Version == 0 {
+		parent.touchDirectory()
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if version := n.info.Version; version != 0 {
 		_, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-			return transaction.Remove(h.inodes.getPath(n), cowstore.IfVersion(version))
+			return transaction.Remove(h.inodes.getChildPath(parent, name), cowstore.IfVersion(version))
 		})
 		if err != nil {
 			return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
 		}
 	}
-	n.isUnlinked = true
+	h.inodes.markUnlinked(n)
 	h.inodes.detachInode(n)
 	return nil
 }

@@ -23,6 +23,7 @@ var errnos = []struct {
 	{cowstore.ErrIsDirectory, syscall.EISDIR, false},
 	{cowstore.ErrNotDirectory, syscall.ENOTDIR, false},
 	{cowstore.ErrNotEmpty, syscall.ENOTEMPTY, false},
+	{cowstore.ErrStale, syscall.ESTALE, true},
 	{cowstore.ErrNoSpace, syscall.ENOSPC, true},
 	{cowstore.ErrQuotaExceeded, syscall.EDQUOT, true},
 	{cowstore.ErrLimitExceeded, syscall.ENAMETOOLONG, true},

@@ -18,6 +18,7 @@ type fileSystem struct {
 	*directoryHandler
 	*entryHandler
 	*fileHandler
+	*lockHandler
 	*openHandler
 	*renameHandler
 	*usageHandler
@@ -30,7 +31,8 @@ type defaultHandler struct{ fuse.RawFileSystem }
 
 func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, options Options) *fileSystem {
 	v := &volume{
-		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(), inodes: newInodeTable(root),
+		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(),
+		inodes: newInodeTable(root, newInodePathCheck(ctx, client)),
 		getDevice: sync.OnceValues(func() (uint64, error) {
 			identity, err := identifyFile(options.Directory)
 			return identity.device, err
@@ -48,6 +50,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 		directoryHandler: &directoryHandler{volume: v, resolver: resolver},
 		entryHandler:     &entryHandler{volume: v, opens: opens, resolver: resolver},
 		fileHandler:      &fileHandler{volume: v, publisher: publisher},
+		lockHandler:      &lockHandler{volume: v, publisher: publisher},
 		renameHandler:    &renameHandler{volume: v, publisher: publisher, resolver: resolver},
 		usageHandler:     &usageHandler{volume: v},
 		openHandler:      opens,

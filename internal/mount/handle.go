@@ -13,6 +13,9 @@ type fileHandle struct {
 	isWriter bool
 	// isDirect means that writes bypass the page cache, which saves a copy.
 	isDirect bool
+	// sharesWrites means that a writer had the inode open when the handle was opened, and usesLocks that a lock has been
+	// requested through the handle. The inode's mutex guards both.
+	sharesWrites, usesLocks bool
 
 	// The inode's mutex guards the remaining fields, which only writers use.
 	opener opener
@@ -30,10 +33,9 @@ type fileHandle struct {
 
 // attachHandle requires n's mutex.
 func (v *volume) attachHandle(n *kernelInode, isWriter bool) *fileHandle {
-	handle := &fileHandle{inode: n, isWriter: isWriter}
+	handle := &fileHandle{inode: n, isWriter: isWriter, sharesWrites: n.hasWriters()}
 	n.handles, n.provenance.openedAt = append(n.handles, handle), time.Now()
 	v.inodes.addReference(n)
-	v.inodes.countHandle(handle, 1)
 	return handle
 }
 

@@ -27,6 +27,12 @@ type kernelInode struct {
 	kind        inodeKind
 	fileType    cowstore.FileType
 	link        link
+	// identity is cowstore.FileInfo.Identity, which keys locks. It is 0 until a new file is committed.
+	identity atomic.Uint64
+	// cacheGeneration counts the changes that the kernel has not seen. Its cache is current if the two are equal.
+	cacheGeneration, invalidatedGeneration atomic.Uint64
+	// move is the last move of this directory, by another machine, that a lookup in it has noticed.
+	move atomic.Pointer[directoryMove]
 
 	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
 	overwrites sync.Map
@@ -51,6 +57,14 @@ type kernelInode struct {
 	draft *draft
 	// isUnlinked means that the file was removed or replaced through this mount, so its writes are never committed.
 	isUnlinked bool
+	// isRemoved means that a lock has found the file removed or replaced.
+	isRemoved bool
+	// usesLocks means that a lock has been requested through the inode, and usesPOSIXLocks that one was not by flock.
+	usesLocks, usesPOSIXLocks bool
+	// nameLock reserves the name of a file that was created with O_EXCL, until its first commit.
+	nameLock *cowstore.Lock
+	// entriesChangedAt is when an uncommitted file entered or left this directory, unless its entry has changed since.
+	entriesChangedAt time.Time
 	// diversion is set once the inode's writes can no longer be published under its name.
 	diversion *diversion
 	// failure is set once uncommitted writes cannot be stored. Every later read, write and close returns it.
@@ -67,7 +81,9 @@ type provenance struct {
 }
 
 func newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {
-	return &kernelInode{inodeNumber: info.Inode, kind: kind, fileType: info.Type, info: info}
+	n := &kernelInode{kind: kind, fileType: info.Type, info: info}
+	n.identity.Store(info.Identity)
+	return n
 }
 
 func (n *kernelInode) isDirectory() bool { return n != nil && n.fileType == cowstore.TypeDirectory }
@@ -99,21 +115,25 @@ func (n *kernelInode) getCommitCount() uint64 {
 // matchesEntry reports whether the inode represents entry, which is zero for an absent name.
 func (n *kernelInode) matchesEntry(entry cowstore.FileInfo) bool {
 	if n.isDirectory() {
-		return entry.Type == cowstore.TypeDirectory
+		return entry.Type == cowstore.TypeDirectory && entry.Inode == n.info.Inode
 	}
 	return n.info.Version == entry.Version
 }
 
-// recordCommit notes that this mount has made version the current one of the inode.
-func (n *kernelInode) recordCommit(version cowstore.Version) {
-	n.info.Version, n.provenance.committedAt = version, time.Now()
+// recordCommit notes that this mount has made entry the current version of the inode.
+func (n *kernelInode) recordCommit(entry cowstore.FileInfo) {
+	n.info.Version, n.info.Inode, n.info.ChangedTime = entry.Version, entry.Inode, entry.ChangedTime
+	n.provenance.committedAt = time.Now()
 	n.commitCount++
 }
 
 // hasOnlyReaders reports whether the inode has readers that are entitled to an unchanging version.
 func (n *kernelInode) hasOnlyReaders() bool {
-	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return !h.isWriter }) &&
-		!slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWriter && !h.isClosed }) && n.draft == nil
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return !h.isWriter }) && !n.hasWriters()
+}
+
+func (n *kernelInode) hasWriters() bool {
+	return n.draft != nil || slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWriter && !h.isClosed })
 }
 
 func (n *kernelInode) listDirtyHandles() []*fileHandle {
@@ -129,6 +149,7 @@ func (n *kernelInode) setReader(reader *cowstore.Reader) {
 }
 
 func (n *kernelInode) dropDraft() {
+	n.releaseName()
 	if n.draft != nil {
 		n.draft.close()
 		n.draft = nil

@@ -2,8 +2,6 @@ package mount
 
 import (
 	"maps"
-	"path"
-	"slices"
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -31,15 +29,21 @@ type inodeTable struct {
 	mutex  sync.Mutex
 	byID   map[uint64]*kernelInode
 	lastID uint64
-	// writerCounts counts the writing handles by inode number. A new inode avoids those numbers, because the search for
-	// holders identifies an inode by its number.
-	writerCounts map[uint64]int
+	// byIdentity holds the inodes of each committed entry, oldest first.
+	byIdentity map[uint64][]*kernelInode
+	// supportsInodePaths may make a round trip, so the mutex is not held during a call.
+	supportsInodePaths func() bool
 }
 
-func newInodeTable(rootInfo cowstore.FileInfo) *inodeTable {
+func newInodeTable(rootInfo cowstore.FileInfo, supportsInodePaths func() bool) *inodeTable {
 	root := newInode(kindEntry, rootInfo)
 	root.id, root.link = fuse.FUSE_ROOT_ID, link{name: rootInfo.Path, referenceCount: 1}
-	return &inodeTable{byID: map[uint64]*kernelInode{root.id: root}, lastID: root.id, writerCounts: map[uint64]int{}}
+	t := &inodeTable{
+		byID: map[uint64]*kernelInode{root.id: root}, lastID: root.id, byIdentity: map[uint64][]*kernelInode{},
+		supportsInodePaths: supportsInodePaths,
+	}
+	t.numberInode(root)
+	return t
 }
 
 func (t *inodeTable) getInode(id uint64) *kernelInode {
@@ -52,24 +56,6 @@ func (t *inodeTable) getLocation(n *kernelInode) (parent *kernelInode, name stri
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return n.link.parent, n.link.name
-}
-
-// getPath returns the path in the store that n presents. That of a history or a version is the path of its file.
-func (t *inodeTable) getPath(n *kernelInode) string {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	var names []string
-	for ; n != nil; n = n.link.parent {
-		if n.kind == kindEntry || n.kind == kindHistory {
-			names = append(names, n.link.name)
-		}
-	}
-	slices.Reverse(names)
-	return path.Join(names...)
-}
-
-func (t *inodeTable) getChildPath(parent *kernelInode, name string) string {
-	return path.Join(t.getPath(parent), name)
 }
 
 // getChild returns the inode that is attached at name, or nil.
@@ -109,20 +95,6 @@ func (t *inodeTable) addReference(n *kernelInode) {
 	n.link.referenceCount++
 }
 
-// countHandle records that a handle was opened (delta 1) or released (delta -1).
-func (t *inodeTable) countHandle(handle *fileHandle, delta int) {
-	if !handle.isWriter {
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	number := handle.inode.inodeNumber
-	t.writerCounts[number] += delta
-	if t.writerCounts[number] == 0 {
-		delete(t.writerCounts, number)
-	}
-}
-
 // releaseInode drops count references, and with the last one the inode. It accepts a nil inode.
 func (t *inodeTable) releaseInode(n *kernelInode, count uint64) {
 	if n == nil || n.id == fuse.FUSE_ROOT_ID {
@@ -133,6 +105,7 @@ func (t *inodeTable) releaseInode(n *kernelInode, count uint64) {
 	n.link.referenceCount -= count
 	if n.link.referenceCount == 0 {
 		delete(t.byID, n.id)
+		t.forgetIdentity(n)
 		removeLink(n)
 	}
 }
@@ -147,9 +120,7 @@ func (t *inodeTable) insertChild(parent *kernelInode, name string, expected, chi
 	}
 	t.lastID++
 	child.id, child.link.referenceCount = t.lastID, 1
-	if child.inodeNumber == 0 || expected == nil && t.writerCounts[child.inodeNumber] > 0 {
-		child.inodeNumber = localInodeBase + child.id
-	}
+	t.numberInode(child)
 	t.byID[child.id] = child
 	addLink(child, parent, name)
 	return true

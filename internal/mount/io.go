@@ -32,12 +32,8 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	if n.failure != nil {
 		return nil, h.convertError(n.failure)
 	}
-	var content io.ReaderAt = n.reader
-	if n.draft != nil {
-		content = n.draft
-	}
 	// The kernel takes a short read for the end of the file, so an error discards the bytes before it.
-	count, err := content.ReadAt(buffer[:in.Size], int64(in.Offset))
+	count, err := n.getContent().ReadAt(buffer[:in.Size], int64(in.Offset))
 	if err != nil && err != io.EOF {
 		return nil, h.convertError(err)
 	}
@@ -146,6 +142,12 @@ func (p *publisher) modifyFile(handle *fileHandle, modify func(*draft) error) er
 // draft, so that a program which ignores the error cannot publish a file with a gap.
 func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) (err error) {
 	n := handle.inode
+	if _, err := p.locks.listRequiredLocks(n); err != nil {
+		if n.draft != nil {
+			p.divertInode(n, conflictLabel, err)
+		}
+		return err
+	}
 	if n.draft == nil && n.failure == nil {
 		n.draft, err = p.newDraft(n)
 	}
@@ -161,7 +163,8 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) (
 	case err != nil:
 		p.failInode(n, err)
 	default:
-		n.info.Size, n.info.ModifiedTime = n.draft.size, time.Now()
+		now := time.Now()
+		n.info.Size, n.info.ModifiedTime, n.info.ChangedTime = n.draft.size, now, now
 		n.clearPrivilegeBits()
 	}
 	return err

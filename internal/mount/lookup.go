@@ -1,8 +1,13 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"os"
+	"path"
+	"strconv"
+	"strings"
+	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -27,7 +32,11 @@ func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name str
 	child := h.opens.acquireReservedInode(header.Pid, parent, name)
 	if child == nil {
 		var err error
-		if child, err = h.resolver.lookUpChild(parent, name); err != nil {
+		child, err = h.resolver.resolveChild(parent, name, func() (cowstore.FileInfo, error) {
+			entry, err := h.resolver.statChild(parent, name)
+			return entry, cmp.Or(h.resolver.detectMove(parent, name, entry, err), err)
+		})
+		if err != nil {
 			return h.convertError(err)
 		}
 	}
@@ -43,7 +52,7 @@ func (h *entryHandler) Forget(id, lookupCount uint64) {
 // fillEntry passes one of the caller's references to the kernel.
 func (v *volume) fillEntry(n *kernelInode, out *fuse.EntryOut) {
 	out.NodeId, out.Attr = n.id, v.encodeAttributes(n)
-	out.SetAttrTimeout(attributeTimeout)
+	out.SetAttrTimeout(n.getAttributeTimeout())
 	if n.isDirectory() {
 		out.SetEntryTimeout(entryTimeout)
 	}
@@ -51,12 +60,56 @@ func (v *volume) fillEntry(n *kernelInode, out *fuse.EntryOut) {
 
 // lookUpChild returns the current inode at name with a reference. It requires pathLock.
 func (r *resolver) lookUpChild(parent *kernelInode, name string) (*kernelInode, error) {
-	return r.resolveChild(parent, name, func() (cowstore.FileInfo, error) {
-		if getChildKind(parent, name) != kindEntry {
-			return r.statVersionEntry(parent, name)
+	return r.resolveChild(parent, name, func() (cowstore.FileInfo, error) { return r.statChild(parent, name) })
+}
+
+func (r *resolver) statChild(parent *kernelInode, name string) (cowstore.FileInfo, error) {
+	if getChildKind(parent, name) != kindEntry {
+		return r.statVersionEntry(parent, name)
+	}
+	return r.client.Stat(r.ctx, r.inodes.getChildPath(parent, name))
+}
+
+// directoryMove records that a directory which the kernel knows at oldPath is at newPath.
+type directoryMove struct {
+	oldPath, newPath string
+	noticedAt        time.Time
+}
+
+// detectMove examines the result of statChild. If another machine has moved parent, the kernel may have reached it by a
+// cached name that now belongs to another directory. detectMove then waits until such names have expired, and returns
+// ESTALE, which makes the kernel resolve the path again.
+func (r *resolver) detectMove(parent *kernelInode, name string, entry cowstore.FileInfo, statError error) error {
+	oldPath, newPath := r.inodes.getPath(parent), path.Dir(entry.Path)
+	if parent.id == fuse.FUSE_ROOT_ID || getChildKind(parent, name) != kindEntry {
+		return nil
+	}
+	if statError != nil {
+		// An error that names the expected path saves a round trip.
+		if !errors.Is(statError, os.ErrNotExist) || strings.Contains(statError.Error(), strconv.Quote(path.Join(oldPath, name))) {
+			return nil
 		}
-		return r.client.Stat(r.ctx, r.inodes.getChildPath(parent, name))
-	})
+		directory, err := r.client.Stat(r.ctx, r.inodes.getCatalogPath(parent))
+		if err != nil {
+			return err
+		}
+		newPath = directory.Path
+	}
+	if newPath == oldPath {
+		parent.move.Store(nil)
+		return nil
+	}
+	move := parent.move.Load()
+	if move == nil || move.oldPath != oldPath || move.newPath != newPath {
+		move = &directoryMove{oldPath, newPath, time.Now()}
+		parent.move.Store(move)
+	}
+	// The second entryTimeout covers the kernel's rounding, and concurrent lookups that notice the same move.
+	if remaining := 2*entryTimeout - time.Since(move.noticedAt); remaining > entryTimeout/2 {
+		time.Sleep(remaining)
+		return syscall.ESTALE
+	}
+	return nil
 }
 
 // resolveChild reconciles the inode at name with the catalog's entry, which fetchEntry reads. It returns the inode
@@ -87,6 +140,12 @@ func (r *resolver) resolveChild(
 		if err != nil {
 			return nil, err
 		}
+		if moved := r.inodes.acquireMovedDirectory(entry.Identity, parent, name); moved != nil {
+			moved.mutex.Lock()
+			moved.setEntry(entry)
+			moved.mutex.Unlock()
+			return moved, nil
+		}
 		if child := newInode(getChildKind(parent, name), entry); r.inodes.insertChild(parent, name, nil, child) {
 			return child, nil
 		}
@@ -109,7 +168,15 @@ func (r *resolver) refreshInode(
 		r.inodes.detachInode(n)
 		return false, true
 	case n.draft == nil:
-		n.info, n.isFromListing = entry, false
+		n.setEntry(entry)
 	}
 	return true, false
+}
+
+// setEntry adopts the catalog's entry of an inode without a draft. It requires the mutex.
+func (n *kernelInode) setEntry(entry cowstore.FileInfo) {
+	if !entry.ChangedTime.Equal(n.info.ChangedTime) {
+		n.entriesChangedAt = time.Time{}
+	}
+	n.info, n.isFromListing = entry, false
 }

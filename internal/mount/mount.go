@@ -66,12 +66,12 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	return errors.Join(err, fs.publisher.shutDown())
 }
 
-// newMountOptions leaves EnableLocks off, so that the kernel keeps the locks of each inode itself.
 func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 	return &fuse.MountOptions{
 		FsName:        "cowstore",
 		Name:          "cowstore",
 		Options:       []string{"default_permissions", "noatime"},
+		EnableLocks:   true,
 		MaxWrite:      maxRequestSize,
 		MaxBackground: 64,
 		Logger:        slog.NewLogLogger(logger.Handler(), slog.LevelWarn),

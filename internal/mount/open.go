@@ -57,9 +57,6 @@ func (h *openHandler) fillOpen(handle *fileHandle, flags uint32, out *fuse.OpenO
 	if handle.isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
-	if !handle.isWriter {
-		out.OpenFlags |= fuse.FOPEN_NOFLUSH
-	}
 }
 
 func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, error) {
@@ -76,16 +73,23 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	created := newInode(kindEntry, cowstore.FileInfo{
 		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),
 	})
-	if created.provenance.startVersion, err = h.client.GetLatestVersion(h.ctx, h.inodes.getPath(parent)); err != nil {
+	if created.provenance.startVersion, err = h.client.GetLatestVersion(h.ctx, h.inodes.getCatalogPath(parent)); err != nil {
 		return nil, err
 	}
 	if created.draft, err = h.publisher.newDraft(created); err != nil {
 		return nil, err
 	}
+	if in.Flags&syscall.O_EXCL != 0 {
+		if created.nameLock, err = h.lockName(parent, name); err != nil {
+			return nil, err
+		}
+	}
+	parent.touchDirectory()
 	created.mutex.Lock()
 	defer created.mutex.Unlock()
 	if !h.inodes.insertChild(parent, name, nil, created) {
 		// A concurrent lookup has found another machine's file. The kernel repeats the open.
+		created.dropDraft()
 		return nil, syscall.ESTALE
 	}
 	handle := h.attachHandle(created, true)
@@ -191,7 +195,8 @@ func (h *openHandler) joinInode(n *kernelInode, reader **cowstore.Reader, isWrit
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	parent, name := h.inodes.getLocation(n)
-	needsSuccessor := isWriter && n.hasOnlyReaders()
+	// A database's reader advances its inode with each lock, so a later reader needs its own.
+	needsSuccessor := (isWriter || n.usesPOSIXLocks) && n.hasOnlyReaders()
 	switch {
 	case h.inodes.getChild(parent, name) != n:
 		return nil

@@ -98,7 +98,8 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 	if _, wasOverwritten := source.parent.overwrites.LoadAndDelete(source.getVersion()); wasOverwritten {
 		return errTemporaryReplaced
 	}
-	if source.getVersion() == 0 && target.getInfo().Type != cowstore.TypeSymlink {
+	// The rename frees a locked name, whose next holder must see the result.
+	if source.getVersion() == 0 && source.inode.nameLock == nil && target.getInfo().Type != cowstore.TypeSymlink {
 		err = h.renameNewFile(source, target)
 	} else {
 		err = h.renameCommittedEntry(source, target, isBackup)
@@ -107,7 +108,7 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 		return err
 	}
 	if target.inode != nil {
-		target.inode.isUnlinked = true
+		h.inodes.markUnlinked(target.inode)
 	}
 	source.inode.provenance.startVersion = 0
 	h.inodes.moveInode(source.inode, target.parent, target.name)
@@ -125,7 +126,7 @@ func (h *renameHandler) renameNewFile(source, target operand) error {
 		return h.divertSave(source, target)
 	}
 	if n := source.inode; target.inode != nil {
-		n.info.Version = target.getVersion()
+		n.info.Version, n.info.Inode = target.getVersion(), target.getInfo().Inode
 		n.draft.attributeChanges = listAttributeChanges(target.inode.info, n.info)
 	}
 	return nil
@@ -153,7 +154,8 @@ func (h *renameHandler) renameCommittedEntry(source, target operand, isBackup bo
 	if err != nil {
 		return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
 	}
-	source.inode.recordCommit(moved.Version)
+	source.inode.recordCommit(moved)
+	h.inodes.registerIdentity(source.inode, moved.Identity)
 	return nil
 }
 

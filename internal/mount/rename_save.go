@@ -45,7 +45,7 @@ func (h *renameHandler) divertSave(temporary, target operand) error {
 	}
 	name := formatDivertedName(target.name, conflictLabel)
 	path := h.inodes.getChildPath(target.parent, name)
-	_, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
+	moved, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
 		return transaction.Rename(temporary.path, path, cowstore.SourceVersion(temporary.getVersion()))
 	})
 	if err != nil {
@@ -55,7 +55,7 @@ func (h *renameHandler) divertSave(temporary, target operand) error {
 		target.inode.info.Author, target.getVersion(), cowstore.ErrConflict)
 	n.diversion = &diversion{name: name, cause: conflict}
 	h.inodes.detachInode(n)
-	h.logDiversion(target.path, path, conflict)
+	h.logDiversion(h.inodes.getPath(target.inode), moved.Path, conflict)
 	return conflict
 }
 
@@ -79,11 +79,11 @@ func (r *resolver) divertOverwrittenSave(n *kernelInode) {
 			parent.overwrites.Store(newest.Version, nil)
 		}
 		conflictPath := r.inodes.getChildPath(parent, formatDivertedName(targetName, conflictLabel))
-		_, err = r.commitOperations(func(transaction *cowstore.Transaction) error {
+		copied, err := r.commitOperations(func(transaction *cowstore.Transaction) error {
 			return transaction.Copy(source, conflictPath, cowstore.SourceVersion(version))
 		})
 		if err == nil {
-			r.logDiversion(source, conflictPath, errTemporaryReplaced)
+			r.logDiversion(newest.Path, copied.Path, errTemporaryReplaced)
 		} else if !errors.Is(err, os.ErrNotExist) {
 			r.logger.Error("no conflict copy was saved", "path", source, "version", version, "error", err)
 		}

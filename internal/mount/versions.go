@@ -53,7 +53,7 @@ func (r *resolver) findNewestVersion(filePath string) (cowstore.FileInfo, error)
 }
 
 func (r *resolver) openVersionEntry(history *kernelInode, name string) (*cowstore.Reader, cowstore.FileInfo, error) {
-	filePath := r.inodes.getPath(history)
+	filePath := r.inodes.getCatalogPath(history)
 	version, err := strconv.ParseUint(strings.TrimSuffix(name, path.Ext(filePath)), 10, 64)
 	if err != nil || version == 0 {
 		return nil, cowstore.FileInfo{}, os.ErrNotExist
@@ -88,6 +88,6 @@ func describeVersionDirectory(subject cowstore.FileInfo) cowstore.FileInfo {
 // describeVersion gives a version an inode number of its own, so that cp does not take it for the current file. It
 // keeps the mode, so that a copy is writable; writes to the version fail with EROFS.
 func describeVersion(info cowstore.FileInfo) cowstore.FileInfo {
-	info.Inode = 0
+	info.Inode, info.Identity = 0, 0
 	return info
 }

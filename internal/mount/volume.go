@@ -26,6 +26,7 @@ type volume struct {
 	pathLock sync.RWMutex
 	inodes   *inodeTable
 	files    handleTable[fileHandle]
+	locks    lockTable
 }
 
 // lockPathAndInode takes the locks that a commit of n requires, and returns the function that releases them.

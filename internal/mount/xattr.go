@@ -123,7 +123,7 @@ func (h *attributeHandler) editExtendedAttributes(
 func (h *attributeHandler) loadExtendedAttributes(n *kernelInode) (map[string][]byte, error) {
 	defer h.lockPathAndInode(n)()
 	if n.isFromListing {
-		entry, err := h.client.StatVersion(h.ctx, h.inodes.getPath(n), n.info.Version)
+		entry, err := h.client.StatVersion(h.ctx, h.inodes.getFilePath(n), n.info.Version)
 		if err != nil {
 			return nil, err
 		}

@@ -3,6 +3,7 @@ package locks
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -10,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/locks/lockspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -123,5 +125,8 @@ func (t *term) storeSet(set *protocol.LockSet) {
 
 // isRecovering reports whether an unreported shared lock may conflict with requested.
 func (t *term) isRecovering(requested *protocol.LockSet) bool {
-	return len(t.unreported) > 0 && requested.Identity <= t.lastOldIdentity && hasExclusiveRange(requested.Ranges)
+	isNew := requested.Identity > t.lastOldIdentity && requested.Identity < lockrange.MinPrivateIdentity
+	return len(t.unreported) > 0 && !isNew && slices.ContainsFunc(requested.Ranges, func(r *lockrange.Range) bool {
+		return r.IsExclusive && r.Kind != protocol.LockRange_NAME
+	})
 }

@@ -35,6 +35,9 @@ func FindLockedFile(
 		resolved.file.Path = path
 		return path, resolved.file, checkLockGrant(permissions, path, set)
 	}
+	if path != "" && set.Identity >= lockrange.MinPrivateIdentity {
+		return path, nil, checkLockGrant(permissions, path, set)
+	}
 	path, isKnown := findInodePath(reader, set.Identity)
 	if !isKnown {
 		// The file could have been anywhere.

@@ -12,6 +12,9 @@ import (
 // MaxEnd is the end of a range that extends past the end of any file.
 const MaxEnd = 1 << 63
 
+// MinPrivateIdentity is the lowest identity that clients choose for themselves.
+const MinPrivateIdentity = 1 << 63
+
 // Range is one lock.
 type Range = protocol.LockRange
 

@@ -28,6 +28,8 @@ const (
 	LockRange_LIBRARY LockRange_Kind = 0
 	LockRange_FLOCK   LockRange_Kind = 1
 	LockRange_POSIX   LockRange_Kind = 2
+	// Always exclusive, so it waits for no report.
+	LockRange_NAME LockRange_Kind = 3
 )
 
 // Enum value maps for LockRange_Kind.
@@ -36,11 +38,13 @@ var (
 		0: "LIBRARY",
 		1: "FLOCK",
 		2: "POSIX",
+		3: "NAME",
 	}
 	LockRange_Kind_value = map[string]int32{
 		"LIBRARY": 0,
 		"FLOCK":   1,
 		"POSIX":   2,
+		"NAME":    3,
 	}
 )
 
@@ -822,7 +826,7 @@ var File_internal_model_protocol_locks_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/locks.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"\xe4\x01\n" +
+	"#internal/model/protocol/locks.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"\xee\x01\n" +
 	"\tLockRange\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -830,11 +834,12 @@ const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\fis_exclusive\x18\x04 \x01(\bR\visExclusive\x12,\n" +
 	"\x04kind\x18\x05 \x01(\x0e2\x18.cowstore.LockRange.KindR\x04kind\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x06 \x01(\rR\tprocessId\")\n" +
+	"process_id\x18\x06 \x01(\rR\tprocessId\"3\n" +
 	"\x04Kind\x12\v\n" +
 	"\aLIBRARY\x10\x00\x12\t\n" +
 	"\x05FLOCK\x10\x01\x12\t\n" +
-	"\x05POSIX\x10\x02\"~\n" +
+	"\x05POSIX\x10\x02\x12\b\n" +
+	"\x04NAME\x10\x03\"~\n" +
 	"\aLockSet\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\x04R\bidentity\x12\x14\n" +

@@ -1,0 +1,84 @@
+package mount
+
+import "slices"
+
+// registerIdentity records the identity that the catalog has given to n's file. An inode that uses locks
+// keeps its first one. It requires n's mutex.
+func (t *inodeTable) registerIdentity(n *kernelInode, identity uint64) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if old := n.identity.Load(); old == 0 || old != identity && !n.usesLocks {
+		t.forgetIdentity(n)
+		n.identity.Store(identity)
+		t.byIdentity[identity] = append(t.byIdentity[identity], n)
+	}
+}
+
+// numberInode gives a new inode the st_ino of the other inodes of its file, if there are any. It requires the mutex.
+func (t *inodeTable) numberInode(n *kernelInode) {
+	identity := n.identity.Load()
+	if identity == 0 {
+		n.inodeNumber = localInodeBase + n.id
+		return
+	}
+	n.inodeNumber = identity
+	t.byIdentity[identity] = append(t.byIdentity[identity], n)
+	n.inodeNumber = t.byIdentity[identity][0].inodeNumber
+}
+
+// forgetIdentity requires the mutex.
+func (t *inodeTable) forgetIdentity(n *kernelInode) {
+	identity := n.identity.Load()
+	remaining := slices.DeleteFunc(t.byIdentity[identity], func(other *kernelInode) bool { return other == n })
+	if t.byIdentity[identity] = remaining; len(remaining) == 0 {
+		delete(t.byIdentity, identity)
+	}
+}
+
+// reattachInode makes a detached file the inode of its name again, if that is name and no other file has taken it.
+func (t *inodeTable) reattachInode(n *kernelInode, name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	current := n.link.parent.link.children[name]
+	if name == n.link.name && current != n && (current == nil || current.identity.Load() == n.identity.Load()) {
+		addLink(n, n.link.parent, name)
+	}
+}
+
+// acquireMovedDirectory attaches the inode of a directory that another machine has moved to name, and returns it with a
+// reference. Working directories and uncommitted files thus follow the move. It returns nil if there is no such inode,
+// if name has one, or if this mount still sees parent below the directory.
+func (t *inodeTable) acquireMovedDirectory(identity uint64, parent *kernelInode, name string) *kernelInode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	known := t.byIdentity[identity]
+	if len(known) == 0 || !known[0].isDirectory() || parent.link.children[name] != nil {
+		return nil
+	}
+	moved := known[len(known)-1]
+	for ancestor := parent; ancestor != nil; ancestor = ancestor.link.parent {
+		if ancestor == moved {
+			return nil
+		}
+	}
+	removeLink(moved)
+	addLink(moved, parent, name)
+	moved.link.referenceCount++
+	return moved
+}
+
+func (t *inodeTable) hasIdentity(identity uint64) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.byIdentity[identity]) > 0
+}
+
+// markUnlinked records that n was removed or replaced through this mount. The kernel never revives such a directory, so
+// a restored one gets a new inode. It requires n's mutex.
+func (t *inodeTable) markUnlinked(n *kernelInode) {
+	n.isUnlinked = true
+	n.releaseName()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.forgetIdentity(n)
+}

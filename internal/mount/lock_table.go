@@ -1,0 +1,115 @@
+package mount
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// lockHolder has the locks of one of the kernel's lock owners on one file. The owner of a POSIX lock is a process, and
+// that of an open file description lock or of flock is a handle.
+type lockHolder struct {
+	*cowstore.Lock
+	identity, owner uint64
+	kind            cowstore.LockKind
+	// handle made the first request. A POSIX lock ends when any descriptor of its file is closed, so it never outlives
+	// handle either.
+	handle    *fileHandle
+	createdAt time.Time
+	// requestCount counts the requests in progress. The table's mutex guards it.
+	requestCount int
+}
+
+// listExclusiveRanges includes the ranges that have lapsed with their lease.
+func (h *lockHolder) listExclusiveRanges() []cowstore.LockInfo {
+	ranges, _ := h.ListRanges()
+	return slices.DeleteFunc(ranges, func(r cowstore.LockInfo) bool { return r.Mode != cowstore.LockExclusive })
+}
+
+// lockTable indexes the holders by their file's identity, which all kernel inodes of the file share. The zero value is
+// empty.
+type lockTable struct {
+	mutex   sync.Mutex
+	holders map[uint64][]*lockHolder
+	// startedReleaseCount exceeds finishedReleaseCount while a release is in progress.
+	startedReleaseCount, finishedReleaseCount atomic.Uint64
+	// closingCount counts the closes in progress that will release locks.
+	closingCount atomic.Int64
+}
+
+// acquireHolder returns the holder with the file, owner and kind of candidate, which it adds if there is none. The
+// caller passes the result to releaseHolder.
+func (t *lockTable) acquireHolder(candidate *lockHolder) *lockHolder {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, holder := range t.holders[candidate.identity] {
+		if holder.owner == candidate.owner && holder.kind == candidate.kind {
+			holder.requestCount++
+			return holder
+		}
+	}
+	if t.holders == nil {
+		t.holders = map[uint64][]*lockHolder{}
+	}
+	t.holders[candidate.identity], candidate.requestCount = append(t.holders[candidate.identity], candidate), 1
+	return candidate
+}
+
+// releaseHolder ends a request, and removes a holder that has neither locks nor lapsed ones.
+func (t *lockTable) releaseHolder(holder *lockHolder) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	holder.requestCount--
+	if ranges, err := holder.ListRanges(); holder.requestCount > 0 || len(ranges) > 0 || err != nil {
+		return
+	}
+	remaining := slices.DeleteFunc(t.holders[holder.identity], func(h *lockHolder) bool { return h == holder })
+	if t.holders[holder.identity] = remaining; len(remaining) == 0 {
+		delete(t.holders, holder.identity)
+	}
+}
+
+func (t *lockTable) listHolders(n *kernelInode) []*lockHolder {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.holders[n.identity.Load()])
+}
+
+// listRequiredLocks returns the locks that a write to n relies on: this mount's exclusive locks on the file, through
+// any descriptor. It fails with cowstore.ErrLockLost if one of those, or a writer's shared lock, has lapsed.
+func (t *lockTable) listRequiredLocks(n *kernelInode) (locks []*cowstore.Lock, err error) {
+	for _, holder := range t.listHolders(n) {
+		isExclusive := len(holder.listExclusiveRanges()) > 0
+		if isExclusive {
+			locks = append(locks, holder.Lock)
+		}
+		if _, lapse := holder.ListRanges(); isExclusive || holder.handle.isWriter {
+			err = cmp.Or(err, lapse)
+		}
+	}
+	return locks, err
+}
+
+// hasPartialLock reports whether this mount has an exclusive lock on only a part of n's file.
+func (t *lockTable) hasPartialLock(n *kernelInode) bool {
+	return slices.ContainsFunc(t.listHolders(n), func(holder *lockHolder) bool {
+		ranges := holder.listExclusiveRanges()
+		return len(ranges) > 0 && ranges[0].Range != cowstore.Range{}
+	})
+}
+
+// beginRelease counts a release as in progress until the call of finish.
+func (t *lockTable) beginRelease() (finish func()) {
+	t.startedReleaseCount.Add(1)
+	return func() { t.finishedReleaseCount.Add(1) }
+}
+
+// watchReleases returns a function that reports whether a release has been in progress at any time since this call.
+func (t *lockTable) watchReleases() (hasReleased func() bool) {
+	finishedCount := t.finishedReleaseCount.Load()
+	return func() bool { return t.startedReleaseCount.Load() > finishedCount }
+}

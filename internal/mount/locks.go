@@ -1,0 +1,262 @@
+package mount
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+)
+
+// The kernel sends RELEASE, which ends a handle's locks, after close(2) has returned. So that a program which has seen
+// that close gets the lock, a non-blocking request is repeated for closeTimeouts, and for up to maxCloseTimeout while
+// this mount is releasing a lock. That of LockKindPOSIX is short, because only its open file description locks need it.
+var (
+	closeTimeouts = map[cowstore.LockKind]time.Duration{
+		cowstore.LockKindFlock: 250 * time.Millisecond, cowstore.LockKindName: 250 * time.Millisecond,
+		cowstore.LockKindPOSIX: 25 * time.Millisecond,
+	}
+	closeBackoff = sched.Backoff{Initial: 2 * time.Millisecond, Limit: 64 * time.Millisecond}
+)
+
+const maxCloseTimeout = time.Second
+
+// The identities of locked objects that the catalog does not number. Each kind has a range of identityRangeSize.
+const (
+	identityRangeSize   = 1 << 61
+	versionIdentityBase = cowstore.MinPrivateIdentity
+	localIdentityBase   = versionIdentityBase + identityRangeSize
+	nameIdentityBase    = localIdentityBase + identityRangeSize
+)
+
+// lockHandler serves flock, POSIX and open file description locks.
+type lockHandler struct {
+	*volume
+	publisher *publisher
+}
+
+// GetLk implements fuse.RawFileSystem.
+func (h *lockHandler) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	return h.serveRequest(cancel, in, func(ctx context.Context, holder *lockHolder) error {
+		conflict, isFound, err := holder.FindConflict(ctx, decodeLockMode(in.Lk), decodeLockRange(in.Lk))
+		if out.Lk.Typ = syscall.F_UNLCK; isFound {
+			out.Lk = h.encodeLock(conflict, holder.handle.inode)
+		}
+		return err
+	})
+}
+
+// SetLk implements fuse.RawFileSystem.
+func (h *lockHandler) SetLk(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return h.setLock(cancel, in, false)
+}
+
+// SetLkw implements fuse.RawFileSystem.
+func (h *lockHandler) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status {
+	return h.setLock(cancel, in, true)
+}
+
+func (h *lockHandler) setLock(cancel <-chan struct{}, in *fuse.LkIn, waits bool) fuse.Status {
+	mode, bytes := decodeLockMode(in.Lk), decodeLockRange(in.Lk)
+	return h.serveRequest(cancel, in, func(ctx context.Context, holder *lockHolder) (err error) {
+		if in.Lk.Typ == syscall.F_UNLCK {
+			return h.releaseRange(holder, bytes)
+		}
+		previous, _ := holder.ListRanges()
+		var newest cowstore.FileInfo
+		if waits {
+			newest, err = holder.Acquire(ctx, mode, bytes)
+		} else {
+			newest, err = h.tryLock(ctx, holder.Lock, holder.kind, mode, bytes)
+		}
+		if err != nil {
+			return err
+		}
+		if err = h.publisher.refreshLockedHandle(h.files.getHandle(in.Fh), newest); err != nil && len(previous) == 0 {
+			return cmp.Or(err, h.releaseRange(holder, bytes))
+		}
+		return err
+	})
+}
+
+// tryLock is Lock.TryAcquire that waits for the locks of closed handles.
+func (v *volume) tryLock(
+	ctx context.Context, lock *cowstore.Lock, kind cowstore.LockKind, mode cowstore.LockMode, bytes cowstore.Range,
+) (newest cowstore.FileInfo, err error) {
+	start := time.Now()
+	closeBackoff.Retry(ctx, sched.System, maxCloseTimeout, func() bool {
+		isLast := time.Since(start) > closeTimeouts[kind] && v.locks.closingCount.Load() == 0
+		newest, err = lock.TryAcquire(ctx, mode, bytes)
+		return isLast || !errors.Is(err, cowstore.ErrLocked)
+	})
+	return newest, err
+}
+
+// serveRequest calls serve with the request's holder, and a context that ends if the caller is interrupted.
+func (h *lockHandler) serveRequest(
+	cancel <-chan struct{}, in *fuse.LkIn, serve func(context.Context, *lockHolder) error,
+) fuse.Status {
+	handle, kind := h.files.getHandle(in.Fh), cowstore.LockKindPOSIX
+	if in.LkFlags&fuse.LK_FLOCK != 0 {
+		kind = cowstore.LockKindFlock
+	}
+	file, err := h.prepareHandle(handle, kind)
+	if err != nil {
+		return h.convertError(err)
+	}
+	holder := h.locks.acquireHolder(&lockHolder{
+		Lock:     h.client.NewLock(file, cowstore.LockOptions{Kind: kind, ProcessID: int(in.Lk.Pid)}),
+		identity: file.Identity, owner: in.Owner, kind: kind, handle: handle, createdAt: time.Now(),
+	})
+	defer h.locks.releaseHolder(holder)
+	ctx := &fuse.Context{Cancel: cancel}
+	switch err = serve(ctx, holder); {
+	case err != nil && ctx.Err() != nil && in.Lk.Typ != syscall.F_UNLCK:
+		return fuse.EINTR
+	case errors.Is(err, cowstore.ErrLocked):
+		return fuse.EAGAIN
+	case !errors.Is(err, errcode.UnsupportedVersion) && !errors.Is(err, cowstore.ErrLimitExceeded):
+		return h.convertError(err)
+	}
+	h.logger.Error("lock refused", "path", h.inodes.getPath(handle.inode), "error", err)
+	if kind == cowstore.LockKindFlock && errors.Is(err, errcode.UnsupportedVersion) {
+		// HDF5 continues without its lock after this error, and after no other.
+		return fuse.ENOSYS
+	}
+	return fuse.Status(syscall.ENOLCK)
+}
+
+// prepareHandle returns the file that handle's locks apply to. It commits a new file, which has no identity until then.
+func (h *lockHandler) prepareHandle(handle *fileHandle, kind cowstore.LockKind) (file cowstore.FileInfo, err error) {
+	n := handle.inode
+	defer h.lockPathAndInode(n)()
+	handle.usesLocks, n.usesLocks = true, true
+	n.usesPOSIXLocks = n.usesPOSIXLocks || kind == cowstore.LockKindPOSIX
+	switch {
+	case n.identity.Load() != 0:
+	case n.kind == kindVersion:
+		// A version is immutable, so its locks must not exclude those of the current file.
+		n.identity.Store(versionIdentityBase + uint64(n.info.Version))
+	case n.isUnlinked:
+		n.identity.Store(localIdentityBase + rand.Uint64N(identityRangeSize))
+	default:
+		err = h.publisher.publishDraft(n)
+	}
+	file = cowstore.FileInfo{Inode: n.info.Inode, Identity: n.identity.Load()}
+	if file.Inode == 0 {
+		file.Inode = h.inodes.findCatalogDirectory(n)
+	}
+	return file, err
+}
+
+// releaseRange commits what was written under holder's locks, and then releases bytes even if that failed.
+func (h *lockHandler) releaseRange(holder *lockHolder, bytes cowstore.Range) (err error) {
+	inodes, isExclusive := map[*kernelInode]bool{}, len(holder.listExclusiveRanges()) > 0
+	if held, _ := holder.ListRanges(); isExclusive {
+		for _, handle := range h.files.listHandles() {
+			if handle.isWriter && handle.inode.identity.Load() == holder.identity {
+				inodes[handle.inode] = true
+			}
+		}
+	} else if len(held) > 0 && holder.handle.isWriter {
+		inodes[holder.handle.inode] = true
+	}
+	for n := range inodes {
+		err = cmp.Or(err, h.publishBeforeRelease(n, holder, isExclusive))
+	}
+	defer h.locks.beginRelease()()
+	return cmp.Or(err, holder.Release(h.ctx, bytes))
+}
+
+// publishBeforeRelease leaves a draft that holder has had no part in, and one whose writer was killed.
+func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, isExclusive bool) error {
+	if isExclusive {
+		// The kernel writes back the dirty pages of mappings before it drops them.
+		h.server.InodeNotify(n.id, 0, 0)
+	}
+	defer h.lockPathAndInode(n)()
+	if !holder.handle.isDirty && (!isExclusive || n.draft == nil || n.info.ChangedTime.Before(holder.createdAt)) {
+		return nil
+	}
+	for _, handle := range n.listDirtyHandles() {
+		handle.detectKills()
+	}
+	if n.isInterrupted() {
+		return nil
+	}
+	return h.publisher.publishDraft(n)
+}
+
+// closeHandle calls serve, and then releases all locks of the holders of handle's file that match.
+func (h *lockHandler) closeHandle(handle *fileHandle, matches func(*lockHolder) bool, serve func()) (err error) {
+	holders := slices.DeleteFunc(h.locks.listHolders(handle.inode), func(other *lockHolder) bool { return !matches(other) })
+	if len(holders) > 0 {
+		h.locks.closingCount.Add(1)
+		defer h.locks.closingCount.Add(-1)
+	}
+	serve()
+	for _, holder := range holders {
+		holder = h.locks.acquireHolder(holder)
+		err = cmp.Or(err, h.releaseRange(holder, cowstore.Range{}))
+		h.locks.releaseHolder(holder)
+	}
+	return err
+}
+
+// Flush implements fuse.RawFileSystem. Closing any descriptor of a file ends the POSIX locks of the process.
+func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) (status fuse.Status) {
+	err := fs.closeHandle(fs.files.getHandle(in.Fh), func(holder *lockHolder) bool { return holder.owner == in.LockOwner },
+		func() { status = fs.fileHandler.Flush(cancel, in) })
+	return cmp.Or(status, fs.convertError(err))
+}
+
+// Release implements fuse.RawFileSystem.
+func (fs *fileSystem) Release(cancel <-chan struct{}, in *fuse.ReleaseIn) {
+	handle := fs.files.getHandle(in.Fh)
+	err := fs.closeHandle(handle, func(holder *lockHolder) bool { return holder.handle == handle },
+		func() { fs.fileHandler.Release(cancel, in) })
+	if err != nil {
+		fs.logger.Error("unlocking at close failed", "path", fs.inodes.getPath(handle.inode), "error", err)
+	}
+}
+
+func decodeLockMode(lock fuse.FileLock) cowstore.LockMode {
+	if lock.Typ == syscall.F_WRLCK {
+		return cowstore.LockExclusive
+	}
+	return cowstore.LockShared
+}
+
+// decodeLockRange converts the kernel's range, whose End is its last byte.
+func decodeLockRange(lock fuse.FileLock) cowstore.Range {
+	if lock.End >= math.MaxInt64 {
+		return cowstore.Range{Offset: int64(lock.Start)}
+	}
+	return cowstore.Range{Offset: int64(lock.Start), Length: int64(lock.End-lock.Start) + 1}
+}
+
+// encodeLock converts a lock on n's file. Another mount's has process ID 0.
+func (h *lockHandler) encodeLock(info cowstore.LockInfo, n *kernelInode) fuse.FileLock {
+	lock := fuse.FileLock{Start: uint64(info.Offset), End: math.MaxInt64, Typ: syscall.F_RDLCK}
+	if info.Length > 0 {
+		lock.End = uint64(info.Offset + info.Length - 1)
+	}
+	if info.Mode == cowstore.LockExclusive {
+		lock.Typ = syscall.F_WRLCK
+	}
+	for _, holder := range h.locks.listHolders(n) {
+		if ranges, _ := holder.ListRanges(); len(ranges) > 0 && ranges[0].Lease == info.Lease {
+			lock.Pid = uint32(info.ProcessID)
+		}
+	}
+	return lock
+}

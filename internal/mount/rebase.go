@@ -1,0 +1,140 @@
+package mount
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"time"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+)
+
+// maxChangedRangeCount bounds the memory of a changeSet at 16 MiB.
+const maxChangedRangeCount = 1 << 20
+
+// changeSet records which bytes of its base a draft has replaced.
+type changeSet struct {
+	baseSize int64
+	// ranges is incomplete if its length is maxChangedRangeCount.
+	ranges []cowstore.Range
+	// If isTruncated, the bytes of the base from keptSize on were removed.
+	isTruncated bool
+	keptSize    int64
+}
+
+func (c *changeSet) addWrite(offset, length int64) {
+	switch last := len(c.ranges) - 1; {
+	case last >= 0 && c.ranges[last].Offset+c.ranges[last].Length == offset:
+		c.ranges[last].Length += length
+	case len(c.ranges) < maxChangedRangeCount:
+		c.ranges = append(c.ranges, cowstore.Range{Offset: offset, Length: length})
+	}
+}
+
+func (c *changeSet) addTruncation(oldSize, size int64) {
+	if (size < oldSize || size == 0) && (!c.isTruncated || size < c.keptSize) {
+		c.isTruncated, c.keptSize = true, size
+	}
+}
+
+// rebaseInode makes newest the version of n, and repeats the changes of n's draft on it. It takes ownership of newest.
+// A failure changes nothing. It requires n's mutex.
+func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err error) {
+	oldInfo, oldReader, oldDraft := n.info, n.reader, n.draft
+	n.info, n.reader = newest.Info(), newest
+	if oldDraft != nil {
+		if n.draft, err = p.replayDraft(n, oldDraft); err != nil {
+			n.info, n.reader, n.draft = oldInfo, oldReader, oldDraft
+			return errors.Join(err, newest.Close())
+		}
+		oldDraft.close()
+		n.info.Size, n.info.ModifiedTime, n.info.ChangedTime = n.draft.size, time.Now(), time.Now()
+		if len(n.draft.attributeChanges) > 0 {
+			n.info.Mode, n.info.ExtendedAttributes = oldInfo.Mode, oldInfo.ExtendedAttributes
+		}
+	}
+	n.reader = oldReader
+	n.setReader(newest)
+	p.inodes.registerIdentity(n, n.info.Identity)
+	n.isFromListing, n.provenance = false, provenance{openedAt: n.provenance.openedAt}
+	n.commitCount++
+	n.cacheGeneration.Add(1)
+	return nil
+}
+
+// replayDraft returns a new draft of n with the changes of old.
+func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
+	if len(old.changes.ranges) == maxChangedRangeCount {
+		return nil, errcode.Conflict.Errorf("%d scattered writes cannot be moved to a newer version", maxChangedRangeCount)
+	}
+	d, err := p.newDraft(n)
+	if err != nil {
+		return nil, err
+	}
+	d.attributeChanges = old.attributeChanges
+	if old.changes.isTruncated {
+		err = d.truncate(min(d.size, old.changes.keptSize))
+	}
+	for _, written := range old.changes.ranges {
+		end := min(written.Offset+written.Length, old.size)
+		for offset := written.Offset; offset < end && err == nil; offset += maxRequestSize {
+			buffer := make([]byte, min(end-offset, maxRequestSize))
+			if _, err = io.ReadFull(io.NewSectionReader(old, offset, end), buffer); err == nil {
+				err = d.writeAt(buffer, offset)
+			}
+		}
+	}
+	if err == nil && old.size > d.size && (old.changes.isTruncated || old.size > old.changes.baseSize) {
+		err = d.truncate(old.size)
+	}
+	if err != nil {
+		d.close()
+		return nil, err
+	}
+	return d, nil
+}
+
+// rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:
+// they hold different ranges, or one has only created or emptied a lock file. It reports whether it did.
+func (p *publisher) rebaseAfterConflict(n *kernelInode, filePath string) bool {
+	if !n.usesLocks {
+		return false
+	}
+	newest, err := p.client.Open(p.ctx, filePath)
+	if err != nil {
+		return false
+	}
+	identity := newest.Info().Identity
+	if identity != cmp.Or(n.identity.Load(), identity) || n.draft.size > 0 && newest.Size() > 0 && !p.locks.hasPartialLock(n) {
+		newest.Close()
+		return false
+	}
+	if p.rebaseInode(n, newest) != nil {
+		return false
+	}
+	go p.invalidateCache(n)
+	return true
+}
+
+// commitUnderLocks commits n's draft at filePath, provided that this mount still holds its locks on the file. If they
+// have lapsed, or the file has been removed, the error is a conflict. It requires pathLock and n's mutex.
+func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *cowstore.Reader, err error) {
+	if n.draft.requiredLocks = nil; n.diversion != nil {
+		return n.draft.commit(filePath)
+	}
+	for {
+		hasReleased := p.locks.watchReleases()
+		if n.draft.requiredLocks, err = p.locks.listRequiredLocks(n); err == nil {
+			if reader, err = n.draft.commit(filePath); errors.Is(err, cowstore.ErrLockLost) && hasReleased() {
+				continue
+			}
+		}
+		if errors.Is(err, cowstore.ErrLockLost) || errors.Is(err, cowstore.ErrStale) {
+			return nil, errcode.Conflict.Errorf("%s", err.Error())
+		}
+		if !errors.Is(err, cowstore.ErrConflict) || !p.rebaseAfterConflict(n, filePath) {
+			return reader, err
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package mount_test
+
+import (
+	"cmp"
+	"os"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+func TestOtherMachinesChanges(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *mount){
+		"a directory handle follows its inode": testDirectoryIdentity,
+		"open files follow renames":            testOpenFileIdentity,
+		"inode numbers identify files":         testInodeNumbers,
+		"times advance":                        testTimes,
+	})
+}
+
+// renameEntries renames each pair of names through the library, in one commit.
+func (m *mount) renameEntries(names ...string) {
+	m.update(func(transaction *cowstore.Transaction) (err error) {
+		for pair := range slices.Chunk(names, 2) {
+			err = cmp.Or(err, transaction.Rename(m.root+"/"+pair[0], m.root+"/"+pair[1], cowstore.Force()))
+		}
+		return err
+	})
+}
+
+func (m *mount) statName(name string) (attributes unix.Stat_t) {
+	m.t.Helper()
+	require.NoError(m.t, unix.Stat(m.getPath(name), &attributes))
+	return attributes
+}
+
+func testDirectoryIdentity(t *testing.T, m *mount) {
+	m.putContent("current/frame", "old")
+	m.putContent("next/frame", "new")
+	directory := int(m.openFile("current", os.O_RDONLY).Fd())
+	m.renameEntries("current", "previous", "next", "current")
+	require.Equal(t, "new", m.readFile("current/frame"), "a cached name must not lead to the moved directory")
+	require.NoError(t, unix.Unlinkat(directory, "frame", 0))
+	require.Empty(t, m.findNames("previous/*"))
+	require.Equal(t, "new", m.getContent("current/frame"))
+
+	m.update(func(transaction *cowstore.Transaction) error { return transaction.Remove(m.root + "/previous") })
+	require.ErrorIs(t, unix.Mkdirat(directory, "child", 0o755), unix.ESTALE)
+	require.Equal(t, []string{"current"}, m.findNames("*"))
+}
+
+func testOpenFileIdentity(t *testing.T, m *mount) {
+	m.putContent("take/existing", "old")
+	created, existing := m.beginSave("take/created", "first"), m.beginSave("take/existing", "second")
+	m.renameEntries("take", "final", "final/existing", "moved")
+	require.NoError(t, cmp.Or(created.Close(), existing.Close()))
+	require.Equal(t, []string{"final", "moved"}, m.findNames("*"))
+	require.Equal(t, "first", m.getContent("final/created"))
+	require.Equal(t, "second", m.getContent("moved"))
+}
+
+func testInodeNumbers(t *testing.T, m *mount) {
+	m.writeFile("log", "first")
+	m.openFile("log", os.O_RDWR)
+	number := m.statName("log").Ino
+	m.putContent("log", "second")
+	require.Equal(t, number, m.statName("log").Ino)
+	m.putContent("log.next", "third")
+	m.renameEntries("log.next", "log")
+	require.NotEqual(t, number, m.statName("log").Ino)
+}
+
+func testTimes(t *testing.T, m *mount) {
+	peer := m.startPeer()
+	m.putContent("shot/file", "old")
+	directory, file := m.statName("shot"), m.statName("shot/file")
+	peer.runScript(`touch -r shot/file shot/reference; echo new > shot/file; touch -r shot/reference shot/file; chmod 700 .`)
+	require.Equal(t, file.Mtim, m.statName("shot/file").Mtim)
+	require.Greater(t, unix.TimespecToNsec(m.statName("shot/file").Ctim), file.Ctim.Nano())
+	require.Greater(t, unix.TimespecToNsec(m.statName("shot").Mtim), directory.Mtim.Nano())
+	waitUntil(t, func() bool { return m.statName(".").Mode&0o777 == 0o700 })
+
+	root := m.statName(".")
+	m.beginSave("uncommitted", "")
+	require.NotEqual(t, root.Mtim, m.statName(".").Mtim)
+}
