@@ -59,7 +59,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	var filter *revocationFilter
 	limiter := uploads.InstallLimiter(&mux, uploads.Options{
 		Scheduler: sched.System, Catalog: options.Catalog, GetFreeBytes: server.GetFreeBytes,
-		IsKnownWriter: func(credentialID uint64) bool { return filter.isWriter(credentialID) },
+		GetIdentities: func() *protocol.IdentityList { return filter.identities.Load() },
 	})
 	filter = installRevocationFilter(&mux, errcode.Unavailable, func(
 		ctx context.Context, request *protocol.ListRevocationsRequest,

@@ -101,12 +101,6 @@ func classifyNode(identities *protocol.IdentityList, peer rpc.Peer) rpc.NodeKind
 	return rpc.KindUnlisted
 }
 
-// isWriter reports whether the user with credentialID had a write grant at the last fetch.
-func (f *revocationFilter) isWriter(credentialID uint64) bool {
-	_, isFound := slices.BinarySearch(f.identities.Load().GetWriterCredentialIds(), credentialID)
-	return isFound
-}
-
 // Run keeps the copy current until ctx ends. While the source fails, the last copy stays in force.
 func (f *revocationFilter) Run(ctx context.Context) {
 	request := &protocol.ListRevocationsRequest{}

@@ -125,3 +125,29 @@ func TestMalformedRootsHarmNoOtherFile(t *testing.T) {
 	require.NotContains(t, faulty.runCommand(0, "status").Stdout+faulty.runCommand(0, "gc", "status").Stdout, "dangling")
 	cluster.MustRun(t, "verify", "--data", "/show/sound")
 }
+
+func TestReaderCannotAddAnUnreadableTreeToAFamily(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, newOptions())
+	faulty := addUser(t, cluster, "faulty", "/own")
+	cluster.MustRun(t, "grant", "faulty", "read", "/library")
+	cluster.MustRun(t, "put", writeLocalFile(t, 3), "/library/asset")
+	faulty.runCommand(0, "clone", "/library/asset", "/own/clone")
+	faulty.runCommand(0, "patch", "/own/clone", "--write", "1GiB="+writeLocalFile(t, 1))
+	for _, path := range []string{"/library/asset", "/own/clone"} {
+		base, _, _ := faulty.locateRoot(path)
+		attempt, _ := faulty.beginAttempt()
+		pointer, err := block.DecodePointer(base.Root.Pointer)
+		require.NoError(t, err)
+		pointer.ID.Transaction = block.TransactionID(attempt.Transaction)
+		dangling, taller := proto.CloneOf(base.Root), proto.CloneOf(base.Root)
+		dangling.Pointer = pointer.Encode()
+		taller.Height, taller.Size = taller.Height+1, taller.Size*uint64(taller.Fanout)
+		for _, root := range []*protocol.Root{dangling, taller} {
+			attempt.Number++
+			result := callCatalog(faulty, protocol.Commit, newWrite(attempt, "/own/copy", root, base.Version))
+			require.ErrorContains(t, result.Refusal.Decode(), "is unreadable")
+		}
+	}
+	faulty.runCommand(0, "patch", "/own/clone", "--truncate", fmt.Sprint(2*blockSize))
+}

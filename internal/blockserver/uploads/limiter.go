@@ -28,8 +28,8 @@ const (
 type Options struct {
 	Scheduler sched.Scheduler
 	Catalog   *catalogclient.Client
-	// IsKnownWriter reports whether a user lately had a write grant. The catalog is asked about any other.
-	IsKnownWriter func(credentialID uint64) bool
+	// GetIdentities returns nil or a recent list. The catalog is asked about a user who is no writer in it.
+	GetIdentities func() *protocol.IdentityList
 	GetFreeBytes  func(store uint64) (int64, error)
 }
 
@@ -98,26 +98,27 @@ func decodeCharge(peer rpc.Peer, body []byte) (charge, error) {
 }
 
 func (l *Limiter) admitUser(ctx context.Context, peer rpc.Peer, target account) error {
-	if !l.options.IsKnownWriter(peer.CredentialID) {
+	keptBytes, isWriter := l.options.GetIdentities().GetKeptBytesByWriter()[peer.CredentialID]
+	if !isWriter {
 		user := &protocol.User{Name: peer.Name, CredentialId: peer.CredentialID}
 		_, err := catalogclient.Call(ctx, l.options.Catalog, protocol.AuthorizeUpload, user)
 		if err := convertCatalogError(err); err != nil {
 			return err
 		}
 	}
-	if err := l.checkLimit(target); !errors.Is(err, errcode.NoSpace) {
+	if err := l.checkLimit(target, keptBytes); !errors.Is(err, errcode.NoSpace) {
 		return err
 	}
 	if err := l.pruneLedger(ctx, func(other account) bool { return other == target }); err != nil {
 		return err
 	}
-	return l.checkLimit(target)
+	return l.checkLimit(target, keptBytes)
 }
 
 // checkLimit refuses with errcode.NoSpace, after which a client tries the partitions of other stores.
-func (l *Limiter) checkLimit(target account) error {
+func (l *Limiter) checkLimit(target account, keptBytes int64) error {
 	freeBytes, err := l.options.GetFreeBytes(target.store)
-	if uncommittedBytes := l.ledger.getBytes(target); err == nil && uncommittedBytes > max(freeBytes, 0) {
+	if uncommittedBytes := l.ledger.getBytes(target) + keptBytes; err == nil && uncommittedBytes > max(freeBytes, 0) {
 		return errcode.NoSpace.Errorf("user %q has reached the limit on uncommitted bytes, with %s on a store that has %s "+
 			"free: commit or abort transactions, which `cowstore lease ls` shows",
 			target.user, units.FormatSize(uncommittedBytes), units.FormatSize(freeBytes))

@@ -13,15 +13,9 @@ func hasWriteGrant(grants []*protocol.Grant) bool {
 	return slices.ContainsFunc(grants, func(grant *protocol.Grant) bool { return grant.Level == protocol.Grant_WRITE })
 }
 
-// ListWriters returns the sorted credential IDs of the users who have a write grant.
-func ListWriters(reader state.Reader) (credentialIDs []uint64) {
-	for _, user := range listUsers(reader) {
-		if hasWriteGrant(user.Grants) {
-			credentialIDs = append(credentialIDs, user.CredentialId)
-		}
-	}
-	slices.Sort(credentialIDs)
-	return credentialIDs
+// ListWriters returns the users who have a write grant.
+func ListWriters(reader state.Reader) []*protocol.User {
+	return slices.DeleteFunc(listUsers(reader), func(user *protocol.User) bool { return !hasWriteGrant(user.Grants) })
 }
 
 func (s *Service) authorizeUpload(ctx context.Context, user *protocol.User) (*protocol.Empty, error) {

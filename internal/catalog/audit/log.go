@@ -1,44 +1,57 @@
-// Package audit records who changed what. The log is a ring buffer in the catalog's replicated state: a record is
+// Package audit records who changed what. The log is part of the catalog's replicated state: a record is
 // written by the log entry that it describes, so it needs no I/O of its own and survives a change of leader.
-// Administrative calls also go to a table that is never trimmed.
+// Administrative calls go to a table that is never trimmed.
 package audit
 
 import (
+	"cmp"
+	"slices"
+	"sort"
+
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
-	// capacity is the size of the ring buffer: three hours at 3,000 commits a second. It is part of the stored format.
+	// capacity is the number of records kept: three hours at 3,000 commits a second. It is part of the stored format.
 	capacity = 1 << 25
 	// pageRecordCount keeps a page of records with the longest paths below the message size limit.
 	pageRecordCount = 1024
 )
 
 var (
-	records               = state.NewTable[protocol.AuditRecord](155) // sequence modulo capacity
+	records               = state.NewTable[protocol.AuditRecord](155) // sequence modulo capacity; feature level 1
+	userRecords           = state.NewTable[protocol.AuditRecord](154) // sequence; feature level 2
 	lastSequence          = state.NewCounter(156)
 	administrativeRecords = state.NewTable[protocol.AuditRecord](157) // sequence
 
 	appendCommand = state.NewCommand[protocol.AuditRecord, protocol.Empty](155, "AppendAuditRecord")
+	trimCommand   = state.NewCommand[protocol.AuditSequenceList, protocol.Empty](154, "TrimAuditLog")
 )
 
-// RegisterCommands adds the package's command to machine.
+// RegisterCommands adds the package's commands to machine.
 func RegisterCommands(machine *state.Machine) {
 	appendCommand.Register(machine, func(tx *state.Tx, record *protocol.AuditRecord) (*protocol.Empty, error) {
 		AppendRecord(tx, record)
 		// Any user may renew a certificate, and must not be able to grow the catalog without bound.
 		if record.Action != protocol.RenewCertificate.Name {
+			userRecords.Delete(tx, state.NewKey(record.Sequence))
 			administrativeRecords.Put(tx, state.NewKey(record.Sequence), record)
 		}
 		return &protocol.Empty{}, nil
 	})
+	trimCommand.Register(machine, applyTrim)
 }
 
-// AppendRecord gives record the next sequence number and stores it. In a full log it replaces the oldest record.
+// AppendRecord gives record the next sequence number and stores it.
 func AppendRecord(tx *state.Tx, record *protocol.AuditRecord) {
 	record.Sequence = lastSequence.Increment(tx)
-	records.Put(tx, newRecordKey(record.Sequence), record)
+	if state.GetLevel(tx) < feature.Level2 {
+		records.Put(tx, newRecordKey(record.Sequence), record)
+	} else {
+		userRecords.Put(tx, state.NewKey(record.Sequence), record)
+	}
 }
 
 func newRecordKey(sequence uint64) state.Key { return state.NewKey(sequence % capacity) }
@@ -49,16 +62,38 @@ func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *p
 	if request.AfterSequence != nil {
 		remainingCount = newest - min(newest, *request.AfterSequence)
 	}
-	first, firstInRing := newest-min(remainingCount, newest)+1, newest-min(capacity, newest)+1
-	page := &protocol.AuditPage{NewestSequence: newest}
-	for _, record := range administrativeRecords.Scan(reader, state.NewKey(first), state.NewKey(firstInRing)) {
-		page.Records = append(page.Records, record)
-		if len(page.Records) == pageRecordCount {
+	first, ringEnd := newest-min(remainingCount, newest)+1, findRingEnd(reader)
+	firstInRing := ringEnd - min(capacity, ringEnd-1)
+	page := scanPage(reader, administrativeRecords, first, firstInRing)
+	for sequence := max(first, firstInRing); sequence < ringEnd && len(page) < pageRecordCount; sequence++ {
+		page = append(page, records.Get(reader, newRecordKey(sequence)))
+	}
+	first = max(first, ringEnd)
+	page = slices.Concat(page,
+		scanPage(reader, administrativeRecords, first, newest+1), scanPage(reader, userRecords, first, newest+1))
+	slices.SortFunc(page, func(left, right *protocol.AuditRecord) int { return cmp.Compare(left.Sequence, right.Sequence) })
+	return &protocol.AuditPage{NewestSequence: newest, Records: page[:min(len(page), pageRecordCount)]}
+}
+
+// scanPage returns up to a page of table's records with sequences in [first, end).
+func scanPage(
+	reader state.Reader, table state.Table[protocol.AuditRecord], first, end uint64,
+) (page []*protocol.AuditRecord) {
+	for _, record := range table.Scan(reader, state.NewKey(min(first, end)), state.NewKey(end)) {
+		if page = append(page, record); len(page) == pageRecordCount {
 			break
 		}
 	}
-	for sequence := max(first, firstInRing); sequence <= newest && len(page.Records) < pageRecordCount; sequence++ {
-		page.Records = append(page.Records, records.Get(reader, newRecordKey(sequence)))
-	}
 	return page
+}
+
+// findRingEnd returns the sequence after the last one in the ring buffer.
+func findRingEnd(reader state.Reader) uint64 {
+	newest := lastSequence.Get(reader)
+	if state.GetLevel(reader) < feature.Level2 {
+		return newest + 1
+	}
+	return 1 + uint64(sort.Search(int(newest), func(index int) bool {
+		return records.Get(reader, newRecordKey(uint64(index+1))).GetSequence() <= uint64(index)
+	}))
 }

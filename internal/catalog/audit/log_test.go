@@ -1,12 +1,15 @@
 package audit
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -56,4 +59,36 @@ func TestAdministrativeRecordsOutlastTheRingBuffer(t *testing.T) {
 		require.Equal(t, protocol.SetGrant.Name, page.Records[0].Action)
 		require.EqualValues(t, 3, page.Records[1].Sequence)
 	})
+}
+
+func TestTrimDeletesOnlyTheRecordsOfTheBusiestUsers(t *testing.T) {
+	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state"})
+	require.NoError(t, err)
+	defer machine.Close()
+	RegisterCommands(machine)
+	service := NewService(sched.System, state.NewDatabase(machine, state.NewLocalLog(machine)))
+	appendRecords := func(user, action string, count int) {
+		for range count {
+			_, err := appendCommand.Propose(t.Context(), service.database, &protocol.AuditRecord{User: user, Action: action})
+			require.NoError(t, err)
+		}
+	}
+	appendRecords("early", protocol.RenewCertificate.Name, 1)
+	appendRecords("admin", protocol.SetGrant.Name, 1)
+	require.NoError(t, service.database.RaiseLevel(t.Context(), feature.Level2))
+	appendRecords("quiet", protocol.RenewCertificate.Name, 2)
+	appendRecords("admin", protocol.SetGrant.Name, 1)
+	appendRecords("busy", protocol.RenewCertificate.Name, 2995)
+
+	require.NoError(t, service.database.ReadLocal(func(reader state.Reader) error {
+		return service.trimLog(t.Context(), reader, 5)
+	}))
+	page, err := service.listRecords(t.Context(), &protocol.ListAuditRecordsRequest{AfterSequence: new(uint64)})
+	require.NoError(t, err)
+	var kept []string
+	for _, record := range page.Records {
+		kept = append(kept, fmt.Sprint(record.Sequence, " ", record.User))
+	}
+	require.Equal(t,
+		[]string{"1 early", "2 admin", "3 quiet", "4 quiet", "5 admin", "2998 busy", "2999 busy", "3000 busy"}, kept)
 }

@@ -111,6 +111,16 @@ func (s *Service) RunLeader(ctx context.Context) {
 	options.Scheduler.Wait(ctx, nil, sched.NoTimeout)
 }
 
+func (s *Service) getLeader(ctx context.Context) (*leader, error) {
+	if term := s.leader.Load(); term != nil {
+		return term, nil
+	}
+	// On a follower the read fails, with the leader's address.
+	return nil, s.options.Database.Read(ctx, func(state.Reader) error {
+		return errcode.Unavailable.Errorf("the combiner has not started yet")
+	})
+}
+
 func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest) (*protocol.CommitResult, error) {
 	path, err := limits.CleanEntryPath(request.Path)
 	if err := cmp.Or(err, s.options.Catalog.CheckInodePaths(ctx, path)); err != nil {
@@ -119,12 +129,9 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 	if request.Attempt.GetTransaction() == 0 || request.BaseVersion == 0 {
 		return nil, errcode.InvalidArgument.Errorf("patch for %q has no attempt or no base_version", path)
 	}
-	term := s.leader.Load()
-	if term == nil {
-		// On a follower the read fails, with the leader's address.
-		return nil, s.options.Database.Read(ctx, func(state.Reader) error {
-			return errcode.Unavailable.Errorf("the combiner has not started yet")
-		})
+	term, err := s.getLeader(ctx)
+	if err != nil {
+		return nil, err
 	}
 	queued := &patch{request: request, sender: rpc.GetPeer(ctx), answered: make(chan struct{})}
 	wasIdle, err := term.queues.addPatch(path, queued)

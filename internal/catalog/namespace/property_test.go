@@ -171,7 +171,8 @@ func (m *namespaceMachine) comparePath(t *rapid.T, target string) {
 				for _, child := range scanDirectory(reader, file.Inode, "") {
 					expectedUsage = expectedUsage.replacePart(usage{}, getUsage(reader, child))
 				}
-				require.Equal(t, expectedUsage, getUsage(reader, file), "usage of %s", target)
+				row := directoryUsage.Get(reader, state.NewKey(file.Inode))
+				require.Equal(t, expectedUsage, decodeUsage(row), "usage of %s", target)
 			}
 		})
 	}

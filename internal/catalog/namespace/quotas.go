@@ -8,8 +8,15 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// A quota allows as many bytes of metadata as of content, within these bounds.
+const (
+	minMetadataLimit = 16 << 20
+	maxMetadataLimit = 64 << 30
 )
 
 // A quota belongs to a path and not to an inode, so that deleting and recreating the directory does not remove it.
@@ -134,11 +141,33 @@ func (a *affectedQuotas) addQuota(reader state.Reader, quota *protocol.Quota) {
 // so deletes and renames within a directory pass even when it is over its quota.
 func (a *affectedQuotas) checkUsage(reader state.Reader) error {
 	for _, quota := range a.quotas {
-		used := measureQuotaUsage(reader, quota)
-		if used.hasMoreBytes(a.initialUsage[quota.Path]) && used.hasMoreBytes(usage{lowBytes: quota.GetLimitBytes()}) {
-			return errcode.QuotaExceeded.Errorf("%q would hold %s bytes, and its quota is %d bytes",
-				quota.Path, used.formatBytes(), quota.GetLimitBytes())
+		if err := checkQuota(reader, quota, a.initialUsage[quota.Path], measureQuotaUsage(reader, quota)); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkAddition requires that the quotas which cover a path have room for added.
+func checkAddition(reader state.Reader, names []string, added usage) error {
+	for quota := range scanCoveringQuotas(reader, names) {
+		initial := measureQuotaUsage(reader, quota)
+		if err := checkQuota(reader, quota, initial, initial.replacePart(usage{}, added)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func checkQuota(reader state.Reader, quota *protocol.Quota, initial, used usage) error {
+	if used.hasMoreBytes(initial) && used.hasMoreBytes(usage{lowBytes: quota.GetLimitBytes()}) {
+		return errcode.QuotaExceeded.Errorf("%q would hold %s bytes, and its quota is %d bytes",
+			quota.Path, used.formatBytes(), quota.GetLimitBytes())
+	}
+	metadataLimit := min(max(quota.GetLimitBytes(), minMetadataLimit), maxMetadataLimit)
+	if used.metadataBytes > max(initial.metadataBytes, metadataLimit) && state.GetLevel(reader) >= feature.Level2 {
+		return errcode.QuotaExceeded.Errorf("%q would hold %d bytes of metadata, and its quota allows %d: each entry "+
+			"counts %d bytes, plus its extended attributes", quota.Path, used.metadataBytes, metadataLimit, entryOverhead)
 	}
 	return nil
 }

@@ -1,11 +1,13 @@
 package namespace
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -42,4 +44,34 @@ func TestCommitWithoutNetGrowthPassesOverQuota(t *testing.T) {
 	alice.requireCommit(newCreate("/show/c", 20), newRemove("/show/b", false))
 	alice.requireCommit(newRemove("/show/c", false))
 	alice.requireRefusal(errcode.QuotaExceeded, newCreate("/show/d", 1))
+}
+
+func TestQuotaBoundsEntriesAndAttributes(t *testing.T) {
+	for _, attributeSize := range []int{0, 127 << 10} {
+		f := newFixture(t)
+		user := f.newClient("mira")
+		_, err := f.SetQuota(user.ctx, &protocol.Quota{Path: "/own", LimitBytes: new(uint64(1 << 20))})
+		require.NoError(t, err)
+		user.requireCommit(newMakeDirectory("/own/tree/entry"), newSetAttributes("/own/tree/entry",
+			&protocol.AttributeChanges{
+				SetExtendedAttributes: []*protocol.ExtendedAttribute{{Name: "user.value", Value: make([]byte, attributeSize)}},
+			}))
+		var entryCount int
+		for index := 0; err == nil && index < 17; index++ {
+			entryCount = countRows(f, entries)
+			result, callError := f.CloneDirectory(user.ctx, &protocol.CloneDirectoryRequest{
+				Attempt: user.newAttempt(), SourcePath: "/own/tree", Path: fmt.Sprint("/own/tree/", index),
+			})
+			require.NoError(t, callError)
+			err = result.Refusal.Decode()
+		}
+		require.ErrorIs(t, err, errcode.QuotaExceeded)
+		require.Equal(t, entryCount, countRows(f, entries), "a refused clone copies nothing")
+		metadataBytes := entryCount*entryOverhead + (entryCount-2)/2*attributeSize
+		require.InDelta(t, 0.75*minMetadataLimit, metadataBytes, 0.25*minMetadataLimit)
+		user.requireCommit(newRemove("/own/tree", true))
+		require.Equal(t, usage{metadataBytes: entryOverhead}, query(f, func(reader state.Reader) usage {
+			return measureQuotaUsage(reader, &protocol.Quota{Path: "/own"})
+		}))
+	}
 }

@@ -38,12 +38,15 @@ type Options struct {
 	GetWritablePartitions func() *protocol.WritablePartitions
 	// GateCommit, if set, may delay a valid Commit request before it is proposed. done is called when it has an answer.
 	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
+	// VerifyTree, if set, reads the tree nodes that root adds to base. It returns errcode.Corrupt for a missing one.
+	VerifyTree func(ctx context.Context, base, root *protocol.Root) error
 }
 
 // Service answers the catalog's RPCs. Its handlers may be called directly, with a context that carries an rpc.Peer.
 type Service struct {
 	options  Options
 	counters counters
+	origins  originCache
 	// cloneRuns maps a cloneKey to its *cloneRun.
 	cloneRuns sync.Map
 }

@@ -104,7 +104,8 @@ func findCloneSource(
 	if err != nil {
 		return nil, nil, err
 	}
-	return source.file, target, target.checkPrecondition(nil)
+	return source.file, target,
+		cmp.Or(target.checkPrecondition(nil), checkAddition(reader, target.names, getUsage(reader, source.file)))
 }
 
 // treeCopier fills a detached directory breadth first, so that one batch spans many small directories.

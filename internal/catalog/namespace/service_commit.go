@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -37,7 +38,11 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 }
 
 func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) (*protocol.CommitResult, error) {
-	if refusal := s.screenCommit(command); refusal != nil {
+	refusal, err := s.verifyForeignTrees(ctx, command)
+	if err != nil {
+		return nil, err
+	}
+	if refusal := cmp.Or(refusal, s.screenCommit(command)); refusal != nil {
 		// The refusal depends on the state, so it is final only once it is logged (R7).
 		_, outcomes, err := s.CommitPatches(ctx, nil, []Patch{
 			{Attempt: command.Request.Attempt, User: command.Caller.User, Refusal: refusal},

@@ -16,18 +16,33 @@ import (
 // directory of any size is renamed, deleted and restored by updating only its ancestors.
 
 // usage is the size of the current versions at and below an entry. Sparse files need more than 64 bits.
-type usage struct{ highBytes, lowBytes uint64 }
+type usage struct {
+	highBytes, lowBytes uint64
+	// metadataBytes estimates the catalog space of the entries.
+	metadataBytes uint64
+}
+
+// entryOverhead is the metadataBytes of an entry without extended attributes or a symlink target.
+const entryOverhead = 256
 
 func decodeUsage(row *catalogpb.Usage) usage {
-	return usage{highBytes: row.GetLogicalBytesHigh(), lowBytes: row.GetLogicalBytes()}
+	return usage{row.GetLogicalBytesHigh(), row.GetLogicalBytes(), row.GetMetadataBytes()}
 }
 
 // getUsage returns the usage of file, which may be nil.
 func getUsage(reader state.Reader, file *protocol.FileInfo) usage {
-	if file.GetType() == directoryType {
-		return decodeUsage(directoryUsage.Get(reader, state.NewKey(file.Inode)))
+	if file == nil {
+		return usage{}
 	}
-	return usage{lowBytes: file.GetRoot().GetSize()}
+	total := usage{lowBytes: file.Root.GetSize()}
+	if file.Type == directoryType {
+		total = decodeUsage(directoryUsage.Get(reader, state.NewKey(file.Inode)))
+	}
+	total.metadataBytes += entryOverhead + uint64(len(file.SymlinkTarget))
+	for _, attribute := range file.ExtendedAttributes {
+		total.metadataBytes += uint64(len(attribute.Name) + len(attribute.Value))
+	}
+	return total
 }
 
 // replacePart returns u + added - removed.
@@ -35,8 +50,9 @@ func (u usage) replacePart(removed, added usage) usage {
 	low, carry := bits.Add64(u.lowBytes, added.lowBytes, 0)
 	low, borrow := bits.Sub64(low, removed.lowBytes, 0)
 	high := u.highBytes + added.highBytes + carry
-	// A sum that v0.1.0 wrote may lack its high bits.
-	return usage{highBytes: high - min(high, removed.highBytes+borrow), lowBytes: low}
+	// A sum that v0.1.0 wrote may lack its high bits, and lacks its metadata.
+	metadata := u.metadataBytes - min(u.metadataBytes, removed.metadataBytes) + added.metadataBytes
+	return usage{high - min(high, removed.highBytes+borrow), low, metadata}
 }
 
 func (u usage) hasMoreBytes(other usage) bool {
@@ -74,7 +90,7 @@ func updateDirectory(tx *state.Tx, directory uint64, removed, added usage, exten
 	}
 	if total != decodeUsage(row) || extent != decodeExtent(row) {
 		directoryUsage.Put(tx, key, &catalogpb.Usage{
-			LogicalBytes: total.lowBytes, LogicalBytesHigh: total.highBytes,
+			LogicalBytes: total.lowBytes, LogicalBytesHigh: total.highBytes, MetadataBytes: total.metadataBytes,
 			MaximumDepth: extent.depth, MaximumLength: extent.length,
 		})
 	}

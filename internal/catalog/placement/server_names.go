@@ -21,6 +21,14 @@ func ListServerNames(reader state.Reader) (names, removedNames []string) {
 	return names, removedNames
 }
 
+// CountStores returns the number of registered stores.
+func CountStores(reader state.Reader) (storeCount uint64) {
+	for _, server := range serverTable.Scan(reader, nil, nil) {
+		storeCount += uint64(len(server.Registration.Stores))
+	}
+	return storeCount
+}
+
 func isMemberOfAnyPartition(reader state.Reader, server *placementpb.Server) bool {
 	for _, store := range server.Registration.Stores {
 		for key := range storePartitionTable.ScanPrefix(reader, state.NewKey(store.Id)) {

@@ -5,8 +5,10 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -24,9 +26,17 @@ func (s *Server) RefreshRevocations(
 	identities := &protocol.IdentityList{Catalogs: slices.Compact(slices.Sorted(slices.Values(names)))}
 	_ = s.Database.ReadLocal(func(reader state.Reader) error { // It returns only its callback's error.
 		identities.BlockServers, identities.RemovedBlockServers = placement.ListServerNames(reader)
-		identities.WriterCredentialIds = access.ListWriters(reader)
+		identities.KeptBytesByWriter = computeKeptBytesByWriter(reader)
 		return nil
 	})
 	s.Access.SetIdentities(identities)
 	return s.Access.ListLocalRevocations(ctx, request)
+}
+
+func computeKeptBytesByWriter(reader state.Reader) map[uint64]int64 {
+	bytesByWriter, storeCount := map[uint64]int64{}, max(placement.CountStores(reader), block.ReplicaCount)
+	for _, user := range access.ListWriters(reader) {
+		bytesByWriter[user.CredentialId] = int64(namespace.GetKeptBytes(reader, user.Name) / storeCount * block.ReplicaCount)
+	}
+	return bytesByWriter
 }

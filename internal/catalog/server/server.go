@@ -121,6 +121,9 @@ func New(options Options) *Server {
 		TokenKey:              options.TokenKey,
 		GetWritablePartitions: server.Placement.GetWritablePartitions,
 		GateCommit:            server.turns.GateCommit,
+		VerifyTree: func(ctx context.Context, base, root *protocol.Root) error {
+			return server.Combiner.VerifyTree(ctx, base, root)
+		},
 	})
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
@@ -161,6 +164,7 @@ func New(options Options) *Server {
 		newLeaderTask("garbage collection", server.Collector.RunLeader),
 		newLeaderTask("merge", server.Combiner.RunLeader),
 		newLeaderTask("backup", server.Backups.RunLeader),
+		newLeaderTask("audit", server.Audit.RunLeader),
 		newLeaderTask("state check", server.StateCheck.RunLeader),
 		newLeaderTask("lock", server.Locks.RunLeader),
 	}

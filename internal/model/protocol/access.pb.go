@@ -520,10 +520,11 @@ type IdentityList struct {
 	Catalogs            []string               `protobuf:"bytes,2,rep,name=catalogs,proto3" json:"catalogs,omitempty"`
 	BlockServers        []string               `protobuf:"bytes,3,rep,name=block_servers,json=blockServers,proto3" json:"block_servers,omitempty"`
 	RemovedBlockServers []string               `protobuf:"bytes,4,rep,name=removed_block_servers,json=removedBlockServers,proto3" json:"removed_block_servers,omitempty"`
-	// The credentials of the users who have a write grant.
-	WriterCredentialIds []uint64 `protobuf:"fixed64,5,rep,packed,name=writer_credential_ids,json=writerCredentialIds,proto3" json:"writer_credential_ids,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The credential ID of each user who has a write grant. The value is the mean bytes on a store of the user's uploads
+	// that are kept after a quota refusal.
+	KeptBytesByWriter map[uint64]int64 `protobuf:"bytes,6,rep,name=kept_bytes_by_writer,json=keptBytesByWriter,proto3" json:"kept_bytes_by_writer,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *IdentityList) Reset() {
@@ -584,9 +585,9 @@ func (x *IdentityList) GetRemovedBlockServers() []string {
 	return nil
 }
 
-func (x *IdentityList) GetWriterCredentialIds() []uint64 {
+func (x *IdentityList) GetKeptBytesByWriter() map[uint64]int64 {
 	if x != nil {
-		return x.WriterCredentialIds
+		return x.KeptBytesByWriter
 	}
 	return nil
 }
@@ -954,6 +955,50 @@ func (x *AuditPage) GetNewestSequence() uint64 {
 	return 0
 }
 
+type AuditSequenceList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sequences     []uint64               `protobuf:"varint,1,rep,packed,name=sequences,proto3" json:"sequences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditSequenceList) Reset() {
+	*x = AuditSequenceList{}
+	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditSequenceList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditSequenceList) ProtoMessage() {}
+
+func (x *AuditSequenceList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_access_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditSequenceList.ProtoReflect.Descriptor instead.
+func (*AuditSequenceList) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_access_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *AuditSequenceList) GetSequences() []uint64 {
+	if x != nil {
+		return x.Sequences
+	}
+	return nil
+}
+
 var File_internal_model_protocol_access_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_access_proto_rawDesc = "" +
@@ -991,13 +1036,16 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\frestrictions\x18\x03 \x03(\v2\x15.cowstore.RestrictionR\frestrictions\x126\n" +
 	"\n" +
 	"identities\x18\x04 \x01(\v2\x16.cowstore.IdentityListR\n" +
-	"identities\"\xd9\x01\n" +
+	"identities\"\xcb\x02\n" +
 	"\fIdentityList\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1a\n" +
 	"\bcatalogs\x18\x02 \x03(\tR\bcatalogs\x12#\n" +
 	"\rblock_servers\x18\x03 \x03(\tR\fblockServers\x122\n" +
-	"\x15removed_block_servers\x18\x04 \x03(\tR\x13removedBlockServers\x122\n" +
-	"\x15writer_credential_ids\x18\x05 \x03(\x06R\x13writerCredentialIds\"N\n" +
+	"\x15removed_block_servers\x18\x04 \x03(\tR\x13removedBlockServers\x12^\n" +
+	"\x14kept_bytes_by_writer\x18\x06 \x03(\v2-.cowstore.IdentityList.KeptBytesByWriterEntryR\x11keptBytesByWriter\x1aD\n" +
+	"\x16KeptBytesByWriterEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"N\n" +
 	"\vRestriction\x12#\n" +
 	"\rcredential_id\x18\x01 \x01(\x06R\fcredentialId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\"p\n" +
@@ -1024,7 +1072,9 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x0f_after_sequence\"e\n" +
 	"\tAuditPage\x12/\n" +
 	"\arecords\x18\x01 \x03(\v2\x15.cowstore.AuditRecordR\arecords\x12'\n" +
-	"\x0fnewest_sequence\x18\x02 \x01(\x04R\x0enewestSequenceB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x0fnewest_sequence\x18\x02 \x01(\x04R\x0enewestSequence\"1\n" +
+	"\x11AuditSequenceList\x12\x1c\n" +
+	"\tsequences\x18\x01 \x03(\x04R\tsequencesB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_access_proto_rawDescOnce sync.Once
@@ -1039,7 +1089,7 @@ func file_internal_model_protocol_access_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_model_protocol_access_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_model_protocol_access_proto_goTypes = []any{
 	(Grant_Level)(0),                // 0: cowstore.Grant.Level
 	(*Grant)(nil),                   // 1: cowstore.Grant
@@ -1057,6 +1107,8 @@ var file_internal_model_protocol_access_proto_goTypes = []any{
 	(*AuditRecord)(nil),             // 13: cowstore.AuditRecord
 	(*ListAuditRecordsRequest)(nil), // 14: cowstore.ListAuditRecordsRequest
 	(*AuditPage)(nil),               // 15: cowstore.AuditPage
+	(*AuditSequenceList)(nil),       // 16: cowstore.AuditSequenceList
+	nil,                             // 17: cowstore.IdentityList.KeptBytesByWriterEntry
 }
 var file_internal_model_protocol_access_proto_depIdxs = []int32{
 	0,  // 0: cowstore.Grant.level:type_name -> cowstore.Grant.Level
@@ -1065,13 +1117,14 @@ var file_internal_model_protocol_access_proto_depIdxs = []int32{
 	1,  // 3: cowstore.SetGrantRequest.grant:type_name -> cowstore.Grant
 	10, // 4: cowstore.RevocationList.restrictions:type_name -> cowstore.Restriction
 	9,  // 5: cowstore.RevocationList.identities:type_name -> cowstore.IdentityList
-	11, // 6: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
-	13, // 7: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	17, // 6: cowstore.IdentityList.kept_bytes_by_writer:type_name -> cowstore.IdentityList.KeptBytesByWriterEntry
+	11, // 7: cowstore.QuotaList.quotas:type_name -> cowstore.Quota
+	13, // 8: cowstore.AuditPage.records:type_name -> cowstore.AuditRecord
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_access_proto_init() }
@@ -1088,7 +1141,7 @@ func file_internal_model_protocol_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_access_proto_rawDesc), len(file_internal_model_protocol_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

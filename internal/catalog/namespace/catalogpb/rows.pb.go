@@ -873,6 +873,8 @@ type Usage struct {
 	// The greatest depth and length, relative to the directory, of the paths linked below it at feature level 2.
 	MaximumDepth  uint64 `protobuf:"varint,3,opt,name=maximum_depth,json=maximumDepth,proto3" json:"maximum_depth,omitempty"`
 	MaximumLength uint64 `protobuf:"varint,4,opt,name=maximum_length,json=maximumLength,proto3" json:"maximum_length,omitempty"`
+	// The catalog space of the entries. Those that were linked at feature level 1 are missing.
+	MetadataBytes uint64 `protobuf:"varint,5,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +933,13 @@ func (x *Usage) GetMaximumDepth() uint64 {
 func (x *Usage) GetMaximumLength() uint64 {
 	if x != nil {
 		return x.MaximumLength
+	}
+	return 0
+}
+
+func (x *Usage) GetMetadataBytes() uint64 {
+	if x != nil {
+		return x.MetadataBytes
 	}
 	return 0
 }
@@ -1005,12 +1014,13 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\fDELETE_LEASE\x10\x05\x12\x17\n" +
 	"\x13DELETE_VERSION_ROOT\x10\x06\"\x1a\n" +
 	"\x06Cursor\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\fR\x03key\"\xa6\x01\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\"\xcd\x01\n" +
 	"\x05Usage\x12#\n" +
 	"\rlogical_bytes\x18\x01 \x01(\x04R\flogicalBytes\x12,\n" +
 	"\x12logical_bytes_high\x18\x02 \x01(\x04R\x10logicalBytesHigh\x12#\n" +
 	"\rmaximum_depth\x18\x03 \x01(\x04R\fmaximumDepth\x12%\n" +
-	"\x0emaximum_length\x18\x04 \x01(\x04R\rmaximumLengthBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"\x0emaximum_length\x18\x04 \x01(\x04R\rmaximumLength\x12%\n" +
+	"\x0emetadata_bytes\x18\x05 \x01(\x04R\rmetadataBytesBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_rows_proto_rawDescOnce sync.Once

@@ -1,0 +1,98 @@
+package namespace
+
+import (
+	"context"
+	"errors"
+	"sync"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// One unreadable tree node stops the reclamation of its whole family (R9), and a read grant suffices to add a version
+// to a family. So the leader reads the new nodes of a foreign write: one by a user who may not write the file that has
+// the family's oldest version.
+
+const maxCachedOriginCount = 1 << 16
+
+// originCache maps a family to the inode of its oldest version. Finding that skips the rows of all purged versions.
+type originCache struct {
+	mutex  sync.Mutex
+	inodes map[uint64]uint64
+}
+
+func (c *originCache) findInode(reader state.Reader, family uint64) uint64 {
+	c.mutex.Lock()
+	inode, ok := c.inodes[family]
+	c.mutex.Unlock()
+	if ok {
+		return inode
+	}
+	for key := range versionRoots.ScanPrefix(reader, state.NewKey(family)) {
+		if inode = versions.Get(reader, state.NewKey(key.Uint64(1))).GetInode(); inode != 0 {
+			break
+		}
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.inodes == nil || len(c.inodes) >= maxCachedOriginCount {
+		c.inodes = map[uint64]uint64{}
+	}
+	c.inodes[family] = inode
+	return inode
+}
+
+// verifyForeignTrees returns a refusal if a foreign write has a missing or malformed tree node.
+func (s *Service) verifyForeignTrees(ctx context.Context, command *catalogpb.Commit) (*protocol.CommitResult, error) {
+	if command.Caller.Admin || s.options.VerifyTree == nil {
+		return nil, nil
+	}
+	for index, base := range s.findForeignBases(command) {
+		if base == nil {
+			continue
+		}
+		operation := command.Request.Operations[index]
+		switch err := s.options.VerifyTree(ctx, base, operation.GetWrite().Root); {
+		case errors.Is(err, errcode.Corrupt), errors.Is(err, errcode.UnsupportedVersion):
+			refusal := newRefusal(errcode.Corrupt.Errorf("the new tree of %q is unreadable: %s", operation.Path, err.Error()))
+			refusal.FailedOperation = uint32(index)
+			return refusal, nil
+		case err != nil:
+			return nil, err
+		}
+	}
+	return nil, nil
+}
+
+// findForeignBases returns, by operation, the base of each foreign write of an undecided attempt.
+func (s *Service) findForeignBases(command *catalogpb.Commit) (bases []*protocol.Root) {
+	s.readLocal(func(reader state.Reader) {
+		permissions := loadCallerPermissions(reader, command.Caller)
+		if permissions.CheckTree(writeLevel, "/") == nil ||
+			!GetOutcome(reader, command.Caller.User, command.Request.Attempt).isUndecided() {
+			return
+		}
+		for _, operation := range command.Request.Operations {
+			bases = append(bases, s.findForeignBase(reader, permissions, operation.GetWrite().GetBaseVersion()))
+		}
+	})
+	return bases
+}
+
+func (s *Service) findForeignBase(reader state.Reader, permissions access.Permissions, version uint64) *protocol.Root {
+	if version == 0 {
+		return nil
+	}
+	base := GetVersionRoot(reader, version)
+	if base == nil {
+		return nil
+	}
+	path, ok := findInodePath(reader, s.origins.findInode(reader, base.Family))
+	if ok && permissions.Allows(writeLevel, path) {
+		return nil
+	}
+	return base
+}
