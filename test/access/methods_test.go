@@ -32,9 +32,9 @@ var methodsByCallers = map[string]string{
 	"admin": `SetSettings ListServers SetServerState ConfigureGC RunGC ListVersions
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
-		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification`,
+		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetSeenRevision GetSavedRevocations`,
-	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence`,
+	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence GetNodeProgram`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks
 		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk ListClosedTransactions AuthorizeUpload`,
 	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,

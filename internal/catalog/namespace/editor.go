@@ -73,6 +73,7 @@ func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol
 // createParents prepares for a new entry at target: it creates the missing ancestors, and touches the last existing one.
 func (e *editor) createParents(target *resolvedPath) error {
 	e.touchParent(&resolvedPath{names: target.names[:len(target.ancestors)], ancestors: target.ancestors})
+	missingCount := len(target.names) - len(target.ancestors)
 	for index := len(target.ancestors) - 1; index < len(target.names)-1; index++ {
 		location := &catalogpb.Location{Parent: target.ancestors[index], Name: target.names[index]}
 		if entries.Has(e.tx, newEntryKey(location.Parent, location.Name)) {
@@ -85,6 +86,10 @@ func (e *editor) createParents(target *resolvedPath) error {
 		directory := e.newDirectory()
 		linkEntry(e.tx, location, directory)
 		target.ancestors = append(target.ancestors, directory.Inode)
+	}
+	for index := range target.ancestors {
+		createdCount := min(missingCount, len(target.ancestors)-1-index)
+		updateUsage(e.tx, target.ancestors[index:index+1], usage{}, usage{metadataBytes: uint64(createdCount) * entryOverhead})
 	}
 	return nil
 }

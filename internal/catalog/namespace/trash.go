@@ -45,7 +45,10 @@ func (e *editor) moveToTrash(target *resolvedPath, remove *protocol.Remove) {
 		if remove != nil {
 			row.Lease, row.RemovedTime = uint64(block.TransactionID(e.transactions[0]).Lease()), e.caller.Time
 		}
-		row.KeptBytes = min(remove.GetKeptBytes(), target.file.Root.GetSize())
+		// Kept bytes count against their author's uploads, so nobody else may add to them.
+		if target.file.Author == e.caller.User {
+			row.KeptBytes = min(remove.GetKeptBytes(), target.file.Root.GetSize())
+		}
 		updateKeptBytes(tx, row.File.Author, 0, row.KeptBytes)
 	}
 	trash.Put(tx, key, row)
