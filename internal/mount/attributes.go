@@ -39,14 +39,24 @@ func (h *attributeHandler) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *f
 	if n.isDirectory() && n.kind == kindEntry {
 		h.refreshDirectory(n)
 	}
-	out.Attr = h.encodeAttributes(n)
+	subject := h.getSubject(in.NodeId)
+	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
+		subject = h.files.getHandle(in.Fh()).inode
+	} else if subject != n {
+		// The kernel then returns the reply to the caller without caching it.
+		h.server.InodeNotify(n.id, -1, 0)
+	}
+	out.Attr = h.encodeAttributes(subject)
 	out.SetTimeout(n.getAttributeTimeout())
 	return fuse.OK
 }
 
 func (n *kernelInode) getAttributeTimeout() time.Duration {
-	if n.isDirectory() {
+	switch {
+	case n.isDirectory():
 		return entryTimeout
+	case n.redirection.Load() != nil:
+		return 0
 	}
 	return attributeTimeout
 }
@@ -103,7 +113,7 @@ func (h *attributeHandler) setAttributes(in *fuse.SetAttrIn) error {
 		return syscall.EPERM
 	}
 	// Each system call sets one of the size, the mode and the times. A truncation updates the time by itself.
-	n := h.inodes.getInode(in.NodeId)
+	n := h.getSubject(in.NodeId)
 	if size, ok := in.GetSize(); ok {
 		return h.setSize(in, int64(size))
 	}

@@ -13,6 +13,8 @@ type fileHandle struct {
 	isWriter bool
 	// isDirect means that writes bypass the page cache, which saves a copy.
 	isDirect bool
+	// isRedirected means that the kernel has opened an earlier inode of the file (reopen.go).
+	isRedirected bool
 	// sharesWrites means that a writer had the inode open when the handle was opened, and usesLocks that a lock has been
 	// requested through the handle. The inode's mutex guards both.
 	sharesWrites, usesLocks bool

@@ -51,7 +51,10 @@ func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 		}
 		return d.writeAt(data, int64(in.Offset))
 	})
-	if handle.isDirect {
+	if handle.isRedirected {
+		// With a larger size, the kernel would extend the readers' last page with zeros.
+		h.server.InodeNotify(in.NodeId, h.inodes.getInode(in.NodeId).getInfo().Size, 0)
+	} else if handle.isDirect {
 		// The kernel drops the range's pages before the write, but a concurrent read may have cached them again.
 		h.server.InodeNotify(in.NodeId, int64(in.Offset), int64(in.Size))
 	}

@@ -51,7 +51,7 @@ func (h *openHandler) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 
 func (h *openHandler) fillOpen(handle *fileHandle, flags uint32, out *fuse.OpenOut) {
 	// Kernels with DIRECT_IO_ALLOW_MMAP write back the pages of other handles' mappings before a direct write.
-	handle.isDirect = flags&syscall.O_ACCMODE == syscall.O_WRONLY &&
+	handle.isDirect = handle.isRedirected || flags&syscall.O_ACCMODE == syscall.O_WRONLY &&
 		h.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	out.Fh, out.OpenFlags = h.files.addHandle(handle), fuse.FOPEN_KEEP_CACHE
 	if handle.isDirect {
@@ -126,10 +126,10 @@ func (h *openHandler) acquireHandle(header *fuse.InHeader, isWriter bool) (*file
 		if handle := pending.handle; handle != nil && handle.inode == requested && handle.isWriter == isWriter {
 			return handle, nil
 		}
-		h.cancelRetry(pending)
 		if pending.staleInode == requested {
-			return h.reopenInode(requested, isWriter)
+			return h.reopenInode(pending, isWriter)
 		}
+		h.cancelRetry(pending)
 	}
 	handle, err := h.openCurrentInode(requested, isWriter)
 	isAbsent := errors.Is(err, os.ErrNotExist) || errors.Is(err, cowstore.ErrIsDirectory) || errors.Is(err, os.ErrInvalid)
@@ -138,16 +138,6 @@ func (h *openHandler) acquireHandle(header *fuse.InHeader, isWriter bool) (*file
 		return nil, syscall.ESTALE
 	}
 	return handle, err
-}
-
-// reopenInode serves an open that reaches a detached inode without a lookup, as one of /proc/self/fd/N does.
-func (h *openHandler) reopenInode(n *kernelInode, isWriter bool) (*fileHandle, error) {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if len(n.handles) == 0 || isWriter && n.hasOnlyReaders() {
-		return nil, syscall.ESTALE
-	}
-	return h.attachHandle(n, isWriter), nil
 }
 
 // openCurrentInode opens the current version of the file that has the name of requested.

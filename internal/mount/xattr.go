@@ -25,7 +25,7 @@ func (h *attributeHandler) GetXAttr(
 	if !strings.HasPrefix(name, userNamespace) {
 		return 0, fuse.ENOTSUP
 	}
-	attributes, err := h.loadExtendedAttributes(h.inodes.getInode(header.NodeId))
+	attributes, err := h.loadExtendedAttributes(h.getSubject(header.NodeId))
 	if err != nil {
 		return 0, h.convertError(err)
 	}
@@ -38,7 +38,7 @@ func (h *attributeHandler) GetXAttr(
 
 // ListXAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
-	attributes, err := h.loadExtendedAttributes(h.inodes.getInode(header.NodeId))
+	attributes, err := h.loadExtendedAttributes(h.getSubject(header.NodeId))
 	if err != nil {
 		return 0, h.convertError(err)
 	}
@@ -107,7 +107,7 @@ func (h *attributeHandler) editExtendedAttributes(
 	if !strings.HasPrefix(name, userNamespace) {
 		return fuse.ENOTSUP
 	}
-	n := h.inodes.getInode(id)
+	n := h.getSubject(id)
 	if _, err := h.loadExtendedAttributes(n); err != nil {
 		return h.convertError(err)
 	}

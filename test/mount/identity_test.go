@@ -2,8 +2,10 @@ package mount_test
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,6 +20,7 @@ func TestOtherMachinesChanges(t *testing.T) {
 		"open files follow renames":            testOpenFileIdentity,
 		"inode numbers identify files":         testInodeNumbers,
 		"times advance":                        testTimes,
+		"a superseded inode can be reopened":   testReopenWithoutLookup,
 	})
 }
 
@@ -86,4 +89,28 @@ func testTimes(t *testing.T, m *mount) {
 	root := m.statName(".")
 	m.beginSave("uncommitted", "")
 	require.NotEqual(t, root.Mtim, m.statName(".").Mtim)
+}
+
+// testReopenWithoutLookup opens a file as Samba does, and as any program does through a bind mount.
+func testReopenWithoutLookup(t *testing.T, m *mount) {
+	m.putContent("file", "first")
+	alias := fmt.Sprintf("/proc/self/fd/%d", m.openFile("file", unix.O_PATH).Fd())
+	m.putContent("file", "the second")
+	reader, err := os.Open(alias)
+	require.NoError(t, err)
+	defer reader.Close()
+	require.Equal(t, "the second", readContent(t, reader))
+	for _, content := range []string{"third", strings.Repeat("fourth", 10_000)} {
+		writer, err := os.OpenFile(alias, os.O_RDWR|os.O_TRUNC, 0)
+		require.NoError(t, err)
+		require.Equal(t, "the second", readContent(t, reader))
+		writeAt(t, writer, content, 0)
+		info, err := writer.Stat()
+		require.NoError(t, err)
+		require.EqualValues(t, len(content), info.Size())
+		require.Equal(t, "the second", readContent(t, reader))
+		require.Equal(t, content, readContent(t, writer))
+		require.NoError(t, writer.Close())
+		require.Equal(t, content, m.getContent("file"))
+	}
 }

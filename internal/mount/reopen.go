@@ -1,0 +1,53 @@
+package mount
+
+import (
+	"syscall"
+)
+
+// reopenInode serves an open that reaches a superseded inode without a lookup, through /proc/self/fd/N or a bind mount.
+// It takes over pending, whose handle is on the current inode.
+func (h *openHandler) reopenInode(pending *retry, isWriter bool) (*fileHandle, error) {
+	n := pending.staleInode
+	handle, err := h.selectReopenedHandle(n, pending.handle, isWriter)
+	if handle != pending.handle {
+		h.cancelRetry(pending)
+	}
+	h.invalidateCache(n)
+	return handle, err
+}
+
+func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, isWriter bool) (*fileHandle, error) {
+	defer h.lockPathAndInode(n)()
+	switch {
+	case len(n.handles) == 0:
+		if n.kind != kindEntry || h.publisher.advanceInode(n, h.inodes.getFilePath(n)) != nil {
+			return nil, syscall.ESTALE
+		}
+		n.isUnlinked, n.isRemoved, n.diversion, n.failure = false, false, nil, nil
+	case isWriter && n.hasOnlyReaders():
+		if current == nil || !current.isWriter || current.inode.identity.Load() != n.identity.Load() {
+			return nil, syscall.ESTALE
+		}
+		// The readers keep n and its page cache.
+		current.isRedirected = true
+		n.redirection.Store(current.inode)
+		return current, nil
+	}
+	return h.attachHandle(n, isWriter), nil
+}
+
+// getSubject returns the inode that a request without a handle refers to: that of the kernel inode's redirected writer,
+// while there is one.
+func (v *volume) getSubject(id uint64) *kernelInode {
+	n := v.inodes.getInode(id)
+	target := n.redirection.Load()
+	if target == nil {
+		return n
+	}
+	target.mutex.RLock()
+	defer target.mutex.RUnlock()
+	if !target.hasWriters() {
+		return n
+	}
+	return target
+}
