@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 // BenchmarkHotFile measures writers that each patch their own block of one file. An upload takes 2 ms, and the
@@ -25,8 +25,8 @@ func BenchmarkHotFile(b *testing.B) {
 				cluster := clienttest.NewCluster()
 				b.Cleanup(cluster.Close)
 				cluster.Dial(b).PutFile("/a", clienttest.GenerateBlocks(0, 200))
-				for _, server := range cluster.Blocks.Servers {
-					server.SetFault(blockiotest.Fault{Delay: 2 * time.Millisecond})
+				for _, server := range cluster.Servers {
+					server.SetFault(blocklayer.Fault{Delay: 2 * time.Millisecond})
 				}
 				var commitCount atomic.Uint64
 				var group sync.WaitGroup

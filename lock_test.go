@@ -78,7 +78,7 @@ func (f lockFixture) captureNext(method *rpc.Descriptor) (repeat func()) {
 }
 
 func (f lockFixture) getRevision() (revision uint64) {
-	require.NoError(f, f.cluster.Database.ReadLocal(func(reader state.Reader) error {
+	require.NoError(f, f.cluster.Leader.Database.ReadLocal(func(reader state.Reader) error {
 		revision = reader.Revision()
 		return nil
 	}))
@@ -125,7 +125,7 @@ func TestLocksExcludeThroughLeaderChangesAndLostMessages(t *testing.T) {
 			case 9:
 				restarting <- struct{}{}
 				defer func() { <-restarting }()
-				defer f.cluster.RestartLocks()
+				defer f.cluster.RestartTerm()
 			}
 			return deliver()
 		}
@@ -167,7 +167,7 @@ func TestLocksSurviveLeaderChange(t *testing.T) {
 			repeatEmptyReport := f.captureNext(protocol.ReportLocks.Descriptor)
 			time.Sleep(5 * time.Second)
 			f.requireAcquire(nil, f.firstLock, mode, wholeFile)
-			f.cluster.RestartLocks()
+			f.cluster.RestartTerm()
 			repeatEmptyReport()
 			f.requireAcquire(cowstore.ErrLocked, f.secondLock, exclusive, wholeFile)
 			require.NoError(f, f.firstLock.Close())
@@ -184,7 +184,7 @@ func TestSharedGrantOfEarlierTermIsDiscarded(t *testing.T) {
 			return deliver()
 		})
 		result := f.startAcquire(shared)
-		f.cluster.RestartLocks()
+		f.cluster.RestartTerm()
 		f.requireAcquire(nil, f.secondLock, exclusive, wholeFile)
 		close(responded)
 		require.ErrorIs(f, <-result, cowstore.ErrLocked)
@@ -217,7 +217,7 @@ func TestDelayedReportsChangeNothing(t *testing.T) {
 			reports <- deliver
 			return deliver()
 		})
-		f.cluster.RestartLocks()
+		f.cluster.RestartTerm()
 		f.requireAcquire(nil, f.firstLock, shared, added)
 		require.NoError(f, f.firstLock.Release(f.Context(), released))
 		require.NotEmpty(f, reports)
@@ -254,7 +254,7 @@ func TestSharedLocksOfSilentClientLapse(t *testing.T) {
 			f.requireAcquire(nil, f.firstLock, shared, wholeFile)
 			f.first.Link.SetInterceptor(protocol.ReportLocks.Descriptor, clienttest.RefuseRequest)
 			if changesLeader {
-				f.cluster.RestartLocks()
+				f.cluster.RestartTerm()
 				synctest.Wait()
 			}
 			start := time.Now()

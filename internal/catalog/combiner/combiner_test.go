@@ -67,7 +67,7 @@ func TestQueuedPatchesShareOneLogEntry(t *testing.T) {
 		for _, wait := range waits {
 			require.NoError(t, wait())
 		}
-		require.EqualValues(t, 2, cluster.Combiner.Statistics().BatchCount)
+		require.EqualValues(t, 2, cluster.Leader.Combiner.Statistics().BatchCount)
 		client.RequireContent("/a", expected)
 	})
 }
@@ -156,7 +156,7 @@ func TestConcurrentDuplicatesGetTheSameResult(t *testing.T) {
 		var result protocol.CommitResult
 		require.NoError(t, proto.Unmarshal(duplicateResponse.Body, &result))
 		require.EqualValues(t, client.MustOpen("/a").Info().Version, result.Files[0].Version)
-		require.EqualValues(t, 2, cluster.Combiner.Statistics().PatchCount)
+		require.EqualValues(t, 2, cluster.Leader.Combiner.Statistics().PatchCount)
 	})
 }
 
@@ -165,7 +165,7 @@ func TestPatchesSurviveAChangeOfLeader(t *testing.T) {
 		release := cluster.CombinerLink.HoldRequests(protocol.PutBlocks.Descriptor)
 		_, waitForFolded := startMerge(t, client, "/a", 0, patchA)
 		_, waitForQueued := startMerge(t, client, "/a", 1, patchB)
-		cluster.RestartCombiner()
+		cluster.RestartTerm()
 		release()
 		require.NoError(t, errors.Join(waitForFolded(), waitForQueued()))
 

@@ -2,6 +2,7 @@ package blockio_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,22 +11,26 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 func TestGetNeedsOneGoodReplica(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, h *harness, fault blockiotest.Fault) {
-		pointer := h.putBlocks(1)[0]
-		setFault(fault, h.listMembers(pointer)[1:]...)
-		h.Network.Detach(blockiotest.CatalogAddress)
-		start := time.Now()
-		for range 100 {
-			require.NoError(t, getBlock(h.client, pointer))
-		}
-		require.Less(t, time.Since(start), 100*time.Millisecond)
-	})
+	const initialHedgeDelay = 40*time.Millisecond + time.Microsecond
+	for goodIndex := range block.ReplicaCount {
+		runWithEachFault(t, func(t *testing.T, h *harness, fault blocklayer.Fault) {
+			pointer := h.putBlocks(1)[0]
+			setFault(fault, slices.Delete(h.listMembers(pointer), goodIndex, goodIndex+1)...)
+			h.Network.Detach(blocklayer.CatalogAddress)
+			start := time.Now()
+			for range 100 {
+				require.NoError(t, getBlock(h.client, pointer))
+			}
+			// Each of the two faulty replicas may cost one hedge delay.
+			require.Less(t, time.Since(start), 2*initialHedgeDelay+100*roundTrip)
+		})
+	}
 }
 
 func TestGetRefreshesStaleRouteAndAsksFormerMembers(t *testing.T) {
@@ -34,14 +39,14 @@ func TestGetRefreshesStaleRouteAndAsksFormerMembers(t *testing.T) {
 		pointer := h.putBlocks(1)[0]
 		key := block.Key{Family: family, ID: pointer.ID}
 		content := h.Servers[0].ReadBlock(key)
-		h.DeleteBlock(key)
+		h.DeleteBlocks(key)
 		h.Servers[6].WriteBlock(key, content)
 		h.SetRoute(&protocol.Route{
 			Partition: 1, Generation: 2,
 			Members:       []*protocol.Replica{h.Servers[3].Replica, h.Servers[4].Replica, h.Servers[5].Replica},
 			FormerMembers: []*protocol.Replica{h.Servers[6].Replica},
 		})
-		setFault(blockiotest.Fault{Paused: true}, h.Servers[0], h.Servers[3])
+		setFault(blocklayer.Fault{Paused: true}, h.Servers[0], h.Servers[3])
 		start := time.Now()
 		require.NoError(t, getBlock(h.client, pointer))
 		require.Less(t, time.Since(start), time.Second)
@@ -51,15 +56,15 @@ func TestGetRefreshesStaleRouteAndAsksFormerMembers(t *testing.T) {
 func TestNotFoundIsNotFinalWhileAReplicaIsSilent(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, h *harness) {
 		pointer := h.putBlocks(1)[0]
-		setFault(blockiotest.Fault{Err: errcode.NotFound}, h.Servers[1:]...)
-		h.Servers[0].SetFault(blockiotest.Fault{Err: errcode.Unreachable})
+		setFault(blocklayer.Fault{Err: errcode.NotFound}, h.Servers[1:]...)
+		h.Servers[0].SetFault(blocklayer.Fault{Err: errcode.Unreachable})
 		start := time.Now()
 		err := getBlock(h.client, pointer)
 		require.ErrorIs(t, err, errcode.Unavailable)
 		require.NotErrorIs(t, err, errcode.NotFound)
 		require.Equal(t, 30*time.Second, time.Since(start))
 
-		time.AfterFunc(20*time.Second, func() { h.Servers[0].SetFault(blockiotest.Fault{}) })
+		time.AfterFunc(20*time.Second, func() { h.Servers[0].SetFault(blocklayer.Fault{}) })
 		require.NoError(t, getBlock(h.client, pointer))
 	})
 }
@@ -67,7 +72,7 @@ func TestNotFoundIsNotFinalWhileAReplicaIsSilent(t *testing.T) {
 func TestLostBlockFailsQuickly(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, h *harness) {
 		lost := h.putBlocks(1)[0]
-		h.DeleteBlock(block.Key{Family: family, ID: lost.ID})
+		h.DeleteBlocks(block.Key{Family: family, ID: lost.ID})
 		unrouted := lost
 		unrouted.ID.Partition = 99
 		start := time.Now()
@@ -83,7 +88,7 @@ func TestLostBlockFailsQuickly(t *testing.T) {
 func TestDamagedContentIsReportedToItsServer(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, h *harness) {
 		pointer := h.putBlocks(1)[0]
-		setFault(blockiotest.Fault{Corrupt: true}, h.Servers...)
+		setFault(blocklayer.Fault{Corrupt: true}, h.Servers...)
 		require.ErrorIs(t, getBlock(h.client, pointer), errcode.Corrupt)
 		time.Sleep(time.Second)
 		require.Equal(t, h.countCalls(protocol.GetBlock.Descriptor), h.countCalls(protocol.CheckBlock.Descriptor))

@@ -14,8 +14,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 const (
@@ -27,7 +27,7 @@ var ctx = context.Background()
 
 // harness is an in-memory cluster on a virtual clock. As an rpc.Caller it counts and delays requests.
 type harness struct {
-	*blockiotest.Cluster
+	*blocklayer.Cluster
 	t      *testing.T
 	client *blockio.Client
 	upload *blockio.Upload
@@ -38,9 +38,9 @@ type harness struct {
 
 func runOnCluster(t *testing.T, serverCount int, test func(*testing.T, *harness)) {
 	synctest.Test(t, func(t *testing.T) {
-		h := &harness{Cluster: blockiotest.NewCluster(serverCount), t: t, callCounts: map[*rpc.Descriptor]int{}}
+		h := &harness{Cluster: blocklayer.Start(t, serverCount), t: t, callCounts: map[*rpc.Descriptor]int{}}
 		h.client = h.newClient(blockio.Options{})
-		h.upload = h.client.NewUpload(1, nil)
+		h.upload = blocklayer.NewUpload(h.client, 1)
 		test(t, h)
 	})
 }
@@ -101,20 +101,17 @@ func getBlock(client *blockio.Client, pointer block.Pointer) error {
 	return err
 }
 
-func (h *harness) listMembers(pointer block.Pointer) (members []*blockiotest.Server) {
-	for _, member := range h.GetRoute(pointer.ID.Partition).Members {
-		members = append(members, h.Servers[member.Store-1])
-	}
-	return members
+func (h *harness) listMembers(pointer block.Pointer) []*blocklayer.Server {
+	return h.ListMembers(pointer.ID.Partition)
 }
 
-func setFault(fault blockiotest.Fault, servers ...*blockiotest.Server) {
+func setFault(fault blocklayer.Fault, servers ...*blocklayer.Server) {
 	for _, server := range servers {
 		server.SetFault(fault)
 	}
 }
 
-var serverFaults = map[string]blockiotest.Fault{
+var serverFaults = map[string]blocklayer.Fault{
 	"killed":     {Err: errcode.Unreachable},
 	"paused":     {Paused: true},
 	"slow":       {Delay: 500 * time.Millisecond},
@@ -125,7 +122,7 @@ var serverFaults = map[string]blockiotest.Fault{
 }
 
 // runWithEachFault runs test on a new cluster of six servers for each of serverFaults.
-func runWithEachFault(t *testing.T, test func(*testing.T, *harness, blockiotest.Fault)) {
+func runWithEachFault(t *testing.T, test func(*testing.T, *harness, blocklayer.Fault)) {
 	for name, fault := range serverFaults {
 		t.Run(name, func(t *testing.T) { runOnCluster(t, 6, func(t *testing.T, h *harness) { test(t, h, fault) }) })
 	}

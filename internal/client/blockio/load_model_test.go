@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 var meanServiceTimes = map[*rpc.Descriptor]time.Duration{
@@ -39,7 +40,8 @@ func newLoadModel(h *harness, clientCount int) *loadModel {
 	m := &loadModel{harness: h, random: rand.New(rand.NewPCG(1, 2)), busyUntil: map[string]time.Time{}}
 	for i := range clientCount {
 		client := h.newClient(blockio.Options{Caller: m})
-		m.clients, m.uploads = append(m.clients, client), append(m.uploads, client.NewUpload(block.TransactionID(i+2), nil))
+		m.clients = append(m.clients, client)
+		m.uploads = append(m.uploads, blocklayer.NewUpload(client, block.TransactionID(i+2)))
 	}
 	return m
 }
@@ -91,7 +93,7 @@ func (m *loadModel) measureLatency(iterationCount int, interval time.Duration) (
 
 func TestOneFaultyServerAtMostDoublesTailLatency(t *testing.T) {
 	for _, name := range []string{"killed", "paused", "slow", "slow disk"} {
-		runOnCluster(t, 6, func(t *testing.T, h *harness) {
+		test := func(t *testing.T, h *harness) {
 			model := newLoadModel(h, 16)
 			healthyPut, healthyGet := model.measureLatency(300, 20*time.Millisecond)
 			h.Servers[0].SetFault(serverFaults[name])
@@ -104,6 +106,10 @@ func TestOneFaultyServerAtMostDoublesTailLatency(t *testing.T) {
 			t.Logf("%s: put p99 from %s to %s, get p99 from %s to %s", name, healthyPut, put, healthyGet, get)
 			require.Less(t, put, 2*healthyPut, name)
 			require.Less(t, get, 2*healthyGet, name)
+		}
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			runOnCluster(t, 6, test)
 		})
 	}
 }

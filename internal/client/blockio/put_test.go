@@ -11,9 +11,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 func TestPutSendsThreeRequests(t *testing.T) {
@@ -32,7 +32,7 @@ func TestPutSendsThreeRequests(t *testing.T) {
 }
 
 func TestPutFailsOverUnderNewIDs(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, h *harness, fault blockiotest.Fault) {
+	runWithEachFault(t, func(t *testing.T, h *harness, fault blocklayer.Fault) {
 		setFault(fault, h.Servers[:2]...)
 		issued := map[uint32]bool{}
 		start := time.Now()
@@ -53,12 +53,12 @@ func TestPutFailsOverUnderNewIDs(t *testing.T) {
 }
 
 func TestRecoveredServerIsUsedAgain(t *testing.T) {
-	runWithEachFault(t, func(t *testing.T, h *harness, fault blockiotest.Fault) {
+	runWithEachFault(t, func(t *testing.T, h *harness, fault blocklayer.Fault) {
 		h.Servers[0].SetFault(fault)
 		h.putBlocks(100)
-		h.Servers[0].SetFault(blockiotest.Fault{})
+		h.Servers[0].SetFault(blocklayer.Fault{})
 		time.Sleep(5 * time.Second)
-		var used []*blockiotest.Server
+		var used []*blocklayer.Server
 		for _, pointer := range h.putBlocks(100) {
 			used = append(used, h.listMembers(pointer)...)
 		}
@@ -68,7 +68,7 @@ func TestRecoveredServerIsUsedAgain(t *testing.T) {
 
 func TestPutWaitsForSlowMemberOfTheOnlyPartition(t *testing.T) {
 	runOnCluster(t, 3, func(t *testing.T, h *harness) {
-		h.Servers[0].SetFault(blockiotest.Fault{Delay: 10 * time.Second})
+		h.Servers[0].SetFault(blocklayer.Fault{Delay: 10 * time.Second})
 		h.putBlocks(1)
 		require.Zero(t, h.client.Statistics().RewriteCount)
 	})
@@ -77,7 +77,7 @@ func TestPutWaitsForSlowMemberOfTheOnlyPartition(t *testing.T) {
 func TestPutAsksForOtherPartitionsWhileEachKnownOneHasAPausedMember(t *testing.T) {
 	runOnCluster(t, 6, func(t *testing.T, h *harness) {
 		h.client.SetWritable(&protocol.WritablePartitions{Routes: []*protocol.Route{h.GetRoute(1)}})
-		h.listMembers(block.Pointer{ID: block.ID{Partition: 1}})[0].SetFault(blockiotest.Fault{Paused: true})
+		h.listMembers(block.Pointer{ID: block.ID{Partition: 1}})[0].SetFault(blocklayer.Fault{Paused: true})
 		start := time.Now()
 		h.putBlocks(1)
 		require.Less(t, time.Since(start), 3*time.Second)
@@ -86,14 +86,14 @@ func TestPutAsksForOtherPartitionsWhileEachKnownOneHasAPausedMember(t *testing.T
 
 func TestPutNeverAcceptsTwoReplicas(t *testing.T) {
 	for _, test := range []struct {
-		fault       blockiotest.Fault
+		fault       blocklayer.Fault
 		expected    errcode.Code
 		maxDuration time.Duration
 	}{
-		{blockiotest.Fault{Err: errcode.Unreachable}, errcode.Unavailable, 30 * time.Second},
-		{blockiotest.Fault{Paused: true}, errcode.Unavailable, 30 * time.Second},
-		{blockiotest.Fault{Err: errcode.NoSpace}, errcode.NoSpace, 100 * time.Millisecond},
-		{blockiotest.Fault{Err: errcode.Aborted}, errcode.Aborted, roundTrip},
+		{blocklayer.Fault{Err: errcode.Unreachable}, errcode.Unavailable, 30 * time.Second},
+		{blocklayer.Fault{Paused: true}, errcode.Unavailable, 30 * time.Second},
+		{blocklayer.Fault{Err: errcode.NoSpace}, errcode.NoSpace, 100 * time.Millisecond},
+		{blocklayer.Fault{Err: errcode.Aborted}, errcode.Aborted, roundTrip},
 	} {
 		runOnCluster(t, 3, func(t *testing.T, h *harness) {
 			h.putBlocks(1)
@@ -103,7 +103,7 @@ func TestPutNeverAcceptsTwoReplicas(t *testing.T) {
 			require.ErrorIs(t, err, test.expected)
 			require.LessOrEqual(t, time.Since(start), test.maxDuration)
 
-			h.Servers[0].SetFault(blockiotest.Fault{})
+			h.Servers[0].SetFault(blocklayer.Fault{})
 			h.putBlocks(1)
 		})
 	}
@@ -129,7 +129,7 @@ func TestPutConfirmsNoSpaceWithTheCatalog(t *testing.T) {
 			func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
 				return full, nil
 			})
-		h.Network.Attach(blockiotest.CatalogAddress, catalog)
+		h.Network.Attach(blocklayer.CatalogAddress, catalog)
 		h.client.SetWritable(full)
 		_, err := putBlock(h.upload, "content")
 		require.ErrorIs(t, err, errcode.NoSpace)

@@ -10,10 +10,10 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 const testBlockSize = block.MinSize
@@ -24,13 +24,18 @@ var ctx = context.Background()
 type harness struct {
 	*Client
 	t               require.TestingT
-	cluster         *blockiotest.Cluster
+	cluster         *blocklayer.Cluster
 	random          *rand.ChaCha8
 	lastTransaction block.TransactionID
 }
 
-func newHarness(t require.TestingT, limits memoryLimits) *harness {
-	cluster := blockiotest.NewCluster(6)
+type testingT interface {
+	require.TestingT
+	Cleanup(func())
+}
+
+func newHarness(t testingT, limits memoryLimits) *harness {
+	cluster := blocklayer.Start(t, 6)
 	client := newClientWithLimits(sched.System, cluster.NewClient(blockio.Options{}), limits)
 	return &harness{Client: client, t: t, cluster: cluster, random: rand.NewChaCha8([32]byte{})}
 }
@@ -47,7 +52,7 @@ func (h *harness) generateBytes(length int) []byte {
 
 func (h *harness) beginUpload() *blockio.Upload {
 	h.lastTransaction++
-	return h.blocks.NewUpload(h.lastTransaction, nil)
+	return blocklayer.NewUpload(h.blocks, h.lastTransaction)
 }
 
 func (h *harness) newEmptyRoot(blockSize, fanout int) *protocol.Root {
@@ -113,8 +118,8 @@ func (h *harness) requireProtected(root, base *protocol.Root, transactions ...bl
 			continue
 		}
 		require.Contains(h.t, transactions, key.Transaction)
-		for _, member := range h.cluster.GetRoute(key.Partition).Members {
-			require.NotNil(h.t, h.cluster.Servers[member.Store-1].ReadBlock(key), "block %s on store %d", key, member.Store)
+		for _, member := range h.cluster.ListMembers(key.Partition) {
+			require.NotNil(h.t, member.ReadBlock(key), "block %s on %s", key, member.Address)
 		}
 	}
 }
@@ -140,7 +145,7 @@ func (h *harness) measureTraffic(operation func()) blockio.Statistics {
 	}
 }
 
-func (h *harness) setFaults(fault blockiotest.Fault) {
+func (h *harness) setFaults(fault blocklayer.Fault) {
 	for _, server := range h.cluster.Servers {
 		server.SetFault(fault)
 	}

@@ -13,9 +13,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 const maxModelBlockSize = 4 * testBlockSize
@@ -104,10 +104,10 @@ func (h *harness) drawRelative(t *rapid.T, base version) version {
 
 // drawFault makes one server misbehave and heals the others.
 func (h *harness) drawFault(t *rapid.T) {
-	faults := []blockiotest.Fault{
+	faults := []blocklayer.Fault{
 		{}, {Err: errcode.Unreachable}, {Err: errcode.NoSpace}, {Paused: true}, {Delay: time.Second}, {Corrupt: true},
 	}
-	h.setFaults(blockiotest.Fault{Delay: time.Millisecond})
+	h.setFaults(blocklayer.Fault{Delay: time.Millisecond})
 	h.cluster.Servers[rapid.IntRange(0, 5).Draw(t, "server")].SetFault(rapid.SampledFrom(faults).Draw(t, "fault"))
 }
 
@@ -190,11 +190,13 @@ func TestWriterMatchesModel(t *testing.T) {
 // collectGarbage deletes every block that neither root nor the open transaction protects.
 func (h *harness) collectGarbage(root *protocol.Root, open block.TransactionID) {
 	live := h.listReferences(root)
+	var garbage []block.Key
 	for _, key := range h.cluster.ListBlocks() {
 		if !live[key] && key.Transaction != open {
-			h.cluster.DeleteBlock(key)
+			garbage = append(garbage, key)
 		}
 	}
+	h.cluster.DeleteBlocks(garbage...)
 }
 
 func TestReaderMatchesModel(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 func TestResumableWriterKeepsEveryAcceptedByte(t *testing.T) {
@@ -19,7 +19,7 @@ func TestResumableWriterKeepsEveryAcceptedByte(t *testing.T) {
 		for range rapid.IntRange(1, 4).Draw(t, "outage_count") {
 			model = applyMutations(model, h.mutateWriter(t, writer, base.model))
 
-			h.setFaults(blockiotest.Fault{Err: errcode.Unreachable})
+			h.setFaults(blocklayer.Fault{Err: errcode.Unreachable})
 			offset, content := drawOffset(t, 40), h.generateBytes(max(1, drawOffset(t, 12)))
 			count, writeError := writer.WriteAt(ctx, content, int64(offset))
 			if count > 0 {
@@ -29,7 +29,7 @@ func TestResumableWriterKeepsEveryAcceptedByte(t *testing.T) {
 			for _, err := range []error{writeError, flushError} {
 				require.True(t, err == nil || errcode.IsTransient(err), "error: %v", err)
 			}
-			h.setFaults(blockiotest.Fault{})
+			h.setFaults(blocklayer.Fault{})
 
 			if rapid.Bool().Draw(t, "changes_transaction") {
 				target := h.openWriter(base.root)

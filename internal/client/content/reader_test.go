@@ -11,7 +11,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 // Each pattern reads a whole file. On a virtual clock, the elapsed time counts the round trips that did not overlap.
@@ -56,7 +56,7 @@ func TestReadAheadOverlapsRoundTripsAndLoadsEachBlockOnce(t *testing.T) {
 				content, output := h.generateBytes(size), make([]byte, size)
 				reader := h.openReader(h.createFile(content))
 				defer reader.Close()
-				h.setFaults(blockiotest.Fault{Delay: roundTrip})
+				h.setFaults(blocklayer.Fault{Delay: roundTrip})
 				start := time.Now()
 				traffic := h.measureTraffic(func() { require.NoError(t, readFile(reader, output)) })
 				require.True(t, bytes.Equal(content, output))
@@ -83,7 +83,7 @@ func TestRandomBlockReadsAreNeitherPrefetchedNorCached(t *testing.T) {
 func TestReadOfCollectedVersionFails(t *testing.T) {
 	h := newHarness(t, defaultMemoryLimits)
 	reader := h.openReader(h.createFile([]byte("content")))
-	h.cluster.DeleteBlock(h.cluster.ListBlocks()[0])
+	h.cluster.DeleteBlocks(h.cluster.ListBlocks()[0])
 	count, err := reader.ReadAt(ctx, make([]byte, 3), 0)
 	require.Zero(t, count)
 	require.ErrorIs(t, err, errcode.Corrupt)

@@ -17,10 +17,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio/blockiotest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 func TestSmallCommitIsOneBatchAtAnyCloneDepth(t *testing.T) {
@@ -161,7 +161,7 @@ func TestStalledUploadsBlockWritesAndCloseFreesMemory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		h := newHarness(t, defaultMemoryLimits)
 		defer h.blocks.Close()
-		h.setFaults(blockiotest.Fault{Paused: true})
+		h.setFaults(blocklayer.Fault{Paused: true})
 		writer := h.openWriter(h.newEmptyRoot(testBlockSize, 4))
 		writeContext, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
@@ -180,7 +180,7 @@ func TestStalledUploadsBlockWritesAndCloseFreesMemory(t *testing.T) {
 func TestFailedUploadFailsEveryLaterCall(t *testing.T) {
 	h := newHarness(t, defaultMemoryLimits)
 	base := h.createFile([]byte("old"))
-	h.setFaults(blockiotest.Fault{Err: errcode.NoSpace})
+	h.setFaults(blocklayer.Fault{Err: errcode.NoSpace})
 	writer := h.openWriter(base)
 	_, err := writer.WriteFrom(ctx, h.random, 0)
 	require.ErrorIs(t, err, errcode.NoSpace)
@@ -189,7 +189,7 @@ func TestFailedUploadFailsEveryLaterCall(t *testing.T) {
 	require.NoError(t, emptied.Truncate(ctx, 0))
 	h.requireContent(nil, h.flush(emptied))
 
-	h.setFaults(blockiotest.Fault{})
+	h.setFaults(blocklayer.Fault{})
 	_, err = writer.Flush(ctx)
 	require.ErrorIs(t, err, errcode.NoSpace)
 }
@@ -230,9 +230,7 @@ func TestWriterRefusesInvalidInput(t *testing.T) {
 func TestDamagedFileCanBeOverwrittenButNotPatched(t *testing.T) {
 	h := newHarness(t, defaultMemoryLimits)
 	base := h.createFile(h.generateBytes(20 * testBlockSize))
-	for _, key := range h.cluster.ListBlocks() {
-		h.cluster.DeleteBlock(key)
-	}
+	h.cluster.DeleteBlocks(h.cluster.ListBlocks()...)
 	h.Client = NewClient(sched.System, h.cluster.NewClient(blockio.Options{}))
 
 	patched := h.openWriter(base)
@@ -255,7 +253,7 @@ func TestWritingEqualContentReplacesEachLostBlock(t *testing.T) {
 		content := h.generateBytes(6 * testBlockSize)
 		base := h.createFile(content)
 		lost := slices.SortedFunc(maps.Keys(h.listReferences(base)), block.Key.Compare)[lostIndex]
-		h.cluster.DeleteBlock(lost)
+		h.cluster.DeleteBlocks(lost)
 
 		repaired := h.patchFile(base, content, 0)
 		require.NotContains(t, h.listReferences(repaired), lost)

@@ -1,6 +1,7 @@
 package clienttest
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,15 +11,16 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 // CollectGarbage deletes at once every block that is not protected, which is the most that a collector may ever do. It
 // returns the number of blocks that remain.
 func (c *Cluster) CollectGarbage(t testing.TB) (blockCount int) {
 	t.Helper()
-	loader := c.Blocks.NewClient(blockio.Options{Scheduler: c.Scheduler})
+	loader := c.Cluster.NewClient(blockio.Options{Scheduler: c.Scheduler})
 	defer loader.Close()
-	require.NoError(t, c.Database.ReadLocal(func(reader state.Reader) error {
+	require.NoError(t, c.Leader.Database.ReadLocal(func(reader state.Reader) error {
 		reachable := map[block.Key]bool{}
 		for version := range namespace.ScanVersions(reader, namespace.VersionKey{}) {
 			if version.PurgedRevision != 0 {
@@ -33,19 +35,17 @@ func (c *Cluster) CollectGarbage(t testing.TB) (blockCount int) {
 				}))
 		}
 		closed := namespace.GetFrontier(reader)
-		for _, key := range c.Blocks.ListBlocks() {
-			if closed.Contains(key.Transaction) && !reachable[key] {
-				c.Blocks.DeleteBlock(key)
-			}
-		}
+		c.DeleteBlocks(slices.DeleteFunc(c.ListBlocks(), func(key block.Key) bool {
+			return !closed.Contains(key.Transaction) || reachable[key]
+		})...)
 		return nil
 	}))
-	return len(c.Blocks.ListBlocks())
+	return len(c.ListBlocks())
 }
 
 // IsPurged reports whether the catalog has stopped protecting a version.
 func (c *Cluster) IsPurged(version uint64) (isPurged bool) {
-	panicOnError(c.Database.ReadLocal(func(reader state.Reader) error {
+	blocklayer.PanicOnError(c.Leader.Database.ReadLocal(func(reader state.Reader) error {
 		isPurged = namespace.GetVersionRoot(reader, version) == nil
 		return nil
 	}))
@@ -54,7 +54,7 @@ func (c *Cluster) IsPurged(version uint64) (isPurged bool) {
 
 // IsClosed reports whether the catalog has stopped protecting a transaction.
 func (c *Cluster) IsClosed(transaction block.TransactionID) (isClosed bool) {
-	panicOnError(c.Database.ReadLocal(func(reader state.Reader) error {
+	blocklayer.PanicOnError(c.Leader.Database.ReadLocal(func(reader state.Reader) error {
 		closed := namespace.GetFrontier(reader)
 		isClosed = closed.Contains(transaction)
 		return nil

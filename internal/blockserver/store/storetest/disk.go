@@ -60,6 +60,9 @@ type Disk struct {
 // NewDisk returns an empty Disk.
 func NewDisk() *Disk { return wrapMemFS(vfs.NewCrashableMem()) }
 
+// NewUncrashableDisk returns an empty Disk that does not support Crash. Its syncs do not copy the file.
+func NewUncrashableDisk() *Disk { return wrapMemFS(vfs.NewMem()) }
+
 func wrapMemFS(memory *vfs.MemFS) *Disk {
 	return &Disk{MemFS: memory, unsyncedEntries: map[string]bool{}}
 }
