@@ -33,11 +33,7 @@ func (a *application) withClient(run func(context.Context, *cowstore.Client, []s
 }
 
 func (a *application) dialClient(ctx context.Context, options ...cowstore.Option) (*cowstore.Client, error) {
-	path, err := a.getConfigPath()
-	if err != nil {
-		return nil, err
-	}
-	configuration, err := cowstore.LoadConfig(path)
+	configuration, err := a.loadClientConfig()
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +41,14 @@ func (a *application) dialClient(ctx context.Context, options ...cowstore.Option
 		options = append(options, cowstore.WithTimeout(a.timeout))
 	}
 	return cowstore.Dial(ctx, configuration, options...)
+}
+
+func (a *application) loadClientConfig() (cowstore.Config, error) {
+	path, err := a.getConfigPath()
+	if err != nil {
+		return cowstore.Config{}, err
+	}
+	return cowstore.LoadConfig(path)
 }
 
 // commitFile commits the one operation that stage adds, and prints the entry that it wrote.

@@ -1,13 +1,19 @@
 package cli
 
 import (
+	"context"
+	"io"
 	"log/slog"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/mount"
+	"github.com/timbrel-animation/cowstore/internal/node/asynclog"
 )
 
 func newMountCommand(app *application) *cobra.Command {
@@ -15,20 +21,14 @@ func newMountCommand(app *application) *cobra.Command {
 	cacheSize := int64(64 << 20)
 	command := &cobra.Command{
 		Use:   "mount DIRECTORY",
-		Short: "Serve the store as a file system, until SIGINT or SIGTERM",
+		Short: "Serve the store as a file system, until SIGINT, SIGTERM or SIGHUP",
 		Args:  cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			options.Directory, options.Logger = arguments[0], slog.New(slog.NewTextHandler(app.stderr, nil))
-			client, err := app.dialClient(command.Context(),
-				cowstore.WithCacheSize(cacheSize), cowstore.WithLogger(options.Logger), cowstore.WithResumableWrites())
+			options.Directory = arguments[0]
+			traffic, err := app.serveMount(command.Context(), options, cacheSize)
 			if err != nil {
 				return err
 			}
-			defer client.Close()
-			if err := mount.Serve(command.Context(), client, options); err != nil {
-				return err
-			}
-			traffic := client.Statistics()
 			uploaded, downloaded := int64(traffic.UploadedBytes), int64(traffic.DownloadedBytes)
 			return app.printMessage(map[string]int64{"uploaded_bytes": uploaded, "downloaded_bytes": downloaded},
 				"unmounted %s: uploaded %s, downloaded %s",
@@ -41,4 +41,37 @@ func newMountCommand(app *application) *cobra.Command {
 	command.Flags().StringVar(&options.RecoveryDirectory, "recovery-directory", "/var/tmp",
 		"local `DIRECTORY` that keeps a save which the cluster cannot store; if empty, such a save is discarded")
 	return command
+}
+
+// serveMount returns the mount's traffic once it has ended and its log is written.
+func (a *application) serveMount(
+	ctx context.Context, options mount.Options, cacheSize int64,
+) (traffic cowstore.Statistics, err error) {
+	// Under nohup, the mount outlives its terminal.
+	if !signal.Ignored(syscall.SIGHUP) {
+		var stop context.CancelFunc
+		ctx, stop = signal.NotifyContext(ctx, syscall.SIGHUP)
+		defer stop()
+	}
+	logger, stopLogging := asynclog.NewLogger(a.stderr, func(output io.Writer) slog.Handler {
+		return slog.NewTextHandler(output, nil)
+	})
+	defer stopLogging()
+	client, err := a.dialClient(ctx,
+		cowstore.WithCacheSize(cacheSize), cowstore.WithLogger(logger), cowstore.WithResumableWrites())
+	if err != nil {
+		return traffic, err
+	}
+	defer client.Close()
+	config, err := a.loadClientConfig()
+	if err != nil {
+		return traffic, err
+	}
+	options.Logger, options.ClusterID = logger, config.ClusterID
+	options.Timeout, options.FileTimeout = a.timeout, outage.Timeout
+	if a.hasTimeout {
+		options.FileTimeout = a.timeout
+	}
+	err = mount.Serve(ctx, client, options)
+	return client.Statistics(), err
 }

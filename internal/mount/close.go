@@ -18,42 +18,74 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 		return fuse.OK
 	}
 	n := handle.inode
-	n.flushCount.Add(1)
-	closer, _ := inspectThread(int(in.Pid))
-	isProducer := recordFlush(handle, closer)
-	if !isProducer && !closer.isExiting {
-		// A child drops an inherited descriptor, usually in execve, where it blocks any search that inspects it.
+	closer, mayBeLast := recordFlush(handle, int(in.Pid))
+	if !mayBeLast {
 		return fuse.OK
-	}
-	device, err := h.getDevice()
-	if err != nil {
-		return h.convertError(err)
 	}
 	n.closeMutex.Lock()
 	defer n.closeMutex.Unlock()
-	search := holderSearch{file: fileIdentity{device, n.inodeNumber}, flushCount: &n.flushCount, waitsForExec: isProducer}
-	handles, result := search.addHandles(handle), searchResult{isHeld: true}
-	if handles != nil {
-		// The search runs without the inode's mutex: /proc/PID/maps can wait for a page fault, and that for a READ.
-		search.knownIDs = slices.Compact(append(search.knownIDs, int(in.Pid)))
-		result = search.findHolder()
+	isLast := detectLastClose(handle, closer, h.device)
+	defer h.lockPathAndInode(n)()
+	if !isLast {
+		return h.convertError(n.getPendingError())
 	}
-	return h.convertError(h.finishFlush(handle, handles, result))
+	return h.convertError(h.publisher.closeDraft(n))
 }
 
-// recordFlush reports whether the closing process has opened the handle or written through it.
-func recordFlush(handle *fileHandle, closer threadState) (isProducer bool) {
+// closingThread is the sender of a FLUSH.
+type closingThread struct {
+	threadState
+	threadID int
+	// isProducer means that its process has opened the handle or written through it.
+	isProducer bool
+}
+
+// recordFlush notes that a thread closes one of the handle's descriptors.
+func recordFlush(handle *fileHandle, threadID int) (closer closingThread, mayBeLast bool) {
+	handle.inode.flushCount.Add(1)
+	state, err := inspectThread(threadID)
 	handle.inode.mutex.Lock()
 	defer handle.inode.mutex.Unlock()
-	handle.wasFlushed = true
-	if handle.isDirty && closer.isKilled {
-		handle.recordKill(closer.processID)
+	if handle.isDirty && err != nil {
+		handle.uninspectedClosers = append(handle.uninspectedClosers, threadID)
+	} else if handle.isDirty {
+		handle.recordClose(state)
 	}
-	return closer.processID == handle.opener.processID || slices.Contains(handle.listWriters(), closer.processID)
+	isOpener := state.processID == handle.opener.processID
+	handle.wasFlushed, handle.wasFlushedByOpener = true, handle.wasFlushedByOpener || isOpener || err != nil
+	closer = closingThread{state, threadID, isOpener || handle.isWrittenBy(state.processID)}
+	// Otherwise a child drops an inherited descriptor, usually in execve, where it blocks any search that inspects it.
+	return closer, err == nil && (closer.isProducer || state.isExiting)
+}
+
+// detectLastClose reports whether flushed and the inode's dirty handles are provably closed, and then marks them so.
+func detectLastClose(flushed *fileHandle, closer closingThread, device uint64) bool {
+	n := flushed.inode
+	search := holderSearch{
+		file: fileIdentity{device, n.inodeNumber}, flushCount: &n.flushCount, waitsForExec: closer.isProducer,
+	}
+	handles, result := search.addHandles(flushed), searchResult{isHeld: true}
+	if handles != nil {
+		// The search runs without the inode's mutex: /proc/PID/maps can wait for a page fault, and that for a READ.
+		search.knownIDs = slices.Compact(append(search.knownIDs, closer.threadID))
+		result = search.findHolder()
+	}
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if flushed.mapperID = result.mapperID; result.isHeld {
+		return false
+	}
+	for _, handle := range handles {
+		handle.isClosed = true
+		if handle.isDirty {
+			handle.detectKills(closer.processID)
+		}
+	}
+	return true
 }
 
 // addHandles adds and returns the handles that must all be closed for the draft to be complete. It returns none if one
-// of them is certainly open.
+// of them is certainly open, or must wait for its RELEASE.
 func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 	n := flushed.inode
 	n.mutex.RLock()
@@ -63,29 +95,13 @@ func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 		handles = append(handles, flushed)
 	}
 	for _, handle := range handles {
-		if !handle.wasFlushed {
+		if !handle.wasFlushed || len(handle.uninspectedClosers) > 0 {
 			return nil
 		}
 		s.openers = append(s.openers, handle.opener)
 		s.knownIDs = slices.Concat(s.knownIDs, []int{handle.opener.processID}, handle.listWriters())
 	}
 	return handles
-}
-
-func (h *fileHandler) finishFlush(flushed *fileHandle, handles []*fileHandle, result searchResult) error {
-	n := flushed.inode
-	defer h.lockPathAndInode(n)()
-	flushed.mapperID = result.mapperID
-	if result.isHeld {
-		return n.getPendingError()
-	}
-	for _, handle := range handles {
-		handle.isClosed = true
-		if handle.isDirty {
-			handle.detectKills()
-		}
-	}
-	return h.publisher.closeDraft(n)
 }
 
 // Release implements fuse.RawFileSystem.
@@ -108,9 +124,7 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 	defer p.lockPathAndInode(n)()
 	handle.isClosed = true
 	if handle.isDirty {
-		if handle.mapperID != 0 {
-			handle.detectMapperKill()
-		}
+		handle.recordRelease()
 		err = p.closeDraft(n)
 	}
 	handle.isDirty = false
@@ -118,6 +132,7 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 	if len(n.handles) == 0 {
 		n.dropDraft()
 		n.setReader(nil)
+		n.hasAbandonedRequest.Store(false)
 	}
 	return err
 }

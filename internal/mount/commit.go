@@ -13,8 +13,8 @@ import (
 // publisher creates drafts, and decides when and under which name each is committed.
 type publisher struct {
 	*volume
-	recoveryDirectory string
-	stagingBudget     *semaphore.Weighted
+	spools        *spoolDirectory
+	stagingBudget *semaphore.Weighted
 	// stopping is closed when the shutdown begins.
 	stopping chan struct{}
 }
@@ -25,7 +25,7 @@ func (h *fileHandler) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 	handle := h.files.getHandle(in.Fh)
 	n := handle.inode
 	defer h.lockPathAndInode(n)()
-	if n.isInterrupted() && !handle.hasWrittenData(int(in.Pid)) {
+	if n.isInterrupted() && !handle.canRepair(int(in.Pid)) {
 		return h.convertError(errWriterKilled)
 	}
 	return h.convertError(h.publisher.publishDraft(n))
@@ -63,6 +63,9 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 	case errors.Is(err, cowstore.ErrConflict) && n.diversion == nil:
 		p.divertInode(n, conflictLabel, err)
 		return p.commitDraft(n)
+	case errors.Is(err, errRequestAbandoned):
+		p.divertInode(n, recoveryLabel, err)
+		return p.commitDraft(n)
 	case isTransient(err):
 		return err
 	case err != nil:
@@ -86,4 +89,13 @@ func (p *publisher) failInode(n *kernelInode, cause error) {
 	p.saveLocalCopy(n, cause)
 	n.dropDraft()
 	p.inodes.detachInode(n)
+}
+
+func (p *publisher) isStopping() bool {
+	select {
+	case <-p.stopping:
+		return true
+	default:
+		return false
+	}
 }

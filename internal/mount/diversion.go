@@ -2,25 +2,18 @@ package mount
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
-	"os"
-	"path"
-	"strings"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/filename"
 )
 
 const (
-	conflictLabel = "conflict"
-	recoveryLabel = "recovered"
-	// maxExtensionLength bounds the suffix that a diverted name keeps at its end, so that applications can open the file.
-	maxExtensionLength    = 32
+	conflictLabel         = "conflict"
+	recoveryLabel         = "recovered"
 	recoveryRetryInterval = time.Second
 )
 
-var errWriterKilled = errors.New("a process was killed while it was writing the file")
+var errWriterKilled = errors.New("a process that was writing the file was killed, or its exit could not be inspected")
 
 // diversion redirects an inode's commits to another name in its directory.
 type diversion struct {
@@ -32,23 +25,9 @@ type diversion struct {
 func (p *publisher) divertInode(n *kernelInode, label string, cause error) {
 	if n.diversion == nil && !n.isUnlinked {
 		_, name := p.inodes.getLocation(n)
-		n.diversion, n.info.Version = &diversion{name: formatDivertedName(name, label), cause: cause}, 0
+		n.diversion, n.info.Version = &diversion{name: filename.FormatDiverted(name, label), cause: cause}, 0
 		p.inodes.detachInode(n)
 	}
-}
-
-// formatDivertedName turns scene.blend into scene.LABEL-HOST-TIME-RANDOM.blend.
-func formatDivertedName(name, label string) string {
-	extension := path.Ext(name)
-	if extension == name || len(extension) > maxExtensionLength {
-		extension = ""
-	}
-	hostName, _ := os.Hostname()
-	hostName, _, _ = strings.Cut(hostName, ".")
-	suffix := fmt.Sprintf(".%s-%s-%s-%06x%s", label, hostName, time.Now().Format("20060102-150405"),
-		rand.N(1<<24), extension)
-	stem := strings.TrimSuffix(name, extension)
-	return strings.ToValidUTF8(stem[:min(len(stem), limits.MaxNameLength-len(suffix))], "") + suffix
 }
 
 func (v *volume) logDiversion(intendedPath, actualPath string, cause error) {

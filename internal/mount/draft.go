@@ -40,13 +40,13 @@ type draft struct {
 
 // newDraft returns a draft with the content of n.
 func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
-	blockSize, err := p.client.GetBlockSize(p.ctx)
+	blockSize, err := p.client.GetBlockSize(p.fileCtx)
 	d := &draft{volume: p.volume, inode: n, size: n.info.Size}
 	d.staged = stagingBuffer{budget: p.stagingBudget, blockSize: blockSize}
 	d.changes.baseSize = d.size
 	base := n.info
 	base.Path = p.inodes.getPath(n)
-	d.spool = newSpool(p.recoveryDirectory, base)
+	d.spool = p.spools.newSpool(base)
 	if err == nil && d.size > 0 {
 		err = d.beginFile(n.reader)
 	}
@@ -61,7 +61,7 @@ func (d *draft) beginFile(base *cowstore.Reader) error {
 	path := d.volume.inodes.getCatalogPath(d.inode)
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
 		if base == nil {
-			return transaction.Create(d.volume.ctx, path, cowstore.KeepOpen())
+			return transaction.Create(d.volume.fileCtx, path, cowstore.KeepOpen())
 		}
 		return transaction.CloneReader(base, path, cowstore.KeepOpen())
 	})
@@ -69,7 +69,7 @@ func (d *draft) beginFile(base *cowstore.Reader) error {
 
 // replaceFile replaces the draft's file with the one that addFile adds to a new transaction. A failure changes nothing.
 func (d *draft) replaceFile(addFile func(*cowstore.Transaction) (*cowstore.File, error)) error {
-	transaction, err := d.volume.client.Begin(d.volume.ctx)
+	transaction, err := d.volume.client.Begin(d.volume.fileCtx)
 	if err != nil {
 		return err
 	}
@@ -105,12 +105,12 @@ func (d *draft) prepareFile() error {
 // renewTransaction moves file to a new transaction if its own has ended, as it does while a workstation is suspended.
 func (d *draft) renewTransaction() error {
 	if !d.hasLostTransaction {
-		if err := d.transaction.CheckLease(d.volume.ctx); !errors.Is(err, cowstore.ErrLeaseExpired) {
+		if err := d.transaction.CheckLease(d.volume.fileCtx); !errors.Is(err, cowstore.ErrLeaseExpired) {
 			return err
 		}
 	}
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
-		return transaction.Adopt(d.volume.ctx, d.file)
+		return transaction.Adopt(d.volume.fileCtx, d.file)
 	})
 }
 
@@ -150,6 +150,10 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	end := offset + int64(len(p))
 	if end > limits.MaxFileSize {
 		return syscall.EFBIG
+	}
+	if d.spool.isUnused() {
+		// A new file has no path yet when its draft is created.
+		d.spool.header.Path = d.volume.inodes.getPath(d.inode)
 	}
 	d.spool.writeAt(p, offset)
 	d.changes.addWrite(offset, int64(len(p)))
@@ -224,20 +228,23 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if err := d.prepareFile(); err != nil {
 		return nil, err
 	}
+	if d.inode.hasAbandonedRequest.Load() && d.inode.diversion == nil {
+		return nil, errRequestAbandoned
+	}
 	if err := cmp.Or(d.file.SaveAs(path, d.listOptions()...), d.transaction.RequireLocks(d.requiredLocks...)); err != nil {
 		return nil, err
 	}
-	_, err := d.transaction.Commit(d.volume.ctx)
+	_, err := d.transaction.Commit(d.volume.fileCtx)
 	isUnknown := errors.Is(err, cowstore.ErrOutcomeUnknown)
 	d.hasLostTransaction = isUnknown || isTransactionClosed(err)
 	if !isUnknown {
 		return d.file.Committed(), err
 	}
-	result, err := d.volume.client.Resolve(d.volume.ctx, d.transaction.ID())
+	result, err := d.volume.client.Resolve(d.volume.fileCtx, d.transaction.ID())
 	if err != nil {
 		return nil, err
 	}
-	return d.volume.client.OpenVersion(d.volume.ctx, path, result.Files[0].Version)
+	return d.volume.client.OpenVersion(d.volume.fileCtx, path, result.Files[0].Version)
 }
 
 // listOptions returns the precondition and the attributes of the commit.

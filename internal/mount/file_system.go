@@ -2,7 +2,6 @@ package mount
 
 import (
 	"context"
-	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -10,8 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore"
 )
 
-// fileSystem combines the handlers of the FUSE requests. They ignore interrupts: the client's timeout bounds each
-// request, and an interrupted commit would have an unknown outcome.
+// fileSystem combines the handlers of the FUSE requests.
 type fileSystem struct {
 	*volume
 	*attributeHandler
@@ -32,15 +30,12 @@ type defaultHandler struct{ fuse.RawFileSystem }
 func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, options Options) *fileSystem {
 	v := &volume{
 		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(),
-		inodes: newInodeTable(root, newInodePathCheck(ctx, client)),
-		getDevice: sync.OnceValues(func() (uint64, error) {
-			identity, err := identifyFile(options.Directory)
-			return identity.device, err
-		}),
+		inodes:  newInodeTable(root, newInodePathCheck(ctx, client)),
+		fileCtx: client.NewTransferContext(ctx),
 	}
 	resolver := &resolver{volume: v}
 	publisher := &publisher{
-		volume: v, recoveryDirectory: options.RecoveryDirectory,
+		volume: v, spools: newSpoolDirectory(options),
 		stagingBudget: semaphore.NewWeighted(stagingBudgetSize), stopping: make(chan struct{}),
 	}
 	opens := &openHandler{volume: v, publisher: publisher, resolver: resolver}

@@ -21,16 +21,25 @@ type fileHandle struct {
 
 	// The inode's mutex guards the remaining fields, which only writers use.
 	opener opener
-	// isDirty means that the handle has contributed to the inode's draft.
-	isDirty bool
-	// writers maps the threads that wrote data to the draft through this handle to their processes.
-	writers map[int]int
+	contribution
 	// writtenBackAt is when the kernel last wrote pages of a shared mapping to the inode.
 	writtenBackAt time.Time
 	// mapperID is the process that still had the file mapped when the last descriptor was closed, or 0.
 	mapperID int
 	// wasFlushed means that some descriptor has been closed, and isClosed that all of them have.
-	wasFlushed, isClosed bool
+	wasFlushed, wasFlushedByOpener, isClosed bool
+}
+
+// contribution is a handle's part in the inode's current draft.
+type contribution struct {
+	// isDirty means that the draft is incomplete until the handle is closed.
+	isDirty bool
+	// writers maps the threads that wrote data to the draft through the handle to their processes.
+	writers map[int]int
+	// kills are the processes whose death has interrupted the draft.
+	kills []threadState
+	// uninspectedClosers are the threads that closed a descriptor, and of which it is unknown whether they were killed.
+	uninspectedClosers []int
 }
 
 // attachHandle requires n's mutex.

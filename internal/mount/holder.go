@@ -2,6 +2,7 @@ package mount
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -88,13 +89,13 @@ func (s *holderSearch) scanUntilStable() searchResult {
 	return searchResult{isHeld: true}
 }
 
+// scanProcesses regards a live process that cannot be scanned as a holder, if it may have the descriptor.
 func (s *holderSearch) scanProcesses() searchResult {
 	for _, processID := range s.knownIDs {
 		result, err := s.scanProcess(processID)
 		if err != nil {
-			// A live process that cannot be inspected may hold the file.
 			state, err := inspectThread(processID)
-			result.isHeld = err == nil && !state.isExiting
+			result.isHeld = (err != nil || !state.isExiting) && !isReaped(processID)
 		}
 		if result.isHeld {
 			result.isCloseOnExec = false
@@ -106,12 +107,21 @@ func (s *holderSearch) scanProcesses() searchResult {
 		if !slices.ContainsFunc(s.openers, func(o opener) bool { return o.olderProcesses[processID] != inodeNumber }) {
 			continue
 		}
-		// An error means that the process has exited or belongs to another user.
-		if result, _ := s.scanProcess(processID); result.isHeld {
+		result, err := s.scanProcess(processID)
+		if result.isHeld = result.isHeld || err != nil && s.mayHaveInherited(processID); result.isHeld {
 			return result
 		}
 	}
 	return searchResult{isHeld: err != nil}
+}
+
+// mayHaveInherited rules out the unrelated processes of other users, which can never be scanned.
+func (s *holderSearch) mayHaveInherited(processID int) bool {
+	state, err := inspectThread(processID)
+	if err != nil {
+		return !isReaped(processID)
+	}
+	return !state.isExiting && (state.userID == os.Getuid() || slices.Contains(s.knownIDs, state.parentID))
 }
 
 func (s *holderSearch) scanProcess(processID int) (searchResult, error) {

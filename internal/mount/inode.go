@@ -41,6 +41,10 @@ type kernelInode struct {
 	// closeMutex serializes the searches for holders, and flushCount counts FLUSH requests.
 	closeMutex sync.Mutex
 	flushCount atomic.Uint64
+	// hasAbandonedRequest means that a write or a close has failed without its handler's knowledge. It diverts the draft.
+	hasAbandonedRequest atomic.Bool
+	// timedOutAt is when a request on one of the inode's handles last timed out.
+	timedOutAt atomic.Pointer[time.Time]
 
 	// mutex guards the remaining fields. It is held for reading during a read, and for writing during a commit.
 	mutex sync.RWMutex
@@ -157,7 +161,7 @@ func (n *kernelInode) dropDraft() {
 		n.draft = nil
 	}
 	for _, handle := range n.handles {
-		handle.isDirty, handle.writers = false, nil
+		handle.contribution = contribution{}
 	}
 }
 

@@ -1,12 +1,13 @@
 package mount
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
-// interruption records that a process was killed while it was producing a draft. A close does not publish such a draft.
-// The functions of this file require the inode's mutex.
+// interruption records that a process was killed while it was producing a draft, or may have been. A close does not
+// publish such a draft. The functions of this file require the inode's mutex.
 type interruption uint8
 
 const (
@@ -14,11 +15,17 @@ const (
 	// interruptedBeforeWrite means that a holder of the descriptor was killed when nobody had written data, as in
 	// `command > file`. A later write shows that it was not the producer.
 	interruptedBeforeWrite
+	// interruptedInChild means that a writer other than the opener was killed. Its supervisor can still finish the save.
+	interruptedInChild
 	interruptedInWrite
 )
 
-// unmapTimeout bounds the time from the writeback that an unmapping causes to its RELEASE.
-const unmapTimeout = 2 * time.Second
+const (
+	// unmapTimeout bounds the time from the writeback that an unmapping causes to its RELEASE.
+	unmapTimeout = 2 * time.Second
+	// unknownProcessID stands for a writer that could not be inspected, and so for any process.
+	unknownProcessID = -1
+)
 
 func (n *kernelInode) isInterrupted() bool {
 	return n.draft != nil && n.draft.interruption != notInterrupted
@@ -43,11 +50,12 @@ func (h *fileHandle) recordWriter(threadID int) {
 	if h.writers == nil {
 		h.writers = map[int]int{}
 	}
-	h.writers[threadID] = h.opener.processID
-	if threadID != h.opener.processID {
-		if state, err := inspectThread(threadID); err == nil {
-			h.writers[threadID] = state.processID
-		}
+	if threadID == h.opener.processID {
+		h.writers[threadID] = threadID
+	} else if state, err := inspectThread(threadID); err == nil {
+		h.writers[threadID] = state.processID
+	} else {
+		h.writers[threadID] = unknownProcessID
 	}
 }
 
@@ -60,47 +68,91 @@ func (n *kernelInode) recordWriteback() {
 			continue
 		}
 		handle.isDirty, handle.writtenBackAt = true, time.Now()
-		if handle.mapperID != 0 && isProcessKilled(handle.mapperID) {
+		// The search cannot find the mapping of a non-dumpable process, which is then most likely the opener.
+		if handle.wasFlushed && inspectProcess(cmp.Or(handle.mapperID, handle.opener.processID)).isKilled {
 			n.draft.interruption = interruptedInWrite
 		}
 	}
 }
 
-// recordKill notes that a process which held the handle was killed. One that merely inherited the descriptor of another
-// writer interrupts nothing.
-func (h *fileHandle) recordKill(processID int) {
-	switch d := h.inode.draft; {
-	case h.isWrittenBy(processID):
-		d.interruption = interruptedInWrite
-	case len(h.writers) == 0:
-		d.interruption = max(d.interruption, interruptedBeforeWrite)
+// recordClose notes how the thread that closes one of the dirty handle's descriptors ends.
+func (h *fileHandle) recordClose(closer threadState) {
+	if closer.isKilled {
+		h.recordKill(closer)
+	} else if d := h.inode.draft; d.interruption != interruptedInWrite && h.isFinishedBy(closer) {
+		d.interruption = notInterrupted
 	}
 }
 
-// detectKills finds the killed processes whose FLUSH has not been served yet.
-func (h *fileHandle) detectKills() {
+// isFinishedBy reports whether closer supervises the killed processes and regards the file as complete, as a program
+// that has terminated its pool of workers does. A shell that only ends the redirection of `killed > file` does not, and
+// neither does timeout(1), which exits with an error.
+func (h *fileHandle) isFinishedBy(closer threadState) bool {
+	isOpener := closer.processID == h.opener.processID
+	isSupervisor := slices.ContainsFunc(h.kills, func(k threadState) bool {
+		return isOpener || k.parentID == closer.processID
+	})
+	return isSupervisor &&
+		(closer.hasSucceeded || isOpener && !h.wasFlushedByOpener || slices.Contains(h.listWriters(), closer.processID))
+}
+
+// recordKill notes that a process which held the handle was killed. One that merely inherited the descriptor of another
+// writer interrupts nothing.
+func (h *fileHandle) recordKill(killed threadState) {
+	if slices.ContainsFunc(h.kills, func(k threadState) bool { return k.processID == killed.processID }) {
+		return
+	}
+	var level interruption
+	switch isWriter := h.isWrittenBy(killed.processID); {
+	case isWriter && killed.processID == h.opener.processID:
+		level = interruptedInWrite
+	case isWriter:
+		level = interruptedInChild
+	case len(h.writers) == 0:
+		level = interruptedBeforeWrite
+	default:
+		return
+	}
+	h.kills = append(h.kills, killed)
+	h.inode.draft.interruption = max(h.inode.draft.interruption, level)
+}
+
+// detectKills finds the killed processes whose FLUSH has not been served yet. inspectedID needs no second inspection.
+func (h *fileHandle) detectKills(inspectedID int) {
 	for _, processID := range append(h.listWriters(), h.opener.processID) {
-		if isProcessKilled(processID) {
-			h.recordKill(processID)
+		if processID == inspectedID {
+			continue
+		}
+		if state := inspectProcess(processID); state.isKilled {
+			h.recordKill(state)
 		}
 	}
 }
 
-// detectMapperKill examines the end of a handle that only a mapping kept open. If the process has been reaped, a recent
-// writeback has shown how it ended; without one, it may have been killed.
-func (h *fileHandle) detectMapperKill() {
-	state, err := inspectThread(h.mapperID)
-	if state.isKilled || err != nil && time.Since(h.writtenBackAt) > unmapTimeout {
-		h.inode.draft.interruption = interruptedInWrite
+// recordRelease takes the last opportunity to show that the dirty handle was closed normally. A closer that could not
+// be inspected at its FLUSH must still exist. If a process that held only a mapping has been reaped, a recent writeback
+// has shown how it ended.
+func (h *fileHandle) recordRelease() {
+	threadIDs := h.uninspectedClosers
+	if h.mapperID != 0 {
+		threadIDs = append(threadIDs, h.mapperID)
+	}
+	for index, threadID := range threadIDs {
+		state, err := inspectThread(threadID)
+		wasInspected := index == len(h.uninspectedClosers) && time.Since(h.writtenBackAt) < unmapTimeout
+		if state.isKilled || err != nil && (!wasInspected || !isReaped(threadID)) {
+			h.inode.draft.interruption = interruptedInWrite
+		}
 	}
 }
 
-// hasWrittenData reports whether the process of a thread may have written to the draft through the handle.
-func (h *fileHandle) hasWrittenData(threadID int) bool {
-	state, _ := inspectThread(threadID)
-	return h.isWrittenBy(state.processID)
+// canRepair reports whether an fsync by the thread may publish an interrupted draft.
+func (h *fileHandle) canRepair(threadID int) bool {
+	state, err := inspectThread(threadID)
+	return err == nil && (h.isWrittenBy(state.processID) || h.isFinishedBy(state))
 }
 
 func (h *fileHandle) isWrittenBy(processID int) bool {
-	return !h.writtenBackAt.IsZero() || slices.Contains(h.listWriters(), processID)
+	writers := h.listWriters()
+	return !h.writtenBackAt.IsZero() || slices.Contains(writers, processID) || slices.Contains(writers, unknownProcessID)
 }

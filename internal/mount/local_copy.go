@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"strings"
@@ -28,8 +29,16 @@ func (p *publisher) saveLocalCopy(n *kernelInode, cause error) {
 		return
 	}
 	_, name := p.inodes.getLocation(n)
-	logger := p.logger.With("path", p.inodes.getPath(n), "cause", cause)
-	if savedPath, err := d.spool.saveCopy(name, d.size); err != nil {
+	savedPath, err := d.spool.saveCopy(name)
+	logLocalCopy(p.logger.With("path", p.inodes.getPath(n), "cause", cause), savedPath, err)
+	if err == nil && p.isStopping() {
+		// The journal remains, so the next mount uploads the copy.
+		d.spool.closeFiles()
+	}
+}
+
+func logLocalCopy(logger *slog.Logger, savedPath string, err error) {
+	if err != nil {
 		logger.Error("unsaved writes could not be kept on the local disk", "error", err)
 	} else {
 		logger.Warn("saved on the local disk", "saved_as", savedPath)
@@ -38,24 +47,27 @@ func (p *publisher) saveLocalCopy(n *kernelInode, cause error) {
 
 // saveCopy makes the spool durable in a new private directory. It returns the path of the whole file or, if part of the
 // content is the base's, of a script that repeats the changes.
-func (s *spool) saveCopy(name string, size int64) (string, error) {
+func (s *spool) saveCopy(name string) (string, error) {
 	if s.failure != nil {
 		return "", s.failure
 	}
-	directory, err := os.MkdirTemp(s.directory, "cowstore-recovered-")
+	content, err := readJournal(s.journal)
+	if err != nil {
+		return "", err
+	}
+	directory, err := os.MkdirTemp(s.directory.path, "cowstore-recovered-")
 	if err != nil {
 		return "", err
 	}
 	dataPath := filepath.Join(directory, name)
 	savedPath := dataPath
-	if s.baseSize > 0 {
+	if content.baseSize > 0 {
 		dataPath, savedPath = filepath.Join(directory, patchDataName), filepath.Join(directory, patchScriptName)
-		err = atomicfile.Save(savedPath, func(output io.Writer) error { return s.writePatchScript(output, size) })
+		err = atomicfile.Save(savedPath, content.writePatchScript)
 	}
-	return savedPath, errors.Join(err, s.file.Truncate(size),
-		unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", s.file.Fd()), unix.AT_FDCWD, dataPath,
-			unix.AT_SYMLINK_FOLLOW),
-		s.file.Sync(), atomicfile.SyncDirectory(os.Open, directory), atomicfile.SyncDirectory(os.Open, s.directory))
+	return savedPath, errors.Join(err, os.Rename(content.dataPath, dataPath),
+		s.addRecord(journalRecord{DataPath: dataPath}), s.data.Sync(),
+		atomicfile.SyncDirectory(os.Open, directory), atomicfile.SyncDirectory(os.Open, s.directory.path))
 }
 
 // The patch script runs without the cluster, so it recognizes the base by its size and modification time. It changes a
@@ -85,41 +97,29 @@ mv -f "$copy" "$file"
 `
 )
 
-func (s *spool) writePatchScript(output io.Writer, size int64) error {
+func (c *spoolContent) writePatchScript(output io.Writer) error {
 	script := bufio.NewWriter(output)
-	fmt.Fprintf(script, patchScriptPrologue, s.base.Version, s.base.Path,
-		s.base.Size, s.base.ModifiedTime.Unix(), s.base.ModifiedTime.Nanosecond(), s.baseSize, size, patchDataName)
-	for _, written := range s.ranges {
+	fmt.Fprintf(script, patchScriptPrologue, c.Base.Version, c.Base.Path,
+		c.Base.Size, c.Base.ModifiedTime.Unix(), c.Base.ModifiedTime.Nanosecond(), c.baseSize, c.size, patchDataName)
+	for _, written := range c.ranges {
 		fmt.Fprintln(script, written.Offset, written.Length)
 	}
 	fmt.Fprint(script, patchScriptEpilogue)
 	return script.Flush()
 }
 
-func checkRecoveryDirectory(options Options) error {
+// resolveRecoveryDirectory returns the absolute path of options.RecoveryDirectory, after checking it.
+func resolveRecoveryDirectory(options Options) (string, error) {
 	if options.RecoveryDirectory == "" {
-		return nil
+		return "", nil
 	}
 	mountPoint, mountError := resolveLocalPath(options.Directory)
 	directory, err := resolveLocalPath(options.RecoveryDirectory)
 	if err := cmp.Or(mountError, err); err != nil {
-		return err
-	}
-	if strings.HasPrefix(directory+"/", mountPoint+"/") {
-		return fmt.Errorf("%q is under the mount point", directory)
-	}
-	file, err := openUnnamedFile(directory)
-	if err != nil {
-		return err
-	}
-	return file.Close()
-}
-
-// resolveLocalPath returns an absolute path without symlinks.
-func resolveLocalPath(path string) (string, error) {
-	path, err := filepath.Abs(path)
-	if err != nil {
 		return "", err
 	}
-	return filepath.EvalSymlinks(path)
+	if strings.HasPrefix(directory+"/", mountPoint+"/") {
+		return "", fmt.Errorf("%q is under the mount point", directory)
+	}
+	return directory, unix.Access(directory+"/", unix.W_OK|unix.X_OK)
 }

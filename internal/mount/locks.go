@@ -188,7 +188,7 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, i
 		return nil
 	}
 	for _, handle := range n.listDirtyHandles() {
-		handle.detectKills()
+		handle.detectKills(0)
 	}
 	if n.isInterrupted() {
 		return nil

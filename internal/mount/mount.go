@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"os/exec"
 	"strings"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -24,11 +24,16 @@ type Options struct {
 	Directory, Root string
 	// RecoveryDirectory is the local directory for the writes that the cluster cannot store. If empty, they are discarded.
 	RecoveryDirectory string
-	Logger            *slog.Logger
+	// ClusterID tells this cluster's spools from those of others in RecoveryDirectory.
+	ClusterID string
+	// FileTimeout bounds each call on an open file, and Timeout any other call and the shutdown.
+	Timeout, FileTimeout time.Duration
+	// Logger must not block, because handlers log with locks held.
+	Logger *slog.Logger
 }
 
 // Serve mounts the store and serves it until ctx ends or the directory is unmounted. Writes to files that are still
-// open then are saved under recovery names. client must have cowstore.WithResumableWrites.
+// open then are saved under recovery names. client must have cowstore.WithResumableWrites. A process serves one mount.
 func Serve(ctx context.Context, client *cowstore.Client, options Options) error {
 	root, err := client.Stat(ctx, options.Root)
 	if err != nil {
@@ -37,19 +42,53 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	if root.Type != cowstore.TypeDirectory {
 		return fmt.Errorf("mount root %q: %w", root.Path, cowstore.ErrNotDirectory)
 	}
-	if err := prepareMountPoint(options.Directory); err != nil {
-		return err
+	if options.Directory, err = resolveLocalPath(options.Directory); err != nil {
+		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
 	}
-	if err := checkRecoveryDirectory(options); err != nil {
+	if options.RecoveryDirectory, err = resolveRecoveryDirectory(options); err != nil {
 		return fmt.Errorf("--recovery-directory must be a writable directory on a local disk: %s", err.Error())
 	}
-	fs := newFileSystem(context.WithoutCancel(ctx), client, root, options)
-	server, err := fuse.NewServer(fs, options.Directory, newMountOptions(options.Logger))
+	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancelRequests()
+	fs := newFileSystem(requestCtx, client, root, options)
+	recovered := fs.publisher.spools.startRecovery(requestCtx, client, options.Logger)
+	unmounted, err := startServer(fs, options)
+	if err == nil {
+		options.Logger.Info("mounted", "root", root.Path, "directory", options.Directory)
+		select {
+		case <-unmounted:
+		case <-ctx.Done():
+			err = detachOwnMount(options.Directory, fs.device)
+		}
+	}
+	defer time.AfterFunc(options.Timeout, cancelRequests).Stop()
+	err = errors.Join(err, fs.publisher.shutDown())
+	<-recovered
+	return err
+}
+
+// startServer mounts fs, and returns a channel that is closed when the kernel has ended the connection.
+func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
+	reservation, err := reserveMountPoint(options.Directory)
 	if err != nil {
-		return fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",
+		return nil, fmt.Errorf("the mount point must be an existing directory that is empty: %q: %s",
+			options.Directory, err.Error())
+	}
+	defer reservation.Close()
+	handlers := newSupervisor(fs, fs.volume, options)
+	server, err := fuse.NewServer(handlers, options.Directory, newMountOptions(options.Logger))
+	if err != nil {
+		return nil, fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",
 			options.Directory, strings.TrimSpace(err.Error()))
 	}
-	if err := fs.raiseReadAhead(); err != nil {
+	root, err := identifyFile(options.Directory)
+	if fs.device = root.device; err == nil {
+		handlers.device, err = findFUSEDescriptor()
+	}
+	if err != nil {
+		return nil, errors.Join(err, detachMount(options.Directory))
+	}
+	if err := raiseReadAhead(fs.device); err != nil {
 		options.Logger.Debug("keeping the kernel's default read-ahead", "error", err)
 	}
 	unmounted := make(chan struct{})
@@ -57,13 +96,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 		defer close(unmounted)
 		server.Serve()
 	}()
-	options.Logger.Info("mounted", "root", root.Path, "directory", options.Directory)
-	select {
-	case <-unmounted:
-	case <-ctx.Done():
-		err = detachMount(options.Directory)
-	}
-	return errors.Join(err, fs.publisher.shutDown())
+	return unmounted, nil
 }
 
 func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
@@ -85,32 +118,8 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 	}
 }
 
-// raiseReadAhead lets the kernel read maxRequestSize ahead on this mount instead of 128 KiB, which only root may do.
-func (v *volume) raiseReadAhead() error {
-	device, err := v.getDevice()
-	if err != nil {
-		return err
-	}
+// raiseReadAhead lets the kernel read maxRequestSize ahead on a mount instead of 128 KiB, which only root may do.
+func raiseReadAhead(device uint64) error {
 	setting := fmt.Sprintf("/sys/class/bdi/%d:%d/read_ahead_kb", unix.Major(device), unix.Minor(device))
 	return os.WriteFile(setting, fmt.Append(nil, maxRequestSize>>10), 0)
-}
-
-// prepareMountPoint checks directory, and removes the disconnected mount that a killed process has left there.
-func prepareMountPoint(directory string) error {
-	opened, err := os.OpenFile(directory, unix.O_DIRECTORY, 0)
-	if errors.Is(err, unix.ENOTCONN) {
-		return detachMount(directory)
-	}
-	if err != nil {
-		return fmt.Errorf("the mount point must be an existing directory: %s", err.Error())
-	}
-	return opened.Close()
-}
-
-// detachMount unmounts directory even if it is in use, which fuse.Server.Unmount cannot.
-func detachMount(directory string) error {
-	if output, err := exec.Command("fusermount3", "-u", "-z", "--", directory).CombinedOutput(); err != nil {
-		return fmt.Errorf("unmount %q: %w: %s", directory, err, output)
-	}
-	return nil
 }

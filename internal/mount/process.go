@@ -15,52 +15,93 @@ import (
 )
 
 const (
-	// exitCodeIndex is the index of exit_code among the fields that follow the command name in /proc/PID/stat.
-	exitCodeIndex = 49
+	// The indexes of flags and exit_code among the fields that follow the command name in /proc/PID/stat.
+	flagsIndex, exitCodeIndex = 6, 49
+	// signaledFlag is PF_SIGNALED: the thread has not called exit itself.
+	signaledFlag = 0x400
 	// A shell or a runtime that catches a fatal signal exits with signalExitBase plus the signal's number.
 	signalExitBase = 128
+	// terminatingSignals is a mask in the format of SigPnd. Any other fatal signal appears there as SIGKILL.
+	terminatingSignals = (1<<unix.SIGHUP | 1<<unix.SIGINT | 1<<unix.SIGQUIT | 1<<unix.SIGKILL | 1<<unix.SIGTERM) >> 1
 )
+
+// getProcRoot is called once for each access to /proc. Tests replace it to make one access fail.
+var getProcRoot = func() string { return procfs.DefaultMountPoint }
+
+func getProcPath(threadID int, name string) string {
+	return fmt.Sprintf("%s/%d/%s", getProcRoot(), threadID, name)
+}
 
 // threadState describes a thread at one moment.
 type threadState struct {
-	processID           int
-	isExiting, isKilled bool
+	processID, parentID, userID int
+	hasTerminatingSignal        bool
+	// isKilled and hasSucceeded imply isExiting. Neither is set for an ordinary error status.
+	isExiting, isKilled, hasSucceeded bool
 }
 
 // inspectThread also accepts a process ID. An exiting thread records its exit code, drops its memory and then closes
 // its descriptors, waiting for each FLUSH, so the code is readable while the FLUSH is being served.
-func inspectThread(threadID int) (threadState, error) {
-	thread, err := procfs.NewProc(threadID)
-	if err != nil {
-		return threadState{}, err
+func inspectThread(threadID int) (state threadState, err error) {
+	status, err := os.ReadFile(getProcPath(threadID, "status"))
+	parseField := func(name string, base int) (value uint64) {
+		if _, rest, _ := bytes.Cut(status, []byte("\n"+name+":\t")); err == nil {
+			value, err = strconv.ParseUint(string(rest[:max(0, bytes.IndexAny(rest, "\t\n"))]), base, 64)
+		}
+		return value
 	}
-	status, err := thread.NewStatus()
-	state := threadState{processID: status.TGID, isExiting: err == nil && status.VmSize == 0}
-	if !state.isExiting {
+	state = threadState{
+		processID: int(parseField("Tgid", 10)), parentID: int(parseField("PPid", 10)), userID: int(parseField("Uid", 10)),
+		hasTerminatingSignal: (parseField("SigPnd", 16)|parseField("ShdPnd", 16))&terminatingSignals != 0,
+	}
+	if err != nil || bytes.Contains(status, []byte("\nVmSize:")) {
 		// Unlike status, stat waits for an execve, which may be waiting for the FLUSH of a close-on-exec descriptor.
 		return state, err
 	}
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", threadID))
-	if err != nil {
-		return state, err
-	}
-	exitCode, err := strconv.Atoi(string(bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])[exitCodeIndex]))
-	exit := syscall.WaitStatus(exitCode)
-	state.isKilled = exit.Signaled() ||
-		exit.ExitStatus() > signalExitBase && exit.ExitStatus() <= signalExitBase+int(unix.SIGSYS)
+	state.isExiting = true
+	state.isKilled, state.hasSucceeded, err = inspectExit(threadID)
 	return state, err
 }
 
-func isProcessKilled(processID int) bool {
-	state, _ := inspectThread(processID)
-	return state.isKilled
+func inspectExit(threadID int) (isKilled, hasSucceeded bool, err error) {
+	stat, err := os.ReadFile(getProcPath(threadID, "stat"))
+	if err != nil {
+		return false, false, err
+	}
+	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
+	// Without ptrace access, as to a non-dumpable process, exit_code reads as 0. The cwd link has the same access check.
+	if _, err := os.Readlink(getProcPath(threadID, "cwd")); errors.Is(err, os.ErrPermission) {
+		flags, err := strconv.Atoi(string(fields[flagsIndex]))
+		return flags&signaledFlag != 0, false, err
+	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return false, false, err
+	}
+	exitCode, err := strconv.Atoi(string(fields[exitCodeIndex]))
+	exit := syscall.WaitStatus(exitCode)
+	return exit.Signaled() || exit.ExitStatus() > signalExitBase && exit.ExitStatus() <= signalExitBase+int(unix.SIGSYS),
+		exitCode == 0, err
+}
+
+// isReaped reports whether a thread no longer exists. It needs neither a descriptor nor a permission.
+func isReaped(threadID int) bool {
+	_, err := unix.Getpgid(threadID)
+	return errors.Is(err, unix.ESRCH)
+}
+
+// inspectProcess reports a process that exists and cannot be inspected as killed.
+func inspectProcess(processID int) threadState {
+	state, err := inspectThread(processID)
+	if err != nil {
+		return threadState{processID: processID, isKilled: !isReaped(processID)}
+	}
+	return state
 }
 
 // processSet maps process IDs to the inode numbers of their directories in /proc, which tell a reused ID apart.
 type processSet map[int]uint64
 
 func listProcesses() (processSet, error) {
-	directory, err := os.Open("/proc")
+	directory, err := os.Open(getProcRoot())
 	if err != nil {
 		return nil, err
 	}
@@ -93,27 +134,36 @@ func identifyFile(path string) (fileIdentity, error) {
 
 // findWritableDescriptor returns the open flags of a descriptor through which the process can write to file, or 0.
 func findWritableDescriptor(processID int, file fileIdentity) (flags int, err error) {
-	descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", processID))
+	descriptors, err := os.ReadDir(getProcPath(processID, "fd"))
 	for _, descriptor := range descriptors {
-		identity, err := identifyFile(fmt.Sprintf("/proc/%d/fd/%s", processID, descriptor.Name()))
-		if errors.Is(err, os.ErrPermission) {
-			return 0, err
-		}
-		if identity != file {
-			continue
-		}
-		// An error means that the descriptor has just been closed.
-		info, _ := os.ReadFile(fmt.Sprintf("/proc/%d/fdinfo/%s", processID, descriptor.Name()))
-		_, scanError := fmt.Sscanf(string(info), "pos: %d\nflags: %o", new(int64), &flags)
-		if scanError == nil && flags&unix.O_ACCMODE != unix.O_RDONLY {
-			return flags, nil
+		switch flags, err := readOpenFlags(processID, descriptor.Name(), file); {
+		case errors.Is(err, os.ErrNotExist):
+			// The descriptor has just been closed.
+		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY:
+			return flags, err
 		}
 	}
 	return 0, err
 }
 
+// readOpenFlags returns 0 if descriptor does not refer to file.
+func readOpenFlags(processID int, descriptor string, file fileIdentity) (flags int, err error) {
+	if identity, err := identifyFile(getProcPath(processID, "fd/"+descriptor)); err != nil || identity != file {
+		return 0, err
+	}
+	info, err := os.ReadFile(getProcPath(processID, "fdinfo/"+descriptor))
+	if err == nil {
+		_, err = fmt.Sscanf(string(info), "pos: %d\nflags: %o", new(int64), &flags)
+	}
+	return flags, err
+}
+
 func hasWritableMapping(processID int, file fileIdentity) (bool, error) {
-	process, err := procfs.NewProc(processID)
+	root, err := procfs.NewFS(getProcRoot())
+	if err != nil {
+		return false, err
+	}
+	process, err := root.Proc(processID)
 	if err != nil {
 		return false, err
 	}

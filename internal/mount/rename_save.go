@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/model/filename"
 )
 
 // saveTimeout is how long after its last commit a new file counts as the temporary file of a save. A later rename is an
@@ -43,7 +44,7 @@ func (h *renameHandler) divertSave(temporary, target operand) error {
 	if err := h.publishBeforeRename(n); err != nil {
 		return err
 	}
-	name := formatDivertedName(target.name, conflictLabel)
+	name := filename.FormatDiverted(target.name, conflictLabel)
 	path := h.inodes.getChildPath(target.parent, name)
 	moved, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
 		return transaction.Rename(temporary.path, path, cowstore.SourceVersion(temporary.getVersion()))
@@ -78,7 +79,7 @@ func (r *resolver) divertOverwrittenSave(n *kernelInode) {
 		if sourceName == name {
 			parent.overwrites.Store(newest.Version, nil)
 		}
-		conflictPath := r.inodes.getChildPath(parent, formatDivertedName(targetName, conflictLabel))
+		conflictPath := r.inodes.getChildPath(parent, filename.FormatDiverted(targetName, conflictLabel))
 		copied, err := r.commitOperations(func(transaction *cowstore.Transaction) error {
 			return transaction.Copy(source, conflictPath, cowstore.SourceVersion(version))
 		})

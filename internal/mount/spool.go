@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 )
 
@@ -16,36 +19,61 @@ const (
 	// spaceCheckInterval bytes.
 	minLocalFreeSize   = 1 << 30
 	spaceCheckInterval = 16 << 20
-	// maxSpoolRangeCount bounds the memory of a spool at 16 MiB.
-	maxSpoolRangeCount = 1 << 20
+	// A spool consists of the files cowstore-spool-RANDOM and cowstore-spool-RANDOM.journal.
+	journalSuffix  = ".journal"
+	journalPattern = "cowstore-spool-*" + journalSuffix
 )
 
-var errSpoolDisabled = errors.New("the recovery directory is not set")
+var (
+	errSpoolDisabled = errors.New("the recovery directory is not set")
+	errTooManySpools = errors.New("too many open files: local copies may use half of the mount's RLIMIT_NOFILE")
+)
 
-// spool repeats a draft's writes in an unnamed sparse file on the local disk, which gets a name if the cluster cannot
-// store the draft. Reading the draft back would not suffice: its uploaded blocks may be unreachable or freed by then.
+// spoolDirectory is the recovery directory, which other mounts and other users may share.
+type spoolDirectory struct {
+	path, clusterID string
+	minFreeSize     int64
+	// slots leaves half of the process's descriptors to its connections and to the search for holders.
+	slots *semaphore.Weighted
+}
+
+func newSpoolDirectory(options Options) *spoolDirectory {
+	const descriptorsPerSpool = 2
+	return &spoolDirectory{
+		path: options.RecoveryDirectory, clusterID: options.ClusterID, minFreeSize: minLocalFreeSize,
+		slots: semaphore.NewWeighted(int64(rlimit.GetDescriptorLimit() / 2 / descriptorsPerSpool)),
+	}
+}
+
+// spool repeats a draft's writes in a sparse file on the local disk, in case the cluster cannot store the draft or the
+// mount dies. Reading the draft back would not suffice: its uploaded blocks may be unreachable or freed by then.
 //
 // A failure of the spool does not affect the save.
 type spool struct {
-	directory   string
-	minFreeSize int64
-	// The bytes below baseSize that are not in ranges are those of base.
-	base     cowstore.FileInfo
-	baseSize int64
-	ranges   []cowstore.Range
+	directory *spoolDirectory
+	header    journalHeader
+	// baseSize bytes of the base have survived every truncation. size is that of the last one.
+	baseSize, size int64
 
-	// file is nil before the first write, and after failure is set.
-	file               *os.File
+	// The files are nil before the first write, and after failure is set. A lock on journal shows that its mount lives.
+	journal, data      *os.File
 	sizeUntilNextCheck int
 	failure            error
 }
 
-func newSpool(directory string, base cowstore.FileInfo) spool {
-	s := spool{directory: directory, minFreeSize: minLocalFreeSize, base: base, baseSize: base.Size}
-	if directory == "" {
+func (d *spoolDirectory) newSpool(base cowstore.FileInfo) spool {
+	s := spool{directory: d, header: journalHeader{ClusterID: d.clusterID, Mode: base.Mode}}
+	s.replaceBase(base, base.Size)
+	if d.path == "" {
 		s.failure = errSpoolDisabled
 	}
 	return s
+}
+
+// replaceBase makes the content the first size bytes of base.
+func (s *spool) replaceBase(base cowstore.FileInfo, size int64) {
+	s.close()
+	s.header.Base, s.baseSize, s.size = base, size, size
 }
 
 func (s *spool) writeAt(p []byte, offset int64) {
@@ -54,65 +82,63 @@ func (s *spool) writeAt(p []byte, offset int64) {
 	}
 }
 
-func (s *spool) tryWrite(p []byte, offset int64) (err error) {
-	if s.file == nil {
-		if s.file, err = openUnnamedFile(s.directory); err != nil {
-			return err
-		}
-	}
-	s.sizeUntilNextCheck -= len(p)
-	if s.sizeUntilNextCheck < 0 {
+func (s *spool) tryWrite(p []byte, offset int64) error {
+	if s.sizeUntilNextCheck -= len(p); s.sizeUntilNextCheck < 0 {
 		s.sizeUntilNextCheck = spaceCheckInterval
-		if err := s.checkFreeSpace(); err != nil {
+		if err := s.directory.checkFreeSpace(); err != nil {
 			return err
 		}
 	}
-	// Without a base, the file is the whole content.
-	if s.baseSize > 0 {
-		if err := s.addRange(offset, int64(len(p))); err != nil {
+	if s.journal == nil {
+		if err := s.createFiles(); err != nil {
 			return err
 		}
 	}
-	_, err = s.file.WriteAt(p, offset)
-	return err
-}
-
-func (s *spool) addRange(offset, length int64) error {
-	switch last := len(s.ranges) - 1; {
-	case last >= 0 && s.ranges[last].Offset+s.ranges[last].Length == offset:
-		s.ranges[last].Length += length
-	case len(s.ranges) == maxSpoolRangeCount:
-		return fmt.Errorf("the file has more than %d scattered writes since its last commit", maxSpoolRangeCount)
-	default:
-		s.ranges = append(s.ranges, cowstore.Range{Offset: offset, Length: length})
-	}
-	return nil
-}
-
-// replaceBase makes the content the first size bytes of base.
-func (s *spool) replaceBase(base cowstore.FileInfo, size int64) {
-	s.base, s.baseSize, s.ranges = base, size, nil
-}
-
-// isUnused reports whether the spool is known to have had no write.
-func (s *spool) isUnused() bool { return s.file == nil && s.failure == nil }
-
-func openUnnamedFile(directory string) (*os.File, error) {
-	return os.OpenFile(directory, os.O_WRONLY|unix.O_TMPFILE, 0o600)
-}
-
-func (s *spool) checkFreeSpace() error {
-	var usage unix.Statfs_t
-	if err := unix.Statfs(s.directory, &usage); err != nil || int64(usage.Bavail)*usage.Bsize >= s.minFreeSize {
+	// Without a base, data is the whole content.
+	if _, err := s.data.WriteAt(p, offset); err != nil || s.baseSize == 0 {
 		return err
 	}
-	return fmt.Errorf("%s has less than %s free", s.directory, units.FormatSize(s.minFreeSize))
+	return s.addRecord(journalRecord{Write: &cowstore.Range{Offset: offset, Length: int64(len(p))}})
+}
+
+func (s *spool) createFiles() (err error) {
+	if !s.directory.slots.TryAcquire(1) {
+		return errTooManySpools
+	}
+	if s.journal, err = os.CreateTemp(s.directory.path, journalPattern); err != nil {
+		s.directory.slots.Release(1)
+		return err
+	}
+	if err := unix.Flock(int(s.journal.Fd()), unix.LOCK_EX); err != nil {
+		return err
+	}
+	if err := s.addRecord(journalRecord{Header: &s.header, BaseSize: &s.baseSize}); err != nil {
+		return err
+	}
+	s.data, err = os.OpenFile(getDataPath(s.journal), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil || s.size == s.baseSize {
+		return err
+	}
+	return s.data.Truncate(s.size)
+}
+
+func getDataPath(journal *os.File) string { return strings.TrimSuffix(journal.Name(), journalSuffix) }
+
+// isUnused reports whether the spool is known to have had no write.
+func (s *spool) isUnused() bool { return s.journal == nil && s.failure == nil }
+
+func (d *spoolDirectory) checkFreeSpace() error {
+	var usage unix.Statfs_t
+	if err := unix.Statfs(d.path, &usage); err != nil || int64(usage.Bavail)*usage.Bsize >= d.minFreeSize {
+		return err
+	}
+	return fmt.Errorf("%s has less than %s free", d.path, units.FormatSize(d.minFreeSize))
 }
 
 func (s *spool) truncate(size int64) {
-	s.baseSize = min(s.baseSize, size)
-	if s.file != nil {
-		s.recordError(s.file.Truncate(size))
+	s.baseSize, s.size = min(s.baseSize, size), size
+	if s.journal != nil {
+		s.recordError(errors.Join(s.data.Truncate(size), s.addRecord(journalRecord{BaseSize: &s.baseSize})))
 	}
 }
 
@@ -123,10 +149,19 @@ func (s *spool) recordError(err error) {
 	}
 }
 
+// close removes the spool's files. A local copy has taken the data file away before.
 func (s *spool) close() {
-	if s.file != nil {
-		// Freeing the pages of a large file would delay the application's close.
-		go s.file.Close()
+	if s.journal != nil {
+		os.Remove(getDataPath(s.journal))
+		os.Remove(s.journal.Name())
+		s.closeFiles()
 	}
-	s.file, s.ranges = nil, nil
+}
+
+func (s *spool) closeFiles() {
+	s.journal.Close()
+	// Freeing the pages of a large file would delay the application's close.
+	go s.data.Close()
+	s.journal, s.data = nil, nil
+	s.directory.slots.Release(1)
 }

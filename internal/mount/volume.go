@@ -13,14 +13,14 @@ import (
 
 // volume is the state that all parts of one mount share.
 type volume struct {
-	// ctx is never canceled, so that drafts can be saved during the shutdown.
-	ctx    context.Context
-	client *cowstore.Client
-	logger *slog.Logger
-	owner  fuse.Owner
-	server *fuse.Server
-	// getDevice returns the st_dev of the mounted files.
-	getDevice func() (uint64, error)
+	// ctx outlasts the unmount, so that drafts can be saved. fileCtx adds the longer timeout of open files.
+	ctx, fileCtx context.Context
+	client       *cowstore.Client
+	logger       *slog.Logger
+	owner        fuse.Owner
+	server       *fuse.Server
+	// device is the st_dev of the mounted files.
+	device uint64
 
 	// pathLock is held for writing to rename a directory, and for reading while an inode's path is in use.
 	pathLock sync.RWMutex

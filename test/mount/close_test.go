@@ -139,7 +139,7 @@ func testKilledWriter(t *testing.T, m *mount) {
 				fmt.Sprintf(`%s -c 'sh -c "%s" > $0; sh -c "printf partial; %[2]s" > $0; true' %s.usd`, shell, end, name))
 			require.Equal(t, "old", m.readFile(name+".usd"))
 			require.Equal(t, 1, m.countVersions(name+".usd"))
-			require.Equal(t, "partial", m.getSingleMatch(name+".recovered-*.usd"))
+			require.Equal(t, "partial", m.getSingleMatch(name+".usd.recovered-*"))
 		}
 	}
 }

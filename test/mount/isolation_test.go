@@ -157,7 +157,7 @@ func testConflictInPlace(t *testing.T, m *mount) {
 		require.Equal(t, "winner", m.readFile(name))
 		require.ErrorIs(t, loser.Close(), unix.EBUSY)
 		require.Equal(t, "winner", m.readFile(name))
-		require.Equal(t, "loser", m.getSingleMatch(stem[:2]+"*.conflict-*.usd"))
+		require.Equal(t, "loser", m.getSingleMatch(stem[:2]+"*.conflict-*"))
 	}
 }
 
@@ -168,9 +168,9 @@ func testConflictByRename(t *testing.T, m *mount) {
 	require.ErrorIs(t, os.Rename(m.getPath("x1"), m.getPath("a.usd")), unix.EBUSY)
 	require.ErrorIs(t, os.Remove(m.getPath("x1")), os.ErrNotExist)
 	require.Equal(t, "winner", m.readFile("a.usd"))
-	require.Equal(t, "loser", m.getSingleMatch("a.conflict-*.usd"))
+	require.Equal(t, "loser", m.getSingleMatch("a.usd.conflict-*"))
 
-	m.runScript("mv a.conflict-*.usd a.usd")
+	m.runScript("mv a.usd.conflict-* a.usd")
 	require.Equal(t, "loser", m.getSingleMatch("*"))
 }
 
@@ -196,7 +196,7 @@ func testConflictWithBackup(t *testing.T, m *mount) {
 	require.ErrorIs(t, os.Rename(m.getPath("a.blend"), m.getPath("a.blend1")), unix.EBUSY)
 	require.Equal(t, "winner", m.getContent("a.blend"))
 	require.Equal(t, "old", m.getContent("a.blend1"))
-	require.Equal(t, "loser", m.getSingleMatch("a.conflict-*.blend"))
+	require.Equal(t, "loser", m.getSingleMatch("a.blend.conflict-*"))
 }
 
 func testRenameWhileWriting(t *testing.T, m *mount) {

@@ -1,0 +1,89 @@
+package mount
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+
+	"golang.org/x/sys/unix"
+)
+
+// resolveLocalPath returns an absolute path without symbolic links. It also accepts a disconnected mount.
+func resolveLocalPath(path string) (string, error) {
+	descriptor, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return "", &os.PathError{Op: "open", Path: path, Err: err}
+	}
+	defer unix.Close(descriptor)
+	return os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
+}
+
+// reserveMountPoint checks that a mount on directory would hide nothing, after removing the disconnected mounts that
+// killed processes have left there. Other processes cannot reserve directory until the result is closed.
+func reserveMountPoint(directory string) (io.Closer, error) {
+	opened, err := os.OpenFile(directory, unix.O_DIRECTORY, 0)
+	if errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED) {
+		if err := detachMount(directory); err != nil {
+			return nil, err
+		}
+		return reserveMountPoint(directory)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := checkMountPoint(opened); err != nil {
+		return nil, errors.Join(err, opened.Close())
+	}
+	return opened, nil
+}
+
+func checkMountPoint(directory *os.File) error {
+	// Any other error means that the file system, such as NFS, cannot lock a directory.
+	if errors.Is(unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
+		return errors.New("another process is mounting it")
+	}
+	var stat unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, directory.Name(), unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {
+		return err
+	}
+	if stat.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0 {
+		// An empty volume of another type, as in a container, is a valid mount point.
+		var usage unix.Statfs_t
+		if err := unix.Statfs(directory.Name(), &usage); err != nil || usage.Type == unix.FUSE_SUPER_MAGIC {
+			return errors.New("it is already mounted")
+		}
+	}
+	names, err := directory.Readdirnames(1)
+	if err == nil {
+		return fmt.Errorf("it is not empty, and the mount would hide %q", names[0])
+	}
+	if err == io.EOF {
+		return nil
+	}
+	return err
+}
+
+// detachOwnMount leaves directory alone if the mount with st_dev device is no longer there: after a lazy unmount,
+// another process may have mounted it.
+func detachOwnMount(directory string, device uint64) error {
+	isMounted := func() bool {
+		identity, _ := identifyFile(directory)
+		return identity.device == device
+	}
+	if isMounted() {
+		if err := detachMount(directory); isMounted() {
+			return err
+		}
+	}
+	return nil
+}
+
+// detachMount unmounts directory even if it is in use, which fuse.Server.Unmount cannot.
+func detachMount(directory string) error {
+	if output, err := exec.Command("fusermount3", "-u", "-z", "--", directory).CombinedOutput(); err != nil {
+		return fmt.Errorf("unmount %q: %w: %s", directory, err, output)
+	}
+	return nil
+}
