@@ -110,7 +110,7 @@ func TestWorkerThatCannotReachAServerIsReplaced(t *testing.T) {
 		createGarbage(cluster)
 		cluster.WaitForSweep(2)
 		cluster.RequireBlocks()
-		require.EqualValues(t, 1, cluster.Servers[0].Worker.Statistics().MarkedShardCount)
+		require.EqualValues(t, 1, cluster.Servers[0].Services.Collector.Statistics().MarkedShardCount)
 	})
 }
 
@@ -125,7 +125,7 @@ func TestOneFamilyIsSpreadOverAllWorkers(t *testing.T) {
 		cluster.RunCycle()
 		cluster.RequireBlocks(files[10:]...)
 		for _, server := range cluster.Servers {
-			require.NotZero(t, server.Worker.Statistics().FetchedNodeCount, server.Address)
+			require.NotZero(t, server.Services.Collector.Statistics().FetchedNodeCount, server.Address)
 		}
 	})
 }

@@ -66,7 +66,7 @@ func TestMarkDoesNotWaitForServersThatTheLeaderReportsDown(t *testing.T) {
 			cluster.WaitUntil(func() bool { return cluster.GetStatus().ReleasedCycle >= cycle })
 			return time.Since(start)
 		}
-		healthy, silent := measureCycle(), []string{"server10", "server20", "server30", "server31"}
+		healthy, silent := measureCycle(), []string{"server-10", "server-20", "server-30", "server-31"}
 		dropPackets(cluster, silent...)
 		time.Sleep(time.Minute)
 		unreported := measureCycle()

@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 // This file has the parts of a client and of the garbage collector that the tests need.
@@ -24,13 +25,13 @@ func (c *cluster) newBlock(partition uint32, paddingLength int) store.Block {
 }
 
 func (c *cluster) findServer(replica *protocol.Replica) *server {
-	return c.servers[slices.IndexFunc(c.servers, func(s *server) bool { return s.name == replica.Address })]
+	return c.Servers[slices.IndexFunc(c.Servers, func(s *server) bool { return s.Address == replica.Address })]
 }
 
 // putBlocks counts blocks as acknowledged if all three members accept them (R5).
 func (c *cluster) putBlocks(route *protocol.Route, blocks ...store.Block) error {
 	for _, member := range route.Members {
-		target := c.findServer(member).store
+		target := c.findServer(member).Store
 		if target == nil || uint64(target.ID()) != member.Store {
 			return fmt.Errorf("store %x is not running", member.Store)
 		}
@@ -45,7 +46,7 @@ func (c *cluster) putBlocks(route *protocol.Route, blocks ...store.Block) error 
 // writeBlocks puts one block for each sampled writable partition, and returns those that were acknowledged.
 func (c *cluster) writeBlocks() []store.Block {
 	previousCount := len(c.blocks)
-	for _, route := range c.placement.GetWritablePartitions().Routes {
+	for _, route := range c.Leader.Placement.GetWritablePartitions().Routes {
 		_ = c.putBlocks(route, c.newBlock(route.Partition, 0)) // A failed put leaves garbage, as a client's does.
 	}
 	return slices.Clone(c.blocks[previousCount:])
@@ -65,9 +66,9 @@ func (c *cluster) releaseCycle() (sweep func(...*server)) {
 	}
 	return func(servers ...*server) {
 		for _, s := range servers {
-			for _, replica := range s.store.ListReplicas() {
+			for _, replica := range s.Store.ListReplicas() {
 				// A replica may have been dropped, or have joined at this cycle, since it was listed.
-				_, _ = s.store.Sweep(replica.Partition, plan, func(yield func(block.Key, error) bool) {
+				_, _ = s.Store.Sweep(replica.Partition, plan, func(yield func(block.Key, error) bool) {
 					for _, key := range slices.SortedFunc(slices.Values(live[replica.Partition]), block.Key.Compare) {
 						if !yield(key, nil) {
 							return
@@ -75,21 +76,21 @@ func (c *cluster) releaseCycle() (sweep func(...*server)) {
 					}
 				})
 			}
-			require.NoError(c.t, s.store.Flush())
+			require.NoError(c.t, s.Store.Flush())
 		}
 	}
 }
 
 func (c *cluster) collectGarbage() { c.releaseCycle()(c.listRunningServers()...) }
 
-func (s *server) holdsBlock(expected store.Block) bool {
-	content, err := s.store.Get(expected.Family, expected.Pointer)
+func holdsBlock(s *server, expected store.Block) bool {
+	content, err := s.Store.Get(expected.Family, expected.Pointer)
 	defer content.Release()
 	return err == nil && bytes.Equal(content.Bytes, expected.Data)
 }
 
 func (c *cluster) listHolders(expected store.Block) []*server {
-	return slices.DeleteFunc(c.listRunningServers(), func(s *server) bool { return !s.holdsBlock(expected) })
+	return slices.DeleteFunc(c.listRunningServers(), func(s *server) bool { return !holdsBlock(s, expected) })
 }
 
 func (c *cluster) requireThreeCopies() {
@@ -105,23 +106,23 @@ func (c *cluster) requireOnlyLiveBlocks() {
 	c.requireThreeCopies()
 	var rowCount int64
 	for _, s := range c.listRunningServers() {
-		rowCount += s.store.Usage().BlockCount + s.store.Usage().MissingCount
+		rowCount += s.Store.Usage().BlockCount + s.Store.Usage().MissingCount
 	}
 	require.EqualValues(c.t, block.ReplicaCount*len(c.blocks), rowCount)
 }
 
 // corruptBlock overwrites a byte of the block's content on the server's disk.
 func (c *cluster) corruptBlock(s *server, target store.Block) {
-	for paths := []string{storeDirectory}; len(paths) > 0; paths = paths[1:] {
-		if names, err := s.disk.List(paths[0]); err == nil {
+	for paths := []string{blocklayer.StoreDirectory}; len(paths) > 0; paths = paths[1:] {
+		if names, err := s.Disk.List(paths[0]); err == nil {
 			for _, name := range names {
-				paths = append(paths, s.disk.PathJoin(paths[0], name))
+				paths = append(paths, s.Disk.PathJoin(paths[0], name))
 			}
-		} else if content, _ := storetest.ReadFile(s.disk, paths[0]); bytes.Contains(content, target.Data) {
+		} else if content, _ := storetest.ReadFile(s.Disk, paths[0]); bytes.Contains(content, target.Data) {
 			require.NoError(c.t,
-				storetest.OverwriteFile(s.disk, paths[0], int64(bytes.Index(content, target.Data)), []byte("!")))
+				storetest.OverwriteFile(s.Disk, paths[0], int64(bytes.Index(content, target.Data)), []byte("!")))
 			return
 		}
 	}
-	c.t.Fatalf("%s has no file with block %s", s.name, target.Key())
+	c.t.Fatalf("%s has no file with block %s", s.Address, target.Key())
 }

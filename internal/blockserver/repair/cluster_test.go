@@ -3,75 +3,57 @@ package repair_test
 import (
 	"context"
 	"fmt"
-	"log/slog"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
-	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/blockserver/repair"
+	"github.com/timbrel-animation/cowstore/internal/blockserver"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
-	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
+	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
 )
 
 // Durations are on the virtual clock of testing/synctest.
 const (
-	catalogAddress = "catalog"
-	storeDirectory = "store"
-	repairDelay    = time.Minute
-	waitTimeout    = 45 * time.Second
+	repairDelay = time.Minute
+	waitTimeout = 45 * time.Second
 	// quiescenceDelay is long enough for anything that could happen without a further event to have happened.
 	quiescenceDelay = 10 * time.Second
 )
 
-var discardLogger = slog.New(slog.DiscardHandler)
-
 // interceptor runs in place of a handler, which it may call.
 type interceptor func(ctx context.Context, callHandler func() (rpc.Message, error)) (rpc.Message, error)
 
-// cluster is a catalog with the real placement service, and block servers with real stores in memory.
+// cluster runs the placement and repair services. Its tests perform the sweeps themselves.
 type cluster struct {
-	t          *testing.T
-	network    *rpctest.Network
-	database   *state.Database
-	placement  *placement.Service
-	catalog    *catalogclient.Client
-	stopLeader func()
-	servers    []*server
+	*memorycluster.Cluster
+	t       *testing.T
+	catalog *catalogclient.Client
 	// blocks are the acknowledged blocks that are not deleted.
 	blocks          []store.Block
 	lastTransaction block.TransactionID
 
 	mutex        sync.Mutex
-	settings     settings.Settings
 	sweepState   frontier.SweepState
 	interceptors map[*rpc.Descriptor]interceptor
 }
 
-// server is a block server with one store. store is nil while it is stopped.
-type server struct {
-	name        string
-	capacity    int64
-	disk        *storetest.Disk
-	store       *store.Store
-	service     *repair.Service
-	stopService func()
-}
+type server = blocklayer.Server
 
 // runCluster calls test with a healthy and balanced cluster.
 func runCluster(t *testing.T, serverCount int, test func(*testing.T, *cluster)) {
@@ -87,73 +69,46 @@ func runCluster(t *testing.T, serverCount int, test func(*testing.T, *cluster)) 
 }
 
 func newCluster(t *testing.T) *cluster {
-	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state", Logger: discardLogger})
-	require.NoError(t, err)
-	placement.RegisterCommands(machine)
-	c := &cluster{
-		t: t, network: rpctest.NewNetwork(), database: state.NewDatabase(machine, state.NewLocalLog(machine)),
-		settings: settings.Default(), interceptors: map[*rpc.Descriptor]interceptor{},
-	}
-	c.settings.BlockSize, c.settings.RepairDelay = 64<<10, repairDelay
-	c.catalog = c.newCatalogClient("admin")
-	c.startLeader()
-	t.Cleanup(func() {
-		c.stop(c.listRunningServers()...)
-		c.stopLeader()
-		require.NoError(t, machine.Close())
+	c := &cluster{t: t, interceptors: map[*rpc.Descriptor]interceptor{}}
+	initial := settings.Default()
+	initial.BlockSize, initial.RepairDelay = 64<<10, repairDelay
+	c.Cluster = memorycluster.New(memorycluster.Options{
+		Settings: initial, UsesPlacement: true,
+		Blocks: blocklayer.Options{
+			CatalogTimeout: 5 * time.Second,
+			RunServer:      func(ctx context.Context, server *blockserver.Server) { server.Repair.Run(ctx) },
+		},
+		ConfigureCatalog: func(options *catalogserver.Options) { options.GetReleasedSweepState = c.getSweepState },
 	})
+	t.Cleanup(c.Close)
+	c.SetInterceptor(c.interceptRequest)
+	c.catalog = c.NewCatalogClient(c.Caller, 5*time.Second)
 	return c
 }
 
-func (c *cluster) newCaller(name string) rpc.Caller {
-	return c.network.NewCaller(rpc.Peer{Name: name, Role: rpc.RoleServer})
+func (c *cluster) getSweepState(state.Reader) frontier.SweepState {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.sweepState
 }
 
-func (c *cluster) newCatalogClient(name string) *catalogclient.Client {
-	return catalogclient.New(sched.System, c.newCaller(name), []string{catalogAddress}, 5*time.Second)
-}
-
-// serve attaches a service to the network and runs it until the returned function is called.
-func (c *cluster) serve(address string, registerHandlers func(*rpc.Mux), run func(context.Context)) (stop func()) {
-	mux := &rpc.Mux{}
-	registerHandlers(mux)
-	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
-		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
-			c.mutex.Lock()
-			intercept := c.interceptors[method]
-			c.mutex.Unlock()
-			if intercept == nil {
-				return next(ctx, body, payload)
-			}
-			return intercept(ctx, func() (rpc.Message, error) { return next(ctx, body, payload) })
-		}
+func (c *cluster) setScrubInterval(interval time.Duration) {
+	_, err := catalogclient.Call(c.t.Context(), c.catalog, protocol.SetSettings, &protocol.SetSettingsRequest{
+		Assignments: []string{"scrub_interval=" + interval.String()},
 	})
-	c.network.Attach(address, mux)
-	ctx, cancel := context.WithCancel(context.Background())
-	var running sync.WaitGroup
-	running.Go(func() { run(ctx) })
-	return func() {
-		c.network.Detach(address)
-		cancel()
-		running.Wait()
+	require.NoError(c.t, err)
+}
+
+func (c *cluster) interceptRequest(
+	ctx context.Context, request blocklayer.Request, deliver func() (rpc.Message, error),
+) (rpc.Message, error) {
+	c.mutex.Lock()
+	intercept := c.interceptors[request.Method]
+	c.mutex.Unlock()
+	if intercept == nil {
+		return deliver()
 	}
-}
-
-func (c *cluster) startLeader() {
-	c.placement = placement.NewService(placement.Options{
-		Scheduler: sched.System, Database: c.database, Logger: discardLogger, Caller: c.newCaller(catalogAddress),
-		GetSettings: func(state.Reader) settings.Settings {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			return c.settings
-		},
-		GetReleasedSweepState: func(state.Reader) frontier.SweepState {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			return c.sweepState
-		},
-	})
-	c.stopLeader = c.serve(catalogAddress, c.placement.RegisterHandlers, c.placement.RunLeader)
+	return intercept(rpc.WithPeer(ctx, rpc.Peer{Name: request.Source}), deliver)
 }
 
 func (c *cluster) setInterceptor(method *rpc.Descriptor, intercept interceptor) (remove func()) {
@@ -168,7 +123,7 @@ func (c *cluster) refuseCalls(method *rpc.Descriptor, caller *server) (allow fun
 	return c.setInterceptor(method, func(
 		ctx context.Context, callHandler func() (rpc.Message, error),
 	) (rpc.Message, error) {
-		if caller == nil || rpc.GetPeer(ctx).Name == caller.name {
+		if caller == nil || rpc.GetPeer(ctx).Name == caller.Address {
 			return rpc.Message{}, errcode.Unreachable
 		}
 		return callHandler()
@@ -189,47 +144,34 @@ func (c *cluster) pauseResponses(method *rpc.Descriptor) (resume func()) {
 }
 
 func (c *cluster) addServer(capacity int64) *server {
-	added := &server{name: fmt.Sprintf("server-%d", len(c.servers)), capacity: capacity, disk: storetest.NewDisk()}
-	c.servers = append(c.servers, added)
-	c.start(added)
+	added := c.AddServer(storetest.NewDisk(), capacity)
+	added.Start()
 	return added
 }
 
 func (c *cluster) start(servers ...*server) {
 	for _, s := range servers {
-		var err error
-		s.store, err = store.Open(store.Options{
-			FS: s.disk, Directory: storeDirectory, ClusterID: "test", Capacity: s.capacity, Random: sched.System,
-		})
-		require.NoError(c.t, err)
-		s.service = repair.NewService(repair.Options{
-			Scheduler: sched.System, Logger: discardLogger, Caller: c.newCaller(s.name), Catalog: c.newCatalogClient(s.name),
-			Stores: []*store.Store{s.store}, Name: s.name, Address: s.name,
-		})
-		s.stopService = c.serve(s.name, s.service.RegisterHandlers, s.service.Run)
+		s.Start()
 	}
 }
 
-// stop simulates a power loss: the disk keeps only what was synced.
+// stop simulates a power loss.
 func (c *cluster) stop(servers ...*server) {
 	for _, s := range servers {
-		s.stopService()
-		s.disk = s.disk.Crash(nil)
-		_ = s.store.Close() // It fails for a store that a test has taken offline.
-		s.store = nil
+		s.Crash()
 	}
 }
 
 func (c *cluster) restartWithDisk(s *server, disk *storetest.Disk) {
 	c.stop(s)
-	s.disk = disk
+	s.Disk = disk
 	c.start(s)
 }
 
 func (c *cluster) listRunningServers() []*server {
 	var running []*server
-	for _, s := range c.servers {
-		if s.store != nil {
+	for _, s := range c.Servers {
+		if s.Store != nil {
 			running = append(running, s)
 		}
 	}
@@ -238,7 +180,7 @@ func (c *cluster) listRunningServers() []*server {
 
 func (c *cluster) setServerState(s *server, serverState protocol.ServerState) error {
 	_, err := catalogclient.Call(c.t.Context(), c.catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
-		Name: s.name, State: serverState,
+		Name: s.Address, State: serverState,
 	})
 	return err
 }
@@ -255,8 +197,8 @@ func (c *cluster) listRoutes() []*protocol.Route {
 
 func (c *cluster) getStatus() *protocol.ClusterStatus {
 	status := &protocol.ClusterStatus{Healthy: true}
-	require.NoError(c.t, c.database.ReadLocal(func(reader state.Reader) error {
-		c.placement.ReportStatus(reader, status)
+	require.NoError(c.t, c.Leader.Database.ReadLocal(func(reader state.Reader) error {
+		c.Leader.Placement.ReportStatus(reader, status)
 		return nil
 	}))
 	return status
@@ -272,7 +214,7 @@ func (c *cluster) listAlertNames() []string {
 
 func (c *cluster) countCopiedBlocks() (count int64) {
 	for _, s := range c.listRunningServers() {
-		count += s.service.Statistics().CopiedBlocks
+		count += s.Services.Repair.Statistics().CopiedBlocks
 	}
 	return count
 }

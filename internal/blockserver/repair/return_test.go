@@ -13,15 +13,15 @@ import (
 func TestServerThatReturnsAfterItsRepairKeepsItsCopies(t *testing.T) {
 	runCluster(t, 5, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
-		returning := c.servers[0]
-		blockCount := returning.store.Usage().BlockCount
+		returning := c.Servers[0]
+		blockCount := returning.Store.Usage().BlockCount
 		c.stop(returning)
 		time.Sleep(repairDelay + quiescenceDelay)
 		require.Equal(t, blockCount, c.countCopiedBlocks())
 
 		c.start(returning)
 		c.waitUntilStable()
-		require.InEpsilon(t, blockCount, returning.store.Usage().BlockCount, 0.2)
+		require.InEpsilon(t, blockCount, returning.Store.Usage().BlockCount, 0.2)
 		require.InEpsilon(t, blockCount, c.countCopiedBlocks(), 0.1)
 	})
 }
@@ -29,19 +29,19 @@ func TestServerThatReturnsAfterItsRepairKeepsItsCopies(t *testing.T) {
 func TestSweptRowsComeOnlyFromAPeerAtThatCycle(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
 		c.blocks = c.writeBlocks()[:1]
-		live, behind := c.blocks[0].Key(), c.servers[0]
+		live, behind := c.blocks[0].Key(), c.Servers[0]
 		listRows := func(cycle uint64) ([]store.Row, error) {
-			return behind.service.ListSweptRows(t.Context(), behind.store.ID(), live.Partition, cycle)
+			return behind.Services.Repair.ListSweptRows(t.Context(), behind.Store.ID(), live.Partition, cycle)
 		}
 		_, err := listRows(1)
 		require.ErrorIs(t, err, errcode.NotFound)
 
-		c.releaseCycle()(c.servers[2])
+		c.releaseCycle()(c.Servers[2])
 		rows, err := listRows(1)
 		require.NoError(t, err)
 		require.Equal(t, []store.Row{{Key: live}}, rows)
 
-		c.releaseCycle()(c.servers[2])
+		c.releaseCycle()(c.Servers[2])
 		_, err = listRows(1)
 		require.ErrorIs(t, err, errcode.NotFound)
 	})

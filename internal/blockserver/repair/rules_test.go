@@ -19,7 +19,7 @@ import (
 )
 
 func (c *cluster) listBlocksOn(s *server) []store.Block {
-	held := slices.DeleteFunc(slices.Clone(c.blocks), func(candidate store.Block) bool { return !s.holdsBlock(candidate) })
+	held := slices.DeleteFunc(slices.Clone(c.blocks), func(candidate store.Block) bool { return !holdsBlock(s, candidate) })
 	require.NotEmpty(c.t, held)
 	return held
 }
@@ -28,24 +28,24 @@ func (c *cluster) listBlocksOn(s *server) []store.Block {
 // tombstone tells.
 func TestR11SyncSkipsBlocksThatAreDeadOnAnyPeer(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
-		s := c.servers[0]
-		disks := []*storetest.Disk{s.disk.Crash(nil), storetest.NewDisk()}
+		s := c.Servers[0]
+		disks := []*storetest.Disk{s.Disk.Crash(nil), storetest.NewDisk()}
 		c.blocks = c.writeBlocks()[:10]
-		c.releaseCycle()(c.servers[1])
+		c.releaseCycle()(c.Servers[1])
 		for _, disk := range disks {
 			c.restartWithDisk(s, disk)
 			c.waitUntilStable()
-			require.EqualValues(t, 10, s.store.Usage().BlockCount)
-			require.Zero(t, s.store.Usage().MissingCount)
-			require.EqualValues(t, 10, c.servers[1].store.Usage().BlockCount)
+			require.EqualValues(t, 10, s.Store.Usage().BlockCount)
+			require.Zero(t, s.Store.Usage().MissingCount)
+			require.EqualValues(t, 10, c.Servers[1].Store.Usage().BlockCount)
 		}
 	})
 }
 
 func TestR11SweepBetweenListingAndInsertIsNotUndone(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
-		s := c.servers[0]
-		oldDisk := s.disk.Crash(nil)
+		s := c.Servers[0]
+		oldDisk := s.Disk.Crash(nil)
 		c.writeBlocks()
 		resume := c.pauseResponses(protocol.ListPartition.Descriptor)
 		c.restartWithDisk(s, oldDisk)
@@ -54,7 +54,7 @@ func TestR11SweepBetweenListingAndInsertIsNotUndone(t *testing.T) {
 		c.releaseCycle()(s)
 		resume()
 		c.waitUntilStable()
-		require.Zero(t, s.store.Usage().BlockCount+s.store.Usage().MissingCount)
+		require.Zero(t, s.Store.Usage().BlockCount+s.Store.Usage().MissingCount)
 	})
 }
 
@@ -63,11 +63,11 @@ func TestR11JoinAdoptsSweepStateTogetherWithItsRows(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
 		c.collectGarbage()
-		c.drainServer(c.servers[0])
+		c.drainServer(c.Servers[0])
 		c.waitUntilStable()
-		require.Empty(t, c.servers[0].store.ListReplicas())
+		require.Empty(t, c.Servers[0].Store.ListReplicas())
 		c.requireOnlyLiveBlocks()
-		for _, replica := range c.servers[1].store.ListReplicas() {
+		for _, replica := range c.Servers[1].Store.ListReplicas() {
 			require.EqualValues(t, 1, replica.SweepState.Cycle)
 		}
 	})
@@ -80,7 +80,7 @@ func TestNewPartitionStartsAtTheNewestReleasedCycle(t *testing.T) {
 		added := []*server{c.addServer(1 << 30), c.addServer(1 << 30), c.addServer(1 << 30)}
 		c.waitUntilStable()
 		require.Len(t, c.listRoutes(), 64)
-		for _, replica := range added[0].store.ListReplicas() {
+		for _, replica := range added[0].Store.ListReplicas() {
 			require.EqualValues(t, 1, replica.SweepState.Cycle)
 		}
 	})
@@ -93,14 +93,14 @@ func TestListingFencesPutsOfTheEarlierGeneration(t *testing.T) {
 		request := &protocol.ListPartitionRequest{
 			Store: member.Store, Partition: route.Partition, Generation: route.Generation + 1,
 		}
-		_, err := protocol.ListPartition.Call(t.Context(), c.newCaller("peer"), member.Address, request)
+		_, err := protocol.ListPartition.Call(t.Context(), c.Caller, member.Address, request)
 		require.ErrorIs(t, err, errcode.StaleRoute)
 
 		c.restartWithDisk(c.findServer(route.Members[1]), storetest.NewDisk())
 		request.Generation = route.Generation + 2 // The loss and the replacement each raise it.
-		_, err = protocol.ListPartition.Call(t.Context(), c.newCaller("peer"), member.Address, request)
+		_, err = protocol.ListPartition.Call(t.Context(), c.Caller, member.Address, request)
 		require.NoError(t, err)
-		err = c.findServer(member).store.Put(block.PartitionID(route.Partition), route.Generation, []store.Block{
+		err = c.findServer(member).Store.Put(block.PartitionID(route.Partition), route.Generation, []store.Block{
 			c.newBlock(route.Partition, 0),
 		})
 		require.ErrorIs(t, err, errcode.StaleRoute)
@@ -111,11 +111,11 @@ func TestR12FormerMemberCancelsItsRepairs(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
 		resume := c.pauseResponses(protocol.CopyBlocks.Descriptor)
-		c.stop(c.servers[0])
+		c.stop(c.Servers[0])
 		time.Sleep(repairDelay + quiescenceDelay)
-		require.Positive(t, c.servers[1].store.Usage().MissingCount)
+		require.Positive(t, c.Servers[1].Store.Usage().MissingCount)
 		allowListings := c.refuseCalls(protocol.ListPartition.Descriptor, nil)
-		c.start(c.servers[0])
+		c.start(c.Servers[0])
 		time.Sleep(quiescenceDelay)
 		resume()
 		time.Sleep(quiescenceDelay)
@@ -129,25 +129,24 @@ func TestR12FormerMemberCancelsItsRepairs(t *testing.T) {
 func TestR13FormerMemberKeepsItsCopyUntilAllMembersHoldIt(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
-		drained := c.servers[0]
+		drained := c.Servers[0]
 		held := c.listBlocksOn(drained)
 		allowCopies := c.refuseCalls(protocol.CopyBlocks.Descriptor, nil)
 		c.drainServer(drained)
 		time.Sleep(quiescenceDelay)
-		require.Positive(t, c.placement.Statistics().ReplacementCount)
+		require.Positive(t, c.Leader.Placement.Statistics().ReplacementCount)
 		require.Equal(t, held, c.listBlocksOn(drained))
 		allowCopies()
 		c.waitUntilStable()
-		require.Empty(t, drained.store.ListReplicas())
+		require.Empty(t, drained.Store.ListReplicas())
 	})
 }
 
 // detachDisk replaces the disk of server 0, waits for the repair, and returns a stopped server with the old disk.
 func (c *cluster) detachDisk() *server {
-	detached := &server{name: "detached", capacity: 1 << 30, disk: c.servers[0].disk.Crash(nil)}
-	c.restartWithDisk(c.servers[0], storetest.NewDisk())
+	detached := c.AddServer(c.Servers[0].Disk.Crash(nil), 1<<30)
+	c.restartWithDisk(c.Servers[0], storetest.NewDisk())
 	c.waitUntilStable()
-	c.servers = append(c.servers, detached)
 	return detached
 }
 
@@ -157,15 +156,15 @@ func TestR13ReleaseWaitsForACRCCheck(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
 		damaged := c.writeBlocks()[0]
 		detached := c.detachDisk()
-		c.stop(c.servers[0]) // The restart discards its record of having checked the blocks that it copied.
-		c.start(c.servers[0])
+		c.stop(c.Servers[0]) // The restart discards its record of having checked the blocks that it copied.
+		c.start(c.Servers[0])
 		c.waitUntilStable()
-		for _, s := range c.servers[:3] {
+		for _, s := range c.Servers[:3] {
 			c.corruptBlock(s, damaged)
 		}
 		c.start(detached)
 		time.Sleep(quiescenceDelay)
-		require.Positive(t, detached.service.Statistics().DroppedReplicas)
+		require.Positive(t, detached.Services.Repair.Statistics().DroppedReplicas)
 		require.NotEmpty(t, c.listHolders(damaged))
 		time.Sleep(quiescenceDelay)
 		c.waitUntilStable()
@@ -174,13 +173,13 @@ func TestR13ReleaseWaitsForACRCCheck(t *testing.T) {
 
 func TestR13UnlistedCopyIsKeptAndRegistered(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
-		oldDisks := []*storetest.Disk{storetest.NewDisk(), c.servers[1].disk.Crash(nil), c.servers[2].disk.Crash(nil)}
+		oldDisks := []*storetest.Disk{storetest.NewDisk(), c.Servers[1].Disk.Crash(nil), c.Servers[2].Disk.Crash(nil)}
 		blocks := c.writeBlocks()
 		detached := c.detachDisk()
-		c.stop(c.servers[:3]...)
+		c.stop(c.Servers[:3]...)
 		for index, disk := range oldDisks {
-			c.servers[index].disk = disk
-			c.start(c.servers[index])
+			c.Servers[index].Disk = disk
+			c.start(c.Servers[index])
 		}
 		time.Sleep(quiescenceDelay)
 		require.Empty(t, c.listHolders(blocks[0]))
@@ -193,16 +192,16 @@ func TestR13UnlistedCopyIsKeptAndRegistered(t *testing.T) {
 func TestR13ReleaseDoesNotSurviveARestart(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		var oldDisks []*storetest.Disk
-		for _, s := range c.servers {
-			oldDisks = append(oldDisks, s.disk.Crash(nil))
+		for _, s := range c.Servers {
+			oldDisks = append(oldDisks, s.Disk.Crash(nil))
 		}
-		drained := c.servers[0]
+		drained := c.Servers[0]
 		c.writeBlocks()
 		c.blocks = c.listBlocksOn(drained)
-		c.stop(c.servers...)
-		completeDisk := drained.disk
-		for index, s := range c.servers {
-			s.disk = oldDisks[index]
+		c.stop(c.Servers...)
+		completeDisk := drained.Disk
+		for index, s := range c.Servers {
+			s.Disk = oldDisks[index]
 			c.start(s)
 		}
 		var isReleased atomic.Bool
@@ -223,19 +222,19 @@ func TestR13ReleaseDoesNotSurviveARestart(t *testing.T) {
 		c.waitUntil("a copy is released", isReleased.Load)
 		c.stop(drained)
 		deliverReleases()
-		drained.disk = completeDisk
+		drained.Disk = completeDisk
 		c.start(drained)
 		c.waitUntilStable()
-		require.Empty(t, drained.store.ListReplicas())
+		require.Empty(t, drained.Store.ListReplicas())
 	})
 }
 
 func TestCatalogWithAnOlderRevisionIsIgnored(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
-		s := c.servers[0]
+		s := c.Servers[0]
 		held := c.listBlocksOn(s)
-		s.store.RecordRevision(1 << 40)
+		s.Store.RecordRevision(1 << 40)
 		c.drainServer(s)
 		time.Sleep(quiescenceDelay)
 		require.Equal(t, held, c.listBlocksOn(s))

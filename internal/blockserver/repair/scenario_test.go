@@ -16,7 +16,7 @@ import (
 // requireCopiesThroughout asserts for duration that no block has lost a copy other than those on stopped servers.
 func (c *cluster) requireCopiesThroughout(duration time.Duration) {
 	c.t.Helper()
-	minimum := block.ReplicaCount - len(c.servers) + len(c.listRunningServers())
+	minimum := block.ReplicaCount - len(c.Servers) + len(c.listRunningServers())
 	for deadline := time.Now().Add(duration); time.Now().Before(deadline); time.Sleep(100 * time.Millisecond) {
 		synctest.Wait()
 		for _, expected := range c.blocks {
@@ -30,7 +30,7 @@ func TestScenario09SourceKilledDuringRebalance(t *testing.T) {
 		c.writeBlocks()
 		resume := c.pauseResponses(protocol.CopyBlocks.Descriptor)
 		added := c.addServer(1 << 30)
-		c.waitUntil("a move has begun", func() bool { return added.store.Usage().MissingCount > 0 })
+		c.waitUntil("a move has begun", func() bool { return added.Store.Usage().MissingCount > 0 })
 		routes := c.listRoutes()
 		source := c.findServer(routes[len(routes)-1].FormerMembers[0])
 		c.stop(source)
@@ -46,15 +46,15 @@ func TestScenario09SourceKilledDuringRebalance(t *testing.T) {
 func TestScenario09PlacementRevertedDuringStaggeredRestarts(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
-		for index, s := range c.servers {
+		for index, s := range c.Servers {
 			c.drainServer(s)
 			c.requireCopiesThroughout(time.Duration(index+1) * 700 * time.Millisecond)
 			require.NoError(t, c.setServerState(s, protocol.ServerState_SERVER_STATE_ACTIVE))
 			c.requireCopiesThroughout(700 * time.Millisecond)
 		}
-		require.Positive(t, c.placement.Statistics().ReleaseCount)
-		c.stop(c.servers...)
-		for _, s := range c.servers {
+		require.Positive(t, c.Leader.Placement.Statistics().ReleaseCount)
+		c.stop(c.Servers...)
+		for _, s := range c.Servers {
 			time.Sleep(repairDelay / 2)
 			c.start(s)
 			c.requireCopiesThroughout(2 * time.Second)
@@ -67,14 +67,14 @@ func TestScenario09PlacementRevertedDuringStaggeredRestarts(t *testing.T) {
 func TestScenario11ReturningServerRevivesNothing(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.blocks = c.writeBlocks()[:20]
-		c.stop(c.servers[0])
+		c.stop(c.Servers[0])
 		c.collectGarbage()
-		c.start(c.servers[0])
+		c.start(c.Servers[0])
 		c.waitUntilStable()
 		require.Zero(t, c.countCopiedBlocks())
 
-		liveCount := len(c.listBlocksOn(c.servers[0]))
-		c.drainServer(c.servers[0])
+		liveCount := len(c.listBlocksOn(c.Servers[0]))
+		c.drainServer(c.Servers[0])
 		c.waitUntilStable()
 		require.EqualValues(t, liveCount, c.countCopiedBlocks())
 		c.requireOnlyLiveBlocks()
@@ -86,7 +86,7 @@ func TestScenario11DelayedCopyIsRefusedAfterSweep(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.writeBlocks()
 		resume := c.pauseResponses(protocol.CopyBlocks.Descriptor)
-		c.restartWithDisk(c.servers[0], storetest.NewDisk())
+		c.restartWithDisk(c.Servers[0], storetest.NewDisk())
 		time.Sleep(quiescenceDelay)
 		c.blocks = nil
 		c.collectGarbage()
@@ -105,15 +105,15 @@ func TestScenario11RowsSweptOnlyOnPeersRaiseNoAlert(t *testing.T) {
 	runCluster(t, 3, func(t *testing.T, c *cluster) {
 		c.blocks = c.writeBlocks()[:20]
 		allowCopies := c.refuseCalls(protocol.CopyBlocks.Descriptor, nil)
-		c.restartWithDisk(c.servers[0], storetest.NewDisk())
+		c.restartWithDisk(c.Servers[0], storetest.NewDisk())
 		time.Sleep(quiescenceDelay)
 		sweep := c.releaseCycle()
-		sweep(c.servers[1:]...)
+		sweep(c.Servers[1:]...)
 		allowCopies()
 		c.waitUntilStable()
-		require.Positive(t, c.servers[0].store.Usage().MissingCount)
+		require.Positive(t, c.Servers[0].Store.Usage().MissingCount)
 		require.NotContains(t, c.listAlertNames(), "blocks_unavailable")
-		sweep(c.servers[0])
+		sweep(c.Servers[0])
 		c.requireOnlyLiveBlocks()
 	})
 }
@@ -126,20 +126,20 @@ func TestScenario14FullServersRestartAndResumeAfterGC(t *testing.T) {
 		}
 		c.waitUntilStable()
 		c.writeBlocks()
-		c.stop(c.servers[0])
+		c.stop(c.Servers[0])
 		time.Sleep(quiescenceDelay)
 		isFull := func() bool {
-			return errcode.Classify(c.placement.GetWritablePartitions().Error.Decode()) == errcode.NoSpace
+			return errcode.Classify(c.Leader.Placement.GetWritablePartitions().Error.Decode()) == errcode.NoSpace
 		}
 		fillCluster := func() bool {
-			for _, route := range c.placement.GetWritablePartitions().Routes {
+			for _, route := range c.Leader.Placement.GetWritablePartitions().Routes {
 				_ = c.putBlocks(route, c.newBlock(route.Partition, 60<<10)) // Puts fail until a heartbeat reports the usage.
 			}
 			return isFull()
 		}
 		c.waitUntil("the cluster is full", fillCluster)
-		c.stop(c.servers[1:]...)
-		c.start(c.servers[1:]...)
+		c.stop(c.Servers[1:]...)
+		c.start(c.Servers[1:]...)
 		time.Sleep(repairDelay)
 		c.waitUntil("the cluster is full", fillCluster)
 		require.Contains(t, c.listAlertNames(), "cluster_full")
@@ -149,7 +149,7 @@ func TestScenario14FullServersRestartAndResumeAfterGC(t *testing.T) {
 		c.collectGarbage()
 		for _, s := range c.listRunningServers() {
 			c.waitUntil("the space is reclaimed", func() bool {
-				hasMore, err := s.store.Reclaim()
+				hasMore, err := s.Store.Reclaim()
 				require.NoError(t, err)
 				return !hasMore
 			})

@@ -21,7 +21,7 @@ func TestUnreadableLastCopyIsKeptAndRetried(t *testing.T) {
 				route := c.listRoutes()[0]
 				suspect, holder := c.newBlock(route.Partition, 0), c.findServer(route.Members[0])
 				require.NoError(t, c.putBlocks(route, suspect))
-				holder.disk.SetReadFault(func([]byte) error { return syscall.EIO })
+				holder.Disk.SetReadFault(func([]byte) error { return syscall.EIO })
 				for _, member := range route.Members[1:] {
 					c.corruptBlock(c.findServer(member), suspect)
 				}
@@ -29,10 +29,10 @@ func TestUnreadableLastCopyIsKeptAndRetried(t *testing.T) {
 				c.waitForAlert("blocks_unavailable")
 				if isDrained {
 					c.drainServer(holder)
-					c.waitUntil("the other replicas are dropped", func() bool { return len(holder.store.ListReplicas()) <= 1 })
+					c.waitUntil("the other replicas are dropped", func() bool { return len(holder.Store.ListReplicas()) <= 1 })
 				}
 
-				holder.disk.SetReadFault(nil)
+				holder.Disk.SetReadFault(nil)
 				c.waitUntilHealthy()
 			})
 		})

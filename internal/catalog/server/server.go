@@ -19,6 +19,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/catalog/statecheck"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -53,9 +54,11 @@ type Options struct {
 	// HasQuarantinedState is that of statecheck.Options.
 	HasQuarantinedState func() bool
 	// The following options override the defaults of placement and garbage collection if nonzero.
-	PollInterval     time.Duration
-	MaxShardVersions int
-	ReplicasPerStore int
+	PollInterval          time.Duration
+	MaxShardVersions      int
+	ReplicasPerStore      int
+	ConfirmGCInput        func(context.Context, *protocol.GCInput, *protocol.StateHash) error
+	GetReleasedSweepState func(state.Reader) frontier.SweepState
 }
 
 // Server holds the services of one replica.
@@ -104,13 +107,16 @@ func New(options Options) *Server {
 	server.Access = access.NewService(database, options.Authority)
 	server.Locks = locks.NewService(scheduler, database, logger)
 	server.Audit = audit.NewService(scheduler, database)
+	if options.GetReleasedSweepState == nil {
+		options.GetReleasedSweepState = gc.GetReleasedSweepState
+	}
 	server.Placement = placement.NewService(placement.Options{
 		Caller:                options.Caller,
 		Scheduler:             scheduler,
 		Database:              database,
 		Logger:                logger,
 		GetSettings:           namespace.GetSettings,
-		GetReleasedSweepState: gc.GetReleasedSweepState,
+		GetReleasedSweepState: options.GetReleasedSweepState,
 		ReplicasPerStore:      options.ReplicasPerStore,
 		PollInterval:          options.PollInterval,
 	})
@@ -140,12 +146,15 @@ func New(options Options) *Server {
 		HasQuarantinedState: options.HasQuarantinedState,
 		GetSettings:         namespace.GetSettings,
 	})
+	if options.ConfirmGCInput == nil {
+		options.ConfirmGCInput = server.StateCheck.ConfirmGCInput
+	}
 	server.Collector = gc.NewService(gc.Options{
 		Scheduler:        scheduler,
 		Database:         database,
 		Logger:           logger,
 		MaxShardVersions: options.MaxShardVersions,
-		ConfirmInput:     server.StateCheck.ConfirmGCInput,
+		ConfirmInput:     options.ConfirmGCInput,
 		PollInterval:     options.PollInterval,
 	})
 	server.Combiner = combiner.NewService(combiner.Options{

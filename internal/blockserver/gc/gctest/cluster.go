@@ -1,37 +1,33 @@
-// Package gctest runs a catalog, the collector and block stores in one process, for tests.
+// Package gctest drives garbage collection on a memorycluster.Cluster.
 //
-// The catalog's log is not replicated and the cluster map is fixed. Nothing repairs a store, so a test sees exactly
-// what garbage collection did.
+// The cluster map is fixed and nothing repairs a store, so a test sees exactly what garbage collection did.
 package gctest
 
 import (
 	"context"
 	"log/slog"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
-	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
-	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
 )
 
 const (
 	// CatalogAddress is the destination of the calls to the catalog.
-	CatalogAddress = "catalog"
+	CatalogAddress = blocklayer.CatalogAddress
 	// Timeout bounds WaitUntil.
 	Timeout = 10 * time.Minute
 )
@@ -51,125 +47,62 @@ type Options struct {
 
 // Cluster is a running catalog with its block servers.
 type Cluster struct {
+	*memorycluster.Cluster
 	Catalog *catalogclient.Client
-	Caller  rpc.Caller
 	Servers []*Server
 
-	t             *testing.T
-	options       Options
-	network       *rpctest.Network
-	database      *state.Database
-	coordinator   *gc.Service
-	stopLeader    func()
-	routes        []*protocol.Route
-	interceptor   atomic.Pointer[Interceptor]
-	downAddresses atomic.Value
+	t       *testing.T
+	options Options
 }
 
 // Run calls test with a new cluster, on the virtual clock of testing/synctest.
 func Run(t *testing.T, options Options, test func(*testing.T, *Cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "catalog", Logger: newLogger(t)})
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, machine.Close()) })
-		namespace.RegisterCommands(machine)
-		gc.RegisterCommands(machine)
-
-		cluster := &Cluster{t: t, options: options, network: rpctest.NewNetwork(), stopLeader: func() {}}
-		cluster.database = state.NewDatabase(machine, state.NewLocalLog(machine))
 		defaults := []string{"epoch_interval=1s", "retention=0", "grace_period=5s", "lease_ttl=1h", "cycle_interval=10h"}
 		initial, err := settings.New(append(defaults, options.Settings...))
 		require.NoError(t, err)
-		require.NoError(t, namespace.Initialize(t.Context(), cluster.database, initial))
-		cluster.Caller, cluster.Catalog = cluster.newClients("test")
-		cluster.ChangeLeader()
+		cluster := &Cluster{t: t, options: options}
+		cluster.Cluster = memorycluster.New(memorycluster.Options{
+			Settings: initial,
+			Blocks: blocklayer.Options{
+				Logger: slog.New(slog.NewTextHandler(t.Output(), nil)), NewServer: cluster.newServer,
+				RunServer: func(ctx context.Context, server *blockserver.Server) { server.Collector.Run(ctx) },
+			},
+			ConfigureCatalog: func(catalog *catalogserver.Options) {
+				catalog.MaxShardVersions, catalog.ConfirmGCInput = options.MaxShardVersions, options.ConfirmInput
+			},
+		})
+		t.Cleanup(cluster.Close)
+		cluster.Catalog = cluster.NewCatalogClient(cluster.Caller, 30*time.Second)
 		cluster.startServers()
 		test(t, cluster)
 	})
 }
 
-func newLogger(t *testing.T) *slog.Logger { return slog.New(slog.NewTextHandler(t.Output(), nil)) }
-
-// startTasks runs tasks until the returned function is called or the test ends.
-func (c *Cluster) startTasks(tasks ...func(context.Context)) (stop func()) {
-	ctx, cancel := context.WithCancel(c.t.Context())
-	var group sync.WaitGroup
-	for _, task := range tasks {
-		group.Go(func() { task(ctx) })
-	}
-	stop = func() {
-		cancel()
-		group.Wait()
-	}
-	c.t.Cleanup(stop)
-	return stop
-}
-
 // ChangeLeader replaces the catalog's services with new ones that share only the replicated state.
 func (c *Cluster) ChangeLeader() {
-	c.stopLeader()
-	names := namespace.NewService(namespace.Options{
-		Scheduler: sched.System, Database: c.database, Logger: newLogger(c.t), TokenKey: []byte("key"),
-		GetWritablePartitions: func() *protocol.WritablePartitions { return nil },
-	})
-	c.coordinator = gc.NewService(gc.Options{
-		Scheduler: sched.System, Database: c.database, Logger: newLogger(c.t), MaxShardVersions: c.options.MaxShardVersions,
-		ConfirmInput: c.options.ConfirmInput,
-	})
-	mux := &rpc.Mux{}
-	names.RegisterHandlers(mux)
-	c.coordinator.RegisterHandlers(mux)
-	rpc.Handle(mux, protocol.ListRoutes, func(
-		context.Context, *protocol.ListRoutesRequest,
-	) (*protocol.ListRoutesResponse, error) {
-		downAddresses, _ := c.downAddresses.Load().([]string)
-		return &protocol.ListRoutesResponse{Routes: c.routes, Version: 1, DownAddresses: downAddresses}, nil
-	})
-	rpc.Handle(mux, protocol.GetRoutes, func(
-		context.Context, *protocol.GetRoutesRequest,
-	) (*protocol.GetRoutesResponse, error) {
-		return &protocol.GetRoutesResponse{Routes: c.routes}, nil
-	})
-	c.network.Attach(CatalogAddress, mux)
-	c.stopLeader = c.startTasks(names.RunLeader, c.coordinator.RunLeader)
+	c.StopLeader()
+	c.StartLeader()
 }
 
 // Request is an RPC that is about to be sent.
-type Request struct {
-	Source, Destination string
-	Method              *rpc.Descriptor
-	Body                []byte
-	Payload             [][]byte
-}
+type Request = blocklayer.Request
 
 // Interceptor may delay a request, or fail it by returning an error.
 type Interceptor func(context.Context, Request) error
 
-// SetInterceptor applies interceptor to every later request. nil removes it.
-func (c *Cluster) SetInterceptor(interceptor Interceptor) { c.interceptor.Store(&interceptor) }
-
-// SetDownAddresses makes the catalog report those servers as down.
-func (c *Cluster) SetDownAddresses(addresses []string) { c.downAddresses.Store(addresses) }
-
-type caller struct {
-	cluster *Cluster
-	source  string
-}
-
-func (c caller) Call(
-	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
-) (rpc.Message, error) {
-	if intercept := c.cluster.interceptor.Load(); intercept != nil && *intercept != nil {
-		if err := (*intercept)(ctx, Request{c.source, address, method, body, payload}); err != nil {
-			return rpc.Message{}, err
+// SetInterceptor applies intercept to every later request. nil removes it.
+func (c *Cluster) SetInterceptor(intercept Interceptor) {
+	c.Cluster.SetInterceptor(func(
+		ctx context.Context, request Request, deliver func() (rpc.Message, error),
+	) (rpc.Message, error) {
+		if intercept != nil {
+			if err := intercept(ctx, request); err != nil {
+				return rpc.Message{}, err
+			}
 		}
-	}
-	return c.cluster.network.NewCaller(rpc.Peer{Name: c.source, Role: rpc.RoleServer}).Call(ctx,
-		address, method, body, payload)
-}
-
-func (c *Cluster) newClients(source string) (rpc.Caller, *catalogclient.Client) {
-	return caller{c, source}, catalogclient.New(sched.System, caller{c, source}, []string{CatalogAddress}, 30*time.Second)
+		return deliver()
+	})
 }
 
 // CallCatalog requires that the call succeeds.
@@ -182,7 +115,7 @@ func CallCatalog[Input, Output any](c *Cluster, method rpc.Method[Input, Output]
 
 // ReadState calls read with a snapshot of the catalog.
 func (c *Cluster) ReadState(read func(state.Reader)) {
-	require.NoError(c.t, c.database.ReadLocal(func(reader state.Reader) error {
+	require.NoError(c.t, c.Leader.Database.ReadLocal(func(reader state.Reader) error {
 		read(reader)
 		return nil
 	}))
@@ -196,7 +129,7 @@ func (c *Cluster) GetStatus() *protocol.GCStatus {
 // ListAlerts returns the collector's alerts.
 func (c *Cluster) ListAlerts() []*protocol.Alert {
 	status := &protocol.ClusterStatus{}
-	c.ReadState(func(reader state.Reader) { c.coordinator.ReportStatus(reader, status) })
+	c.ReadState(func(reader state.Reader) { c.Leader.Collector.ReportStatus(reader, status) })
 	return status.Alerts
 }
 
@@ -217,7 +150,7 @@ func (c *Cluster) WaitForSweep(cycle uint64) {
 	c.WaitUntil(func() bool {
 		return c.GetStatus().SweptCycle >= cycle &&
 			!slices.ContainsFunc(c.Servers, func(server *Server) bool {
-				return server.isRunning && server.GetSweptCycle() < cycle
+				return server.Services != nil && server.GetSweptCycle() < cycle
 			})
 	})
 }

@@ -68,7 +68,7 @@ func (c *Cluster) UploadFile(base File, blockCount uint64) File {
 	id := block.ID{Transaction: transaction}
 	putBlock := func(content []byte) block.Pointer {
 		id.Sequence++
-		id.Partition = block.PartitionID(int(id.Sequence)%len(c.routes) + 1)
+		id.Partition = block.PartitionID(int(id.Sequence)%len(c.Servers) + 1)
 		return c.PutBlock(base.Root.Family, id, content)
 	}
 	edit := tree.Edit{KeepCount: tree.KeepAll, Size: max(base.Root.Size, base.Root.GetOffset(blockCount))}

@@ -2,21 +2,18 @@ package gctest
 
 import (
 	"context"
-	"fmt"
 	"math"
+	"slices"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/rpc"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/worker"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/frontier"
-	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
 // The limits are small, so that ordinary tests have several batches of several chunks.
@@ -27,34 +24,18 @@ const (
 
 // Server is a block server with one store.
 type Server struct {
-	Address string
-	Disk    *storetest.Disk
-	Store   *store.Store
-	Worker  *worker.Worker
-
-	cluster    *Cluster
-	isRunning  bool
-	stopWorker func()
+	*blocklayer.Server
+	cluster *Cluster
 }
 
 // startServers puts partition i+1 on servers i, i+1 and i+2.
 func (c *Cluster) startServers() {
-	for index := range c.options.ServerCount {
-		disk := storetest.NewDisk()
-		c.Servers = append(c.Servers, &Server{
-			Address: fmt.Sprint("server", index), Disk: disk, Store: storetest.Open(c.t, disk, uint64(index+1)), cluster: c,
-		})
+	for range c.options.ServerCount {
+		c.Servers = append(c.Servers, &Server{c.AddServer(storetest.NewDisk(), 0), c})
 	}
+	ring := slices.Repeat(c.Cluster.Servers, 2)
 	for index := range c.Servers {
-		partition := block.PartitionID(index + 1)
-		route := &protocol.Route{Partition: uint32(partition), Generation: 1}
-		for _, server := range c.ListMembers(partition) {
-			require.NoError(c.t, server.Store.CreateReplicas(map[block.PartitionID]frontier.SweepState{partition: {}}))
-			server.Store.SetRole(partition, route.Generation, true)
-			server.Store.MarkSynced(partition)
-			route.Members = append(route.Members, &protocol.Replica{Store: uint64(server.Store.ID()), Address: server.Address})
-		}
-		c.routes = append(c.routes, route)
+		c.AddPartition(ring[index : index+block.ReplicaCount]...)
 	}
 	for _, server := range c.Servers {
 		server.Start()
@@ -62,58 +43,37 @@ func (c *Cluster) startServers() {
 }
 
 // ListMembers returns the servers that hold partition.
-func (c *Cluster) ListMembers(partition block.PartitionID) []*Server {
-	members := make([]*Server, block.ReplicaCount)
-	for index := range members {
-		members[index] = c.Servers[(int(partition)-1+index)%len(c.Servers)]
+func (c *Cluster) ListMembers(partition block.PartitionID) (members []*Server) {
+	for _, member := range c.Cluster.ListMembers(partition) {
+		members = append(members, c.Servers[slices.Index(c.Cluster.Servers, member)])
 	}
 	return members
 }
 
-// Start runs a new worker on the server's store, which follows extraStores in the worker's list.
-func (s *Server) Start(extraStores ...*store.Store) {
-	caller, catalog := s.cluster.newClients(s.Address)
-	s.Worker = worker.New(worker.Options{
-		Scheduler: sched.System, Logger: newLogger(s.cluster.t).With("server", s.Address), Address: s.Address,
-		Stores: append(extraStores, s.Store), Catalog: catalog, Caller: caller,
-		MaxBufferedKeys: maxBufferedKeys, MaxChunkSize: MaxChunkSize,
-		ListSweptRows: s.listSweptRows,
-	})
-	mux := &rpc.Mux{}
-	s.Worker.RegisterHandlers(mux)
-	rpc.HandleWithPayload(mux, protocol.GetBlock, s.readBlock)
-	rpc.HandleWithPayload(mux, protocol.CheckBlock, s.readBlock)
-	s.cluster.network.Attach(s.Address, mux)
-	s.isRunning, s.stopWorker = true, s.cluster.startTasks(s.Worker.Run)
+func (c *Cluster) newServer(options blockserver.Options) *blockserver.Server {
+	options.MaxBufferedKeys, options.MaxChunkSize = maxBufferedKeys, MaxChunkSize
+	server := blockserver.New(options)
+	if c.options.CanListPeers {
+		// The repair service, which otherwise lists a peer, does not run.
+		server.Collector = worker.New(worker.Options{
+			Scheduler: options.Scheduler, Logger: options.Logger, Address: options.Address, Stores: options.Stores,
+			Catalog: options.Catalog, Caller: options.Caller, MaxBufferedKeys: maxBufferedKeys, MaxChunkSize: MaxChunkSize,
+			ListSweptRows: c.listSweptRows,
+		})
+	}
+	return server
 }
 
-// Stop ends the worker and makes the server unreachable.
-func (s *Server) Stop() {
-	s.cluster.network.Detach(s.Address)
-	s.isRunning = false
-	s.stopWorker()
-}
-
-func (s *Server) listSweptRows(
+func (c *Cluster) listSweptRows(
 	_ context.Context, _ block.StoreID, partition block.PartitionID, cycle uint64,
 ) ([]store.Row, error) {
-	if !s.cluster.options.CanListPeers {
-		return nil, errcode.NotFound
-	}
-	for _, peer := range s.cluster.ListMembers(partition) {
+	for _, peer := range c.ListMembers(partition) {
 		page, err := peer.Store.ListRows(partition, store.AllRows, block.Key{}, math.MaxInt)
 		if page.Replica.SweepState.Cycle == cycle {
 			return page.Rows, err
 		}
 	}
 	return nil, errcode.NotFound
-}
-
-func (s *Server) readBlock(
-	_ context.Context, request *protocol.GetBlockRequest, _ []byte,
-) (*protocol.Empty, *buffer.Buffer, error) {
-	content, err := s.Store.Get(block.FamilyID(request.Family), block.ReadPointer(request.Pointer))
-	return nil, content, err
 }
 
 // GetSweptCycle returns the oldest cycle that one of the server's replicas last swept.
@@ -151,7 +111,7 @@ func (s *Server) RequireBlocks(files ...File) {
 func (c *Cluster) RequireBlocks(files ...File) {
 	c.t.Helper()
 	for _, server := range c.Servers {
-		if server.isRunning {
+		if server.Services != nil {
 			server.RequireBlocks(files...)
 		}
 	}

@@ -32,8 +32,10 @@ var TokenKey = auth.LeaseTokenKey("test key")
 // Options configure the block servers. The zero value gives servers that only answer requests.
 type Options struct {
 	Logger *slog.Logger
-	// ConfigureServer may change the options of each block server that starts.
-	ConfigureServer func(*blockserver.Options)
+	// CatalogTimeout bounds a server's calls to the catalog. 0 means 30 seconds.
+	CatalogTimeout time.Duration
+	// NewServer wraps blockserver.New.
+	NewServer func(blockserver.Options) *blockserver.Server
 	// RunServer is the background work of each block server.
 	RunServer func(context.Context, *blockserver.Server)
 }
@@ -59,6 +61,9 @@ var clientIdentity = rpc.Peer{Name: "test", Role: rpc.RoleServer}
 
 // New returns a Cluster without servers. The caller closes it.
 func New(options Options) *Cluster {
+	if options.NewServer == nil {
+		options.NewServer = blockserver.New
+	}
 	c := &Cluster{
 		Scheduler: scheduler{Scheduler: sched.System, origin: time.Now()},
 		Logger:    cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),

@@ -14,7 +14,7 @@ import (
 // AddServersWithPartitions starts servers, and adds one partition for each set of three to the fixed map.
 func (c *Cluster) AddServersWithPartitions(serverCount int) {
 	for third := range serverCount {
-		c.AddServer(storetest.NewUncrashableDisk(), 0)
+		c.AddServer(storetest.NewUncrashableDisk(), 0).Start()
 		for second := range third {
 			for first := range second {
 				c.AddPartition(c.Servers[first], c.Servers[second], c.Servers[third])
@@ -29,6 +29,7 @@ func (c *Cluster) AddPartition(members ...*Server) {
 	defer c.mutex.Unlock()
 	route := &protocol.Route{Partition: uint32(len(c.routes) + 1), Generation: 1}
 	for _, member := range members {
+		member.openStore()
 		route.Members = append(route.Members, member.Replica)
 		member.joinPartition(route)
 	}

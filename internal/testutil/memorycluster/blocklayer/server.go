@@ -58,33 +58,27 @@ type Server struct {
 	faultReplaced chan struct{}
 }
 
-// AddServer starts a server on disk.
+// AddServer returns a stopped server on disk.
 func (c *Cluster) AddServer(disk *storetest.Disk, capacity int64) *Server {
 	server := &Server{
 		Address: fmt.Sprint("server-", len(c.Servers)), Disk: disk, Capacity: capacity, cluster: c,
 		random: rand.NewPCG(uint64(len(c.Servers)+1), 0), stopTask: func() {}, faultReplaced: make(chan struct{}),
 	}
 	c.Servers = append(c.Servers, server)
-	server.Start()
 	return server
 }
 
 // Start runs new services on the server's store, which follows extraStores in their list.
 func (s *Server) Start(extraStores ...*store.Store) {
-	if s.Store == nil {
-		s.openStore()
-	}
+	s.openStore()
 	c := s.cluster
 	caller := c.NewCaller(rpc.Peer{Name: s.Address, Role: rpc.RoleServer})
 	options := blockserver.Options{
 		Scheduler: c.Scheduler, Logger: c.Logger.With("server", s.Address), Caller: caller,
-		Catalog: c.NewCatalogClient(caller, 5*time.Second), TokenKey: TokenKey, Stores: append(extraStores, s.Store),
-		Name: s.Address, Address: s.Address,
+		Catalog: c.NewCatalogClient(caller, cmp.Or(c.options.CatalogTimeout, 30*time.Second)), TokenKey: TokenKey,
+		Stores: append(extraStores, s.Store), Name: s.Address, Address: s.Address,
 	}
-	if c.options.ConfigureServer != nil {
-		c.options.ConfigureServer(&options)
-	}
-	services, mux := blockserver.New(options), new(rpc.Mux)
+	services, mux := c.options.NewServer(options), new(rpc.Mux)
 	s.Services = services
 	services.RegisterHandlers(mux)
 	mux.Wrap(s.injectFaults)
@@ -109,6 +103,9 @@ func (s *Server) Crash() {
 }
 
 func (s *Server) openStore() {
+	if s.Store != nil {
+		return
+	}
 	var err error
 	s.Store, err = store.Open(store.Options{
 		FS: s.Disk, Directory: StoreDirectory, ClusterID: "test", Capacity: s.Capacity, Random: s.random,
