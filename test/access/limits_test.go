@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net"
+	"net/http"
 	"os"
 	"path/filepath"
 	"strings"
@@ -15,7 +16,10 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -101,4 +105,28 @@ func hashFiles(t *testing.T, directory string) map[string]uint32 {
 		return err
 	}))
 	return checksums
+}
+
+func TestProfilesAreServedOnlyOnTheirOwnAddress(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, newOptions())
+	const name = "block-server-1"
+	path := getNodeConfigPath(cluster, devcluster.Node{Name: name})
+	server, err := config.LoadBlockServer(path)
+	require.NoError(t, err)
+	// The port is reserved for this node, so it is free on another loopback address.
+	server.ProfileAddress = strings.Replace(server.MetricsAddress, "127.0.0.1", "127.0.0.2", 1)
+	require.NoError(t, config.Save(path, server))
+	require.NoError(t, cluster.KillNode(t.Context(), name))
+	require.NoError(t, cluster.StartNode(t.Context(), name))
+	for address, expectedStatus := range map[string]int{
+		server.ProfileAddress: http.StatusOK, server.MetricsAddress: http.StatusNotFound,
+	} {
+		var response *http.Response
+		testwait.Until(t, clustertest.Timeout, pollInterval, func() bool {
+			response, err = http.Get("http://" + address + "/debug/pprof/")
+			return err == nil && response.Body.Close() == nil
+		}, func() any { return err })
+		require.Equal(t, expectedStatus, response.StatusCode, address)
+	}
 }
