@@ -12,6 +12,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -19,7 +20,7 @@ import (
 // newBenchmarkClient runs the service and the state machine on disk, without consensus.
 func newBenchmarkClient(b *testing.B) *client {
 	b.ReportAllocs()
-	return openFixture(b, state.Options{FS: vfs.Default, Directory: b.TempDir()}).newClient("alice")
+	return openFixture(b, feature.SupportedLevel, state.Options{FS: vfs.Default, Directory: b.TempDir()}).newClient("alice")
 }
 
 // BenchmarkCommit patches 10,000 files in strict mode, in random order, and purges the superseded versions with an

@@ -24,6 +24,7 @@ type editor struct {
 	measuredEntryCount int
 	budget             *workBudget
 	lastStampedVersion uint64
+	lastTouchedKey     state.Key
 	level              feature.Level
 	quotas             affectedQuotas
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // maxMeasuredEntries bounds the entries that one commit reads to measure the trees that it links.
@@ -48,7 +49,7 @@ func (p pathExtent) checkLimits() error {
 // recordLink updates the ancestors of an entry that has been linked at target. It refuses a tree that exceeds the
 // limits there, unless the tree comes from an origin that is no shorter: v0.1.0 admitted such trees.
 func (e *editor) recordLink(target *resolvedPath, origin pathExtent, removed, added usage) error {
-	extent := e.findSubtreeExtent(target)
+	extent := e.findSubtreeExtent(target.file, target.names)
 	if err := extent.addNames(target.names...).checkLimits(); err != nil && origin.union(measurePath(target.names)) != origin {
 		return fmt.Errorf("cannot link the directory at %q: %w", target, err)
 	}
@@ -59,15 +60,14 @@ func (e *editor) recordLink(target *resolvedPath, origin pathExtent, removed, ad
 	return nil
 }
 
-// findSubtreeExtent returns the extent of the paths below target. It reads the tree only if the record may be too high
-// for the limits, or too low because v0.1.0 created the directory.
-func (e *editor) findSubtreeExtent(target *resolvedPath) pathExtent {
-	directory := target.file
+// findSubtreeExtent returns the extent of the paths below directory. It reads the tree only if the record may be too
+// high for the limits at the path names, or too low because v0.1.0 created the directory.
+func (e *editor) findSubtreeExtent(directory *protocol.FileInfo, names []string) pathExtent {
 	if directory.Type != directoryType || e.level < feature.Level2 {
 		return pathExtent{}
 	}
 	recorded := getRecordedExtent(e.tx, directory.Inode)
-	if directory.CommitTime != 0 && recorded.addNames(target.names...).checkLimits() == nil {
+	if directory.CommitTime != 0 && recorded.addNames(names...).checkLimits() == nil {
 		return recorded
 	}
 	measured := e.measureSubtree(directory.Inode, pathExtent{})

@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/access/accesstest"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
@@ -63,10 +64,14 @@ func (l *interceptingLog) Propose(ctx context.Context, command []byte) (any, err
 }
 
 func newFixture(t testingT, assignments ...string) *fixture {
-	return openFixture(t, state.Options{FS: vfs.NewMem(), Directory: "state", CacheSize: 16 << 20}, assignments...)
+	return newFixtureAtLevel(t, feature.SupportedLevel, assignments...)
 }
 
-func openFixture(t testingT, options state.Options, assignments ...string) *fixture {
+func newFixtureAtLevel(t testingT, level feature.Level, assignments ...string) *fixture {
+	return openFixture(t, level, state.Options{FS: vfs.NewMem(), Directory: "state", CacheSize: 16 << 20}, assignments...)
+}
+
+func openFixture(t testingT, level feature.Level, options state.Options, assignments ...string) *fixture {
 	machine, err := state.Open(options)
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
@@ -76,7 +81,9 @@ func openFixture(t testingT, options state.Options, assignments ...string) *fixt
 	database := state.NewDatabase(machine, log)
 	initial, err := settings.New(append([]string{"epoch_interval=1m", "retention=3m", "lease_ttl=20m"}, assignments...))
 	require.NoError(t, err)
-	require.NoError(t, Initialize(t.Context(), database, initial))
+	_, err = initializeCommand.Propose(t.Context(), database, initial.Encode())
+	require.NoError(t, err)
+	require.NoError(t, database.RaiseLevel(t.Context(), level))
 	return &fixture{t: t, log: log, machine: machine, Service: NewService(Options{
 		Scheduler:             sched.System,
 		Database:              database,

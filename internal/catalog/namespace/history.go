@@ -69,6 +69,9 @@ func (h history) scanInodes(names []string) iter.Seq[*storedEntry] {
 			_, item, _ := queue.items.PopMax()
 			entry := item.entry
 			h.budget.chargeAttributes(entry.file)
+			if entry.trashRow != nil {
+				h.budget.chargeSteps(stepsPerDeletedEntry)
+			}
 			if item.depth < len(names) {
 				queue.pushEntry(entry.findChild(h.reader, names[item.depth]), item.depth+1)
 			} else if h.budget.chargeSteps(item.depth) && h.isReadable(entry) && !yield(entry) {

@@ -59,6 +59,9 @@ func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeCh
 	if target.file.Version != e.lastStampedVersion {
 		e.stampChange(target.file)
 	}
+	if target.file.Type == directoryType {
+		e.lastTouchedKey = nil
+	}
 	entries.Put(e.tx, target.getEntryKey(), target.file)
 	return nil
 }

@@ -17,13 +17,18 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// Random commits, directory clones and epochs give the same results, listings and histories as the reference model.
-// Once retention has passed, the catalog holds exactly the model's versions.
-func TestNamespaceMatchesModel(t *testing.T) {
+// checkProperty is rapid.Check with a fixed default seed.
+func checkProperty(t *testing.T, property func(*rapid.T)) {
 	if seed := flag.Lookup("rapid.seed").Value; seed.String() == "0" {
 		require.NoError(t, seed.Set("1"))
 	}
-	rapid.Check(t, func(t *rapid.T) {
+	rapid.Check(t, property)
+}
+
+// Random commits, directory clones and epochs give the same results, listings and histories as the reference model.
+// Once retention has passed, the catalog holds exactly the model's versions.
+func TestNamespaceMatchesModel(t *testing.T) {
+	checkProperty(t, func(t *rapid.T) {
 		machine := &namespaceMachine{
 			client: newFixture(t).newClient("alice"),
 			model:  &model{root: newModelNode(directoryType, 0), epoch: 1},

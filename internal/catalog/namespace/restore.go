@@ -69,6 +69,7 @@ func (e *editor) mergeDirectories(names []string, deleted, existing *storedEntry
 		return 0, errcode.Conflict.Errorf("cannot restore %q, because it was created again: rename or remove it first",
 			limits.JoinPath(names))
 	}
+	updateDirectory(e.tx, existing.file.Inode, usage{}, usage{}, e.findSubtreeExtent(deleted.file, names))
 	for name, file := range scanDirectory(e.tx, deleted.file.Inode, "") {
 		childNames := append(names, name) //nolint:gocritic // Siblings reuse the array, so memory is linear in the depth.
 		if err := e.countMergedEntry(childNames, file); err != nil {
@@ -90,7 +91,6 @@ func (e *editor) mergeDirectories(names []string, deleted, existing *storedEntry
 		e.touchDirectory(existing.key)
 		movedCount++
 	}
-	updateDirectory(e.tx, existing.file.Inode, usage{}, usage{}, getRecordedExtent(e.tx, deleted.file.Inode))
 	return movedCount, nil
 }
 

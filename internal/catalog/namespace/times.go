@@ -1,6 +1,8 @@
 package namespace
 
 import (
+	"bytes"
+
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -22,8 +24,10 @@ func (e *editor) stampVersion(file *protocol.FileInfo) {
 // touchParent advances the times of the directory in which child is linked or unlinked.
 func (e *editor) touchParent(child *resolvedPath) { e.touchDirectory(child.getParent().getEntryKey()) }
 
+// touchDirectory writes the row once for consecutive changes to one directory.
 func (e *editor) touchDirectory(key state.Key) {
-	if e.level >= feature.Level2 {
+	if e.level >= feature.Level2 && !bytes.Equal(key, e.lastTouchedKey) {
+		e.lastTouchedKey = key
 		directory := entries.Get(e.tx, key)
 		e.stampChange(directory)
 		directory.ModifiedTime = directory.ChangedTime

@@ -7,6 +7,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// stepsPerDeletedEntry is the cost of finding a trash row, relative to that of a path component.
+const stepsPerDeletedEntry = 8
+
 // workBudget bounds the time and memory of one commit. Work stops once it is exhausted, and the commit is then refused,
 // so every charge is part of the stored format. A nil workBudget is unlimited.
 type workBudget struct{ stepCount, resultSize int }

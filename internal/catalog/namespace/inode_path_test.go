@@ -1,0 +1,58 @@
+package namespace
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func TestInodePathFollowsItsDirectory(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	alice.requireCommit(newCreate("/current/sub/a", 1), newCreate("/next/sub/a", 2))
+	directory := limits.JoinInodePath(alice.lookupFile("/current/sub", 0).Inode, "")
+	renamed := alice.requireCommit(
+		newRename("/current", "/previous"), newRename("/next", "/current"), newRename(directory+"a", directory+"b"))
+	require.Equal(t, []string{"/previous/sub/b"}, alice.listPaths(directory))
+	require.Equal(t, []string{"/current/sub/a"}, alice.listPaths("/current/sub"))
+	require.Equal(t, []uint64{1}, alice.listHistorySizes(limits.JoinInodePath(renamed.Inode, "")))
+	require.NoError(t, alice.tryCloneDirectory(directory, directory+"copy"))
+	require.Equal(t, []string{"/previous/sub/copy/b"}, alice.listPaths(directory+"copy"))
+
+	alice.requireCommit(newRemove("/previous", true), newCreate("/previous/sub/b", 3))
+	for range 2 {
+		alice.requireRefusal(errcode.Stale, newRemove(directory+"b", false))
+		alice.requireRefusal(errcode.Stale, newClone(directory+"b", "/c", 0))
+		require.ErrorIs(t, alice.tryCloneDirectory(directory, "/c"), errcode.Stale)
+		_, err := alice.ListDirectory(alice.ctx, &protocol.ListRequest{Path: directory})
+		require.ErrorIs(t, err, errcode.Stale)
+		alice.advanceEpochs(purgeEpochs, alice)
+	}
+}
+
+func TestInodePathHasTheGrantsAndQuotasOfItsCurrentPath(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	bob := alice.newClient("bob")
+	bob.setGrant("bob", protocol.Grant_NONE, "/secret")
+	alice.setQuota("/secret", 10)
+	directory := limits.JoinInodePath(alice.requireCommit(newMakeDirectory("/open")).Inode, "")
+	bob.requireCommit(newCreate(directory+"a", 10))
+	alice.requireCommit(newRename("/open", "/secret/title"))
+
+	refusal := bob.requireRefusal(errcode.PermissionDenied, newCreate(directory+"b", 0))
+	require.NotContains(t, refusal.String(), "title")
+	alice.requireRefusal(errcode.QuotaExceeded, newCreate(directory+"b", 1))
+	alice.setQuota("/secret", 5)
+	alice.requireCommit(newRename(directory+"a", "/a"), newCreate(directory+"b", 9))
+}
+
+func TestInodePathIsNotLoggedBeforeFinalizing(t *testing.T) {
+	alice := newFixtureAtLevel(t, feature.Level1).newClient("alice")
+	_, err := alice.Commit(alice.ctx, alice.newCommit(newMakeDirectory(limits.JoinInodePath(rootInode, "a"))))
+	require.ErrorContains(t, err, "finalize")
+	require.Nil(t, alice.lookupFile("/a", 0))
+}
