@@ -32,6 +32,8 @@ type resolvedPath struct {
 	ancestors []uint64
 	// file is the entry at the path, or nil.
 	file *protocol.FileInfo
+	// text caches String.
+	text string
 }
 
 // resolvePath validates and follows an absolute path. It accepts an existing path that exceeds the limits, so that
@@ -83,7 +85,12 @@ func resolveDirectory(reader state.Reader, permissions access.Permissions, path 
 	return resolved, nil
 }
 
-func (p *resolvedPath) String() string { return limits.JoinPath(p.names) }
+func (p *resolvedPath) String() string {
+	if p.text == "" {
+		p.text = limits.JoinPath(p.names)
+	}
+	return p.text
+}
 
 func (p *resolvedPath) isRoot() bool { return len(p.names) == 0 }
 

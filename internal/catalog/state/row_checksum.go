@@ -31,7 +31,12 @@ func (e damagedRowError) Error() string {
 }
 
 func computeRowChecksum(key Key, message []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key, castagnoliTable), castagnoliTable, message)
+	// Passing key to package crc32 would move every key to the heap.
+	checksum := ^uint32(0)
+	for _, value := range key {
+		checksum = castagnoliTable[byte(checksum)^value] ^ checksum>>8
+	}
+	return crc32.Update(^checksum, castagnoliTable, message)
 }
 
 func encodeRow(level feature.Level, key Key, message any) []byte {
