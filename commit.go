@@ -94,7 +94,7 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 	result, err := t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		patch.Attempt = request.Attempt
 		patch.Path = file.options.path
-		patch.BaseVersion = file.base.File.Version
+		patch.BaseVersion, patch.BaseChecksum = file.base.File.Version, file.base.File.Root.ComputeChecksum()
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Merge, patch)
 	})
 	return decodeOutcome(t.ID(), file.options.path, result, err)
@@ -180,7 +180,7 @@ func (f *File) flushOperation(ctx context.Context) (*protocol.Operation, error) 
 	write := &protocol.WriteFile{Root: root}
 	var inherited *protocol.FileInfo
 	if f.base != nil {
-		write.BaseVersion = f.base.File.Version
+		write.BaseVersion, write.BaseChecksum = f.base.File.Version, f.base.File.Root.ComputeChecksum()
 		if f.options.requiresAbsence() {
 			inherited = f.base.File
 		}

@@ -55,12 +55,12 @@ func TestEditOfMisreadBaseIsRefused(t *testing.T) {
 
 func TestUploadThatAQuotaRefusesIsKeptAsDeletedEntry(t *testing.T) {
 	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
-		catalog := namespace.NewService(namespace.Options{Database: cluster.Database})
+		catalog := namespace.NewService(namespace.Options{Database: cluster.Leader.Database})
 		setQuota := func(limitBytes uint64) {
 			require.NoError(t, getError(catalog.SetQuota(t.Context(), &protocol.Quota{Path: "/d", LimitBytes: &limitBytes})))
 		}
 		requireKeptBytes := func(expected int) {
-			require.NoError(t, cluster.Database.ReadLocal(func(reader state.Reader) error {
+			require.NoError(t, cluster.Leader.Database.ReadLocal(func(reader state.Reader) error {
 				require.EqualValues(t, expected, namespace.GetKeptBytes(reader, clienttest.User))
 				return nil
 			}))
@@ -90,7 +90,7 @@ func TestUploadThatAQuotaRefusesIsKeptAsDeletedEntry(t *testing.T) {
 		client.RequireContent("/d/recovered", content)
 		requireKeptBytes(0)
 
-		require.NoError(t, accesstest.SetGrant(cluster.Database, clienttest.User, protocol.Grant_READ, "/d"))
+		require.NoError(t, accesstest.SetGrant(cluster.Leader.Database, clienttest.User, protocol.Grant_READ, "/d"))
 		require.True(t, client.MustOpen("/d/small").Info().WriteAccess.IsDenied)
 	})
 }

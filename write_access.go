@@ -9,7 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// WriteAccess tells, before anything is uploaded, whether a commit to a path would pass the checks of grants and quotas.
+// WriteAccess tells, before any upload, whether a commit to a path would pass the checks of grants and quotas.
 type WriteAccess struct {
 	// IsDenied means that the client has no write grant for the path.
 	IsDenied bool

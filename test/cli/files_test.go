@@ -200,6 +200,8 @@ func testDirectories(t *testing.T, cluster *clustertest.Cluster) {
 	cluster.MustFail(t, exitConflict, "clone", "-r", "/tree/a", "/tree/b")
 	cluster.MustRun(t, "rm", "-r", "/tree/a", "/tree/b")
 	require.Empty(t, runJSON[[]fileInfo](t, cluster, "ls", "/tree"))
+	deleted := cluster.MustRun(t, "ls", "-r", "/tree/b", "--deleted", "--json")
+	require.Equal(t, 4, strings.Count(deleted, `"deleted": true`))
 	cluster.MustRun(t, "restore", "-r", "/tree/b")
 
 	var entries []string

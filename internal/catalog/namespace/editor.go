@@ -71,7 +71,7 @@ func (e *editor) addVersion(file *protocol.FileInfo, path string, root *protocol
 	insertVersion(e.tx, file, previousVersion)
 }
 
-// createParents prepares for a new entry at target: it creates the missing ancestors, and touches the last existing one.
+// createParents prepares for a new entry at target: it creates missing ancestors and touches the last existing one.
 func (e *editor) createParents(target *resolvedPath) error {
 	e.touchParent(&resolvedPath{names: target.names[:len(target.ancestors)], ancestors: target.ancestors})
 	missingCount := len(target.names) - len(target.ancestors)

@@ -50,7 +50,8 @@ func (p pathExtent) checkLimits() error {
 // limits there, unless the tree comes from an origin that is no shorter: v0.1.0 admitted such trees.
 func (e *editor) recordLink(target *resolvedPath, origin pathExtent, removed, added usage) error {
 	extent := e.findSubtreeExtent(target.file, target.names)
-	if err := extent.addNames(target.names...).checkLimits(); err != nil && origin.union(measurePath(target.names)) != origin {
+	isLengthened := origin.union(measurePath(target.names)) != origin
+	if err := extent.addNames(target.names...).checkLimits(); err != nil && isLengthened {
 		return fmt.Errorf("cannot link the directory at %q: %w", target, err)
 	}
 	for index, directory := range slices.Backward(target.ancestors) {

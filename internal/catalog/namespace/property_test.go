@@ -72,7 +72,8 @@ type namespaceMachine struct {
 // applyCommit proposes one Commit command, without the relinking that the service does before a restore.
 func (m *namespaceMachine) applyCommit(t *rapid.T, operations ...*protocol.Operation) *protocol.CommitResult {
 	c := m.client
-	result, err := c.proposeCommit(c.ctx, &catalogpb.Commit{Caller: c.newCaller(c.ctx), Request: c.newCommit(operations...)})
+	command := &catalogpb.Commit{Caller: c.newCaller(c.ctx), Request: c.newCommit(operations...)}
+	result, err := c.proposeCommit(c.ctx, command)
 	require.NoError(t, err)
 	return result
 }

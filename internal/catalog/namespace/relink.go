@@ -130,7 +130,9 @@ func (p *relinkPlan) collectRemovals(directory uint64, path string) {
 // selectRemovals keeps the removals that lead up to endTime without a pause. It sorts them oldest first, so that the
 // remainder of an interrupted plan still leads up to endTime.
 func (p *relinkPlan) selectRemovals(endTime int64) {
-	slices.SortFunc(p.removals, func(a, b removal) int { return cmp.Compare(decodeDeletion(a.key), decodeDeletion(b.key)) })
+	slices.SortFunc(p.removals, func(a, b removal) int {
+		return cmp.Compare(decodeDeletion(a.key), decodeDeletion(b.key))
+	})
 	for index, earlier := range slices.Backward(p.removals) {
 		if time.Duration(endTime-earlier.time) >= maxRemovalPause {
 			p.removals = p.removals[index+1:]

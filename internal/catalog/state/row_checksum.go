@@ -24,10 +24,10 @@ const (
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
 
 // damagedRowError is the panic of a read that has found a checksum mismatch.
-type damagedRowError struct{ prefix byte }
+type damagedRowError struct{ tablePrefix byte }
 
 func (e damagedRowError) Error() string {
-	return fmt.Sprintf("a row of catalog table %d on this replica does not match its checksum", e.prefix)
+	return fmt.Sprintf("a row of catalog table %d on this replica does not match its checksum", e.tablePrefix)
 }
 
 func computeRowChecksum(key Key, message []byte) uint32 {
