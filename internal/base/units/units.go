@@ -4,6 +4,7 @@ package units
 import (
 	"fmt"
 	"math"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -32,8 +33,28 @@ func ParseSize(text string) (int64, error) {
 // FormatSize rounds size for display, in binary units.
 func FormatSize(size int64) string { return humanize.IBytes(uint64(size)) }
 
-// ParseDuration accepts non-negative values such as "500ms", "90s", "1h30m" and "7d", in any letter case.
+// monthPattern matches the unit "M", unless it follows a number of hours.
+var monthPattern = regexp.MustCompile(`(^|[^hH\d.\s])[\d.\s]+M\s*($|[^sS\s])`)
+
+// CheckDurationUnits refuses a duration such as "1M", which may mean minutes or months.
+func CheckDurationUnits(text string) error {
+	if monthPattern.MatchString(text) {
+		return errcode.InvalidArgument.Errorf(
+			"duration %q is ambiguous: write minutes with m, as in 30m, and months in days, as in 30d", text)
+	}
+	return nil
+}
+
+// ParseDuration accepts non-negative values such as "500ms", "90s", "1h30m" and "7d", in any unambiguous letter case.
 func ParseDuration(text string) (time.Duration, error) {
+	if err := CheckDurationUnits(text); err != nil {
+		return 0, err
+	}
+	return ParseLoggedDuration(text)
+}
+
+// ParseLoggedDuration is ParseDuration without CheckDurationUnits. The effect of log entries depends on its results.
+func ParseLoggedDuration(text string) (time.Duration, error) {
 	duration, err := str2duration.ParseDuration(strings.ToLower(strings.Join(strings.Fields(text), "")))
 	if err != nil || duration < 0 {
 		return 0, errcode.InvalidArgument.Errorf("duration %q is invalid: expected a value such as 90s, 15m, 6h or 7d", text)

@@ -2,6 +2,7 @@ package settings
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,7 +49,29 @@ func formatBlockSize(size int) string {
 }
 
 // New returns the settings of a new cluster: the defaults with the NAME=VALUE assignments applied.
-func New(assignments []string) (Settings, error) { return Default().applyAssignments(assignments) }
+func New(assignments []string) (Settings, error) {
+	if err := CheckUnits(assignments); err != nil {
+		return Settings{}, err
+	}
+	return Default().applyAssignments(assignments)
+}
+
+// CheckUnits refuses the ambiguous durations in assignments. It precedes a proposal, because Update must accept them in
+// the log entries of v0.1.0.
+func CheckUnits(assignments []string) error {
+	for _, assignment := range assignments {
+		name, value, _ := strings.Cut(assignment, "=")
+		isDuration := slices.ContainsFunc(new(Settings).listDurations(), func(field durationField) bool {
+			return field.name == normalizeName(name)
+		})
+		if err := units.CheckDurationUnits(value); err != nil && isDuration {
+			return fmt.Errorf("setting %q: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
 
 // Update returns the settings of an existing cluster with the NAME=VALUE assignments applied.
 func (s Settings) Update(assignments []string) (Settings, error) {
@@ -66,7 +89,7 @@ func (s Settings) applyAssignments(assignments []string) (Settings, error) {
 		if !ok {
 			return Settings{}, errcode.InvalidArgument.Errorf("setting %q must have the form NAME=VALUE", assignment)
 		}
-		if err := s.setValue(strings.ToLower(strings.TrimSpace(name)), value); err != nil {
+		if err := s.setValue(normalizeName(name), value); err != nil {
 			return Settings{}, fmt.Errorf("setting %q: %w", name, err)
 		}
 	}
@@ -82,7 +105,7 @@ func (s *Settings) setValue(name, value string) error {
 	names := []string{blockSizeName}
 	for _, field := range s.listDurations() {
 		if field.name == name {
-			duration, err := units.ParseDuration(value)
+			duration, err := units.ParseLoggedDuration(value)
 			if duration > maximumDuration {
 				return errcode.InvalidArgument.Errorf("%q exceeds the limit of %s", value, units.FormatDuration(maximumDuration))
 			}

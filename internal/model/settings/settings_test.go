@@ -52,3 +52,14 @@ func TestHasElapsedExcludesTheStartingEpoch(t *testing.T) {
 	require.False(t, Default().HasElapsed(11*time.Second, 5, 7))
 	require.True(t, Default().HasElapsed(11*time.Second, 5, 8))
 }
+
+func TestAmbiguousDurationIsRefusedExceptInTheLog(t *testing.T) {
+	for _, value := range []string{"1M", " 1.5 M ", "1M15d", "2d3M"} {
+		_, err := New([]string{"Retention=" + value})
+		require.ErrorContains(t, err, "ambiguous", value)
+	}
+	require.NoError(t, CheckUnits([]string{"retention=1m", "retention=1H 30M", "retention=500MS", "block_size=1MiB"}))
+	logged, err := Default().Update([]string{"retention=1M"})
+	require.NoError(t, err)
+	require.Equal(t, time.Minute, logged.Retention)
+}
