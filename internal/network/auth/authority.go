@@ -26,7 +26,7 @@ const (
 	year                = 365 * 24 * time.Hour
 	authorityLifetime   = 30 * year
 	certificateLifetime = 10 * year
-	// maxClockSkew backdates certificates, so that a machine whose clock is behind still accepts them.
+	// maxClockSkew backdates the CA, so that a machine whose clock is behind still accepts it.
 	maxClockSkew = 7 * 24 * time.Hour
 )
 
@@ -95,9 +95,11 @@ func createKeyPair(template *x509.Certificate, issuer *tls.Certificate) (KeyPair
 		return KeyPair{}, err
 	}
 	if issuer == nil {
+		template.NotBefore = time.Now().Add(-maxClockSkew)
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: privateKey}
 	}
-	template.NotBefore = time.Now().Add(-maxClockSkew)
+	// The signer's clock may be ahead by any amount.
+	template.NotBefore = issuer.Leaf.NotBefore
 	certificate, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, publicKey, issuer.PrivateKey)
 	if err != nil {
 		return KeyPair{}, fmt.Errorf("sign certificate of %q: %w", template.Subject.CommonName, err)

@@ -32,6 +32,17 @@ func NewClientTLS(ca string, identity KeyPair) (*tls.Config, error) {
 	}, nil
 }
 
+// Verify checks that a server that trusts ca and has this machine's clock would accept p from a client.
+func (p KeyPair) Verify(ca string) error {
+	configuration, err := NewClientTLS(ca, p)
+	if err == nil {
+		_, err = configuration.Certificates[0].Leaf.Verify(x509.VerifyOptions{
+			Roots: configuration.RootCAs, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+		})
+	}
+	return err
+}
+
 // NewServerTLS returns a configuration that presents identity and requires a client certificate that ca issued.
 func NewServerTLS(ca string, identity KeyPair) (*tls.Config, error) {
 	configuration, err := NewClientTLS(ca, identity)

@@ -94,6 +94,10 @@ func ReplaceCertificate(path string, issue func(Client) (auth.KeyPair, error)) e
 	if err != nil {
 		return err
 	}
+	if err := issued.Verify(client.CA); err != nil {
+		return fmt.Errorf("configuration %s is unchanged, because the new certificate does not work; compare the clocks of "+
+			"this machine and the catalog leader: %w", path, err)
+	}
 	document["certificate"], document["key"] = issued.Certificate, issued.Key
-	return Save(path, document)
+	return Update(path, document)
 }

@@ -61,8 +61,13 @@ func decodeDocument(text string, document Document) error {
 }
 
 // Save atomically and durably replaces the file at path. Its mode is 0600, because configurations hold private keys.
-func Save(path string, value any) error {
-	err := atomicfile.Save(path, func(output io.Writer) error {
+func Save(path string, value any) error { return writeDocument(atomicfile.Save, path, value) }
+
+// Update is Save for a new version of the same configuration. It follows symbolic links, and keeps the owner and mode.
+func Update(path string, value any) error { return writeDocument(atomicfile.Update, path, value) }
+
+func writeDocument(writeFile func(string, func(io.Writer) error) error, path string, value any) error {
+	err := writeFile(path, func(output io.Writer) error {
 		encoder := toml.NewEncoder(output)
 		encoder.Indent = ""
 		return encoder.Encode(value)

@@ -1,0 +1,49 @@
+package config
+
+import (
+	"cmp"
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
+)
+
+func TestRenewalKeepsAWorkingConfiguration(t *testing.T) {
+	authority, err := auth.NewAuthority("test")
+	require.NoError(t, err)
+	issued, err := auth.IssueCertificate(authority, rpc.Peer{Name: "alice"})
+	require.NoError(t, err)
+	issue := func(Client) (auth.KeyPair, error) { return issued, nil }
+	target, link := filepath.Join(t.TempDir(), "alice.toml"), filepath.Join(t.TempDir(), "link.toml")
+	require.NoError(t, Save(target, Client{FormatVersion, []string{"127.0.0.1:1"}, Credentials{
+		ClusterID: "test", Name: "alice", Role: "user", CA: authority.Certificate, Key: "previous",
+	}}))
+	// Only root can give a file to another user.
+	ownerID := cmp.Or(os.Getuid(), 1234)
+	require.NoError(t, errors.Join(os.Symlink(target, link), os.Chown(target, ownerID, -1), os.Chmod(target, 0o640)))
+	requireKey := func(t *testing.T, expected string) {
+		client, err := LoadClient(target)
+		require.NoError(t, err)
+		require.Equal(t, expected, client.Key)
+	}
+
+	// The clock of a synctest bubble starts in 2000, before the certificate is valid.
+	synctest.Test(t, func(t *testing.T) {
+		require.ErrorContains(t, ReplaceCertificate(link, issue), "clock")
+		requireKey(t, "previous")
+	})
+
+	require.NoError(t, ReplaceCertificate(link, issue))
+	requireKey(t, issued.Key)
+	info, err := os.Stat(link)
+	require.NoError(t, err)
+	require.EqualValues(t, 0o640, info.Mode())
+	require.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid)
+}
