@@ -5,6 +5,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -67,7 +68,7 @@ type Cluster struct {
 
 // Create writes a new cluster to directory, without starting it. Its nodes run executable, a cowstore binary.
 func Create(directory, executable string, options Options) (*Cluster, error) {
-	if err := options.validate(); err != nil {
+	if err := cmp.Or(options.validate(), provision.ValidateCapacity(options.Capacity)); err != nil {
 		return nil, err
 	}
 	content := &manifest{FormatVersion: config.FormatVersion, Options: options}

@@ -4,6 +4,7 @@
 //
 //	authority.toml   the CA key and the lease token key
 //	admin.toml       the administrator's client configuration
+//	nodes.jsonl      the addresses and failure domains in use
 //	NAME/node.toml   the configuration of node NAME
 //	NAME/data        its default data directory
 package provision
@@ -107,8 +108,8 @@ func (a *Authority) save() error {
 	if err != nil {
 		return err
 	}
-	if err := config.Save(filepath.Join(a.directory, AuthorityFileName), a); err != nil {
+	if err := config.Update(filepath.Join(a.directory, AuthorityFileName), a); err != nil {
 		return err
 	}
-	return config.Save(filepath.Join(a.directory, AdminFileName), admin)
+	return config.Update(filepath.Join(a.directory, AdminFileName), admin)
 }

@@ -37,7 +37,7 @@ func CreateCluster(directory string, options ClusterOptions) (*Authority, error)
 		members = append(members, config.Member{Name: catalog.Name, Address: catalog.Address})
 		entryNames = append(entryNames, catalog.Name)
 	}
-	if err := config.ValidateMembers(members); err != nil {
+	if err := validateNewMembers(members); err != nil {
 		return nil, errcode.InvalidArgument.Errorf("%w", err)
 	}
 	for _, name := range entryNames {

@@ -67,10 +67,15 @@ func (a *Authority) writeNode(
 		TokenKey:       a.TokenKey,
 		Client:         client,
 	}
-	if err := document.Validate(); err != nil {
+	issued, err := a.validateNewNode(*node, document)
+	if err != nil {
 		return errcode.InvalidArgument.Errorf("node %s: %w", options.Name, err)
 	}
 	path := GetNodeConfigPath(a.directory, options.Name)
+	return a.issueNode(issued, func() error { return saveInNewDirectory(path, document) })
+}
+
+func saveInNewDirectory(path string, document config.Document) error {
 	if err := os.Mkdir(filepath.Dir(path), 0o700); errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s already exists; give each node its own name", filepath.Dir(path))
 	} else if err != nil {
