@@ -31,7 +31,7 @@ type Client struct {
 	outage *outage.Waiter
 }
 
-// Dial returns a Client for the cluster that config describes. The Client connects on first use, and outlives ctx.
+// Dial returns a Client for the cluster that config describes. It waits for no connection. The Client outlives ctx.
 func Dial(ctx context.Context, config Config, options ...Option) (*Client, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, err
@@ -53,12 +53,13 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		if c.connection, err = connection.Open(config.encode(), parsed.timeout); err != nil {
 			return nil, err
 		}
-		caller = c.connection.Caller
+		caller, c.catalog = c.connection.Caller, c.connection.Catalog
+	} else {
+		c.catalog = catalogclient.New(parsed.scheduler, caller, config.Catalogs, parsed.timeout)
 	}
 	if !parsed.hasTimeout {
 		c.outage = outage.NewWaiter(parsed.scheduler, parsed.timeout, parsed.reportOutage)
 	}
-	c.catalog = catalogclient.New(parsed.scheduler, caller, config.Catalogs, parsed.timeout)
 	c.blocks = blockio.New(blockio.Options{
 		Scheduler: parsed.scheduler, Caller: caller, Catalog: c.catalog, CacheSize: parsed.cacheSize, Timeout: parsed.timeout,
 		Outage: c.outage,

@@ -35,6 +35,7 @@ type Client struct {
 	scheduler   sched.Scheduler
 	caller      rpc.Caller
 	timeout     time.Duration
+	replicas    *addressList
 	leader      *leaderTracker
 	followers   *followerSelector
 	overload    *overloadBudget
@@ -44,12 +45,15 @@ type Client struct {
 // New returns a Client for the replicas at addresses, of which there is at least one. The timeout bounds each call
 // with its retries.
 func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeout time.Duration) *Client {
-	leader := &leaderTracker{scheduler: scheduler, caller: caller, addresses: addresses, address: addresses[0]}
+	replicas := &addressList{}
+	replicas.setAddresses(addresses)
+	leader := &leaderTracker{scheduler: scheduler, caller: caller, replicas: replicas, address: addresses[0]}
 	leader.lastResponse = scheduler.Now()
-	followers := &followerSelector{scheduler: scheduler, addresses: addresses, diversionEnd: scheduler.Now()}
+	followers := &followerSelector{scheduler: scheduler, replicas: replicas, diversionEnd: scheduler.Now()}
 	overload := &overloadBudget{endTime: scheduler.Now()}
 	return &Client{
-		scheduler: scheduler, caller: caller, timeout: timeout, leader: leader, followers: followers, overload: overload,
+		scheduler: scheduler, caller: caller, timeout: timeout,
+		replicas: replicas, leader: leader, followers: followers, overload: overload,
 	}
 }
 
@@ -195,7 +199,7 @@ func (c *Client) waitForRetry(ctx context.Context, start time.Duration, tryCount
 // drawRetryDelay returns 0 for the first try of each replica, unless many clients would search for the leader
 // without a hint.
 func (c *Client) drawRetryDelay(tryCount int, lastError *errcode.Error) time.Duration {
-	retryCount := tryCount - len(c.leader.addresses)
+	retryCount := tryCount - len(c.ListAddresses())
 	switch {
 	case lastError.Code == errcode.Overloaded:
 		return overloadBackoff.DrawDelay(c.scheduler, tryCount-1)

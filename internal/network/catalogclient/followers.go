@@ -25,7 +25,7 @@ const (
 // for its reads, and random choices spread the clients evenly.
 type followerSelector struct {
 	scheduler sched.Scheduler
-	addresses []string
+	replicas  *addressList
 
 	mutex sync.Mutex
 	// address is empty after a failure of failedAddress.
@@ -42,7 +42,7 @@ func (f *followerSelector) selectFollower(leader string, tryIndex int) (address 
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if f.address == "" || f.address == leader {
-		candidates := slices.DeleteFunc(slices.Clone(f.addresses), func(other string) bool {
+		candidates := slices.DeleteFunc(slices.Clone(f.replicas.getAddresses()), func(other string) bool {
 			return other == leader || other == f.failedAddress
 		})
 		f.address, f.failedAddress = "", ""

@@ -93,7 +93,7 @@ func TestPausedFollowerDelaysOneRead(t *testing.T) {
 func TestReadsAreNotDuplicatedIfAllFollowersAreSlow(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
 		client := group.newClient(largeClientCount)
-		for _, address := range client.leader.addresses {
+		for _, address := range client.ListAddresses() {
 			group.delays[address] = 200 * time.Millisecond
 		}
 		require.Less(t, sendLookups(t, client, 100), 21*time.Second)
@@ -103,7 +103,7 @@ func TestReadsAreNotDuplicatedIfAllFollowersAreSlow(t *testing.T) {
 func TestLeaderServesReadsIfNoFollowerIsReachable(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
 		client := group.newClient(largeClientCount)
-		for _, address := range client.leader.addresses[1:] {
+		for _, address := range client.ListAddresses()[1:] {
 			group.failures[address] = errcode.Unreachable
 		}
 		require.Zero(t, sendLookups(t, client, 10))
@@ -113,7 +113,7 @@ func TestLeaderServesReadsIfNoFollowerIsReachable(t *testing.T) {
 func TestReadsSpareTheLeaderWhileFollowersRefuseThem(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
 		client := group.newClient(largeClientCount)
-		for _, address := range client.leader.addresses[1:] {
+		for _, address := range client.ListAddresses()[1:] {
 			group.failures[address] = errcode.NotLeader
 		}
 		require.GreaterOrEqual(t, sendLookups(t, client, 1), leaderFallbackDelay)
@@ -137,7 +137,7 @@ func TestLastingOverloadEndsRetries(t *testing.T) {
 func TestManyClientsRetrySlowlyWithoutALeader(t *testing.T) {
 	runWithGroup(t, func(t *testing.T, group *testGroup) {
 		client := group.newClient(10_000)
-		for _, address := range client.leader.addresses {
+		for _, address := range client.ListAddresses() {
 			group.failures[address] = errcode.NotLeader
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)

@@ -3,7 +3,6 @@ package catalogclient
 import (
 	"container/list"
 	"context"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -30,12 +29,12 @@ const (
 type leaderTracker struct {
 	scheduler sched.Scheduler
 	caller    rpc.Caller
-	addresses []string
+	replicas  *addressList
 	// probeDelay is a time.Duration that is added to silenceThreshold and to the interval between probes.
 	probeDelay atomic.Int64
 
 	mutex sync.Mutex
-	// address is the presumed leader. It may be a replica that was added after addresses were configured.
+	// address is the presumed leader. It may be a member that replicas lacks.
 	address string
 	// tries holds each *try in flight, oldest first.
 	tries        list.List
@@ -61,7 +60,7 @@ func (l *leaderTracker) beginTry(cancel context.CancelFunc) *try {
 	defer l.mutex.Unlock()
 	started := &try{address: l.address, start: l.scheduler.Now(), cancel: cancel}
 	started.element = l.tries.PushBack(started)
-	if !l.watching && len(l.addresses) > 1 {
+	if !l.watching && len(l.replicas.getAddresses()) > 1 {
 		l.watching = true
 		l.scheduler.Go(l.watchTries)
 	}
@@ -87,7 +86,7 @@ func (l *leaderTracker) endTry(ended *try, err error) {
 }
 
 func (l *leaderTracker) getNextAddress(address string) string {
-	return l.addresses[(slices.Index(l.addresses, address)+1)%len(l.addresses)]
+	return getNextAddress(l.replicas.getAddresses(), address)
 }
 
 // watchTries runs while tries are in flight.

@@ -2,6 +2,7 @@
 package connection
 
 import (
+	"context"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -16,9 +17,11 @@ type Connection struct {
 	Caller  *transport.Client
 	Catalog *catalogclient.Client
 	timeout time.Duration
+	cancel  context.CancelFunc
 }
 
-// Open prepares a connection without any network traffic. The timeout bounds each catalog request with its retries.
+// Open prepares a connection that follows the catalog's membership in the background. The timeout bounds each catalog
+// request with its retries.
 func Open(configuration config.Client, timeout time.Duration) (*Connection, error) {
 	clientTLS, err := configuration.ClientTLS()
 	if err != nil {
@@ -29,13 +32,14 @@ func Open(configuration config.Client, timeout time.Duration) (*Connection, erro
 		Identity:  configuration.Peer(),
 		ClusterID: configuration.ClusterID,
 	})
-	return &Connection{
-		Config:  configuration,
-		Caller:  caller,
-		Catalog: catalogclient.New(sched.System, caller, configuration.Catalogs, timeout),
-		timeout: timeout,
-	}, nil
+	catalog := catalogclient.New(sched.System, caller, configuration.Catalogs, timeout)
+	ctx, cancel := context.WithCancel(context.Background())
+	go catalog.FollowMembership(ctx, time.Minute)
+	return &Connection{Config: configuration, Caller: caller, Catalog: catalog, timeout: timeout, cancel: cancel}, nil
 }
 
 // Close closes the sockets.
-func (c *Connection) Close() { c.Caller.Close() }
+func (c *Connection) Close() {
+	c.cancel()
+	c.Caller.Close()
+}

@@ -39,7 +39,8 @@ func (c *Connection) GetStatus(ctx context.Context) (*protocol.ClusterStatus, er
 	if slices.ContainsFunc(answers, func(answer replicaAnswer) bool { return answer.err == nil }) {
 		return combineAnswers(answers), nil
 	}
-	return combineAnswers(answers), errcode.Unreachable.Errorf("no catalog replica answered at %v", c.Config.Catalogs)
+	return combineAnswers(answers), errcode.Unreachable.Errorf("no catalog replica answered at %v",
+		c.Catalog.ListAddresses())
 }
 
 // WaitForStatus returns the first status that satisfies condition, or, when ctx ends,
@@ -63,9 +64,10 @@ func (c *Connection) WaitForStatus(
 func (c *Connection) pollReplicas(ctx context.Context, timeout time.Duration) []replicaAnswer {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	answers := make([]replicaAnswer, len(c.Config.Catalogs))
+	addresses := c.Catalog.ListAddresses()
+	answers := make([]replicaAnswer, len(addresses))
 	var group sync.WaitGroup
-	for index, address := range c.Config.Catalogs {
+	for index, address := range addresses {
 		group.Go(func() {
 			status, err := protocol.GetReplicaStatus.Call(ctx, c.Caller, address, &protocol.Empty{})
 			answers[index] = replicaAnswer{address, status, err}

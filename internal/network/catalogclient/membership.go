@@ -1,0 +1,77 @@
+package catalogclient
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// Polls of the membership are membershipPollInterval apart, plus membershipDelayPerClient for each client.
+	membershipPollInterval   = 500 * time.Millisecond
+	membershipDelayPerClient = 3 * time.Millisecond
+	membershipPollTimeout    = 2 * time.Second
+)
+
+// addressList holds the addresses of the replicas. It is never empty.
+type addressList struct{ current atomic.Pointer[[]string] }
+
+func (l *addressList) getAddresses() []string { return *l.current.Load() }
+
+func (l *addressList) setAddresses(addresses []string) { l.current.Store(&addresses) }
+
+// getNextAddress returns the cyclic successor of address, or the first element if addresses lacks it.
+func getNextAddress(addresses []string, address string) string {
+	return addresses[(slices.Index(addresses, address)+1)%len(addresses)]
+}
+
+// ListAddresses returns the addresses of the replicas, which the caller must not modify.
+func (c *Client) ListAddresses() []string { return c.replicas.getAddresses() }
+
+// FollowMembership replaces the addresses given to New with the leader's list of members, until ctx ends. It also polls
+// while the Client is idle, because every replica that it knows may be replaced between two requests.
+func (c *Client) FollowMembership(ctx context.Context, maxInterval time.Duration) {
+	initial, address := c.ListAddresses(), ""
+	for {
+		interval := membershipPollInterval + time.Duration(c.clientCount.Load())*membershipDelayPerClient
+		if sched.Sleep(ctx, c.scheduler, min(interval, maxInterval)) != nil {
+			return
+		}
+		address = cmp.Or(address, c.leader.getAddress())
+		leader := c.pollMembership(ctx, address)
+		if leader != "" && leader != address {
+			leader = c.pollMembership(ctx, leader)
+		}
+		// A restored catalog may have the initial addresses again.
+		candidates := slices.Compact(slices.Sorted(slices.Values(slices.Concat(initial, c.ListAddresses()))))
+		address = cmp.Or(leader, getNextAddress(candidates, address))
+	}
+}
+
+// pollMembership returns the leader that the replica at address names, if any. It adopts only the leader's own list,
+// because a removed replica keeps an outdated one.
+func (c *Client) pollMembership(ctx context.Context, address string) (leader string) {
+	ctx, cancel := c.scheduler.WithTimeout(ctx, membershipPollTimeout)
+	defer cancel()
+	list, _ := protocol.ListCatalogReplicas.Call(ctx, c.caller, address, &protocol.Empty{}) // A failure names no leader.
+	var addresses []string
+	for _, replica := range list.GetReplicas() {
+		if replica.Role == "leader" {
+			if list.IsFromLeader {
+				// This client may reach the leader only by another name than the one that the replicas use.
+				replica.Address = address
+			}
+			leader = replica.Address
+		}
+		addresses = append(addresses, replica.Address)
+	}
+	if list.GetIsFromLeader() && leader != "" {
+		c.replicas.setAddresses(addresses)
+	}
+	return leader
+}
