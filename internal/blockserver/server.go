@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/repair"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -88,6 +89,14 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetSeenRevision, s.getSeenRevision)
 	s.Repair.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
+}
+
+// GetLevel returns the highest feature level that a store has recorded.
+func (s *Server) GetLevel() (level feature.Level) {
+	for _, localStore := range s.stores {
+		level = max(level, localStore.GetLevel())
+	}
+	return level
 }
 
 func (s *Server) getSeenRevision(context.Context, *protocol.Empty) (*protocol.Revision, error) {

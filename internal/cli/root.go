@@ -93,6 +93,7 @@ func newRootCommand(app *application) *cobra.Command {
 		newRenewCertificateCommand(app),
 		newServerCommand(app),
 		newCatalogCommand(app),
+		newUpgradeCommand(app),
 		newBenchCommand(app),
 	)
 	root.AddCommand(newVersionCommand(app), newBridgeCommand())

@@ -159,9 +159,13 @@ func formatStateChecks(nodes []*protocol.NodeStatus) string {
 			countByResult[node.StateCheck]++
 		}
 	}
+	return formatCounts(countByResult)
+}
+
+func formatCounts(countByLabel map[string]int) string {
 	var counts []string
-	for _, result := range slices.Sorted(maps.Keys(countByResult)) {
-		counts = append(counts, fmt.Sprintf("%d %s", countByResult[result], result))
+	for _, label := range slices.Sorted(maps.Keys(countByLabel)) {
+		counts = append(counts, fmt.Sprintf("%d %s", countByLabel[label], label))
 	}
 	return strings.Join(counts, ", ")
 }

@@ -35,7 +35,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Scheduler: sched.System,
 		Logger:    slog.Default(),
 		Caller:    caller,
-		Catalog:   catalogclient.New(sched.System, caller, node.Catalogs, catalogTimeout),
+		Catalog:   catalogclient.New(sched.System, caller, loadCatalogAddresses(node), catalogTimeout),
 		TokenKey:  auth.LeaseTokenKey(node.TokenKey),
 		Name:      node.Name,
 		Address:   node.Address,
@@ -56,6 +56,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
+	registerProgramHandler(&mux, server.GetLevel)
 	var filter *revocationFilter
 	limiter := uploads.InstallLimiter(&mux, uploads.Options{
 		Scheduler: sched.System, Catalog: options.Catalog, GetFreeBytes: server.GetFreeBytes,
@@ -68,10 +69,11 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	})
 	metricSource := metrics.NewBlockServerSource(server, stores.byDirectory)
 	cacheSize := cmp.Or(int64(node.CacheSize), store.DefaultCacheSize*int64(len(node.Stores)))
-	return serveNode(ctx, node.Node, &mux,
+	return serveNodeAtLevel(ctx, node.Node, &mux, server.GetLevel,
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
 		newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) }),
 		newInfallibleTask(func(ctx context.Context) { limitMemory(ctx, baseMemoryBudget+cacheSize) }),
+		newInfallibleTask(func(ctx context.Context) { followCatalog(ctx, options.Catalog, stores.opened) }),
 		newInfallibleTask(releaseIdleMemory),
 		newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run),

@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 )
@@ -31,8 +33,12 @@ func newCaller(node config.Node) (*transport.Client, error) {
 	}), nil
 }
 
-// serveNode serves mux and the HTTP endpoints and runs tasks, until ctx ends or any of them fails.
-func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...func(context.Context) error) error {
+// serveNodeAtLevel serves mux and the HTTP endpoints and runs tasks, until ctx ends or any of them fails.
+// It refuses callers that do not support the result of getLevel.
+func serveNodeAtLevel(
+	ctx context.Context, node config.Node, mux *rpc.Mux, getLevel func() feature.Level,
+	tasks ...func(context.Context) error,
+) error {
 	tlsConfig, err := node.ServerTLS()
 	if err != nil {
 		return err
@@ -42,7 +48,7 @@ func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...fun
 		return fmt.Errorf("listen_address=%s: %w", node.ListenAddress, err)
 	}
 	server := transport.NewServer(mux, transport.ServerOptions{
-		TLS: tlsConfig, ClusterID: node.ClusterID, Logger: slog.Default(),
+		TLS: tlsConfig, ClusterID: node.ClusterID, Logger: slog.Default(), GetLevel: getLevel,
 	})
 	slog.Info("node started", "name", node.Name, "address", node.Address)
 
@@ -55,9 +61,22 @@ func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...fun
 	return group.Wait()
 }
 
+func registerProgramHandler(mux *rpc.Mux, getLevel func() feature.Level) {
+	rpc.Handle(mux, protocol.GetNodeProgram, func(context.Context, *protocol.Empty) (*protocol.ProgramStatus, error) {
+		program := feature.GetLocalProgram()
+		return &protocol.ProgramStatus{
+			Release: program.Release, SupportedLevel: uint32(program.SupportedLevel), Level: uint32(getLevel()),
+		}, nil
+	})
+}
+
 func newInfallibleTask(run func(context.Context)) func(context.Context) error {
 	return func(ctx context.Context) error {
 		run(ctx)
 		return nil
 	}
+}
+
+func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...func(context.Context) error) error {
+	return serveNodeAtLevel(ctx, node, mux, nil, tasks...)
 }

@@ -33,8 +33,8 @@ var methodsByCallers = map[string]string{
 		AddCatalogReplica RemoveCatalogReplica TrustCatalogDisk
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
-	"admin catalog unlisted": `GetSeenRevision GetSavedRevocations`,
-	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence GetNodeProgram`,
+	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
+	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks
 		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk ListClosedTransactions AuthorizeUpload`,
 	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,

@@ -18,6 +18,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
@@ -36,6 +37,8 @@ const (
 	abandonCycleID = 72
 	// recordVerificationID has an effect only after a restore, which is not a log entry. TestStoredFormats covers it.
 	recordVerificationID = 71
+	// trimAuditLogID has an effect only after 2^25 records. Package audit covers it.
+	trimAuditLogID = 154
 )
 
 // recordedEntry is a command of a catalog's log, and the hash of the state that the recording release derived from it.
@@ -61,8 +64,8 @@ func TestRecordedLogs(t *testing.T) {
 		for offset, entry := range replayEntries(t, expected) {
 			require.Equal(t, expected[offset].StateHash, entry.StateHash,
 				"%s: command id=%d at index=%d has another effect than when it was recorded. Put the new behavior "+
-					"behind a new field "+
-					"or command; only if this format is unreleased, run `make format-archive`", path, entry.Command[0], entry.Index)
+					"behind a new feature level; only if this format is unreleased, run `make format-archive`",
+				path, entry.Command[0], entry.Index)
 			if offset == 0 || entry.StateHash != expected[offset-1].StateHash {
 				hasChangedState[entry.Command[0]] = true
 			}
@@ -70,7 +73,7 @@ func TestRecordedLogs(t *testing.T) {
 	}
 	machine := openEmptyMachine(t)
 	for id, isCovered := range hasChangedState {
-		if !isCovered && id != recordVerificationID {
+		if !isCovered && id != recordVerificationID && id != trimAuditLogID {
 			// Register panics for an ID that is in use.
 			require.NotPanics(t, func() {
 				state.NewCommand[protocol.Empty, protocol.Empty](uint8(id), "Unused").Register(machine, nil)
@@ -162,9 +165,13 @@ func (f *fixture) runEveryCommand() {
 			f.MustRun(f.t, strings.Fields(replacer.Replace(commandLine))...)
 		}
 	}
-	pinned, err := f.Dial(f.t).Open(f.t.Context(), "/show/a")
+	client := f.Dial(f.t)
+	pinned, err := client.Open(f.t.Context(), "/show/a")
 	require.NoError(f.t, err)
 	defer pinned.Close()
+	lock, err := client.Lock(f.t.Context(), "/show/a", cowstore.LockExclusive)
+	require.NoError(f.t, err)
+	require.NoError(f.t, lock.Close())
 	expiring := callCatalog(f, protocol.OpenLease, &protocol.ClientInfo{})
 	transaction, _ := block.LeaseID(expiring.Lease).Transactions()
 	f.MustFail(f.t, exitRefused, "resolve", fmt.Sprint(uint64(transaction)))
@@ -175,7 +182,14 @@ func (f *fixture) runEveryCommand() {
 		"patch /show/a --write 0=DIRECTORY/patch", "patch /show/a --write 1MiB=DIRECTORY/patch --merge --if-version VERSION",
 		"mkdir /show/empty", "clone -r /show /copy",
 		"mv /show/b /show/a --force", "rm -r /copy", "restore -r /copy", "rm /copy/a",
-		"gc pause", "gc run --dry-run", "gc resume",
+		"clone -r /show /tree",
+	)
+	for _, path := range []string{"/tree/a", "/tree/empty", "/tree"} {
+		_, err := client.Update(f.t.Context(), func(removal *cowstore.Transaction) error { return removal.Remove(path) })
+		require.NoError(f.t, err)
+	}
+	runCommands(
+		"restore -r /tree", "gc pause", "gc run --dry-run", "gc resume",
 		"catalog backup-schedule --directory DIRECTORY", "config set retention=0",
 	)
 	f.MustFail(f.t, exitConflict, "mv", "/show/a", "/copy/b")

@@ -10,6 +10,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -113,6 +114,7 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	maps.Copy(h.acknowledged, sent)
 	for _, localStore := range h.stores {
 		h.recordRevision(localStore, response.Revision)
+		h.recordLevel(localStore, feature.Decode(response.FeatureLevel))
 	}
 	h.applySettings(response)
 	h.applyMap(ctx, response)
@@ -137,6 +139,16 @@ func (h *heartbeatLoop) recordRevision(localStore *managedStore, revision uint64
 		if err := localStore.SyncRevision(); err != nil {
 			h.options.Logger.Warn("the catalog revision was not stored", "revision", revision, "error", err)
 		}
+	}
+}
+
+// recordLevel waits for the disk once after each rise of the feature level.
+func (h *heartbeatLoop) recordLevel(localStore *managedStore, level feature.Level) {
+	if localStore.Err() != nil {
+		return
+	}
+	if err := localStore.RaiseLevel(level); err != nil {
+		h.options.Logger.Warn("the feature level was not stored", "level", level, "error", err)
 	}
 }
 

@@ -12,35 +12,36 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 const (
-	// formatVersion covers the identity file, the records and the index.
-	formatVersion   = 1
 	identityFormat  = "cowstore store format %d\ncluster %q\nstore %x\nsalt %x\n"
 	maxIdentitySize = 4096
 	directoryMode   = 0o700
 )
 
-// identity is the content of the identity file, which never changes.
+// identity is the content of the identity file. Only level ever changes.
 type identity struct {
+	// level is the format version of the identity file, the records and the index.
+	level     feature.Level
 	clusterID string
 	store     block.StoreID
 	salt      uint64
 }
 
 func (i identity) encode() []byte {
-	content := fmt.Appendf(nil, identityFormat, formatVersion, i.clusterID, uint64(i.store), i.salt)
+	content := fmt.Appendf(nil, identityFormat, i.level, i.clusterID, uint64(i.store), i.salt)
 	return fmt.Appendf(content, "crc32c %08x\n", block.ComputeCRC(content))
 }
 
 func decodeIdentity(content string) (identity, error) {
 	var decoded identity
-	var version int
-	fieldCount, _ := fmt.Sscanf(content, identityFormat, &version, &decoded.clusterID, &decoded.store, &decoded.salt)
-	if fieldCount > 0 && version != formatVersion {
+	fieldCount, _ := fmt.Sscanf(content, identityFormat,
+		&decoded.level, &decoded.clusterID, &decoded.store, &decoded.salt)
+	if fieldCount > 0 && !decoded.level.IsSupported() {
 		return identity{}, errcode.UnsupportedVersion.Errorf(
-			"store format version %d is not supported, expected version %d", version, formatVersion)
+			"store format version %d is not supported, expected 1 to %d", decoded.level, feature.SupportedLevel)
 	}
 	if string(decoded.encode()) != content {
 		return identity{}, errcode.Corrupt.Errorf("file %s is damaged", identityFileName)
@@ -114,16 +115,22 @@ func (s *Store) createIdentity() error {
 			len(ids), identityFileName)
 	}
 	s.identity = identity{
+		level:     feature.Level1,
 		clusterID: options.ClusterID,
 		store:     block.StoreID(drawNonZero(options.Random)),
 		salt:      options.Random.Uint64(),
 	}
+	return writeIdentity(options, s.identity)
+}
+
+// writeIdentity replaces the identity file atomically. The caller syncs the directory.
+func writeIdentity(options Options, content identity) error {
 	path := options.getPath(identityFileName)
 	file, err := options.FS.Create(path+".tmp", vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(s.identity.encode())
+	_, err = file.Write(content.encode())
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

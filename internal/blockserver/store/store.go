@@ -60,6 +60,7 @@ func (o Options) getPath(name string) string { return o.FS.PathJoin(o.Directory,
 type Store struct {
 	options       Options
 	identity      identity
+	raisedLevel   atomic.Uint32
 	bootID        uint64
 	limits        limits
 	directoryLock io.Closer

@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
@@ -36,6 +37,8 @@ type Options struct {
 	TokenKey auth.LeaseTokenKey
 	// GetWritablePartitions supplies a new sample of partitions for each lease grant.
 	GetWritablePartitions func() *protocol.WritablePartitions
+	// ObserveLease, if set, is called with the context of each request that has opened or renewed a lease.
+	ObserveLease func(context.Context, block.LeaseID)
 	// GateCommit, if set, may delay a valid Commit request before it is proposed. done is called when it has an answer.
 	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
 	// VerifyTree, if set, reads the tree nodes that root adds to base. It returns errcode.Corrupt for a missing one.
@@ -118,6 +121,9 @@ func (s *Service) RenewLease(
 
 // completeGrant adds the fields that are not replicated state.
 func (s *Service) completeGrant(ctx context.Context, grant *protocol.LeaseGrant) {
+	if s.options.ObserveLease != nil {
+		s.options.ObserveLease(ctx, block.LeaseID(grant.Lease))
+	}
 	grant.Token = s.options.TokenKey.Sign(rpc.GetPeer(ctx).GetPrincipal(), block.LeaseID(grant.Lease))
 	grant.Writable = s.options.GetWritablePartitions()
 	grant.LeaseCount = s.counters.liveLeases.Load()
@@ -143,5 +149,8 @@ func (s *Service) GetSettings(ctx context.Context, _ *protocol.Empty) (*protocol
 
 // SetSettings applies all of the assignments or none, and returns the new settings.
 func (s *Service) SetSettings(ctx context.Context, request *protocol.SetSettingsRequest) (*protocol.Settings, error) {
+	if err := settings.CheckUnits(request.Assignments); err != nil {
+		return nil, err
+	}
 	return setSettingsCommand.Propose(ctx, s.options.Database, request)
 }

@@ -2,6 +2,7 @@ package namespace
 
 import (
 	"context"
+	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -66,4 +67,15 @@ func (s *Service) listClosedTransactions(
 		}
 		return response, nil
 	})
+}
+
+// ScanLeaseUsers yields each live lease and its user.
+func ScanLeaseUsers(reader state.Reader) iter.Seq2[block.LeaseID, string] {
+	return func(yield func(block.LeaseID, string) bool) {
+		for key, row := range liveLeases.Scan(reader, nil, nil) {
+			if !yield(block.LeaseID(key.Uint64(0)), row.User) {
+				return
+			}
+		}
+	}
 }

@@ -6,7 +6,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// The tables, which state.FormatVersion covers. Each comment gives the key.
+// The tables. Each comment gives the key.
 var (
 	// entries holds each inode in its directory entry, with its newest root and without its path. A path component
 	// costs one point read and a listing one scan.

@@ -19,6 +19,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/catalog/statecheck"
+	"github.com/timbrel-animation/cowstore/internal/catalog/upgrade"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
@@ -73,6 +74,7 @@ type Server struct {
 	Combiner   *combiner.Service
 	Backups    *backup.Service
 	StateCheck *statecheck.Service
+	Upgrade    *upgrade.Service
 
 	name      string
 	scheduler sched.Scheduler
@@ -120,10 +122,14 @@ func New(options Options) *Server {
 		ReplicasPerStore:      options.ReplicasPerStore,
 		PollInterval:          options.PollInterval,
 	})
+	server.Upgrade = upgrade.NewService(upgrade.Options{
+		Scheduler: scheduler, Database: database, Caller: options.Caller, BuildStatus: server.buildUserStatus,
+	})
 	server.Catalog = namespace.NewService(namespace.Options{
 		Scheduler:             scheduler,
 		Database:              database,
 		Logger:                logger,
+		ObserveLease:          server.Upgrade.Clients.ObserveLease,
 		TokenKey:              options.TokenKey,
 		GetWritablePartitions: server.Placement.GetWritablePartitions,
 		GateCommit:            server.turns.GateCommit,
@@ -190,6 +196,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Combiner.RegisterHandlers(mux)
 	s.Backups.RegisterHandlers(mux)
 	s.StateCheck.RegisterHandlers(mux)
+	s.Upgrade.RegisterHandlers(mux)
 	s.turns.RegisterHandlers(mux, s.Catalog.Lookup)
 	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)

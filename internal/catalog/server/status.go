@@ -7,6 +7,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/upgrade"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -39,6 +40,7 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	s.Placement.ReportStatus(reader, status)
 	s.Catalog.ReportStatus(reader, status)
 	s.Backups.ReportStatus(reader, status)
+	upgrade.ReportStatus(reader, status)
 	s.reportStalledTasks(reader, status)
 	updateHealth(status)
 	return status

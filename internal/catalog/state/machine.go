@@ -21,14 +21,13 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/pebblelog"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
-
-// FormatVersion covers the tables, the commands and the snapshot stream.
-const FormatVersion = 1
 
 const defaultCacheSize = 256 << 20
 
 // headerKey holds the format version, the applied index and the consensus metadata. No table has prefix 0.
+// The format version is the feature level. It covers the tables, the commands and the snapshot stream.
 const headerKey = "\x00"
 
 // Options configure a Machine.
@@ -84,7 +83,7 @@ func Open(options Options) (*Machine, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open catalog state in %s: %w", options.Directory, err)
 	}
-	if header, ok := getValue(db, headerKey); ok && header[0] != FormatVersion {
+	if header, ok := getValue(db, headerKey); ok && !feature.Level(header[0]).IsSupported() {
 		return nil, errors.Join(newVersionError("catalog state in "+options.Directory, header[0]), db.Close())
 	}
 	machine := &Machine{
@@ -123,8 +122,8 @@ func newPebbleOptions(options Options) *pebble.Options {
 
 func newVersionError(subject string, version byte) error {
 	return errcode.UnsupportedVersion.Errorf(
-		"%s has format version %d, and this release supports version %d: upgrade cowstore",
-		subject, version, FormatVersion)
+		"%s has format version %d, and this release supports versions 1 to %d: upgrade cowstore",
+		subject, version, feature.SupportedLevel)
 }
 
 // Close releases the machine without syncing it. No read or snapshot may be open.
@@ -163,12 +162,18 @@ func (m *Machine) Rewrite(index uint64, change func(*Tx)) {
 
 func (m *Machine) commitBatch(lastIndex uint64, metadata []byte) {
 	tx := &m.tx
+	previous, exists := tx.get(headerKey)
 	if metadata == nil {
-		_, metadata = decodeHeader(tx.get(headerKey))
+		_, metadata = decodeHeader(previous, exists)
 	}
-	header := binary.BigEndian.AppendUint64([]byte{FormatVersion}, lastIndex)
+	header := binary.BigEndian.AppendUint64([]byte{byte(readLevel(tx))}, lastIndex)
+	hasNewVersion := exists && previous[0] != header[0]
 	tx.pending.writeRow(headerKey, row{append(header, metadata...), true})
 	tx.commit(m.db)
+	if hasNewVersion {
+		// An earlier release must refuse the directory from now on. If this fails, it stops at the unknown log entry.
+		_ = m.Sync()
+	}
 }
 
 // GetApplied returns the index of the last applied entry and the metadata stored with it.

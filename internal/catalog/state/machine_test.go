@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/wrapperspb"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 type number = wrapperspb.UInt64Value
@@ -181,7 +182,7 @@ func TestDamagedSnapshotIsRefused(t *testing.T) {
 		damaged[offset] ^= 0x40
 		require.ErrorContains(t, target.StageSnapshot(bytes.NewReader(damaged)), "catalog snapshot", "offset=%d", offset)
 	}
-	stream[len(snapshotMagic)]++
+	stream[len(snapshotMagic)] = byte(feature.SupportedLevel + 1)
 	require.ErrorIs(t, target.StageSnapshot(bytes.NewReader(stream)), errcode.UnsupportedVersion)
 	require.Error(t, target.InstallSnapshot())
 }

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // A snapshot stream is snapshotMagic, the format version, the rows in key order, an empty row, and the SHA-256 of all
@@ -26,8 +27,12 @@ const (
 func writeSnapshot(output io.Writer, rows iter.Seq2[[]byte, []byte]) (checksum []byte, err error) {
 	hasher := sha256.New()
 	buffered := bufio.NewWriterSize(io.MultiWriter(hasher, output), streamBufferSize)
-	record := append([]byte(snapshotMagic), FormatVersion)
+	record := append([]byte(snapshotMagic), byte(feature.Level1))
 	for key, value := range rows {
+		// The header is the first row, so the version has not been written yet.
+		if string(key) == headerKey {
+			record[len(snapshotMagic)] = value[0]
+		}
 		if _, ok := verifyRow(key[1:], value); !ok {
 			return nil, errcode.Corrupt.Errorf("write catalog snapshot: %w", damagedRowError{key[0]})
 		}
@@ -89,7 +94,7 @@ func (r *fieldReader) verifyFormat() error {
 	if !bytes.HasPrefix(r.field, []byte(snapshotMagic)) {
 		return errcode.Corrupt.Errorf("input starts with %q and is not a catalog snapshot", r.field)
 	}
-	if version := r.field[len(snapshotMagic)]; version != FormatVersion {
+	if version := r.field[len(snapshotMagic)]; !feature.Level(version).IsSupported() {
 		return newVersionError("catalog snapshot", version)
 	}
 	return nil

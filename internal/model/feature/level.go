@@ -29,6 +29,9 @@ func (l Level) Encode() uint32 {
 	return uint32(l)
 }
 
+// IsSupported reports whether this release reads the formats whose version is l.
+func (l Level) IsSupported() bool { return l >= Level1 && l <= SupportedLevel }
+
 // Require returns errcode.UnsupportedVersion if l is below required. The message calls the feature subject.
 func (l Level) Require(required Level, subject string) error {
 	if l >= required {

@@ -1,0 +1,53 @@
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func TestEarlierReleaseIsRefusedOnceTheLevelRises(t *testing.T) {
+	var level atomic.Uint32
+	var mux rpc.Mux
+	rpc.Handle(&mux, echoMethod, func(context.Context, *protocol.Empty) (*protocol.Hello, error) { return nil, nil })
+	listener, server := listen(t), NewServer(&mux, ServerOptions{
+		ClusterID: "test", Logger: slog.New(slog.DiscardHandler),
+		GetLevel: func() feature.Level { return feature.Decode(level.Load()) },
+	})
+	go func() { _ = server.Serve(t.Context(), listener) }()
+	hello, err := proto.Marshal(&protocol.Hello{ProtocolVersion: 1, ClusterId: "test", Name: "artist", Role: "user"})
+	require.NoError(t, err)
+	exchangeFrame := func(client *stream, kind frameKind, body []byte) error {
+		header := frameHeader{kind: kind, method: echoMethod.ID, timeout: time.Minute}
+		require.NoError(t, client.sendFrame(t.Context(), header, body, nil))
+		_, reply, err := client.readResponse()
+		require.NoError(t, err)
+		return reply.failure
+	}
+	dialServer := func() *stream {
+		socket, err := net.Dial("tcp", listener.Addr().String())
+		require.NoError(t, err)
+		t.Cleanup(func() { _ = socket.Close() })
+		return newStream(socket, nil, nil)
+	}
+	opened := dialServer()
+	require.NoError(t, exchangeFrame(opened, kindHello, hello))
+	require.NoError(t, exchangeFrame(opened, kindRequest, nil))
+
+	level.Store(feature.Level2.Encode())
+	for _, err := range []error{exchangeFrame(opened, kindRequest, nil), exchangeFrame(dialServer(), kindHello, hello)} {
+		require.ErrorIs(t, err, errcode.UnsupportedVersion)
+		require.ErrorContains(t, err, `"artist" at 127.0.0.1 runs cowstore v0.1.0`)
+	}
+}

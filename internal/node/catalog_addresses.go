@@ -1,0 +1,77 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+)
+
+// catalogAddressFileName names a file in each store's directory that has one catalog address on each line. It lets a
+// block server find the catalog after a restart, when the replicas in its configuration have all been replaced.
+const catalogAddressFileName = "CATALOGS"
+
+const (
+	membershipPollInterval = time.Second
+	addressSaveInterval    = 250 * time.Millisecond
+)
+
+// loadCatalogAddresses returns the saved addresses, then the configured ones. It skips what is unreadable.
+func loadCatalogAddresses(node config.BlockServer) (addresses []string) {
+	var candidates []string
+	for _, configured := range node.Stores {
+		content, _ := os.ReadFile(filepath.Join(configured.Directory, catalogAddressFileName))
+		candidates = append(candidates, strings.Fields(string(content))...)
+	}
+	for _, address := range append(candidates, node.Catalogs...) {
+		if config.ValidateAddress("catalogs", address) == nil && !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// followCatalog keeps client's addresses current, and saved in each of stores, until ctx ends.
+func followCatalog(ctx context.Context, client *catalogclient.Client, stores []*store.Store) {
+	var savers sync.WaitGroup
+	defer savers.Wait()
+	for _, opened := range stores {
+		_, directory := opened.GetDirectory()
+		savers.Go(func() { runAddressSaver(ctx, client, filepath.Join(directory, catalogAddressFileName)) })
+	}
+	client.FollowMembership(ctx, membershipPollInterval)
+}
+
+func runAddressSaver(ctx context.Context, client *catalogclient.Client, path string) {
+	saved, warning := client.ListAddresses(), rate.Sometimes{Interval: time.Hour}
+	for isRunning := true; isRunning; {
+		isRunning = sched.Sleep(ctx, sched.System, addressSaveInterval) == nil
+		addresses := client.ListAddresses()
+		if slices.Equal(addresses, saved) {
+			continue
+		}
+		err := atomicfile.Save(path, func(output io.Writer) error {
+			_, err := fmt.Fprintln(output, strings.Join(addresses, "\n"))
+			return err
+		})
+		if err == nil {
+			saved = addresses
+		} else {
+			warning.Do(func() { slog.Warn("save catalog addresses", "path", path, "error", err) })
+		}
+	}
+}

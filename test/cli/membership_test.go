@@ -1,0 +1,40 @@
+package cli_test
+
+import (
+	"fmt"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
+)
+
+func TestClientsAndBlockServersOutliveEveryCatalogReplica(t *testing.T) {
+	t.Parallel()
+	options := clustertest.NewOptions("lease_ttl=15m")
+	options.BlockServerCount = 3
+	cluster := clustertest.Start(t, options)
+	idleClient := cluster.Dial(t)
+	site := installation{t, filepath.Dir(cluster.AdminConfigPath()), devcluster.AddressSet{}}
+	for number := 1; number <= options.CatalogCount; number++ {
+		name, previousName := fmt.Sprint("new-", number), fmt.Sprint("catalog-", number)
+		address := site.allocateAddress()
+		runWithoutConfig(t, 0, "init", "catalog", name, "--dir", site.directory, "--address", address,
+			"--metrics-address", site.allocateAddress())
+		site.startNode("catalog", name)
+		cluster.MustRun(t, "catalog", "add", name, address)
+		cluster.WaitUntilHealthy(t)
+		cluster.MustRun(t, "catalog", "remove", previousName)
+		require.NoError(t, cluster.StopNode(t.Context(), previousName))
+		cluster.WaitUntilHealthy(t)
+	}
+
+	require.NoError(t, cluster.KillNode(t.Context(), "block-server-1"))
+	require.NoError(t, cluster.StartNode(t.Context(), "block-server-1"))
+	// An upload requires all three block servers.
+	putContent(t, cluster, "/later", []byte("content"))
+	_, err := idleClient.Stat(t.Context(), "/later")
+	require.NoError(t, err)
+}
