@@ -18,8 +18,8 @@ import (
 
 const revocationFormatVersion = 1
 
-// revocationFile is the path of a block server's saved copy of the list, which outlives the loss of the catalog. Only a restore
-// reads it. It never admits a user, because an old disk has an old list.
+// revocationFile is the path of a block server's saved copy of the list, which outlives the loss of the catalog.
+// Only a restore reads it. It never admits a user, because an old disk has an old list.
 type revocationFile string
 
 // RunSaver saves each new list of filter until ctx ends.

@@ -71,7 +71,7 @@ func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *p
 	first = max(first, ringEnd)
 	page = slices.Concat(page,
 		scanPage(reader, administrativeRecords, first, newest+1), scanPage(reader, userRecords, first, newest+1))
-	slices.SortFunc(page, func(left, right *protocol.AuditRecord) int { return cmp.Compare(left.Sequence, right.Sequence) })
+	slices.SortFunc(page, func(a, b *protocol.AuditRecord) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return &protocol.AuditPage{NewestSequence: newest, Records: page[:min(len(page), pageRecordCount)]}
 }
 

@@ -112,7 +112,8 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.BackupStatus {
 	case status.Schedule.GetDirectory() == "":
 		status.Schedule = nil
 	case status.Newest != nil:
-		status.Age = int64(namespace.GetEpoch(reader)-status.Newest.Epoch) * int64(namespace.GetSettings(reader).EpochInterval)
+		epochCount := namespace.GetEpoch(reader) - status.Newest.Epoch
+		status.Age = int64(epochCount) * int64(namespace.GetSettings(reader).EpochInterval)
 	}
 	if failure := s.failure.Load(); failure != nil && status.Schedule != nil {
 		status.Failure = (*failure).Error()

@@ -22,7 +22,7 @@ const (
 
 const noStep = math.MaxInt64
 
-// leaderTask is a loop that runs while this replica leads. Between its steps, it waits on the context that it was given.
+// leaderTask is a loop that runs while this replica leads. Between its steps, it waits on its taskContext.
 type leaderTask struct {
 	name string
 	run  func(context.Context)
