@@ -121,6 +121,7 @@ type fileInfo struct {
 	BlockSize      int               `json:"block_size"`
 	ChangedTimeNs  int64             `json:"changed_time_ns"`
 	CommitTimeNs   int64             `json:"commit_time_ns"`
+	IsDeleted      bool              `json:"is_deleted"`
 }
 
 func encodeFileInfo(info cowstore.FileInfo) *fileInfo {
@@ -128,7 +129,7 @@ func encodeFileInfo(info cowstore.FileInfo) *fileInfo {
 		Path: info.Path, Type: info.Type, Version: info.Version, Size: info.Size,
 		Permissions: filemode.Encode(info.Mode), ModifiedTimeNs: info.ModifiedTime.UnixNano(),
 		Owner: info.Owner, Author: info.Author, SymlinkTarget: info.SymlinkTarget, BlockSize: info.BlockSize,
-		ChangedTimeNs: info.ChangedTime.UnixNano(), CommitTimeNs: info.CommitTime.UnixNano(),
+		ChangedTimeNs: info.ChangedTime.UnixNano(), CommitTimeNs: info.CommitTime.UnixNano(), IsDeleted: info.IsDeleted,
 	}
 }
 

@@ -48,6 +48,8 @@ func (s *server) callClient(ctx context.Context, call *request) (any, error) {
 		return s.client.EvalSymlinks(ctx, call.Path, call.FollowLast)
 	case "list_directory":
 		return collectEntries(s.client.ReadDir(ctx, call.Path), encodeFileInfo)
+	case "list_directory_with_deleted":
+		return collectEntries(s.client.ReadDirWithDeleted(ctx, call.Path), encodeFileInfo)
 	case "list_history":
 		return collectEntries(s.client.History(ctx, call.Path), encodeFileInfo)
 	case "lock":
@@ -204,7 +206,7 @@ func encodeCommitResult(result cowstore.CommitResult, err error) (any, error) {
 	for index, info := range result.Files {
 		encoded[index] = encodeFileInfo(info)
 	}
-	return encoded, err
+	return map[string]any{"files": encoded, "omitted_deletion_count": result.OmittedDeletionCount}, err
 }
 
 func newMethodError(call *request) error {

@@ -168,9 +168,10 @@ class Client(Operations[FileInfo]):
             return True
         return False
 
-    def list_directory(self, path: StrPath) -> list[FileInfo]:
-        """Return the entries of a directory, sorted by name."""
-        return [FileInfo(**entry) for entry in self._call_method("list_directory", path=path)]
+    def list_directory(self, path: StrPath, *, deleted: bool = False) -> list[FileInfo]:
+        """Return the entries of a directory, sorted by name. `deleted` adds those that restore would bring back."""
+        method = "list_directory_with_deleted" if deleted else "list_directory"
+        return [FileInfo(**entry) for entry in self._call_method(method, path=path)]
 
     def list_history(self, path: StrPath) -> list[FileInfo]:
         """Return the current and retained versions of a file, newest first. The file may have been deleted."""
@@ -200,7 +201,7 @@ class Client(Operations[FileInfo]):
 
     def resolve(self, transaction_id: int) -> list[FileInfo]:
         """Settle a commit whose outcome is unknown: return its result, or raise AbortedError if it did not commit."""
-        return [FileInfo(**entry) for entry in self._call_method("resolve", transaction=transaction_id)]
+        return [FileInfo(**entry) for entry in self._call_method("resolve", transaction=transaction_id)["files"]]
 
     def _call_method(self, method: str, **arguments: Any) -> Any:
         return self._launcher.get_bridge().call_method(method, **arguments)

@@ -17,6 +17,7 @@ class PendingCommit:
         self.handle = Handle(bridge)
         self.transaction_id: int = bridge.call_method("begin", new_handle=self.handle.number)
         self.result: list[FileInfo] | None = None
+        self.omitted_deletion_count = 0
         self.is_open = True
         self._is_outcome_unknown = False
 
@@ -56,8 +57,9 @@ class PendingCommit:
         result_handle = next(bridge.handle_numbers)
         self._is_outcome_unknown = True
         try:
-            entries = (only_file or self.handle).call_method("commit", new_handle=result_handle)
-            self.result = [FileInfo(**entry) for entry in entries]
+            result = (only_file or self.handle).call_method("commit", new_handle=result_handle)
+            self.result = [FileInfo(**entry) for entry in result["files"]]
+            self.omitted_deletion_count = result["omitted_deletion_count"]
         except BridgeError as error:
             raise self._build_unknown_error() from error
         except Error as error:

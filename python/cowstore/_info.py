@@ -28,6 +28,7 @@ class FileInfo:
     block_size: int
     changed_time_ns: int = 0
     commit_time_ns: int = 0
+    is_deleted: bool = False
 
     @property
     def modified_time(self) -> datetime.datetime:

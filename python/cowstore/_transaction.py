@@ -68,6 +68,11 @@ class Transaction(Operations[None]):
         """The entry that each operation wrote or removed. It is empty until the commit."""
         return self._pending.result or []
 
+    @property
+    def omitted_deletion_count(self) -> int:
+        """After the commit, the number of earlier deletions that a recursive restore has not undone."""
+        return self._pending.omitted_deletion_count
+
     def __enter__(self) -> "Transaction":
         return self
 

@@ -1,16 +1,15 @@
 """Attributes, existing destinations and quotas."""
 
 import os
-import subprocess
 
 import pytest
-from support import REPOSITORY
+from support import REPOSITORY, read_file, run_command
 
 import cowstore
 
 
 def set_quota(path: str, size: str) -> None:
-    subprocess.run([os.environ["COWSTORE_BINARY"], "quota", "set", path, size], check=True)
+    run_command(os.environ["COWSTORE_BINARY"], "quota", "set", path, size)
 
 
 def test_version_is_that_of_the_release() -> None:
@@ -48,9 +47,10 @@ def test_quota_refuses_early_or_keeps_the_upload(client: cowstore.Client, path: 
         file.write(chunk)
     recovery_path = refusal.value.recovery_path
     assert recovery_path is not None and client.list_directory(path) == []
+    (kept,) = client.list_directory(path, deleted=True)
+    assert kept.path == recovery_path and kept.is_deleted
     with pytest.raises(cowstore.QuotaExceededError):
         client.restore(recovery_path)
     set_quota(path, "none")
     client.restore(recovery_path)
-    with client.open(recovery_path, "rb") as reader:
-        assert reader.read() == chunk * 2
+    assert read_file(client, recovery_path) == chunk * 2

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -47,6 +48,9 @@ func testGetToDescriptor(t *testing.T, cluster *clustertest.Cluster) {
 		require.Equal(t, "header frame", string(content), name)
 	}
 	cluster.MustFail(t, exitUsage, "get", "-r", "/frame", "/proc/self/fd/1")
+	fifo := filepath.Join(t.TempDir(), "fifo")
+	require.NoError(t, syscall.Mkfifo(fifo, 0o600))
+	cluster.MustFail(t, exitUsage, "get", "-r", "/frame", fifo)
 	require.Contains(t, cluster.MustFail(t, exitFailure, "get", "/frame", "/dev/fd/900"), "bad file descriptor")
 }
 

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // GetTree copies the tree at root to localRoot. It skips identical files, replaces the others, and keeps local files
@@ -50,6 +51,9 @@ func (c *Copier) planDownload(ctx context.Context, plan *listing, root, localRoo
 		if localRoot, err = filepath.EvalSymlinks(localRoot); err != nil {
 			return err
 		}
+	}
+	if existing, err := os.Lstat(localRoot); err == nil && existing.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
+		return errcode.InvalidArgument.Errorf("%q is a socket, FIFO or device, which a tree cannot replace", localRoot)
 	}
 	return c.listStoredTree(ctx, plan, &entry{LocalPath: filepath.Clean(localRoot), Info: rootInfo})
 }
