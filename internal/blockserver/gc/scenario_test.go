@@ -205,7 +205,7 @@ func TestScenario07DelayedResultsOfEarlierPass(t *testing.T) {
 			slices.Reverse(recorded)
 			for _, request := range recorded {
 				// A chunk that arrives out of order is refused.
-				_, _ = cluster.Caller.Call(t.Context(), request.Destination, request.Method, request.Body, request.Payload)
+				_, _ = cluster.Call(t.Context(), request.Destination, request.Method, request.Body, request.Payload)
 			}
 		}
 		time.Sleep(20 * time.Second)

@@ -20,11 +20,11 @@ import (
 // It fails with errcode.NoSpace if the cluster is full and with errcode.Unavailable after the timeout. It does not use
 // the blocks' content after it returns.
 func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Batch) error) error {
-	client := u.client
+	client, now := u.client, u.client.scheduler.Now()
 	state := failover{
 		client:              client,
-		startedAt:           client.scheduler.Now(),
-		deadline:            client.scheduler.Now() + client.timeout,
+		startedAt:           now,
+		deadline:            now + client.timeout,
 		initialRefreshCount: client.writable.getSnapshot().refreshCount,
 	}
 	for {
