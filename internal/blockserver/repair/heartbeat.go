@@ -165,6 +165,7 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 		MapVersion:           h.mapVersion,
 		Registration:         registration,
 		AcceptsRefusedStores: true,
+		IncompletePartitions: h.listLossQueries(),
 	}
 	for _, err := range options.OpenErrors {
 		request.StoreErrors = append(request.StoreErrors, err.Error())
@@ -197,9 +198,6 @@ func (h *heartbeatLoop) addReports(request *protocol.ServerHeartbeatRequest) map
 		index := (first + offset) % len(h.replicas)
 		replica := h.replicas[index]
 		current := replica.pollReport()
-		if current.unavailableCount > 0 {
-			request.IncompletePartitions = append(request.IncompletePartitions, uint32(replica.partition))
-		}
 		previous, isKnown := h.acknowledged[replica]
 		switch {
 		case !isKnown || current.condition != previous.condition:

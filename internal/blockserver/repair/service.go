@@ -9,7 +9,6 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -75,7 +74,8 @@ type Service struct {
 	statistics        Statistics
 	// contactDeadline is when the leader's last answer stops counting for CheckReadiness.
 	contactDeadline time.Duration
-	// lostBlockPartitions is that field of the leader's last answer.
+	// lossQueries has the time of the latest IsLossConfirmed of each partition, and lostBlockPartitions the answer.
+	lossQueries         map[uint32]time.Duration
 	lostBlockPartitions []uint32
 }
 
@@ -108,7 +108,7 @@ func newManagedStore(blockStore *store.Store, options Options) *managedStore {
 func NewService(options Options) *Service {
 	options.Machine = cmp.Or(options.Machine, options.Name)
 	s := &Service{
-		options: options, heartbeatRequested: sched.NewSignal(),
+		options: options, heartbeatRequested: sched.NewSignal(), lossQueries: map[uint32]time.Duration{},
 		listingPermits: sched.NewSemaphore(options.Scheduler, maxConcurrentListings),
 		settings:       settings.Default(), heartbeatInterval: initialHeartbeatInterval,
 	}
@@ -158,14 +158,6 @@ func (s *Service) RequestRepair(storeID block.StoreID, partition block.Partition
 	if replica := s.findReplica(localStore, partition); replica != nil {
 		replica.wakeup.Notify()
 	}
-}
-
-// IsLossConfirmed reports whether the leader has concluded that no store outside of the route of partition can have the
-// blocks that its members lack.
-func (s *Service) IsLossConfirmed(partition block.PartitionID) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.options.Scheduler.Now() < s.contactDeadline && slices.Contains(s.lostBlockPartitions, uint32(partition))
 }
 
 // Statistics returns the service's counters.

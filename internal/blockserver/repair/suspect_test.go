@@ -48,3 +48,22 @@ func TestServerThatAcceptsNoCallsIsNotHealthy(t *testing.T) {
 		c.waitUntilHealthy()
 	})
 }
+
+// A restored catalog finds the same state if every copy of a partition has moved since its backup.
+func TestPartitionIsNoLongerLostOnceAnUnlistedCopyIsReported(t *testing.T) {
+	runCluster(t, 6, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		var holders []*server
+		for _, member := range c.listRoutes()[0].Members {
+			holders = append(holders, c.findServer(member))
+		}
+		c.stop(holders...)
+		for _, holder := range holders {
+			require.NoError(t, c.setServerState(holder, protocol.ServerState_SERVER_STATE_REMOVED))
+		}
+		c.waitForAlert("partitions_lost")
+		c.start(holders[0])
+		c.waitUntilHealthy()
+		require.NotContains(t, c.listAlertNames(), "partitions_lost")
+	})
+}

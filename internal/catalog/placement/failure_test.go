@@ -102,6 +102,7 @@ func TestMovedStoreIsAcceptedAndItsOlderImageIsNot(t *testing.T) {
 
 func TestLossIsConfirmedOnlyWhileNoStoreIsOffline(t *testing.T) {
 	h, partitions := newHarness(t, 5, 1), []uint32{1}
+	h.runFor(5*time.Second, h.requests)
 	require.Equal(t, partitions, h.filterLostBlockPartitions(partitions))
 	for _, request := range h.requests {
 		request.StoreErrors = []string{"offline"}

@@ -11,7 +11,8 @@ import (
 
 // filterLostBlockPartitions returns those of ids in which a block that no replica has is lost, not merely unavailable.
 func (s *Service) filterLostBlockPartitions(ids []uint32) []uint32 {
-	if len(ids) == 0 || slices.ContainsFunc(s.clusterMap.servers, s.mayHaveUnreportedCopies) {
+	if len(ids) == 0 || s.detector.isAwaitingServers(s.options.Scheduler.Now()) ||
+		slices.ContainsFunc(s.clusterMap.servers, s.mayHaveUnreportedCopies) {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
@@ -24,8 +25,7 @@ func (s *Service) filterLostBlockPartitions(ids []uint32) []uint32 {
 // a failed store had, so one such store defers the conclusion for all of them.
 func (s *Service) mayHaveUnreportedCopies(server *serverEntry) bool {
 	if !s.detector.isUp(server, s.options.Scheduler.Now()) {
-		return server.row.State != protocol.ServerState_SERVER_STATE_REMOVED || len(server.stores) > 0 ||
-			s.detector.isAwaitingServers(s.options.Scheduler.Now())
+		return server.row.State != protocol.ServerState_SERVER_STATE_REMOVED || len(server.stores) > 0
 	}
 	// A registration is applied before the store errors and reports of its heartbeat are recorded.
 	return len(server.contact.storeErrors) > 0 || !proto.Equal(server.contact.registration, server.row.Registration)
@@ -34,7 +34,7 @@ func (s *Service) mayHaveUnreportedCopies(server *serverEntry) bool {
 // hasListedEveryCopy reports whether each member has copied what any store that reports the partition has.
 func (p *partitionEntry) hasListedEveryCopy() bool {
 	summary := p.getMemberSummary()
-	return len(p.unlisted) == 0 && !summary.hasSkippedPeers && !summary.isUnaudited &&
+	return len(p.unlisted) == 0 && !summary.hasSkippedPeers &&
 		!slices.ContainsFunc(p.members, func(member *replicaEntry) bool { return !p.isComplete(member) })
 }
 

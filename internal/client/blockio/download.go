@@ -109,7 +109,7 @@ func (d *download) runWorker() (*buffer.Buffer, error) {
 		chosen, round := d.takeSource()
 		if chosen == nil {
 			if err := d.startRound(round); err != nil {
-				if !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err) {
+				if d.isCheck || !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err) {
 					return nil, err
 				}
 				d.deadline.Store(int64(d.client.extendDeadline(d.startedAt)))

@@ -581,7 +581,7 @@ type ServerHeartbeatRequest struct {
 	IsUrgent bool `protobuf:"varint,9,opt,name=is_urgent,json=isUrgent,proto3" json:"is_urgent,omitempty"`
 	// The server acts on ServerHeartbeatResponse.refused_stores, which v0.1.0 does not.
 	AcceptsRefusedStores bool `protobuf:"varint,20,opt,name=accepts_refused_stores,json=acceptsRefusedStores,proto3" json:"accepts_refused_stores,omitempty"`
-	// The partitions in which a store of this server lacks blocks that no peer has.
+	// The partitions in which a store of this server has recently lacked a requested block.
 	IncompletePartitions []uint32 `protobuf:"varint,21,rep,packed,name=incomplete_partitions,json=incompletePartitions,proto3" json:"incomplete_partitions,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
