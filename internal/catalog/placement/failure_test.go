@@ -100,6 +100,20 @@ func TestMovedStoreIsAcceptedAndItsOlderImageIsNot(t *testing.T) {
 	require.NotContains(t, alerts, "block_server_down")
 }
 
+func TestStoreIsTakenOfflineOnlyIfItsOwnerKeepsRunning(t *testing.T) {
+	h := newHarness(t, 5, 1)
+	request := h.requests[1]
+	request.AcceptsRefusedStores = true
+	request.Registration.Stores = append(request.Registration.Stores, h.requests[0].Registration.Stores[0])
+	_, err := h.handleHeartbeat(t.Context(), request)
+	require.ErrorIs(t, err, errcode.Conflict)
+
+	h.runFor(time.Second, h.requests[:1])
+	response, err := h.handleHeartbeat(t.Context(), request)
+	require.NoError(t, err)
+	require.Len(t, response.RefusedStores, 1)
+}
+
 func TestLossIsConfirmedOnlyWhileNoStoreIsOffline(t *testing.T) {
 	h, partitions := newHarness(t, 5, 1), []uint32{1}
 	h.runFor(5*time.Second, h.requests)

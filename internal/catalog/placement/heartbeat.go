@@ -25,6 +25,7 @@ type session struct {
 	offeredToken uint64
 	// token, incarnation and sequence are those of the latest accepted heartbeat.
 	token, incarnation, sequence uint64
+	openTime                     time.Duration
 	// refusal is the error of the latest heartbeat, which arrived at refusalTime.
 	refusal     error
 	refusalTime time.Duration
@@ -86,6 +87,7 @@ func (s *Service) admitHeartbeat(request *protocol.ServerHeartbeatRequest) bool 
 	case current.offeredToken == request.Session:
 		*current = session{
 			offeredToken: drawToken(), token: request.Session, incarnation: request.Incarnation, sequence: request.Sequence,
+			openTime: s.options.Scheduler.Now(),
 		}
 	default:
 		return false

@@ -34,7 +34,8 @@ func (s *Service) mayHaveUnreportedCopies(server *serverEntry) bool {
 // hasListedEveryCopy reports whether each member has copied what any store that reports the partition has.
 func (p *partitionEntry) hasListedEveryCopy() bool {
 	summary := p.getMemberSummary()
-	return len(p.unlisted) == 0 && !summary.hasSkippedPeers &&
+	isRegistered := func(replica *replicaEntry) bool { return replica.store.isRegistered() }
+	return !slices.ContainsFunc(p.unlisted, isRegistered) && !summary.hasSkippedPeers &&
 		!slices.ContainsFunc(p.members, func(member *replicaEntry) bool { return !p.isComplete(member) })
 }
 

@@ -44,11 +44,11 @@ func (s *Service) validateRegistration(
 		if slices.ContainsFunc(registration.Stores[:index], matchStore(registered.Id)) {
 			return nil, errcode.Conflict.Errorf("store %016x is in the server's configuration twice", registered.Id)
 		}
-		reason := s.explainDuplicate(server, registered.Id, request.Usage)
+		reason, isFinal := s.explainDuplicate(server, registered.Id, request)
 		if reason == "" {
 			continue
 		}
-		if !request.AcceptsRefusedStores {
+		if !isFinal || !request.AcceptsRefusedStores {
 			return nil, errcode.Conflict.Errorf("%s", reason)
 		}
 		response = cmp.Or(response, &protocol.ServerHeartbeatResponse{RefusedStores: map[uint64]string{}})
@@ -59,22 +59,26 @@ func (s *Service) validateRegistration(
 
 // explainDuplicate returns why server may not register the store with id, or "". A disk that was moved has had the boot
 // that its previous server registered last, and an older image of it has not.
-func (s *Service) explainDuplicate(server *serverEntry, id uint64, usages []*protocol.StoreUsage) string {
+func (s *Service) explainDuplicate(
+	server *serverEntry, id uint64, request *protocol.ServerHeartbeatRequest,
+) (reason string, isFinal bool) {
 	store := s.clusterMap.storesByID[id]
 	if store == nil || store.server == server || !store.isRegistered() {
-		return ""
+		return "", false
 	}
 	owner := store.server.row.Registration.Name
-	if s.detector.isUp(store.server, s.options.Scheduler.Now()) {
-		return fmt.Sprintf("store %016x is in use on block server %q", id, owner)
-	}
-	for _, usage := range usages {
+	for _, usage := range request.Usage {
 		if usage.Store == id && len(usage.BootHistory) > 0 && !slices.Contains(usage.BootHistory, store.getBootID()) {
 			return fmt.Sprintf("it is an older image of store %016x of block server %q, "+
-				"and is accepted only once that server has been removed or runs without the store", id, owner)
+				"and is accepted only once that server has been removed or runs without the store", id, owner), true
 		}
 	}
-	return ""
+	if !s.detector.isUp(store.server, s.options.Scheduler.Now()) {
+		return "", false
+	}
+	// An owner that has just stopped still counts as up.
+	isFinal = store.server.contact.time > s.sessions[request.Registration.Name].openTime+s.detector.interval
+	return fmt.Sprintf("store %016x is in use on block server %q", id, owner), isFinal
 }
 
 // getRefusal returns why a server that is running and not up was refused, or "".
