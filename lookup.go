@@ -29,8 +29,17 @@ func (c *Client) StatVersion(ctx context.Context, path string, version Version) 
 // GetLatestVersion returns a Version that no earlier commit exceeds, and that every later one does. Comparing it with a
 // file's version shows, without a clock, whether the file has changed since the call. directory must exist.
 func (c *Client) GetLatestVersion(ctx context.Context, directory string) (Version, error) {
-	response, err := c.lookUp(ctx, directory, 0)
-	return Version(response.GetLatestVersion()), err
+	_, latest, err := c.StatWithLatestVersion(ctx, directory)
+	return latest, err
+}
+
+// StatWithLatestVersion is Stat and GetLatestVersion in one round trip.
+func (c *Client) StatWithLatestVersion(ctx context.Context, path string) (FileInfo, Version, error) {
+	response, err := c.lookUp(ctx, path, 0)
+	if err != nil {
+		return FileInfo{}, 0, err
+	}
+	return decodeFileInfo(response.File), Version(response.LatestVersion), nil
 }
 
 // ReadDir iterates over the entries of a directory, sorted by name. It fetches them in pages, so an entry that is added

@@ -22,6 +22,11 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	if !mayBeLast {
 		return fuse.OK
 	}
+	if closer.isProducer {
+		if err := h.publisher.publishAppends(n); err != nil {
+			return h.convertError(err)
+		}
+	}
 	n.closeMutex.Lock()
 	defer n.closeMutex.Unlock()
 	isLast := detectLastClose(handle, closer, h.device)
@@ -125,6 +130,8 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 	handle.isClosed = true
 	if handle.isDirty {
 		handle.recordRelease()
+	}
+	if handle.isDirty || handle.isWriter && n.draft != nil && len(n.listDirtyHandles()) == 0 {
 		err = p.closeDraft(n)
 	}
 	handle.isDirty = false
@@ -168,10 +175,17 @@ func (p *publisher) finishDraft(n *kernelInode) error {
 	err := p.publishDraft(n)
 	if n.draft != nil && isTransient(err) {
 		// The application is told that the save failed, so the data must not appear under its name later.
-		p.divertInode(n, recoveryLabel, err)
+		p.divertUnlessAppending(n, err)
 		p.recoverInBackground(n)
 	}
 	return err
+}
+
+// divertUnlessAppending gives n's draft a recovery name, unless it has only appends.
+func (p *publisher) divertUnlessAppending(n *kernelInode, cause error) {
+	if !n.hasOnlyAppends() {
+		p.divertInode(n, recoveryLabel, cause)
+	}
 }
 
 // shutDown saves the drafts of the files that are still open under recovery names, and refuses further writes to them.
@@ -183,7 +197,7 @@ func (p *publisher) shutDown() error {
 			n := handle.inode
 			defer p.lockPathAndInode(n)()
 			if n.draft != nil {
-				p.divertInode(n, recoveryLabel, errUnmounted)
+				p.divertUnlessAppending(n, errUnmounted)
 				err = p.commitDraft(n)
 			}
 			p.failInode(n, errUnmounted)

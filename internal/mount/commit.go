@@ -19,16 +19,20 @@ type publisher struct {
 	stopping chan struct{}
 }
 
-// Fsync implements fuse.RawFileSystem. A writer's fsync also publishes the writes of a killed process that shared the
-// file: a database calls it after it has rolled them back.
+// Fsync implements fuse.RawFileSystem.
 func (h *fileHandler) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	handle := h.files.getHandle(in.Fh)
+	return h.convertError(h.publisher.syncFile(h.files.getHandle(in.Fh), int(in.Pid)))
+}
+
+// syncFile publishes the handle's draft. A writer thus also publishes the writes of a killed process that shared the
+// file: a database calls fsync after it has rolled them back.
+func (p *publisher) syncFile(handle *fileHandle, threadID int) error {
 	n := handle.inode
-	defer h.lockPathAndInode(n)()
-	if n.isInterrupted() && !handle.canRepair(int(in.Pid)) {
-		return h.convertError(errWriterKilled)
+	defer p.lockPathAndInode(n)()
+	if n.isInterrupted() && !handle.canRepair(threadID) {
+		return errWriterKilled
 	}
-	return h.convertError(h.publisher.publishDraft(n))
+	return p.publishDraft(n)
 }
 
 // publishDraft is commitDraft, but returns nil only if all writes to n are stored under the name that the
@@ -72,6 +76,7 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 		p.failInode(n, err)
 		return err
 	}
+	n.info.WriteAccess.RemainingBytes = max(0, n.info.WriteAccess.RemainingBytes+n.draft.changes.baseSize-n.draft.size)
 	n.dropDraft()
 	n.setReader(reader)
 	n.recordCommit(reader.Info())
@@ -86,7 +91,12 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 // inode. It requires n's mutex.
 func (p *publisher) failInode(n *kernelInode, cause error) {
 	n.failure = cmp.Or(n.failure, cause)
-	p.saveLocalCopy(n, cause)
+	if d := n.draft; d != nil && d.size > 0 && !n.isUnlinked && !d.spool.isUnused() {
+		if errors.Is(cause, cowstore.ErrQuotaExceeded) {
+			p.keepRefusedDraft(n)
+		}
+		p.saveLocalCopy(n, cause)
+	}
 	n.dropDraft()
 	p.inodes.detachInode(n)
 }

@@ -34,7 +34,7 @@ func (v *volume) logDiversion(intendedPath, actualPath string, cause error) {
 	v.logger.Warn("saved under another name", "path", intendedPath, "saved_as", actualPath, "cause", cause)
 }
 
-// recoverInBackground retries the commit of a diverted draft until the catalog answers. A handle of its own keeps the
+// recoverInBackground retries the commit of a closed draft until the catalog answers. A handle of its own keeps the
 // draft alive, and visible to shutDown. It requires n's mutex.
 func (p *publisher) recoverInBackground(n *kernelInode) {
 	for _, handle := range n.handles {

@@ -30,7 +30,11 @@ type draft struct {
 	// hasLostTransaction means that a commit has ended transaction, and file still has the content.
 	hasLostTransaction bool
 
-	changes changeSet
+	// unresolvedSize is the size at the last commit while its outcome is unknown, and otherwise 0.
+	unresolvedSize int64
+
+	baseVersion cowstore.Version
+	changes     changeSet
 	// requiredLocks fence the next commit.
 	requiredLocks []*cowstore.Lock
 	// attributeChanges are committed together with the content.
@@ -41,7 +45,7 @@ type draft struct {
 // newDraft returns a draft with the content of n.
 func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
 	blockSize, err := p.client.GetBlockSize(p.fileCtx)
-	d := &draft{volume: p.volume, inode: n, size: n.info.Size}
+	d := &draft{volume: p.volume, inode: n, size: n.info.Size, baseVersion: n.info.Version}
 	d.staged = stagingBuffer{budget: p.stagingBudget, blockSize: blockSize}
 	d.changes.baseSize = d.size
 	base := n.info
@@ -108,6 +112,9 @@ func (d *draft) renewTransaction() error {
 		if err := d.transaction.CheckLease(d.volume.fileCtx); !errors.Is(err, cowstore.ErrLeaseExpired) {
 			return err
 		}
+	}
+	if err := d.dropCommittedAppends(); err != nil {
+		return err
 	}
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
 		return transaction.Adopt(d.volume.fileCtx, d.file)
@@ -228,7 +235,7 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if err := d.prepareFile(); err != nil {
 		return nil, err
 	}
-	if d.inode.hasAbandonedRequest.Load() && d.inode.diversion == nil {
+	if d.inode.hasAbandonedRequest.Load() && d.inode.diversion == nil && !d.inode.hasOnlyAppends() {
 		return nil, errRequestAbandoned
 	}
 	if err := cmp.Or(d.file.SaveAs(path, d.listOptions()...), d.transaction.RequireLocks(d.requiredLocks...)); err != nil {
@@ -240,9 +247,15 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if !isUnknown {
 		return d.file.Committed(), err
 	}
+	d.unresolvedSize = d.size
 	result, err := d.volume.client.Resolve(d.volume.fileCtx, d.transaction.ID())
 	if err != nil {
 		return nil, err
+	}
+	if d.inode.hasOnlyAppends() {
+		// Other appends may have superseded the version, so the draft's empty remainder moves to the newest one.
+		d.markAppendsCommitted()
+		return nil, cowstore.ErrConflict
 	}
 	return d.volume.client.OpenVersion(d.volume.fileCtx, path, result.Files[0].Version)
 }

@@ -61,6 +61,8 @@ type kernelInode struct {
 	extents []cowstore.Range
 	// draft is nil if the inode has no uncommitted changes.
 	draft *draft
+	// isAppendCommitScheduled means that a timer will publish the draft if it has only appends.
+	isAppendCommitScheduled bool
 	// isUnlinked means that the file was removed or replaced through this mount, so its writes are never committed.
 	isUnlinked bool
 	// isRemoved means that a lock has found the file removed or replaced.

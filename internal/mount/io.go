@@ -43,22 +43,38 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 // Write implements fuse.RawFileSystem.
 func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	handle := h.files.getHandle(in.Fh)
-	err := h.publisher.modifyFile(handle, func(d *draft) error {
-		if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+	offset, err := h.writeData(handle, in, data)
+	if handle.isRedirected {
+		// With a larger size, the kernel would extend the readers' last page with zeros.
+		h.server.InodeNotify(in.NodeId, h.inodes.getInode(in.NodeId).getInfo().Size, 0)
+	} else if handle.isDirect {
+		// The kernel drops the range's pages before the write, but a concurrent read may have cached them again.
+		h.server.InodeNotify(in.NodeId, offset, int64(in.Size))
+	} else if offset != int64(in.Offset) {
+		// The kernel has cached data at the wrong offset, and keeps that page locked until the reply.
+		go h.server.InodeNotify(in.NodeId, 0, 0)
+	}
+	// O_SYNC includes O_DSYNC. The kernel sends an FSYNC only after a write through the page cache.
+	if err == nil && handle.isDirect && in.Flags&syscall.O_DSYNC != 0 {
+		err = h.publisher.syncFile(handle, int(in.Pid))
+	}
+	return in.Size, h.convertError(err)
+}
+
+// writeData returns the offset at which it wrote.
+func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byte) (int64, error) {
+	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0
+	if !isWriteback && in.Flags&syscall.O_APPEND != 0 {
+		return h.publisher.appendData(handle, data)
+	}
+	return int64(in.Offset), h.publisher.modifyFile(handle, func(d *draft) error {
+		if isWriteback {
 			handle.inode.recordWriteback()
 		} else {
 			handle.recordWriter(int(in.Pid))
 		}
 		return d.writeAt(data, int64(in.Offset))
 	})
-	if handle.isRedirected {
-		// With a larger size, the kernel would extend the readers' last page with zeros.
-		h.server.InodeNotify(in.NodeId, h.inodes.getInode(in.NodeId).getInfo().Size, 0)
-	} else if handle.isDirect {
-		// The kernel drops the range's pages before the write, but a concurrent read may have cached them again.
-		h.server.InodeNotify(in.NodeId, int64(in.Offset), int64(in.Size))
-	}
-	return in.Size, h.convertError(err)
 }
 
 // Fallocate implements fuse.RawFileSystem. It reserves no space, because every write goes to new blocks.
@@ -135,14 +151,22 @@ func (p *publisher) truncateFile(handle *fileHandle, size int64) error {
 	return p.modifyFile(handle, func(d *draft) error { return d.truncate(size) })
 }
 
+// truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.
+func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
+	if err := p.truncateFile(handle, 0); err != nil || flags&syscall.O_APPEND == 0 {
+		return err
+	}
+	return p.syncFile(handle, handle.opener.processID)
+}
+
 func (p *publisher) modifyFile(handle *fileHandle, modify func(*draft) error) error {
 	handle.inode.mutex.Lock()
 	defer handle.inode.mutex.Unlock()
 	return p.modifyDraft(handle, modify)
 }
 
-// modifyDraft runs modify on the draft of the handle's inode, whose mutex it requires. A failure diverts or discards the
-// draft, so that a program which ignores the error cannot publish a file with a gap.
+// modifyDraft runs modify on the draft of the handle's inode, whose mutex it requires. A failure diverts or discards
+// the draft, so that a program which ignores the error cannot publish a file with a gap.
 func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) (err error) {
 	n := handle.inode
 	if _, err := p.locks.listRequiredLocks(n); err != nil {
@@ -157,6 +181,9 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) (
 	if err = cmp.Or(n.failure, err); err == nil {
 		handle.isDirty, handle.isClosed = true, false
 		err = modify(n.draft)
+	}
+	if err == nil {
+		err = p.checkQuota(n, n.draft.size)
 	}
 	switch {
 	case errors.Is(err, syscall.EFBIG):

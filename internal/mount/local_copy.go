@@ -25,9 +25,6 @@ const (
 // saveLocalCopy keeps the writes of n's draft, which the cluster could not store. It requires n's mutex.
 func (p *publisher) saveLocalCopy(n *kernelInode, cause error) {
 	d := n.draft
-	if d == nil || d.size == 0 || n.isUnlinked || d.spool.isUnused() {
-		return
-	}
 	_, name := p.inodes.getLocation(n)
 	savedPath, err := d.spool.saveCopy(name)
 	logLocalCopy(p.logger.With("path", p.inodes.getPath(n), "cause", cause), savedPath, err)

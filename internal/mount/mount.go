@@ -71,11 +71,10 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	reservation, err := reserveMountPoint(options.Directory)
 	if err != nil {
-		return nil, fmt.Errorf("the mount point must be an existing directory that is empty: %q: %s",
-			options.Directory, err.Error())
+		return nil, fmt.Errorf("cannot mount on %q: %s", options.Directory, err.Error())
 	}
 	defer reservation.Close()
-	handlers := newSupervisor(fs, fs.volume, options)
+	handlers := newSupervisor(permissionFilter{fs}, fs.volume, options)
 	server, err := fuse.NewServer(handlers, options.Directory, newMountOptions(options.Logger))
 	if err != nil {
 		return nil, fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",
@@ -103,7 +102,7 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 	return &fuse.MountOptions{
 		FsName:        "cowstore",
 		Name:          "cowstore",
-		Options:       []string{"default_permissions", "noatime"},
+		Options:       []string{"noatime"},
 		EnableLocks:   true,
 		MaxWrite:      maxRequestSize,
 		MaxBackground: 64,

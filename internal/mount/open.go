@@ -30,7 +30,7 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return h.convertError(err)
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
-		if err := h.publisher.truncateFile(handle, 0); err != nil {
+		if err := h.publisher.truncateAtOpen(handle, in.Flags); err != nil {
 			return h.convertError(errors.Join(err, h.publisher.releaseHandle(handle)))
 		}
 	}
@@ -51,12 +51,18 @@ func (h *openHandler) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 
 func (h *openHandler) fillOpen(handle *fileHandle, flags uint32, out *fuse.OpenOut) {
 	// Kernels with DIRECT_IO_ALLOW_MMAP write back the pages of other handles' mappings before a direct write.
-	handle.isDirect = handle.isRedirected || flags&syscall.O_ACCMODE == syscall.O_WRONLY &&
+	handle.isDirect = handle.isRedirected || prefersDirectIO(flags) &&
 		h.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	out.Fh, out.OpenFlags = h.files.addHandle(handle), fuse.FOPEN_KEEP_CACHE
 	if handle.isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}
+}
+
+// prefersDirectIO includes appends, which the page cache would split into requests that a commit could separate.
+func prefersDirectIO(flags uint32) bool {
+	access := flags & syscall.O_ACCMODE
+	return access == syscall.O_WRONLY || access == syscall.O_RDWR && flags&syscall.O_APPEND != 0
 }
 
 func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, error) {
@@ -73,7 +79,12 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	created := newInode(kindEntry, cowstore.FileInfo{
 		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),
 	})
-	if created.provenance.startVersion, err = h.client.GetLatestVersion(h.ctx, h.inodes.getCatalogPath(parent)); err != nil {
+	directory, latestVersion, err := h.client.StatWithLatestVersion(h.ctx, h.inodes.getCatalogPath(parent))
+	if err != nil {
+		return nil, err
+	}
+	created.provenance.startVersion, created.info.WriteAccess = latestVersion, directory.WriteAccess
+	if err := h.checkGrant(h.inodes.getChildPath(parent, name), &created.info.WriteAccess); err != nil {
 		return nil, err
 	}
 	if created.draft, err = h.publisher.newDraft(created); err != nil {
@@ -93,7 +104,9 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 		return nil, syscall.ESTALE
 	}
 	handle := h.attachHandle(created, true)
-	handle.opener, handle.isDirty = opener, true
+	if handle.opener, handle.isDirty = opener, in.Flags&syscall.O_APPEND == 0; !handle.isDirty {
+		h.publisher.scheduleAppendCommit(created)
+	}
 	return handle, nil
 }
 
@@ -112,6 +125,11 @@ func (h *openHandler) openInode(header *fuse.InHeader, flags uint32) (*fileHandl
 	}
 	handle, err := h.acquireHandle(header, true)
 	if err != nil {
+		return nil, err
+	}
+	access := handle.inode.getInfo().WriteAccess
+	if err := h.checkGrant(h.inodes.getCatalogPath(handle.inode), &access); err != nil {
+		h.publisher.releaseAndLog(handle)
 		return nil, err
 	}
 	handle.inode.mutex.Lock()

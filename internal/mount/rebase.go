@@ -24,11 +24,8 @@ type changeSet struct {
 }
 
 func (c *changeSet) addWrite(offset, length int64) {
-	switch last := len(c.ranges) - 1; {
-	case last >= 0 && c.ranges[last].Offset+c.ranges[last].Length == offset:
-		c.ranges[last].Length += length
-	case len(c.ranges) < maxChangedRangeCount:
-		c.ranges = append(c.ranges, cowstore.Range{Offset: offset, Length: length})
+	if len(c.ranges) < maxChangedRangeCount {
+		c.ranges = appendRange(c.ranges, cowstore.Range{Offset: offset, Length: length})
 	}
 }
 
@@ -73,6 +70,11 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 		return nil, err
 	}
 	d.attributeChanges = old.attributeChanges
+	var shift int64
+	if len(n.listDirtyHandles()) == 0 {
+		// The draft consists of appends.
+		shift = d.size - old.changes.baseSize
+	}
 	if old.changes.isTruncated {
 		err = d.truncate(min(d.size, old.changes.keptSize))
 	}
@@ -81,11 +83,11 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 		for offset := written.Offset; offset < end && err == nil; offset += maxRequestSize {
 			buffer := make([]byte, min(end-offset, maxRequestSize))
 			if _, err = io.ReadFull(io.NewSectionReader(old, offset, end), buffer); err == nil {
-				err = d.writeAt(buffer, offset)
+				err = d.writeAt(buffer, offset+shift)
 			}
 		}
 	}
-	if err == nil && old.size > d.size && (old.changes.isTruncated || old.size > old.changes.baseSize) {
+	if err == nil && old.size+shift > d.size && (old.changes.isTruncated || old.size > old.changes.baseSize) {
 		err = d.truncate(old.size)
 	}
 	if err != nil {
@@ -123,7 +125,7 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 	if n.draft.requiredLocks = nil; n.diversion != nil {
 		return n.draft.commit(filePath)
 	}
-	for {
+	for attemptIndex := 0; ; attemptIndex++ {
 		hasReleased := p.locks.watchReleases()
 		if n.draft.requiredLocks, err = p.locks.listRequiredLocks(n); err == nil {
 			if reader, err = n.draft.commit(filePath); errors.Is(err, cowstore.ErrLockLost) && hasReleased() {
@@ -133,7 +135,11 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 		if errors.Is(err, cowstore.ErrLockLost) || errors.Is(err, cowstore.ErrStale) {
 			return nil, errcode.Conflict.Errorf("%s", err.Error())
 		}
-		if !errors.Is(err, cowstore.ErrConflict) || !p.rebaseAfterConflict(n, filePath) {
+		if errors.Is(err, cowstore.ErrConflict) && n.hasOnlyAppends() {
+			if err := p.rebaseAppends(n, filePath, attemptIndex, err); err != nil {
+				return nil, err
+			}
+		} else if !errors.Is(err, cowstore.ErrConflict) || !p.rebaseAfterConflict(n, filePath) {
 			return reader, err
 		}
 	}

@@ -3,11 +3,13 @@ package mount_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
@@ -28,6 +30,8 @@ func TestCommitPoints(t *testing.T) {
 		"KilledWriter":              testKilledWriter,
 		"KilledChild":               testKilledChild,
 		"MappingOutlivesDescriptor": testMappingOutlivesDescriptor,
+		"SynchronousWrite":          testSynchronousWrite,
+		"TerminatedWorkers":         testTerminatedWorkers,
 		"KilledMount":               testKilledMount,
 		"BusyUnmount":               testBusyUnmount,
 		"UnprivilegedUser":          testUnprivilegedUser,
@@ -112,7 +116,7 @@ func testCloseDuringSpawn(t *testing.T, m *mount) {
 
 // A writer that shares the file with a killed one keeps the inode, and can repair the content as a database would.
 func testSurvivingWriter(t *testing.T, m *mount) {
-	const appendAndDie = `sh -c 'printf " partial"; kill -KILL $$' >> a || true`
+	const appendAndDie = `sh -c 'cat <&3 > /dev/null; printf " partial" >&3; kill -KILL $$' 3<> a || true`
 	m.putContent("a", "old")
 	survivor := m.openFile("a", os.O_RDWR)
 	m.runScript(appendAndDie)
@@ -191,8 +195,7 @@ func testMappingOutlivesDescriptor(t *testing.T, m *mount) {
 	mapper, _ := startMapper(t, m, "a")
 	require.NoError(t, mapper.Process.Kill())
 	require.Error(t, mapper.Wait())
-	waitUntil(t, func() bool { return len(m.findNames("a.recovered-*")) > 0 })
-	require.Equal(t, "12d", m.getSingleMatch("a.recovered-*"))
+	require.Equal(t, "12d", m.waitForSingleMatch("a.recovered-*"))
 
 	mapper, stdin := startMapper(t, m, "a")
 	require.Equal(t, "old", m.getContent("a"))
@@ -202,15 +205,33 @@ func testMappingOutlivesDescriptor(t *testing.T, m *mount) {
 	require.Equal(t, "12d", m.getContent("a"))
 }
 
+// The next mount recovers the writes of a killed one, and leaves those of a running one alone.
 func testKilledMount(t *testing.T, m *mount) {
 	m.putContent("a", "old")
-	file := m.beginSave("a", strings.Repeat("partial", 1<<20))
+	m.putContent("patched", "old content")
+	content := strings.Repeat("partial", 1<<20)
+	file, patched := m.beginSave("a", content), m.openFile("patched", os.O_WRONLY)
+	_, err := patched.WriteString("new")
+	require.NoError(t, errors.Join(err, patched.Truncate(5), patched.Truncate(6)))
+	peer := newMount(t, m.cluster)
+	peer.recoveryDirectory = m.recoveryDirectory
+	peer.start(peer.newCommand())
+	running := peer.beginSave("running", "work")
 	require.NoError(t, m.process.Process.Kill())
 	require.Error(t, m.process.Wait())
 	require.Error(t, file.Close())
 
 	m.start(m.newCommand())
 	require.Equal(t, "old", m.readFile("a"))
+	require.True(t, content == m.waitForSingleMatch("a.recovered-*"))
+	require.True(t, content == m.readLocalCopy("a"))
+	require.Equal(t, "new c\x00", m.waitForSingleMatch("patched.recovered-*"))
+	m.stop()
+	require.NoError(t, running.Close())
+	require.Equal(t, "work", peer.getSingleMatch("*"))
+	spools, err := filepath.Glob(m.recoveryDirectory + "/cowstore-spool-*")
+	require.NoError(t, err)
+	require.Empty(t, spools)
 }
 
 func testBusyUnmount(t *testing.T, m *mount) {
@@ -222,4 +243,32 @@ func testBusyUnmount(t *testing.T, m *mount) {
 	m.start(m.newCommand())
 	require.Equal(t, "old", m.readFile("a"))
 	require.Equal(t, "partial", m.getSingleMatch("a.recovered-*"))
+}
+
+func testSynchronousWrite(t *testing.T, m *mount) {
+	for _, access := range []int{os.O_WRONLY, os.O_RDWR, os.O_RDWR | os.O_APPEND, os.O_RDWR | unix.O_DIRECT} {
+		for _, synchronous := range []int{unix.O_SYNC, unix.O_DSYNC} {
+			name := fmt.Sprint(access | synchronous)
+			_, err := m.openFile(name, os.O_CREATE|access|synchronous).WriteString("durable")
+			require.NoError(t, err)
+			require.Equal(t, "durable", m.getContent(name))
+		}
+	}
+}
+
+// A program that outlives its killed workers publishes their output, unless it only reports their failure.
+func testTerminatedWorkers(t *testing.T, m *mount) {
+	const worker = `printf output; kill -TERM $$`
+	file, child := m.beginSave("opened", ""), exec.Command("sh", "-c", worker)
+	child.Stdout = file
+	require.Error(t, child.Run())
+	require.NoError(t, file.Close())
+	require.Equal(t, "output", m.getSingleMatch("opened"))
+
+	for _, shell := range shells {
+		m.runScript(fmt.Sprintf(`export WORKER='%s' JOB='sh -c "$WORKER"; exit $0'
+			%s -c 'sh -c "$JOB" 0 > $0-succeeded; sh -c "$JOB" 124 > $0-failed; true'`, worker, shell))
+		require.Equal(t, "output", m.getSingleMatch(shell+"-succeeded"))
+		require.Equal(t, "output", m.getSingleMatch(shell+"-failed.recovered-*"))
+	}
 }

@@ -3,6 +3,7 @@ package mount_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"encoding/json"
@@ -95,7 +96,7 @@ func (m *mount) startPeer() *mount {
 
 // newCommand returns a mount without a time limit, which unmounts if the test process dies.
 func (m *mount) newCommand(flags ...string) *exec.Cmd {
-	m.recoveryDirectory = m.t.TempDir()
+	m.recoveryDirectory = cmp.Or(m.recoveryDirectory, m.t.TempDir())
 	arguments := []string{
 		"mount", m.directory, "--json", "--root", m.root, "--config", m.cluster.AdminConfigPath(), "--recovery-directory",
 		m.recoveryDirectory,
@@ -180,6 +181,12 @@ func (m *mount) getSingleMatch(pattern string) string {
 	names := m.findNames(pattern)
 	require.Len(m.t, names, 1)
 	return m.getContent(names[0])
+}
+
+func (m *mount) waitForSingleMatch(pattern string) string {
+	m.t.Helper()
+	waitUntil(m.t, func() bool { return len(m.findNames(pattern)) > 0 })
+	return m.getSingleMatch(pattern)
 }
 
 // runScript runs a bash script in the mount's directory, and returns its output.

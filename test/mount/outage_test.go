@@ -27,8 +27,7 @@ func TestOutage(t *testing.T) {
 	})
 	require.NoError(t, synced.Close())
 	require.Equal(t, "new", m.getContent("synced"))
-	waitUntil(t, func() bool { return len(m.findNames("closed.*")) > 0 })
-	require.Equal(t, "new", m.getSingleMatch("closed.recovered-*"))
+	require.Equal(t, "new", m.waitForSingleMatch("closed.recovered-*"))
 }
 
 func TestBlockServerOutageLosesNoWrite(t *testing.T) {
@@ -50,8 +49,7 @@ func TestBlockServerOutageLosesNoWrite(t *testing.T) {
 	require.NoError(t, errors.Join(patched.Close(), streamed.Close()))
 	require.True(t, "patch"+old[len("patch"):] == m.getContent("patched"))
 	require.True(t, large == m.getContent("streamed"))
-	waitUntil(t, func() bool { return len(m.findNames("closed.*")) > 0 })
-	require.Equal(t, "new", m.getSingleMatch("closed.recovered-*"))
+	require.Equal(t, "new", m.waitForSingleMatch("closed.recovered-*"))
 	require.Equal(t, "old", m.readFile("closed"))
 }
 
@@ -67,8 +65,7 @@ func TestFailedWriteIsNeverPublished(t *testing.T) {
 		content = content[:count]
 	})
 	require.ErrorIs(t, file.Close(), unix.EIO)
-	waitUntil(t, func() bool { return len(m.findNames("file.*")) > 0 })
-	require.True(t, strings.HasPrefix(m.getSingleMatch("file.recovered-*"), string(content)))
+	require.True(t, strings.HasPrefix(m.waitForSingleMatch("file.recovered-*"), string(content)))
 	require.Equal(t, "old", m.readFile("file"))
 }
 
@@ -96,13 +93,10 @@ func TestSaveOutlivesItsLease(t *testing.T) {
 func TestUnknownOutcomeLosesNoWrite(t *testing.T) {
 	m := startMount(t, startCluster(t, "lease_ttl=5m", "grace_period=10m"), "--timeout=4s")
 	file := m.beginSave("file", "new")
-	for _, name := range m.listNodeNames(devcluster.RoleCatalog) {
-		require.NoError(t, m.cluster.SignalNode(name, unix.SIGSTOP))
-	}
+	m.signalNodes(devcluster.RoleCatalog, unix.SIGSTOP)
 	closeError := file.Close()
 	m.runDuringOutage(devcluster.RoleCatalog, func() { require.ErrorIs(t, closeError, unix.EIO) })
-	waitUntil(t, func() bool { return len(m.findNames("file.*")) > 0 })
-	require.Equal(t, "new", m.getSingleMatch("file.recovered-*"))
+	require.Equal(t, "new", m.waitForSingleMatch("file.recovered-*"))
 }
 
 func (m *mount) getEpoch() uint64 {

@@ -39,12 +39,13 @@ func TestExceededQuotaLeavesLocalCopies(t *testing.T) {
 	entries, err := os.ReadDir(m.recoveryDirectory)
 	require.NoError(t, err)
 	require.Empty(t, entries)
+	// The mount learns of a quota that is set after the open only from the commit.
+	created, patched := m.beginSave("created", large), m.openFile("patched", os.O_WRONLY)
 	m.cluster.MustRun(t, "quota", "set", m.root, "1MiB")
 
-	require.ErrorIs(t, m.beginSave("created", large).Close(), unix.EDQUOT)
+	require.ErrorIs(t, created.Close(), unix.EDQUOT)
 	require.True(t, large == m.readLocalCopy("created"))
 
-	patched := m.openFile("patched", os.O_WRONLY)
 	_, firstError := patched.WriteAt([]byte("patch"), 1)
 	require.NoError(t, patched.Truncate(blockSize))
 	_, secondError := patched.WriteAt([]byte(large), 2*blockSize)
@@ -63,8 +64,8 @@ func TestPatchScriptCommitsOnceAndOnlyToItsBase(t *testing.T) {
 	m.writeFile("file", "old")
 	basePath := filepath.Join(t.TempDir(), "base")
 	m.cluster.MustRun(t, "get", m.root+"/file", basePath)
-	m.cluster.MustRun(t, "quota", "set", m.root, "4")
 	file := m.openFile("file", os.O_WRONLY|os.O_APPEND)
+	m.cluster.MustRun(t, "quota", "set", m.root, "4")
 	_, err := file.WriteString(" appended")
 	require.ErrorIs(t, errors.Join(err, file.Close()), unix.EDQUOT)
 	m.cluster.MustRun(t, "quota", "set", m.root, "none")
@@ -129,4 +130,8 @@ func TestUnmountDuringOutageLeavesLocalCopy(t *testing.T) {
 	require.NoError(t, m.process.Process.Signal(unix.SIGTERM))
 	require.Error(t, m.process.Wait())
 	require.Equal(t, "new", m.readLocalCopy("file"))
+
+	require.NoError(t, m.cluster.Up(t.Context()))
+	m.start(m.newCommand())
+	require.Equal(t, "new", m.waitForSingleMatch("file.recovered-*"))
 }

@@ -15,7 +15,7 @@ func testUnprivilegedUser(t *testing.T, m *mount) {
 	if os.Geteuid() != 0 {
 		t.Skip("every other test already runs as an unprivileged user")
 	}
-	clustertest.RequirePrograms(t, "unshare", "setpriv")
+	clustertest.RequirePrograms(t, "unshare", "setpriv", "python3")
 	if output, err := exec.Command("unshare", "--mount", "true").CombinedOutput(); err != nil {
 		t.Skipf("the test requires a mount namespace: %s", output)
 	}

@@ -21,6 +21,28 @@ test "$(./cowstore get "$1/a" -)" = $'1\n2'
 sh -c 'printf partial; kill -KILL $$' > store/a || true
 test "$(cat store/a)" = $'1\n2'
 
+# The mount enforces the mode bits.
+mkdir store/directory
+echo 1 > store/directory/file
+chmod 444 store/directory/file
+chmod 555 store/directory
+for command in 'echo 2 >' 'echo 2 >>' 'truncate -s 0' 'test -w' 'rm -f' 'mv -f store/a'; do
+  if eval "$command store/directory/file"; then exit 1; fi
+done
+chmod 000 store/directory
+if ls store/directory || cat store/directory/file || cd store/directory; then exit 1; fi
+
+# The mount can read neither the descriptors nor the exit code of a non-dumpable process.
+for end in 'os.kill(os.getpid(), 9)' 'os.close(descriptor)' 'os._exit(0)'; do
+  python3 -c "import ctypes, os; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0)
+descriptor = os.open('store/${end%%(*}', os.O_WRONLY | os.O_CREAT); os.write(descriptor, b'data'); $end" || true
+done
+until ls store/os.kill.recovered-* && ./cowstore stat "$1/os.close" && ./cowstore stat "$1/os._exit"; do
+  test $SECONDS -lt 60
+  sleep 0.1
+done
+test ! -e store/os.kill
+
 # tee reports the error of close, which shows that the commit is synchronous.
 if { until test -e store/b; do sleep 0.1; done; ./cowstore clone "$1/a" "$1/b"; } | tee store/b; then exit 1; fi
 END

@@ -1,0 +1,99 @@
+package mount_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+)
+
+func TestLifeCycle(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *mount){
+		"MountHidesNothing":       testMountHidesNothing,
+		"RemountAfterLazyUnmount": testRemountAfterLazyUnmount,
+		"Hangup":                  testHangup,
+		"WorkingDirectory":        testMountOnWorkingDirectory,
+	})
+}
+
+func testMountHidesNothing(t *testing.T, m *mount) {
+	requireRefusal := func(message string) {
+		output, err := m.newCommand().CombinedOutput()
+		require.Error(t, err)
+		require.Contains(t, string(output), message)
+	}
+	requireRefusal("already mounted")
+	m.writeFile("a", "stored")
+	m.stop()
+	m.writeFile("local", "not stored")
+	requireRefusal(`would hide "local"`)
+}
+
+func testRemountAfterLazyUnmount(t *testing.T, m *mount) {
+	m.beginSave("a", "partial")
+	require.NoError(t, exec.Command("fusermount3", "-uz", m.directory).Run())
+	next := &mount{t: t, cluster: m.cluster, client: m.client, root: m.root, directory: m.directory}
+	next.start(next.newCommand())
+	require.NoError(t, m.process.Process.Signal(unix.SIGTERM))
+	require.NoError(t, m.process.Wait())
+	require.Equal(t, "partial", next.getSingleMatch("a.recovered-*"))
+}
+
+func testHangup(t *testing.T, m *mount) {
+	m.beginSave("frame.0005.jpg", "partial")
+	require.NoError(t, m.process.Process.Signal(unix.SIGHUP))
+	require.NoError(t, m.process.Wait())
+	m.start(m.newCommand())
+	require.Equal(t, "partial", m.getSingleMatch("frame.0005.jpg.recovered-*"))
+	require.Empty(t, m.findNames("*.jpg"))
+}
+
+func testMountOnWorkingDirectory(t *testing.T, m *mount) {
+	m.stop()
+	command := m.newCommand()
+	command.Dir, command.Args[2] = m.directory, "."
+	m.start(command)
+	m.putContent("a", "old")
+	m.runScript(`sh -c 'printf partial; kill -KILL $$' > a || true`)
+	require.Equal(t, "old", m.getContent("a"))
+}
+
+func (m *mount) signalNodes(role string, signal unix.Signal) {
+	for _, name := range m.listNodeNames(role) {
+		require.NoError(m.t, m.cluster.SignalNode(name, signal))
+	}
+}
+
+// The kernel passes these calls on one at a time. With a timeout for each, they would take 15 minutes.
+func TestQueuedCallsShareOneTimeout(t *testing.T) {
+	const callCount = 300
+	m := startMount(t, startCluster(t, "lease_ttl=5m"), "--timeout=3s")
+	m.signalNodes(devcluster.RoleCatalog, unix.SIGSTOP)
+	defer m.signalNodes(devcluster.RoleCatalog, unix.SIGCONT)
+	results := make(chan error, callCount)
+	for index := range callCount {
+		go func() { results <- os.Mkdir(m.getPath(fmt.Sprint(index)), 0o755) }()
+	}
+	waitUntil(t, func() bool { return len(results) == callCount })
+	for range callCount {
+		assert.ErrorIs(t, <-results, unix.EIO)
+	}
+}
+
+func TestSignalEndsACallThatWaitsForTheCluster(t *testing.T) {
+	m := startMount(t, startCluster(t, "lease_ttl=5m"), "--timeout=1h")
+	m.putContent("a", "content")
+	m.signalNodes(devcluster.RoleBlockServer, unix.SIGSTOP)
+	defer m.signalNodes(devcluster.RoleBlockServer, unix.SIGCONT)
+	for _, operands := range []string{"if=a iflag=direct", "if=/dev/urandom of=b count=1 conv=fsync"} {
+		status := m.runScript("timeout 1 dd status=none " + operands + " || echo $?")
+		require.True(t, strings.HasSuffix(status, "124"), status)
+	}
+}
