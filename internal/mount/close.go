@@ -164,6 +164,7 @@ func (p *publisher) divertInterruptedDraft(n *kernelInode) {
 	if n.isInterrupted() {
 		// The inode keeps the error for its writers.
 		_ = p.finishDraft(n)
+		p.inodes.markStranded(n)
 	}
 }
 

@@ -24,6 +24,17 @@ func (t *inodeTable) numberInode(n *kernelInode) {
 	n.inodeNumber = identity
 	t.byIdentity[identity] = append(t.byIdentity[identity], n)
 	n.inodeNumber = t.byIdentity[identity][0].inodeNumber
+	if t.stranded[n.inodeNumber] != nil {
+		n.inodeNumber = localInodeBase + n.id
+	}
+}
+
+// markStranded keeps new inodes from getting the st_ino of n, whose writers have lost its name to a new save. The
+// search for holders would take them for writers of that save.
+func (t *inodeTable) markStranded(n *kernelInode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.stranded[n.inodeNumber] = n
 }
 
 // forgetIdentity requires the mutex.

@@ -31,6 +31,8 @@ type inodeTable struct {
 	lastID uint64
 	// byIdentity holds the inodes of each committed entry, oldest first.
 	byIdentity map[uint64][]*kernelInode
+	// stranded holds the inodes of markStranded by st_ino.
+	stranded map[uint64]*kernelInode
 	// supportsInodePaths may make a round trip, so the mutex is not held during a call.
 	supportsInodePaths func() bool
 }
@@ -40,7 +42,7 @@ func newInodeTable(rootInfo cowstore.FileInfo, supportsInodePaths func() bool) *
 	root.id, root.link = fuse.FUSE_ROOT_ID, link{name: rootInfo.Path, referenceCount: 1}
 	t := &inodeTable{
 		byID: map[uint64]*kernelInode{root.id: root}, lastID: root.id, byIdentity: map[uint64][]*kernelInode{},
-		supportsInodePaths: supportsInodePaths,
+		stranded: map[uint64]*kernelInode{}, supportsInodePaths: supportsInodePaths,
 	}
 	t.numberInode(root)
 	return t
@@ -105,6 +107,9 @@ func (t *inodeTable) releaseInode(n *kernelInode, count uint64) {
 	n.link.referenceCount -= count
 	if n.link.referenceCount == 0 {
 		delete(t.byID, n.id)
+		if t.stranded[n.inodeNumber] == n {
+			delete(t.stranded, n.inodeNumber)
+		}
 		t.forgetIdentity(n)
 		removeLink(n)
 	}
