@@ -71,7 +71,7 @@ func (t *term) listSets(pageToken []byte) (sets []*protocol.LockSet) {
 func describeLock(reader state.Reader, path string, lock *protocol.LockInfo) *protocol.LockInfo {
 	if lock != nil {
 		lease := namespace.GetLiveLease(reader, lock.Lease)
-		lock.Path, lock.User = path, lease.GetUser()
+		lock.Path, lock.User, lock.Host = path, lease.GetUser(), namespace.GetLeaseHost(reader, lock.Lease)
 	}
 	return lock
 }

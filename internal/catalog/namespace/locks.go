@@ -22,6 +22,11 @@ func GetLiveLease(reader state.Reader, lease uint64) *catalogpb.Lease {
 	return liveLeases.Get(reader, state.NewKey(lease))
 }
 
+// GetLeaseHost returns the host name that a lease's client has reported.
+func GetLeaseHost(reader state.Reader, lease uint64) string {
+	return leaseClients.Get(reader, state.NewKey(lease)).GetHost()
+}
+
 // GetLastID returns a number that no existing inode or version exceeds, and that every later one does.
 func GetLastID(reader state.Reader) uint64 { return lastID.Get(reader) }
 
