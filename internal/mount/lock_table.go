@@ -20,8 +20,19 @@ type lockHolder struct {
 	// handle either.
 	handle    *fileHandle
 	createdAt time.Time
+	// processID is 0 unless the first request was for a lock.
+	processID uint32
+	// isOwnedByHandle is set for flock, and once the locks have outlived a close by their process.
+	isOwnedByHandle atomic.Bool
 	// requestCount counts the requests in progress. The table's mutex guards it.
 	requestCount int
+}
+
+// matchesRequest cannot rely on the owner alone. The kernel derives that of a handle from an address, which a new handle
+// can get before the mount has served the RELEASE of the old one.
+func (h *lockHolder) matchesRequest(request *lockHolder) bool {
+	return h.owner == request.owner && h.kind == request.kind && (h.handle == request.handle ||
+		!h.isOwnedByHandle.Load() && (h.processID == request.processID || min(h.processID, request.processID) == 0))
 }
 
 // listExclusiveRanges includes the ranges that have lapsed with their lease.
@@ -47,7 +58,7 @@ func (t *lockTable) acquireHolder(candidate *lockHolder) *lockHolder {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, holder := range t.holders[candidate.identity] {
-		if holder.owner == candidate.owner && holder.kind == candidate.kind {
+		if holder.matchesRequest(candidate) {
 			holder.requestCount++
 			return holder
 		}

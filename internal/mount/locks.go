@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -113,10 +115,12 @@ func (h *lockHandler) serveRequest(
 	if err != nil {
 		return h.convertError(err)
 	}
-	holder := h.locks.acquireHolder(&lockHolder{
+	holder := &lockHolder{
 		Lock:     h.client.NewLock(file, cowstore.LockOptions{Kind: kind, ProcessID: int(in.Lk.Pid)}),
-		identity: file.Identity, owner: in.Owner, kind: kind, handle: handle, createdAt: time.Now(),
-	})
+		identity: file.Identity, owner: in.Owner, kind: kind, handle: handle, createdAt: time.Now(), processID: in.Lk.Pid,
+	}
+	holder.isOwnedByHandle.Store(kind == cowstore.LockKindFlock)
+	holder = h.locks.acquireHolder(holder)
 	defer h.locks.releaseHolder(holder)
 	ctx := &fuse.Context{Cancel: cancel}
 	switch err = serve(ctx, holder); {
@@ -214,8 +218,16 @@ func (h *lockHandler) closeHandle(handle *fileHandle, matches func(*lockHolder) 
 
 // Flush implements fuse.RawFileSystem. Closing any descriptor of a file ends the POSIX locks of the process.
 func (fs *fileSystem) Flush(cancel <-chan struct{}, in *fuse.FlushIn) (status fuse.Status) {
-	err := fs.closeHandle(fs.files.getHandle(in.Fh), func(holder *lockHolder) bool { return holder.owner == in.LockOwner },
-		func() { status = fs.fileHandler.Flush(cancel, in) })
+	matchesCloser := func(holder *lockHolder) bool {
+		if holder.isOwnedByHandle.Load() || holder.owner == in.LockOwner {
+			return holder.owner == in.LockOwner
+		}
+		if _, err := os.Stat(fmt.Sprintf("/proc/%d/task/%d", holder.processID, in.Pid)); err == nil {
+			holder.isOwnedByHandle.Store(true)
+		}
+		return false
+	}
+	err := fs.closeHandle(fs.files.getHandle(in.Fh), matchesCloser, func() { status = fs.fileHandler.Flush(cancel, in) })
 	return cmp.Or(status, fs.convertError(err))
 }
 

@@ -87,16 +87,17 @@ func TestSQLiteLosesNoRowThroughLeaderKill(t *testing.T) {
 
 func TestLocks(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
-		"flock excludes every descriptor":        testFlockExclusion,
-		"POSIX and OFD locks have ranges":        testRangeLocks,
-		"writes under different ranges merge":    testRangeWritesMerge,
-		"only a locking descriptor advances":     testLockAdvancesDescriptor,
-		"appends under a lock follow each other": testLockedAppends,
-		"lock files cause no conflict":           testLockFiles,
-		"a lapsed holder cannot commit":          testLapsedLock,
-		"a killed holder publishes nothing":      testKilledLockHolder,
-		"O_EXCL excludes other mounts":           testExclusiveCreate,
-		"files without an entry can be locked":   testLocksWithoutEntry,
+		"flock excludes every descriptor":            testFlockExclusion,
+		"POSIX and OFD locks have ranges":            testRangeLocks,
+		"writes under different ranges merge":        testRangeWritesMerge,
+		"only a locking descriptor advances":         testLockAdvancesDescriptor,
+		"appends under a lock follow each other":     testLockedAppends,
+		"lock files cause no conflict":               testLockFiles,
+		"a lapsed holder cannot commit":              testLapsedLock,
+		"a killed holder publishes nothing":          testKilledLockHolder,
+		"O_EXCL excludes other mounts":               testExclusiveCreate,
+		"files without an entry can be locked":       testLocksWithoutEntry,
+		"a new handle is not its closed predecessor": testReusedLockOwner,
 	})
 }
 
@@ -247,4 +248,21 @@ func testLocksWithoutEntry(t *testing.T, m *mount) {
 	require.ErrorIs(t, setFlock(second, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
 	m.putContent("file", "content")
 	m.runScript(`flock file flock --nonblock --shared 9 9< .cowstore-versions/file/*`)
+}
+
+// testReusedLockOwner opens the file while the RELEASE of the previous handle is in progress.
+func testReusedLockOwner(t *testing.T, m *mount) {
+	m.putContent("file", "")
+	for index := range 200 {
+		file := m.openFile("file", os.O_RDWR)
+		if index < 100 {
+			require.NoError(t, setFlock(file, unix.LOCK_EX))
+		} else {
+			require.NoError(t, setRangeLock(file, unix.F_OFD_SETLKW, unix.F_WRLCK, 0, 0))
+		}
+		_, err := m.client.TryLock(t.Context(), m.root+"/file", cowstore.LockShared)
+		require.ErrorIs(t, err, cowstore.ErrLocked)
+		require.NoError(t, file.Close())
+	}
+	waitUntil(t, func() bool { return len(m.listLocks()) == 0 })
 }
