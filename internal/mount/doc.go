@@ -5,7 +5,9 @@
 // have open. The inode API of go-fuse cannot express that, so the package implements the raw protocol.
 //
 // Writes collect in an inode's draft. fsync publishes the draft, and so does the last close (close.go), which the
-// package tells from other closes by inspecting /proc (process.go).
+// package tells from other closes by inspecting /proc (process.go). Appends need no close (append.go).
+//
+// A request passes through supervisor, which bounds its duration, and permissionFilter to a handler of fileSystem.
 //
 // Locks are taken in this order: kernelInode.closeMutex, volume.pathLock, kernelInode.mutex (two by ascending ID), and
 // last the mutex of one table.

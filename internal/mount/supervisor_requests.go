@@ -1,8 +1,12 @@
 package mount
 
-import "github.com/hanwen/go-fuse/v2/fuse"
+import (
+	"syscall"
 
-// The methods of this file implement fuse.RawFileSystem. SETLKW is absent, because it may wait without a limit.
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// The methods of this file implement fuse.RawFileSystem.
 
 // cancellation is closed when the kernel sends INTERRUPT for a request.
 type cancellation = <-chan struct{}
@@ -42,8 +46,16 @@ func (s *supervisor) Access(c cancellation, in *fuse.AccessIn) fuse.Status {
 	return s.serveName(&in.InHeader, func() fuse.Status { return s.RawFileSystem.Access(c, in) }, nil)
 }
 
+// GetAttr bypasses the circuit breaker, because a mount point must answer during an outage. Without a LOOKUP before it,
+// a GETATTR of a file comes from fstat.
 func (s *supervisor) GetAttr(c cancellation, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return s.serveName(&in.InHeader, func() fuse.Status { return s.RawFileSystem.GetAttr(c, in, out) }, nil)
+	timeout := s.fileTimeout
+	if s.volume.inodes.getInode(in.NodeId).isDirectory() {
+		timeout = s.timeout
+	}
+	status, _ := s.runWatched(&in.InHeader, timeout, func() fuse.Status { return s.RawFileSystem.GetAttr(c, in, out) },
+		func(syscall.Errno) syscall.Errno { return syscall.EIO })
+	return status
 }
 
 func (s *supervisor) SetAttr(c cancellation, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
@@ -143,4 +155,21 @@ func (s *supervisor) CopyFileRange(c cancellation, in *fuse.CopyFileRangeIn) (co
 
 func (s *supervisor) Flush(c cancellation, in *fuse.FlushIn) fuse.Status {
 	return s.serveFile(&in.InHeader, in.Fh, closeRequest, func() fuse.Status { return s.RawFileSystem.Flush(c, in) })
+}
+
+func (s *supervisor) GetLk(c cancellation, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
+	handle := func() fuse.Status { return s.RawFileSystem.GetLk(c, in, out) }
+	return s.serveFile(&in.InHeader, in.Fh, repeatableRequest, handle)
+}
+
+func (s *supervisor) SetLk(c cancellation, in *fuse.LkIn) fuse.Status {
+	return s.serveFile(&in.InHeader, in.Fh, repeatableRequest, func() fuse.Status { return s.RawFileSystem.SetLk(c, in) })
+}
+
+// SetLkw may wait for another holder without a limit, unless it unlocks.
+func (s *supervisor) SetLkw(c cancellation, in *fuse.LkIn) fuse.Status {
+	if in.Lk.Typ == syscall.F_UNLCK {
+		return s.SetLk(c, in)
+	}
+	return s.RawFileSystem.SetLkw(c, in)
 }
