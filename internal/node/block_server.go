@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"path/filepath"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
@@ -62,7 +61,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Scheduler: sched.System, Catalog: options.Catalog, GetFreeBytes: server.GetFreeBytes,
 		GetIdentities: func() *protocol.IdentityList { return filter.identities.Load() },
 	})
-	filter = installRevocationFilter(&mux, errcode.Unavailable, func(
+	filter = installRevocationFilter(&mux, func(
 		ctx context.Context, request *protocol.ListRevocationsRequest,
 	) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
@@ -120,7 +119,7 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 	var mux rpc.Mux
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
-	filter := installRevocationFilter(&mux, errcode.PermissionDenied, server.RefreshRevocations)
+	filter := installRevocationFilter(&mux, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
 	return serveNode(ctx, node.Node, &mux,
 		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run),

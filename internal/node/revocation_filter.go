@@ -32,13 +32,11 @@ type revocationFilter struct {
 	changed sched.Signal
 	// identities is nil until a catalog replica has sent them, which one of v0.1.0 does not.
 	identities atomic.Pointer[protocol.IdentityList]
-	// unlistedCode refuses a node of rpc.KindUnlisted. It is retryable where the identities may lack a new member.
-	unlistedCode errcode.Code
 }
 
 // installRevocationFilter puts a revocationFilter in front of every handler that mux has.
-func installRevocationFilter(mux *rpc.Mux, unlistedCode errcode.Code, source revocationSource) *revocationFilter {
-	filter := &revocationFilter{source: source, changed: sched.NewSignal(), unlistedCode: unlistedCode}
+func installRevocationFilter(mux *rpc.Mux, source revocationSource) *revocationFilter {
+	filter := &revocationFilter{source: source, changed: sched.NewSignal()}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 			if err := filter.checkPeer(rpc.GetPeer(ctx), method); err != nil {
@@ -77,7 +75,8 @@ func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) erro
 	case method.AllowsNode(kind), hasFetched && identities == nil:
 		return nil
 	case kind == rpc.KindUnlisted:
-		code = f.unlistedCode
+		// The identities may lack a member that is new, or that a restarted replica has not replayed yet.
+		code = errcode.Unavailable
 	}
 	return code.Errorf("%q is a %s, which may not call %s", peer.Name, kind, method.Name)
 }

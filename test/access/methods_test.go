@@ -36,7 +36,8 @@ var methodsByCallers = map[string]string{
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
 	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks
-		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk ListClosedTransactions AuthorizeUpload`,
+		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk`,
+	"block-server removed":          `ListClosedTransactions AuthorizeUpload`,
 	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,
 }
 

@@ -19,7 +19,8 @@ var (
 	ListRevocations = rpc.NewMethod[ListRevocationsRequest, RevocationList](145,
 		"ListRevocations", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved, rpc.KindUnlisted)
 	// AuthorizeUpload returns errcode.PermissionDenied unless the user has a write grant.
-	AuthorizeUpload = rpc.NewMethod[User, Empty](146, "AuthorizeUpload", rpc.RoleServer, rpc.KindBlockServer)
+	AuthorizeUpload = rpc.NewMethod[User, Empty](146,
+		"AuthorizeUpload", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved)
 
 	SetQuota = rpc.NewMethod[Quota, Empty](150, "SetQuota", rpc.RoleAdmin)
 	// ListQuotas returns the quotas on the paths that the caller may read.

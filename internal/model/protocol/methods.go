@@ -32,7 +32,7 @@ var (
 	EndLease = rpc.NewMethod[ReleaseLeaseRequest, Empty](14, "EndLease", rpc.RoleAdmin)
 	// ListClosedTransactions returns those of the request's transactions that are closed.
 	ListClosedTransactions = rpc.NewMethod[TransactionList, TransactionList](15,
-		"ListClosedTransactions", rpc.RoleServer, rpc.KindBlockServer)
+		"ListClosedTransactions", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved)
 
 	Lookup        = rpc.NewMethod[LookupRequest, LookupResponse](20, "Lookup", rpc.RoleUser)
 	ListDirectory = rpc.NewMethod[ListRequest, ListResponse](21, "ListDirectory", rpc.RoleUser)
