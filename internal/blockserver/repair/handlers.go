@@ -77,7 +77,9 @@ func (s *Service) waitForGeneration(
 	return nil
 }
 
-func readPage(localStore *managedStore, request *protocol.ListPartitionRequest) (page store.Page, omitsCoveredRows bool, err error) {
+func readPage(
+	localStore *managedStore, request *protocol.ListPartitionRequest,
+) (page store.Page, omitsCoveredRows bool, err error) {
 	partition := block.PartitionID(request.Partition)
 	var after block.Key
 	if request.After != nil {

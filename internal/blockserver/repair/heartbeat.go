@@ -71,7 +71,9 @@ func (h *heartbeatLoop) run(ctx context.Context) {
 }
 
 // startReplica returns the replica of partition on localStore, first starting its goroutine if it has none.
-func (h *heartbeatLoop) startReplica(ctx context.Context, localStore *managedStore, partition block.PartitionID) *replica {
+func (h *heartbeatLoop) startReplica(
+	ctx context.Context, localStore *managedStore, partition block.PartitionID,
+) *replica {
 	if existing := localStore.replicas[partition]; existing != nil {
 		return existing
 	}
@@ -176,7 +178,8 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 			continue
 		}
 		id, usage := uint64(localStore.ID()), localStore.Usage()
-		registration.Stores = append(registration.Stores, &protocol.ServerRegistration_Store{Id: id, BootId: localStore.BootID()})
+		registration.Stores = append(registration.Stores,
+			&protocol.ServerRegistration_Store{Id: id, BootId: localStore.BootID()})
 		request.Usage = append(request.Usage, &protocol.StoreUsage{
 			Store: id, CapacityBytes: usage.CapacityBytes, UsedBytes: usage.AllocatedBytes, FreeBytes: usage.FreeBytes,
 			PutLatency: int64(localStore.putLatency.takeReport()), Device: usage.Device,

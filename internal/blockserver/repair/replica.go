@@ -91,7 +91,7 @@ func (r *replica) updateProgress(update func(*progress)) {
 	update(&r.progress)
 }
 
-// run reconciles one target at a time. A role is thus adopted only after the previous role's repairs have stopped (R12).
+// run reconciles one target at a time. So a role is adopted only once the previous role's repairs have stopped (R12).
 func (r *replica) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		targetContext, cancel := context.WithCancel(ctx)

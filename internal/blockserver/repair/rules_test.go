@@ -19,7 +19,9 @@ import (
 )
 
 func (c *cluster) listBlocksOn(s *server) []store.Block {
-	held := slices.DeleteFunc(slices.Clone(c.blocks), func(candidate store.Block) bool { return !holdsBlock(s, candidate) })
+	held := slices.DeleteFunc(slices.Clone(c.blocks), func(candidate store.Block) bool {
+		return !holdsBlock(s, candidate)
+	})
 	require.NotEmpty(c.t, held)
 	return held
 }

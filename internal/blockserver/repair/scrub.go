@@ -9,8 +9,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// runScrubber checks every block of a store once per scrub_interval, at an even pace and in key order. The store keeps the
-// position, so a server that restarts more often than that still checks them all.
+// runScrubber checks every block of a store once per scrub_interval, at an even pace and in key order. The store
+// keeps the position, so a server that restarts more often than that still checks them all.
 func (s *Service) runScrubber(ctx context.Context, localStore *managedStore) {
 	for ctx.Err() == nil && localStore.Err() == nil {
 		if replicas := localStore.ListReplicas(); len(replicas) > 0 {
@@ -56,7 +56,9 @@ func (s *Service) scrubNextReplica(ctx context.Context, localStore *managedStore
 }
 
 // waitForScrubSchedule returns once fraction of the current scrub_interval has passed since start, or ctx has ended.
-func (s *Service) waitForScrubSchedule(ctx context.Context, localStore *managedStore, start time.Duration, fraction float64) {
+func (s *Service) waitForScrubSchedule(
+	ctx context.Context, localStore *managedStore, start time.Duration, fraction float64,
+) {
 	for ctx.Err() == nil {
 		current, _ := s.getSettings()
 		remaining := time.Duration(fraction*float64(current.ScrubInterval)) - (s.options.Scheduler.Now() - start)

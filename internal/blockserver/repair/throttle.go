@@ -79,7 +79,7 @@ func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64
 	return err
 }
 
-// computePause returns the pause after a step of stepDuration on a store to which clients put putRate blocks per second.
+// computePause returns the pause after a step of stepDuration while clients put putRate blocks per second.
 func computePause(stepDuration time.Duration, putRate float64) time.Duration {
 	extended := time.Duration(min(putRate/busyPutRate, maxPauseFactor) * float64(stepDuration))
 	return max(stepDuration, min(extended, maxExtendedPause))

@@ -44,7 +44,8 @@ type penalty struct {
 	endsAt            time.Duration
 }
 
-// computeMaxRequiredSuccesses returns the highest requiredSuccesses at which the next failure gets the given level of penaltyBackoff.
+// computeMaxRequiredSuccesses returns the highest requiredSuccesses at which the next failure gets the given
+// level of penaltyBackoff.
 func computeMaxRequiredSuccesses(level int) int { return (level+1)*successesPerLevel - 1 }
 
 // suspect is a server that has not answered since one of its requests failed or was slow.

@@ -169,7 +169,9 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 			}
 			f.deadline = f.client.extendDeadline(f.startedAt)
 		}
-		if hasUsableRoute(snapshot.routes, f.failures) {
+		// In a long outage, each try on an outdated route would leave another copy on the members that are up.
+		isOutdated := snapshot.err != nil && f.client.scheduler.Now()-f.startedAt >= f.client.timeout
+		if !isOutdated && hasUsableRoute(snapshot.routes, f.failures) {
 			return nil
 		}
 		if err := f.startRound(ctx, snapshot); err != nil {

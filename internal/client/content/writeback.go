@@ -91,8 +91,8 @@ func (b *writeBuffer) storeBlocks(
 	return b.getError()
 }
 
-// prepareBlock completes and hashes a sealed block. If the block needs no upload, because it is a hole or the base or the
-// draft has an intact copy of it at its index, prepareBlock records that pointer and returns an empty newBlock.
+// prepareBlock completes and hashes a sealed block. A hole needs no upload, nor does a block of which the base or the
+// draft has an intact copy at its index. For those it records the pointer and returns an empty newBlock.
 func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newBlock, error) {
 	original, err := b.findReusablePointer(ctx, dirty.index)
 	if err != nil {

@@ -55,7 +55,8 @@ func (p *planner) planEviction(partition *Partition) {
 		} else if penalty := p.getRackPenalty(partition, others, old.Rack); penalty > 0 &&
 			penalty > p.getLowestRackPenalty(partition, others) {
 			destination := p.chooseDestination(partition, others)
-			if destination != nil && !destination.IsUnreliable && p.getRackPenalty(partition, others, destination.Rack) < penalty {
+			if destination != nil && !destination.IsUnreliable &&
+				p.getRackPenalty(partition, others, destination.Rack) < penalty {
 				p.replace(partition, old, destination, RackSpread)
 			}
 		}
