@@ -41,12 +41,17 @@ func (s *Service) SetLocks(ctx context.Context, request *protocol.SetLocksReques
 	}
 	response := &protocol.SetLocksResponse{Status: status}
 	// This replica has applied the commits of the previous holder, because it has acknowledged them.
-	return response, s.database.ReadLocal(func(reader state.Reader) error {
+	describeFile := func(reader state.Reader) error {
 		if path, file, err := findFile(ctx, reader, set); err == nil {
 			response.File, response.Conflict = file, describeLock(reader, path, found.conflict)
 		}
 		return nil
-	})
+	}
+	if status == protocol.SetLocksResponse_APPLIED && len(lockrange.FilterExclusive(set.Ranges)) == len(set.Ranges) {
+		// The lease now holds only logged ranges, so the leadership needs no confirmation.
+		return response, s.database.ReadLocal(describeFile)
+	}
+	return response, s.database.Read(ctx, describeFile)
 }
 
 // TestLock returns a lock that conflicts with the request's.
@@ -68,14 +73,14 @@ func (s *Service) TestLock(ctx context.Context, request *protocol.TestLockReques
 		return nil, err
 	}
 	response := &protocol.TestLockResponse{IsRecovering: found.conflict == nil && len(found.leases) > 0}
-	return response, s.database.ReadLocal(func(reader state.Reader) error {
+	return response, s.database.Read(ctx, func(reader state.Reader) error {
 		path, _, err := findFile(ctx, reader, request.Set)
 		response.Conflict = describeLock(reader, path, found.conflict)
 		return err
 	})
 }
 
-// admitRequest confirms the leadership and the lease. denial is set if the caller may not read the file.
+// admitRequest checks the lease. denial is set if the caller may not read the file.
 func (s *Service) admitRequest(ctx context.Context, set *protocol.LockSet) (t *term, denial, err error) {
 	if err := validateSets(set); err != nil {
 		return nil, nil, err
@@ -83,10 +88,14 @@ func (s *Service) admitRequest(ctx context.Context, set *protocol.LockSet) (t *t
 	if t, err = s.getTerm(ctx); err != nil {
 		return nil, nil, err
 	}
-	err = s.database.Read(ctx, func(reader state.Reader) error {
+	checkCaller := func(reader state.Reader) error {
 		_, _, denial = findFile(ctx, reader, set)
 		return checkLease(ctx, reader, set.Lease)
-	})
+	}
+	if s.database.ReadLocal(checkCaller) != nil || denial != nil {
+		// A former leader may lack a recent lease or grant.
+		err = s.database.Read(ctx, checkCaller)
+	}
 	return t, denial, err
 }
 

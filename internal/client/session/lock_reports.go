@@ -12,6 +12,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -154,11 +155,15 @@ func (f *lockedFile) dropSharedOwners() {
 	}
 }
 
-// observeError returns err, and drops the lease if err says that it has ended.
+// observeError returns err as the caller should see it, and drops the lease if err says that it has ended.
 func (t *lockTable) observeError(err error) error {
 	if errors.Is(err, errcode.LeaseExpired) {
 		t.session.dropLease(t.lease)
 		t.session.renewEarly.Notify()
+	}
+	if errors.Is(err, errcode.UnsupportedVersion) {
+		// A v0.1.0 node only says that it has no such method.
+		return feature.Level1.Require(feature.Level2, "an exclusive lock")
 	}
 	return err
 }

@@ -1,0 +1,49 @@
+# Locks across machines
+
+The kernel kept locks per inode, and the mount gives a file a new inode for each line of content. So 100 increments under
+`flock` gave 4 on one mount and 50 on two, and SQLite lost acknowledged rows. All figures below are from one 8-core machine
+that ran the cluster, the clients and other work, at load averages of 30 to 50.
+
+## The protocol
+
+Exclusive locks are rows; shared ones are in the memory of the leader and the holder. The model behind this covers one
+whole-file lock without duplicates. For ranges, upgrades and retries, we chose between two kinds of request:
+
+- *Deltas* (lock this, unlock that) need a result cache, and an undo for an unknown outcome.
+- *The lease's whole set for the file*, with a sequence number, is idempotent, and the next request repairs any unknown
+  outcome. It costs O(ranges) per request, hence the limit of 1,024. **Chosen.**
+
+Holders learn of a new leader by polling, not by a long poll: a request that is silent for 250 ms makes the client probe the
+other replicas. The leader stretches the interval to keep all reports at 2,000 a second. For the same reason a blocking wait
+is a series of 200 ms requests. Ending a lease needs no hook: its rows grant nothing, and the first request that meets them
+evicts them. Shared locks lapse only when they delay someone, so a suspended workstation normally keeps its own.
+
+`BenchmarkCommitBesideSharedLocks` alternates 1,570 opens a second with and without a shared lock:
+
+| variant | median publish latency with locks, relative to without |
+| --- | --- |
+| every request confirms the leadership | +20%, +18%, +19% |
+| only a shared grant or a refusal does (kept) | +13%, +7%, +13%, +19% (0.1 to 0.4 ms) |
+
+The 99th percentile was no higher in any run. Shared locks write no log entry, which a test asserts. The remainder is
+probably competition for the cores; it has not been measured with the clients on other machines.
+
+## The mount
+
+- **A lock moves its kernel inode to the newest version in place,** and drops its pages. A reader without a lock on the same
+  inode would then see two versions. An inode for each open avoids that, but duplicates a farm's page cache and marks
+  `/proc/self/fd` links as deleted. Switching the cache at each read races with the kernel's copy. So the lock fails with `ESTALE`.
+- **All inodes of a file share one `st_ino`,** because SQLite and lock-file libraries compare `stat` with `fstat`. The search
+  for the last close can then see a writer of an older version, which only defers the commit to RELEASE.
+- **`O_EXCL` locks a hash of the name.** Committing an empty file is simpler, but `cp` and `mkstemp` use `O_EXCL`: every copy would
+  appear empty first, and a killed one would stay so. Median saves of a new file against v0.1.0, alternated, two runs:
+  64 KiB +0%, +0%; with `O_EXCL` +28% before the change above and +15% (1.3 ms) after it; 16 MiB +4%, -2%; with `O_EXCL` +2%, +16%
+  (8 samples each).
+- **Before finalizing,** exclusive locks fail. HDF5's source ignores `ENOSYS` from `flock` in its default mode, and no other error.
+
+## A wrong guess
+
+We took FUSE's lock owner for unique. For `flock` it derives from the address of the kernel's `struct file`, which the next
+`open` reuses while the asynchronous RELEASE is still queued. The new handle joined the old holder, and its lock was never
+released. The test with 1,000 increments passed, because most of them reuse one descriptor; four shell loops of `flock FILE`
+hung after 17. A holder now also matches by handle.
