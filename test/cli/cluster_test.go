@@ -128,6 +128,7 @@ func (hook endOfInputHook) Read([]byte) (int, error) {
 func TestStatusAndRefusalWithoutQuorum(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, clustertest.NewOptions())
+	cluster.MustRun(t, "catalog", "backup-schedule", "--directory", filepath.Dir(cluster.AdminConfigPath()))
 	require.Equal(t, []any{}, runJSON[map[string]any](t, cluster, "status")["alerts"])
 	require.NoError(t, cluster.KillNode(t.Context(), "block-server-2"))
 	cluster.WaitUntil(t, func(status *protocol.ClusterStatus) bool {
