@@ -94,3 +94,6 @@ func listRestoreAlerts(reader state.Reader) []*protocol.Alert {
 	}
 	return []*protocol.Alert{alert}
 }
+
+// IsRestorePending reports whether the catalog began an era that the operator has not yet accepted with `gc resume`.
+func IsRestorePending(reader state.Reader) bool { return restorePhase.Get(reader) != notRestored }
