@@ -123,21 +123,22 @@ func newCatalogRemoveCommand(app *application) *cobra.Command {
 }
 
 func newCatalogTrustDiskCommand(app *application) *cobra.Command {
-	return &cobra.Command{
+	request := &protocol.CatalogReplicaRequest{}
+	command := &cobra.Command{
 		Use:   "trust-disk NAME",
-		Short: "Start a replica that is waiting for replicas that will never return",
-		Long: `After a reboot or the loss of its disk, a replica waits until it has compared its log with those of
-all the others. This command makes it start with the longest log among the replicas that answer.
+		Short: "Restart the catalog from the replicas that are left",
+		Long: `Restart a catalog that waits for replicas or disks that will never return. NAME takes the highest log
+among the replicas that answer, and the others copy it.
 
-Commits that only the silent replicas hold are lost. If this replica's disk is intact, it loses none of its own.
-Start the silent replicas instead whenever that is possible.`,
+First power off the silent replicas, and any machine that was replaced. Commits that only they hold are lost, so start
+them instead whenever that is possible. As after a restore, every lease ends and garbage collection is paused.`,
 		Args: cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			replicas, err := listCatalogReplicas(ctx, cluster)
 			if err != nil {
 				return err
 			}
-			request := &protocol.CatalogReplicaRequest{Name: arguments[0]}
+			request.Name = arguments[0]
 			index := slices.IndexFunc(replicas, func(replica *protocol.CatalogReplica) bool {
 				return replica.Name == request.Name
 			})
@@ -149,7 +150,11 @@ Start the silent replicas instead whenever that is possible.`,
 			if _, err := protocol.TrustCatalogDisk.Call(ctx, cluster.Caller, replicas[index].Address, request); err != nil {
 				return err
 			}
-			return app.printMessage(request, "%s is starting without the silent replicas.", request.Name)
+			return app.printMessage(request, "%s has restarted the catalog. Remove the replicas that will not return, "+
+				"run `cowstore verify`, and then `cowstore gc resume`.", request.Name)
 		}),
 	}
+	command.Flags().BoolVar(&request.Force, "force", false,
+		"continue although half or more of the block servers do not answer")
+	return command
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/cli/provision"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
+	"github.com/timbrel-animation/cowstore/internal/node"
 )
 
 // maxRestorePollTimeout keeps machines that no longer exist from delaying a restore.
@@ -20,7 +21,7 @@ const maxRestorePollTimeout = 10 * time.Second
 
 func newCatalogRestoreCommand(app *application) *cobra.Command {
 	var directory string
-	var options provision.RestoreOptions
+	var options node.RestoreOptions
 	command := &cobra.Command{
 		Use:   "restore BACKUP --dir DIRECTORY",
 		Short: "Rebuild every catalog replica from a backup",
@@ -39,7 +40,7 @@ func newCatalogRestoreCommand(app *application) *cobra.Command {
 	return command
 }
 
-func (a *application) restoreCatalog(ctx context.Context, directory string, options provision.RestoreOptions) error {
+func (a *application) restoreCatalog(ctx context.Context, directory string, options node.RestoreOptions) error {
 	authority, err := provision.Open(directory)
 	if err != nil {
 		return err
@@ -63,7 +64,7 @@ func (a *application) restoreCatalog(ctx context.Context, directory string, opti
 }
 
 func (a *application) printRestoreResult(
-	directory string, members []config.Member, result provision.RestoreResult,
+	directory string, members []config.Member, result node.RestoreResult,
 ) error {
 	backupTime, survey := time.Unix(0, result.Header.CreatedTime), result.Survey
 	nodePaths, nodeRows := listCatalogConfigs(directory, members)

@@ -8,11 +8,14 @@ import (
 	"log/slog"
 	"path/filepath"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/uploads"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -54,6 +57,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	server := blockserver.New(options)
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
+	rpc.Handle(&mux, protocol.SyncWitness, openWitness(node.Name, stores.opened).Sync)
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
 	registerProgramHandler(&mux, server.GetLevel)
 	var filter *revocationFilter
@@ -78,4 +82,13 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		newInfallibleTask(filter.Run),
 		newInfallibleTask(limiter.Run),
 	)
+}
+
+func openWitness(name string, stores []*store.Store) *witness.Witness {
+	options := witness.Options{FS: vfs.Default, Name: name, Random: sched.System, Logger: slog.Default()}
+	for _, opened := range stores {
+		_, directory := opened.GetDirectory()
+		options.Directories = append(options.Directories, directory)
+	}
+	return witness.Open(options)
 }

@@ -7,12 +7,15 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -31,11 +34,21 @@ const (
 	backupDirectoryName = "backups"
 )
 
+// surveyTimeout keeps block servers that no longer exist from delaying trust-disk.
+const surveyTimeout = 3 * time.Second
+
 // InitializeCatalog writes the first state of one replica of a new cluster.
 func InitializeCatalog(node config.Catalog, initial settings.Settings) error {
-	return bootstrapCatalog(node, func(_ *state.Machine, database *state.Database) error {
-		return namespace.Initialize(context.Background(), database, initial)
-	})
+	machine, err := openMachine(node)
+	if err != nil {
+		return err
+	}
+	defer machine.Close()
+	database := state.NewDatabase(machine, state.NewLocalLog(machine))
+	if err := namespace.Initialize(context.Background(), database, initial); err != nil {
+		return err
+	}
+	return bootstrapLog(node, machine)
 }
 
 // RemoveCatalogData deletes the state and the log of a replica that is not running.
@@ -45,21 +58,13 @@ func RemoveCatalogData(node config.Catalog) error {
 		os.RemoveAll(filepath.Join(node.DataDirectory, logDirectoryName)))
 }
 
-// bootstrapCatalog creates a replica whose log starts after the state that prepare writes.
-func bootstrapCatalog(node config.Catalog, prepare func(*state.Machine, *state.Database) error) error {
-	machine, err := openMachine(node)
-	if err != nil {
-		return err
-	}
-	defer machine.Close()
-	if err := prepare(machine, state.NewDatabase(machine, state.NewLocalLog(machine))); err != nil {
-		return err
-	}
+// bootstrapLog creates a log that starts after the state of machine.
+func bootstrapLog(node config.Catalog, machine *state.Machine, witnesses ...*consensuspb.Witness) error {
 	var members []consensus.Member
 	for _, member := range node.Members {
 		members = append(members, consensus.Member(member))
 	}
-	return consensus.Bootstrap(newConsensusOptions(node, machine, nil), members)
+	return consensus.Bootstrap(newConsensusOptions(node, machine, nil), members, witnesses...)
 }
 
 // RunCatalog runs a catalog replica until ctx ends or the replica fails. A replica whose state has diverged closes its
@@ -119,6 +124,7 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 	var mux rpc.Mux
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
+	mux.Wrap(replica.ObserveHeartbeats)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
 	return serveNode(ctx, node.Node, &mux,
@@ -151,6 +157,7 @@ func newConsensusOptions(node config.Catalog, machine *state.Machine, caller rpc
 		Address:         node.Address,
 		Peers:           node.Catalogs,
 		Machine:         machine,
+		Cluster:         backup.Cluster{Machine: machine, Client: backup.Client{Caller: caller, Timeout: surveyTimeout}},
 		Caller:          caller,
 		Logger:          slog.Default(),
 	}

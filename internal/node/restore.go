@@ -1,37 +1,81 @@
 package node
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
-	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
-	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
-// RestoreCatalog fills a replica's empty data directory from the backup at backupPath, and returns the backup's header.
-// getSurvey receives the addresses of the backup's block servers, and must return the same for every replica.
+// RestoreOptions describes a restore of the catalog.
+type RestoreOptions struct {
+	BackupPath string
+	Client     backup.Client
+	// Force accepts a survey that half or more of the block servers did not answer.
+	Force bool
+}
+
+// RestoreResult describes a finished restore.
+type RestoreResult struct {
+	Header     *protocol.BackupHeader
+	Survey     *backup.Survey
+	membership *consensuspb.Membership
+}
+
+// RestoreCatalog fills the empty data directories of replicas from a backup. It leaves them empty if it fails.
 func RestoreCatalog(
-	node config.Catalog, backupPath string, getSurvey func(addresses []string) (backup.Survey, error),
-) (header *protocol.BackupHeader, err error) {
-	file, err := os.Open(backupPath)
+	ctx context.Context, replicas []config.Catalog, options RestoreOptions,
+) (result RestoreResult, err error) {
+	for _, replica := range replicas {
+		if err == nil {
+			err = result.restoreReplica(ctx, replica, options)
+		}
+	}
+	if err == nil {
+		err = result.Survey.AnnounceEra(ctx, result.membership)
+	}
 	if err != nil {
-		return nil, err
+		for _, replica := range replicas {
+			err = errors.Join(err, RemoveCatalogData(replica))
+		}
+	}
+	return result, err
+}
+
+// restoreReplica uses the survey of the first replica for all, so that they have the same state.
+func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog, options RestoreOptions) error {
+	file, err := os.Open(options.BackupPath)
+	if err != nil {
+		return err
 	}
 	defer file.Close()
-	err = bootstrapCatalog(node, func(machine *state.Machine, database *state.Database) error {
-		if header, err = backup.Load(machine, file, node.ClusterID); err != nil {
-			return fmt.Errorf("read %s: %w", backupPath, err)
+	machine, err := openMachine(node)
+	if err != nil {
+		return err
+	}
+	defer machine.Close()
+	if r.Header, err = backup.Load(machine, file, node.ClusterID); err != nil {
+		return fmt.Errorf("read %s: %w", options.BackupPath, err)
+	}
+	if r.Survey == nil {
+		cluster := backup.Cluster{Machine: machine, Client: options.Client}
+		if r.Survey, err = cluster.SurveyServers(ctx, options.Force); err != nil {
+			return err
 		}
-		return database.ReadLocal(func(reader state.Reader) error {
-			survey, err := getSurvey(placement.ListServerAddresses(reader))
-			if err != nil {
-				return err
-			}
-			return backup.BeginEra(machine, survey)
-		})
-	})
-	return header, err
+	}
+	if err := r.Survey.BeginEra(machine); err != nil {
+		return err
+	}
+	if err := bootstrapLog(node, machine, r.Survey.Witnesses...); err != nil {
+		return err
+	}
+	_, encoded := machine.GetApplied()
+	metadata, err := consensuspb.DecodeMetadata(encoded)
+	r.membership = metadata.GetMembership()
+	return err
 }

@@ -36,9 +36,9 @@ func TestOperatorRebuildsTheCatalogFromOneReplica(t *testing.T) {
 	require.Regexp(t, `catalog-2 .* recovering`, cluster.MustRun(t, "catalog", "ls"))
 
 	cluster.MustFail(t, exitNotFound, "catalog", "trust-disk", "catalog-9")
-	cluster.MustFail(t, exitConflict, "catalog", "trust-disk", "catalog-3")
 	cluster.MustRun(t, "catalog", "trust-disk", "catalog-2")
 	cluster.MustRun(t, "catalog", "remove", "catalog-1")
+	cluster.MustFail(t, exitConflict, "catalog", "trust-disk", "catalog-2")
 	require.NotContains(t, cluster.MustRun(t, "catalog", "ls"), "catalog-1")
 
 	require.NoError(t, cluster.StartNode(t.Context(), "catalog-1"))

@@ -142,7 +142,7 @@ func TestRestoringOneBackupTwiceReusesNoID(t *testing.T) {
 	servers := f.listNodes(blockServerRole)
 	f.killNodes(servers...)
 	require.Contains(t, f.MustFail(t, exitRefused, f.newRestoreArguments(backupPath)...),
-		"3 of the backup's 3 block servers did not answer")
+		"3 of the catalog's 3 block servers did not answer")
 	f.startNodes(servers...)
 	waitUntil(t, "the restore succeeds", func() bool {
 		return f.Run(t, f.newRestoreArguments(backupPath)...).ExitCode == 0

@@ -1,16 +1,24 @@
 package backup
 
 import (
+	"cmp"
 	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -19,65 +27,157 @@ const maxConcurrentPolls = 100
 
 // Survey is what the block servers know about the catalog that was lost.
 type Survey struct {
-	// SeenRevision is the highest revision that a store has seen. It reveals the eras that began after the backup.
+	// SeenRevision is the highest revision that a server has seen. It reveals the eras that began after the backup.
 	SeenRevision uint64
 	// Revocations is the union of the servers' saved lists.
 	Revocations     *protocol.RevocationList
 	ServerCount     int
 	SilentAddresses []string
+	// Witnesses are those of the newest membership that answered. They become the witnesses of a restored catalog.
+	Witnesses []*consensuspb.Witness
+
+	client     Client
+	membership *consensuspb.Membership
+	// isPolled is keyed by address, and witnessStates by name.
+	isPolled      map[string]bool
+	witnessStates map[string]*protocol.WitnessState
 }
 
-// SurveyServers polls the block servers at addresses.
-func (c Client) SurveyServers(ctx context.Context, addresses []string) Survey {
-	revisions, lists := make([]*protocol.Revision, len(addresses)), make([]*protocol.RevocationList, len(addresses))
-	group := sched.NewGroup(sched.System, maxConcurrentPolls)
-	for index, address := range addresses {
+// SurveyServers polls the block servers of the state, and the witnesses of the newest membership that any of them has.
+// Unless isForced, a majority of both must answer.
+func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, error) {
+	level, servers, listError := c.ListBlockServers()
+	_, encoded := c.Machine.GetApplied()
+	metadata, err := consensuspb.DecodeMetadata(encoded)
+	if err := cmp.Or(listError, err); err != nil {
+		return nil, err
+	}
+	s := &Survey{
+		SilentAddresses: []string{}, client: c.Client, membership: metadata.Membership,
+		isPolled: map[string]bool{}, witnessStates: map[string]*protocol.WitnessState{},
+	}
+	var addresses []string
+	for _, server := range servers {
+		addresses = append(addresses, server.Address)
+	}
+	for s.pollServers(ctx, addresses) > 0 {
+		for _, witness := range s.membership.GetWitnesses() {
+			addresses = append(addresses, witness.Address)
+		}
+	}
+	for _, witness := range s.membership.GetWitnesses() {
+		if s.witnessStates[witness.Name] != nil && level >= feature.Level2 {
+			s.Witnesses = append(s.Witnesses, witness)
+		}
+	}
+	if err := s.checkMajorities(); err != nil && !isForced {
+		return nil, fmt.Errorf("%w: start them, or pass --force if they no longer exist", err)
+	}
+	return s, ctx.Err()
+}
+
+// serverAnswer has nil for each call that failed. A server of v0.1.0 has no witness.
+type serverAnswer struct {
+	address     string
+	revision    *protocol.Revision
+	revocations *protocol.RevocationList
+	witness     *protocol.WitnessState
+}
+
+// pollServers polls those of addresses that have not been polled, and returns their number.
+func (s *Survey) pollServers(ctx context.Context, addresses []string) int {
+	var answers []*serverAnswer
+	group, caller := sched.NewGroup(sched.System, maxConcurrentPolls), s.client.Caller
+	for _, address := range addresses {
+		if s.isPolled[address] {
+			continue
+		}
+		answer := &serverAnswer{address: address}
+		s.isPolled[address], answers = true, append(answers, answer)
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+			ctx, cancel := context.WithTimeout(ctx, s.client.Timeout)
 			defer cancel()
-			revisions[index], _ = protocol.GetSeenRevision.Call(ctx, c.Caller, address, &protocol.Empty{})
-			lists[index], _ = protocol.GetSavedRevocations.Call(ctx, c.Caller, address, &protocol.Empty{})
+			answer.revision, _ = protocol.GetSeenRevision.Call(ctx, caller, address, &protocol.Empty{})
+			answer.revocations, _ = protocol.GetSavedRevocations.Call(ctx, caller, address, &protocol.Empty{})
+			answer.witness, _ = protocol.SyncWitness.Call(ctx, caller, address, &protocol.SyncWitnessRequest{})
 			return nil
 		})
 	}
 	_ = group.Wait() // A failed poll leaves its answer nil.
-	survey := Survey{ServerCount: len(addresses), SilentAddresses: []string{}}
-	for index, list := range lists {
-		survey.SeenRevision = max(survey.SeenRevision, revisions[index].GetRevision())
-		survey.Revocations = access.MergeRevocations(survey.Revocations, list)
-		if revisions[index] == nil || list == nil {
-			survey.SilentAddresses = append(survey.SilentAddresses, addresses[index])
-		}
+	for _, answer := range answers {
+		s.addAnswer(answer)
 	}
-	return survey
+	return len(answers)
 }
 
-// CheckMajority returns an error unless more than half of the servers answered.
-func (s Survey) CheckMajority() error {
+func (s *Survey) addAnswer(answer *serverAnswer) {
+	record := answer.witness.GetRecord()
+	s.ServerCount++
+	s.SeenRevision = max(s.SeenRevision, answer.revision.GetRevision(), record.GetIndex())
+	s.Revocations = access.MergeRevocations(s.Revocations, answer.revocations)
+	if answer.revision == nil || answer.revocations == nil {
+		s.SilentAddresses = append(s.SilentAddresses, answer.address)
+	}
+	var err error
+	if s.membership, err = s.membership.SelectNewest(record); err == nil {
+		s.witnessStates[answer.witness.GetName()] = answer.witness
+	}
+}
+
+func (s *Survey) checkMajorities() error {
 	if silentCount := len(s.SilentAddresses); silentCount > 0 && 2*silentCount >= s.ServerCount {
-		return errcode.Unreachable.Errorf("%d of the backup's %d block servers did not answer, among them %s",
+		return errcode.Unreachable.Errorf("%d of the catalog's %d block servers did not answer, among them %s",
 			silentCount, s.ServerCount, s.SilentAddresses[0])
+	}
+	missing := s.membership.ListMissingWitnesses(func(name string) bool { return s.witnessStates[name].GetRecord() != nil })
+	if len(missing) > 0 {
+		return errcode.Unreachable.Errorf("half or more of the catalog's witnesses are silent or empty: %s",
+			strings.Join(missing, ", "))
 	}
 	return nil
 }
 
-// BeginEra turns the state that Load installed into the first state of an era after those that survey has seen. It is
-// deterministic, so replicas that get the same backup and survey have the same state.
-func BeginEra(machine *state.Machine, survey Survey) error {
-	revision, _ := machine.GetApplied()
-	era := block.GetEra(max(revision, survey.SeenRevision)) + 1
-	if era > block.MaxEra {
-		return errcode.LimitExceeded.Errorf("this would be restore number %d of the cluster, the limit is %d",
-			era, block.MaxEra)
+// BeginEra turns the state that Load installed into the first state of an era after those that the servers have seen.
+// It is deterministic, so replicas that get the same backup and survey have the same state.
+func (s *Survey) BeginEra(machine *state.Machine) error {
+	backupRevision, _ := machine.GetApplied()
+	revision, err := block.SkipToNextEra(backupRevision, s.SeenRevision)
+	if err == nil {
+		s.skipEras(machine, nil, revision, nil)
 	}
-	eraCount := era - block.GetEra(revision)
-	machine.Rewrite(revision+eraCount*block.RevisionStride, func(tx *state.Tx) {
+	return err
+}
+
+// skipEras applies commands, and moves the state to index, in one batch.
+func (s *Survey) skipEras(machine *state.Machine, commands [][]byte, index uint64, metadata []byte) {
+	revision, _ := machine.GetApplied()
+	revision += uint64(len(commands))
+	eraCount := block.GetEra(index) - block.GetEra(revision)
+	machine.ApplyAndRewrite(commands, index, metadata, func(tx *state.Tx) {
 		namespace.SkipEras(tx, eraCount)
 		placement.SkipEras(tx, eraCount)
-		access.RestoreRevocations(tx, revision, survey.Revocations)
+		access.RestoreRevocations(tx, revision, s.Revocations)
 		gc.ResetAfterRestore(tx)
 		// This makes a scheduled backup of the new era due at once.
 		newestTable.Delete(tx, singletonKey)
 	})
+}
+
+// AnnounceEra stores the founding membership of a restored catalog on all its witnesses, which are a majority of the
+// previous ones. No disk of an earlier era can then recover by itself, and no later restore can choose this era.
+func (s *Survey) AnnounceEra(ctx context.Context, membership *consensuspb.Membership) error {
+	record := membership.BuildWitnessRecord(membership.GetFoundingTerm(), membership.Index)
+	for _, witness := range s.Witnesses {
+		request := &protocol.SyncWitnessRequest{
+			Record: record, ProcessId: s.witnessStates[witness.Name].ProcessId, IsNewEra: true,
+		}
+		callContext, cancel := context.WithTimeout(ctx, s.client.Timeout)
+		stored, err := protocol.SyncWitness.Call(callContext, s.client.Caller, witness.Address, request)
+		cancel()
+		if !proto.Equal(stored.GetRecord(), record) {
+			return errors.Join(errcode.Unavailable.Errorf(
+				"block server %s did not store the new era: run the command again", witness.Name), err)
+		}
+	}
 	return nil
 }

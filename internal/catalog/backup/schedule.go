@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -112,9 +113,8 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 func (s *Service) saveBackup(
 	ctx context.Context, reader state.Reader, schedule *protocol.BackupSchedule,
 ) (*protocol.BackupRecord, error) {
-	// Names sort by revision, whatever the clocks did.
-	name := fmt.Sprintf("%s%020d-%s%s", s.getFilePrefix(), reader.Revision(),
-		s.options.Scheduler.WallTime().UTC().Format("20060102T150405Z"), fileSuffix)
+	writeTime := s.options.Scheduler.WallTime().UTC().Format("20060102T150405Z")
+	name := s.formatNamePrefix(reader.Revision()) + writeTime + fileSuffix
 	written := &protocol.BackupRecord{
 		Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: namespace.GetEpoch(reader),
 	}
@@ -123,10 +123,14 @@ func (s *Service) saveBackup(
 	})
 }
 
-// rotateBackups follows each new backup.
-func (s *Service) rotateBackups(_ state.Reader, schedule *protocol.BackupSchedule, written *protocol.BackupRecord) {
+// rotateBackups follows each new backup. It keeps those of earlier eras while the operator may still restore one.
+func (s *Service) rotateBackups(reader state.Reader, schedule *protocol.BackupSchedule, written *protocol.BackupRecord) {
 	s.options.Logger.Info("wrote catalog backup", "path", written.Path, "revision", written.Revision)
-	if err := s.deleteOldFiles(schedule, filepath.Base(written.Path)); err != nil {
+	oldestName := ""
+	if gc.IsRestorePending(reader) {
+		oldestName = s.formatNamePrefix(block.GetEra(written.Revision) * block.RevisionStride)
+	}
+	if err := s.deleteOldFiles(schedule, oldestName, filepath.Base(written.Path)); err != nil {
 		s.options.Logger.Warn("old catalog backups were not deleted", "error", err)
 	}
 }
@@ -134,14 +138,19 @@ func (s *Service) rotateBackups(_ state.Reader, schedule *protocol.BackupSchedul
 // getFilePrefix lets clusters share a directory.
 func (s *Service) getFilePrefix() string { return "catalog-" + s.options.ClusterID + "-" }
 
-// deleteOldFiles deletes the surplus backups that precede newestName, and the temporary files of interrupted ones.
-func (s *Service) deleteOldFiles(schedule *protocol.BackupSchedule, newestName string) error {
+// formatNamePrefix makes names sort by revision, whatever the clocks did.
+func (s *Service) formatNamePrefix(revision uint64) string {
+	return fmt.Sprintf("%s%020d-", s.getFilePrefix(), revision)
+}
+
+// deleteOldFiles deletes the surplus and the interrupted backups between oldestName and newestName.
+func (s *Service) deleteOldFiles(schedule *protocol.BackupSchedule, oldestName, newestName string) error {
 	entries, err := os.ReadDir(schedule.Directory)
 	keptCount := uint32(1)
 	for _, entry := range slices.Backward(entries) {
 		name, isTemporary := strings.CutPrefix(entry.Name(), ".")
 		switch {
-		case !strings.HasPrefix(name, s.getFilePrefix()) || name >= newestName:
+		case !strings.HasPrefix(name, s.getFilePrefix()) || name < oldestName || name >= newestName:
 		case !isTemporary && !strings.HasSuffix(name, fileSuffix):
 		case !isTemporary && keptCount < schedule.KeepCount:
 			keptCount++

@@ -40,12 +40,17 @@ func (m Member) validateDialable() error {
 
 // Bootstrap creates the log of one of a new group's replicas, offline. Every replica must get the same members, in the
 // same order, and a state machine with the same content. The membership takes the index after the applied one.
-func Bootstrap(options Options, members []Member) error {
+func Bootstrap(options Options, members []Member, witnesses ...*consensuspb.Witness) error {
+	level, _, err := options.Cluster.ListBlockServers()
+	if err != nil {
+		return err
+	}
 	appliedIndex, _ := options.Machine.GetApplied()
 	membership, err := buildMembership(appliedIndex+1, members)
 	if err != nil {
 		return err
 	}
+	membership.Witnesses = witnesses
 	self := membership.FindByAddress(options.Address)
 	if self == nil || self.Name != options.Name {
 		return errcode.InvalidArgument.Errorf("the members %v do not include name=%s with address=%s",
@@ -59,7 +64,7 @@ func Bootstrap(options Options, members []Member) error {
 	if contents.State != (raftlog.State{}) {
 		return errcode.Conflict.Errorf("%s already holds a Raft log", options.Directory)
 	}
-	return core.InitializeStorage(log, options.Machine, membership, self, rand.Uint64()|1)
+	return core.InitializeStorage(log, options.Machine, membership, self, level, rand.Uint64()|1)
 }
 
 func buildMembership(index uint64, members []Member) (*consensuspb.Membership, error) {

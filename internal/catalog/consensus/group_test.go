@@ -19,6 +19,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
@@ -128,7 +129,7 @@ func (g *testGroup) openMachine(r *testReplica) {
 		valueTable.Put(tx, state.NewKey(tx.Revision()), value)
 		return new(tx.Revision()), nil
 	})
-	r.options.Machine = r.machine
+	r.options.Machine, r.options.Cluster = r.machine, backup.Cluster{Machine: r.machine}
 }
 
 func (g *testGroup) newCaller() rpc.Caller {

@@ -37,8 +37,8 @@ type Options struct {
 	// Peers are the addresses at which a replica with an empty disk finds the others. They may include Address.
 	Peers   []string
 	Machine StateMachine
+	Cluster core.Cluster
 	Caller  rpc.Caller
-	// Logger may block without delaying Raft. The default discards.
 	// Logger must not block (see asynclog), or a stalled log file would stop Raft.
 	Logger *slog.Logger
 	// MaxLogSize bounds the memory of applied entries, in bytes. The default is 64 MiB.

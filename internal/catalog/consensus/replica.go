@@ -54,7 +54,7 @@ func Open(options Options) (*Replica, error) {
 	})
 	r.node, err = core.NewEngine(core.Config{
 		Name: options.Name, Address: options.Address, Peers: options.Peers,
-		Environment: r.environment, Log: log, Machine: options.Machine,
+		Environment: r.environment, Log: log, Machine: options.Machine, Cluster: options.Cluster,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: options.Logger,
 		MaxLogSize: options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
 	}, contents)

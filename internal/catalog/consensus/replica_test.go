@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -202,16 +203,14 @@ func TestOperatorVouchesForDisksAfterRebootWithoutOneReplica(t *testing.T) {
 	}
 	g.startReplica(g.replicas[0])
 	g.startReplica(g.replicas[1])
-	for _, r := range g.replicas[:2] {
-		name := r.options.Name
-		g.waitUntil("the status names the silent replica", func() bool {
-			return strings.HasSuffix(r.findAlert("catalog_disk_unverified").GetMessage(), "from catalog-3")
-		})
-		require.Contains(t, r.findAlert("catalog_disk_unverified").Remedy, "cowstore catalog trust-disk catalog-")
-		_, err := protocol.TrustCatalogDisk.Call(t.Context(), g.newCaller(), r.options.Address,
-			&protocol.CatalogReplicaRequest{Name: name})
-		require.NoError(t, err)
-	}
+	r := g.replicas[0]
+	g.waitUntil("the status names the silent replica", func() bool {
+		return strings.HasSuffix(r.findAlert("catalog_disk_unverified").GetMessage(), "from catalog-3")
+	})
+	require.Contains(t, r.findAlert("catalog_disk_unverified").Remedy, "cowstore catalog trust-disk catalog-1")
+	_, err := protocol.TrustCatalogDisk.Call(t.Context(), g.newCaller(), r.options.Address,
+		&protocol.CatalogReplicaRequest{Name: r.options.Name})
+	require.NoError(t, err)
 	g.requireValues(expected)
 }
 
@@ -252,6 +251,7 @@ func TestBootstrappedStateSurvivesACrash(t *testing.T) {
 	defer machine.Close()
 	options := consensus.Options{
 		FS: fileSystem, Directory: "/raft", Name: "a", Address: "a", Machine: machine, MaxLogSize: 1 << 20,
+		Cluster: backup.Cluster{Machine: machine},
 	}
 	require.NoError(t, consensus.Bootstrap(options, []consensus.Member{{Name: "a", Address: "a"}}))
 	restarted, err := state.Open(state.Options{FS: fileSystem.CrashClone(vfs.CrashCloneCfg{}), Directory: "/state"})

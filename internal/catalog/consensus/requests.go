@@ -63,7 +63,9 @@ func (r *Replica) trustDisk(ctx context.Context, request *protocol.CatalogReplic
 	if request.Name != r.name {
 		return nil, errcode.NotFound.Errorf("this catalog replica is %s, not %q", r.name, request.Name)
 	}
-	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) { complete(r.node.TrustDisk()) })
+	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) {
+		r.node.TrustDisk(request.Force, complete)
+	})
 }
 
 // callNode runs start as an input of the core, and waits until it calls complete. If ctx ends first, the error has

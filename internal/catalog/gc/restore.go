@@ -82,9 +82,10 @@ func finishRestore(tx *state.Tx) error {
 
 func listRestoreAlerts(reader state.Reader) []*protocol.Alert {
 	alert := &protocol.Alert{
-		Name:    "catalog_restored",
-		Message: "the catalog was restored from a backup, so garbage collection is paused and no surplus copy is dropped",
-		Remedy:  "cowstore gc resume",
+		Name: "catalog_restored",
+		Message: "the catalog was restored from a backup or by trust-disk, so garbage collection is paused " +
+			"and no surplus copy is dropped",
+		Remedy: "cowstore gc resume",
 	}
 	switch restorePhase.Get(reader) {
 	case notRestored:

@@ -6,21 +6,22 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // eraBaseCounter is 0 until the catalog is restored from a backup. Every generation and GC cycle since the last restore
 // is above it, and every earlier one below.
 var eraBaseCounter = state.NewCounter(104)
 
-// ListServerAddresses returns the addresses of the block servers that have stores.
-func ListServerAddresses(reader state.Reader) []string {
-	var addresses []string
+// ListServersWithStores returns the registrations of the block servers that have stores, by name.
+func ListServersWithStores(reader state.Reader) []*protocol.ServerRegistration {
+	var registrations []*protocol.ServerRegistration
 	for _, server := range serverTable.Scan(reader, nil, nil) {
 		if len(server.Registration.Stores) > 0 {
-			addresses = append(addresses, server.Registration.Address)
+			registrations = append(registrations, server.Registration)
 		}
 	}
-	return addresses
+	return registrations
 }
 
 // SkipEras prepares a cluster map that was loaded from a backup. Every row gets a map version, and every partition a

@@ -136,6 +136,12 @@ func (m *Machine) Close() error {
 // Apply executes the consecutive log entries that start at firstIndex, in one atomic batch, and returns a result for
 // each. An empty command does nothing. A nil metadata keeps the stored one.
 func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
+	results := m.executeCommands(firstIndex, commands)
+	m.commitBatch(firstIndex+uint64(len(commands))-1, metadata)
+	return results
+}
+
+func (m *Machine) executeCommands(firstIndex uint64, commands [][]byte) []any {
 	tx := &m.tx
 	results := make([]any, len(commands))
 	for offset, command := range commands {
@@ -149,15 +155,19 @@ func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) [
 		}
 		results[offset] = handler(tx, command[1:])
 	}
-	m.commitBatch(firstIndex+uint64(len(commands))-1, metadata)
 	return results
 }
 
 // Rewrite applies change as if it were the log entry at index. It prepares the state of a replica that has no log yet.
-func (m *Machine) Rewrite(index uint64, change func(*Tx)) {
+func (m *Machine) Rewrite(index uint64, change func(*Tx)) { m.ApplyAndRewrite(nil, index, nil, change) }
+
+// ApplyAndRewrite is Apply for the entries after the applied one, and then Rewrite, in one atomic batch.
+func (m *Machine) ApplyAndRewrite(commands [][]byte, index uint64, metadata []byte, change func(*Tx)) {
+	appliedIndex, _ := m.GetApplied()
+	m.executeCommands(appliedIndex+1, commands)
 	m.tx.beginCommand(index)
 	change(&m.tx)
-	m.commitBatch(index, nil)
+	m.commitBatch(index, metadata)
 }
 
 func (m *Machine) commitBatch(lastIndex uint64, metadata []byte) {

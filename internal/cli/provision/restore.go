@@ -14,46 +14,19 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/node"
 )
 
-// RestoreOptions describes a restore of the catalog.
-type RestoreOptions struct {
-	BackupPath string
-	// Client has the server role.
-	Client backup.Client
-	// Force accepts a survey that half or more of the block servers did not answer.
-	Force bool
-}
-
-// RestoreResult describes a finished restore.
-type RestoreResult struct {
-	Header *protocol.BackupHeader
-	Survey *backup.Survey
-}
-
 // RestoreCatalog writes the directory of every catalog replica from a backup, with a new configuration where there is
 // none. It changes no data directory that has content, and leaves none behind if it fails.
-func (a *Authority) RestoreCatalog(ctx context.Context, options RestoreOptions) (result RestoreResult, err error) {
+func (a *Authority) RestoreCatalog(
+	ctx context.Context, options node.RestoreOptions,
+) (result node.RestoreResult, err error) {
 	replicas := make([]config.Catalog, len(a.Members))
 	for index, member := range a.Members {
 		if replicas[index], err = a.prepareRestore(ctx, member, options.Client); err != nil {
 			return result, fmt.Errorf("catalog replica %s: %w", member.Name, err)
 		}
 	}
-	getSurvey := func(addresses []string) (backup.Survey, error) {
-		if result.Survey == nil {
-			result.Survey = new(options.Client.SurveyServers(ctx, addresses))
-		}
-		if err := result.Survey.CheckMajority(); err != nil && !options.Force {
-			return backup.Survey{}, fmt.Errorf("%w: start them, or pass --force if they no longer exist", err)
-		}
-		return *result.Survey, ctx.Err()
-	}
-	for index, replica := range replicas {
-		if result.Header, err = node.RestoreCatalog(replica, options.BackupPath, getSurvey); err != nil {
-			for _, written := range replicas[:index+1] {
-				err = errors.Join(err, node.RemoveCatalogData(written))
-			}
-			return result, err
-		}
+	if result, err = node.RestoreCatalog(ctx, replicas, options); err != nil {
+		return result, err
 	}
 	return result, a.RemoveMarkers()
 }

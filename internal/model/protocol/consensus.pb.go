@@ -172,7 +172,9 @@ type CatalogReplicaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Only AddCatalogReplica uses it.
-	Address       string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// Only TrustCatalogDisk uses it. It waives the block servers that do not answer.
+	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +223,201 @@ func (x *CatalogReplicaRequest) GetAddress() string {
 	return ""
 }
 
+func (x *CatalogReplicaRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
+// WitnessRecord is a committed entry of the catalog's log.
+type WitnessRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The encoded consensuspb.Membership at that entry.
+	Membership    []byte `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessRecord) Reset() {
+	*x = WitnessRecord{}
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessRecord) ProtoMessage() {}
+
+func (x *WitnessRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessRecord.ProtoReflect.Descriptor instead.
+func (*WitnessRecord) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_consensus_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *WitnessRecord) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *WitnessRecord) GetMembership() []byte {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+type SyncWitnessRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the caller only reads.
+	Record *WitnessRecord `protobuf:"bytes,1,opt,name=record,proto3" json:"record,omitempty"`
+	// Only this process stores the record. The caller learned the ID before it confirmed that the record is current, so a
+	// witness that has lost its disk does not store a delayed one.
+	ProcessId uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// The record is stored only if no other record of its era has been.
+	IsNewEra      bool `protobuf:"varint,3,opt,name=is_new_era,json=isNewEra,proto3" json:"is_new_era,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SyncWitnessRequest) Reset() {
+	*x = SyncWitnessRequest{}
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SyncWitnessRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SyncWitnessRequest) ProtoMessage() {}
+
+func (x *SyncWitnessRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SyncWitnessRequest.ProtoReflect.Descriptor instead.
+func (*SyncWitnessRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_consensus_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *SyncWitnessRequest) GetRecord() *WitnessRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *SyncWitnessRequest) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
+func (x *SyncWitnessRequest) GetIsNewEra() bool {
+	if x != nil {
+		return x.IsNewEra
+	}
+	return false
+}
+
+// WitnessState is what a block server has stored durably.
+type WitnessState struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Absent if the witness is empty.
+	Record        *WitnessRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	ProcessId     uint64         `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *WitnessState) Reset() {
+	*x = WitnessState{}
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WitnessState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WitnessState) ProtoMessage() {}
+
+func (x *WitnessState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
+func (*WitnessState) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_consensus_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *WitnessState) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WitnessState) GetRecord() *WitnessRecord {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *WitnessState) GetProcessId() uint64 {
+	if x != nil {
+		return x.ProcessId
+	}
+	return 0
+}
+
 var File_internal_model_protocol_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_consensus_proto_rawDesc = "" +
@@ -236,10 +433,28 @@ const file_internal_model_protocol_consensus_proto_rawDesc = "" +
 	"\x12CatalogReplicaList\x124\n" +
 	"\breplicas\x18\x01 \x03(\v2\x18.cowstore.CatalogReplicaR\breplicas\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12$\n" +
-	"\x0eis_from_leader\x18\x03 \x01(\bR\fisFromLeader\"E\n" +
+	"\x0eis_from_leader\x18\x03 \x01(\bR\fisFromLeader\"[\n" +
 	"\x15CatalogReplicaRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
-	"\aaddress\x18\x02 \x01(\tR\aaddressB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"Y\n" +
+	"\rWitnessRecord\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\fR\n" +
+	"membership\"\x82\x01\n" +
+	"\x12SyncWitnessRequest\x12/\n" +
+	"\x06record\x18\x01 \x01(\v2\x17.cowstore.WitnessRecordR\x06record\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x1c\n" +
+	"\n" +
+	"is_new_era\x18\x03 \x01(\bR\bisNewEra\"r\n" +
+	"\fWitnessState\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
+	"\x06record\x18\x02 \x01(\v2\x17.cowstore.WitnessRecordR\x06record\x12\x1d\n" +
+	"\n" +
+	"process_id\x18\x03 \x01(\x06R\tprocessIdB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_consensus_proto_rawDescOnce sync.Once
@@ -253,19 +468,24 @@ func file_internal_model_protocol_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_consensus_proto_rawDescData
 }
 
-var file_internal_model_protocol_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_model_protocol_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_model_protocol_consensus_proto_goTypes = []any{
 	(*CatalogReplica)(nil),        // 0: cowstore.CatalogReplica
 	(*CatalogReplicaList)(nil),    // 1: cowstore.CatalogReplicaList
 	(*CatalogReplicaRequest)(nil), // 2: cowstore.CatalogReplicaRequest
+	(*WitnessRecord)(nil),         // 3: cowstore.WitnessRecord
+	(*SyncWitnessRequest)(nil),    // 4: cowstore.SyncWitnessRequest
+	(*WitnessState)(nil),          // 5: cowstore.WitnessState
 }
 var file_internal_model_protocol_consensus_proto_depIdxs = []int32{
 	0, // 0: cowstore.CatalogReplicaList.replicas:type_name -> cowstore.CatalogReplica
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: cowstore.SyncWitnessRequest.record:type_name -> cowstore.WitnessRecord
+	3, // 2: cowstore.WitnessState.record:type_name -> cowstore.WitnessRecord
+	3, // [3:3] is the sub-list for method output_type
+	3, // [3:3] is the sub-list for method input_type
+	3, // [3:3] is the sub-list for extension type_name
+	3, // [3:3] is the sub-list for extension extendee
+	0, // [0:3] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_consensus_proto_init() }
@@ -279,7 +499,7 @@ func file_internal_model_protocol_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_consensus_proto_rawDesc), len(file_internal_model_protocol_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

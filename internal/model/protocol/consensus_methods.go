@@ -14,4 +14,7 @@ var (
 	// TrustCatalogDisk tells the named replica to end its recovery without the replicas that do not answer (R14).
 	// Every other replica returns errcode.NotFound.
 	TrustCatalogDisk = rpc.NewMethod[CatalogReplicaRequest, Empty](123, "TrustCatalogDisk", rpc.RoleAdmin)
+	// SyncWitness makes a block server store a record, unless it has a higher one, and returns what it has stored.
+	SyncWitness = rpc.NewMethod[SyncWitnessRequest, WitnessState](133,
+		"SyncWitness", rpc.RoleServer, rpc.KindCatalog, rpc.KindUnlisted)
 )

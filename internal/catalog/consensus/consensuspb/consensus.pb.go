@@ -137,8 +137,10 @@ func (x *Metadata) GetMembership() *Membership {
 type Membership struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The index of the entry that holds this membership.
-	Index         uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	Members       []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	Index   uint64    `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Members []*Member `protobuf:"bytes,2,rep,name=members,proto3" json:"members,omitempty"`
+	// Empty until feature level 2, and never empty again once a block server has been listed.
+	Witnesses     []*Witness `protobuf:"bytes,3,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -187,6 +189,205 @@ func (x *Membership) GetMembers() []*Member {
 	return nil
 }
 
+func (x *Membership) GetWitnesses() []*Witness {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
+}
+
+// Witness is a block server that a recovery asks for the highest committed entry. Its name identifies it.
+type Witness struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Witness) Reset() {
+	*x = Witness{}
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Witness) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Witness) ProtoMessage() {}
+
+func (x *Witness) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Witness.ProtoReflect.Descriptor instead.
+func (*Witness) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Witness) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Witness) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Witness) GetRack() string {
+	if x != nil {
+		return x.Rack
+	}
+	return ""
+}
+
+// Generation orders the machines and disks that have run at one address, by its other fields in turn.
+type Generation struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Address       string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	Era           uint64                 `protobuf:"varint,2,opt,name=era,proto3" json:"era,omitempty"`
+	Counter       uint64                 `protobuf:"varint,3,opt,name=counter,proto3" json:"counter,omitempty"`
+	TieBreaker    uint64                 `protobuf:"fixed64,4,opt,name=tie_breaker,json=tieBreaker,proto3" json:"tie_breaker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Generation) Reset() {
+	*x = Generation{}
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Generation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Generation) ProtoMessage() {}
+
+func (x *Generation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Generation.ProtoReflect.Descriptor instead.
+func (*Generation) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Generation) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *Generation) GetEra() uint64 {
+	if x != nil {
+		return x.Era
+	}
+	return 0
+}
+
+func (x *Generation) GetCounter() uint64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *Generation) GetTieBreaker() uint64 {
+	if x != nil {
+		return x.TieBreaker
+	}
+	return 0
+}
+
+// LocalState is what a replica stores beside its log from feature level 2 on.
+type LocalState struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	FeatureLevel uint32                 `protobuf:"varint,1,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	Generations  []*Generation          `protobuf:"bytes,2,rep,name=generations,proto3" json:"generations,omitempty"`
+	// The disk lacks writes, and has not been recovered yet.
+	IsStale       bool `protobuf:"varint,3,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocalState) Reset() {
+	*x = LocalState{}
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocalState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocalState) ProtoMessage() {}
+
+func (x *LocalState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocalState.ProtoReflect.Descriptor instead.
+func (*LocalState) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *LocalState) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *LocalState) GetGenerations() []*Generation {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
+func (x *LocalState) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
+}
+
 type Member struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -195,13 +396,15 @@ type Member struct {
 	// The index of the entry that assigned raft_id.
 	AssignedIndex uint64 `protobuf:"varint,4,opt,name=assigned_index,json=assignedIndex,proto3" json:"assigned_index,omitempty"`
 	Role          Role   `protobuf:"varint,5,opt,name=role,proto3,enum=cowstore.consensus.Role" json:"role,omitempty"`
+	// The member was demoted in order to be removed, and is not promoted again.
+	IsLeaving     bool `protobuf:"varint,6,opt,name=is_leaving,json=isLeaving,proto3" json:"is_leaving,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +416,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[2]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +429,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Member) GetName() string {
@@ -264,6 +467,13 @@ func (x *Member) GetRole() Role {
 	return Role_ROLE_ASSIGNED
 }
 
+func (x *Member) GetIsLeaving() bool {
+	if x != nil {
+		return x.IsLeaving
+	}
+	return false
+}
+
 // Header is the body of a one-way message between replicas. The RPC payload, if any, is one Raft message.
 type Header struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -280,14 +490,17 @@ type Header struct {
 	//	*Header_PollReply
 	//	*Header_Ping
 	//	*Header_PingReply
-	Content       isHeader_Content `protobuf_oneof:"content"`
+	Content isHeader_Content `protobuf_oneof:"content"`
+	// The highest level, and the highest generation of each address, that the sender knows.
+	FeatureLevel  uint32        `protobuf:"varint,10,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	Generations   []*Generation `protobuf:"bytes,11,rep,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -299,7 +512,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[3]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -312,7 +525,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{3}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Header) GetFromAddress() string {
@@ -393,6 +606,20 @@ func (x *Header) GetPingReply() *PingReply {
 	return nil
 }
 
+func (x *Header) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
+}
+
+func (x *Header) GetGenerations() []*Generation {
+	if x != nil {
+		return x.Generations
+	}
+	return nil
+}
+
 type isHeader_Content interface {
 	isHeader_Content()
 }
@@ -433,7 +660,7 @@ type Poll struct {
 
 func (x *Poll) Reset() {
 	*x = Poll{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -445,7 +672,7 @@ func (x *Poll) String() string {
 func (*Poll) ProtoMessage() {}
 
 func (x *Poll) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[4]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -458,7 +685,7 @@ func (x *Poll) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Poll.ProtoReflect.Descriptor instead.
 func (*Poll) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Poll) GetNonce() uint64 {
@@ -490,15 +717,17 @@ type PollReply struct {
 	LastTerm  uint64                 `protobuf:"varint,3,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
 	LastIndex uint64                 `protobuf:"varint,4,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The newest membership that the sender knows to be committed.
-	Membership    *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
-	IsLeader      bool        `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
+	IsLeader   bool        `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
+	// The disk is empty, or known to lack writes.
+	IsStale       bool `protobuf:"varint,7,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
 	*x = PollReply{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -510,7 +739,7 @@ func (x *PollReply) String() string {
 func (*PollReply) ProtoMessage() {}
 
 func (x *PollReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[5]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -523,7 +752,7 @@ func (x *PollReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollReply.ProtoReflect.Descriptor instead.
 func (*PollReply) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PollReply) GetNonce() uint64 {
@@ -568,6 +797,13 @@ func (x *PollReply) GetIsLeader() bool {
 	return false
 }
 
+func (x *PollReply) GetIsStale() bool {
+	if x != nil {
+		return x.IsStale
+	}
+	return false
+}
+
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nanoseconds on the sender's monotonic clock.
@@ -579,7 +815,7 @@ type Ping struct {
 
 func (x *Ping) Reset() {
 	*x = Ping{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -591,7 +827,7 @@ func (x *Ping) String() string {
 func (*Ping) ProtoMessage() {}
 
 func (x *Ping) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[6]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -604,7 +840,7 @@ func (x *Ping) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ping.ProtoReflect.Descriptor instead.
 func (*Ping) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Ping) GetSendTime() int64 {
@@ -630,7 +866,7 @@ type PingReply struct {
 
 func (x *PingReply) Reset() {
 	*x = PingReply{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +878,7 @@ func (x *PingReply) String() string {
 func (*PingReply) ProtoMessage() {}
 
 func (x *PingReply) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +891,7 @@ func (x *PingReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PingReply.ProtoReflect.Descriptor instead.
 func (*PingReply) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PingReply) GetSendTime() int64 {
@@ -677,14 +913,17 @@ type Health struct {
 	AppliedIndex uint64 `protobuf:"varint,5,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
 	IsRecovering bool   `protobuf:"varint,6,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
 	// The names of the replicas whose poll replies the recovery lacks.
-	SilentNames   []string `protobuf:"bytes,7,rep,name=silent_names,json=silentNames,proto3" json:"silent_names,omitempty"`
+	SilentNames []string  `protobuf:"bytes,7,rep,name=silent_names,json=silentNames,proto3" json:"silent_names,omitempty"`
+	Obstacle    *Obstacle `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// The replica was fenced repeatedly, so two machines run at its address.
+	IsDuplicated  bool `protobuf:"varint,9,opt,name=is_duplicated,json=isDuplicated,proto3" json:"is_duplicated,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Health) Reset() {
 	*x = Health{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +935,7 @@ func (x *Health) String() string {
 func (*Health) ProtoMessage() {}
 
 func (x *Health) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +948,7 @@ func (x *Health) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Health.ProtoReflect.Descriptor instead.
 func (*Health) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Health) GetWriteLatency() int64 {
@@ -761,6 +1000,83 @@ func (x *Health) GetSilentNames() []string {
 	return nil
 }
 
+func (x *Health) GetObstacle() *Obstacle {
+	if x != nil {
+		return x.Obstacle
+	}
+	return nil
+}
+
+func (x *Health) GetIsDuplicated() bool {
+	if x != nil {
+		return x.IsDuplicated
+	}
+	return false
+}
+
+// Obstacle tells the operator why a recovery waits.
+type Obstacle struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It continues "the replica cannot verify its disk".
+	Description string `protobuf:"bytes,1,opt,name=description,proto3" json:"description,omitempty"`
+	Remedy      string `protobuf:"bytes,2,opt,name=remedy,proto3" json:"remedy,omitempty"`
+	// The command that continues without the remedy, if that is not a plain trust-disk.
+	OverrideCommand string `protobuf:"bytes,3,opt,name=override_command,json=overrideCommand,proto3" json:"override_command,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Obstacle) Reset() {
+	*x = Obstacle{}
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Obstacle) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Obstacle) ProtoMessage() {}
+
+func (x *Obstacle) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Obstacle.ProtoReflect.Descriptor instead.
+func (*Obstacle) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Obstacle) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Obstacle) GetRemedy() string {
+	if x != nil {
+		return x.Remedy
+	}
+	return ""
+}
+
+func (x *Obstacle) GetOverrideCommand() string {
+	if x != nil {
+		return x.OverrideCommand
+	}
+	return ""
+}
+
 // ImageRequest asks for a copy of a replica's state.
 type ImageRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -776,7 +1092,7 @@ type ImageRequest struct {
 
 func (x *ImageRequest) Reset() {
 	*x = ImageRequest{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -788,7 +1104,7 @@ func (x *ImageRequest) String() string {
 func (*ImageRequest) ProtoMessage() {}
 
 func (x *ImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -801,7 +1117,7 @@ func (x *ImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageRequest.ProtoReflect.Descriptor instead.
 func (*ImageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ImageRequest) GetFromAddress() string {
@@ -847,7 +1163,7 @@ type ImageHeader struct {
 
 func (x *ImageHeader) Reset() {
 	*x = ImageHeader{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +1175,7 @@ func (x *ImageHeader) String() string {
 func (*ImageHeader) ProtoMessage() {}
 
 func (x *ImageHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +1188,7 @@ func (x *ImageHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImageHeader.ProtoReflect.Descriptor instead.
 func (*ImageHeader) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ImageHeader) GetTerm() uint64 {
@@ -915,7 +1231,7 @@ type OpenImageResponse struct {
 
 func (x *OpenImageResponse) Reset() {
 	*x = OpenImageResponse{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +1243,7 @@ func (x *OpenImageResponse) String() string {
 func (*OpenImageResponse) ProtoMessage() {}
 
 func (x *OpenImageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +1256,7 @@ func (x *OpenImageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenImageResponse.ProtoReflect.Descriptor instead.
 func (*OpenImageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *OpenImageResponse) GetStreamId() uint64 {
@@ -975,7 +1291,7 @@ type ReadImageRequest struct {
 
 func (x *ReadImageRequest) Reset() {
 	*x = ReadImageRequest{}
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +1303,7 @@ func (x *ReadImageRequest) String() string {
 func (*ReadImageRequest) ProtoMessage() {}
 
 func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +1316,7 @@ func (x *ReadImageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadImageRequest.ProtoReflect.Descriptor instead.
 func (*ReadImageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadImageRequest) GetStreamId() uint64 {
@@ -1027,17 +1343,36 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\fapplied_term\x18\x02 \x01(\x04R\vappliedTerm\x12>\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1e.cowstore.consensus.MembershipR\n" +
-	"membership\"X\n" +
+	"membership\"\x93\x01\n" +
 	"\n" +
 	"Membership\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x124\n" +
-	"\amembers\x18\x02 \x03(\v2\x1a.cowstore.consensus.MemberR\amembers\"\xa4\x01\n" +
+	"\amembers\x18\x02 \x03(\v2\x1a.cowstore.consensus.MemberR\amembers\x129\n" +
+	"\twitnesses\x18\x03 \x03(\v2\x1b.cowstore.consensus.WitnessR\twitnesses\"K\n" +
+	"\aWitness\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04rack\x18\x03 \x01(\tR\x04rack\"s\n" +
+	"\n" +
+	"Generation\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x10\n" +
+	"\x03era\x18\x02 \x01(\x04R\x03era\x12\x18\n" +
+	"\acounter\x18\x03 \x01(\x04R\acounter\x12\x1f\n" +
+	"\vtie_breaker\x18\x04 \x01(\x06R\n" +
+	"tieBreaker\"\x8e\x01\n" +
+	"\n" +
+	"LocalState\x12#\n" +
+	"\rfeature_level\x18\x01 \x01(\rR\ffeatureLevel\x12@\n" +
+	"\vgenerations\x18\x02 \x03(\v2\x1e.cowstore.consensus.GenerationR\vgenerations\x12\x19\n" +
+	"\bis_stale\x18\x03 \x01(\bR\aisStale\"\xc3\x01\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x17\n" +
 	"\araft_id\x18\x03 \x01(\x06R\x06raftId\x12%\n" +
 	"\x0eassigned_index\x18\x04 \x01(\x04R\rassignedIndex\x12,\n" +
-	"\x04role\x18\x05 \x01(\x0e2\x18.cowstore.consensus.RoleR\x04role\"\xa5\x03\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x18.cowstore.consensus.RoleR\x04role\x12\x1d\n" +
+	"\n" +
+	"is_leaving\x18\x06 \x01(\bR\tisLeaving\"\x8c\x04\n" +
 	"\x06Header\x12!\n" +
 	"\ffrom_address\x18\x01 \x01(\tR\vfromAddress\x12!\n" +
 	"\ffrom_process\x18\x02 \x01(\x06R\vfromProcess\x12\x1d\n" +
@@ -1050,12 +1385,15 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"poll_reply\x18\a \x01(\v2\x1d.cowstore.consensus.PollReplyH\x00R\tpollReply\x12.\n" +
 	"\x04ping\x18\b \x01(\v2\x18.cowstore.consensus.PingH\x00R\x04ping\x12>\n" +
 	"\n" +
-	"ping_reply\x18\t \x01(\v2\x1d.cowstore.consensus.PingReplyH\x00R\tpingReplyB\t\n" +
+	"ping_reply\x18\t \x01(\v2\x1d.cowstore.consensus.PingReplyH\x00R\tpingReply\x12#\n" +
+	"\rfeature_level\x18\n" +
+	" \x01(\rR\ffeatureLevel\x12@\n" +
+	"\vgenerations\x18\v \x03(\v2\x1e.cowstore.consensus.GenerationR\vgenerationsB\t\n" +
 	"\acontent\"\\\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1e\n" +
 	"\vold_raft_id\x18\x02 \x01(\x06R\toldRaftId\x12\x1e\n" +
-	"\vnew_raft_id\x18\x03 \x01(\x06R\tnewRaftId\"\xce\x01\n" +
+	"\vnew_raft_id\x18\x03 \x01(\x06R\tnewRaftId\"\xe9\x01\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1065,12 +1403,13 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\n" +
 	"membership\x18\x05 \x01(\v2\x1e.cowstore.consensus.MembershipR\n" +
 	"membership\x12\x1b\n" +
-	"\tis_leader\x18\x06 \x01(\bR\bisLeader\"W\n" +
+	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x19\n" +
+	"\bis_stale\x18\a \x01(\bR\aisStale\"W\n" +
 	"\x04Ping\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x122\n" +
 	"\x06health\x18\x02 \x01(\v2\x1a.cowstore.consensus.HealthR\x06health\"(\n" +
 	"\tPingReply\x12\x1b\n" +
-	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\"\x88\x02\n" +
+	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\"\xe7\x02\n" +
 	"\x06Health\x12#\n" +
 	"\rwrite_latency\x18\x01 \x01(\x03R\fwriteLatency\x12&\n" +
 	"\x0fround_trip_time\x18\x02 \x01(\x03R\rroundTripTime\x12\x1d\n" +
@@ -1079,7 +1418,13 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0fis_low_on_space\x18\x04 \x01(\bR\fisLowOnSpace\x12#\n" +
 	"\rapplied_index\x18\x05 \x01(\x04R\fappliedIndex\x12#\n" +
 	"\ris_recovering\x18\x06 \x01(\bR\fisRecovering\x12!\n" +
-	"\fsilent_names\x18\a \x03(\tR\vsilentNames\"\x9a\x01\n" +
+	"\fsilent_names\x18\a \x03(\tR\vsilentNames\x128\n" +
+	"\bobstacle\x18\b \x01(\v2\x1c.cowstore.consensus.ObstacleR\bobstacle\x12#\n" +
+	"\ris_duplicated\x18\t \x01(\bR\fisDuplicated\"o\n" +
+	"\bObstacle\x12 \n" +
+	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
+	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12)\n" +
+	"\x10override_command\x18\x03 \x01(\tR\x0foverrideCommand\"\x9a\x01\n" +
 	"\fImageRequest\x12!\n" +
 	"\ffrom_address\x18\x01 \x01(\tR\vfromAddress\x12\x1f\n" +
 	"\vinclude_log\x18\x02 \x01(\bR\n" +
@@ -1118,40 +1463,48 @@ func file_internal_catalog_consensus_consensuspb_consensus_proto_rawDescGZIP() [
 }
 
 var file_internal_catalog_consensus_consensuspb_consensus_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_catalog_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(Role)(0),                 // 0: cowstore.consensus.Role
 	(*Metadata)(nil),          // 1: cowstore.consensus.Metadata
 	(*Membership)(nil),        // 2: cowstore.consensus.Membership
-	(*Member)(nil),            // 3: cowstore.consensus.Member
-	(*Header)(nil),            // 4: cowstore.consensus.Header
-	(*Poll)(nil),              // 5: cowstore.consensus.Poll
-	(*PollReply)(nil),         // 6: cowstore.consensus.PollReply
-	(*Ping)(nil),              // 7: cowstore.consensus.Ping
-	(*PingReply)(nil),         // 8: cowstore.consensus.PingReply
-	(*Health)(nil),            // 9: cowstore.consensus.Health
-	(*ImageRequest)(nil),      // 10: cowstore.consensus.ImageRequest
-	(*ImageHeader)(nil),       // 11: cowstore.consensus.ImageHeader
-	(*OpenImageResponse)(nil), // 12: cowstore.consensus.OpenImageResponse
-	(*ReadImageRequest)(nil),  // 13: cowstore.consensus.ReadImageRequest
+	(*Witness)(nil),           // 3: cowstore.consensus.Witness
+	(*Generation)(nil),        // 4: cowstore.consensus.Generation
+	(*LocalState)(nil),        // 5: cowstore.consensus.LocalState
+	(*Member)(nil),            // 6: cowstore.consensus.Member
+	(*Header)(nil),            // 7: cowstore.consensus.Header
+	(*Poll)(nil),              // 8: cowstore.consensus.Poll
+	(*PollReply)(nil),         // 9: cowstore.consensus.PollReply
+	(*Ping)(nil),              // 10: cowstore.consensus.Ping
+	(*PingReply)(nil),         // 11: cowstore.consensus.PingReply
+	(*Health)(nil),            // 12: cowstore.consensus.Health
+	(*Obstacle)(nil),          // 13: cowstore.consensus.Obstacle
+	(*ImageRequest)(nil),      // 14: cowstore.consensus.ImageRequest
+	(*ImageHeader)(nil),       // 15: cowstore.consensus.ImageHeader
+	(*OpenImageResponse)(nil), // 16: cowstore.consensus.OpenImageResponse
+	(*ReadImageRequest)(nil),  // 17: cowstore.consensus.ReadImageRequest
 }
 var file_internal_catalog_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	2,  // 0: cowstore.consensus.Metadata.membership:type_name -> cowstore.consensus.Membership
-	3,  // 1: cowstore.consensus.Membership.members:type_name -> cowstore.consensus.Member
-	0,  // 2: cowstore.consensus.Member.role:type_name -> cowstore.consensus.Role
-	5,  // 3: cowstore.consensus.Header.poll:type_name -> cowstore.consensus.Poll
-	6,  // 4: cowstore.consensus.Header.poll_reply:type_name -> cowstore.consensus.PollReply
-	7,  // 5: cowstore.consensus.Header.ping:type_name -> cowstore.consensus.Ping
-	8,  // 6: cowstore.consensus.Header.ping_reply:type_name -> cowstore.consensus.PingReply
-	2,  // 7: cowstore.consensus.PollReply.membership:type_name -> cowstore.consensus.Membership
-	9,  // 8: cowstore.consensus.Ping.health:type_name -> cowstore.consensus.Health
-	1,  // 9: cowstore.consensus.ImageHeader.snapshot_metadata:type_name -> cowstore.consensus.Metadata
-	11, // 10: cowstore.consensus.OpenImageResponse.header:type_name -> cowstore.consensus.ImageHeader
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	6,  // 1: cowstore.consensus.Membership.members:type_name -> cowstore.consensus.Member
+	3,  // 2: cowstore.consensus.Membership.witnesses:type_name -> cowstore.consensus.Witness
+	4,  // 3: cowstore.consensus.LocalState.generations:type_name -> cowstore.consensus.Generation
+	0,  // 4: cowstore.consensus.Member.role:type_name -> cowstore.consensus.Role
+	8,  // 5: cowstore.consensus.Header.poll:type_name -> cowstore.consensus.Poll
+	9,  // 6: cowstore.consensus.Header.poll_reply:type_name -> cowstore.consensus.PollReply
+	10, // 7: cowstore.consensus.Header.ping:type_name -> cowstore.consensus.Ping
+	11, // 8: cowstore.consensus.Header.ping_reply:type_name -> cowstore.consensus.PingReply
+	4,  // 9: cowstore.consensus.Header.generations:type_name -> cowstore.consensus.Generation
+	2,  // 10: cowstore.consensus.PollReply.membership:type_name -> cowstore.consensus.Membership
+	12, // 11: cowstore.consensus.Ping.health:type_name -> cowstore.consensus.Health
+	13, // 12: cowstore.consensus.Health.obstacle:type_name -> cowstore.consensus.Obstacle
+	1,  // 13: cowstore.consensus.ImageHeader.snapshot_metadata:type_name -> cowstore.consensus.Metadata
+	15, // 14: cowstore.consensus.OpenImageResponse.header:type_name -> cowstore.consensus.ImageHeader
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_consensus_consensuspb_consensus_proto_init() }
@@ -1159,7 +1512,7 @@ func file_internal_catalog_consensus_consensuspb_consensus_proto_init() {
 	if File_internal_catalog_consensus_consensuspb_consensus_proto != nil {
 		return
 	}
-	file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[3].OneofWrappers = []any{
+	file_internal_catalog_consensus_consensuspb_consensus_proto_msgTypes[6].OneofWrappers = []any{
 		(*Header_Poll)(nil),
 		(*Header_PollReply)(nil),
 		(*Header_Ping)(nil),
@@ -1171,7 +1524,7 @@ func file_internal_catalog_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

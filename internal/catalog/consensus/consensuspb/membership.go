@@ -47,6 +47,17 @@ func (m *Membership) Find(matches func(*Member) bool) *Member {
 	return nil
 }
 
+// ListNames returns the names of the members that match.
+func (m *Membership) ListNames(matches func(*Member) bool) []string {
+	var names []string
+	for _, member := range m.GetMembers() {
+		if matches(member) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 // FindByAddress returns the member at address, or nil.
 func (m *Membership) FindByAddress(address string) *Member {
 	return m.Find(func(member *Member) bool { return member.Address == address })
@@ -68,7 +79,7 @@ func (m *Membership) Replace(index uint64, address string, replacements ...*Memb
 	if position := slices.Index(m.Members, m.FindByAddress(address)); position >= 0 {
 		before, after = m.Members[:position], m.Members[position+1:]
 	}
-	return &Membership{Index: index, Members: slices.Concat(before, replacements, after)}
+	return &Membership{Index: index, Members: slices.Concat(before, replacements, after), Witnesses: m.Witnesses}
 }
 
 // HasQuorum reports whether a majority of the voters match.

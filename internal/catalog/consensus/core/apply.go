@@ -30,15 +30,8 @@ func (a *applier) restart(base position, membership *consensuspb.Membership) {
 // submitApply executes a MsgStorageApply.
 func (n *Engine) submitApply(message *raftpb.Message) {
 	a, entries := &n.applier, message.Entries
-	term, membership := entries[len(entries)-1].GetTerm(), a.membership
-	commands := make([][]byte, len(entries))
-	for index, entry := range entries {
-		if entry.GetType() == raftpb.EntryConfChange {
-			_, membership = decodeMembershipChange(entry)
-		} else {
-			commands[index] = entry.Data
-		}
-	}
+	term := entries[len(entries)-1].GetTerm()
+	commands, membership := splitEntries(entries, a.membership)
 	var metadata []byte
 	if term != a.term || membership != a.membership {
 		a.term, a.membership = term, membership
@@ -56,6 +49,19 @@ func (n *Engine) submitApply(message *raftpb.Message) {
 		},
 		Complete: func(error, time.Duration) { n.completeApply(message, membership, results) },
 	})
+}
+
+// splitEntries returns the command of each entry, and the membership after the last, given the one before the first.
+func splitEntries(entries []*raftpb.Entry, membership *consensuspb.Membership) ([][]byte, *consensuspb.Membership) {
+	commands := make([][]byte, len(entries))
+	for index, entry := range entries {
+		if entry.GetType() == raftpb.EntryConfChange {
+			_, membership = decodeMembershipChange(entry)
+		} else {
+			commands[index] = entry.Data
+		}
+	}
+	return commands, membership
 }
 
 func (n *Engine) completeApply(message *raftpb.Message, membership *consensuspb.Membership, results []any) {

@@ -122,6 +122,8 @@ func (n *Engine) observeRole(state raft.SoftState) {
 		e.hasHeardLeader = true // The successor gets a whole timeout.
 		n.proposals.expiryTick = n.tickCount + proposalExpiryTicks
 		n.monitor.observeStepDown(n.env.Now())
+		n.witnesses = newWitnessTracker(n)
+		n.completeRemovals()
 	} else if !wasLeader && n.isLeader() {
 		n.abandonProposals()
 	}

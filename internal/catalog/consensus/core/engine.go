@@ -1,7 +1,7 @@
 // Package core is the protocol logic of a catalog replica: Raft, recovery of an unverified disk (R14), membership and
 // the replacement of a slow leader.
 //
-// A Engine is deterministic, single-threaded and free of I/O. Its inputs are ticks, envelopes, client requests and task
+// An Engine is deterministic, single-threaded and free of I/O. Its inputs are ticks, envelopes, client requests and task
 // completions; its outputs are envelopes and tasks, which an Environment executes. The caller must:
 //
 //  1. Serialize all calls, including Task.Complete.
@@ -18,8 +18,11 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // TickInterval is the period of Engine.Tick.
@@ -37,7 +40,7 @@ const (
 	maxApplyingBytes    = 1 << 20
 )
 
-// Config holds a Engine's dependencies and limits.
+// Config holds an Engine's dependencies and limits.
 type Config struct {
 	Name, Address string
 	// Peers are polled in addition to the members that the disk lists.
@@ -45,6 +48,7 @@ type Config struct {
 	Environment Environment
 	Log         *raftlog.Log
 	Machine     StateMachine
+	Cluster     Cluster
 	// Random must not repeat the values of any other process.
 	Random *rand.Rand
 	// Logger must not block.
@@ -63,10 +67,8 @@ type Engine struct {
 	env    Environment
 	// processID distinguishes this Engine from earlier and later ones at its address.
 	processID uint64
-	// unusedRaftID is the ID that a rejoin requests. No Raft instance has run under it.
-	unusedRaftID uint64
-	tickCount    uint64
-	failure      error
+	tickCount uint64
+	failure   error
 
 	// raft is nil until the disk is known to be current.
 	raft *raft.RawNode
@@ -89,6 +91,12 @@ type Engine struct {
 	reads      readQueue
 	truncation truncation
 	monitor    monitor
+	fence      fence
+	witnesses  *witnessTracker
+	// rollbackWitness names a block server that has stored an entry that this leader lacks, until the next Flush.
+	rollbackWitness string
+	// removals wait for their member, which has been demoted, to be removed.
+	removals []removal
 	// isFetching is true while a task stages an image.
 	isFetching bool
 	statistics Statistics
@@ -101,19 +109,29 @@ func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 		return nil, err
 	}
 	n := &Engine{config: config, env: config.Environment, storage: storage, state: storage.state}
-	n.processID, n.unusedRaftID = n.drawID(), n.drawID()
+	local := &consensuspb.LocalState{}
+	if err := proto.Unmarshal(contents.LocalState, local); err != nil {
+		return nil, fmt.Errorf("decode the replica's local state: %w", err)
+	}
+	n.fence = fence{engine: n, level: feature.Decode(local.FeatureLevel), generations: local.Generations}
+	n.processID, n.witnesses = n.drawID(), newWitnessTracker(n)
 	n.reads.requestID = n.processID
 	n.truncation = truncation{checkpoints: []uint64{storage.applied.index}, appliedSize: storage.measureAppliedEntries()}
 	n.monitor.lastTickTime, n.monitor.periodStart = n.env.Now(), n.env.Now()
 	switch {
 	case !isComplete:
 		n.beginRecovery(fmt.Sprintf("the log lacks entries %d to %d", storage.applied.index+1, contents.FirstIndex-1), true)
-	case contents.Freshness == raftlog.Stale:
+	case n.state.RaftID == 0:
+		n.beginRecovery("the log is empty", true)
+	case !n.fence.isEnabled() && len(storage.getCommittedMembership().GetWitnesses()) > 0:
+		n.fence.level = feature.Level2
+		n.beginRecovery("the disk lacks its generations", true)
+	case contents.Freshness == raftlog.Stale || local.IsStale:
 		n.beginRecovery("the disk lacks writes of an earlier process", true)
 	case contents.Freshness == raftlog.Unverified:
 		n.beginRecovery("there is no restart marker", false)
 	default:
-		n.beginIncarnation(&write{})
+		n.beginIncarnation(&write{}, n.startRaft)
 	}
 	n.monitor.report = n.describeState()
 	return n, nil
@@ -122,13 +140,13 @@ func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 // drawID returns a random value that is not 0 and not one of the Raft IDs that the library reserves.
 func (n *Engine) drawID() uint64 { return 1 + n.config.Random.Uint64N(1<<63) }
 
-// beginIncarnation stores n.state and first under a new incarnation, and then starts Raft.
-func (n *Engine) beginIncarnation(first *write) {
+// beginIncarnation stores n.state and first under a new incarnation, and then calls next.
+func (n *Engine) beginIncarnation(first *write, next func()) {
 	n.state.Incarnation = n.drawID()
 	if first.base == nil && n.storage.needsReset {
 		first.base = new(n.storage.applied)
 	}
-	first.mustSync, first.onDurable = true, n.startRaft
+	first.mustSync, first.onDurable = true, n.bindToRecovery(next)
 	n.enqueueWrite(first)
 }
 
@@ -171,6 +189,7 @@ func (n *Engine) Tick(cpuTime time.Duration) {
 	}
 	n.processReady()
 	n.expireProposals()
+	n.witnesses.tick()
 	if n.tickCount%retryTicks == 0 {
 		n.retryOperations()
 	}
@@ -181,7 +200,7 @@ func (n *Engine) retryOperations() {
 	n.maintainLog()
 	switch {
 	case n.recovery != nil:
-		n.continueRecovery()
+		n.recovery.retryPolls()
 	case n.isLeader():
 		n.retrySnapshots()
 		n.retryReads()
@@ -196,6 +215,10 @@ func (n *Engine) retryOperations() {
 // Flush turns the inputs since the last call into envelopes and tasks. It returns an error if storage has failed.
 func (n *Engine) Flush() error {
 	n.processReady()
+	if name := n.rollbackWitness; name != "" {
+		n.rollbackWitness = ""
+		n.beginRecovery("block server "+name+" has seen a later catalog", true)
+	}
 	n.flushProposals()
 	n.flushReads()
 	for n.failure == nil {
@@ -209,6 +232,9 @@ func (n *Engine) Flush() error {
 
 // Stop ends Raft and fails every pending request.
 func (n *Engine) Stop() {
+	if n.recovery != nil {
+		n.recovery.abortOverride()
+	}
 	n.raft = nil
 	n.observeRole(raft.SoftState{})
 	n.abandonProposals()

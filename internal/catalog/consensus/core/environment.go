@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // StateMachine is the replicated state.
@@ -29,7 +31,7 @@ type StateMachine interface {
 	InstallSnapshot() error
 }
 
-// Environment performs a Engine's I/O. Only FetchImage may block, and no method calls the Engine before it returns.
+// Environment performs an Engine's I/O. Only FetchImage may block, and no method calls the Engine before it returns.
 type Environment interface {
 	// Now reads a monotonic clock.
 	Now() time.Duration
@@ -39,6 +41,28 @@ type Environment interface {
 	Submit(queue Queue, task Task)
 	// FetchImage calls OpenImage on the replica at address. Only a task of TransferQueue calls it.
 	FetchImage(address string, request *consensuspb.ImageRequest) (*Image, error)
+	// CallWitness calls protocol.SyncWitness with a timeout. complete is an input of the Engine.
+	CallWitness(address string, request *protocol.SyncWitnessRequest, complete func(*protocol.WitnessState, error))
+}
+
+// Cluster is what an Engine needs to know about the content of its state machine. Only tasks call it.
+type Cluster interface {
+	// ListBlockServers returns the applied feature level, and the servers that have a store, in a deterministic order.
+	ListBlockServers() (feature.Level, []BlockServer, error)
+	// PlanEra asks the block servers what a new era must preserve. Unless isForced, it fails without their majority.
+	PlanEra(isForced bool) (EraPlan, error)
+}
+
+// BlockServer is a possible witness.
+type BlockServer struct{ Name, Address, Rack string }
+
+// EraPlan is the result of Cluster.PlanEra.
+type EraPlan struct {
+	// SeenRevision is the highest index that a block server has seen.
+	SeenRevision uint64
+	// Apply is StateMachine.Apply for the next entries. The same atomic batch then begins the era of index, which becomes
+	// the applied index.
+	Apply func(commands [][]byte, index uint64, metadata []byte)
 }
 
 // Queue names a sequence of tasks. A task that blocks delays only its own queue.

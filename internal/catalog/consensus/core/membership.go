@@ -1,6 +1,9 @@
 package core
 
 import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 	"google.golang.org/protobuf/proto"
@@ -51,9 +54,42 @@ func (n *Engine) RemoveMember(name string, complete func(error)) {
 		// A leader that removed itself could keep the longest log, and deny its vote to a replica that still needs it.
 		n.TransferLeadership()
 		complete(errcode.Unavailable.Errorf("catalog leader %s is transferring leadership before its removal", name))
+	case member.IsVoter() && n.fence.isEnabled():
+		n.demoteMember(member, complete)
 	default:
-		n.proposeMembership(raftpb.ConfChangeRemoveNode, member, nil, complete)
+		n.proposeMember(raftpb.ConfChangeRemoveNode, member, nil, complete)
 	}
+}
+
+// removal is a call of RemoveMember for a voter.
+type removal struct {
+	name     string
+	complete func(error)
+}
+
+// demoteMember makes a voter a learner, which advanceMembership then removes. A voter that does not learn of its
+// removal campaigns, so recoveries must poll it until a later entry is committed, after which it cannot win.
+func (n *Engine) demoteMember(member *consensuspb.Member, complete func(error)) {
+	leaving := proto.CloneOf(member)
+	leaving.IsLeaving = true
+	n.removals = append(n.removals, removal{member.Name, complete})
+	n.proposeRole(leaving, consensuspb.Role_ROLE_LEARNER, func(error) {})
+}
+
+// completeRemovals completes the removals that have been applied, and all of them once the leadership has ended.
+func (n *Engine) completeRemovals() {
+	n.removals = slices.DeleteFunc(n.removals, func(pending removal) bool {
+		switch {
+		case n.storage.membership.FindByName(pending.name) == nil:
+			pending.complete(nil)
+		case !n.isLeader():
+			pending.complete(errcode.OutcomeUnknown.Errorf(
+				"catalog replica %s stopped leading during the removal of %s", n.config.Name, pending.name))
+		default:
+			return false
+		}
+		return true
+	})
 }
 
 func (n *Engine) hasQuorumWithout(member *consensuspb.Member) bool {
@@ -69,10 +105,10 @@ func (n *Engine) checkMembershipChange() error {
 	if !n.canAppend() || n.proposals.membershipIndex > n.storage.applied.index {
 		return errcode.Unavailable.Errorf("a change of the catalog's membership or leader is in progress")
 	}
-	return nil
+	return n.witnesses.checkMajority()
 }
 
-// replaceRaftID serves step 3 of R14. One entry removes the old ID and assigns the new, so any leader can continue.
+// replaceRaftID serves a rejoin (R14). One entry removes the old ID and assigns the new, so any leader can continue.
 func (n *Engine) replaceRaftID(address string, oldID, newID uint64) {
 	member := n.storage.membership.FindByAddress(address)
 	if member == nil || member.RaftId != oldID || n.checkMembershipChange() != nil {
@@ -83,15 +119,20 @@ func (n *Engine) replaceRaftID(address string, oldID, newID uint64) {
 	if member.IsVoter() && (nonVoter != nil || !n.hasQuorumWithout(member)) {
 		return
 	}
-	assigned := &consensuspb.Member{Name: member.Name, Address: address, RaftId: newID, AssignedIndex: n.lastIndex + 1}
-	n.proposeMembership(raftpb.ConfChangeRemoveNode, member, []*consensuspb.Member{assigned}, func(error) {})
+	assigned := &consensuspb.Member{
+		Name: member.Name, Address: address, RaftId: newID, AssignedIndex: n.lastIndex + 1, IsLeaving: member.IsLeaving,
+	}
+	n.proposeMember(raftpb.ConfChangeRemoveNode, member, []*consensuspb.Member{assigned}, func(error) {})
 }
 
-// advanceMembership adds an assigned Raft ID as a learner, or promotes a learner that has caught up.
+// advanceMembership removes a demoted member, adds an assigned Raft ID as a learner, promotes a learner that has caught
+// up, or changes a witness.
 func (n *Engine) advanceMembership() {
 	for _, member := range n.storage.membership.Members {
 		switch {
 		case member.IsVoter() || n.checkMembershipChange() != nil:
+		case member.IsLeaving:
+			n.proposeMember(raftpb.ConfChangeRemoveNode, member, nil, func(error) {})
 		case member.Role == consensuspb.Role_ROLE_ASSIGNED:
 			n.proposeRole(member, consensuspb.Role_ROLE_LEARNER, func(error) {})
 		case n.isCaughtUp(member, n.getHealth(member.Address)):
@@ -99,6 +140,13 @@ func (n *Engine) advanceMembership() {
 			// which can stall commits.
 			n.proposeRole(member, consensuspb.Role_ROLE_VOTER, func(error) {})
 		}
+	}
+	if n.checkMembershipChange() != nil {
+		return
+	}
+	if witnesses := n.witnesses.planChange(); witnesses != nil {
+		next := &consensuspb.Membership{Index: n.lastIndex + 1, Members: n.storage.membership.Members, Witnesses: witnesses}
+		n.proposeMembership(raftpb.ConfChangeUpdateNode, raft.None, next, func(error) {}) // Raft ignores that ID.
 	}
 }
 
@@ -116,15 +164,21 @@ func (n *Engine) proposeRole(member *consensuspb.Member, role consensuspb.Role, 
 	}
 	changed := proto.CloneOf(member)
 	changed.Role = role
-	n.proposeMembership(changeType, member, []*consensuspb.Member{changed}, complete)
+	n.proposeMember(changeType, member, []*consensuspb.Member{changed}, complete)
+}
+
+func (n *Engine) proposeMember(
+	changeType raftpb.ConfChangeType, member *consensuspb.Member, replacements []*consensuspb.Member, complete func(error),
+) {
+	next := n.storage.membership.Replace(n.lastIndex+1, member.Address, replacements...)
+	n.proposeMembership(changeType, member.RaftId, next, complete)
 }
 
 // proposeMembership appends an entry that holds the whole next membership. It requires checkMembershipChange.
 func (n *Engine) proposeMembership(
-	changeType raftpb.ConfChangeType, member *consensuspb.Member, replacements []*consensuspb.Member, complete func(error),
+	changeType raftpb.ConfChangeType, raftID uint64, next *consensuspb.Membership, complete func(error),
 ) {
-	next := n.storage.membership.Replace(n.lastIndex+1, member.Address, replacements...)
-	change := &raftpb.ConfChange{Type: &changeType, NodeId: new(member.RaftId), Context: consensuspb.MustMarshal(next)}
+	change := &raftpb.ConfChange{Type: &changeType, NodeId: &raftID, Context: consensuspb.MustMarshal(next)}
 	proposal := Proposal{Command: consensuspb.MustMarshal(change), Complete: func(_ any, err error) {
 		if err != nil {
 			complete(err)
@@ -149,7 +203,8 @@ func (n *Engine) applyMembershipChanges(entries []*raftpb.Entry) {
 				"learners", state.Learners)
 		}
 	}
-	n.enqueueWrite(&write{mustSync: true})
+	n.enqueueWrite(&write{mustSync: true, onDurable: n.completeRemovals})
+	n.witnesses.syncRecords()
 }
 
 func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChange, *consensuspb.Membership) {

@@ -104,8 +104,12 @@ func (n *Engine) describeState() *consensuspb.Health {
 		IsLowOnSpace: n.truncation.isLowOnSpace || n.writer.retry != nil, AppliedIndex: n.storage.applied.index,
 	}
 	if n.recovery != nil {
-		health.IsRecovering, health.SilentNames = true, n.listSilentMembers()
+		health.IsRecovering, health.SilentNames = true, n.recovery.listSilentMembers()
+		if n.recovery.acceptsReplies() && n.recovery.membership != nil {
+			health.Obstacle = n.recovery.findObstacle()
+		}
 	}
+	health.IsDuplicated = n.env.Now() < n.fence.alertDeadline
 	return health
 }
 

@@ -79,13 +79,17 @@ func (n *Engine) sendEnvelope(p *peer, header *consensuspb.Header, message *raft
 	header.FromProcess = n.processID
 	header.ToProcess = p.processID
 	header.Challenge, header.ChallengeResponse = p.challenge, p.challengeResponse
-	n.env.Send(p.address, Envelope{header, message})
+	n.fence.sendEnvelope(p.address, Envelope{header, message})
 }
 
 // Receive handles an envelope from another replica.
 func (n *Engine) Receive(envelope Envelope) {
 	p := n.getPeer(envelope.Header.FromAddress)
 	if !n.admitEnvelope(p, envelope.Header) {
+		return
+	}
+	if !n.fence.admitHeader(envelope.Header) {
+		n.sendEnvelope(p, &consensuspb.Header{}, nil) // It carries the higher generation.
 		return
 	}
 	p.upDeadline = n.env.Now() + upTimeout

@@ -40,22 +40,20 @@ func (n *Engine) handlePoll(p *peer, poll *consensuspb.Poll) {
 		end := n.storage.getEnd()
 		reply := &consensuspb.PollReply{
 			Nonce: poll.Nonce, Term: n.storage.state.Term, LastTerm: end.term, LastIndex: end.index,
-			Membership: n.storage.getCommittedMembership(), IsLeader: n.isLeader(),
+			Membership: n.storage.getCommittedMembership(), IsLeader: n.isLeader(), IsStale: n.fence.isStale,
 		}
 		n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PollReply{PollReply: reply}}, nil)
 	}})
 }
 
-// pollForReplacement is step 4 of R14: no leader contacts a Raft ID that a delayed rejoin request has replaced.
+// pollForReplacement finds out whether a delayed rejoin request or an override has replaced the Raft ID.
 func (n *Engine) pollForReplacement() { n.sendPolls(n.storage.membership, &consensuspb.Poll{}) }
 
 func (n *Engine) handlePollReply(p *peer, reply *consensuspb.PollReply) {
 	switch {
 	case n.recovery != nil:
-		n.recordPollReply(p, reply)
+		n.recovery.recordPollReply(p, reply)
 	case n.raft != nil && reply.Membership.FindByAddress(n.config.Address).GetAssignedIndex() > n.state.AssignedIndex:
-		n.processReady()
-		n.Stop()
 		n.beginRecovery("the Raft ID has been replaced", true)
 	}
 }

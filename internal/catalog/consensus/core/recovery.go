@@ -1,154 +1,190 @@
 package core
 
 import (
-	"cmp"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// trustedRoundDuration is how long a round collects replies if the operator has waived the missing ones.
-const trustedRoundDuration = time.Second
-
-// recovery is the state of steps 2 and 3 of R14, which end with a disk that has every vote and entry that an earlier
-// process of this replica may have acknowledged, or with a Raft ID that has acknowledged nothing.
+// recovery is the state of a replica whose disk is not known to be current (R14). It ends with a disk that has every
+// vote and entry that an earlier process may have acknowledged, or with a Raft ID that has acknowledged nothing.
 type recovery struct {
+	engine *Engine
 	reason string
-	// isStale is true if the disk is known to lack writes, and not merely unverified.
-	isStale bool
-	// isTrusted is true once the operator has waived the replies of silent replicas.
-	isTrusted bool
+	// isVerified is true if Raft was stopped only for an override.
+	isVerified bool
 	// isFinishing is true while the result is being stored.
 	isFinishing bool
 	startTime   time.Duration
-	// membership is the newest committed one that any replica has reported. All its members must reply.
+	// unusedRaftID is the ID that a rejoin requests. No Raft instance has run under it.
+	unusedRaftID uint64
+	// membership is the newest committed one that any replica or witness has reported.
 	membership *consensuspb.Membership
-
-	nonce          uint64
-	roundStartTime time.Duration
-	// replies and previousReplies hold the current and the previous round, by address.
-	replies, previousReplies map[string]pollReply
+	// observedServers have sent a heartbeat to this replica.
+	observedServers      []BlockServer
+	round, previousRound *pollRound
+	// override is nil unless the operator has run trust-disk.
+	override *override
 }
 
-type pollReply struct {
-	*consensuspb.PollReply
-	processID uint64
-}
-
+// beginRecovery ends Raft or the recovery in progress, and fences every earlier machine of this replica.
 func (n *Engine) beginRecovery(reason string, isStale bool) {
 	n.config.Logger.Warn("verifying the disk against the other catalog replicas", "reason", reason)
-	n.recovery = &recovery{
-		reason: reason, isStale: isStale, startTime: n.env.Now(), membership: n.storage.getCommittedMembership(),
-	}
+	n.enterRecovery(reason)
 	if isStale {
-		n.enqueueWrite(&write{invalidatesMarker: true})
+		n.fence.markStale()
 	}
-	n.beginRound()
-	n.evaluateRound()
+	n.fence.drawGeneration(0)
+	n.recovery.restartRounds()
+	n.recovery.evaluateRound()
 }
 
-func (n *Engine) beginRound() {
-	r := n.recovery
-	r.nonce, r.roundStartTime = n.drawID(), n.env.Now()
-	r.previousReplies, r.replies = r.replies, map[string]pollReply{}
-	n.sendRecoveryPolls()
+func (n *Engine) enterRecovery(reason string) {
+	n.processReady()
+	n.Stop()
+	n.recovery = &recovery{
+		engine: n, reason: reason, startTime: n.env.Now(), unusedRaftID: n.drawID(),
+		membership: n.storage.getCommittedMembership(),
+	}
 }
 
-func (n *Engine) sendRecoveryPolls() {
-	r := n.recovery
-	poll := &consensuspb.Poll{Nonce: r.nonce}
+// isActive is false once the recovery has ended or been replaced, after which its pending callbacks do nothing.
+func (r *recovery) isActive() bool { return r.engine.recovery == r }
+
+// restartRounds discards every reply, unless an override is acting on them.
+func (r *recovery) restartRounds() {
+	if r.override != nil && r.override.isExecuting {
+		return
+	}
+	r.round = &pollRound{}
+	r.beginRound()
+}
+
+func (r *recovery) beginRound() {
+	r.previousRound, r.round = r.round, newPollRound(r.engine.drawID(), r.engine.env.Now())
+	r.sendPolls()
+}
+
+func (r *recovery) retryPolls() {
+	r.evaluateRound()
+	if !r.engine.isFetching && !r.isFinishing {
+		r.sendPolls()
+	}
+}
+
+func (r *recovery) sendPolls() {
+	n, poll := r.engine, &consensuspb.Poll{Nonce: r.round.nonce}
 	// Only a round that a leader has answered, and that is still incomplete, asks. Otherwise the return of the silent
 	// replica would both complete the round and replace the ID.
-	isOverdue := n.env.Now()-r.startTime >= n.config.RejoinTimeout && n.findReplyingLeader(0) != ""
-	if raftID, _ := n.getNewestIdentity(); isOverdue && raftID != n.unusedRaftID {
-		poll.OldRaftId, poll.NewRaftId = raftID, n.unusedRaftID
+	isOverdue := n.env.Now()-r.startTime >= n.config.RejoinTimeout && r.round.findLeader(0) != ""
+	if raftID, _ := r.getNewestIdentity(); isOverdue && raftID != r.unusedRaftID {
+		poll.OldRaftId, poll.NewRaftId = raftID, r.unusedRaftID
 	}
 	n.sendPolls(r.membership, poll)
-}
-
-func (n *Engine) continueRecovery() {
-	n.evaluateRound()
-	if !n.isFetching && !n.recovery.isFinishing {
-		n.sendRecoveryPolls()
+	if !n.fence.isEnabled() {
+		return
+	}
+	for _, witness := range r.membership.GetWitnesses() {
+		r.pollWitness(witness.Address)
+	}
+	for _, server := range r.observedServers {
+		r.pollWitness(server.Address)
 	}
 }
 
-func (n *Engine) recordPollReply(p *peer, reply *consensuspb.PollReply) {
+func (r *recovery) pollWitness(address string) {
+	round := r.round
+	if round.isCallPending[address] {
+		return
+	}
+	round.isCallPending[address] = true
+	r.engine.env.CallWitness(address, &protocol.SyncWitnessRequest{}, func(state *protocol.WitnessState, err error) {
+		delete(round.isCallPending, address)
+		if err != nil || round != r.round || !r.acceptsReplies() {
+			return
+		}
+		if r.membership, err = r.membership.SelectNewest(state.Record); err == nil {
+			round.witnesses[state.Name] = witnessReply{state, address}
+			r.evaluateRound()
+		}
+	})
+}
+
+// ObserveBlockServer tells a recovering replica of a running block server. It needs one if its membership lists no
+// witness, or lists one at an address that has changed.
+func (n *Engine) ObserveBlockServer(server BlockServer) {
 	r := n.recovery
-	if reply.Nonce != r.nonce || n.isFetching {
+	if r == nil || slices.Contains(r.observedServers, server) {
+		return
+	}
+	if len(r.membership.GetWitnesses()) == 0 || r.membership.FindWitness(server.Name) != nil {
+		r.observedServers = append(r.observedServers[max(0, len(r.observedServers)+1-MaxWitnessCount):], server)
+	}
+}
+
+// acceptsReplies is false while the recovery acts on the replies that it has.
+func (r *recovery) acceptsReplies() bool {
+	return r.isActive() && !r.isFinishing && !r.engine.isFetching && (r.override == nil || !r.override.isExecuting)
+}
+
+func (r *recovery) recordPollReply(p *peer, reply *consensuspb.PollReply) {
+	if reply.Nonce != r.round.nonce || !r.acceptsReplies() {
 		return
 	}
 	if reply.Membership.GetIndex() > r.membership.GetIndex() {
 		r.membership = reply.Membership
 	}
-	r.replies[p.address] = pollReply{reply, p.processID}
-	n.evaluateRound()
+	r.round.replies[p.address] = pollReply{reply, p.processID}
+	r.evaluateRound()
 }
 
 // getNewestIdentity returns this replica's Raft ID, or 0 if neither its disk nor a reply has one.
-func (n *Engine) getNewestIdentity() (raftID, assignedIndex uint64) {
-	if member := n.recovery.membership.FindByAddress(n.config.Address); member.GetAssignedIndex() > n.state.AssignedIndex {
+func (r *recovery) getNewestIdentity() (raftID, assignedIndex uint64) {
+	state := r.engine.state
+	if member := r.membership.FindByAddress(r.engine.config.Address); member.GetAssignedIndex() > state.AssignedIndex {
 		return member.RaftId, member.AssignedIndex
 	}
-	return n.state.RaftID, n.state.AssignedIndex
+	return state.RaftID, state.AssignedIndex
 }
 
-func (n *Engine) evaluateRound() {
-	r := n.recovery
-	raftID, assignedIndex := n.getNewestIdentity()
+func (r *recovery) evaluateRound() {
+	n := r.engine
+	raftID, assignedIndex := r.getNewestIdentity()
+	knowsMembers := raftID != 0 && assignedIndex <= r.membership.GetIndex()
 	switch {
-	case r.isFinishing || n.isFetching || n.writer.hasChanges() || n.applier.taskCount > 0:
-	case raftID == 0 || assignedIndex > r.membership.GetIndex():
-		// The replicas that must reply are not known yet.
-	case raftID == n.unusedRaftID:
+	case !r.acceptsReplies() || n.writer.hasChanges() || n.applier.taskCount > 0:
+	case raftID == r.unusedRaftID:
 		n.statistics.RejoinCount++
-		n.finishRecovery(&write{})
-	case r.isTrusted:
-		if n.env.Now()-r.roundStartTime >= trustedRoundDuration {
-			n.adoptHighestLog()
+		r.storeResult(&write{})
+	case !knowsMembers || r.findObstacle() != nil:
+		if r.override != nil {
+			r.override.evaluateRound()
 		}
-	case len(n.listSilentMembers()) > 0:
-	case r.isStale && r.membership.Find(func(member *consensuspb.Member) bool { return !n.isSelf(member) }) == nil:
-		// No other replica can supply the lost writes, so only the operator can accept their loss.
-	case n.hasStableReplies():
-		n.adoptHighestLog()
+	case r.hasStableReplies():
+		r.copyHighestLog(r.finishPoll)
 	default:
-		n.beginRound()
+		r.beginRound()
 	}
 }
 
-// listSilentMembers returns the names of the members that have not replied in this round.
-func (n *Engine) listSilentMembers() []string {
-	var names []string
-	for _, member := range n.recovery.membership.GetMembers() {
-		if _, found := n.recovery.replies[member.Address]; !found && !n.isSelf(member) {
-			names = append(names, member.Name)
-		}
-	}
-	return names
-}
-
-// hasStableReplies reports whether the same processes answered both rounds. They were then all running at one instant,
-// at which a majority of the disks had every committed entry. In a single round, each disk could be read just after
-// it was lost.
-func (n *Engine) hasStableReplies() bool {
-	r := n.recovery
-	return r.membership.Find(func(member *consensuspb.Member) bool {
-		return r.replies[member.Address].processID != r.previousReplies[member.Address].processID
-	}) == nil
-}
-
-// adoptHighestLog completes step 2.
-func (n *Engine) adoptHighestLog() {
-	term, end, source := n.summarizeReplies()
+// copyHighestLog passes complete the highest term, and the write that gives this replica the highest log. If the copy
+// fails, it begins another round instead.
+func (r *recovery) copyHighestLog(complete func(term uint64, copied *write)) {
+	n := r.engine
+	term, end, source := r.round.summarizeReplies(n.state.Term, n.storage.getEnd())
 	if source == "" {
-		n.finishPoll(term, &write{})
+		complete(term, &write{})
 		return
 	}
 	n.fetchImage(source, true, func(image *Image) {
+		if !r.isActive() {
+			return
+		}
 		if image == nil {
-			n.beginRound()
+			r.beginRound()
 			return
 		}
 		copied, copiedEnd := &write{entries: image.Entries, snapshot: image.Header.SnapshotMetadata}, n.storage.applied
@@ -160,71 +196,58 @@ func (n *Engine) adoptHighestLog() {
 			copiedEnd = getPosition(image.Entries[len(image.Entries)-1])
 		}
 		if copiedEnd.isBelow(end) || image.Header.BaseIndex < n.storage.applied.index {
-			n.beginRound() // The source has lost the log that it reported.
+			r.beginRound() // The source has lost the log that it reported.
 			return
 		}
 		n.statistics.LogCopyCount++
 		n.state.Commit = min(max(n.state.Commit, image.Header.CommitIndex, image.Header.BaseIndex), copiedEnd.index)
-		n.finishPoll(max(term, image.Header.Term), copied)
+		complete(max(term, image.Header.Term), copied)
 	})
 }
 
-// summarizeReplies returns the highest term and log end. source is empty if this replica's own log is the highest.
-func (n *Engine) summarizeReplies() (term uint64, end position, source string) {
-	term, end = n.state.Term, n.storage.getEnd()
-	for _, p := range n.peers {
-		reply := n.recovery.replies[p.address]
-		term = max(term, reply.GetTerm())
-		if reported := (position{reply.GetLastTerm(), reply.GetLastIndex()}); end.isBelow(reported) {
-			end, source = reported, p.address
-		}
-	}
-	// The leader has the highest log too, and retains the entries that follow an image that it has served.
-	if source != "" {
-		source = cmp.Or(n.findReplyingLeader(term), source)
-	}
-	return term, end, source
-}
-
-// findReplyingLeader returns the address of a replica that answered this round as leader of minTerm or later, or "".
-func (n *Engine) findReplyingLeader(minTerm uint64) string {
-	for _, p := range n.peers {
-		if reply := n.recovery.replies[p.address]; reply.GetIsLeader() && reply.Term >= minTerm {
-			return p.address
-		}
-	}
-	return ""
-}
-
 // finishPoll records a vote for this replica, because an earlier process may have voted for another one in term.
-func (n *Engine) finishPoll(term uint64, result *write) {
-	n.state.Term = term
-	n.state.Vote, _ = n.getNewestIdentity()
-	n.finishRecovery(result)
+func (r *recovery) finishPoll(term uint64, result *write) {
+	r.engine.state.Term = term
+	r.engine.state.Vote, _ = r.getNewestIdentity()
+	r.storeResult(result)
 }
 
-func (n *Engine) finishRecovery(result *write) {
-	n.state.RaftID, n.state.AssignedIndex = n.getNewestIdentity()
-	if n.state.RaftID == n.unusedRaftID {
-		n.unusedRaftID = n.drawID()
-	}
-	n.recovery.isFinishing = true
+// storeResult ends the recovery. The disk stays stale until result is durable.
+func (r *recovery) storeResult(result *write) {
+	n := r.engine
+	n.state.RaftID, n.state.AssignedIndex = r.getNewestIdentity()
+	r.isFinishing = true
 	n.statistics.RecoveryCount++
-	n.beginIncarnation(result)
+	n.beginIncarnation(result, func() {
+		if n.fence.isStale {
+			n.fence.isStale = false
+			n.fence.saveState()
+		}
+		n.enqueueWrite(&write{onDurable: n.bindToRecovery(func() {
+			n.startRaft()
+			r.completeOverride(nil)
+		})})
+	})
 }
 
-// TrustDisk lets a recovery end with the highest log among the replicas that answer (step 5 of R14). Commits that only
-// the silent replicas hold are lost.
-func (n *Engine) TrustDisk() error {
-	if n.recovery == nil {
-		return errcode.Conflict.Errorf("catalog replica %s is not waiting for the verification of its disk", n.config.Name)
+// bindToRecovery returns a function that calls step unless another recovery has begun since.
+func (n *Engine) bindToRecovery(step func()) func() {
+	current := n.recovery
+	return func() {
+		if n.recovery == current {
+			step()
+		}
 	}
-	if n.recovery.membership.FindByAddress(n.config.Address) == nil {
-		return errcode.Conflict.Errorf("neither the disk of %s nor a replica that answers has a catalog that lists it",
-			n.config.Name)
+}
+
+func (r *recovery) completeOverride(err error) {
+	if pending := r.override; pending != nil {
+		r.override = nil
+		pending.complete(err)
 	}
-	n.config.Logger.Warn("the operator vouched for the disk", "silent_replicas", n.listSilentMembers())
-	n.recovery.isTrusted = true
-	n.evaluateRound()
-	return nil
+}
+
+func (r *recovery) abortOverride() {
+	r.completeOverride(errcode.OutcomeUnknown.Errorf(
+		"catalog replica %s was interrupted: run the command again", r.engine.config.Name))
 }

@@ -1,8 +1,8 @@
 package core
 
 import (
+	"cmp"
 	"fmt"
-	"strings"
 
 	"go.etcd.io/raft/v3"
 
@@ -99,7 +99,8 @@ func (n *Engine) ReportStatus(status *protocol.ClusterStatus) {
 			fmt.Sprintf("start the other replicas, or run: cowstore catalog add %s %s", n.config.Name, n.config.Address),
 			"catalog replica %s has found no catalog that lists its address %s", n.config.Name, n.config.Address)
 	} else if n.recovery == nil && n.election.leaderID == raft.None {
-		addAlert("catalog_no_leader", "start or reconnect a majority of the catalog replicas",
+		obstacle := &consensuspb.Obstacle{Remedy: "start or reconnect a majority of the catalog replicas"}
+		addAlert("catalog_no_leader", formatRemedy(obstacle, n.config.Name, false),
 			"catalog replica %s has no leader", n.config.Name)
 	}
 	replicas := n.ListReplicas().Replicas
@@ -108,23 +109,28 @@ func (n *Engine) ReportStatus(status *protocol.ClusterStatus) {
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
 			Name: name, Role: "catalog", Address: replica.Address, Up: replica.Up, Current: replica.Current,
 		})
-		switch silent := strings.Join(health.GetSilentNames(), ", "); {
+		// A replica of v0.1.0 reports only the silent names.
+		switch obstacle := cmp.Or(health.GetObstacle(), describeSilence(health.GetSilentNames())); {
 		case health == nil:
 			addAlert("catalog_replica_down", "start it, or run: cowstore catalog remove "+name,
 				"catalog replica %s at %s does not answer", name, replica.Address)
-		case silent != "":
-			addAlert("catalog_disk_unverified",
-				fmt.Sprintf(
-					"start %s; if that is impossible, accept the loss of the commits that no other replica has: cowstore "+
-						"catalog trust-disk %s", silent, name),
-				"catalog replica %s cannot verify its disk without an answer from %s", name, silent)
-		case len(replicas) == 1 && n.recovery != nil && n.recovery.isStale:
-			addAlert("catalog_disk_unverified",
-				"restore the current data directory, or accept the loss of commits: cowstore catalog trust-disk "+name,
-				"the only catalog replica, %s, has lost data: %s", name, n.recovery.reason)
+		case health.IsDuplicated:
+			addAlert("catalog_replica_duplicated", "power off the machine that was replaced",
+				"two machines run as catalog replica %s at %s, and fence each other in turn", name, replica.Address)
+		case obstacle != nil:
+			addAlert("catalog_disk_unverified", formatRemedy(obstacle, name, status.Leader != ""),
+				"catalog replica %s cannot verify its disk %s", name, obstacle.Description)
 		case health.IsLowOnSpace:
 			addAlert("catalog_disk_full", "free space in the file system of its data directory",
 				"the disk of catalog replica %s is full", name)
 		}
 	}
+}
+
+func formatRemedy(obstacle *consensuspb.Obstacle, replicaName string, hasLeader bool) string {
+	if hasLeader {
+		return obstacle.Remedy + "; remove the nodes that will not return"
+	}
+	return obstacle.Remedy + "; if that is impossible, accept the loss of the commits that no running replica has: " +
+		cmp.Or(obstacle.OverrideCommand, trustDiskCommand+replicaName)
 }

@@ -9,6 +9,8 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // entryOverhead approximates the memory of an entry without its data.
@@ -48,16 +50,14 @@ func InitializeStorage(
 	machine StateMachine,
 	membership *consensuspb.Membership,
 	self *consensuspb.Member,
+	level feature.Level,
 	incarnation uint64,
 ) error {
-	// A restored state has a far higher index than any term of the group that was lost. Starting at that term keeps a disk
-	// of the lost group, should one reappear, from having the highest log end.
-	term := max(membership.Index-1, 1)
 	state := raftlog.State{
 		Incarnation:   incarnation,
 		RaftID:        self.RaftId,
 		AssignedIndex: self.AssignedIndex,
-		Term:          term,
+		Term:          membership.GetFoundingTerm(),
 		Commit:        membership.Index,
 	}
 	machine.Apply(membership.Index, [][]byte{nil}, consensuspb.EncodeMetadata(state.Term, membership))
@@ -67,7 +67,22 @@ func InitializeStorage(
 	if err := log.Maintain(0); err != nil {
 		return err
 	}
+	if level >= feature.Level2 {
+		if err := log.WriteLocalState(encodeFoundingState(membership, level)); err != nil {
+			return err
+		}
+	}
 	return log.Write(raftlog.Batch{State: state, ResetIndex: membership.Index + 1})
+}
+
+// encodeFoundingState returns a consensuspb.LocalState whose generations fence the machines of earlier eras.
+func encodeFoundingState(membership *consensuspb.Membership, level feature.Level) []byte {
+	var generations consensuspb.Generations
+	for _, member := range membership.Members {
+		founding := &consensuspb.Generation{Address: member.Address, Era: block.GetEra(membership.Index)}
+		generations, _ = generations.Merge(founding)
+	}
+	return consensuspb.MustMarshal(&consensuspb.LocalState{FeatureLevel: level.Encode(), Generations: generations})
 }
 
 // loadStorage reconciles the log with the state machine. isComplete is false if entries between them are missing.

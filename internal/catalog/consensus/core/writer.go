@@ -26,13 +26,19 @@ type write struct {
 	snapshot *consensuspb.Metadata
 	// invalidatesMarker replaces the log write with the invalidation of the restart marker.
 	invalidatesMarker bool
+	// localState, if set, replaces the log write with that of an encoded consensuspb.LocalState.
+	localState []byte
+	// isStale is that of raftlog.Batch.
+	isStale bool
 
 	// messages are released, and onDurable is called, once this write and all earlier ones are durable.
 	messages  []heldMessage
 	onDurable func()
 }
 
-func (w *write) isExclusive() bool { return w.base != nil || w.invalidatesMarker }
+func (w *write) isExclusive() bool {
+	return w.base != nil || w.invalidatesMarker || w.localState != nil
+}
 
 // writer groups the writes that accumulate during one fsync into the next.
 type writer struct {
@@ -92,6 +98,9 @@ func (n *Engine) flushWrites() bool {
 	switch {
 	case first.invalidatesMarker:
 		n.submitWriteStep(LogQueue, "invalidate the restart marker", n.config.Log.Invalidate, n.releaseWrites)
+	case first.localState != nil:
+		store := func() error { return n.config.Log.WriteLocalState(first.localState) }
+		n.submitWriteStep(LogQueue, "store the generations", store, n.releaseWrites)
 	case first.snapshot != nil:
 		n.submitWriteStep(ApplyQueue, "install a snapshot", n.config.Machine.InstallSnapshot, n.submitBatch)
 	case first.mustSync:
@@ -140,7 +149,7 @@ func (n *Engine) retryWrite() {
 func mergeWrites(writes []*write) raftlog.Batch {
 	var batch raftlog.Batch
 	for _, w := range writes {
-		batch.State = w.state
+		batch.State, batch.IsStale = w.state, w.isStale
 		if w.base != nil {
 			batch.ResetIndex = w.base.index + 1
 		}

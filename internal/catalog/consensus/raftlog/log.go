@@ -13,6 +13,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/timbrel-animation/cowstore/internal/base/slotfile"
 )
 
 const (
@@ -50,6 +52,8 @@ type Batch struct {
 	Entries []*raftpb.Entry
 	// ResetIndex, if nonzero, discards every stored entry, and is the index of the next one.
 	ResetIndex uint64
+	// IsStale keeps the marker from accepting the log. Invalidate must precede such a batch.
+	IsStale bool
 }
 
 // Log is an open log. Maintain and NeedsMaintenance may run concurrently with Write and Invalidate.
@@ -58,6 +62,7 @@ type Log struct {
 	lock       io.Closer
 	directory  vfs.File
 	markerFile vfs.File
+	localState slotfile.File
 
 	activeFile   vfs.File // nil if the next Write must begin a segment
 	activeSalt   uint64
@@ -104,6 +109,9 @@ func (l *Log) Write(batch Batch) error {
 		return err
 	}
 	l.trackRecord(header, len(batch.Entries))
+	if batch.IsStale {
+		return nil
+	}
 	l.isCurrent = true
 	return l.writeMarker(marker{Incarnation: l.incarnation, Sequence: l.sequence})
 }

@@ -34,6 +34,8 @@ type Contents struct {
 	FirstIndex uint64
 	Entries    []*raftpb.Entry
 	Freshness  Freshness
+	// LocalState is the value of the last WriteLocalState, or nil.
+	LocalState []byte
 }
 
 // Open locks the directory, creating it if necessary, and reads the log. What it returns is durable.
@@ -59,6 +61,9 @@ func (l *Log) load(contents *Contents) error {
 	}
 	if len(l.segments) > 0 && l.activeFile == nil {
 		contents.Freshness = Stale
+	}
+	if err := l.loadLocalState(contents); err != nil {
+		return err
 	}
 	l.isCurrent = contents.Freshness == Current
 	// The previous process may have ended between a write and its fsync, or because that fsync failed. Linux then keeps

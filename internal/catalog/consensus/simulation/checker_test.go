@@ -19,10 +19,13 @@ const livenessTimeout = time.Minute
 // history is what any replica has ever applied, and what clients were told. An applied entry counts as acknowledged.
 type history struct {
 	// hashes holds the state machine's hash at each index.
-	hashes     []uint64
-	metadata   map[uint64][]byte
-	membership *consensuspb.Membership
-	leaders    map[uint64]*process
+	hashes    map[uint64]uint64
+	lastIndex uint64
+	// retainedIndex is the end of the log from which the last era began.
+	retainedIndex uint64
+	metadata      map[uint64][]byte
+	membership    *consensuspb.Membership
+	leaders       map[uint64]*process
 	// proposals is indexed by the number in each command.
 	proposals []*request
 }
@@ -40,20 +43,18 @@ func (r *request) isAcknowledged() bool { return r.isComplete && r.err == nil }
 func (r *request) isRefused() bool { return r.err != nil && !errors.Is(r.err, errcode.OutcomeUnknown) }
 
 func newHistory() history {
-	return history{hashes: []uint64{0}, metadata: map[uint64][]byte{}, leaders: map[uint64]*process{}}
+	return history{hashes: map[uint64]uint64{}, metadata: map[uint64][]byte{}, leaders: map[uint64]*process{}}
 }
-
-func (h *history) getLastIndex() uint64 { return uint64(len(h.hashes) - 1) }
 
 func (w *world) checkAppliedEntry(r *replica, state machineState, command []byte) {
 	h := &w.history
-	if state.Index <= h.getLastIndex() {
-		if h.hashes[state.Index] != state.Hash {
+	if hash, found := h.hashes[state.Index]; found {
+		if hash != state.Hash {
 			w.failf("%s diverges at index=%d", r.name, state.Index)
 		}
 		return
 	}
-	h.hashes = append(h.hashes, state.Hash)
+	h.hashes[state.Index], h.lastIndex = state.Hash, max(h.lastIndex, state.Index)
 	if len(command) > 0 {
 		proposal := h.proposals[binary.LittleEndian.Uint32(command)]
 		if proposal.index != 0 || proposal.isRefused() {
@@ -70,7 +71,7 @@ func (w *world) checkMetadata(r *replica, state machineState) {
 		w.failf("%s has another term or membership at index=%d", r.name, state.Index)
 	}
 	h.metadata[state.Index] = state.Metadata
-	if !found && state.Index == h.getLastIndex() && !bytes.Equal(h.metadata[state.Index-1], state.Metadata) {
+	if !found && state.Index == h.lastIndex && !bytes.Equal(h.metadata[state.Index-1], state.Metadata) {
 		metadata, err := consensuspb.DecodeMetadata(state.Metadata)
 		require.NoError(w.t, err)
 		h.membership = metadata.Membership
@@ -108,7 +109,7 @@ func (w *world) read(r *replica) *request { return w.startRead(r, (*core.Engine)
 
 // startRead checks linearizability: a successful read sees every entry that any replica had applied when it began.
 func (w *world) startRead(r *replica, method func(*core.Engine, func(error))) *request {
-	read, requiredIndex := &request{}, w.history.getLastIndex()
+	read, requiredIndex := &request{}, w.history.lastIndex
 	r.callNode(func(node *core.Engine) {
 		method(node, func(err error) {
 			w.completeRequest(read, "read", err)

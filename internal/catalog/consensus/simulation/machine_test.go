@@ -6,7 +6,10 @@ import (
 	"hash/crc64"
 	"io"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog/logtest"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 var hashTable = crc64.MakeTable(crc64.ISO)
@@ -88,4 +91,28 @@ func (m *machine) InstallSnapshot() error {
 	}
 	m.states, m.staged = []machineState{*m.staged}, nil
 	return nil
+}
+
+func (m *machine) ListBlockServers() (level feature.Level, servers []core.BlockServer, err error) {
+	for _, s := range m.replica.world.servers {
+		if !s.isRemoved {
+			servers = append(servers, s.BlockServer)
+		}
+	}
+	return m.replica.world.level, servers, nil
+}
+
+// PlanEra reports no revision, so only the witnesses keep an era from being used twice.
+func (m *machine) PlanEra(bool) (core.EraPlan, error) { return core.EraPlan{Apply: m.beginEra}, nil }
+
+func (m *machine) beginEra(commands [][]byte, index uint64, metadata []byte) {
+	w, state := m.replica.world, machineState{Index: index, Hash: index, Metadata: metadata}
+	if block.GetEra(index) <= block.GetEra(w.history.lastIndex) {
+		w.failf("%s begins era=%d again", m.replica.name, block.GetEra(index))
+	}
+	w.history.retainedIndex = m.getState().Index + uint64(len(commands))
+	w.checkAppliedEntry(m.replica, state, nil)
+	w.checkMetadata(m.replica, state)
+	w.recordEvent(m.replica, "new era")
+	m.states = append(m.states, state)
 }

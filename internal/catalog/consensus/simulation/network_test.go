@@ -39,6 +39,9 @@ type network struct {
 
 func (w *world) sendPacket(p packet) {
 	n := &w.network
+	if !p.from.hasAddress() {
+		return
+	}
 	if n.observe != nil {
 		n.observe(p)
 	}
@@ -47,12 +50,19 @@ func (w *world) sendPacket(p packet) {
 		return
 	}
 	for isSent := !w.drawEvent(n.lossRate); isSent; isSent = w.drawEvent(n.duplicateRate) {
-		delay := linkLatency + p.from.sendDelay + p.from.queueDelay
-		if w.drawEvent(n.delayRate) || p.hasType(raftpb.MsgVote, raftpb.MsgVoteResp) && w.drawEvent(n.voteDelayRate) {
-			delay += w.drawDuration(pickValue(w, 5*time.Millisecond, 100*time.Millisecond, 4*time.Second))
+		delay := linkLatency + p.from.sendDelay + p.from.queueDelay + w.drawPacketDelay(n.delayRate)
+		if p.hasType(raftpb.MsgVote, raftpb.MsgVoteResp) {
+			delay += w.drawPacketDelay(n.voteDelayRate)
 		}
 		w.schedule(delay, p.deliver)
 	}
+}
+
+func (w *world) drawPacketDelay(probability float64) time.Duration {
+	if !w.drawEvent(probability) {
+		return 0
+	}
+	return w.drawDuration(pickValue(w, 5*time.Millisecond, 100*time.Millisecond, 4*time.Second))
 }
 
 // blockPackets replaces the filter, and returns the packets that the previous one blocked.

@@ -20,10 +20,10 @@ var (
 
 // process implements core.Environment for one Node.
 type process struct {
-	replica   *replica
-	node      *core.Engine
-	startTime time.Duration
-	queues    [core.QueueCount]taskQueue
+	replica                 *replica
+	node                    *core.Engine
+	startTime, lastTickTime time.Duration
+	queues                  [core.QueueCount]taskQueue
 	// pausedEvents run in order when the pause ends.
 	pausedEvents []func()
 	// fetchResult is set once the response to FetchImage has arrived.
@@ -83,6 +83,8 @@ func (p *process) scheduleResume() {
 
 func (p *process) tick() {
 	p.node.Tick(p.Now() * p.replica.cpuShare)
+	p.lastTickTime = p.Now()
+	p.receiveHeartbeat()
 	p.post(core.TickInterval, p.tick)
 }
 

@@ -22,15 +22,26 @@ const (
 )
 
 var (
-	seedCount = flag.Uint64("seeds", defaultSeedCount, "the number of seeds of TestRandomFaults")
-	firstSeed = flag.Uint64("first-seed", 1, "the first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", defaultSeedCount, "the number of seeds of each random test")
+	firstSeed = flag.Uint64("first-seed", 1, "the first seed of each random test")
 )
 
 func TestRandomFaults(t *testing.T) {
+	runSeeds(t, runRandomFaults, "EIO", "ENOSPC", "corruption", "disk replacement", "follower read", "leadership transfer",
+		"log copy", "member added", "member removed", "proposal with unknown outcome", "read acknowledged", "reboot",
+		"rejoin", "snapshot")
+}
+
+func runSeeds(t *testing.T, runSeed func(*testing.T, uint64) *world, expectedEvents ...string) {
 	totals := map[string]uint64{}
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
-			for name, count := range runRandomFaults(t, seed).counts {
+			defer func() {
+				if failure := recover(); failure != nil {
+					t.Fatalf("panic: %v\n%s", failure, debug.Stack())
+				}
+			}()
+			for name, count := range runSeed(t, seed).counts {
 				totals[name] += count
 			}
 		})
@@ -41,18 +52,15 @@ func TestRandomFaults(t *testing.T) {
 	if *seedCount < defaultSeedCount {
 		return
 	}
-	for _, name := range []string{
-		"EIO", "ENOSPC", "corruption", "disk replacement", "follower read", "leadership transfer", "log copy", "member added",
-		"member removed",
-		"proposal with unknown outcome", "read acknowledged", "reboot", "rejoin", "snapshot",
-	} {
+	for _, name := range expectedEvents {
 		require.Positive(t, totals[name], "no run had the event %q", name)
 	}
 }
 
 func TestSeedReproducesItsRun(t *testing.T) {
-	for seed := range uint64(10) {
-		first, second := runRandomFaults(t, seed), runRandomFaults(t, seed)
+	for seed := range uint64(14) {
+		runSeed := []func(*testing.T, uint64) *world{runRandomFaults, runRandomDisasters}[seed/10]
+		first, second := runSeed(t, seed), runSeed(t, seed)
 		require.Equal(t, first.eventCount, second.eventCount)
 		require.Equal(t, first.history.hashes, second.history.hashes)
 		require.Equal(t, first.counts, second.counts)
@@ -69,29 +77,19 @@ type faultInjector struct {
 	targetedCrashRate float64
 	maxDowntime       time.Duration
 
-	images map[*replica][]diskImage
+	images map[string][]diskImage
 	// isEstablished holds the replicas that have been voters, and whose removal was never requested.
-	isEstablished map[*replica]bool
+	isEstablished map[string]bool
 	// catchUpProposals holds a proposal that was made after each process had finished its recovery.
 	catchUpProposals map[*process]*request
 }
 
-func runRandomFaults(t *testing.T, seed uint64) (w *world) {
-	defer func() {
-		if failure := recover(); failure != nil {
-			t.Fatalf("seed=%d panicked: %v\n%s", seed, failure, debug.Stack())
-		}
-	}()
+func runRandomFaults(t *testing.T, seed uint64) *world {
 	memberCount, spareCount := []int{3, 5, 3, 5, 3, 1, 4}[seed%7], []int{0, 0, 2}[seed%3]
-	w = newWorld(t, seed, memberCount, spareCount)
+	w := newWorld(t, seed, memberCount, spareCount)
 	injector := newFaultInjector(w)
-	for _, r := range w.replicas {
-		r.start()
-	}
-	for w.now < faultDuration {
-		injector.runStep()
-		w.runFor(stepInterval)
-	}
+	w.startReplicas()
+	injector.runSteps(faultDuration)
 	w.checkLiveness()
 	for _, r := range w.replicas {
 		r.kill()
@@ -99,23 +97,25 @@ func runRandomFaults(t *testing.T, seed uint64) (w *world) {
 	return w
 }
 
-func newFaultInjector(w *world) *faultInjector {
-	f := &faultInjector{
-		world:             w,
-		requestRate:       pickValue(w, 0.1, 0.5, 0.8),
-		partitionRate:     pickValue(w, 0, 0.02, 0.06),
-		crashRate:         pickValue(w, 0.005, 0.03, 0.1),
-		groupRebootRate:   pickValue(w, 0, 0, 0.004),
-		conditionRate:     pickValue(w, 0, 0.02, 0.08),
-		operatorRate:      pickValue(w, 0.005, 0.05),
-		rebootRate:        pickValue(w, 0.05, 0.5),
-		damageRate:        pickValue(w, 0, 0.3, 0.9),
-		targetedCrashRate: pickValue(w, 0, 0.02, 0.2),
-		maxDowntime:       pickValue(w, 10*time.Millisecond, 300*time.Millisecond, 2*time.Second),
-		images:            map[*replica][]diskImage{},
-		isEstablished:     map[*replica]bool{},
-		catchUpProposals:  map[*process]*request{},
+func newIdleInjector(w *world) *faultInjector {
+	return &faultInjector{
+		world: w, images: map[string][]diskImage{}, isEstablished: map[string]bool{},
+		catchUpProposals: map[*process]*request{},
 	}
+}
+
+func newFaultInjector(w *world) *faultInjector {
+	f := newIdleInjector(w)
+	f.requestRate = pickValue(w, 0.1, 0.5, 0.8)
+	f.partitionRate = pickValue(w, 0, 0.02, 0.06)
+	f.crashRate = pickValue(w, 0.005, 0.03, 0.1)
+	f.groupRebootRate = pickValue(w, 0, 0, 0.004)
+	f.conditionRate = pickValue(w, 0, 0.02, 0.08)
+	f.operatorRate = pickValue(w, 0.005, 0.05)
+	f.rebootRate = pickValue(w, 0.05, 0.5)
+	f.damageRate = pickValue(w, 0, 0.3, 0.9)
+	f.targetedCrashRate = pickValue(w, 0, 0.02, 0.2)
+	f.maxDowntime = pickValue(w, 10*time.Millisecond, 300*time.Millisecond, 2*time.Second)
 	w.network = network{
 		lossRate: pickValue(w, 0, 0.02, 0.15), duplicateRate: pickValue(w, 0, 0.1), delayRate: pickValue(w, 0.01, 0.1, 0.3),
 		voteDelayRate: pickValue(w, 0, 0.6), observe: f.observePacket,
@@ -132,6 +132,12 @@ func (f *faultInjector) pickReplica() *replica {
 	return pickValue(f.world, f.replicas...)
 }
 
+func (f *faultInjector) runSteps(duration time.Duration) {
+	for deadline := f.now + duration; f.now < deadline; f.runFor(stepInterval) {
+		f.runStep()
+	}
+}
+
 func (f *faultInjector) runStep() {
 	for _, r := range f.replicas {
 		// Every replica that believes that it leads gets requests, so a deposed leader does too.
@@ -144,7 +150,7 @@ func (f *faultInjector) runStep() {
 		}
 		f.trackCatchUp(r)
 		if f.drawEvent(0.02) {
-			f.images[r] = append(f.images[r], r.copyImage())
+			f.images[r.name] = append(f.images[r.name], r.copyImage())
 		}
 	}
 	if f.drawEvent(f.partitionRate) {
@@ -169,8 +175,8 @@ func (f *faultInjector) runStep() {
 
 // trackCatchUp ends a replica's damage once it is a voter that has applied a proposal made after its recovery.
 func (f *faultInjector) trackCatchUp(r *replica) {
-	if _, found := f.isEstablished[r]; !found && f.history.membership.FindByAddress(r.name).IsVoter() {
-		f.isEstablished[r] = true
+	if _, found := f.isEstablished[r.name]; !found && f.history.membership.FindByAddress(r.name).IsVoter() {
+		f.isEstablished[r.name] = true
 	}
 	proposal, leader := f.catchUpProposals[r.process], f.findLeader()
 	switch {
@@ -205,7 +211,7 @@ func (f *faultInjector) crashReplica(r *replica) {
 func (f *faultInjector) isWithinFaultLimit(damaged, removed *replica) bool {
 	memberCount, damagedCount := 0, 0
 	for _, r := range f.replicas {
-		if f.isEstablished[r] && r != removed {
+		if f.isEstablished[r.name] && r != removed {
 			memberCount++
 		}
 		if r.isDamaged || r == damaged {
@@ -216,7 +222,7 @@ func (f *faultInjector) isWithinFaultLimit(damaged, removed *replica) bool {
 }
 
 func (f *faultInjector) damageDisk(r *replica) {
-	images := f.images[r]
+	images := f.images[r.name]
 	switch kind := f.random.IntN(4); {
 	case kind == 0 || len(images) == 0:
 		r.eraseDisk()
@@ -273,24 +279,25 @@ func (f *faultInjector) changePartition() {
 	f.deliverPackets(slices.DeleteFunc(blocked, func(packet) bool { return f.drawEvent(0.7) }))
 }
 
+func (f *faultInjector) countSuccess(r *replica, eventName string) func(error) {
+	return func(err error) {
+		if err == nil {
+			f.recordEvent(r, eventName)
+		}
+	}
+}
+
 func (f *faultInjector) runOperatorCommand(leader *core.Engine) {
 	if f.now >= faultDuration {
 		return
 	}
 	r := pickValue(f.world, f.replicas...)
-	countSuccess := func(name string) func(error) {
-		return func(err error) {
-			if err == nil {
-				f.recordEvent(r, name)
-			}
-		}
-	}
 	switch {
 	case f.history.membership.FindByAddress(r.name) == nil:
-		leader.AddMember(r.name, r.name, countSuccess("member added"))
+		leader.AddMember(r.name, r.name, f.countSuccess(r, "member added"))
 	case f.drawEvent(0.15) && f.isWithinFaultLimit(nil, r):
-		f.isEstablished[r] = false
-		leader.RemoveMember(r.name, countSuccess("member removed"))
+		f.isEstablished[r.name] = false
+		leader.RemoveMember(r.name, f.countSuccess(r, "member removed"))
 	default:
 		leader.TransferLeadership()
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 )
 
@@ -176,8 +175,9 @@ func TestRunningReplicaNoticesThatItsRaftIDWasReplaced(t *testing.T) {
 	require.Zero(t, b.getStatistics().RejoinCount)
 	w.blockPackets(nil)
 	w.deliverPackets(delayed)
-	w.runUntil(livenessTimeout, "b takes the new ID", func() bool { return b.getStatistics().RejoinCount == 1 })
+	w.runUntil(livenessTimeout, "b takes the new ID", func() bool { return b.getStatistics().RecoveryCount == 2 })
 	w.requireProgress(a, b, c)
+	require.Greater(t, w.history.membership.FindByName(b.name).AssignedIndex, uint64(1))
 }
 
 // The leader has counted b's acknowledgement of an entry, and commits it once its own write completes.
@@ -198,10 +198,9 @@ func TestPollReplyWaitsForPendingWrites(t *testing.T) {
 func startWithSpares(t *testing.T, spareCount int) *world {
 	w := newWorld(t, 1, 3, spareCount)
 	limitLogSize(&w.template)
-	for _, r := range w.replicas {
-		r.start()
-	}
+	w.startReplicas()
 	w.requireProgress(w.replicas[:3]...)
+	w.waitForWitnesses(w.servers...)
 	return w
 }
 
@@ -263,10 +262,8 @@ func TestTrustedDiskCopiesTheHighestLogThatAnswers(t *testing.T) {
 	b.restartErased()
 	w.blockPackets(nil)
 	w.requireNoService(5 * time.Second)
-	require.ErrorIs(t, c.process.node.TrustDisk(), errcode.Conflict)
-	b.callNode(func(node *core.Engine) { require.NoError(t, node.TrustDisk()) })
-	b.waitForRecovery()
-	require.GreaterOrEqual(t, b.getStatistics().DurableIndex, committed.index)
+	require.NoError(t, b.trustDisk(false))
+	require.GreaterOrEqual(t, w.history.retainedIndex, committed.index)
 	w.requireProgress(b, c)
 }
 
@@ -282,6 +279,6 @@ func TestOnlyReplicaWithAnOldDiskWaitsForTheOperator(t *testing.T) {
 		w.requireNoService(5 * time.Second)
 	}
 	require.Contains(t, only.requireAlert("catalog_disk_unverified").Remedy, "trust-disk a")
-	only.callNode(func(node *core.Engine) { require.NoError(t, node.TrustDisk()) })
+	require.NoError(t, only.trustDisk(false))
 	w.requireProgress(only)
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"syscall"
 	"time"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog/logtest"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // replica is one machine: what outlasts a process, and the faults that are in force.
@@ -24,6 +26,8 @@ type replica struct {
 	diskImage
 	// process is nil while the replica is stopped.
 	process *process
+	// detached is the other machine of this name, which has lost the address, or nil.
+	detached *replica
 	// isDamaged is true from the loss of durable data until the replica has caught up as a voter.
 	isDamaged bool
 	// mayNeedRecovery is false if the next start must be an ordinary one.
@@ -75,6 +79,33 @@ func (r *replica) getStatistics() core.Statistics {
 	return r.process.node.Statistics()
 }
 
+func (r *replica) listAlerts() []*protocol.Alert {
+	status := &protocol.ClusterStatus{}
+	if r.process != nil {
+		r.process.node.ReportStatus(status)
+	}
+	return status.Alerts
+}
+
+func (r *replica) hasAddress() bool { return r.world.getReplica(r.name) == r }
+
+// replaceMachine gives the address to a spare machine that has image as its disk. r keeps running.
+func (r *replica) replaceMachine(image diskImage) (spare *replica) {
+	r.detached = newReplica(r.world, r.name)
+	r.detached.replaceDisk(image)
+	spare = r.moveAddress()
+	spare.start()
+	return spare
+}
+
+// moveAddress gives the address to the detached machine, and returns it.
+func (r *replica) moveAddress() *replica {
+	w, other := r.world, r.detached
+	w.replicas[slices.Index(w.replicas, r)], other.detached = other, r
+	w.recordEvent(r, "address move")
+	return other
+}
+
 func (r *replica) injectDiskFault(operation logtest.Operation) error {
 	if r.operationsUntilFailure == 1 {
 		return syscall.EIO
@@ -103,6 +134,7 @@ func (r *replica) start() {
 	p, config := &process{replica: r, startTime: w.now}, w.template
 	config.Name, config.Address, config.Environment, config.Log, config.Machine = r.name, r.name, p, log, r.machine
 	config.Random, config.Logger = rand.New(rand.NewPCG(w.random.Uint64(), 0)), slog.New(slog.DiscardHandler)
+	config.Cluster = r.machine
 	if *traceEvents {
 		config.Logger = slog.New(slog.NewTextHandler(r, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
@@ -154,6 +186,7 @@ func (r *replica) replaceDisk(image diskImage) {
 	r.kill()
 	r.diskImage, r.isDamaged, r.mayNeedRecovery = image, true, true
 	r.diskImage = r.copyImage()
+	r.machine.replica = r
 	r.world.recordEvent(r, "disk replacement")
 }
 

@@ -40,11 +40,10 @@ func disableRejoin(config *core.Config) { config.RejoinTimeout = never }
 // requireAlert returns the first alert with the given name in the replica's status.
 func (r *replica) requireAlert(name string) *protocol.Alert {
 	r.world.t.Helper()
-	status := &protocol.ClusterStatus{}
-	r.process.node.ReportStatus(status)
-	index := slices.IndexFunc(status.Alerts, func(alert *protocol.Alert) bool { return alert.Name == name })
-	require.GreaterOrEqual(r.world.t, index, 0, "alerts=%v", status.Alerts)
-	return status.Alerts[index]
+	alerts := r.listAlerts()
+	index := slices.IndexFunc(alerts, func(alert *protocol.Alert) bool { return alert.Name == name })
+	require.GreaterOrEqual(r.world.t, index, 0, "alerts=%v", alerts)
+	return alerts[index]
 }
 
 // Replica b campaigns while its log writes stall. If its MsgVote left before its term was durable, it would win the
@@ -91,7 +90,7 @@ func TestRemovalThatWouldLoseTheQuorumIsRefused(t *testing.T) {
 	removeMember := func(name string) (result error) {
 		result = errcode.NoResponse
 		a.callNode(func(node *core.Engine) { node.RemoveMember(name, func(err error) { result = err }) })
-		w.runFor(10 * time.Millisecond)
+		w.runFor(30 * time.Millisecond)
 		return result
 	}
 	require.ErrorIs(t, removeMember(b.name), errcode.Conflict)

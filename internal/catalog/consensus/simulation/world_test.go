@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 const never = 1000 * time.Hour
@@ -52,21 +53,33 @@ type world struct {
 	// template holds the limits of the processes that start from now on.
 	template core.Config
 	replicas []*replica
-	network  network
-	history  history
+	servers  []*server
+	// level is the feature level that every state machine reports.
+	level   feature.Level
+	network network
+	history history
 	// counts tells how often each fault and each recovery path occurred.
 	counts map[string]uint64
 }
 
 // newWorld bootstraps memberCount replicas, and adds spareCount with empty disks. It starts none.
 func newWorld(t *testing.T, seed uint64, memberCount, spareCount int) *world {
+	return newWorldAtLevel(t, seed, memberCount, spareCount, feature.SupportedLevel)
+}
+
+func newWorldAtLevel(t *testing.T, seed uint64, memberCount, spareCount int, level feature.Level) *world {
 	w := &world{t: t, random: rand.New(rand.NewPCG(seed, 14)), history: newHistory(), counts: map[string]uint64{}}
 	w.template = core.Config{MaxLogSize: 1 << 20, MaxMessageSize: 1 << 20, RejoinTimeout: 3 * time.Second}
+	w.level = level
+	for range initialServerCount {
+		w.addServer("rack")
+	}
 	membership := &consensuspb.Membership{Index: 1}
 	for index := range memberCount + spareCount {
 		r := newReplica(w, string(rune('a'+index)))
-		w.replicas, w.template.Peers = append(w.replicas, r), append(w.template.Peers, r.name)
+		w.replicas = append(w.replicas, r)
 		if index < memberCount {
+			w.template.Peers = append(w.template.Peers, r.name)
 			membership.Members = append(membership.Members, &consensuspb.Member{
 				Name: r.name, Address: r.name, RaftId: uint64(index + 1), AssignedIndex: 1, Role: consensuspb.Role_ROLE_VOTER,
 			})
@@ -75,7 +88,8 @@ func newWorld(t *testing.T, seed uint64, memberCount, spareCount int) *world {
 	for index, r := range w.replicas[:memberCount] {
 		log, _, err := raftlog.Open(r.getLogOptions())
 		require.NoError(t, err)
-		require.NoError(t, core.InitializeStorage(log, r.machine, membership, membership.Members[index], w.random.Uint64()|1))
+		self := membership.Members[index]
+		require.NoError(t, core.InitializeStorage(log, r.machine, membership, self, level, w.random.Uint64()|1))
 	}
 	return w
 }
@@ -108,7 +122,7 @@ func (w *world) runUntil(timeout time.Duration, description string, condition fu
 func (w *world) failf(format string, arguments ...any) {
 	w.t.Helper()
 	for _, r := range w.replicas {
-		w.t.Logf("%s: is_running=%t %+v", r.name, r.process != nil, r.getStatistics())
+		w.t.Logf("%s: is_running=%t %+v alerts=%v", r.name, r.process != nil, r.getStatistics(), r.listAlerts())
 	}
 	w.t.Fatalf("time=%s membership={%v}: %s", w.now, w.history.membership, fmt.Sprintf(format, arguments...))
 }

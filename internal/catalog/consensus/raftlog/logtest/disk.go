@@ -115,6 +115,14 @@ func (d *Disk) OpenReadWrite(filePath string, _ vfs.DiskWriteCategory, _ ...vfs.
 	return d.files[name], nil
 }
 
+// Open implements vfs.FS.
+func (d *Disk) Open(filePath string, _ ...vfs.OpenOption) (vfs.File, error) {
+	if target := d.files[path.Base(filePath)]; target != nil {
+		return target, nil
+	}
+	return nil, fs.ErrNotExist
+}
+
 // Rename implements vfs.FS.
 func (d *Disk) Rename(oldPath, newPath string) error {
 	err := d.Fault(Rename)
@@ -154,7 +162,7 @@ func (d *Disk) MkdirAll(string, fs.FileMode) error { return nil }
 func (d *Disk) PathJoin(elements ...string) string { return path.Join(elements...) }
 
 // PathDir implements vfs.FS.
-func (d *Disk) PathDir(string) string { return "/" }
+func (d *Disk) PathDir(filePath string) string { return path.Dir(filePath) }
 
 type directory struct{ *file }
 
