@@ -1,11 +1,13 @@
 package namespace
 
 import (
+	"context"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -24,12 +26,15 @@ func applyRenewLease(tx *state.Tx, command *catalogpb.RenewLease) (*protocol.Ren
 		grant.ObservedEpochTooOld = true
 		return &protocol.RenewLeaseResponse{Grant: grant}, nil
 	}
-	requestedPins := slices.Compact(slices.Sorted(slices.Values(request.PinnedVersions)))
+	requestedPins := sortPins(request)
 	if request.Sequence > renewed.Sequence {
 		renewed.Sequence = request.Sequence
 		// Purges have relied on the earlier value, so it never falls.
 		renewed.ObservedEpoch = max(renewed.ObservedEpoch, observedEpoch)
-		replacePins(tx, renewed.id, renewed.filterPins(tx, command.Caller, requestedPins))
+		if state.GetLevel(tx) < feature.Level2 {
+			command.RefusedPins = findRefusedPins(tx, command)
+		}
+		replacePins(tx, renewed.id, subtractSorted(requestedPins, command.RefusedPins))
 		renewed.dropResults(tx, request)
 		renewed.extend(tx)
 	}
@@ -37,14 +42,37 @@ func applyRenewLease(tx *state.Tx, command *catalogpb.RenewLease) (*protocol.Ren
 	return &protocol.RenewLeaseResponse{Grant: grant, RejectedPins: subtractSorted(requestedPins, heldPins)}, nil
 }
 
-// filterPins omits the new pins on versions that caller may not read. A pin that the lease holds outlasts its grant.
-func (l *lease) filterPins(reader state.Reader, caller *catalogpb.Caller, requestedPins []uint64) []uint64 {
-	permissions := loadCallerPermissions(reader, caller)
-	newPins := subtractSorted(requestedPins, pins.Get(reader, l.getKey()).GetVersions())
-	forbiddenPins := slices.DeleteFunc(newPins, func(version uint64) bool {
-		return !isVersionForbidden(reader, permissions, version)
+func sortPins(request *protocol.RenewLeaseRequest) []uint64 {
+	return slices.Compact(slices.Sorted(slices.Values(request.PinnedVersions)))
+}
+
+// findRefusedPins returns the new pins on versions that do not exist or that the caller may not read. A pin that the
+// lease holds outlasts its grant.
+func findRefusedPins(reader state.Reader, command *catalogpb.RenewLease) []uint64 {
+	permissions := loadCallerPermissions(reader, command.Caller)
+	if permissions.IsAdmin() {
+		return nil
+	}
+	heldPins := pins.Get(reader, state.NewKey(command.Request.Lease)).GetVersions()
+	return slices.DeleteFunc(subtractSorted(sortPins(command.Request), heldPins), func(version uint64) bool {
+		return versions.Has(reader, state.NewKey(version)) && !isVersionForbidden(reader, permissions, version)
 	})
-	return subtractSorted(requestedPins, forbiddenPins)
+}
+
+// screenPins sets command.RefusedPins. It follows the path of each new pin, which is too long for the state machine.
+func (s *Service) screenPins(ctx context.Context, command *catalogpb.RenewLease) error {
+	if len(command.Request.PinnedVersions) == 0 {
+		return nil
+	}
+	screen := func(reader state.Reader) error {
+		command.RefusedPins = findRefusedPins(reader, command)
+		return nil
+	}
+	if err := s.options.Database.ReadLocal(screen); len(command.RefusedPins) == 0 {
+		return err
+	}
+	// The local state may lack a recent version or grant.
+	return s.options.Database.Read(ctx, screen)
 }
 
 // dropResults closes the abandoned transactions and deletes the results that the client no longer needs.

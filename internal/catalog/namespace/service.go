@@ -109,9 +109,11 @@ func (s *Service) RenewLease(
 	if err := validateRenewal(request); err != nil {
 		return nil, err
 	}
-	response, err := renewLeaseCommand.Propose(ctx, s.options.Database, &catalogpb.RenewLease{
-		Caller: s.newCaller(ctx), Request: request,
-	})
+	command := &catalogpb.RenewLease{Caller: s.newCaller(ctx), Request: request}
+	if err := s.screenPins(ctx, command); err != nil {
+		return nil, err
+	}
+	response, err := renewLeaseCommand.Propose(ctx, s.options.Database, command)
 	if err != nil {
 		return nil, err
 	}

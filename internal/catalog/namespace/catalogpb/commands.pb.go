@@ -103,9 +103,11 @@ func (x *Caller) GetClient() *protocol.ClientInfo {
 }
 
 type RenewLease struct {
-	state         protoimpl.MessageState      `protogen:"open.v1"`
-	Caller        *Caller                     `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Request       *protocol.RenewLeaseRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	state   protoimpl.MessageState      `protogen:"open.v1"`
+	Caller  *Caller                     `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
+	Request *protocol.RenewLeaseRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
+	// The sorted new pins that the leader has refused. At feature level 1, each replica derives them instead.
+	RefusedPins   []uint64 `protobuf:"varint,15,rep,packed,name=refused_pins,json=refusedPins,proto3" json:"refused_pins,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -150,6 +152,13 @@ func (x *RenewLease) GetCaller() *Caller {
 func (x *RenewLease) GetRequest() *protocol.RenewLeaseRequest {
 	if x != nil {
 		return x.Request
+	}
+	return nil
+}
+
+func (x *RenewLease) GetRefusedPins() []uint64 {
+	if x != nil {
+		return x.RefusedPins
 	}
 	return nil
 }
@@ -1155,11 +1164,12 @@ const file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc = "" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\x10R\x04time\x12#\n" +
 	"\rcredential_id\x18\x04 \x01(\x06R\fcredentialId\x12,\n" +
-	"\x06client\x18\x0f \x01(\v2\x14.cowstore.ClientInfoR\x06client\"u\n" +
+	"\x06client\x18\x0f \x01(\v2\x14.cowstore.ClientInfoR\x06client\"\x98\x01\n" +
 	"\n" +
 	"RenewLease\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x125\n" +
-	"\arequest\x18\x02 \x01(\v2\x1b.cowstore.RenewLeaseRequestR\arequest\"|\n" +
+	"\arequest\x18\x02 \x01(\v2\x1b.cowstore.RenewLeaseRequestR\arequest\x12!\n" +
+	"\frefused_pins\x18\x0f \x03(\x04R\vrefusedPins\"|\n" +
 	"\fReleaseLease\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12$\n" +
