@@ -9,7 +9,7 @@ import (
 )
 
 // A write with O_APPEND is complete in itself, so it leaves its handle clean. A draft without dirty handles is
-// published by a timer, whatever becomes of its writers, and after a conflict it moves to the end of the newest version.
+// published by a timer, whatever becomes of its writers, and after a conflict it moves behind the newest version.
 
 const (
 	appendCommitDelay = 2 * time.Second

@@ -43,8 +43,8 @@ func (s *supervisor) serveName(header *fuse.InHeader, handle func() fuse.Status,
 	}
 	start := time.Now()
 	status, isLate := s.runWatched(header, s.timeout, handle, func(cause syscall.Errno) syscall.Errno {
-		if cause == syscall.EINTR {
-			return cause
+		if cause != syscall.ETIMEDOUT {
+			return syscall.EINTR
 		}
 		s.breaker.recordFailure()
 		return syscall.EIO
@@ -73,35 +73,45 @@ func (s *supervisor) serveFile(
 	header *fuse.InHeader, handleID uint64, kind fileRequestKind, handle func() fuse.Status,
 ) fuse.Status {
 	file := s.volume.files.getHandle(handleID)
-	// The kernel serializes the writes to a file, and repeats a failed read.
-	if last := file.inode.timedOutAt.Load(); kind != closeRequest && last != nil && time.Since(*last) < queueDrainTimeout {
+	n, start, hasCompleted := file.inode, time.Now(), false
+	if n.isQueuedBehindTimeout(kind) {
 		return fuse.EIO
 	}
-	if !file.isWriter {
-		kind = repeatableRequest
-	}
-	n, start, hasCompleted := file.inode, time.Now(), false
-	// This also runs if the handler panics, which go-fuse logs and answers with EIO.
-	defer func() {
-		if !hasCompleted && kind != repeatableRequest {
+	abandonDraft := func() {
+		if file.isWriter && kind != repeatableRequest {
 			n.hasAbandonedRequest.Store(true)
+		}
+	}
+	defer func() {
+		if !hasCompleted {
+			// The handler has panicked, which go-fuse logs and answers with EIO.
+			abandonDraft()
 		}
 	}()
 	status, isLate := s.runWatched(header, s.fileTimeout, handle, func(cause syscall.Errno) syscall.Errno {
-		if cause == syscall.ETIMEDOUT {
+		switch {
+		case cause == syscall.ETIMEDOUT:
 			n.timedOutAt.Store(new(time.Now()))
+		case kind == repeatableRequest || kind == closeRequest && cause == syscall.ESRCH:
+			// What the close of a killed process means is for the handler to decide.
+			return syscall.EINTR
 		}
-		if kind != repeatableRequest {
-			n.hasAbandonedRequest.Store(true)
-		} else if cause == syscall.EINTR {
-			return cause
-		}
+		abandonDraft()
 		return syscall.EIO
 	})
 	if hasCompleted = true; !isLate && status == fuse.EIO && isTimeout(start, s.fileTimeout) {
 		n.timedOutAt.Store(new(time.Now()))
+		abandonDraft()
 	}
 	return status
+}
+
+// isQueuedBehindTimeout reports whether a request fails with the one before it. The kernel serializes the writes to a
+// file, and repeats a failed read. A write fails only after another one has, so it leaves no gap in a published file.
+func (n *kernelInode) isQueuedBehindTimeout(kind fileRequestKind) bool {
+	last := n.timedOutAt.Load()
+	return last != nil && time.Since(*last) < queueDrainTimeout &&
+		(kind == repeatableRequest || kind == writeRequest && n.hasAbandonedRequest.Load())
 }
 
 // runWatched runs handle under a watchdog. isLate means that the kernel will discard status.

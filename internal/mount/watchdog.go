@@ -29,7 +29,7 @@ type watchdog struct {
 	device   int
 	header   fuse.InHeader
 	deadline time.Time
-	// abandon is called with EINTR or ETIMEDOUT, and returns the error for the process.
+	// abandon is called with ETIMEDOUT, EINTR or, for a killed process, ESRCH. It returns the error for the process.
 	abandon func(cause syscall.Errno) syscall.Errno
 
 	mutex sync.Mutex
@@ -64,7 +64,9 @@ func (w *watchdog) checkRequest() {
 	defer w.mutex.Unlock()
 	switch {
 	case w.timer == nil:
-	case thread.hasTerminatingSignal || thread.isKilled:
+	case thread.isKilled:
+		w.answerRequest(w.abandon(syscall.ESRCH))
+	case thread.hasTerminatingSignal:
 		w.answerRequest(w.abandon(syscall.EINTR))
 	case !time.Now().Before(w.deadline):
 		w.answerRequest(w.abandon(syscall.ETIMEDOUT))
