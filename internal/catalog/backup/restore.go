@@ -129,7 +129,9 @@ func (s *Survey) checkMajorities() error {
 		return errcode.Unreachable.Errorf("%d of the catalog's %d block servers did not answer, among them %s",
 			silentCount, s.ServerCount, s.SilentAddresses[0])
 	}
-	missing := s.membership.ListMissingWitnesses(func(name string) bool { return s.witnessStates[name].GetRecord() != nil })
+	missing := s.membership.ListMissingWitnesses(func(name string) bool {
+		return s.witnessStates[name].GetRecord() != nil
+	})
 	if len(missing) > 0 {
 		return errcode.Unreachable.Errorf("half or more of the catalog's witnesses are silent or empty: %s",
 			strings.Join(missing, ", "))

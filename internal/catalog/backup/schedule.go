@@ -124,7 +124,9 @@ func (s *Service) saveBackup(
 }
 
 // rotateBackups follows each new backup. It keeps those of earlier eras while the operator may still restore one.
-func (s *Service) rotateBackups(reader state.Reader, schedule *protocol.BackupSchedule, written *protocol.BackupRecord) {
+func (s *Service) rotateBackups(
+	reader state.Reader, schedule *protocol.BackupSchedule, written *protocol.BackupRecord,
+) {
 	s.options.Logger.Info("wrote catalog backup", "path", written.Path, "revision", written.Revision)
 	oldestName := ""
 	if gc.IsRestorePending(reader) {

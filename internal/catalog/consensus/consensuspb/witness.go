@@ -11,7 +11,7 @@ import (
 
 // FindWitness returns the witness with the given name, or nil.
 func (m *Membership) FindWitness(name string) *Witness {
-	if index := slices.IndexFunc(m.GetWitnesses(), func(listed *Witness) bool { return listed.Name == name }); index >= 0 {
+	if index := slices.IndexFunc(m.GetWitnesses(), func(w *Witness) bool { return w.Name == name }); index >= 0 {
 		return m.Witnesses[index]
 	}
 	return nil

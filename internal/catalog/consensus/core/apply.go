@@ -10,6 +10,7 @@ import (
 
 // applier describes the state machine as it will be after the tasks that have been submitted.
 type applier struct {
+	engine     *Engine
 	term       uint64
 	membership *consensuspb.Membership
 	// baseIndex is the index from which Raft took its whole configuration: at its start, or from a snapshot.
@@ -28,8 +29,9 @@ func (a *applier) restart(base position, membership *consensuspb.Membership) {
 }
 
 // submitApply executes a MsgStorageApply.
-func (n *Engine) submitApply(message *raftpb.Message) {
-	a, entries := &n.applier, message.Entries
+func (a *applier) submitApply(message *raftpb.Message) {
+	n := a.engine
+	entries := message.Entries
 	term := entries[len(entries)-1].GetTerm()
 	commands, membership := splitEntries(entries, a.membership)
 	var metadata []byte
@@ -47,7 +49,7 @@ func (n *Engine) submitApply(message *raftpb.Message) {
 			results = n.config.Machine.Apply(entries[0].GetIndex(), commands, metadata)
 			return nil
 		},
-		Complete: func(error, time.Duration) { n.completeApply(message, membership, results) },
+		Complete: func(error, time.Duration) { a.completeApply(message, membership, results) },
 	})
 }
 
@@ -64,16 +66,17 @@ func splitEntries(entries []*raftpb.Entry, membership *consensuspb.Membership) (
 	return commands, membership
 }
 
-func (n *Engine) completeApply(message *raftpb.Message, membership *consensuspb.Membership, results []any) {
+func (a *applier) completeApply(message *raftpb.Message, membership *consensuspb.Membership, results []any) {
+	n := a.engine
 	entries, hasNewMembership := message.Entries, membership.GetIndex() != n.storage.membership.GetIndex()
-	n.applier.taskCount--
-	n.applier.progressTime = n.env.Now()
+	a.taskCount--
+	a.progressTime = n.env.Now()
 	n.storage.applied, n.storage.membership = getPosition(entries[len(entries)-1]), membership
 	size := measureEntries(entries)
 	n.truncation.appliedSize += size
-	n.applier.backlogSize -= size
+	a.backlogSize -= size
 	if n.storage.applied.index >= n.state.Commit {
-		n.applier.backlogSize = 0
+		a.backlogSize = 0
 	}
 	if n.raft == nil {
 		return
@@ -84,6 +87,6 @@ func (n *Engine) completeApply(message *raftpb.Message, membership *consensuspb.
 	for _, response := range message.Responses {
 		assertNoError(n.raft.Step(response))
 	}
-	n.completeProposals(entries, results)
-	n.completeReads()
+	n.proposals.completeProposals(entries, results)
+	n.reads.completeReads()
 }

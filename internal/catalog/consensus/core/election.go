@@ -21,6 +21,7 @@ const (
 
 // election replaces the library's election timer, which cannot be seeded and takes no account of slow disks.
 type election struct {
+	engine   *Engine
 	role     raft.StateType
 	leaderID uint64
 	// hasHeardLeader is true if a leader's message arrived since the last tick.
@@ -61,11 +62,11 @@ func (n *Engine) newNotLeaderError() error {
 	return err
 }
 
-func (n *Engine) tickElection() {
-	e := &n.election
+func (e *election) tickElection() {
+	n := e.engine
 	if e.hasHeardLeader {
 		e.hasHeardLeader, e.silentTicks, e.voteCount = false, 0, 0
-		e.campaignTicks = leaderTimeoutTicks + n.drawCampaignOffset()
+		e.campaignTicks = leaderTimeoutTicks + e.drawCampaignOffset()
 	}
 	e.silentTicks++
 	e.campaignTicks--
@@ -74,16 +75,17 @@ func (n *Engine) tickElection() {
 	}
 	// A replica whose disk has stalled would be useless as a leader.
 	if e.campaignTicks <= 0 && len(n.writer.active) == 0 && n.storage.membership.FindByRaftID(n.state.RaftID).IsVoter() {
-		e.campaignTicks = n.drawVoteTimeout()
+		e.campaignTicks = e.drawVoteTimeout()
 		assertNoError(n.raft.Campaign())
 	}
 }
 
 // drawCampaignOffset returns a delay in ticks that grows with this replica's rank among the followers.
-func (n *Engine) drawCampaignOffset() int {
+func (e *election) drawCampaignOffset() int {
+	n := e.engine
 	rank := 0
 	for _, member := range n.storage.membership.GetMembers() {
-		if member.IsVoter() && member.RaftId < n.state.RaftID && member.RaftId != n.election.leaderID {
+		if member.IsVoter() && member.RaftId < n.state.RaftID && member.RaftId != e.leaderID {
 			rank++
 		}
 	}
@@ -91,22 +93,22 @@ func (n *Engine) drawCampaignOffset() int {
 	return 2 + rank*campaignSpacingTicks + n.config.Random.IntN(2)
 }
 
-func (n *Engine) drawVoteTimeout() int {
-	return voteTimeoutTicks + n.config.Random.IntN(voteTimeoutTicks)
+func (e *election) drawVoteTimeout() int {
+	return voteTimeoutTicks + e.engine.config.Random.IntN(voteTimeoutTicks)
 }
 
 // observeDurableVote gives the election time to finish. The other voters' fsyncs probably take as long as this one's
 // writeLatency; the backoff covers the case that they take longer.
-func (n *Engine) observeDurableVote(vote uint64, writeLatency time.Duration) {
-	if e := &n.election; vote != raft.None {
-		timeout := n.drawVoteTimeout()<<min(e.voteCount, maxBackoffShift) + int(2*min(writeLatency, time.Second)/TickInterval)
+func (e *election) observeDurableVote(vote uint64, writeLatency time.Duration) {
+	if vote != raft.None {
+		timeout := e.drawVoteTimeout()<<min(e.voteCount, maxBackoffShift) + int(2*min(writeLatency, time.Second)/TickInterval)
 		e.campaignTicks = max(e.campaignTicks, timeout)
 		e.voteCount++
 	}
 }
 
-func (n *Engine) observeRole(state raft.SoftState) {
-	e := &n.election
+func (e *election) observeRole(state raft.SoftState) {
+	n := e.engine
 	wasLeader, hasLeaderChanged := n.isLeader(), state.Lead != e.leaderID
 	if hasLeaderChanged && state.Lead != raft.None {
 		n.statistics.LeaderChangeCount++
@@ -115,7 +117,7 @@ func (n *Engine) observeRole(state raft.SoftState) {
 	}
 	e.role, e.leaderID = state.RaftState, state.Lead
 	if hasLeaderChanged {
-		n.abortReads()
+		n.reads.abortReads()
 	}
 	if wasLeader && !n.isLeader() {
 		n.config.Logger.Info("stopped leading", "term", n.state.Term)
@@ -125,6 +127,6 @@ func (n *Engine) observeRole(state raft.SoftState) {
 		n.witnesses = newWitnessTracker(n)
 		n.completeRemovals()
 	} else if !wasLeader && n.isLeader() {
-		n.abandonProposals()
+		n.proposals.abandonProposals()
 	}
 }

@@ -1,7 +1,7 @@
 // Package core is the protocol logic of a catalog replica: Raft, recovery of an unverified disk (R14), membership and
 // the replacement of a slow leader.
 //
-// An Engine is deterministic, single-threaded and free of I/O. Its inputs are ticks, envelopes, client requests and task
+// An Engine is deterministic, single-threaded and free of I/O. Its inputs are ticks, envelopes, requests and task
 // completions; its outputs are envelopes and tasks, which an Environment executes. The caller must:
 //
 //  1. Serialize all calls, including Task.Complete.
@@ -115,9 +115,12 @@ func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 	}
 	n.fence = fence{engine: n, level: feature.Decode(local.FeatureLevel), generations: local.Generations}
 	n.processID, n.witnesses = n.drawID(), newWitnessTracker(n)
-	n.reads.requestID = n.processID
-	n.truncation = truncation{checkpoints: []uint64{storage.applied.index}, appliedSize: storage.measureAppliedEntries()}
-	n.monitor.lastTickTime, n.monitor.periodStart = n.env.Now(), n.env.Now()
+	n.election.engine, n.applier.engine, n.proposals.engine = n, n, n
+	n.reads = readQueue{engine: n, requestID: n.processID}
+	n.truncation = truncation{
+		engine: n, checkpoints: []uint64{storage.applied.index}, appliedSize: storage.measureAppliedEntries(),
+	}
+	n.monitor = monitor{engine: n, lastTickTime: n.env.Now(), periodStart: n.env.Now()}
 	switch {
 	case !isComplete:
 		n.beginRecovery(fmt.Sprintf("the log lacks entries %d to %d", storage.applied.index+1, contents.FirstIndex-1), true)
@@ -171,7 +174,7 @@ func (n *Engine) startRaft() {
 		StepDownOnRemoval:         true,
 		Logger:                    &raft.DefaultLogger{Logger: slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug)},
 	})
-	n.election.campaignTicks = n.drawCampaignOffset()
+	n.election.campaignTicks = n.election.drawCampaignOffset()
 	n.config.Logger.Info("started Raft", "raft_id", n.state.RaftID, "term", n.state.Term,
 		"applied_index", n.storage.applied.index, "last_index", n.lastIndex)
 }
@@ -181,14 +184,14 @@ func (n *Engine) Tick(cpuTime time.Duration) {
 	n.processReady()
 	n.tickCount++
 	n.tickCommit = n.state.Commit
-	n.tickMonitor(cpuTime)
+	n.monitor.tickMonitor(cpuTime)
 	if n.isLeader() {
 		n.raft.Tick()
 	} else if n.raft != nil {
-		n.tickElection()
+		n.election.tickElection()
 	}
 	n.processReady()
-	n.expireProposals()
+	n.proposals.expireProposals()
 	n.witnesses.tick()
 	if n.tickCount%retryTicks == 0 {
 		n.retryOperations()
@@ -197,18 +200,18 @@ func (n *Engine) Tick(cpuTime time.Duration) {
 
 func (n *Engine) retryOperations() {
 	n.retryWrite()
-	n.maintainLog()
+	n.truncation.maintainLog()
 	switch {
 	case n.recovery != nil:
 		n.recovery.retryPolls()
 	case n.isLeader():
 		n.retrySnapshots()
-		n.retryReads()
+		n.reads.retryReads()
 		n.advanceMembership()
 	case n.raft != nil && n.election.leaderID == raft.None:
 		n.pollForReplacement()
 	default:
-		n.expireReads()
+		n.reads.expireReads()
 	}
 }
 
@@ -219,8 +222,8 @@ func (n *Engine) Flush() error {
 		n.rollbackWitness = ""
 		n.beginRecovery("block server "+name+" has seen a later catalog", true)
 	}
-	n.flushProposals()
-	n.flushReads()
+	n.proposals.flushProposals()
+	n.reads.flushReads()
 	for n.failure == nil {
 		n.processReady()
 		if !n.flushWrites() {
@@ -236,10 +239,10 @@ func (n *Engine) Stop() {
 		n.recovery.abortOverride()
 	}
 	n.raft = nil
-	n.observeRole(raft.SoftState{})
-	n.abandonProposals()
-	n.flushProposals()
-	n.flushReads()
+	n.election.observeRole(raft.SoftState{})
+	n.proposals.abandonProposals()
+	n.proposals.flushProposals()
+	n.reads.flushReads()
 }
 
 // processReady takes Raft's output. The fields that mirror Raft's state are exact only directly after it.
@@ -250,16 +253,16 @@ func (n *Engine) processReady() {
 			n.state.Term, n.state.Vote, n.state.Commit = state.GetTerm(), state.GetVote(), state.GetCommit()
 		}
 		if ready.SoftState != nil {
-			n.observeRole(*ready.SoftState)
+			n.election.observeRole(*ready.SoftState)
 		}
-		n.confirmReads(ready.ReadStates)
+		n.reads.confirmReads(ready.ReadStates)
 		var voteRequests []*raftpb.Message
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
 				n.enqueueAppend(message, ready.MustSync)
 			case raftpb.MsgStorageApply:
-				n.submitApply(message)
+				n.applier.submitApply(message)
 			case raftpb.MsgVote:
 				voteRequests = append(voteRequests, message)
 			default:

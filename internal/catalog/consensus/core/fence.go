@@ -109,7 +109,8 @@ func (f *fence) admitHeader(header *consensuspb.Header) bool {
 	address := f.engine.config.Address
 	f.raiseLevel(level)
 	isOutdated := f.generations.Find(address).IsBelow(received.Find(address))
-	isSenderCurrent := level == f.level && !received.Find(header.FromAddress).IsBelow(f.generations.Find(header.FromAddress))
+	isSenderCurrent := level == f.level &&
+		!received.Find(header.FromAddress).IsBelow(f.generations.Find(header.FromAddress))
 	var isRaised bool
 	switch f.generations, isRaised = f.generations.Merge(received...); {
 	case isOutdated:

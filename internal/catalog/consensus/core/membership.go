@@ -189,7 +189,7 @@ func (n *Engine) proposeMembership(
 	}}
 	n.proposals.membershipIndex = next.Index
 	n.proposals.pendingSize += entryOverhead + len(proposal.Command)
-	n.appendProposals(raftpb.EntryConfChange.Enum(), []Proposal{proposal})
+	n.proposals.appendProposals(raftpb.EntryConfChange.Enum(), []Proposal{proposal})
 }
 
 // applyMembershipChanges passes applied changes to Raft, and makes their commit index durable.

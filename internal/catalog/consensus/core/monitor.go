@@ -17,6 +17,7 @@ const (
 
 // monitor measures this replica's disk, network and CPU. Every replica sends the result to every other one.
 type monitor struct {
+	engine                    *Engine
 	periodStart               time.Duration
 	lastTickTime, lastCPUTime time.Duration
 	// inputDelay is the delay of the last probe.
@@ -55,8 +56,9 @@ func (m *monitor) getEarlierCommit() uint64 { return m.commitHistory[0] }
 // ReceiveProbe handles a message that this process sent to itself at sendTime, through the queues that envelopes pass.
 func (n *Engine) ReceiveProbe(sendTime time.Duration) { n.monitor.inputDelay = n.env.Now() - sendTime }
 
-func (n *Engine) tickMonitor(cpuTime time.Duration) {
-	m, now := &n.monitor, n.env.Now()
+func (m *monitor) tickMonitor(cpuTime time.Duration) {
+	n := m.engine
+	now := n.env.Now()
 	delay := now - m.lastTickTime - TickInterval
 	m.tickDelays = append(m.tickDelays, max(delay.Abs(), m.inputDelay))
 	// A delay during which the process used the CPU comes from its own load, which would follow the leadership.
@@ -65,33 +67,32 @@ func (n *Engine) tickMonitor(cpuTime time.Duration) {
 
 	isPeriodOver := now-m.periodStart >= healthPeriod-TickInterval/2
 	if isPeriodOver {
-		n.finishPeriod(now)
+		m.finishPeriod(now)
 		n.replaceSlowLeader()
 	}
 	// The pings of the first tick complete the handshakes before the first campaign.
 	if isPeriodOver || n.tickCount%pingTicks == 1 {
 		for _, member := range n.getNewestMembership().GetMembers() {
 			if !n.isSelf(member) {
-				n.sendPing(n.getPeer(member.Address))
+				m.sendPing(n.getPeer(member.Address))
 			}
 		}
 	}
 }
 
-func (n *Engine) finishPeriod(now time.Duration) {
-	m := &n.monitor
+func (m *monitor) finishPeriod(now time.Duration) {
 	var writeLatency time.Duration
-	writeLatency, m.hasWritten = n.measureWriteLatency(now)
+	writeLatency, m.hasWritten = m.measureWriteLatency(now)
 	m.schedulingDelay = computeMedian(m.tickDelays)
 	if m.schedulingDelay >= saturationDelay {
 		m.saturationEnd = now + saturationTimeout
 	}
-	m.report = n.describeState()
+	m.report = m.engine.describeState()
 	m.report.WriteLatency = int64(writeLatency)
-	m.report.RoundTripTime = int64(n.measureQuorumRoundTrip(now))
+	m.report.RoundTripTime = int64(m.measureQuorumRoundTrip(now))
 	m.report.StallTime = int64(m.stallTime)
 	copy(m.commitHistory[:], m.commitHistory[1:])
-	m.commitHistory[commitHistoryLength-1] = n.state.Commit
+	m.commitHistory[commitHistoryLength-1] = m.engine.state.Commit
 	m.periodStart = now
 	m.writeLatencies = m.writeLatencies[:0]
 	m.tickDelays = m.tickDelays[:0]
@@ -115,8 +116,8 @@ func (n *Engine) describeState() *consensuspb.Health {
 
 // measureWriteLatency returns the period's median, or the age of an operation that has stalled. An idle period repeats
 // the previous value.
-func (n *Engine) measureWriteLatency(now time.Duration) (latency time.Duration, hasWritten bool) {
-	m := &n.monitor
+func (m *monitor) measureWriteLatency(now time.Duration) (latency time.Duration, hasWritten bool) {
+	n := m.engine
 	latency = time.Duration(m.report.GetWriteLatency())
 	if len(m.writeLatencies) > 0 {
 		latency, hasWritten = computeMedian(m.writeLatencies), true
@@ -129,7 +130,8 @@ func (n *Engine) measureWriteLatency(now time.Duration) (latency time.Duration, 
 	return latency, hasWritten
 }
 
-func (n *Engine) measureQuorumRoundTrip(now time.Duration) time.Duration {
+func (m *monitor) measureQuorumRoundTrip(now time.Duration) time.Duration {
+	n := m.engine
 	times := []time.Duration{0}
 	for _, member := range n.storage.membership.GetMembers() {
 		if member.IsVoter() && !n.isSelf(member) {
@@ -146,21 +148,21 @@ func computeMedian(values []time.Duration) time.Duration {
 	return values[len(values)/2]
 }
 
-func (n *Engine) sendPing(p *peer) {
-	ping := &consensuspb.Ping{SendTime: int64(n.env.Now()), Health: n.monitor.report}
-	n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}}, nil)
+func (m *monitor) sendPing(p *peer) {
+	ping := &consensuspb.Ping{SendTime: int64(m.engine.env.Now()), Health: m.report}
+	m.engine.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}}, nil)
 }
 
-func (n *Engine) handlePing(p *peer, ping *consensuspb.Ping) {
+func (m *monitor) handlePing(p *peer, ping *consensuspb.Ping) {
 	p.health.report = ping.Health
 	reply := &consensuspb.PingReply{SendTime: ping.SendTime}
-	n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}}, nil)
+	m.engine.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}}, nil)
 }
 
-func (n *Engine) handlePingReply(p *peer, reply *consensuspb.PingReply) {
-	health, now := &p.health, n.env.Now()
+func (m *monitor) handlePingReply(p *peer, reply *consensuspb.PingReply) {
+	health, now := &p.health, m.engine.env.Now()
 	sample := now - time.Duration(reply.SendTime)
-	if health.lastReplyTime <= n.monitor.periodStart || sample < health.roundTripTime {
+	if health.lastReplyTime <= m.periodStart || sample < health.roundTripTime {
 		health.roundTripTime = sample
 	}
 	health.lastReplyTime = now

@@ -55,7 +55,7 @@ func newLeaderExistsError() error {
 		"the catalog has a leader: use `cowstore catalog remove` for the replicas that will not return")
 }
 
-func (o *override) isActive() bool { return o.recovery.override == o }
+func (o *override) isActive() bool { return o.override == o }
 
 // reportFailure also restarts Raft if the override interrupted it and has changed nothing.
 func (o *override) reportFailure(err error) {
@@ -107,7 +107,7 @@ func (o *override) surveyServers() {
 	n := o.engine
 	n.applier.restart(n.storage.applied, n.storage.membership)
 	if entries := n.storage.getEntries(n.storage.applied.index, n.state.Commit); len(entries) > 0 {
-		n.submitApply(&raftpb.Message{Entries: entries})
+		n.applier.submitApply(&raftpb.Message{Entries: entries})
 	}
 	var plan EraPlan
 	o.submitStep(func() (err error) {

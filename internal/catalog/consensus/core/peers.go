@@ -99,9 +99,9 @@ func (n *Engine) Receive(envelope Envelope) {
 	case *consensuspb.Header_PollReply:
 		n.handlePollReply(p, content.PollReply)
 	case *consensuspb.Header_Ping:
-		n.handlePing(p, content.Ping)
+		n.monitor.handlePing(p, content.Ping)
 	case *consensuspb.Header_PingReply:
-		n.handlePingReply(p, content.PingReply)
+		n.monitor.handlePingReply(p, content.PingReply)
 	}
 	if envelope.Message != nil {
 		n.handleRaftMessage(p, envelope.Message)
@@ -122,7 +122,7 @@ func (n *Engine) admitEnvelope(p *peer, header *consensuspb.Header) bool {
 	p.challengeResponse = header.Challenge
 	if !isKnown {
 		p.processID, p.challenge, p.contactDeadline = header.FromProcess, n.drawID(), 0
-		n.sendPing(p) // It completes the handshake in the other direction.
+		n.monitor.sendPing(p) // It completes the handshake in the other direction.
 	}
 	return true
 }
@@ -138,7 +138,7 @@ func (n *Engine) handleRaftMessage(p *peer, message *raftpb.Message) {
 		return
 	}
 	if kind == raftpb.MsgReadIndex {
-		n.handleReadRequest(p, message)
+		n.reads.handleReadRequest(p, message)
 		return
 	}
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= n.state.Term {

@@ -32,6 +32,7 @@ type appendedProposal struct {
 }
 
 type proposalQueue struct {
+	engine  *Engine
 	waiting []Proposal
 	// appended is ordered by index, and all of it has one term.
 	appended    []appendedProposal
@@ -62,8 +63,8 @@ func (n *Engine) Propose(proposal Proposal) {
 	}
 }
 
-func (n *Engine) flushProposals() {
-	q := &n.proposals
+func (q *proposalQueue) flushProposals() {
+	n := q.engine
 	if len(q.waiting) == 0 {
 		return
 	}
@@ -76,7 +77,7 @@ func (n *Engine) flushProposals() {
 	}
 	// No entry is applied before the leader's next fsync, so smaller batches would only add messages and system calls.
 	if !n.writer.hasChanges() && n.canAppend() {
-		n.appendProposals(nil, q.waiting)
+		q.appendProposals(nil, q.waiting)
 		q.waiting = slices.Delete(q.waiting, 0, len(q.waiting))
 	}
 }
@@ -87,8 +88,8 @@ func (n *Engine) canAppend() bool {
 }
 
 // appendProposals appends one batch. It requires canAppend. A nil entryType means normal entries.
-func (n *Engine) appendProposals(entryType *raftpb.EntryType, proposals []Proposal) {
-	q := &n.proposals
+func (q *proposalQueue) appendProposals(entryType *raftpb.EntryType, proposals []Proposal) {
+	n := q.engine
 	values, entries := make([]raftpb.Entry, len(proposals)), make([]*raftpb.Entry, len(proposals))
 	for index, proposal := range proposals {
 		entries[index] = &values[index]
@@ -100,8 +101,8 @@ func (n *Engine) appendProposals(entryType *raftpb.EntryType, proposals []Propos
 }
 
 // completeProposals delivers the results of applied entries.
-func (n *Engine) completeProposals(entries []*raftpb.Entry, results []any) {
-	q, count := &n.proposals, 0
+func (q *proposalQueue) completeProposals(entries []*raftpb.Entry, results []any) {
+	count := 0
 	for index, entry := range entries {
 		if count < len(q.appended) && q.appended[count].position == getPosition(entry) {
 			q.complete(q.appended[count].Proposal, results[index], nil)
@@ -111,19 +112,18 @@ func (n *Engine) completeProposals(entries []*raftpb.Entry, results []any) {
 	q.appended = slices.Delete(q.appended, 0, count)
 }
 
-func (n *Engine) expireProposals() {
-	if !n.isLeader() && n.tickCount >= n.proposals.expiryTick {
-		n.abandonProposals()
+func (q *proposalQueue) expireProposals() {
+	if !q.engine.isLeader() && q.engine.tickCount >= q.expiryTick {
+		q.abandonProposals()
 	}
 }
 
 // abandonProposals fails the appended proposals of a term that has ended.
-func (n *Engine) abandonProposals() {
-	q := &n.proposals
+func (q *proposalQueue) abandonProposals() {
 	for _, proposal := range q.appended {
 		q.complete(proposal.Proposal, nil, errcode.OutcomeUnknown.Errorf(
 			"catalog replica %s stopped leading after it appended the command at index=%d",
-			n.config.Name, proposal.position.index))
+			q.engine.config.Name, proposal.position.index))
 	}
 	q.appended, q.membershipIndex = nil, 0
 }

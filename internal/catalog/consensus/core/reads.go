@@ -44,6 +44,7 @@ type confirmedBatch struct {
 
 // readQueue keeps one ReadIndex request in flight. A read never joins a request that was sent before it arrived.
 type readQueue struct {
+	engine  *Engine
 	waiting readBatch
 	// requested waits for the response to the request with requestID. IDs start at the random process ID, because a
 	// leader may send this process the response to an earlier one.
@@ -62,19 +63,19 @@ func (n *Engine) Read(complete func(error)) {
 
 // ReadAsLeader is Read, except that success also shows that this replica led after the call.
 func (n *Engine) ReadAsLeader(complete func(error)) {
-	n.queueLeaderRead(pendingRead{complete: complete})
+	n.reads.queueLeaderRead(pendingRead{complete: complete})
 }
 
-func (n *Engine) queueLeaderRead(read pendingRead) {
-	if n.isLeader() {
-		n.reads.waiting = append(n.reads.waiting, read) // Stepping down aborts it.
+func (q *readQueue) queueLeaderRead(read pendingRead) {
+	if q.engine.isLeader() {
+		q.waiting = append(q.waiting, read) // Stepping down aborts it.
 	} else {
-		read.complete(n.newNotLeaderError())
+		read.complete(q.engine.newNotLeaderError())
 	}
 }
 
-func (n *Engine) flushReads() {
-	q := &n.reads
+func (q *readQueue) flushReads() {
+	n := q.engine
 	if len(q.waiting) == 0 {
 		return
 	}
@@ -96,27 +97,27 @@ func (n *Engine) flushReads() {
 }
 
 // retryReads repeats a leader's request that the library may have dropped without notice.
-func (n *Engine) retryReads() {
-	if q := &n.reads; n.tickCount >= q.requestTick+checkQuorumTicks {
+func (q *readQueue) retryReads() {
+	if q.engine.tickCount >= q.requestTick+checkQuorumTicks {
 		q.waiting, q.requested = append(q.requested, q.waiting...), nil
 	}
 }
 
 // expireReads bounds the reads of a follower whose request was lost, or whose state machine is far behind.
-func (n *Engine) expireReads() {
-	q := &n.reads
+func (q *readQueue) expireReads() {
 	oldestTick := q.requestTick
 	if len(q.confirmed) > 0 {
 		oldestTick = q.confirmed[0].requestTick
 	}
-	if len(q.requested)+len(q.confirmed) > 0 && n.tickCount >= oldestTick+checkQuorumTicks {
-		n.abortReads()
+	if len(q.requested)+len(q.confirmed) > 0 && q.engine.tickCount >= oldestTick+checkQuorumTicks {
+		q.abortReads()
 	}
 }
 
 // handleReadRequest answers a follower's MsgReadIndex as part of the leader's own batch of reads. The library would
 // send a round of heartbeats for each request.
-func (n *Engine) handleReadRequest(p *peer, request *raftpb.Message) {
+func (q *readQueue) handleReadRequest(p *peer, request *raftpb.Message) {
+	n := q.engine
 	n.processReady()
 	// A new leader's commit index may be too low until it has applied an entry of its term.
 	index, isIndexCurrent := n.state.Commit, n.GetServingTerm() != 0
@@ -133,7 +134,7 @@ func (n *Engine) handleReadRequest(p *peer, request *raftpb.Message) {
 			Index: &index, Entries: request.Entries,
 		})
 	}
-	n.queueLeaderRead(pendingRead{complete: respond, isRemote: isIndexCurrent})
+	q.queueLeaderRead(pendingRead{complete: respond, isRemote: isIndexCurrent})
 }
 
 // takeAwaitedCommit reports whether message is the first to carry the commit index that the peer's reads wait for.
@@ -145,28 +146,27 @@ func (p *peer) takeAwaitedCommit(message *raftpb.Message) bool {
 	return true
 }
 
-func (n *Engine) confirmReads(states []raft.ReadState) {
-	q := &n.reads
+func (q *readQueue) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
 		if binary.LittleEndian.Uint64(state.RequestCtx) == q.requestID {
 			local := q.requested.completeRemoteReads()
 			q.confirmed, q.requested = append(q.confirmed, confirmedBatch{local, state.Index, q.requestTick}), nil
-			n.completeReads()
+			q.completeReads()
 		}
 	}
 }
 
-func (n *Engine) completeReads() {
-	q, count := &n.reads, 0
-	for ; count < len(q.confirmed) && q.confirmed[count].index <= n.storage.applied.index; count++ {
+func (q *readQueue) completeReads() {
+	count := 0
+	for ; count < len(q.confirmed) && q.confirmed[count].index <= q.engine.storage.applied.index; count++ {
 		q.confirmed[count].reads.complete(nil)
 	}
 	q.confirmed = slices.Delete(q.confirmed, 0, count)
 }
 
 // abortReads redirects every pending read to the leader.
-func (n *Engine) abortReads() {
-	q, err := &n.reads, n.newNotLeaderError()
+func (q *readQueue) abortReads() {
+	err := q.engine.newNotLeaderError()
 	q.waiting.complete(err)
 	q.requested.complete(err)
 	for _, batch := range q.confirmed {

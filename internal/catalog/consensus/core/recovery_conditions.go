@@ -9,8 +9,8 @@ import (
 )
 
 const (
-diskRemedy = "start the catalog replicas on their current data directories"
-trustDiskCommand = "cowstore catalog trust-disk "
+	diskRemedy       = "start the catalog replicas on their current data directories"
+	trustDiskCommand = "cowstore catalog trust-disk "
 )
 
 // findObstacle returns the first condition of R14 that the current round fails, or nil.

@@ -12,6 +12,7 @@ const maxCheckpointCount = 48
 // truncation bounds the log. A checkpoint is an index up to which the state machine is durable; there is one for each
 // half of Config.MaxLogSize. The log begins at the checkpoint before the last, so a follower can lag by that half.
 type truncation struct {
+	engine *Engine
 	// checkpoints is ascending, and holds those to which the log has not been truncated.
 	checkpoints []uint64
 	// appliedSize is the size of the entries that were applied since the last checkpoint.
@@ -22,44 +23,44 @@ type truncation struct {
 }
 
 // maintainLog starts a checkpoint or the recycling of segments, if one is due.
-func (n *Engine) maintainLog() {
-	t, baseIndex := &n.truncation, n.storage.getBaseIndex()
+func (t *truncation) maintainLog() {
+	n := t.engine
+	baseIndex := n.storage.getBaseIndex()
 	switch {
 	case t.isRunning || n.raft == nil:
 	case t.appliedSize >= n.config.MaxLogSize/2:
 		index, size := n.storage.applied.index, t.appliedSize
-		n.submitMaintenance("sync the state machine", n.config.Machine.Sync, func() {
+		t.submitMaintenance("sync the state machine", n.config.Machine.Sync, func() {
 			t.checkpoints, t.appliedSize = append(t.checkpoints, index), t.appliedSize-size
-			n.truncateLog()
-			n.recycleSegments(n.storage.getBaseIndex())
+			t.truncateLog()
+			t.recycleSegments(n.storage.getBaseIndex())
 		})
 	case n.config.Log.NeedsMaintenance(baseIndex):
-		n.recycleSegments(baseIndex)
+		t.recycleSegments(baseIndex)
 	}
 }
 
-func (n *Engine) recycleSegments(baseIndex uint64) {
-	n.submitMaintenance("recycle log segments", func() error { return n.config.Log.Maintain(baseIndex) }, func() {})
+func (t *truncation) recycleSegments(baseIndex uint64) {
+	t.submitMaintenance("recycle log segments", func() error { return t.engine.config.Log.Maintain(baseIndex) }, func() {})
 }
 
-func (n *Engine) submitMaintenance(operation string, run func() error, onSuccess func()) {
-	t := &n.truncation
+func (t *truncation) submitMaintenance(operation string, run func() error, onSuccess func()) {
 	t.isRunning = true
-	n.env.Submit(MaintenanceQueue, Task{Run: run, Complete: func(err error, _ time.Duration) {
+	t.engine.env.Submit(MaintenanceQueue, Task{Run: run, Complete: func(err error, _ time.Duration) {
 		t.isRunning, t.isLowOnSpace = false, isOutOfSpace(err)
 		if err == nil {
 			onSuccess()
 		} else if !t.isLowOnSpace {
-			n.recordFailure(operation, err)
+			t.engine.recordFailure(operation, err)
 		}
 	}})
 }
 
-func (n *Engine) truncateLog() {
-	t, retainedIndex := &n.truncation, n.findRetainedIndex()
+func (t *truncation) truncateLog() {
+	retainedIndex := t.findRetainedIndex()
 	for len(t.checkpoints) > maxCheckpointCount || len(t.checkpoints) > 1 && t.checkpoints[0] <= retainedIndex {
-		if index := t.checkpoints[0]; index > n.storage.getBaseIndex() {
-			assertNoError(n.storage.Compact(index))
+		if index := t.checkpoints[0]; index > t.engine.storage.getBaseIndex() {
+			assertNoError(t.engine.storage.Compact(index))
 		}
 		t.checkpoints = t.checkpoints[1:]
 	}
@@ -67,7 +68,8 @@ func (n *Engine) truncateLog() {
 
 // findRetainedIndex returns the lowest log end of the followers that are catching up from an image. Without their
 // entries, a transfer that outlasts one truncation would be followed by another transfer, indefinitely.
-func (n *Engine) findRetainedIndex() uint64 {
+func (t *truncation) findRetainedIndex() uint64 {
+	n := t.engine
 	retainedIndex := uint64(math.MaxUint64)
 	if !n.isLeader() {
 		return retainedIndex

@@ -174,7 +174,7 @@ func (t *witnessTracker) checkMajority() error {
 	if len(missing) == 0 {
 		return nil
 	}
-	return errcode.Unavailable.Errorf("a majority of the catalog's witnesses must store its membership before it changes: "+
+	return errcode.Unavailable.Errorf("a majority of the catalog's witnesses must store its membership first: "+
 		"start the block servers %s, or use `cowstore server remove` for those that are gone", strings.Join(missing, ", "))
 }
 

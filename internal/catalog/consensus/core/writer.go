@@ -176,7 +176,7 @@ func (n *Engine) recordBatch(first *write, batch raftlog.Batch) {
 	s.appendEntries(batch.Entries)
 	n.applier.backlogSize += measureEntries(batch.Entries)
 	if batch.State.Term != s.state.Term || batch.State.Vote != s.state.Vote {
-		n.observeDurableVote(batch.State.Vote, n.env.Now()-n.writer.startTime)
+		n.election.observeDurableVote(batch.State.Vote, n.env.Now()-n.writer.startTime)
 	}
 	s.state = batch.State
 	n.statistics.SyncCount++

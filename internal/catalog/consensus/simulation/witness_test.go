@@ -61,7 +61,7 @@ func TestWitnessesExposeARollbackOfEveryDisk(t *testing.T) {
 
 func TestDeposedLeaderDoesNotRefillAnEmptyWitness(t *testing.T) {
 	w, a, b, c := startThree(t)
-	w.runUntil(2*time.Second, "the next sync is due in 100 ms", func() bool { return w.now%time.Second > 900*time.Millisecond })
+	w.runUntil(2*time.Second, "a sync is due soon", func() bool { return w.now%time.Second > 900*time.Millisecond })
 	a.pauseEnd = never
 	w.connectOnly(b, c)
 	w.runFor(2 * time.Second)
