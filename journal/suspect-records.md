@@ -30,6 +30,9 @@ The fault makes each read of one disk fail once, by `EIO` or a flipped bit, and 
 that a failed read makes a missing row, seeds 1 to 4 passed, and seeds 5 and 6 broke promise 1 within 31 virtual minutes: **5 seeds**
 to the first failure. Both pass with the fix.
 
+With the fix, 24 of seeds 1 to 26 passed, on three successive commits. Seeds 14 and 21 were stopped after two minutes on an
+overloaded machine, while still advancing: failed uploads leave thousands of rows, which the oracle lists again after each change.
+
 Reads and hole punches can hang in the simulation. Writes cannot: their waiters block on a channel that the scheduler does not see.
 
 ## Reusing a block by its digest
