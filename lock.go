@@ -35,8 +35,8 @@ type LockOptions struct {
 	ProcessID int
 }
 
-// MinPrivateIdentity is above every Identity of the catalog. A FileInfo with such an Identity and the Inode of a readable
-// directory lets a mount lock something that has no entry.
+// MinPrivateIdentity is above every Identity of the catalog. A FileInfo with such an Identity and the Inode of a
+// readable directory lets a mount lock something that has no entry.
 const MinPrivateIdentity = lockrange.MinPrivateIdentity
 
 // NewLock returns a Lock on file that holds no range yet. It makes no round trip.

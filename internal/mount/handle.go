@@ -4,6 +4,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -15,9 +16,10 @@ type fileHandle struct {
 	isDirect bool
 	// isRedirected means that the kernel has opened an earlier inode of the file (reopen.go).
 	isRedirected bool
-	// sharesWrites means that a writer had the inode open when the handle was opened, and usesLocks that a lock has been
-	// requested through the handle. The inode's mutex guards both.
-	sharesWrites, usesLocks bool
+	// sharesWrites means that a writer had the inode open when the handle was opened.
+	sharesWrites bool
+	// usesLocks means that a lock has been requested through the handle.
+	usesLocks atomic.Bool
 
 	// The inode's mutex guards the remaining fields, which only writers use.
 	opener opener

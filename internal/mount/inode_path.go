@@ -9,8 +9,8 @@ import (
 	"github.com/timbrel-animation/cowstore"
 )
 
-// getPath returns the path at which this mount last saw what n presents, for messages. That of a history or a version is
-// the path of its file.
+// getPath returns the path at which this mount last saw what n presents, for messages. That of a history or a version
+// is the path of its file.
 func (t *inodeTable) getPath(n *kernelInode) string {
 	_, absolutePath := t.splitPath(n, false)
 	return absolutePath

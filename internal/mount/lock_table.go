@@ -28,8 +28,8 @@ type lockHolder struct {
 	requestCount int
 }
 
-// matchesRequest cannot rely on the owner alone. The kernel derives that of a handle from an address, which a new handle
-// can get before the mount has served the RELEASE of the old one.
+// matchesRequest cannot rely on the owner alone. The kernel derives that of a handle from an address, which a new
+// handle can get before the mount has served the RELEASE of the old one.
 func (h *lockHolder) matchesRequest(request *lockHolder) bool {
 	return h.owner == request.owner && h.kind == request.kind && (h.handle == request.handle ||
 		!h.isOwnedByHandle.Load() && (h.processID == request.processID || min(h.processID, request.processID) == 0))

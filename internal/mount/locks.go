@@ -73,6 +73,8 @@ func (h *lockHandler) setLock(cancel <-chan struct{}, in *fuse.LkIn, waits bool)
 		if in.Lk.Typ == syscall.F_UNLCK {
 			return h.releaseRange(holder, bytes)
 		}
+		handle := h.files.getHandle(in.Fh)
+		handle.usesLocks.Store(true)
 		previous, _ := holder.ListRanges()
 		var newest cowstore.FileInfo
 		if waits {
@@ -83,7 +85,7 @@ func (h *lockHandler) setLock(cancel <-chan struct{}, in *fuse.LkIn, waits bool)
 		if err != nil {
 			return err
 		}
-		if err = h.publisher.refreshLockedHandle(h.files.getHandle(in.Fh), newest); err != nil && len(previous) == 0 {
+		if err = h.publisher.refreshLockedHandle(handle, newest); err != nil && len(previous) == 0 {
 			return cmp.Or(err, h.releaseRange(holder, bytes))
 		}
 		return err
@@ -143,7 +145,7 @@ func (h *lockHandler) serveRequest(
 func (h *lockHandler) prepareHandle(handle *fileHandle, kind cowstore.LockKind) (file cowstore.FileInfo, err error) {
 	n := handle.inode
 	defer h.lockPathAndInode(n)()
-	handle.usesLocks, n.usesLocks = true, true
+	n.usesLocks = true
 	n.usesPOSIXLocks = n.usesPOSIXLocks || kind == cowstore.LockKindPOSIX
 	switch {
 	case n.identity.Load() != 0:
@@ -188,7 +190,8 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, i
 		h.server.InodeNotify(n.id, 0, 0)
 	}
 	defer h.lockPathAndInode(n)()
-	if !holder.handle.isDirty && (!isExclusive || n.draft == nil || n.info.ChangedTime.Before(holder.createdAt)) {
+	hasWritten := holder.handle.inode == n && holder.handle.isDirty
+	if !hasWritten && (!isExclusive || n.draft == nil || n.info.ChangedTime.Before(holder.createdAt)) {
 		return nil
 	}
 	for _, handle := range n.listDirtyHandles() {

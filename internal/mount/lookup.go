@@ -86,7 +86,8 @@ func (r *resolver) detectMove(parent *kernelInode, name string, entry cowstore.F
 	}
 	if statError != nil {
 		// An error that names the expected path saves a round trip.
-		if !errors.Is(statError, os.ErrNotExist) || strings.Contains(statError.Error(), strconv.Quote(path.Join(oldPath, name))) {
+		expected := strconv.Quote(path.Join(oldPath, name))
+		if !errors.Is(statError, os.ErrNotExist) || strings.Contains(statError.Error(), expected) {
 			return nil
 		}
 		directory, err := r.client.Stat(r.ctx, r.inodes.getCatalogPath(parent))

@@ -108,7 +108,8 @@ func (p *publisher) rebaseAfterConflict(n *kernelInode, filePath string) bool {
 		return false
 	}
 	identity := newest.Info().Identity
-	if identity != cmp.Or(n.identity.Load(), identity) || n.draft.size > 0 && newest.Size() > 0 && !p.locks.hasPartialLock(n) {
+	if identity != cmp.Or(n.identity.Load(), identity) ||
+		n.draft.size > 0 && newest.Size() > 0 && !p.locks.hasPartialLock(n) {
 		newest.Close()
 		return false
 	}

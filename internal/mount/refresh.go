@@ -32,6 +32,17 @@ func (p *publisher) refreshLockedHandle(handle *fileHandle, newest cowstore.File
 func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileInfo) error {
 	n := handle.inode
 	defer p.lockPathAndInode(n)()
+	newestPath := cowstore.JoinInodePath(newest.Inode, "")
+	if n.kind == kindEntry && !p.inodes.supportsInodePaths() {
+		// The catalog has no locks yet, so the client has granted this one without a lookup.
+		newestPath = p.inodes.getCatalogPath(n)
+		entry, err := p.client.Stat(p.ctx, newestPath)
+		if entry.Identity == n.identity.Load() {
+			newest = entry
+		} else if isTransient(err) {
+			return err
+		}
+	}
 	switch {
 	case n.failure != nil:
 		return n.failure
@@ -39,7 +50,7 @@ func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileI
 		return n.diversion.cause
 	case newest.Version == 0:
 		// Programs check st_nlink to learn whether the previous holder has removed a lock file.
-		n.isRemoved = n.kind == kindEntry && p.inodes.supportsInodePaths()
+		n.isRemoved = n.kind == kindEntry
 		n.cacheGeneration.Add(1)
 		return nil
 	case newest.Version > n.info.Version:
@@ -47,7 +58,7 @@ func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileI
 		if slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion) {
 			return errUnlockedReader
 		}
-		if err := p.advanceInode(n, cowstore.JoinInodePath(newest.Inode, "")); err != nil {
+		if err := p.advanceInode(n, newestPath); err != nil {
 			return err
 		}
 	}
@@ -59,7 +70,9 @@ func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileI
 }
 
 // keepsVersion reports whether the handle is entitled to an unchanging version. It requires the inode's mutex.
-func (h *fileHandle) keepsVersion() bool { return !h.isWriter && !h.usesLocks && !h.sharesWrites }
+func (h *fileHandle) keepsVersion() bool {
+	return !h.isWriter && !h.usesLocks.Load() && !h.sharesWrites
+}
 
 // advanceInode moves n to the current version at filePath. It requires pathLock and n's mutex.
 func (p *publisher) advanceInode(n *kernelInode, filePath string) error {
@@ -98,7 +111,7 @@ func (v *volume) invalidateCache(n *kernelInode) {
 func (n *kernelInode) readLastByte(buffer []byte) (offset int64, ok bool) {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	if n.info.Size == 0 || n.failure != nil || !slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWriter }) {
+	if n.info.Size == 0 || n.failure != nil || !n.hasWriters() {
 		return 0, false
 	}
 	count, _ := n.getContent().ReadAt(buffer, n.info.Size-1)

@@ -80,7 +80,8 @@ func testTimes(t *testing.T, m *mount) {
 	peer := m.startPeer()
 	m.putContent("shot/file", "old")
 	directory, file := m.statName("shot"), m.statName("shot/file")
-	peer.runScript(`touch -r shot/file shot/reference; echo new > shot/file; touch -r shot/reference shot/file; chmod 700 .`)
+	peer.runScript(`touch -r shot/file shot/reference; echo new > shot/file; touch -r shot/reference shot/file
+		chmod 700 .`)
 	require.Equal(t, file.Mtim, m.statName("shot/file").Mtim)
 	require.Greater(t, unix.TimespecToNsec(m.statName("shot/file").Ctim), file.Ctim.Nano())
 	require.Greater(t, unix.TimespecToNsec(m.statName("shot").Mtim), directory.Mtim.Nano())
