@@ -72,7 +72,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	})
 	metricSource := metrics.NewBlockServerSource(server, stores.byDirectory)
 	cacheSize := cmp.Or(int64(node.CacheSize), store.DefaultCacheSize*int64(len(node.Stores)))
-	return serveNodeAtLevel(ctx, node.Node, &mux, server.GetLevel,
+	return serveNode(ctx, node.Node, &mux, server.GetLevel,
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
 		newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) }),
 		newInfallibleTask(func(ctx context.Context) { limitMemory(ctx, baseMemoryBudget+cacheSize) }),

@@ -33,9 +33,9 @@ func newCaller(node config.Node) (*transport.Client, error) {
 	}), nil
 }
 
-// serveNodeAtLevel serves mux and the HTTP endpoints and runs tasks, until ctx ends or any of them fails.
+// serveNode serves mux and the HTTP endpoints and runs tasks, until ctx ends or any of them fails.
 // It refuses callers that do not support the result of getLevel.
-func serveNodeAtLevel(
+func serveNode(
 	ctx context.Context, node config.Node, mux *rpc.Mux, getLevel func() feature.Level,
 	tasks ...func(context.Context) error,
 ) error {
@@ -75,8 +75,4 @@ func newInfallibleTask(run func(context.Context)) func(context.Context) error {
 		run(ctx)
 		return nil
 	}
-}
-
-func serveNode(ctx context.Context, node config.Node, mux *rpc.Mux, tasks ...func(context.Context) error) error {
-	return serveNodeAtLevel(ctx, node, mux, nil, tasks...)
 }

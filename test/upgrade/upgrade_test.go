@@ -1,0 +1,105 @@
+package upgrade_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+const unfinalizedAlert = "upgrade_not_finalized"
+
+func TestRollingUpgradeUnderLoad(t *testing.T) {
+	f := startFixture(t, "retention=1h")
+	datasets := []*dataset{f.writeDataset(previous, "first")}
+	stopPreviousLoad, stopCurrentLoad := f.startLoad(previous, "old-client"), f.startLoad(current, "new-client")
+
+	leader, followers := f.getLeader()
+	f.restartNodes(current, slices.Concat(followers, serverNames[:2])...)
+	f.electLeader(previous)
+	datasets = append(datasets, f.writeDataset(current, "second"))
+	f.compareReplicas()
+	f.requireLevel(1)
+	f.requireFailure(current, "upgrade finalize", exitConflict, leader+" runs v0.1.0.*block-server-4 runs v0.1.0")
+
+	f.restartNodes(current, slices.Concat([]string{leader}, serverNames[2:])...)
+	datasets = append(datasets, f.writeDataset(previous, "third"))
+	require.Contains(t, f.runCommands(current, "status --wait --json"), unfinalizedAlert)
+	// The next leader has not heard from the old client yet.
+	leader, _ = f.getLeader()
+	f.restartNodes(current, leader)
+	f.requireFailure(current, "upgrade finalize", exitConflict, "client old-client at .* runs v0.1.0")
+	require.Contains(t, f.requireLevel(1).Clients, struct{ Name, Release string }{"old-client", previousName})
+
+	stopPreviousLoad()
+	f.runCommands(current, "upgrade finalize --timeout 2m")
+	f.requireLevel(2)
+	require.NotContains(t, f.runCommands(current, "status --wait --json"), unfinalizedAlert)
+	f.compareReplicas()
+	for _, written := range datasets {
+		written.requireIntact()
+	}
+	stopCurrentLoad()
+	f.runCommands(current, "verify --data")
+}
+
+func TestGoingBackUnderLoad(t *testing.T) {
+	f := startFixture(t, "retention=1h")
+	leader, followers := f.getLeader()
+	upgraded := slices.Concat(serverNames[:2], followers[:1], []string{leader})
+	f.restartNodes(current, upgraded...)
+	f.electLeader(current)
+	f.writeDataset(current, "first")
+	f.writeDataset(previous, "second")
+	f.compareReplicas()
+
+	// From here on, both releases purge versions and free blocks.
+	f.runCommands(current, "config set retention=1s")
+	stopPreviousLoad, stopCurrentLoad := f.startLoad(previous, "old-client"), f.startLoad(current, "new-client")
+	f.waitUntil("blocks are freed", func() bool {
+		var status struct {
+			FreedBytes uint64 `json:"freed_bytes"`
+		}
+		f.RunJSON(t, &status, "gc", "status")
+		return status.FreedBytes > 0
+	})
+	f.compareReplicas()
+
+	f.eraseDisks(followers[1])
+	f.startNodes(previous, followers[1])
+	f.compareReplicas()
+
+	f.restartNodes(previous, upgraded...)
+	f.compareReplicas()
+	f.requireLevel(1)
+	stopPreviousLoad()
+	stopCurrentLoad()
+	f.runCommands(previous, "verify --data")
+}
+
+func TestOfflineUpgradeAndRestore(t *testing.T) {
+	f := startFixture(t, "retention=1h")
+	written := f.writeDataset(previous, "first")
+	f.runCommands(previous, "catalog backup old.backup", "dev down --dir .")
+	f.startNodes(current, nodeNames...)
+	f.WaitUntilHealthy(t)
+	f.requireLevel(1)
+	f.runCommands(current, "upgrade finalize", "upgrade finalize", "catalog backup new.backup")
+	f.requireFailure(previous, "ls /", exitFailure, `"admin" at .* runs cowstore v0.1.0.* level 2`)
+
+	for name, role := range map[string]string{catalogNames[0]: "catalog", serverNames[0]: "block-server"} {
+		f.stopNodes(name)
+		f.requireFailure(previous, role+" run --config "+name+"/node.toml", exitFailure, "format version 2")
+		f.startNodes(current, name)
+	}
+	written.requireIntact()
+
+	f.eraseDisks(catalogNames...)
+	f.requireFailure(previous, "catalog restore new.backup --dir .", exitFailure, "format version 2")
+	f.runCommands(current, "catalog restore old.backup --dir .")
+	f.startNodes(current, catalogNames...)
+	f.WaitUntilHealthy(t)
+	f.requireLevel(2)
+	written.requireIntact()
+	f.runCommands(current, "verify", "gc resume", "gc run --wait", "verify --data")
+}
