@@ -11,8 +11,9 @@ the leader cut off everything.
 | Ask for the members after a failure | Rejected: by then no known replica may be left |
 | Poll `ListCatalogReplicas` | Chosen: one loop for every process, and v0.1.0 answers it |
 
-A client polls every 0.5 s plus 3 ms per client, which is about 330 polls a second from 10,000 clients. A block server polls every
-second. The answer comes from memory. The cost at full size is not measured. Only the leader's list is adopted, because a removed
+A client polls every 0.5 s plus 3 ms per client, which is about 330 polls a second from 10,000 clients. A block server polls twice
+a second: a test replaced all three replicas in about 2 s, so the first version, one replica each second, had no margin.
+The answer comes from memory. The cost at full size is not measured. Only the leader's list is adopted, because a removed
 replica keeps an old one. A process that is stopped or cut off during the whole replacement still needs a new `catalogs`.
 
 Block servers save the list beside each store, not in `node.toml`, which belongs to the operator.

@@ -26,7 +26,7 @@ import (
 const catalogAddressFileName = "CATALOGS"
 
 const (
-	membershipPollInterval = time.Second
+	membershipPollInterval = 500 * time.Millisecond
 	addressSaveInterval    = 250 * time.Millisecond
 )
 

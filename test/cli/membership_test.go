@@ -2,12 +2,17 @@ package cli_test
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -17,6 +22,9 @@ func TestClientsAndBlockServersOutliveEveryCatalogReplica(t *testing.T) {
 	options.BlockServerCount = 3
 	cluster := clustertest.Start(t, options)
 	idleClient := cluster.Dial(t)
+	idleConnection, err := cluster.OpenConnection()
+	require.NoError(t, err)
+	defer idleConnection.Close()
 	site := installation{t, filepath.Dir(cluster.AdminConfigPath()), devcluster.AddressSet{}}
 	for number := 1; number <= options.CatalogCount; number++ {
 		name, previousName := fmt.Sprint("new-", number), fmt.Sprint("catalog-", number)
@@ -26,6 +34,10 @@ func TestClientsAndBlockServersOutliveEveryCatalogReplica(t *testing.T) {
 		site.startNode("catalog", name)
 		cluster.MustRun(t, "catalog", "add", name, address)
 		cluster.WaitUntilHealthy(t)
+		testwait.Until(t, clustertest.Timeout, 50*time.Millisecond, func() bool {
+			saved, _ := os.ReadFile(filepath.Join(site.directory, "block-server-1/data/CATALOGS"))
+			return strings.Contains(string(saved), address) && slices.Contains(idleConnection.Catalog.ListAddresses(), address)
+		}, func() any { return "expected that processes learn of " + name })
 		cluster.MustRun(t, "catalog", "remove", previousName)
 		require.NoError(t, cluster.StopNode(t.Context(), previousName))
 		cluster.WaitUntilHealthy(t)
@@ -35,6 +47,6 @@ func TestClientsAndBlockServersOutliveEveryCatalogReplica(t *testing.T) {
 	require.NoError(t, cluster.StartNode(t.Context(), "block-server-1"))
 	// An upload requires all three block servers.
 	putContent(t, cluster, "/later", []byte("content"))
-	_, err := idleClient.Stat(t.Context(), "/later")
+	_, err = idleClient.Stat(t.Context(), "/later")
 	require.NoError(t, err)
 }

@@ -3,6 +3,7 @@ package catalogclient
 import (
 	"container/list"
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -86,7 +87,8 @@ func (l *leaderTracker) endTry(ended *try, err error) {
 }
 
 func (l *leaderTracker) getNextAddress(address string) string {
-	return getNextAddress(l.replicas.getAddresses(), address)
+	addresses := l.replicas.getAddresses()
+	return addresses[(slices.Index(addresses, address)+1)%len(addresses)]
 }
 
 // watchTries runs while tries are in flight.

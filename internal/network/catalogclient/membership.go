@@ -1,7 +1,6 @@
 package catalogclient
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -25,32 +24,37 @@ func (l *addressList) getAddresses() []string { return *l.current.Load() }
 
 func (l *addressList) setAddresses(addresses []string) { l.current.Store(&addresses) }
 
-// getNextAddress returns the cyclic successor of address, or the first element if addresses lacks it.
-func getNextAddress(addresses []string, address string) string {
-	return addresses[(slices.Index(addresses, address)+1)%len(addresses)]
-}
-
 // ListAddresses returns the addresses of the replicas, which the caller must not modify.
 func (c *Client) ListAddresses() []string { return c.replicas.getAddresses() }
 
 // FollowMembership replaces the addresses given to New with the leader's list of members, until ctx ends. It also polls
 // while the Client is idle, because every replica that it knows may be replaced between two requests.
 func (c *Client) FollowMembership(ctx context.Context, maxInterval time.Duration) {
-	initial, address := c.ListAddresses(), ""
+	initial, leader := c.ListAddresses(), ""
 	for {
 		interval := membershipPollInterval + time.Duration(c.clientCount.Load())*membershipDelayPerClient
 		if sched.Sleep(ctx, c.scheduler, min(interval, maxInterval)) != nil {
 			return
 		}
-		address = cmp.Or(address, c.leader.getAddress())
-		leader := c.pollMembership(ctx, address)
-		if leader != "" && leader != address {
-			leader = c.pollMembership(ctx, leader)
-		}
 		// A restored catalog may have the initial addresses again.
-		candidates := slices.Compact(slices.Sorted(slices.Values(slices.Concat(initial, c.ListAddresses()))))
-		address = cmp.Or(leader, getNextAddress(candidates, address))
+		leader = c.findLeader(ctx, slices.Concat([]string{leader, c.leader.getAddress()}, c.ListAddresses(), initial))
 	}
+}
+
+// findLeader polls candidates and the leaders that they name, once each, until one leads. It returns that one, if any.
+func (c *Client) findLeader(ctx context.Context, candidates []string) string {
+	isPolled := map[string]bool{"": true}
+	for _, address := range candidates {
+		for !isPolled[address] {
+			isPolled[address] = true
+			leader := c.pollMembership(ctx, address)
+			if leader == address {
+				return leader
+			}
+			address = leader
+		}
+	}
+	return ""
 }
 
 // pollMembership returns the leader that the replica at address names, if any. It adopts only the leader's own list,
