@@ -147,7 +147,7 @@ func (f *fixture) recordEntries() []recordedEntry {
 	})
 	require.NoError(f.t, err)
 	defer log.Close()
-	require.LessOrEqual(f.t, contents.FirstIndex, uint64(3), "the log was truncated")
+	require.LessOrEqual(f.t, contents.FirstIndex, uint64(len(recording.entries)+2), "the log was truncated")
 	for _, entry := range contents.Entries {
 		if entry.GetType() == raftpb.EntryNormal && len(entry.Data) > 0 {
 			recording.entries = append(recording.entries, recordedEntry{Index: entry.GetIndex(), Command: entry.Data})
