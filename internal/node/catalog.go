@@ -122,12 +122,13 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		HasQuarantinedState:  getQuarantine(node).hasState,
 	})
 	var mux rpc.Mux
+	registerProgramHandler(&mux, server.Database.GetLocalLevel)
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
 	mux.Wrap(replica.ObserveHeartbeats)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
-	return serveNode(ctx, node.Node, &mux,
+	return serveNode(ctx, node.Node, &mux, server.Database.GetLocalLevel,
 		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run))
 }
