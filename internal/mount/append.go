@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"time"
@@ -85,6 +86,27 @@ func (p *publisher) rebaseAppends(n *kernelInode, filePath string, attemptIndex 
 		return errors.Join(conflict, newest.Close())
 	}
 	return p.rebaseInode(n, newest)
+}
+
+// followAppends moves an inode whose writers only append to entry, if that is a newer version of its file, and reports
+// whether it did. On two inodes, the appends of one process could change their order. It requires n's mutex.
+func (p *publisher) followAppends(n *kernelInode, entry cowstore.FileInfo) bool {
+	if entry.Version <= n.info.Version || entry.Identity != cmp.Or(n.identity.Load(), entry.Identity) ||
+		n.draft != nil && (!n.hasOnlyAppends() || n.draft.unresolvedSize != 0) {
+		return false
+	}
+	hasAppender := false
+	for _, handle := range n.handles {
+		if handle.keepsVersion() || handle.isWriter && !handle.isClosed && !handle.opener.isAppending {
+			return false
+		}
+		hasAppender = hasAppender || handle.opener.isAppending && !handle.isClosed
+	}
+	if !hasAppender || p.advanceInode(n, p.inodes.getFilePath(n)) != nil {
+		return false
+	}
+	go p.invalidateCache(n)
+	return true
 }
 
 // dropCommittedAppends learns the outcome of the last commit, if that is unknown, so that no append is repeated.

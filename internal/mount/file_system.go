@@ -33,11 +33,11 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 		inodes:  newInodeTable(root, newInodePathCheck(ctx, client)),
 		fileCtx: client.NewTransferContext(ctx),
 	}
-	resolver := &resolver{volume: v}
 	publisher := &publisher{
 		volume: v, spools: newSpoolDirectory(options),
 		stagingBudget: semaphore.NewWeighted(stagingBudgetSize), stopping: make(chan struct{}),
 	}
+	resolver := &resolver{volume: v, publisher: publisher}
 	opens := &openHandler{volume: v, publisher: publisher, resolver: resolver}
 	return &fileSystem{
 		volume:           v,

@@ -24,7 +24,8 @@ type opener struct {
 	// olderProcesses existed at the open, so they have not inherited the descriptor.
 	olderProcesses processSet
 	// canMap means that the access mode permits a writable shared mapping.
-	canMap bool
+	canMap      bool
+	isAppending bool
 }
 
 // identifyOpener fails for a thread outside the mount's PID namespace, whose death would look like a close.
@@ -37,6 +38,7 @@ func identifyOpener(threadID int, flags uint32) (opener, error) {
 	processes, err := listProcesses()
 	return opener{
 		processID: state.processID, olderProcesses: processes, canMap: flags&syscall.O_ACCMODE == syscall.O_RDWR,
+		isAppending: flags&syscall.O_APPEND != 0,
 	}, err
 }
 

@@ -22,6 +22,7 @@ const entryTimeout = 100 * time.Millisecond
 // resolver maps names to kernel inodes, and keeps them consistent with the catalog.
 type resolver struct {
 	*volume
+	publisher *publisher
 }
 
 // Lookup implements fuse.RawFileSystem.
@@ -165,6 +166,7 @@ func (r *resolver) refreshInode(
 		return false, false
 	case n.commitCount != commitCount:
 		// The inode was current at its own commit, which happened during this lookup.
+	case r.publisher.followAppends(n, entry):
 	case !n.matchesEntry(entry):
 		r.inodes.detachInode(n)
 		return false, true

@@ -54,6 +54,9 @@ func (h *openHandler) fillOpen(handle *fileHandle, flags uint32, out *fuse.OpenO
 	handle.isDirect = handle.isRedirected || prefersDirectIO(flags) &&
 		h.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 	out.Fh, out.OpenFlags = h.files.addHandle(handle), fuse.FOPEN_KEEP_CACHE
+	if n := handle.inode; n.invalidatedGeneration.Load() != n.cacheGeneration.Load() {
+		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
+	}
 	if handle.isDirect {
 		out.OpenFlags |= fuse.FOPEN_DIRECT_IO
 	}

@@ -98,9 +98,10 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 }
 
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:
-// they hold different ranges, or one has only created or emptied a lock file. It reports whether it did.
+// they hold different ranges, or one has only created or emptied a lock file. It also does if both have created the
+// file and one left it empty, as touch does. It reports whether it did.
 func (p *publisher) rebaseAfterConflict(n *kernelInode, filePath string) bool {
-	if !n.usesLocks {
+	if !n.usesLocks && n.info.Version != 0 {
 		return false
 	}
 	newest, err := p.client.Open(p.ctx, filePath)

@@ -84,3 +84,16 @@ func TestAppendWithAnUnknownOutcomeArrivesOnce(t *testing.T) {
 	m.stop()
 	require.Equal(t, "12", m.getContent("log"))
 }
+
+func TestAppendsThroughTwoDescriptorsKeepTheirOrder(t *testing.T) {
+	m := startMount(t, startCluster(t))
+	m.writeFile("log", "1")
+	file := m.openFile("log", os.O_WRONLY|os.O_APPEND)
+	require.Equal(t, "1", m.readFile("log"))
+	m.putContent("log", "12")
+	require.Equal(t, "12", m.readFile("log"))
+	_, err := file.WriteString("3")
+	require.NoError(t, err)
+	m.runScript("printf 4 >> log")
+	require.Equal(t, "1234", m.getSingleMatch("*"))
+}

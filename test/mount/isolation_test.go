@@ -25,6 +25,7 @@ func TestIsolation(t *testing.T) {
 		"UnlinkedWhileOpen":    testUnlinkedWhileOpen,
 		"ConcurrentSaves":      testConcurrentSaves,
 		"ConflictInPlace":      testConflictInPlace,
+		"EmptyCreation":        testEmptyCreation,
 		"ConflictByRename":     testConflictByRename,
 		"ConflictWithBackup":   testConflictWithBackup,
 		"SharedTemporaryName":  testSharedTemporaryName,
@@ -220,4 +221,14 @@ func testAlternatingSaves(t *testing.T, m *mount) {
 		saver.runScript("echo 1 >> a; cp a a.tmp; echo 2 >> a.tmp; mv a.tmp a")
 	}
 	require.Equal(t, strings.Repeat("1\n2\n", 4), m.getSingleMatch("*"))
+}
+
+// Creating a file without writing it conflicts with no other creation.
+func testEmptyCreation(t *testing.T, m *mount) {
+	for name, contents := range map[string][2]string{"a": {"", ""}, "b": {"data", ""}, "c": {"", "data"}} {
+		file := m.beginSave(name, contents[0])
+		m.putContent(name, contents[1])
+		require.NoError(t, file.Close())
+		require.Equal(t, contents[0]+contents[1], m.getSingleMatch(name+"*"))
+	}
 }
