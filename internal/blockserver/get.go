@@ -18,9 +18,8 @@ const maxInlineLength = 256 << 10
 
 // requestedBlock is a decoded GetBlockRequest.
 type requestedBlock struct {
-	store   *store.Store
-	family  block.FamilyID
-	pointer block.Pointer
+	store *store.Store
+	block.Selection
 }
 
 func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedBlock, error) {
@@ -28,13 +27,13 @@ func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedB
 	if err != nil {
 		return requestedBlock{}, err
 	}
-	pointer, err := decodeBlockPointer(request.Pointer)
-	return requestedBlock{source, block.FamilyID(request.Family), pointer}, err
+	selection, err := request.DecodeSelection()
+	return requestedBlock{source, selection}, err
 }
 
 func (s *Server) getBlock(
 	ctx context.Context, request *protocol.GetBlockRequest, _ []byte,
-) (*protocol.Empty, *buffer.Buffer, error) {
+) (*protocol.GetBlockResponse, *buffer.Buffer, error) {
 	requested, err := s.decodeGetRequest(request)
 	if err != nil {
 		return nil, nil, err
@@ -47,16 +46,20 @@ func (s *Server) getBlock(
 		return nil, nil, nil
 	}
 	content, err := s.readBlock(ctx, requested)
-	return nil, content, err
+	if err != nil || requested.IsWhole() {
+		return nil, content, err
+	}
+	crc := block.ComputeCRC(content.Bytes)
+	return &protocol.GetBlockResponse{SpanCrc: &crc}, content, nil
 }
 
 // attachCachedBlock reports whether it has made the block the payload of the response.
 func attachCachedBlock(ctx context.Context, requested requestedBlock) bool {
 	responder, ok := rpc.GetResponder(ctx)
-	if !ok || requested.pointer.Length <= maxInlineLength {
+	if !ok || !requested.IsWhole() || requested.GetLength() <= maxInlineLength {
 		return false
 	}
-	content := requested.store.OpenCached(requested.family, requested.pointer)
+	content := requested.store.OpenCached(requested.Family, requested.Ranges[0].GetPointer())
 	if content != nil {
 		responder.AttachFile(content)
 	}
@@ -64,8 +67,8 @@ func attachCachedBlock(ctx context.Context, requested requestedBlock) bool {
 }
 
 func readBlockInline(requested requestedBlock) (*buffer.Buffer, error) {
-	if requested.pointer.Length <= maxInlineLength {
-		if content := requested.store.GetCached(requested.family, requested.pointer); content != nil {
+	if requested.IsWhole() && requested.GetLength() <= maxInlineLength {
+		if content := requested.store.GetCached(requested.Family, requested.Ranges[0].GetPointer()); content != nil {
 			return content, nil
 		}
 	}
@@ -73,16 +76,16 @@ func readBlockInline(requested requestedBlock) (*buffer.Buffer, error) {
 }
 
 func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buffer.Buffer, error) {
-	if err := rpc.ReserveResponse(ctx, int(requested.pointer.Length)); err != nil {
+	if err := rpc.ReserveResponse(ctx, int(requested.Ranges[0].BlockLength)); err != nil {
 		return nil, err
 	}
-	content, err := requested.store.Get(requested.family, requested.pointer)
+	content, err := requested.store.Read(requested.Selection)
 	if errors.Is(err, errcode.Corrupt) {
-		s.Repair.RequestRepair(requested.store.ID(), requested.pointer.ID.Partition)
+		s.Repair.RequestRepair(requested.store.ID(), requested.GetKey().ID.Partition)
 	}
 	if errors.Is(err, errcode.Unavailable) && requested.store.Err() == nil &&
-		s.Repair.IsLossConfirmed(requested.pointer.ID.Partition) {
-		return nil, errcode.NotFound.Errorf("block %s is lost: no store of the cluster has a copy", requested.pointer.ID)
+		s.Repair.IsLossConfirmed(requested.GetKey().ID.Partition) {
+		return nil, errcode.NotFound.Errorf("block %s is lost: no store of the cluster has a copy", requested.GetKey().ID)
 	}
 	return content, err
 }
@@ -95,4 +98,15 @@ func (s *Server) checkBlock(ctx context.Context, request *protocol.GetBlockReque
 	content, err := s.readBlock(ctx, requested)
 	content.Release()
 	return nil, err
+}
+
+func (s *Server) deriveRanges(
+	_ context.Context, request *protocol.GetBlockRequest,
+) (*protocol.DeriveRangesResponse, error) {
+	requested, err := s.decodeGetRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	ranges, err := requested.store.DeriveRanges(requested.Selection)
+	return &protocol.DeriveRangesResponse{Ranges: protocol.EncodeRanges(ranges)}, err
 }

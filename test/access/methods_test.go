@@ -24,7 +24,7 @@ var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
-		GetRouteTable`,
+		GetRouteTable DeriveRanges`,
 	"user admin catalog block-server":                  `RenewCertificate`,
 	"user admin catalog block-server removed unlisted": `Ping GetSettings GetReplicaStatus ListCatalogReplicas`,
 	"user admin catalog unlisted":                      `GetWritablePartitions`,

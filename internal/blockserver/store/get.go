@@ -13,14 +13,41 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// Get returns the verified content of a block in a Buffer that the caller owns.
+// Get is Read for a whole block.
+func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
+	return s.Read(block.SelectBlock(family, pointer))
+}
+
+// Read returns the selected bytes of a block, verified, in a Buffer that the caller owns.
 //
-// It returns errcode.PermissionDenied unless pointer has the block's digest. An unreadable copy becomes a suspect and
+// It returns errcode.PermissionDenied without a capability for the bytes. An unreadable copy becomes a suspect and
 // returns errcode.Corrupt. Any other lack of the block is errcode.NotFound if it is conclusive, errcode.Unavailable if
 // not, and errcode.StaleRoute if the store has no replica of the partition.
-func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
-	_, content, err := s.serveBlock(block.Key{Family: family, ID: pointer.ID}, &pointer.Digest)
+func (s *Store) Read(selection block.Selection) (*buffer.Buffer, error) {
+	_, content, err := s.serveBlock(selection.GetKey(), &selection)
+	if err == nil {
+		content.Bytes = selection.Extract(content.Bytes)
+	}
 	return content, err
+}
+
+// DeriveRanges returns a Range for each selected span. It fails as Read does, but reads only the index.
+func (s *Store) DeriveRanges(selection block.Selection) (ranges []block.Range, err error) {
+	err = s.runOperation(func() error {
+		key := selection.GetKey()
+		row, err := s.findPresentRow(key, &selection)
+		if err != nil {
+			return err
+		}
+		if s.isSuspect(key) {
+			return errcode.Corrupt.Errorf("block %s is damaged on store %016x", key, uint64(s.ID()))
+		}
+		for _, span := range selection.Spans {
+			ranges = append(ranges, row.Pointer.DeriveRange(span))
+		}
+		return nil
+	})
+	return ranges, err
 }
 
 // GetCached is Get for a caller that must not wait for the disk. It returns nil unless the block's row and record are
@@ -46,7 +73,8 @@ func (s *Store) OpenCached(family block.FamilyID, pointer block.Pointer) (conten
 		if s.isSuspect(key) {
 			return nil
 		}
-		row, err := s.findPresentRow(key, &pointer.Digest)
+		selection := block.SelectBlock(family, pointer)
+		row, err := s.findPresentRow(key, &selection)
 		var header [record.HeaderSize]byte
 		if err != nil || !s.files.ReadCached(row.Segment, header[:], row.Offset) || !s.hasValidHeader(header[:], row) {
 			return err
@@ -73,7 +101,7 @@ func (s *Store) ReadBlock(key block.Key) (block.Pointer, *buffer.Buffer, error) 
 
 // serveBlock runs readBlock as an operation of its own.
 func (s *Store) serveBlock(
-	key block.Key, capability *block.Digest,
+	key block.Key, capability *block.Selection,
 ) (pointer block.Pointer, content *buffer.Buffer, err error) {
 	err = s.runOperation(func() error {
 		if pointer, content, err = s.readBlock(key, capability); errors.Is(err, errcode.Corrupt) {
@@ -86,7 +114,7 @@ func (s *Store) serveBlock(
 
 // readBlock reads the block with key, provided that it has the digest capability if that is not nil. It holds no lock,
 // so the record may be deallocated during the read. The row has then changed, and the read starts again.
-func (s *Store) readBlock(key block.Key, capability *block.Digest) (block.Pointer, *buffer.Buffer, error) {
+func (s *Store) readBlock(key block.Key, capability *block.Selection) (block.Pointer, *buffer.Buffer, error) {
 	s.reads.recordStart()
 	defer s.reads.recordFinish()
 	for {
@@ -111,7 +139,7 @@ func (s *Store) readBlock(key block.Key, capability *block.Digest) (block.Pointe
 	}
 }
 
-func (s *Store) findPresentRow(key block.Key, capability *block.Digest) (index.Row, error) {
+func (s *Store) findPresentRow(key block.Key, capability *block.Selection) (index.Row, error) {
 	getRow := s.index.LoadRow
 	if capability == nil {
 		// Repair and scrubbing read each block once, and would only evict the rows that clients use.
@@ -122,8 +150,8 @@ func (s *Store) findPresentRow(key block.Key, capability *block.Digest) (index.R
 	case err != nil:
 	case row.Status != index.Present:
 		err = s.newAbsentBlockError(key, row)
-	case capability != nil && !hasDigest(row, capability):
-		err = errcode.PermissionDenied.Errorf("the request does not have the digest of block %s", key)
+	case capability != nil:
+		err = row.Pointer.Authorize(capability.Ranges, capability.Spans)
 	}
 	return row, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -40,14 +41,16 @@ type source struct {
 // one worker, which moves to the next source on an error; each hedge adds a worker.
 type download struct {
 	client    *Client
-	key       blockKey
+	selection block.Selection
 	startedAt time.Duration
 	// deadline holds a time.Duration.
 	deadline atomic.Int64
 	ctx      context.Context
 	cancel   context.CancelFunc
-	// isCheck has the server verify the block instead of sending it.
-	isCheck bool
+	// query, if not nil, is sent instead of a request for the content.
+	query queryFunc
+	// isOptional makes the download fail instead of waiting for a server that is down.
+	isOptional bool
 	// finish receives each worker's result.
 	finish func(*buffer.Buffer, error)
 
@@ -62,8 +65,8 @@ type download struct {
 	lastError               error
 }
 
-func (d *download) start(client *Client, key blockKey, finish func(*buffer.Buffer, error)) {
-	d.client, d.key, d.finish, d.startedAt = client, key, finish, client.scheduler.Now()
+func (d *download) start(client *Client, selection block.Selection, finish func(*buffer.Buffer, error)) {
+	d.client, d.selection, d.finish, d.startedAt = client, selection, finish, client.scheduler.Now()
 	d.deadline.Store(int64(d.startedAt + client.timeout))
 	d.ctx, d.cancel = context.WithCancel(client.lifetime)
 	d.startWorker()
@@ -85,7 +88,7 @@ func (d *download) waitWithHedging(ctx context.Context, done <-chan struct{}) er
 
 // hedgeIfDue adds a worker if the last request is slow. It returns the time until the next check.
 func (d *download) hedgeIfDue() time.Duration {
-	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(int(d.key.pointer.Length)))
+	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(d.selection.GetLength()))
 	now := d.client.scheduler.Now()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -109,7 +112,7 @@ func (d *download) runWorker() (*buffer.Buffer, error) {
 		chosen, round := d.takeSource()
 		if chosen == nil {
 			if err := d.startRound(round); err != nil {
-				if d.isCheck || !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err) {
+				if d.isOptional || !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err) {
 					return nil, err
 				}
 				d.deadline.Store(int64(d.client.extendDeadline(d.startedAt)))
@@ -160,7 +163,7 @@ func (d *download) getDeadline() time.Duration { return time.Duration(d.deadline
 
 // startRound starts the round after the given one, unless another worker has.
 func (d *download) startRound(round int) error {
-	partition := d.key.pointer.ID.Partition
+	partition := d.selection.GetKey().Partition
 	if round > 0 {
 		if err := d.checkExhausted(); err != nil {
 			return err
@@ -186,7 +189,7 @@ func (d *download) startRound(round int) error {
 // listSources returns the members from the preferred one on, then the former members.
 // A source keeps its state across rounds.
 func (d *download) listSources(route *protocol.Route) []*source {
-	preferred := d.client.chooseFirstMember(route, d.key.pointer.ID.Transaction)
+	preferred := d.client.chooseFirstMember(route, d.selection.GetKey().Transaction)
 	replicas := slices.Concat(route.Members[preferred:], route.Members[:preferred], route.FormerMembers)
 	sources := make([]*source, len(replicas))
 	for i, replica := range replicas {
@@ -214,12 +217,12 @@ func (d *download) checkExhausted() error {
 			code = errcode.PermissionDenied
 		}
 		return code.Errorf("none of the %d replicas of block %s serves an intact copy; last error: %s",
-			len(d.sources), d.key.pointer.ID, reason)
-	case d.isCheck && d.round >= maxCheckRoundCount && !slices.ContainsFunc(d.sources, isBusy):
-		return errcode.Unavailable.Errorf("no replica verified block %s; last error: %s", d.key.pointer.ID, reason)
+			len(d.sources), d.selection.GetKey().ID, reason)
+	case d.isOptional && d.round >= maxCheckRoundCount && !slices.ContainsFunc(d.sources, isBusy):
+		return errcode.Unavailable.Errorf("no replica verified block %s; last error: %s", d.selection.GetKey().ID, reason)
 	case d.client.scheduler.Now() >= d.getDeadline():
 		return errcode.Unavailable.Errorf("no replica served block %s within %s; last error: %s",
-			d.key.pointer.ID, d.getDeadline()-d.startedAt, reason)
+			d.selection.GetKey().ID, d.getDeadline()-d.startedAt, reason)
 	}
 	return nil
 }
@@ -227,26 +230,36 @@ func (d *download) checkExhausted() error {
 func (d *download) requestBlock(replica *protocol.Replica) (*buffer.Buffer, error) {
 	ctx, cancel := d.client.scheduler.WithTimeout(d.ctx, d.client.computeRequestTimeout(d.getDeadline()))
 	defer cancel()
-	request := &protocol.GetBlockRequest{
-		Store: replica.Store, Family: uint64(d.key.family), Pointer: d.key.pointer.Encode(),
+	request := protocol.NewGetBlockRequest(replica.Store, d.selection)
+	if d.query != nil {
+		return nil, d.query(ctx, replica.Address, request)
 	}
-	if d.isCheck {
-		_, err := protocol.CheckBlock.Call(ctx, d.client.caller, replica.Address, request)
-		return nil, err
-	}
-	_, content, err := protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
+	response, content, err := protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
 	if err != nil {
 		return nil, err
 	}
 	if content == nil {
 		content = buffer.Wrap(nil)
 	}
-	if err := d.key.pointer.Verify(content.Bytes); err != nil {
+	if err := verifyResponse(d.selection, response, content); err != nil {
 		content.Release()
 		d.client.reportDamage(replica.Address, request)
 		return nil, err
 	}
 	return content, nil
+}
+
+// verifyResponse checks content, and reduces it to the selected bytes if the server has sent the whole block.
+func verifyResponse(selection block.Selection, response *protocol.GetBlockResponse, content *buffer.Buffer) error {
+	if response.SpanCrc != nil && !selection.IsWhole() {
+		expected := block.Pointer{ID: selection.GetKey().ID, Length: uint32(selection.GetLength()), CRC: *response.SpanCrc}
+		return expected.Verify(content.Bytes)
+	}
+	if err := selection.Ranges[0].GetPointer().Verify(content.Bytes); err != nil {
+		return err
+	}
+	content.Bytes = selection.Extract(content.Bytes)
+	return nil
 }
 
 // reportDamage has a server check its copy of a block, which it may have sent without reading it.
@@ -261,9 +274,9 @@ func (c *Client) reportDamage(address string, request *protocol.GetBlockRequest)
 
 func (d *download) recordSuccess(winner *source) {
 	client, now := d.client, d.client.scheduler.Now()
-	if !d.isCheck {
+	if d.query == nil {
 		client.getCount.Add(1)
-		client.downloadedBytes.Add(uint64(d.key.pointer.Length))
+		client.downloadedBytes.Add(uint64(d.selection.GetLength()))
 	}
 	client.hedges.recordSuccess()
 	client.health.recordSuccess(winner.replica, getOperation)
@@ -271,7 +284,7 @@ func (d *download) recordSuccess(winner *source) {
 	defer d.mutex.Unlock()
 	// The sample runs from the first request. The winner's own latency would hide the tail, and lower the hedge delay
 	// until every get was hedged.
-	client.getLatency.addSample(int(d.key.pointer.Length), now-d.firstSentAt)
+	client.getLatency.addSample(d.selection.GetLength(), now-d.firstSentAt)
 	for _, other := range d.sources {
 		if isOvertaken := other.isBusy && other.sentAt < winner.sentAt; isOvertaken {
 			client.health.recordSlowGet(other.replica, other.sentAt)
@@ -292,6 +305,6 @@ func (d *download) recordFailure(failed *source, err error) {
 		d.client.health.recordFailure(failed.replica, getOperation, defaultProbeTimeout)
 	}
 	if d.client.scheduler.Now()-d.route.cachedAt >= routeRefreshInterval {
-		d.client.routes.startRefresh(d.key.pointer.ID.Partition)
+		d.client.routes.startRefresh(d.selection.GetKey().Partition)
 	}
 }

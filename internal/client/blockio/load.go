@@ -11,6 +11,7 @@ import (
 // Load is a counted reference to a block that is being downloaded or is in memory. All concurrent readers of a block
 // share one Load, and the data cache is one more reference to it.
 type Load struct {
+	key         blockKey
 	download    download
 	isCacheable bool
 	// done is closed once content or err is set.
@@ -74,9 +75,10 @@ func (t *loadTable) acquireLoad(client *Client, key blockKey, isCacheable bool) 
 	if ok {
 		t.cache.get(key)
 	} else {
-		load = &Load{isCacheable: isCacheable && t.cache.capacity > 0, done: make(chan struct{})}
+		load = &Load{key: key, isCacheable: isCacheable && t.cache.capacity > 0, done: make(chan struct{})}
 		t.loads[key] = load
-		load.download.start(client, key, func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
+		load.download.start(client, block.SelectBlock(key.family, key.pointer),
+			func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
 	}
 	load.referenceCount++
 	return load
@@ -94,21 +96,21 @@ func (t *loadTable) finishLoad(load *Load, content *buffer.Buffer, err error) {
 	close(load.done)
 	load.download.cancel()
 	if err != nil {
-		delete(t.loads, load.download.key)
+		delete(t.loads, load.key)
 	} else if load.isCacheable {
 		load.referenceCount++
-		t.cache.add(load.download.key, load, int64(cap(content.Bytes))+entryOverhead)
+		t.cache.add(load.key, load, int64(cap(content.Bytes))+entryOverhead)
 	}
 }
 
 // dropReference requires the mutex.
 func (t *loadTable) dropReference(load *Load) {
 	if load.referenceCount == 0 {
-		panic("load of block " + load.download.key.pointer.ID.String() + " released twice")
+		panic("load of block " + load.key.pointer.ID.String() + " released twice")
 	}
 	load.referenceCount--
 	if load.referenceCount == 0 && load.err == nil {
-		delete(t.loads, load.download.key)
+		delete(t.loads, load.key)
 		load.download.cancel()
 		load.content.Release()
 	}

@@ -161,68 +161,6 @@ func (x *PutBlocksRequest) GetExpectsReads() bool {
 	return false
 }
 
-// The response payload is the block's content.
-type GetBlockRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Store  uint64                 `protobuf:"fixed64,1,opt,name=store,proto3" json:"store,omitempty"`
-	Family uint64                 `protobuf:"varint,2,opt,name=family,proto3" json:"family,omitempty"`
-	// An encoded block.Pointer. Its digest is the read capability.
-	Pointer       []byte `protobuf:"bytes,3,opt,name=pointer,proto3" json:"pointer,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetBlockRequest) Reset() {
-	*x = GetBlockRequest{}
-	mi := &file_internal_model_protocol_blocks_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetBlockRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetBlockRequest) ProtoMessage() {}
-
-func (x *GetBlockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_blocks_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetBlockRequest.ProtoReflect.Descriptor instead.
-func (*GetBlockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_blocks_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *GetBlockRequest) GetStore() uint64 {
-	if x != nil {
-		return x.Store
-	}
-	return 0
-}
-
-func (x *GetBlockRequest) GetFamily() uint64 {
-	if x != nil {
-		return x.Family
-	}
-	return 0
-}
-
-func (x *GetBlockRequest) GetPointer() []byte {
-	if x != nil {
-		return x.Pointer
-	}
-	return nil
-}
-
 var File_internal_model_protocol_blocks_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_blocks_proto_rawDesc = "" +
@@ -240,11 +178,7 @@ const file_internal_model_protocol_blocks_proto_rawDesc = "" +
 	"\vlease_token\x18\x04 \x01(\fR\n" +
 	"leaseToken\x12-\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.cowstore.BlockHeaderR\x06blocks\x12#\n" +
-	"\rexpects_reads\x18\x06 \x01(\bR\fexpectsReads\"Y\n" +
-	"\x0fGetBlockRequest\x12\x14\n" +
-	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
-	"\x06family\x18\x02 \x01(\x04R\x06family\x12\x18\n" +
-	"\apointer\x18\x03 \x01(\fR\apointerB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\rexpects_reads\x18\x06 \x01(\bR\fexpectsReadsB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_blocks_proto_rawDescOnce sync.Once
@@ -258,11 +192,10 @@ func file_internal_model_protocol_blocks_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_blocks_proto_rawDescData
 }
 
-var file_internal_model_protocol_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_model_protocol_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_internal_model_protocol_blocks_proto_goTypes = []any{
 	(*BlockHeader)(nil),      // 0: cowstore.BlockHeader
 	(*PutBlocksRequest)(nil), // 1: cowstore.PutBlocksRequest
-	(*GetBlockRequest)(nil),  // 2: cowstore.GetBlockRequest
 }
 var file_internal_model_protocol_blocks_proto_depIdxs = []int32{
 	0, // 0: cowstore.PutBlocksRequest.blocks:type_name -> cowstore.BlockHeader
@@ -284,7 +217,7 @@ func file_internal_model_protocol_blocks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_blocks_proto_rawDesc), len(file_internal_model_protocol_blocks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   2,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

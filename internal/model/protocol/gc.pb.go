@@ -1356,7 +1356,7 @@ var File_internal_model_protocol_gc_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"\n" +
-	" internal/model/protocol/gc.proto\x12\bcowstore\x1a$internal/model/protocol/blocks.proto\x1a$internal/model/protocol/common.proto\"7\n" +
+	" internal/model/protocol/gc.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/reads.proto\"7\n" +
 	"\aCycleID\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\"H\n" +
@@ -1536,8 +1536,8 @@ func file_internal_model_protocol_gc_proto_init() {
 	if File_internal_model_protocol_gc_proto != nil {
 		return
 	}
-	file_internal_model_protocol_blocks_proto_init()
 	file_internal_model_protocol_common_proto_init()
+	file_internal_model_protocol_reads_proto_init()
 	file_internal_model_protocol_gc_proto_msgTypes[7].OneofWrappers = []any{}
 	file_internal_model_protocol_gc_proto_msgTypes[15].OneofWrappers = []any{}
 	type x struct{}

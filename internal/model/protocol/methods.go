@@ -13,9 +13,11 @@ var (
 	PutBlocks = rpc.NewMethod[PutBlocksRequest, Empty](1, "PutBlocks", rpc.RoleUser, rpc.KindCatalog)
 	// GetBlock returns errcode.NotFound only from a replica that has synced the partition. The caller verifies the
 	// content, and reports a mismatch with CheckBlock.
-	GetBlock = rpc.NewMethod[GetBlockRequest, Empty](2, "GetBlock", rpc.RoleUser, rpc.KindCatalog)
+	GetBlock = rpc.NewMethod[GetBlockRequest, GetBlockResponse](2, "GetBlock", rpc.RoleUser, rpc.KindCatalog)
 	// CheckBlock verifies the stored content against its CRC without returning it. A damaged copy is queued for repair.
 	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser, rpc.KindCatalog)
+	// DeriveRanges narrows and joins capabilities without reading the block. It fails if the copy is known to be damaged.
+	DeriveRanges = rpc.NewMethod[GetBlockRequest, DeriveRangesResponse](200, "DeriveRanges", rpc.RoleUser, rpc.KindCatalog)
 	// Ping does nothing. Clients use it to learn that a server is responsive again.
 	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser, rpc.AllKinds...)
 	// GetUncommittedBytes counts the uploads since the server started.
