@@ -53,7 +53,7 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 
 func isRetryable(err error) bool {
 	switch errcode.Classify(err) {
-	case errcode.Conflict, errcode.NoQuorum, errcode.Overloaded, errcode.QuotaExceeded, errcode.LockLost:
+	case errcode.Conflict, errcode.NoQuorum, errcode.Overloaded, errcode.QuotaExceeded, errcode.LockLost, errcode.Stale:
 		return true
 	default:
 		return false

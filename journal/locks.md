@@ -47,3 +47,6 @@ We took FUSE's lock owner for unique. For `flock` it derives from the address of
 `open` reuses while the asynchronous RELEASE is still queued. The new handle joined the old holder, and its lock was never
 released. The test with 1,000 increments passed, because most of them reuse one descriptor; four shell loops of `flock FILE`
 hung after 17. A holder now also matches by handle.
+
+The two-mount exerciser then found that a downgrade did not commit. It had passed once with the same seed, so its outcome also
+depends on timing.

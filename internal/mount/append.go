@@ -82,7 +82,7 @@ func (p *publisher) rebaseAppends(n *kernelInode, filePath string, attemptIndex 
 		return err
 	case err != nil:
 		return conflict
-	case newest.Info().Version == n.info.Version:
+	case newest.Info().Version == n.info.Version, n.info.Version != 0 && newest.Info().Identity != n.identity.Load():
 		return errors.Join(conflict, newest.Close())
 	}
 	return p.rebaseInode(n, newest)

@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"context"
+	"errors"
 	"syscall"
 	"time"
 
@@ -161,9 +162,7 @@ func (h *attributeHandler) changeAttribute(
 	if n.draft != nil {
 		n.draft.attributeChanges = append(n.draft.attributeChanges, change)
 	} else if !n.isUnlinked {
-		entry, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-			return transaction.SetAttributes(h.inodes.getFilePath(n), change, cowstore.IfVersion(info.Version))
-		})
+		entry, err := h.commitAttribute(n, change)
 		if err != nil {
 			return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
 		}
@@ -172,6 +171,21 @@ func (h *attributeHandler) changeAttribute(
 	}
 	n.info, n.entriesChangedAt = info, time.Time{}
 	return nil
+}
+
+// commitAttribute applies change to any version of n's file, but not to a file that has replaced it. It requires n's
+// mutex.
+func (h *attributeHandler) commitAttribute(n *kernelInode, change cowstore.OperationOption) (cowstore.FileInfo, error) {
+	for version := n.info.Version; ; {
+		entry, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
+			return transaction.SetAttributes(h.inodes.getFilePath(n), change, cowstore.IfVersion(version))
+		})
+		conflict, ok := errors.AsType[*cowstore.ConflictError](err)
+		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() {
+			return entry, err
+		}
+		version = conflict.Current.Version
+	}
 }
 
 // listAttributeChanges returns the options that replace the mode and the extended attributes of old with those of info.

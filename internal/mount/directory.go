@@ -36,7 +36,10 @@ type directoryHandler struct {
 }
 
 // OpenDir implements fuse.RawFileSystem.
-func (h *directoryHandler) OpenDir(_ <-chan struct{}, _ *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+func (h *directoryHandler) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	if err := h.resolver.revalidateDirectory(h.inodes.getInode(in.NodeId)); err != nil {
+		return h.convertError(err)
+	}
 	out.Fh = h.directories.addHandle(&directoryHandle{})
 	return fuse.OK
 }

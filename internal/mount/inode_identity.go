@@ -93,3 +93,10 @@ func (t *inodeTable) markUnlinked(n *kernelInode) {
 	defer t.mutex.Unlock()
 	t.forgetIdentity(n)
 }
+
+// listFileInodes returns the inodes of n's file.
+func (t *inodeTable) listFileInodes(n *kernelInode) []*kernelInode {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Clone(t.byIdentity[n.identity.Load()])
+}

@@ -75,6 +75,9 @@ func (h *lockHandler) setLock(cancel <-chan struct{}, in *fuse.LkIn, waits bool)
 		}
 		handle := h.files.getHandle(in.Fh)
 		handle.usesLocks.Store(true)
+		if err := h.prepareConversion(holder, mode); err != nil {
+			return err
+		}
 		previous, _ := holder.ListRanges()
 		var newest cowstore.FileInfo
 		if waits {
@@ -85,11 +88,37 @@ func (h *lockHandler) setLock(cancel <-chan struct{}, in *fuse.LkIn, waits bool)
 		if err != nil {
 			return err
 		}
-		if err = h.publisher.refreshLockedHandle(handle, newest); err != nil && len(previous) == 0 {
+		if err = h.refreshHandles(handle, int(in.Lk.Pid), newest); err != nil && len(previous) == 0 {
 			return cmp.Or(err, h.releaseRange(holder, bytes))
 		}
 		return err
 	})
+}
+
+// prepareConversion precedes a request for mode. A downgrade commits as a release does. As on Linux, a flock is
+// released before its upgrade, so that two upgrades do not deadlock.
+func (h *lockHandler) prepareConversion(holder *lockHolder, mode cowstore.LockMode) error {
+	held, err := holder.ListRanges()
+	switch isExclusive := len(holder.listExclusiveRanges()) > 0; {
+	case err != nil || len(held) == 0:
+		return err
+	case mode == cowstore.LockShared && isExclusive:
+		return h.publishWrites(holder)
+	case mode == cowstore.LockExclusive && !isExclusive && holder.kind == cowstore.LockKindFlock:
+		return h.releaseRange(holder, cowstore.Range{})
+	}
+	return nil
+}
+
+// refreshHandles brings locked up to newest, and the other handles through which the process can write to the file.
+func (h *lockHandler) refreshHandles(locked *fileHandle, processID int, newest cowstore.FileInfo) error {
+	for _, n := range h.inodes.listFileInodes(locked.inode) {
+		if writer := n.findWriter(processID); writer != nil && n != locked.inode {
+			// After an error, that handle's writes are a conflict.
+			_ = h.publisher.refreshLockedHandle(writer, newest)
+		}
+	}
+	return h.publisher.refreshLockedHandle(locked, newest)
 }
 
 // tryLock is Lock.TryAcquire that waits for the locks of closed handles.
@@ -165,7 +194,13 @@ func (h *lockHandler) prepareHandle(handle *fileHandle, kind cowstore.LockKind) 
 }
 
 // releaseRange commits what was written under holder's locks, and then releases bytes even if that failed.
-func (h *lockHandler) releaseRange(holder *lockHolder, bytes cowstore.Range) (err error) {
+func (h *lockHandler) releaseRange(holder *lockHolder, bytes cowstore.Range) error {
+	err := h.publishWrites(holder)
+	defer h.locks.beginRelease()()
+	return cmp.Or(err, holder.Release(h.ctx, bytes))
+}
+
+func (h *lockHandler) publishWrites(holder *lockHolder) (err error) {
 	inodes, isExclusive := map[*kernelInode]bool{}, len(holder.listExclusiveRanges()) > 0
 	if held, _ := holder.ListRanges(); isExclusive {
 		for _, handle := range h.files.listHandles() {
@@ -179,8 +214,7 @@ func (h *lockHandler) releaseRange(holder *lockHolder, bytes cowstore.Range) (er
 	for n := range inodes {
 		err = cmp.Or(err, h.publishBeforeRelease(n, holder, isExclusive))
 	}
-	defer h.locks.beginRelease()()
-	return cmp.Or(err, holder.Release(h.ctx, bytes))
+	return err
 }
 
 // publishBeforeRelease leaves a draft that holder has had no part in, and one whose writer was killed.

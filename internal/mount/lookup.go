@@ -77,34 +77,43 @@ type directoryMove struct {
 	noticedAt        time.Time
 }
 
-// detectMove examines the result of statChild. If another machine has moved parent, the kernel may have reached it by a
-// cached name that now belongs to another directory. detectMove then waits until such names have expired, and returns
-// ESTALE, which makes the kernel resolve the path again.
+// detectMove is revalidateDirectory for parent, without a round trip if the result of statChild shows parent's path.
 func (r *resolver) detectMove(parent *kernelInode, name string, entry cowstore.FileInfo, statError error) error {
-	oldPath, newPath := r.inodes.getPath(parent), path.Dir(entry.Path)
-	if parent.id == fuse.FUSE_ROOT_ID || getChildKind(parent, name) != kindEntry {
+	switch {
+	case parent.id == fuse.FUSE_ROOT_ID || getChildKind(parent, name) != kindEntry:
+	case statError == nil:
+		return r.checkDirectoryPath(parent, path.Dir(entry.Path))
+	case errors.Is(statError, os.ErrNotExist) &&
+		!strings.Contains(statError.Error(), strconv.Quote(path.Join(r.inodes.getPath(parent), name))):
+		return r.revalidateDirectory(parent)
+	}
+	return nil
+}
+
+// revalidateDirectory returns ESTALE, which makes the kernel resolve its path again, if another machine has deleted the
+// directory or has just moved it. The kernel may have reached it by a cached name that now belongs to another one.
+func (r *resolver) revalidateDirectory(directory *kernelInode) error {
+	if directory.id == fuse.FUSE_ROOT_ID || directory.kind != kindEntry {
 		return nil
 	}
-	if statError != nil {
-		// An error that names the expected path saves a round trip.
-		expected := strconv.Quote(path.Join(oldPath, name))
-		if !errors.Is(statError, os.ErrNotExist) || strings.Contains(statError.Error(), expected) {
-			return nil
-		}
-		directory, err := r.client.Stat(r.ctx, r.inodes.getCatalogPath(parent))
-		if err != nil {
-			return err
-		}
-		newPath = directory.Path
+	entry, err := r.client.Stat(r.ctx, r.inodes.getCatalogPath(directory))
+	if err != nil {
+		return err
 	}
+	return r.checkDirectoryPath(directory, entry.Path)
+}
+
+// checkDirectoryPath returns ESTALE, once the cached names have expired, if newPath shows a new move of the directory.
+func (r *resolver) checkDirectoryPath(directory *kernelInode, newPath string) error {
+	oldPath := r.inodes.getPath(directory)
 	if newPath == oldPath {
-		parent.move.Store(nil)
+		directory.move.Store(nil)
 		return nil
 	}
-	move := parent.move.Load()
+	move := directory.move.Load()
 	if move == nil || move.oldPath != oldPath || move.newPath != newPath {
 		move = &directoryMove{oldPath, newPath, time.Now()}
-		parent.move.Store(move)
+		directory.move.Store(move)
 	}
 	// The second entryTimeout covers the kernel's rounding, and concurrent lookups that notice the same move.
 	if remaining := 2*entryTimeout - time.Since(move.noticedAt); remaining > entryTimeout/2 {

@@ -69,6 +69,18 @@ func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileI
 	return nil
 }
 
+// findWriter returns a handle that the process has opened for writing, or nil.
+func (n *kernelInode) findWriter(processID int) *fileHandle {
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	for _, handle := range n.handles {
+		if handle.isWriter && handle.opener.processID == processID {
+			return handle
+		}
+	}
+	return nil
+}
+
 // keepsVersion reports whether the handle is entitled to an unchanging version. It requires the inode's mutex.
 func (h *fileHandle) keepsVersion() bool {
 	return !h.isWriter && !h.usesLocks.Load() && !h.sharesWrites

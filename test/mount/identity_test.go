@@ -20,6 +20,8 @@ func TestOtherMachinesChanges(t *testing.T) {
 		"open files follow renames":            testOpenFileIdentity,
 		"inode numbers identify files":         testInodeNumbers,
 		"times advance":                        testTimes,
+		"a listing uses no outdated name":      testListingAfterSwap,
+		"writes to a vanished file are kept":   testVanishedFile,
 		"a superseded inode can be reopened":   testReopenWithoutLookup,
 	})
 }
@@ -84,7 +86,8 @@ func testTimes(t *testing.T, m *mount) {
 		chmod 700 .`)
 	require.Equal(t, file.Mtim, m.statName("shot/file").Mtim)
 	require.Greater(t, unix.TimespecToNsec(m.statName("shot/file").Ctim), file.Ctim.Nano())
-	require.Greater(t, unix.TimespecToNsec(m.statName("shot").Mtim), directory.Mtim.Nano())
+	// The kernel caches the attributes of a directory for 100 ms.
+	waitUntil(t, func() bool { return unix.TimespecToNsec(m.statName("shot").Mtim) > directory.Mtim.Nano() })
 	waitUntil(t, func() bool { return m.statName(".").Mode&0o777 == 0o700 })
 
 	root := m.statName(".")
@@ -114,4 +117,29 @@ func testReopenWithoutLookup(t *testing.T, m *mount) {
 		require.NoError(t, writer.Close())
 		require.Equal(t, content, m.getContent("file"))
 	}
+}
+
+func testListingAfterSwap(t *testing.T, m *mount) {
+	m.putContent("current/old", "")
+	m.putContent("next/new", "")
+	require.Equal(t, []string{"old"}, m.findNames("current/*"))
+	m.renameEntries("current", "previous", "next", "current")
+	require.Equal(t, []string{"new"}, m.findNames("current/*"))
+}
+
+func testVanishedFile(t *testing.T, m *mount) {
+	m.putContent("removed", "old")
+	m.putContent("replaced", "old")
+	removed, replaced := m.beginSave("removed", "work"), m.openFile("replaced", os.O_WRONLY|os.O_APPEND)
+	m.update(func(transaction *cowstore.Transaction) error { return transaction.Remove(m.root + "/removed") })
+	require.ErrorIs(t, removed.Close(), unix.EBUSY)
+	require.Equal(t, "work", m.getSingleMatch("*removed*"))
+
+	m.putContent("replaced", "newer")
+	require.NoError(t, replaced.Chmod(0o600), "a newer version is the same file")
+	m.putContent("next", "next")
+	m.renameEntries("next", "replaced")
+	_, err := replaced.WriteString("line")
+	require.ErrorIs(t, cmp.Or(err, replaced.Close()), unix.EBUSY)
+	require.Equal(t, "next", m.getContent("replaced"))
 }

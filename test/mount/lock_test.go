@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"strings"
@@ -97,6 +98,7 @@ func TestLocks(t *testing.T) {
 		"a killed holder publishes nothing":          testKilledLockHolder,
 		"O_EXCL excludes other mounts":               testExclusiveCreate,
 		"files without an entry can be locked":       testLocksWithoutEntry,
+		"conversions follow Linux":                   testLockConversion,
 		"a new handle is not its closed predecessor": testReusedLockOwner,
 	})
 }
@@ -265,4 +267,17 @@ func testReusedLockOwner(t *testing.T, m *mount) {
 		require.NoError(t, file.Close())
 	}
 	waitUntil(t, func() bool { return len(m.listLocks()) == 0 })
+}
+
+func testLockConversion(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	locked, writer := m.openFile("file", os.O_RDONLY), m.openFile("file", os.O_RDWR)
+	remote := m.startPeer().openFile("file", os.O_RDONLY)
+	m.putContent("file", "new")
+	require.NoError(t, cmp.Or(setFlock(locked, unix.LOCK_SH), setFlock(remote, unix.LOCK_SH)))
+	require.ErrorIs(t, setFlock(remote, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	require.NoError(t, setFlock(locked, unix.LOCK_EX|unix.LOCK_NB), "the failed upgrade has released its lock")
+	writeAt(t, writer, "er", 3)
+	require.NoError(t, cmp.Or(setFlock(locked, unix.LOCK_SH), setFlock(remote, unix.LOCK_SH)))
+	require.Equal(t, "newer", readContent(t, remote))
 }
