@@ -71,10 +71,10 @@ func (r *resolver) statChild(parent *kernelInode, name string) (cowstore.FileInf
 	return r.client.Stat(r.ctx, r.inodes.getChildPath(parent, name))
 }
 
-// directoryMove records that a directory which the kernel knows at oldPath is at newPath.
+// directoryMove records that a directory which the kernel knows at oldPath has left it.
 type directoryMove struct {
-	oldPath, newPath string
-	noticedAt        time.Time
+	oldPath   string
+	noticedAt time.Time
 }
 
 // detectMove is revalidateDirectory for parent, without a round trip if the result of statChild shows parent's path.
@@ -103,7 +103,7 @@ func (r *resolver) revalidateDirectory(directory *kernelInode) error {
 	return r.checkDirectoryPath(directory, entry.Path)
 }
 
-// checkDirectoryPath returns ESTALE, once the cached names have expired, if newPath shows a new move of the directory.
+// checkDirectoryPath returns ESTALE, once the cached names have expired, if the directory has just left its path.
 func (r *resolver) checkDirectoryPath(directory *kernelInode, newPath string) error {
 	oldPath := r.inodes.getPath(directory)
 	if newPath == oldPath {
@@ -111,8 +111,8 @@ func (r *resolver) checkDirectoryPath(directory *kernelInode, newPath string) er
 		return nil
 	}
 	move := directory.move.Load()
-	if move == nil || move.oldPath != oldPath || move.newPath != newPath {
-		move = &directoryMove{oldPath, newPath, time.Now()}
+	if move == nil || move.oldPath != oldPath {
+		move = &directoryMove{oldPath, time.Now()}
 		directory.move.Store(move)
 	}
 	// The second entryTimeout covers the kernel's rounding, and concurrent lookups that notice the same move.

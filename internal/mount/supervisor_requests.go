@@ -94,6 +94,11 @@ func (s *supervisor) StatFs(c cancellation, in *fuse.InHeader, out *fuse.StatfsO
 	return s.serveName(in, func() fuse.Status { return s.RawFileSystem.StatFs(c, in, out) }, nil)
 }
 
+func (s *supervisor) OpenDir(c cancellation, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	handle := func() fuse.Status { return s.RawFileSystem.OpenDir(c, in, out) }
+	return s.serveName(&in.InHeader, handle, func() { s.ReleaseDir(&fuse.ReleaseIn{Fh: out.Fh}) })
+}
+
 func (s *supervisor) ReadDirPlus(c cancellation, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
 	return s.serveName(&in.InHeader, func() fuse.Status { return s.RawFileSystem.ReadDirPlus(c, in, out) }, nil)
 }
