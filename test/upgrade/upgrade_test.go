@@ -99,6 +99,7 @@ func TestOfflineUpgradeAndRestore(t *testing.T) {
 	f.runCommands(current, "catalog restore old.backup --dir .")
 	f.startNodes(current, catalogNames...)
 	f.WaitUntilHealthy(t)
+	f.requireLevel(2)
 	written.requireIntact()
 	f.runCommands(current, "verify", "gc resume", "gc run --wait", "verify --data")
 }

@@ -36,7 +36,9 @@ type Survey struct {
 	// Witnesses are those of the newest membership that answered. They become the witnesses of a restored catalog.
 	Witnesses []*consensuspb.Witness
 
-	client     Client
+	client Client
+	// level is the highest feature level of the state and the servers, because a level never falls.
+	level      feature.Level
 	membership *consensuspb.Membership
 	// isPolled is keyed by address, and witnessStates by name.
 	isPolled      map[string]bool
@@ -54,7 +56,7 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 	}
 	s := &Survey{
 		SilentAddresses: []string{}, client: c.Client, membership: metadata.Membership,
-		isPolled: map[string]bool{}, witnessStates: map[string]*protocol.WitnessState{},
+		level: level, isPolled: map[string]bool{}, witnessStates: map[string]*protocol.WitnessState{},
 	}
 	var addresses []string
 	for _, server := range servers {
@@ -66,7 +68,7 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 		}
 	}
 	for _, witness := range s.membership.GetWitnesses() {
-		if s.witnessStates[witness.Name] != nil && level >= feature.Level2 {
+		if s.witnessStates[witness.Name] != nil && s.level >= feature.Level2 {
 			s.Witnesses = append(s.Witnesses, witness)
 		}
 	}
@@ -76,12 +78,13 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 	return s, ctx.Err()
 }
 
-// serverAnswer has nil for each call that failed. A server of v0.1.0 has no witness.
+// serverAnswer has nil for each call that failed. A server of v0.1.0 has no witness or program.
 type serverAnswer struct {
 	address     string
 	revision    *protocol.Revision
 	revocations *protocol.RevocationList
 	witness     *protocol.WitnessState
+	program     *protocol.ProgramStatus
 }
 
 // pollServers polls those of addresses that have not been polled, and returns their number.
@@ -99,6 +102,7 @@ func (s *Survey) pollServers(ctx context.Context, addresses []string) int {
 			defer cancel()
 			answer.revision, _ = protocol.GetSeenRevision.Call(ctx, caller, address, &protocol.Empty{})
 			answer.revocations, _ = protocol.GetSavedRevocations.Call(ctx, caller, address, &protocol.Empty{})
+			answer.program, _ = protocol.GetNodeProgram.Call(ctx, caller, address, &protocol.Empty{})
 			answer.witness, _ = protocol.SyncWitness.Call(ctx, caller, address, &protocol.SyncWitnessRequest{})
 			return nil
 		})
@@ -113,6 +117,7 @@ func (s *Survey) pollServers(ctx context.Context, addresses []string) int {
 func (s *Survey) addAnswer(answer *serverAnswer) {
 	record := answer.witness.GetRecord()
 	s.ServerCount++
+	s.level = max(s.level, feature.Level(answer.program.GetLevel()))
 	s.SeenRevision = max(s.SeenRevision, answer.revision.GetRevision(), record.GetIndex())
 	s.Revocations = access.MergeRevocations(s.Revocations, answer.revocations)
 	if answer.revision == nil || answer.revocations == nil {
@@ -162,6 +167,7 @@ func (s *Survey) skipEras(machine *state.Machine, commands [][]byte, index uint6
 		gc.ResetAfterRestore(tx)
 		// This makes a scheduled backup of the new era due at once.
 		newestTable.Delete(tx, singletonKey)
+		tx.RaiseLevel(s.level)
 	})
 }
 

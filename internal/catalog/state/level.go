@@ -37,10 +37,15 @@ func (d *Database) RaiseLevel(ctx context.Context, level feature.Level) error {
 }
 
 func applyRaiseLevel(tx *Tx, request *protocol.FeatureLevel) (*protocol.Empty, error) {
-	if feature.Decode(request.Level) > GetLevel(tx) {
-		featureLevel.Set(tx, uint64(request.Level))
-	}
+	tx.RaiseLevel(feature.Decode(request.Level))
 	return &protocol.Empty{}, nil
+}
+
+// RaiseLevel sets the feature level of the following commands, unless it is higher already.
+func (t *Tx) RaiseLevel(level feature.Level) {
+	if level > t.level {
+		featureLevel.Set(t, uint64(level))
+	}
 }
 
 // GetLocalLevel returns the feature level that this replica has applied, which is at most the cluster's.
