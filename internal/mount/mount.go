@@ -82,7 +82,7 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	}
 	root, err := identifyFile(options.Directory)
 	if fs.device = root.device; err == nil {
-		handlers.device, err = findFUSEDescriptor()
+		handlers.watchdog.device, err = findFUSEDescriptor()
 	}
 	if err != nil {
 		return nil, errors.Join(err, detachMount(options.Directory))

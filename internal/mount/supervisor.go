@@ -17,13 +17,13 @@ type supervisor struct {
 	volume *volume
 	// fileTimeout applies to the requests on open files, and timeout to the others.
 	timeout, fileTimeout time.Duration
-	// device is the descriptor of /dev/fuse.
-	device  int
-	breaker circuitBreaker
+	watchdog             watchdog
+	breaker              circuitBreaker
 }
 
 func newSupervisor(handlers fuse.RawFileSystem, v *volume, options Options) *supervisor {
 	s := &supervisor{RawFileSystem: handlers, volume: v, timeout: options.Timeout, fileTimeout: options.FileTimeout}
+	s.watchdog.logger, s.watchdog.requests = v.logger, map[*watchedRequest]struct{}{}
 	s.breaker.probe = func() {
 		for {
 			if _, err := v.client.Stat(v.ctx, options.Root); !isTransient(err) {
@@ -42,7 +42,7 @@ func (s *supervisor) serveName(header *fuse.InHeader, handle func() fuse.Status,
 		return fuse.EIO
 	}
 	start := time.Now()
-	status, isLate := s.runWatched(header, s.timeout, handle, func(cause syscall.Errno) syscall.Errno {
+	status, isLate := s.watchdog.runHandler(header, s.timeout, handle, func(cause syscall.Errno) syscall.Errno {
 		if cause != syscall.ETIMEDOUT {
 			return syscall.EINTR
 		}
@@ -88,7 +88,7 @@ func (s *supervisor) serveFile(
 			abandonDraft()
 		}
 	}()
-	status, isLate := s.runWatched(header, s.fileTimeout, handle, func(cause syscall.Errno) syscall.Errno {
+	status, isLate := s.watchdog.runHandler(header, s.fileTimeout, handle, func(cause syscall.Errno) syscall.Errno {
 		switch {
 		case cause == syscall.ETIMEDOUT:
 			n.timedOutAt.Store(new(time.Now()))
@@ -112,19 +112,6 @@ func (n *kernelInode) isQueuedBehindTimeout(kind fileRequestKind) bool {
 	last := n.timedOutAt.Load()
 	return last != nil && time.Since(*last) < queueDrainTimeout &&
 		(kind == repeatableRequest || kind == writeRequest && n.hasAbandonedRequest.Load())
-}
-
-// runWatched runs handle under a watchdog. isLate means that the kernel will discard status.
-func (s *supervisor) runWatched(
-	header *fuse.InHeader, timeout time.Duration, handle func() fuse.Status, abandon func(syscall.Errno) syscall.Errno,
-) (status fuse.Status, isLate bool) {
-	w := &watchdog{device: s.device, header: *header, abandon: func(cause syscall.Errno) syscall.Errno {
-		s.volume.logger.Warn("a call stopped waiting for the cluster", "thread", header.Pid, "cause", cause)
-		return abandon(cause)
-	}}
-	w.start(timeout)
-	defer w.stop()
-	return handle(), w.stop()
 }
 
 // isTimeout allows for a client that stops retrying when its next delay would pass the deadline.

@@ -53,7 +53,8 @@ func (s *supervisor) GetAttr(c cancellation, in *fuse.GetAttrIn, out *fuse.AttrO
 	if s.volume.inodes.getInode(in.NodeId).isDirectory() {
 		timeout = s.timeout
 	}
-	status, _ := s.runWatched(&in.InHeader, timeout, func() fuse.Status { return s.RawFileSystem.GetAttr(c, in, out) },
+	status, _ := s.watchdog.runHandler(&in.InHeader, timeout,
+		func() fuse.Status { return s.RawFileSystem.GetAttr(c, in, out) },
 		func(syscall.Errno) syscall.Errno { return syscall.EIO })
 	return status
 }

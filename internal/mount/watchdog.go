@@ -3,6 +3,8 @@ package mount
 import (
 	"encoding/binary"
 	"errors"
+	"log/slog"
+	"maps"
 	"os"
 	"strconv"
 	"sync"
@@ -26,58 +28,89 @@ const (
 // and the kernel discards its reply.
 type watchdog struct {
 	// device is the descriptor of /dev/fuse.
-	device   int
-	header   fuse.InHeader
-	deadline time.Time
-	// abandon is called with ETIMEDOUT, EINTR or, for a killed process, ESRCH. It returns the error for the process.
-	abandon func(cause syscall.Errno) syscall.Errno
+	device int
+	logger *slog.Logger
 
 	mutex sync.Mutex
-	// timer is nil once the handler has returned.
-	timer       *time.Timer
-	hasAnswered bool
+	// requests have not been answered. They share one timer, because setting one for each would slow small writes.
+	requests   map[*watchedRequest]struct{}
+	isTimerSet bool
 }
 
-func (w *watchdog) start(timeout time.Duration) {
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	w.deadline = time.Now().Add(timeout + timeoutMargin)
-	w.timer = time.AfterFunc(min(timeout+timeoutMargin, interruptDelay), w.checkRequest)
+type watchedRequest struct {
+	header  fuse.InHeader
+	start   time.Time
+	timeout time.Duration
+	// abandon is called with ETIMEDOUT, EINTR or, for a killed process, ESRCH. It returns the error for the process.
+	abandon func(cause syscall.Errno) syscall.Errno
 }
 
-// stop is idempotent, and reports whether the watchdog has answered the request.
-func (w *watchdog) stop() (hasAnswered bool) {
+// runHandler runs handle for the request with header. isLate means that the kernel will discard status.
+func (w *watchdog) runHandler(
+	header *fuse.InHeader, timeout time.Duration, handle func() fuse.Status, abandon func(syscall.Errno) syscall.Errno,
+) (status fuse.Status, isLate bool) {
+	request := &watchedRequest{*header, time.Now(), timeout, abandon}
 	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	if w.timer != nil {
-		w.timer.Stop()
-		w.timer = nil
-	}
-	return w.hasAnswered
+	w.requests[request] = struct{}{}
+	w.setTimer()
+	w.mutex.Unlock()
+	defer func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		isLate = !w.takeRequest(request)
+	}()
+	return handle(), false
 }
 
-// checkRequest polls the thread. INTERRUPT would not do: it arrives only for the first signal, which may be a harmless
-// one such as SIGCHLD, and never for the FLUSH of a process that is already dying.
-func (w *watchdog) checkRequest() {
-	thread, _ := inspectThread(int(w.header.Pid))
-	w.mutex.Lock()
-	defer w.mutex.Unlock()
-	switch {
-	case w.timer == nil:
-	case thread.isKilled:
-		w.answerRequest(w.abandon(syscall.ESRCH))
-	case thread.hasTerminatingSignal:
-		w.answerRequest(w.abandon(syscall.EINTR))
-	case !time.Now().Before(w.deadline):
-		w.answerRequest(w.abandon(syscall.ETIMEDOUT))
-	default:
-		w.timer.Reset(watchdogInterval)
+// setTimer requires the mutex.
+func (w *watchdog) setTimer() {
+	if !w.isTimerSet && len(w.requests) > 0 {
+		w.isTimerSet = true
+		time.AfterFunc(watchdogInterval, w.checkRequests)
 	}
 }
 
-func (w *watchdog) answerRequest(errno syscall.Errno) {
-	w.hasAnswered = true
-	header := fuse.OutHeader{Status: -int32(errno), Unique: w.header.Unique}
+// takeRequest reports whether the caller is the one to answer request. It requires the mutex.
+func (w *watchdog) takeRequest(request *watchedRequest) bool {
+	_, isUnanswered := w.requests[request]
+	delete(w.requests, request)
+	return isUnanswered
+}
+
+// checkRequests polls the threads. INTERRUPT would not do: it arrives only for the first signal, which may be a
+// harmless one such as SIGCHLD, and never for the FLUSH of a process that is already dying.
+func (w *watchdog) checkRequests() {
+	w.mutex.Lock()
+	requests := maps.Clone(w.requests)
+	w.mutex.Unlock()
+	for request := range requests {
+		var thread threadState
+		if time.Since(request.start) > interruptDelay {
+			thread, _ = inspectThread(int(request.header.Pid))
+		}
+		switch {
+		case thread.isKilled:
+			w.answerRequest(request, syscall.ESRCH)
+		case thread.hasTerminatingSignal:
+			w.answerRequest(request, syscall.EINTR)
+		case time.Since(request.start) > request.timeout+timeoutMargin:
+			w.answerRequest(request, syscall.ETIMEDOUT)
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.isTimerSet = false
+	w.setTimer()
+}
+
+func (w *watchdog) answerRequest(request *watchedRequest, cause syscall.Errno) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.takeRequest(request) {
+		return
+	}
+	w.logger.Warn("a call stopped waiting for the cluster", "thread", request.header.Pid, "cause", cause)
+	header := fuse.OutHeader{Status: -int32(request.abandon(cause)), Unique: request.header.Unique}
 	header.Length = uint32(binary.Size(header))
 	// A struct of integers always encodes, and the write fails only if the kernel has aborted the request.
 	reply, _ := binary.Append(nil, binary.NativeEndian, header)
