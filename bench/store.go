@@ -47,7 +47,7 @@ func (s *assembledStore) publishFile(
 	edit := tree.Edit{KeepCount: tree.KeepAll, Size: s.fileSize}
 	for _, index := range indexes {
 		pointer := s.blocks.newPointer(s.blockSize)
-		edit.Changes = append(edit.Changes, tree.Entry{Index: index, Pointer: pointer})
+		edit.Changes = append(edit.Changes, tree.Entry{Index: index, Slot: tree.Slot{Pointer: pointer}})
 		uploads.Go(func() error {
 			data := buffer.Get(s.blockSize)
 			defer data.Release()
@@ -68,13 +68,13 @@ func (s *assembledStore) publishFile(
 
 // verifyBlock reads one block and checks it against the stream of seed.
 func (s *assembledStore) verifyBlock(ctx context.Context, file tree.Tree, index, seed uint64) error {
-	pointer, err := file.Lookup(ctx, index)
+	slot, err := file.Lookup(ctx, index)
 	if err != nil {
 		return err
 	}
 	data := buffer.Get(s.blockSize)
 	defer data.Release()
-	if err := s.blocks.getBlock(ctx, pointer, data.Bytes); err != nil {
+	if err := s.blocks.getBlock(ctx, slot.Pointer, data.Bytes); err != nil {
 		return err
 	}
 	return synthetic.Content{{Seed: seed, Length: s.fileSize}}.Verify(data.Bytes, int64(index)*int64(s.blockSize))

@@ -65,12 +65,12 @@ func collectRoots(
 
 func measureFamily(ctx context.Context, loader tree.Loader, roots []*protocol.Root) (size int64, err error) {
 	visited := map[block.ID]bool{}
-	countBlock := func(pointer block.Pointer, _ int) (descend bool, err error) {
-		if visited[pointer.ID] {
+	countBlock := func(visible block.Range, _ int) (descend bool, err error) {
+		if visited[visible.ID] {
 			return false, nil
 		}
-		visited[pointer.ID] = true
-		size += int64(pointer.Length)
+		visited[visible.ID] = true
+		size += int64(visible.BlockLength)
 		return true, nil
 	}
 	for _, encoded := range roots {

@@ -26,10 +26,10 @@ type replicaChecker struct {
 // replicaCall sends request to the server at address.
 type replicaCall func(ctx context.Context, address string, request *protocol.GetBlockRequest) error
 
-// checkBlock has the servers compare their stored copies with the pointer, which transfers no content. A server
+// checkBlock has the servers verify their stored copies, which transfers no content. A server
 // queues a damaged copy for repair.
-func (c *replicaChecker) checkBlock(ctx context.Context, family block.FamilyID, pointer block.Pointer) Damage {
-	isReadable, err := c.askReplicas(ctx, family, pointer, c.options.CheckData,
+func (c *replicaChecker) checkBlock(ctx context.Context, selection block.Selection) Damage {
+	isReadable, err := c.askReplicas(ctx, selection, c.options.CheckData,
 		func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
 			_, err := protocol.CheckBlock.Call(ctx, c.options.Caller, address, request)
 			return err
@@ -48,7 +48,7 @@ func (c *replicaChecker) LoadNode(
 	ctx context.Context, family block.FamilyID, pointer block.Pointer,
 ) (tree.Node, error) {
 	var content []byte
-	_, err := c.askReplicas(ctx, family, pointer, false, func(
+	_, err := c.askReplicas(ctx, block.SelectBlock(family, pointer), false, func(
 		ctx context.Context, address string, request *protocol.GetBlockRequest,
 	) error {
 		_, payload, err := protocol.GetBlock.CallWithPayload(ctx, c.options.Caller, address, request, nil)
@@ -69,24 +69,25 @@ func (c *replicaChecker) LoadNode(
 // askReplicas reports whether call succeeded on some replica. It returns an error if none did or, with requireAll, if
 // fewer than three did. Only a failure under a fresh route counts, because repair may have moved the partition.
 func (c *replicaChecker) askReplicas(
-	ctx context.Context, family block.FamilyID, pointer block.Pointer, requireAll bool, call replicaCall,
+	ctx context.Context, selection block.Selection, requireAll bool, call replicaCall,
 ) (isReadable bool, err error) {
+	id := selection.GetKey().ID
 	askReplica := func(replica *protocol.Replica) error {
-		request := &protocol.GetBlockRequest{Store: replica.Store, Family: uint64(family), Pointer: pointer.Encode()}
+		request := protocol.NewGetBlockRequest(replica.Store, selection)
 		err := c.servers.CallServer(ctx, replica.Address, func(ctx context.Context) error {
 			return call(ctx, replica.Address, request)
 		})
 		if err != nil {
-			return fmt.Errorf("block %s on %s: %w", pointer.ID, replica.Address, err)
+			return fmt.Errorf("block %s on %s: %w", id, replica.Address, err)
 		}
 		return nil
 	}
-	if cached, ok := c.routes.Load(pointer.ID.Partition); ok {
+	if cached, ok := c.routes.Load(id.Partition); ok {
 		if _, err := askRoute(cached.(*protocol.Route), requireAll, askReplica); err == nil {
 			return true, nil
 		}
 	}
-	route, err := c.refreshRoute(ctx, pointer.ID.Partition)
+	route, err := c.refreshRoute(ctx, id.Partition)
 	if err != nil {
 		return false, err
 	}

@@ -76,7 +76,7 @@ func Verify(ctx context.Context, options VerifyOptions) (Report, error) {
 		replicas: &replicaChecker{
 			options: options, servers: breaker.New(options.Scheduler, cmp.Or(options.Timeout, defaultTimeout)),
 		},
-		checks: map[subtree]*check{},
+		checks: map[subtreeKey]*check{},
 	}
 	report := Report{Damaged: []DamagedVersion{}}
 	var reportMutex sync.Mutex

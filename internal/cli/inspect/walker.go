@@ -17,11 +17,18 @@ const (
 	maxRememberedChecks = 1 << 19
 )
 
-// subtree holds everything that the result of a check depends on, so a malformed tree shares no result
-// with a sound one.
+// subtree is a node with all that is below it, or the bytes of one data block that a slot shows.
 type subtree struct {
-	family                   block.FamilyID
-	pointer                  block.Pointer
+	subtreeKey
+	slices []tree.Slice
+}
+
+// subtreeKey holds everything that the result of a check depends on, so a malformed tree shares no result
+// with a sound one.
+type subtreeKey struct {
+	family block.FamilyID
+	// digest is that of the encoded slices.
+	digest                   block.Digest
 	level, fanout, blockSize int
 }
 
@@ -36,7 +43,7 @@ type walker struct {
 	replicas *replicaChecker
 
 	mutex      sync.Mutex
-	checks     map[subtree]*check
+	checks     map[subtreeKey]*check
 	blockCount int64
 }
 
@@ -47,7 +54,17 @@ func (w *walker) checkTree(ctx context.Context, encoded *protocol.Root) Damage {
 	if err != nil {
 		return newUnreadable(err)
 	}
-	return w.checkSubtrees(ctx, []subtree{{root.Family, root.Pointer, root.Height(), root.Fanout, root.BlockSize}})
+	top := subtreeKey{family: root.Family, level: root.Height(), fanout: root.Fanout, blockSize: root.BlockSize}
+	return w.checkSubtrees(ctx, appendSubtrees(nil, top, tree.Slot{Pointer: root.Pointer}))
+}
+
+// appendSubtrees appends one subtree for each block of slot.
+func appendSubtrees(subtrees []subtree, key subtreeKey, slot tree.Slot) []subtree {
+	for _, group := range tree.GroupByBlock(slot.ListSlices()) {
+		key.digest = block.ComputeDigest(tree.Slot{Slices: group}.Encode())
+		subtrees = append(subtrees, subtree{key, group})
+	}
+	return subtrees
 }
 
 // checkSubtrees returns the sum of the siblings' damage. It cannot deadlock on another goroutine's check, because a
@@ -55,16 +72,13 @@ func (w *walker) checkTree(ctx context.Context, encoded *protocol.Root) Damage {
 func (w *walker) checkSubtrees(ctx context.Context, siblings []subtree) Damage {
 	scheduler := w.replicas.options.Scheduler
 	concurrency := 1
-	if siblings[0].level == 0 {
+	if len(siblings) > 0 && siblings[0].level == 0 {
 		concurrency = concurrentBlockCount
 	}
 	group := sched.NewGroup(scheduler, concurrency)
 	var results []*check
 	for _, sibling := range siblings {
-		if sibling.pointer.IsHole() {
-			continue
-		}
-		result, isNew := w.claimCheck(sibling)
+		result, isNew := w.claimCheck(sibling.subtreeKey)
 		results = append(results, result)
 		if isNew {
 			group.Go(func() error {
@@ -83,7 +97,7 @@ func (w *walker) checkSubtrees(ctx context.Context, siblings []subtree) Damage {
 	return sum
 }
 
-func (w *walker) claimCheck(key subtree) (result *check, isNew bool) {
+func (w *walker) claimCheck(key subtreeKey) (result *check, isNew bool) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if result, ok := w.checks[key]; ok {
@@ -98,22 +112,25 @@ func (w *walker) claimCheck(key subtree) (result *check, isNew bool) {
 }
 
 func (w *walker) checkSubtree(ctx context.Context, parent subtree) Damage {
-	if parent.level == 0 && int(parent.pointer.Length) > parent.blockSize {
+	last := parent.slices[len(parent.slices)-1]
+	if parent.level == 0 && int(last.GetEndPosition()) > parent.blockSize {
 		return newUnreadable(errcode.Corrupt.Errorf(
-			"block %s has length=%d, more than block_size=%d", parent.pointer.ID, parent.pointer.Length, parent.blockSize))
+			"the slot of block %s has length=%d, more than block_size=%d", last.ID, last.GetEndPosition(), parent.blockSize))
 	}
-	damage := w.replicas.checkBlock(ctx, parent.family, parent.pointer)
+	damage := w.replicas.checkBlock(ctx, tree.SelectSlices(parent.family, parent.slices))
 	if parent.level == 0 || damage.UnreadableBlockCount > 0 {
 		return damage
 	}
 	nodes := tree.Tree{Root: tree.Root{Family: parent.family, Fanout: parent.fanout}, Loader: w.replicas}
-	node, err := nodes.LoadNode(ctx, parent.pointer, parent.level)
+	node, err := nodes.LoadNode(ctx, last.GetPointer(), parent.level)
 	if err != nil {
 		return newUnreadable(err)
 	}
-	children := make([]subtree, node.Len())
-	for slot := range children {
-		children[slot] = subtree{parent.family, node.Pointer(slot), parent.level - 1, parent.fanout, parent.blockSize}
+	var children []subtree
+	childKey := parent.subtreeKey
+	childKey.level--
+	for slot := range node.Len() {
+		children = appendSubtrees(children, childKey, node.Slot(slot))
 	}
 	damage.addDamage(w.checkSubtrees(ctx, children))
 	return damage

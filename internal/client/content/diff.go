@@ -38,7 +38,7 @@ func (r *Reader) compareDigests(ctx context.Context, other *Reader, end int64, y
 		if err == nil && extent.Offset >= end {
 			break
 		}
-		if (err != nil || difference.Old.Digest != difference.New.Digest) && !yield(extent, err) {
+		if (err != nil || difference.Old.Pointer.Digest != difference.New.Pointer.Digest) && !yield(extent, err) {
 			return false
 		}
 	}

@@ -44,7 +44,8 @@ func (d *draft) lookupPointer(ctx context.Context, index uint64) (block.Pointer,
 	if isChanged || index >= keepCount {
 		return pointer, nil
 	}
-	return stored.Lookup(ctx, index)
+	slot, err := stored.Lookup(ctx, index)
+	return slot.Pointer, err
 }
 
 func (d *draft) setPointer(index uint64, pointer block.Pointer) {
@@ -74,7 +75,7 @@ func (d *draft) getEdit(size int64, blocks []newBlock) (tree.Tree, tree.Edit) {
 	defer d.mutex.Unlock()
 	changes := make([]tree.Entry, 0, len(d.changes)+len(blocks))
 	for index, pointer := range d.changes {
-		changes = append(changes, tree.Entry{Index: index, Pointer: pointer})
+		changes = append(changes, tree.Entry{Index: index, Slot: tree.Slot{Pointer: pointer}})
 	}
 	for _, added := range blocks {
 		if _, ok := d.changes[added.index]; !ok {
@@ -131,7 +132,7 @@ func putEdit(
 	err = upload.Put(ctx, base.Family, func(batch *blockio.Batch) (err error) {
 		for _, added := range blocks {
 			if position, ok := slices.BinarySearchFunc(edit.Changes, added.index, compareIndex); ok {
-				edit.Changes[position].Pointer = batch.Add(added.content)
+				edit.Changes[position].Slot.Pointer = batch.Add(added.content)
 			}
 		}
 		root, err = base.Apply(ctx, edit, batch.AddNode)
@@ -146,7 +147,7 @@ func (d *draft) advanceStored(stored tree.Tree, applied []tree.Entry, blocks []n
 	defer d.mutex.Unlock()
 	d.stored, d.keepCount = stored, tree.KeepAll
 	for _, change := range applied {
-		if d.changes[change.Index] == change.Pointer {
+		if d.changes[change.Index] == change.Slot.Pointer {
 			delete(d.changes, change.Index)
 		}
 	}

@@ -105,7 +105,7 @@ func (f *Fold) applyInPlace(
 		return err
 	}
 	for _, change := range changes {
-		if err := f.checkPointer(ctx, change.Index, change.Old); err != nil {
+		if err := f.checkPointer(ctx, change.Index, change.Old.Pointer); err != nil {
 			return err
 		}
 	}
@@ -116,7 +116,7 @@ func (f *Fold) applyInPlace(
 		f.draft.truncate(keepCount)
 	}
 	for _, change := range changes {
-		f.draft.setPointer(change.Index, change.New)
+		f.draft.setPointer(change.Index, change.New.Pointer)
 	}
 	f.writer.size.Add(int64(patch.Size) - base.Size)
 	return nil
@@ -154,7 +154,7 @@ func (f *Fold) checkRemovedBlocks(ctx context.Context, base tree.Tree, first uin
 		if err != nil {
 			return err
 		}
-		return f.checkPointer(ctx, index, expected)
+		return f.checkPointer(ctx, index, expected.Pointer)
 	}
 	stored, edit := f.draft.getEdit(f.writer.Size(), nil)
 	for difference, err := range tree.Diff(ctx, base, stored, first) {
@@ -221,5 +221,5 @@ func decodeChange(
 		return tree.Difference{}, errcode.InvalidArgument.Errorf(
 			"patch block with index=%d length=%d does not fit in size=%d", message.Index, pointer.Length, patch.Size)
 	}
-	return tree.Difference{Index: message.Index, Old: previous, New: pointer}, nil
+	return tree.Difference{Index: message.Index, Old: tree.Slot{Pointer: previous}, New: tree.Slot{Pointer: pointer}}, nil
 }

@@ -101,8 +101,8 @@ func (h *harness) listReferences(root *protocol.Root) map[block.Key]bool {
 	version, err := h.openTree(root)
 	require.NoError(h.t, err)
 	references := map[block.Key]bool{}
-	require.NoError(h.t, version.Walk(ctx, func(pointer block.Pointer, _ int) (bool, error) {
-		references[block.Key{Family: version.Family, ID: pointer.ID}] = true
+	require.NoError(h.t, version.Walk(ctx, func(visible block.Range, _ int) (bool, error) {
+		references[block.Key{Family: version.Family, ID: visible.ID}] = true
 		return true, nil
 	}))
 	return references

@@ -27,7 +27,7 @@ func (c *Client) NewReader(root *protocol.Root) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{tree: version, stream: c.newStream(version.Root, version.Lookup)}, nil
+	return &Reader{tree: version, stream: c.newStream(version.Root, newDraft(version).lookupPointer)}, nil
 }
 
 // Size returns the file size.
@@ -77,17 +77,17 @@ func (r *Reader) Extents(ctx context.Context, offset int64) iter.Seq2[Extent, er
 
 // GetDigest returns what ComputeDigest returns for the content of a block, without reading it.
 func (r *Reader) GetDigest(ctx context.Context, blockIndex uint64) (block.Digest, error) {
-	pointer, err := r.tree.Lookup(ctx, blockIndex)
-	return pointer.Digest, err
+	slot, err := r.tree.Lookup(ctx, blockIndex)
+	return slot.Pointer.Digest, err
 }
 
 // IsIntact reports whether the servers have an intact copy of each data block and tree node.
 func (r *Reader) IsIntact(ctx context.Context) (bool, error) {
 	client := r.stream.client
 	checks := sched.NewGroup(client.scheduler, maxParallelTasks)
-	err := r.tree.Walk(ctx, func(pointer block.Pointer, _ int) (descend bool, err error) {
+	err := r.tree.Walk(ctx, func(visible block.Range, _ int) (descend bool, err error) {
 		checks.Go(func() error {
-			if !client.blocks.HasIntactCopy(ctx, r.tree.Family, pointer) {
+			if !client.blocks.HasIntactRange(ctx, r.tree.Family, visible) {
 				return errcode.Corrupt
 			}
 			return nil

@@ -130,8 +130,8 @@ func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newB
 // holes, so that a damaged file can be overwritten.
 func (b *writeBuffer) findReusablePointer(ctx context.Context, index uint64) (block.Pointer, error) {
 	if !b.isBaseDamaged.Load() {
-		if pointer, err := b.base.Lookup(ctx, index); !errors.Is(err, errcode.Corrupt) {
-			return pointer, err
+		if slot, err := b.base.Lookup(ctx, index); !errors.Is(err, errcode.Corrupt) {
+			return slot.Pointer, err
 		}
 		b.isBaseDamaged.Store(true)
 	}

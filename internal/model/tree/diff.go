@@ -8,10 +8,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// Difference is a block index at which two trees have different pointers. Their content may still be equal.
+// Difference is a block index at which two trees have different slots. Their content may still be equal.
 type Difference struct {
 	Index    uint64
-	Old, New block.Pointer
+	Old, New Slot
 }
 
 // Diff yields the differences from index first on, in order. It loads no subtree that the trees share, so its cost is
@@ -24,11 +24,11 @@ func Diff(ctx context.Context, oldTree, newTree Tree, first uint64) iter.Seq2[Di
 			return
 		}
 		c := comparison{oldTree, newTree, first, max(oldTree.BlockCount(), newTree.BlockCount()), yield}
-		c.compareSubtrees(ctx, oldTree.getTop(), newTree.getTop(), max(oldTree.Height(), newTree.Height()), 0)
+		c.compareSubtrees(ctx, oldTree.getTop(), newTree.getTop(), max(oldTree.Height(), newTree.Height(), 1), 0)
 	}
 }
 
-// Entries yields the data blocks from index first on, in order, skipping holes. An error ends the sequence.
+// Entries yields the slots from index first on, in order, skipping holes. An error ends the sequence.
 func (t Tree) Entries(ctx context.Context, first uint64) iter.Seq2[Entry, error] {
 	empty := t
 	empty.Pointer = block.Pointer{}
@@ -52,9 +52,6 @@ func (c *comparison) compareSubtrees(ctx context.Context, oldSide, newSide subtr
 	if oldSide.pointer == newSide.pointer || start >= c.end || start+c.oldTree.computeSpan(level) <= c.first {
 		return true
 	}
-	if level == 0 {
-		return c.yield(Difference{start, oldSide.pointer, newSide.pointer}, nil)
-	}
 	oldBranch, err := c.oldTree.loadBranch(ctx, oldSide, level)
 	var newBranch branch
 	if err == nil {
@@ -64,9 +61,23 @@ func (c *comparison) compareSubtrees(ctx context.Context, oldSide, newSide subtr
 		c.yield(Difference{}, err)
 		return false
 	}
+	if level == 1 {
+		return c.compareLeaves(oldBranch.getLeaf(), newBranch.getLeaf(), start)
+	}
 	span := c.oldTree.computeSpan(level - 1)
 	for slot := range max(1, oldBranch.node.Len(), newBranch.node.Len()) {
 		if !c.compareSubtrees(ctx, oldBranch.getChild(slot), newBranch.getChild(slot), level-1, start+uint64(slot)*span) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *comparison) compareLeaves(oldLeaf, newLeaf Node, start uint64) bool {
+	end := min(c.end, start+uint64(max(oldLeaf.Len(), newLeaf.Len())))
+	for index := max(start, c.first); index < end; index++ {
+		slot := int(index - start)
+		if !oldLeaf.HasSameSlot(newLeaf, slot) && !c.yield(Difference{index, oldLeaf.Slot(slot), newLeaf.Slot(slot)}, nil) {
 			return false
 		}
 	}

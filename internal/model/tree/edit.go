@@ -14,10 +14,10 @@ import (
 // KeepAll is the Edit.KeepCount of an edit that truncates nothing.
 const KeepAll = math.MaxUint64
 
-// Entry is the pointer of the data block at Index.
+// Entry is the slot at Index.
 type Entry struct {
-	Index   uint64
-	Pointer block.Pointer
+	Index uint64
+	Slot  Slot
 }
 
 // Edit describes a new version in terms of its base.
@@ -37,13 +37,19 @@ type Edit struct {
 // store, children first, and uses the pointer that store returns.
 func (t Tree) Apply(ctx context.Context, edit Edit, store func(Node) block.Pointer) (Root, error) {
 	result := t.Root
-	result.Size = edit.Size
+	result.Size, result.hasExtraLeaf = edit.Size, false
 	if err := checkChanges(edit.Changes, result.BlockCount()); err != nil {
 		return Root{}, err
 	}
 	e := editor{base: t, keepCount: min(edit.KeepCount, result.BlockCount()), store: store, isNodeLost: edit.IsNodeLost}
 	if e.keepCount >= t.BlockCount() {
 		e.keepCount = KeepAll
+	}
+	if result.Height() == 0 {
+		only, err := e.findOnlySlot(ctx, edit.Changes)
+		if result.Pointer, result.hasExtraLeaf = only.Pointer, only.IsSliced(); !only.IsSliced() {
+			return result, err
+		}
 	}
 	top := t.getTop()
 	for top.level > result.Height() {
@@ -77,13 +83,22 @@ type editor struct {
 	isNodeLost func(block.Pointer) bool
 }
 
+// findOnlySlot returns slot 0 of an edited tree that has no other.
+func (e *editor) findOnlySlot(ctx context.Context, changes []Entry) (Slot, error) {
+	switch {
+	case len(changes) > 0:
+		return changes[0].Slot, nil
+	case e.keepCount == 0:
+		return Slot{}, nil
+	}
+	return e.base.Lookup(ctx, 0)
+}
+
 // rewriteSubtree returns the pointer of the given level that replaces old, whose first block index is start.
 func (e *editor) rewriteSubtree(
 	ctx context.Context, old subtree, level int, start uint64, changes []Entry,
 ) (block.Pointer, error) {
 	switch {
-	case len(changes) > 0 && level == 0:
-		return changes[0].Pointer, nil
 	case len(changes) > 0:
 	case start >= e.keepCount || old.pointer.IsHole():
 		return block.Pointer{}, nil
@@ -136,11 +151,16 @@ func (e *editor) rewriteChildren(
 			continue
 		}
 		changeCount := sort.Search(len(changes), func(i int) bool { return changes[i].Index >= end })
+		if children.level == 1 && changeCount > 0 {
+			builder.setSlot(slot, changes[0].Slot)
+			changes = changes[1:]
+			continue
+		}
 		pointer, err := e.rewriteSubtree(ctx, children.getChild(slot), children.level-1, end-span, changes[:changeCount])
 		if err != nil {
 			return nodeBuilder{}, err
 		}
-		builder.setPointer(slot, pointer)
+		builder.setSlot(slot, Slot{Pointer: pointer})
 		changes = changes[changeCount:]
 	}
 	return builder, nil

@@ -3,15 +3,23 @@ package tree
 import (
 	"bytes"
 	"encoding/binary"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
 const (
-	formatVersion = 1
-	// The header is the format version (1 byte), the level (1 byte) and the pointer count (2 bytes).
+	// A leaf has sliceFormat if it has a slice. Every other node has pointerFormat.
+	pointerFormat = 1
+	sliceFormat   = 2
+	// The header is the format version (1 byte), the level (1 byte) and the slot count (2 bytes).
 	headerSize = 4
+	// The field of a slot with slices has transaction 0, then the index of its first slice and their number.
+	firstSliceOffset = 8
+	sliceCountOffset = 12
+	// MaxNodeLength is the length of the largest valid node.
+	MaxNodeLength = headerSize + MaxFanout*block.PointerSize + MaxLeafSlices*SliceSize
 )
 
 // Node is an immutable view of an encoded tree node. The zero Node has only holes.
@@ -24,26 +32,48 @@ func DecodeNode(encoded []byte) (Node, error) {
 		return Node{}, errcode.Corrupt.Errorf("tree node has %d bytes, shorter than its %d-byte header",
 			len(encoded), headerSize)
 	}
-	if encoded[0] != formatVersion {
+	if encoded[0] != pointerFormat && encoded[0] != sliceFormat {
 		return Node{}, errcode.UnsupportedVersion.Errorf(
-			"tree node has format version %d, this build reads version %d", encoded[0], formatVersion)
+			"tree node has format version %d, this build reads versions %d and %d", encoded[0], pointerFormat, sliceFormat)
 	}
 	node := Node{encoded}
-	count := int(binary.LittleEndian.Uint16(encoded[2:]))
-	if node.Level() == 0 || count == 0 || count > MaxFanout || len(encoded) != getSlotOffset(count) {
+	count := node.Len()
+	sliceBytes := len(encoded) - getSlotOffset(count)
+	if node.Level() == 0 || count == 0 || count > MaxFanout || sliceBytes < 0 || sliceBytes > MaxLeafSlices*SliceSize ||
+		node.HasSlices() != (sliceBytes > 0) || node.HasSlices() && node.Level() != 1 {
 		return Node{}, errcode.Corrupt.Errorf(
 			"tree node of %d bytes has an invalid header: level=%d pointer_count=%d", len(encoded), node.Level(), count)
 	}
-	for slot := range count {
-		field := node.getField(slot)
-		if slot < count-1 && [block.PointerSize]byte(field) == [block.PointerSize]byte{} {
-			continue
-		}
-		if _, err := block.DecodePointer(field); err != nil {
-			return Node{}, errcode.Corrupt.Errorf("tree node slot %d: %s", slot, err.Error())
-		}
+	if err := node.checkSlots(); err != nil {
+		return Node{}, err
 	}
 	return node, nil
+}
+
+func (n Node) checkSlots() (err error) {
+	count, usedCount := n.Len(), 0
+	sliceBytes := len(n.encoded) - getSlotOffset(count)
+	for slot := range count {
+		field := n.getField(slot)
+		switch first, sliceCount := locateSlices(field); {
+		case sliceCount == 0:
+			if slot == count-1 || !isHoleField(field) {
+				_, err = block.DecodePointer(field)
+			}
+		case first != usedCount || sliceCount > MaxSlotSlices || (first+sliceCount)*SliceSize > sliceBytes:
+			err = errcode.Corrupt.Errorf("first_slice=%d slice_count=%d is invalid", first, sliceCount)
+		default:
+			usedCount += sliceCount
+			err = checkSlices(n.getSlices(slot), n.getChecksum(slot))
+		}
+		if err != nil {
+			return errcode.Corrupt.Errorf("tree node slot %d: %s", slot, err.Error())
+		}
+	}
+	if usedCount*SliceSize != sliceBytes {
+		return errcode.Corrupt.Errorf("tree node has %d bytes of slices, expected %d", sliceBytes, usedCount*SliceSize)
+	}
+	return nil
 }
 
 // Bytes returns the encoded node, which must not be modified.
@@ -56,52 +86,95 @@ func (n Node) Clone() Node { return Node{bytes.Clone(n.encoded)} }
 func (n Node) Level() int { return int(n.encoded[1]) }
 
 // Len returns the number of slots up to the last one that is not a hole.
-func (n Node) Len() int { return len(n.encoded) / block.PointerSize }
+func (n Node) Len() int {
+	if len(n.encoded) < headerSize {
+		return 0
+	}
+	return int(binary.LittleEndian.Uint16(n.encoded[2:]))
+}
 
-// Pointer returns the pointer in slot. Slots from Len on are holes.
-func (n Node) Pointer(slot int) block.Pointer {
+// HasSlices reports whether any slot has slices.
+func (n Node) HasSlices() bool { return len(n.encoded) > 0 && n.encoded[0] == sliceFormat }
+
+// Slot returns the content of slot. Slots from Len on are holes.
+func (n Node) Slot(slot int) Slot {
+	encoded := n.getSlices(slot)
+	if len(encoded) == 0 {
+		return Slot{Pointer: n.getPointer(slot)}
+	}
+	list := make([]Slice, len(encoded)/SliceSize)
+	for i := range list {
+		list[i] = readSlice(encoded[i*SliceSize:])
+	}
+	return Slot{Slices: list, Checksum: n.getChecksum(slot)}
+}
+
+// VisitBlocks calls visit with the pointer in slot, which may be a hole, or else once for each distinct block of the
+// slot's slices. The pointer of such a block has only its ID.
+func (n Node) VisitBlocks(slot int, visit func(slot int, pointer block.Pointer)) {
+	encoded := n.getSlices(slot)
+	if len(encoded) == 0 {
+		visit(slot, n.getPointer(slot))
+		return
+	}
+	visited := make([]block.ID, 0, 8)
+	for ; len(encoded) > 0; encoded = encoded[SliceSize:] {
+		if id := block.ReadID(encoded); !slices.Contains(visited, id) {
+			visited = append(visited, id)
+			visit(slot, block.Pointer{ID: id})
+		}
+	}
+}
+
+// HasSameSlot reports whether n.Slot(slot) equals other.Slot(slot), without decoding them.
+func (n Node) HasSameSlot(other Node, slot int) bool {
+	if slot >= n.Len() || slot >= other.Len() {
+		return n.Slot(slot).Equal(other.Slot(slot))
+	}
+	if _, sliceCount := locateSlices(n.getField(slot)); sliceCount == 0 {
+		return bytes.Equal(n.getField(slot), other.getField(slot))
+	}
+	return bytes.Equal(n.getSlices(slot), other.getSlices(slot)) && n.getChecksum(slot) == other.getChecksum(slot)
+}
+
+// getPointer requires a slot without slices.
+func (n Node) getPointer(slot int) block.Pointer {
 	if slot >= n.Len() {
 		return block.Pointer{}
 	}
 	return block.ReadPointer(n.getField(slot))
 }
 
-// ID returns Pointer(slot).ID without decoding the rest. slot must be below Len.
-func (n Node) ID(slot int) block.ID { return block.ReadID(n.encoded[getSlotOffset(slot):]) }
+func (n Node) getChecksum(slot int) Checksum {
+	field := block.ReadPointer(n.getField(slot))
+	return Checksum{field.Length, field.CRC, field.Digest}
+}
 
-// HasSamePointer reports whether n.Pointer(slot) equals other.Pointer(slot), without decoding them.
-func (n Node) HasSamePointer(other Node, slot int) bool {
-	if slot >= n.Len() || slot >= other.Len() {
-		return n.Pointer(slot) == other.Pointer(slot)
+// getSlices returns the encoded slices of slot.
+func (n Node) getSlices(slot int) []byte {
+	if !n.HasSlices() || slot >= n.Len() {
+		return nil
 	}
-	return bytes.Equal(n.getField(slot), other.getField(slot))
+	first, count := locateSlices(n.getField(slot))
+	return n.encoded[getSlotOffset(n.Len())+first*SliceSize:][:count*SliceSize]
 }
 
 func (n Node) getField(slot int) []byte { return n.encoded[getSlotOffset(slot):][:block.PointerSize] }
 
 func getSlotOffset(slot int) int { return headerSize + slot*block.PointerSize }
 
-// nodeBuilder is a private copy of a node that is being edited.
-type nodeBuilder struct{ Node }
-
-// newNodeBuilder returns slotCount slots, of which the first copyCount are those of source and the others are holes.
-func newNodeBuilder(source Node, copyCount, slotCount int) nodeBuilder {
-	encoded := make([]byte, getSlotOffset(slotCount))
-	copy(encoded[:getSlotOffset(copyCount)], source.encoded)
-	return nodeBuilder{Node{encoded}}
+func isHoleField(field []byte) bool {
+	return [block.PointerSize]byte(field) == [block.PointerSize]byte{}
 }
 
-func (b nodeBuilder) setPointer(slot int, pointer block.Pointer) {
-	pointer.Append(b.getField(slot)[:0])
-}
-
-// buildNode drops trailing holes and writes the header. A node with only holes has no encoding: it returns false.
-func (b nodeBuilder) buildNode(level int) (Node, bool) {
-	count := b.Len()
-	for count > 0 && b.Pointer(count-1).IsHole() {
-		count--
+// locateSlices returns zeros for the field of a pointer or a hole.
+func locateSlices(field []byte) (first, count int) {
+	if binary.LittleEndian.Uint64(field) != 0 {
+		return 0, 0
 	}
-	b.encoded[0], b.encoded[1] = formatVersion, byte(level)
-	binary.LittleEndian.PutUint16(b.encoded[2:], uint16(count))
-	return Node{b.encoded[:getSlotOffset(count)]}, count > 0
+	return int(binary.LittleEndian.Uint32(field[firstSliceOffset:])),
+		int(binary.LittleEndian.Uint32(field[sliceCountOffset:]))
 }
+
+// Pointer returns the pointer in a slot without slices.
+func (n Node) Pointer(slot int) block.Pointer { return n.Slot(slot).Pointer }

@@ -1,4 +1,4 @@
-// Package tree implements the copy-on-write radix tree that maps a file's block indexes to block pointers.
+// Package tree implements the copy-on-write radix tree that maps a file's block indexes to slots: pointers or slices.
 //
 // The package does no I/O of its own: nodes are read through a Loader, and new nodes are handed to a callback.
 // docs/formats/tree.md specifies the format.
@@ -33,6 +33,8 @@ type Root struct {
 	BlockSize int
 	Fanout    int
 	Family    block.FamilyID
+	// hasExtraLeaf means that the file has one slot, which has slices and so needs a leaf.
+	hasExtraLeaf bool
 }
 
 // NewRoot returns the root of an empty file. Small blocks get small nodes, so that the nodes which a patch rewrites
@@ -55,6 +57,7 @@ func DecodeRoot(message *protocol.Root) (Root, error) {
 		Fanout:    int(message.GetFanout()),
 		Family:    block.FamilyID(message.GetFamily()),
 	}
+	root.hasExtraLeaf = message.GetHeight() == 1 && !pointer.IsHole() && root.Size > 0 && root.Size <= int64(root.BlockSize)
 	switch {
 	case root.BlockSize < block.MinSize || root.BlockSize > block.MaxSize || bits.OnesCount(uint(root.BlockSize)) != 1:
 		return Root{}, errcode.InvalidArgument.Errorf(
@@ -103,8 +106,11 @@ func (r Root) SplitOffset(offset int64) (index uint64, blockOffset int) {
 	return uint64(offset / int64(r.BlockSize)), int(offset % int64(r.BlockSize))
 }
 
-// Height returns the number of node levels: the lowest that can address every block.
+// Height returns the number of node levels: the lowest that can address every slot and slice.
 func (r Root) Height() int {
+	if r.hasExtraLeaf {
+		return 1
+	}
 	height := 0
 	for span, blockCount := uint64(1), r.BlockCount(); span < blockCount; span *= uint64(r.Fanout) {
 		height++

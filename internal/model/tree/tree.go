@@ -36,41 +36,52 @@ func (t Tree) LoadNode(ctx context.Context, pointer block.Pointer, level int) (N
 	return node, nil
 }
 
-// Lookup returns the pointer of the data block at index. Indexes past the end of the file are holes.
-func (t Tree) Lookup(ctx context.Context, index uint64) (block.Pointer, error) {
-	if index >= t.BlockCount() {
-		return block.Pointer{}, nil
-	}
+// Lookup returns the slot at index. Indexes past the end of the file are holes.
+func (t Tree) Lookup(ctx context.Context, index uint64) (Slot, error) {
+	leaf, err := t.LoadLeaf(ctx, index)
+	return leaf.Slot(int(index % uint64(t.Fanout))), err
+}
+
+// LoadLeaf returns the leaf that has the slot at index. For a tree of height 0, it builds one.
+func (t Tree) LoadLeaf(ctx context.Context, index uint64) (Node, error) {
 	pointer, level := t.Pointer, t.Height()
-	for span := t.computeSpan(level); level > 0; level-- {
+	if index >= t.BlockCount() || pointer.IsHole() {
+		return Node{}, nil
+	}
+	if level == 0 {
+		return newSingleSlotLeaf(Slot{Pointer: pointer}), nil
+	}
+	for span := t.computeSpan(level); ; level-- {
 		node, err := t.LoadNode(ctx, pointer, level)
-		if err != nil {
-			return block.Pointer{}, err
+		if err != nil || level == 1 {
+			return node, err
 		}
 		span /= uint64(t.Fanout)
-		pointer, index = node.Pointer(int(index/span)), index%span
+		pointer, index = node.getPointer(int(index/span)), index%span
 	}
-	return pointer, nil
 }
 
-// Walk calls visit in pre-order for each node and each data block (level 0). It loads a node only if visit returns
-// descend for it.
-func (t Tree) Walk(ctx context.Context, visit func(pointer block.Pointer, level int) (descend bool, err error)) error {
-	return t.walkSubtree(ctx, t.Pointer, t.Height(), visit)
+// Walk calls visit in pre-order for each node, and for each data block or slice (level 0). It loads a node only if
+// visit returns descend for it.
+func (t Tree) Walk(ctx context.Context, visit func(visible block.Range, level int) (descend bool, err error)) error {
+	return t.walkSlot(ctx, Slot{Pointer: t.Pointer}, t.Height(), visit)
 }
 
-func (t Tree) walkSubtree(
-	ctx context.Context, pointer block.Pointer, level int, visit func(block.Pointer, int) (bool, error),
-) error {
-	if pointer.IsHole() {
+func (t Tree) walkSlot(ctx context.Context, parent Slot, level int, visit func(block.Range, int) (bool, error)) error {
+	for _, slice := range parent.Slices {
+		if _, err := visit(slice.Range, level); err != nil {
+			return err
+		}
+	}
+	if parent.Pointer.IsHole() {
 		return nil
 	}
-	if descend, err := visit(pointer, level); err != nil || !descend || level == 0 {
+	if descend, err := visit(parent.Pointer.GetWholeRange(), level); err != nil || !descend || level == 0 {
 		return err
 	}
-	node, err := t.LoadNode(ctx, pointer, level)
+	node, err := t.LoadNode(ctx, parent.Pointer, level)
 	for slot := 0; err == nil && slot < node.Len(); slot++ {
-		err = t.walkSubtree(ctx, node.Pointer(slot), level-1, visit)
+		err = t.walkSlot(ctx, node.Slot(slot), level-1, visit)
 	}
 	return err
 }
@@ -96,12 +107,20 @@ func (t Tree) loadBranch(ctx context.Context, parent subtree, level int) (branch
 		return branch{level: level, first: parent}, nil
 	}
 	node, err := t.LoadNode(ctx, parent.pointer, level)
-	return branch{node: node, level: level, first: subtree{node.Pointer(0), level - 1}}, err
+	return branch{node: node, level: level, first: subtree{node.getPointer(0), level - 1}}, err
 }
 
 func (b *branch) getChild(slot int) subtree {
 	if slot == 0 {
 		return b.first
 	}
-	return subtree{b.node.Pointer(slot), b.level - 1}
+	return subtree{b.node.getPointer(slot), b.level - 1}
+}
+
+// getLeaf returns the node of a branch of level 1. For a virtual one, it builds it.
+func (b *branch) getLeaf() Node {
+	if b.node.Len() > 0 || b.first.pointer.IsHole() {
+		return b.node
+	}
+	return newSingleSlotLeaf(Slot{Pointer: b.first.pointer})
 }

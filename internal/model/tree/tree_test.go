@@ -48,7 +48,7 @@ func (s *memoryStore) applyEdit(t require.TestingT, base Tree, edit Edit) Tree {
 func (s *memoryStore) buildDenseTree(t require.TestingT, fanout, blockCount int) Tree {
 	edit := Edit{Size: int64(blockCount) * block.MinSize}
 	for index := range blockCount {
-		edit.Changes = append(edit.Changes, Entry{uint64(index), newDataPointer(index)})
+		edit.Changes = append(edit.Changes, Entry{uint64(index), Slot{Pointer: newDataPointer(index)}})
 	}
 	return s.applyEdit(t, s.newTree(fanout), edit)
 }
@@ -57,22 +57,34 @@ func newDataPointer(sequence int) block.Pointer {
 	return block.Pointer{ID: block.ID{Transaction: 2, Sequence: uint32(sequence), Partition: 1}, Length: 1}
 }
 
-// drawEdit returns a random edit, and the pointers that it leaves of model.
-func drawEdit(t *rapid.T, model map[uint64]block.Pointer) (Edit, map[uint64]block.Pointer) {
-	counts := rapid.OneOf(rapid.Uint64Range(0, 100), rapid.Uint64Range(0, MaxFileSize/block.MinSize))
+// newSlot returns a pointer or up to 3 slices, with or without a checksum, as a function of seed.
+func newSlot(seed int) (slot Slot) {
+	if seed%4 == 0 {
+		return Slot{Pointer: newDataPointer(seed)}
+	}
+	for i := range seed % 4 {
+		slot.Slices = append(slot.Slices, Slice{uint32(i + 1), newDataPointer(i * (seed / 8)).GetWholeRange()})
+	}
+	slot.Checksum.Length = uint32(seed / 4 % 2)
+	return slot
+}
+
+// drawEdit returns a random edit, and the slots that it leaves of model.
+func drawEdit(t *rapid.T, model map[uint64]Slot) (Edit, map[uint64]Slot) {
+	counts := rapid.OneOf(rapid.Just[uint64](1), rapid.Uint64Range(0, 100), rapid.Uint64Range(0, MaxFileSize/block.MinSize))
 	blockCount := counts.Draw(t, "block_count")
 	edit := Edit{
 		Size:      int64(blockCount) * block.MinSize,
 		KeepCount: rapid.OneOf(rapid.Just[uint64](KeepAll), counts).Draw(t, "keep_count"),
 	}
 	model = maps.Clone(model)
-	maps.DeleteFunc(model, func(index uint64, _ block.Pointer) bool { return index >= min(blockCount, edit.KeepCount) })
+	maps.DeleteFunc(model, func(index uint64, _ Slot) bool { return index >= min(blockCount, edit.KeepCount) })
 	if blockCount == 0 {
 		return edit, model
 	}
 	changes := rapid.MapOf(rapid.Uint64Range(0, blockCount-1), rapid.IntRange(0, 1000)).Draw(t, "changes")
 	for _, index := range slices.Sorted(maps.Keys(changes)) {
-		if model[index] = newDataPointer(changes[index]); changes[index] == 0 {
+		if model[index] = newSlot(changes[index]); changes[index] == 0 {
 			delete(model, index)
 		}
 		edit.Changes = append(edit.Changes, Entry{index, model[index]})
@@ -83,29 +95,34 @@ func drawEdit(t *rapid.T, model map[uint64]block.Pointer) (Edit, map[uint64]bloc
 func TestTreeMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		store := new(memoryStore)
-		base, baseModel := store.newTree(rapid.SampledFrom([]int{2, 3, 5, 256}).Draw(t, "fanout")), map[uint64]block.Pointer{}
+		base, baseModel := store.newTree(rapid.SampledFrom([]int{2, 3, 5, 256}).Draw(t, "fanout")), map[uint64]Slot{}
 		for range 10 {
 			edit, model := drawEdit(t, baseModel)
 			firstNewNode := len(store.nodes)
 			edited := store.applyEdit(t, base, edit)
 
-			entries := map[uint64]block.Pointer{}
+			entries := map[uint64]Slot{}
 			for entry, err := range edited.Entries(ctx, 0) {
 				require.NoError(t, err)
-				entries[entry.Index] = entry.Pointer
+				entries[entry.Index] = entry.Slot
 			}
 			require.Equal(t, model, entries)
 
 			var dataCount, newNodeCount int
-			require.NoError(t, edited.Walk(ctx, func(pointer block.Pointer, level int) (bool, error) {
+			require.NoError(t, edited.Walk(ctx, func(visible block.Range, level int) (bool, error) {
 				if level == 0 {
 					dataCount++
-				} else if int(pointer.ID.Sequence) >= firstNewNode {
+				} else if int(visible.ID.Sequence) >= firstNewNode {
 					newNodeCount++
 				}
 				return true, nil
 			}))
-			require.Equal(t, len(model), dataCount, "a truncated block is still referenced")
+			for _, slot := range model {
+				dataCount -= len(slot.ListSlices())
+			}
+			require.NoError(t, edited.VerifyNodes(ctx, base))
+			require.Equal(t, edited.BlockCount() > 1 || model[0].IsSliced(), edited.Height() > 0)
+			require.Zero(t, dataCount, "a truncated block is still referenced")
 			require.Equal(t, len(store.nodes)-firstNewNode, newNodeCount, "an unreferenced node was stored")
 
 			requireDifferences(t, base, edited, baseModel, model)
@@ -114,16 +131,16 @@ func TestTreeMatchesModel(t *testing.T) {
 	})
 }
 
-func requireDifferences(t *rapid.T, oldTree, newTree Tree, oldModel, newModel map[uint64]block.Pointer) {
+func requireDifferences(t *rapid.T, oldTree, newTree Tree, oldModel, newModel map[uint64]Slot) {
 	first := rapid.Uint64Range(0, 100).Draw(t, "first")
 	indexes := maps.Clone(oldModel)
 	maps.Copy(indexes, newModel)
 	var expected, actual []Difference
 	for _, index := range slices.Sorted(maps.Keys(indexes)) {
-		pointer, err := newTree.Lookup(ctx, index)
+		slot, err := newTree.Lookup(ctx, index)
 		require.NoError(t, err)
-		require.Equal(t, newModel[index], pointer)
-		if index >= first && oldModel[index] != newModel[index] {
+		require.Equal(t, newModel[index], slot)
+		if index >= first && !oldModel[index].Equal(newModel[index]) {
 			expected = append(expected, Difference{index, oldModel[index], newModel[index]})
 		}
 	}
@@ -140,13 +157,18 @@ func TestPatchAndDiffTouchOnlyOnePath(t *testing.T) {
 	require.Equal(t, 5, base.Height())
 	nodeCount := len(store.nodes)
 	patched := store.applyEdit(t, base, Edit{
-		KeepCount: KeepAll, Size: base.Size, Changes: []Entry{{700, newDataPointer(5000)}},
+		KeepCount: KeepAll, Size: base.Size, Changes: []Entry{{700, newSlot(5000)}},
 	})
 	require.Equal(t, 5, store.loadCount)
 	require.Len(t, store.nodes, nodeCount+5)
 
 	store.loadCount = 0
-	require.Len(t, maps.Collect(Diff(ctx, base, patched, 0)), 1)
+	var indexes []uint64
+	for difference, err := range Diff(ctx, base, patched, 0) {
+		require.NoError(t, err)
+		indexes = append(indexes, difference.Index)
+	}
+	require.Equal(t, []uint64{700}, indexes)
 	require.Equal(t, 2*5, store.loadCount)
 }
 
@@ -158,7 +180,7 @@ func TestNodeThatContradictsItsRootIsCorrupt(t *testing.T) {
 	for _, malformed := range []Tree{taller, narrower} {
 		_, err := malformed.Lookup(ctx, 0)
 		require.ErrorIs(t, err, errcode.Corrupt)
-		require.ErrorIs(t, malformed.Walk(ctx, func(block.Pointer, int) (bool, error) { return true, nil }), errcode.Corrupt)
+		require.ErrorIs(t, malformed.Walk(ctx, func(block.Range, int) (bool, error) { return true, nil }), errcode.Corrupt)
 	}
 }
 

@@ -29,8 +29,8 @@ func (c *Cluster) CollectGarbage(t testing.TB) (blockCount int) {
 			root, err := tree.DecodeRoot(version.Root)
 			require.NoError(t, err)
 			require.NoError(t,
-				tree.Tree{Root: root, Loader: loader}.Walk(t.Context(), func(pointer block.Pointer, _ int) (bool, error) {
-					reachable[block.Key{Family: root.Family, ID: pointer.ID}] = true
+				tree.Tree{Root: root, Loader: loader}.Walk(t.Context(), func(visible block.Range, _ int) (bool, error) {
+					reachable[block.Key{Family: root.Family, ID: visible.ID}] = true
 					return true, nil
 				}))
 		}

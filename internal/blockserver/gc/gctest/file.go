@@ -39,8 +39,8 @@ func (f File) LoadNode(_ context.Context, _ block.FamilyID, pointer block.Pointe
 func (f File) ListKeys() []block.Key {
 	var keys []block.Key
 	err := tree.Tree{Root: f.Root, Loader: f}.Walk(f.cluster.t.Context(),
-		func(pointer block.Pointer, _ int) (bool, error) {
-			keys = append(keys, block.Key{Family: f.Root.Family, ID: pointer.ID})
+		func(visible block.Range, _ int) (bool, error) {
+			keys = append(keys, block.Key{Family: f.Root.Family, ID: visible.ID})
 			return true, nil
 		})
 	require.NoError(f.cluster.t, err)
@@ -73,7 +73,8 @@ func (c *Cluster) UploadFile(base File, blockCount uint64) File {
 	}
 	edit := tree.Edit{KeepCount: tree.KeepAll, Size: max(base.Root.Size, base.Root.GetOffset(blockCount))}
 	for index := range blockCount {
-		edit.Changes = append(edit.Changes, tree.Entry{Index: index, Pointer: putBlock(fmt.Append(nil, "block ", index))})
+		slot := tree.Slot{Pointer: putBlock(fmt.Append(nil, "block ", index))}
+		edit.Changes = append(edit.Changes, tree.Entry{Index: index, Slot: slot})
 	}
 	var err error
 	file.Root, err = tree.Tree{Root: base.Root, Loader: file}.Apply(c.t.Context(), edit,

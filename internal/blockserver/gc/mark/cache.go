@@ -51,7 +51,7 @@ type change struct {
 // 200 bytes instead of 10 KB, and marking it takes one step instead of 256.
 type summary struct {
 	base *baseNode
-	// changes are sorted by slot.
+	// changes are sorted by slot. A slot with slices has one for each of its blocks.
 	changes []change
 	// pass is the last pass that visited the node.
 	pass uint64
@@ -61,11 +61,11 @@ func (s *summary) findChange(slot int) (int, bool) {
 	return slices.BinarySearchFunc(s.changes, slot, func(c change, slot int) int { return cmp.Compare(c.slot, slot) })
 }
 
-// visitChildren calls visit for every slot of the node. It may pass holes.
+// visitChildren calls visit for every block of every slot of the node. It may pass holes.
 func (s *summary) visitChildren(visit func(slot int, pointer block.Pointer)) {
 	for slot := range s.base.node.Len() {
 		if _, isChanged := s.findChange(slot); !isChanged {
-			visit(slot, s.base.node.Pointer(slot))
+			s.base.node.VisitBlocks(slot, visit)
 		}
 	}
 	for _, change := range s.changes {
@@ -87,7 +87,7 @@ func (s *summary) visitUnmarkedChildren(pass uint64, visit func(slot int, pointe
 	base.unmarkedSlots = slices.DeleteFunc(base.unmarkedSlots, func(slot uint16) bool {
 		_, isChanged := s.findChange(int(slot))
 		if !isChanged {
-			visit(int(slot), base.node.Pointer(int(slot)))
+			base.node.VisitBlocks(int(slot), visit)
 		}
 		return !isChanged
 	})
@@ -122,16 +122,16 @@ func (c *cache) summarizeNode(node tree.Node, at position) *summary {
 func findChanges(base, node tree.Node) ([]change, bool) {
 	slots := make([]int, 0, tree.DefaultFanout/maxChangeDivisor)
 	for slot := range max(base.Len(), node.Len()) {
-		if !node.HasSamePointer(base, slot) {
+		if !node.HasSameSlot(base, slot) {
 			if len(slots) >= node.Len()/maxChangeDivisor {
 				return nil, false
 			}
 			slots = append(slots, slot)
 		}
 	}
-	changes := make([]change, len(slots))
-	for index, slot := range slots {
-		changes[index] = change{slot, node.Pointer(slot)}
+	changes := make([]change, 0, len(slots))
+	for _, slot := range slots {
+		node.VisitBlocks(slot, func(slot int, pointer block.Pointer) { changes = append(changes, change{slot, pointer}) })
 	}
 	return changes, true
 }

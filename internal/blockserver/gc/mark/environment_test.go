@@ -61,8 +61,23 @@ func (e *testEnvironment) patchTree(base tree.Root, blockCount uint64, indexes .
 	e.transaction++
 	edit := tree.Edit{KeepCount: tree.KeepAll, Size: base.GetOffset(blockCount)}
 	for _, index := range slices.Compact(slices.Sorted(slices.Values(indexes))) {
-		edit.Changes = append(edit.Changes, tree.Entry{Index: index, Pointer: block.Pointer{ID: e.allocateID(), Length: 1}})
+		slot := tree.Slot{Pointer: block.Pointer{ID: e.allocateID(), Length: 1}}
+		edit.Changes = append(edit.Changes, tree.Entry{Index: index, Slot: slot})
 	}
+	return e.applyEdit(base, edit)
+}
+
+// newSlicedSlot shows one byte of each block. All such slots have the same checksum.
+func newSlicedSlot(ids []block.ID) tree.Slot {
+	slot := tree.Slot{Checksum: tree.Checksum{Length: 1}}
+	for position, id := range ids {
+		visible := block.Pointer{ID: id, Length: 2}.DeriveRange(block.Span{Length: 1})
+		slot.Slices = append(slot.Slices, tree.Slice{Position: uint32(position), Range: visible})
+	}
+	return slot
+}
+
+func (e *testEnvironment) applyEdit(base tree.Root, edit tree.Edit) tree.Root {
 	root, err := tree.Tree{Root: base, Loader: e}.Apply(context.Background(), edit, func(node tree.Node) block.Pointer {
 		pointer := block.NewPointer(e.allocateID(), node.Bytes())
 		e.nodes[pointer] = node.Bytes()
@@ -86,8 +101,8 @@ func (e *testEnvironment) listReachable(roots ...tree.Root) map[block.Key]bool {
 	keys := map[block.Key]bool{}
 	for _, root := range roots {
 		require.NoError(e.t,
-			tree.Tree{Root: root, Loader: e}.Walk(context.Background(), func(pointer block.Pointer, _ int) (bool, error) {
-				keys[block.Key{Family: root.Family, ID: pointer.ID}] = true
+			tree.Tree{Root: root, Loader: e}.Walk(context.Background(), func(visible block.Range, _ int) (bool, error) {
+				keys[block.Key{Family: root.Family, ID: visible.ID}] = true
 				return true, nil
 			}))
 	}

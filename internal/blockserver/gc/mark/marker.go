@@ -16,7 +16,6 @@ const (
 	fetchBatchSize = 512
 	// maxVisitedLeafCount bounds the memory of the visited set. Forgetting a leaf only makes the pass read it again.
 	maxVisitedLeafCount = 1 << 19
-	maxNodeLength       = (tree.MaxFanout + 1) * block.PointerSize
 )
 
 // Reference is a tree's claim that a block is a node of some level. The cache and the visited set are keyed by all of
@@ -172,7 +171,7 @@ func (p *Pass) visitNode(node pendingNode) bool {
 		return false
 	}
 	p.visited[reference] = struct{}{}
-	if node.pointer.Length > maxNodeLength {
+	if node.pointer.Length > tree.MaxNodeLength {
 		p.recordDamage(node, errcode.Corrupt.Errorf("length=%d exceeds the largest tree node", node.pointer.Length))
 	} else if !p.damages[node.family].isExhausted() {
 		p.unfetched = append(p.unfetched, node)

@@ -29,6 +29,7 @@ func TestLiveKeysEqualReachableBlocksAcrossCycles(t *testing.T) {
 				indexes := rapid.SliceOfN(rapid.Uint64Range(0, blockCount-1), 0, 5).Draw(t, "indexes")
 				roots = append(roots, environment.patchTree(base, blockCount, indexes...))
 			},
+			"slice": func(t *rapid.T) { roots = append(roots, environment.drawSlicedPatch(t, roots[drawIndex(t)])) },
 			"delete": func(t *rapid.T) {
 				index := drawIndex(t)
 				roots = slices.Delete(roots, index, index+1)
@@ -46,6 +47,39 @@ func TestLiveKeysEqualReachableBlocksAcrossCycles(t *testing.T) {
 			},
 		})
 	})
+}
+
+// drawSlicedPatch gives one slot its old blocks, then those of another slot, then a new one.
+func (e *testEnvironment) drawSlicedPatch(t *rapid.T, base tree.Root) tree.Root {
+	indexes := rapid.SliceOfN(rapid.Uint64Range(0, base.BlockCount()-1), 1, 2).Draw(t, "indexes")
+	var ids []block.ID
+	for _, index := range indexes {
+		slot, err := tree.Tree{Root: base, Loader: e}.Lookup(t.Context(), index)
+		require.NoError(t, err)
+		for _, slice := range slot.ListSlices() {
+			ids = append(ids, slice.ID)
+		}
+	}
+	changes := []tree.Entry{{Index: indexes[0], Slot: newSlicedSlot(append(ids[:min(len(ids), 12)], e.allocateID()))}}
+	return e.applyEdit(base, tree.Edit{KeepCount: tree.KeepAll, Size: base.Size, Changes: changes})
+}
+
+func TestLargestLeafIsMarked(t *testing.T) {
+	environment := newTestEnvironment(t)
+	base := environment.createTree(tree.MaxFanout, tree.MaxFanout)
+	edit := tree.Edit{Size: base.Size}
+	for index := range base.BlockCount() {
+		ids := make([]block.ID, tree.MaxLeafSlices/tree.MaxFanout)
+		for i := range ids {
+			ids[i] = environment.allocateID()
+		}
+		edit.Changes = append(edit.Changes, tree.Entry{Index: index, Slot: newSlicedSlot(ids)})
+	}
+	root := environment.applyEdit(base, edit)
+	require.EqualValues(t, tree.MaxNodeLength, root.Pointer.Length)
+	live, skipped := environment.markCycle(NewMarker(largeLimit, largeLimit), root)
+	require.Empty(t, skipped)
+	require.Len(t, live, 1+tree.MaxLeafSlices)
 }
 
 func TestNodesAreFetchedOnceAndEvictedWhenUnused(t *testing.T) {
@@ -106,7 +140,7 @@ func TestR9UnreadableNodeNamesEveryVersionThatSharesIt(t *testing.T) {
 	sharing, overwriting := environment.patchTree(original, 16, 15), environment.patchTree(original, 16, 0)
 	top, err := environment.LoadNode(t.Context(), original.Family, original.Pointer)
 	require.NoError(t, err)
-	delete(environment.nodes, top.Pointer(0))
+	delete(environment.nodes, top.Slot(0).Pointer)
 
 	_, skipped := environment.markCycle(NewMarker(largeLimit, largeLimit), original, overwriting, original, sharing)
 	require.Len(t, skipped, 1)
