@@ -38,14 +38,7 @@ func (s *Server) getBlock(
 	if err != nil {
 		return nil, nil, err
 	}
-	if rpc.IsInline(ctx) {
-		content, err := readBlockInline(requested)
-		return nil, content, err
-	}
-	if attachCachedBlock(ctx, requested) {
-		return nil, nil, nil
-	}
-	content, err := s.readBlock(ctx, requested)
+	content, err := s.findContent(ctx, requested, request.IsNode && requested.IsWhole())
 	if err != nil || requested.IsWhole() {
 		return nil, content, err
 	}
@@ -53,33 +46,52 @@ func (s *Server) getBlock(
 	return &protocol.GetBlockResponse{SpanCrc: &crc}, content, nil
 }
 
+// findContent takes the requested bytes from the cheapest source. It returns nil if it has attached them as a file.
+func (s *Server) findContent(ctx context.Context, requested requestedBlock, isNode bool) (*buffer.Buffer, error) {
+	if isNode {
+		if node := requested.store.GetCachedNode(requested.Selection); node != nil {
+			return buffer.Wrap(node), nil
+		}
+	}
+	isLong := requested.GetLength() > maxInlineLength
+	if rpc.IsInline(ctx) {
+		if !isLong {
+			if content := requested.store.GetCached(requested.Selection); content != nil {
+				return content, nil
+			}
+		}
+		return nil, rpc.ErrWouldBlock
+	}
+	if isLong && requested.IsWhole() && attachCachedBlock(ctx, requested) {
+		return nil, nil
+	}
+	content, err := s.readBlock(ctx, requested)
+	if err == nil && isNode {
+		requested.store.CacheBlock(store.Block{Family: requested.Family, Pointer: requested.getPointer(), Data: content.Bytes})
+	}
+	return content, err
+}
+
+func (r requestedBlock) getPointer() block.Pointer { return r.Ranges[0].GetPointer() }
+
 // attachCachedBlock reports whether it has made the block the payload of the response.
 func attachCachedBlock(ctx context.Context, requested requestedBlock) bool {
 	responder, ok := rpc.GetResponder(ctx)
-	if !ok || !requested.IsWhole() || requested.GetLength() <= maxInlineLength {
+	if !ok {
 		return false
 	}
-	content := requested.store.OpenCached(requested.Family, requested.Ranges[0].GetPointer())
+	content := requested.store.OpenCached(requested.Family, requested.getPointer())
 	if content != nil {
 		responder.AttachFile(content)
 	}
 	return content != nil
 }
 
-func readBlockInline(requested requestedBlock) (*buffer.Buffer, error) {
-	if requested.IsWhole() && requested.GetLength() <= maxInlineLength {
-		if content := requested.store.GetCached(requested.Family, requested.Ranges[0].GetPointer()); content != nil {
-			return content, nil
-		}
-	}
-	return nil, rpc.ErrWouldBlock
-}
-
 func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buffer.Buffer, error) {
-	if err := rpc.ReserveResponse(ctx, int(requested.Ranges[0].BlockLength)); err != nil {
-		return nil, err
-	}
-	content, err := requested.store.Read(requested.Selection)
+	content, err := requested.store.Read(store.ReadRequest{
+		Selection:     requested.Selection,
+		ReserveMemory: func(size int) error { return rpc.ReserveResponse(ctx, size) },
+	})
 	if errors.Is(err, errcode.Corrupt) {
 		s.Repair.RequestRepair(requested.store.ID(), requested.GetKey().ID.Partition)
 	}

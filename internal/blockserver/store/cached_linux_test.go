@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
 func TestGetCachedChecksWhatGetChecks(t *testing.T) {
@@ -13,7 +15,7 @@ func TestGetCachedChecksWhatGetChecks(t *testing.T) {
 	f.putBlocks(blocks, len(blocks))
 	f.requireReadable(blocks...)
 	kept, damaged, swept := blocks[0], blocks[1], blocks[2]
-	content := f.GetCached(kept.Family, kept.Pointer)
+	content := f.GetCached(block.SelectBlock(kept.Family, kept.Pointer))
 	if content == nil {
 		t.Skip("the file system does not support non-blocking reads")
 	}
@@ -22,9 +24,9 @@ func TestGetCachedChecksWhatGetChecks(t *testing.T) {
 	f.sweepPartition(newFullPass(1, 2), blocks[:2])
 	f.corruptBlock(damaged, 100)
 	kept.Pointer.Digest[0]++
-	require.Nil(t, f.GetCached(kept.Family, kept.Pointer), "wrong digest")
-	require.Nil(t, f.GetCached(damaged.Family, damaged.Pointer), "wrong CRC")
-	require.Nil(t, f.GetCached(swept.Family, swept.Pointer), "deleted row")
+	require.Nil(t, f.GetCached(block.SelectBlock(kept.Family, kept.Pointer)), "wrong digest")
+	require.Nil(t, f.GetCached(block.SelectBlock(damaged.Family, damaged.Pointer)), "wrong CRC")
+	require.Nil(t, f.GetCached(block.SelectBlock(swept.Family, swept.Pointer)), "deleted row")
 }
 
 func TestOpenCachedRequiresTheDigestOfALiveBlock(t *testing.T) {

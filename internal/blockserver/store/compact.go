@@ -56,7 +56,10 @@ type blockMover struct {
 }
 
 // addBlock adds a copy of b to the batch, and writes the batch if it is full.
-func (m *blockMover) addBlock(b Block) error {
+func (m *blockMover) addBlock(b Block) (err error) {
+	if b.trailers, err = record.ComputeTrailers(b.Pointer, b.Data); err != nil {
+		return err
+	}
 	b.Data = bytes.Clone(b.Data)
 	m.batch = append(m.batch, b)
 	m.batchSize += record.HeaderSize + len(b.Data)

@@ -106,8 +106,12 @@ func (e *edit) addMissingRows(keys []block.Key) {
 }
 
 func getExtent(row index.Row) segment.Extent {
-	size := record.Header{Pointer: row.Pointer, Padding: row.Padding}.Size()
-	return segment.Extent{Start: row.Offset, End: row.Offset + size}
+	return segment.Extent{Start: row.Offset, End: row.Offset + getLayout(row).Size()}
+}
+
+// getLayout returns the fields of the header of row's record that determine its layout.
+func getLayout(row index.Row) record.Header {
+	return record.Header{Pointer: row.Pointer, Padding: row.Padding, IsChunked: row.IsChunked}
 }
 
 // countRow adds a row to the counters if sign is +1, and subtracts it if sign is -1.
@@ -121,7 +125,7 @@ func (e *edit) countRow(r *replica, row index.Row, sign int64) {
 	case index.Present:
 		r.BlockCount += sign
 		r.LiveBytes += sign * int64(row.Pointer.Length)
-		usedBytes := sign * (record.HeaderSize + int64(row.Pointer.Length))
+		usedBytes := sign * getLayout(row).GetUsedSize()
 		state := s.segments[row.Segment]
 		state.UsedBytes += usedBytes
 		s.totals.usedBytes += usedBytes

@@ -13,9 +13,19 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
+// maxCachedReadSize bounds the bytes that GetCached copies and verifies.
+const maxCachedReadSize = 384 << 10
+
+// ReadRequest is a client's read.
+type ReadRequest struct {
+	block.Selection
+	// ReserveMemory, if not nil, is called once before a buffer of size bytes is allocated.
+	ReserveMemory func(size int) error
+}
+
 // Get is Read for a whole block.
 func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
-	return s.Read(block.SelectBlock(family, pointer))
+	return s.Read(ReadRequest{Selection: block.SelectBlock(family, pointer)})
 }
 
 // Read returns the selected bytes of a block, verified, in a Buffer that the caller owns.
@@ -23,11 +33,8 @@ func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffe
 // It returns errcode.PermissionDenied without a capability for the bytes. An unreadable copy becomes a suspect and
 // returns errcode.Corrupt. Any other lack of the block is errcode.NotFound if it is conclusive, errcode.Unavailable if
 // not, and errcode.StaleRoute if the store has no replica of the partition.
-func (s *Store) Read(selection block.Selection) (*buffer.Buffer, error) {
-	_, content, err := s.serveBlock(selection.GetKey(), &selection)
-	if err == nil {
-		content.Bytes = selection.Extract(content.Bytes)
-	}
+func (s *Store) Read(request ReadRequest) (*buffer.Buffer, error) {
+	_, content, err := s.serveBlock(request.GetKey(), &request)
 	return content, err
 }
 
@@ -35,7 +42,7 @@ func (s *Store) Read(selection block.Selection) (*buffer.Buffer, error) {
 func (s *Store) DeriveRanges(selection block.Selection) (ranges []block.Range, err error) {
 	err = s.runOperation(func() error {
 		key := selection.GetKey()
-		row, err := s.findPresentRow(key, &selection)
+		row, err := s.findPresentRow(key, &ReadRequest{Selection: selection})
 		if err != nil {
 			return err
 		}
@@ -50,17 +57,26 @@ func (s *Store) DeriveRanges(selection block.Selection) (ranges []block.Range, e
 	return ranges, err
 }
 
-// GetCached is Get for a caller that must not wait for the disk. It returns nil unless the block's row and record are
-// in memory and pass every check; Get then finds the reason.
-func (s *Store) GetCached(family block.FamilyID, pointer block.Pointer) (content *buffer.Buffer) {
+// GetCached is Read for a caller that must not wait. It returns nil unless the read is short, and the block's row and
+// record are in memory and pass every check; Read then finds the reason.
+func (s *Store) GetCached(selection block.Selection) (content *buffer.Buffer) {
+	s.useCachedRow(selection, func(row index.Row) {
+		if start, end := getLayout(row).LocateSpans(selection.Spans); end-start <= maxCachedReadSize {
+			content = s.readCachedRecord(row, selection.Spans)
+		}
+	})
+	return content
+}
+
+// useCachedRow calls use if the row of the selected block is in memory, and selection has the capability to read it.
+func (s *Store) useCachedRow(selection block.Selection, use func(index.Row)) {
 	_ = s.runOperation(func() error {
-		row := s.index.GetCachedRow(block.Key{Family: family, ID: pointer.ID})
-		if row.Status == index.Present && hasDigest(row, &pointer.Digest) {
-			content = s.readCachedRecord(row)
+		row := s.index.GetCachedRow(selection.GetKey())
+		if row.Status == index.Present && row.Pointer.Authorize(selection.Ranges, selection.Spans) == nil {
+			use(row)
 		}
 		return nil
 	})
-	return content
 }
 
 // OpenCached returns the content of a block as a range of its segment, or nil unless the record is in the page cache
@@ -74,14 +90,19 @@ func (s *Store) OpenCached(family block.FamilyID, pointer block.Pointer) (conten
 			return nil
 		}
 		selection := block.SelectBlock(family, pointer)
-		row, err := s.findPresentRow(key, &selection)
+		row, err := s.findPresentRow(key, &ReadRequest{Selection: selection})
 		var header [record.HeaderSize]byte
 		if err != nil || !s.files.ReadCached(row.Segment, header[:], row.Offset) || !s.hasValidHeader(header[:], row) {
 			return err
 		}
-		if content = s.files.OpenCached(row.Segment, row.Offset+record.HeaderSize, int(row.Pointer.Length)); content != nil {
-			s.countRead(content.Length)
+		storedLength := int(getLayout(row).GetUsedSize() - record.HeaderSize)
+		if content = s.files.OpenCached(row.Segment, row.Offset+record.HeaderSize, storedLength); content == nil {
+			return nil
 		}
+		if content.Length = int(row.Pointer.Length); row.IsChunked {
+			content.RunLength, content.GapLength = record.ChunkSize, record.TrailerSize
+		}
+		s.countRead(content.Length)
 		return nil
 	})
 	return content
@@ -101,10 +122,10 @@ func (s *Store) ReadBlock(key block.Key) (block.Pointer, *buffer.Buffer, error) 
 
 // serveBlock runs readBlock as an operation of its own.
 func (s *Store) serveBlock(
-	key block.Key, capability *block.Selection,
+	key block.Key, request *ReadRequest,
 ) (pointer block.Pointer, content *buffer.Buffer, err error) {
 	err = s.runOperation(func() error {
-		if pointer, content, err = s.readBlock(key, capability); errors.Is(err, errcode.Corrupt) {
+		if pointer, content, err = s.readBlock(key, request); errors.Is(err, errcode.Corrupt) {
 			s.flushSuspects()
 		}
 		return err
@@ -112,18 +133,20 @@ func (s *Store) serveBlock(
 	return pointer, content, err
 }
 
-// readBlock reads the block with key, provided that it has the digest capability if that is not nil. It holds no lock,
-// so the record may be deallocated during the read. The row has then changed, and the read starts again.
-func (s *Store) readBlock(key block.Key, capability *block.Selection) (block.Pointer, *buffer.Buffer, error) {
-	s.reads.recordStart()
-	defer s.reads.recordFinish()
+// readBlock reads the block with key, or what request selects of it if that is not nil. It holds no lock, so
+// the record may be deallocated during the read. The row has then changed, and the read starts again.
+func (s *Store) readBlock(key block.Key, request *ReadRequest) (block.Pointer, *buffer.Buffer, error) {
 	for {
-		row, err := s.findPresentRow(key, capability)
+		row, err := s.findPresentRow(key, request)
 		if err != nil {
 			return block.Pointer{}, nil, err
 		}
-		content, readErr := s.readRecord(key, row)
-		if readErr == nil && s.isSuspect(key) {
+		spans, err := request.prepareRead(row)
+		if err != nil {
+			return block.Pointer{}, nil, err
+		}
+		content, readErr := s.readRecord(key, row, spans)
+		if readErr == nil && spans[0].Length == row.Pointer.Length && s.isSuspect(key) {
 			// A failure takes the store offline, and the content is intact regardless.
 			_, _ = s.recordRead(key, row, nil)
 		}
@@ -139,9 +162,23 @@ func (s *Store) readBlock(key block.Key, capability *block.Selection) (block.Poi
 	}
 }
 
-func (s *Store) findPresentRow(key block.Key, capability *block.Selection) (index.Row, error) {
+// prepareRead reserves memory, and returns the spans to read. A nil request selects the whole block.
+func (r *ReadRequest) prepareRead(row index.Row) (spans []block.Span, err error) {
+	if r == nil {
+		return []block.Span{{Length: row.Pointer.Length}}, nil
+	}
+	if reserve := r.ReserveMemory; reserve != nil {
+		start, end := getLayout(row).LocateSpans(r.Spans)
+		r.ReserveMemory, err = nil, reserve(min(int(end-start), int(row.Pointer.Length)))
+	}
+	return r.Spans, err
+}
+
+func (s *Store) findPresentRow(key block.Key, request *ReadRequest) (index.Row, error) {
+	s.lookups.recordStart()
+	defer s.lookups.recordFinish()
 	getRow := s.index.LoadRow
-	if capability == nil {
+	if request == nil {
 		// Repair and scrubbing read each block once, and would only evict the rows that clients use.
 		getRow = s.index.GetRow
 	}
@@ -150,8 +187,8 @@ func (s *Store) findPresentRow(key block.Key, capability *block.Selection) (inde
 	case err != nil:
 	case row.Status != index.Present:
 		err = s.newAbsentBlockError(key, row)
-	case capability != nil:
-		err = row.Pointer.Authorize(capability.Ranges, capability.Spans)
+	case request != nil:
+		err = row.Pointer.Authorize(request.Ranges, request.Spans)
 	}
 	return row, err
 }
@@ -180,18 +217,20 @@ func (s *Store) newAbsentBlockError(key block.Key, row index.Row) error {
 
 // readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record may be lost,
 // and another error if the failure is unrelated to it, for example for lack of file descriptors.
-func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error) {
-	if content := s.readCachedRecord(row); content != nil {
+func (s *Store) readRecord(key block.Key, row index.Row, spans []block.Span) (*buffer.Buffer, error) {
+	s.reads.recordStart()
+	defer s.reads.recordFinish()
+	if content := s.readCachedRecord(row, spans); content != nil {
 		return content, nil
 	}
-	content := newRecordBuffer(row)
+	content, offset := newRecordBuffer(row, spans)
 	isOpened := false
 	err := s.files.Read(row.Segment, func(file io.ReaderAt) error {
 		isOpened = true
-		if _, err := file.ReadAt(content.Bytes, row.Offset); err != nil {
+		if _, err := file.ReadAt(content.Bytes, offset); err != nil {
 			return err
 		}
-		return s.extractContent(content, row)
+		return s.extractContent(content, row, spans)
 	})
 	if err != nil {
 		content.Release()
@@ -206,38 +245,31 @@ func (s *Store) readRecord(key block.Key, row index.Row) (*buffer.Buffer, error)
 
 // readCachedRecord returns nil unless the record is in the page cache and intact. Unlike a read that may block, it
 // wakes no other thread.
-func (s *Store) readCachedRecord(row index.Row) *buffer.Buffer {
-	content := newRecordBuffer(row)
-	if !s.files.ReadCached(row.Segment, content.Bytes, row.Offset) || s.extractContent(content, row) != nil {
+func (s *Store) readCachedRecord(row index.Row, spans []block.Span) *buffer.Buffer {
+	content, offset := newRecordBuffer(row, spans)
+	if !s.files.ReadCached(row.Segment, content.Bytes, offset) || s.extractContent(content, row, spans) != nil {
 		content.Release()
 		return nil
 	}
 	return content
 }
 
-// cacheRows lets GetCached serve the first read of the blocks that expect reads.
-func (s *Store) cacheRows(blocks []Block) {
-	for _, b := range blocks {
-		if b.ExpectsReads {
-			// A failed lookup takes the store offline.
-			_, _ = s.index.LoadRow(b.Key())
-		}
-	}
+// newRecordBuffer returns a buffer for the part of row's record that holds spans, and that part's segment offset.
+func newRecordBuffer(row index.Row, spans []block.Span) (*buffer.Buffer, int64) {
+	start, end := getLayout(row).LocateSpans(spans)
+	return buffer.Get(int(end - start)), row.Offset + start
 }
 
-func newRecordBuffer(row index.Row) *buffer.Buffer {
-	return buffer.Get(record.HeaderSize + int(row.Pointer.Length))
-}
-
-// extractContent verifies the record that was read for row, removes its header and counts the read.
-func (s *Store) extractContent(content *buffer.Buffer, row index.Row) error {
-	if !s.hasValidHeader(content.Bytes, row) {
+// extractContent verifies a filled buffer from newRecordBuffer, reduces it to spans and counts the read.
+func (s *Store) extractContent(content *buffer.Buffer, row index.Row, spans []block.Span) error {
+	if start, _ := getLayout(row).LocateSpans(spans); start == 0 && !s.hasValidHeader(content.Bytes, row) {
 		return errors.New("invalid record header")
 	}
-	content.Bytes = content.Bytes[record.HeaderSize:]
-	if err := row.Pointer.Verify(content.Bytes); err != nil {
+	extracted, err := getLayout(row).ExtractSpans(content.Bytes, spans)
+	if err != nil {
 		return err
 	}
+	content.Bytes = extracted
 	s.countRead(len(content.Bytes))
 	return nil
 }

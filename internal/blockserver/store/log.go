@@ -10,6 +10,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // checkpointInterval is the number of appended bytes after which the index is flushed. Recovery replays at most two
@@ -76,12 +77,13 @@ func (s *Store) encodeRecords(records []pendingRecord, start int64) (parts [][]b
 	for position := range records {
 		pending := &records[position]
 		header := record.Header{Family: pending.Family, Pointer: pending.Pointer, DurableLength: s.log.active.Length}
+		header.IsChunked = pending.trailers != nil && s.GetLevel() >= feature.Level2
 		if contentEnd := end + header.Size(); position == len(records)-1 {
 			header.Padding = uint16(segment.RoundUp(contentEnd) - contentEnd)
 		}
-		pending.location = index.Location{Segment: id, Offset: end, Padding: header.Padding}
+		pending.location = index.Location{Segment: id, Offset: end, Padding: header.Padding, IsChunked: header.IsChunked}
 		headers = header.Append(headers, s.getPosition(id, end))
-		parts = append(parts, headers[position*record.HeaderSize:], pending.Data)
+		parts = header.AppendContent(append(parts, headers[position*record.HeaderSize:]), pending.Data, pending.trailers)
 		end += header.Size()
 	}
 	return parts, end

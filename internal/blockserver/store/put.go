@@ -1,6 +1,8 @@
 package store
 
 import (
+	"slices"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
@@ -15,6 +17,9 @@ type Block struct {
 	Data    []byte
 	// ExpectsReads makes the write go through the page cache instead of around it. It is equally durable.
 	ExpectsReads bool
+
+	// trailers is the result of record.ComputeTrailers.
+	trailers []byte
 }
 
 // Key returns the block's key in the index.
@@ -75,19 +80,25 @@ func (s *Store) Fill(blocks []Block) (filledCount int, err error) {
 	return request.indexedCount, err
 }
 
-func (s *Store) writeBlocks(partition block.PartitionID, request *writeRequest) error {
-	for _, b := range request.blocks {
+func (s *Store) writeBlocks(partition block.PartitionID, request *writeRequest) (err error) {
+	request.blocks = slices.Clone(request.blocks)
+	for i, b := range request.blocks {
 		if b.Pointer.ID.Partition != partition || b.Pointer.IsHole() || len(b.Data) == 0 || len(b.Data) > block.MaxSize {
 			return errcode.InvalidArgument.Errorf("block %s with length=%d is not a valid block of partition %d",
 				b.Key(), len(b.Data), partition)
 		}
-		if err := b.Pointer.Verify(b.Data); err != nil {
+		if request.blocks[i].trailers, err = record.ComputeTrailers(b.Pointer, b.Data); err != nil {
 			return err
 		}
 	}
 	return s.runOperation(func() error {
-		defer s.cacheRows(request.blocks)
-		return s.submitWrite(request)
+		err := s.submitWrite(request)
+		for _, b := range request.blocks {
+			if err == nil && b.ExpectsReads {
+				err = s.cacheBlock(b)
+			}
+		}
+		return err
 	})
 }
 

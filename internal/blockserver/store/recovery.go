@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -60,7 +59,7 @@ func (s *Store) openIndex() (_ index.Metadata, err error) {
 		FS:           s.options.FS,
 		Directory:    s.options.getPath(indexDirectoryName),
 		Logger:       s.options.Logger,
-		CacheSize:    cmp.Or(s.options.CacheSize, DefaultCacheSize),
+		CacheSize:    s.options.CacheSize - s.options.CacheSize/nodeCacheDivisor,
 		ReleaseSpace: s.ballast.release,
 	})
 	if err != nil {
@@ -171,7 +170,7 @@ func (e *edit) replayRecords(id segment.ID, records []record.Record) {
 		if row, _ := rows.getRow(replayed.Key()); found.IsDamaged && row.Status == index.Present {
 			continue
 		}
-		location := index.Location{Segment: id, Offset: found.Offset, Padding: found.Padding}
+		location := index.Location{Segment: id, Offset: found.Offset, Padding: found.Padding, IsChunked: found.IsChunked}
 		// A record that is refused now was never acknowledged.
 		if isIndexed, _ := e.indexBlock(rows, request, replayed, location); isIndexed && found.IsDamaged {
 			e.setSuspect(replayed.Key(), rows.staged[replayed.Key()], true)

@@ -37,7 +37,8 @@ func (d *stallDetector) measureStall() time.Duration {
 // CheckForStall takes the store offline if its disk hangs without returning errors. It counts its calls instead of
 // reading a clock, so a pause of the process is not a stall. It never waits for the disk. Calls must not overlap.
 func (s *Store) CheckForStall() {
-	if max(s.reads.measureStall(), s.writes.measureStall(), s.flushes.measureStall()) < stallTimeout {
+	stall := max(s.lookups.measureStall(), s.reads.measureStall(), s.writes.measureStall(), s.flushes.measureStall())
+	if stall < stallTimeout {
 		return
 	}
 	s.TakeOffline(fmt.Errorf("the disk has not completed an operation for %s", stallTimeout))

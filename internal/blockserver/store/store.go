@@ -11,6 +11,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -22,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/lru"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -46,7 +48,7 @@ type Options struct {
 	ClusterID string
 	// Capacity limits the allocated bytes. 0 means the size of the file system.
 	Capacity int64
-	// CacheSize is the memory for caching the index. 0 selects DefaultCacheSize. Content is cached by the kernel.
+	// CacheSize is the memory for the index and tree nodes. 0 selects DefaultCacheSize. The kernel caches data blocks.
 	CacheSize int64
 	// Random draws the store ID and the boot ID.
 	Random rand.Source
@@ -66,10 +68,11 @@ type Store struct {
 	directoryLock io.Closer
 	index         *index.Index
 	files         *segment.Directory
+	nodes         nodeCache
 	ballast       ballast
 	counters      counters
 
-	reads, writes, flushes stallDetector
+	lookups, reads, writes, flushes stallDetector
 
 	// lifetime is held for reading by every operation, so that Close waits for them.
 	lifetime sync.RWMutex
@@ -115,10 +118,12 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	options.Logger = options.Logger.With("directory", options.Directory)
+	options.CacheSize = cmp.Or(options.CacheSize, DefaultCacheSize)
 	s := &Store{
 		options:     options,
 		bootID:      drawNonZero(options.Random),
 		files:       segment.NewDirectory(options.FS, options.getPath(segmentDirectoryName)),
+		nodes:       nodeCache{entries: lru.New[index.Row, []byte](options.CacheSize/nodeCacheDivisor, nil)},
 		log:         writeLog{leadership: make(chan struct{}, 1)},
 		roles:       map[block.PartitionID]role{},
 		replicas:    map[block.PartitionID]*replica{},

@@ -258,7 +258,7 @@ func verifyResponse(selection block.Selection, response *protocol.GetBlockRespon
 	if err := selection.Ranges[0].GetPointer().Verify(content.Bytes); err != nil {
 		return err
 	}
-	content.Bytes = selection.Extract(content.Bytes)
+	content.Bytes = block.ExtractSpans(content.Bytes, 0, selection.Spans)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/lru"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
@@ -59,12 +60,12 @@ func (l *Load) Release() {
 type loadTable struct {
 	mutex sync.Mutex
 	loads map[blockKey]*Load
-	cache *weightedCache[blockKey, *Load]
+	cache *lru.Cache[blockKey, *Load]
 }
 
 func newLoadTable(cacheSize int64) *loadTable {
 	table := &loadTable{loads: map[blockKey]*Load{}}
-	table.cache = newWeightedCache[blockKey](cacheSize, table.dropReference)
+	table.cache = lru.New[blockKey](cacheSize, table.dropReference)
 	return table
 }
 
@@ -73,9 +74,9 @@ func (t *loadTable) acquireLoad(client *Client, key blockKey, isCacheable bool) 
 	defer t.mutex.Unlock()
 	load, ok := t.loads[key]
 	if ok {
-		t.cache.get(key)
+		t.cache.Get(key)
 	} else {
-		load = &Load{key: key, isCacheable: isCacheable && t.cache.capacity > 0, done: make(chan struct{})}
+		load = &Load{key: key, isCacheable: isCacheable, done: make(chan struct{})}
 		t.loads[key] = load
 		load.download.start(client, block.SelectBlock(key.family, key.pointer),
 			func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
@@ -99,7 +100,7 @@ func (t *loadTable) finishLoad(load *Load, content *buffer.Buffer, err error) {
 		delete(t.loads, load.key)
 	} else if load.isCacheable {
 		load.referenceCount++
-		t.cache.add(load.key, load, int64(cap(content.Bytes))+entryOverhead)
+		t.cache.Add(load.key, load, cap(content.Bytes))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/timbrel-animation/cowstore/internal/base/lru"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -13,45 +14,49 @@ import (
 // writtenNodeShare is the inverse of the share of the node cache that holds nodes which were written and not read.
 const writtenNodeShare = 32
 
+// blockKey includes the family and the digest, so a cache serves only the requests that a server would (R2).
+type blockKey struct {
+	family  block.FamilyID
+	pointer block.Pointer
+}
+
 // nodeCache is a segmented LRU cache. Most written nodes are never read by their writer, so they get a small segment
 // of their own: a client that only publishes neither evicts its bases' nodes nor fills the whole capacity.
 type nodeCache struct {
 	mutex         sync.Mutex
-	read, written *weightedCache[blockKey, tree.Node]
+	read, written *lru.Cache[blockKey, tree.Node]
 }
 
 func newNodeCache(capacity int64, readsWrittenNodes bool) *nodeCache {
 	if readsWrittenNodes {
-		shared := newWeightedCache[blockKey, tree.Node](capacity, nil)
+		shared := lru.New[blockKey, tree.Node](capacity, nil)
 		return &nodeCache{read: shared, written: shared}
 	}
 	return &nodeCache{
-		read:    newWeightedCache[blockKey, tree.Node](capacity-capacity/writtenNodeShare, nil),
-		written: newWeightedCache[blockKey, tree.Node](capacity/writtenNodeShare, nil),
+		read:    lru.New[blockKey, tree.Node](capacity-capacity/writtenNodeShare, nil),
+		written: lru.New[blockKey, tree.Node](capacity/writtenNodeShare, nil),
 	}
 }
 
 func (n *nodeCache) findNode(key blockKey) (tree.Node, bool) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if node, ok := n.read.get(key); ok {
+	if node, ok := n.read.Get(key); ok {
 		return node, true
 	}
-	node, ok := n.written.get(key)
+	node, ok := n.written.Get(key)
 	if ok {
-		n.written.remove(key)
-		n.read.add(key, node, computeNodeWeight(node))
+		n.written.Remove(key)
+		n.read.Add(key, node, cap(node.Bytes()))
 	}
 	return node, ok
 }
 
-func (n *nodeCache) addNode(segment *weightedCache[blockKey, tree.Node], key blockKey, node tree.Node) {
+func (n *nodeCache) addNode(segment *lru.Cache[blockKey, tree.Node], key blockKey, node tree.Node) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	segment.add(key, node, computeNodeWeight(node))
+	segment.Add(key, node, cap(node.Bytes()))
 }
-
-func computeNodeWeight(node tree.Node) int64 { return int64(cap(node.Bytes())) + entryOverhead }
 
 // LoadNode returns a tree node from the node cache or a block server. It implements tree.Loader.
 func (c *Client) LoadNode(ctx context.Context, family block.FamilyID, pointer block.Pointer) (tree.Node, error) {

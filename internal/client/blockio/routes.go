@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/lru"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -44,7 +45,7 @@ type routeCache struct {
 	staleTime time.Duration
 
 	mutex      sync.Mutex
-	routes     *weightedCache[block.PartitionID, cachedRoute]
+	routes     *lru.Cache[block.PartitionID, cachedRoute]
 	pending    map[block.PartitionID]*routeRequest
 	next       *routeRequest
 	isFetching bool
@@ -60,7 +61,7 @@ func newRouteCache(lifetime context.Context, scheduler sched.Scheduler, catalog 
 		lifetime:  lifetime,
 		scheduler: scheduler,
 		catalog:   catalog,
-		routes:    newWeightedCache[block.PartitionID, cachedRoute](maxCachedRoutes, nil),
+		routes:    lru.New[block.PartitionID, cachedRoute](maxCachedRoutes, nil),
 		pending:   map[block.PartitionID]*routeRequest{},
 
 		staleTime:     scheduler.Now() - routeRefreshInterval,
@@ -74,8 +75,8 @@ func (r *routeCache) addRoutes(routes ...*protocol.Route) {
 	defer r.mutex.Unlock()
 	for _, route := range routes {
 		partition := block.PartitionID(route.Partition)
-		if cached, ok := r.routes.get(partition); !ok || route.Generation > cached.route.Generation {
-			r.routes.add(partition, cachedRoute{route, r.staleTime}, 1)
+		if cached, ok := r.routes.Get(partition); !ok || route.Generation > cached.route.Generation {
+			r.routes.Add(partition, cachedRoute{route, r.staleTime}, 1)
 		}
 	}
 }
@@ -101,7 +102,7 @@ func (r *routeCache) getRoute(ctx context.Context, partition block.PartitionID) 
 func (r *routeCache) findRoute(partition block.PartitionID) (cachedRoute, bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if cached, ok := r.routes.get(partition); ok {
+	if cached, ok := r.routes.Get(partition); ok {
 		return cached, true
 	}
 	route := r.table.FindRoute(uint32(partition))
@@ -134,7 +135,7 @@ func (r *routeCache) fetchRoutes() {
 			&protocol.GetRoutesRequest{Partitions: request.partitions})
 		r.mutex.Lock()
 		for _, route := range response.GetRoutes() {
-			r.routes.add(block.PartitionID(route.Partition), cachedRoute{route, sentAt}, 1)
+			r.routes.Add(block.PartitionID(route.Partition), cachedRoute{route, sentAt}, 1)
 		}
 		for _, partition := range request.partitions {
 			delete(r.pending, block.PartitionID(partition))

@@ -28,11 +28,11 @@ func (s Selection) GetLength() int { return SumLengths(s.Spans) }
 // IsWhole reports whether s selects all of its block, and has its pointer.
 func (s Selection) IsWhole() bool { return s.Ranges[0].IsWhole() && s.Spans[0] == s.Ranges[0].Span }
 
-// Extract moves the selected bytes to the start of content, which is the whole block, and returns them.
-func (s Selection) Extract(content []byte) []byte {
-	selected := content[:0]
-	for _, span := range s.Spans {
-		selected = append(selected, content[span.Offset:span.End()]...)
+// ExtractSpans concatenates ascending spans within content, which holds the bytes of a block from contentOffset on.
+func ExtractSpans(content []byte, contentOffset uint32, spans []Span) []byte {
+	extracted := content[spans[0].Offset-contentOffset:][:0]
+	for _, span := range spans {
+		extracted = append(extracted, content[span.Offset-contentOffset:][:span.Length]...)
 	}
-	return selected
+	return extracted
 }

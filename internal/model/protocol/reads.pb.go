@@ -31,9 +31,13 @@ type GetBlockRequest struct {
 	// Encoded block.Range values of one block.
 	Ranges [][]byte `protobuf:"bytes,4,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	// Pairs of offset and length, ascending and disjoint. None means the whole block.
-	Spans         []uint32 `protobuf:"varint,5,rep,packed,name=spans,proto3" json:"spans,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Spans []uint32 `protobuf:"varint,5,rep,packed,name=spans,proto3" json:"spans,omitempty"`
+	// Lets the server use its cache of tree nodes.
+	IsNode bool `protobuf:"varint,6,opt,name=is_node,json=isNode,proto3" json:"is_node,omitempty"`
+	// If not 0, the server declines a read that would wait longer than this for its disk.
+	MaxDelayMicroseconds uint32 `protobuf:"varint,7,opt,name=max_delay_microseconds,json=maxDelayMicroseconds,proto3" json:"max_delay_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *GetBlockRequest) Reset() {
@@ -101,13 +105,27 @@ func (x *GetBlockRequest) GetSpans() []uint32 {
 	return nil
 }
 
+func (x *GetBlockRequest) GetIsNode() bool {
+	if x != nil {
+		return x.IsNode
+	}
+	return false
+}
+
+func (x *GetBlockRequest) GetMaxDelayMicroseconds() uint32 {
+	if x != nil {
+		return x.MaxDelayMicroseconds
+	}
+	return 0
+}
+
 // The response payload is the requested spans, concatenated, or the whole block if span_crc is absent. A server of
 // v0.1.0 always sends the whole block.
 type GetBlockResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The CRC of the payload.
 	SpanCrc *uint32 `protobuf:"fixed32,1,opt,name=span_crc,json=spanCrc,proto3,oneof" json:"span_crc,omitempty"`
-	// How long a read would now wait for the store's disk.
+	// If not 0, the server has declined the read, which would have waited this long. There is no payload.
 	DelayMicroseconds uint32 `protobuf:"varint,2,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -206,13 +224,15 @@ var File_internal_model_protocol_reads_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/reads.proto\x12\bcowstore\"\x87\x01\n" +
+	"#internal/model/protocol/reads.proto\x12\bcowstore\"\xd6\x01\n" +
 	"\x0fGetBlockRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x04R\x06family\x12\x18\n" +
 	"\apointer\x18\x03 \x01(\fR\apointer\x12\x16\n" +
 	"\x06ranges\x18\x04 \x03(\fR\x06ranges\x12\x14\n" +
-	"\x05spans\x18\x05 \x03(\rR\x05spans\"n\n" +
+	"\x05spans\x18\x05 \x03(\rR\x05spans\x12\x17\n" +
+	"\ais_node\x18\x06 \x01(\bR\x06isNode\x124\n" +
+	"\x16max_delay_microseconds\x18\a \x01(\rR\x14maxDelayMicroseconds\"n\n" +
 	"\x10GetBlockResponse\x12\x1e\n" +
 	"\bspan_crc\x18\x01 \x01(\aH\x00R\aspanCrc\x88\x01\x01\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicrosecondsB\v\n" +

@@ -41,8 +41,8 @@ func (s *stream) copyFile(source buffer.FileRange) error {
 	chunk := buffer.Get(fileChunkSize)
 	defer chunk.Release()
 	for position := 0; position < source.Length; {
-		length := min(fileChunkSize, source.Length-position)
-		count, err := unix.Pread(source.Descriptor, chunk.Bytes[:length], source.Offset+int64(position))
+		offset, length := source.LocateRun(position)
+		count, err := unix.Pread(source.Descriptor, chunk.Bytes[:min(length, fileChunkSize)], offset)
 		if count <= 0 {
 			return os.NewSyscallError("pread", cmp.Or(err, io.ErrUnexpectedEOF))
 		}
@@ -55,15 +55,17 @@ func (s *stream) copyFile(source buffer.FileRange) error {
 }
 
 func (s *rawSocket) sendFile(source buffer.FileRange) (sendError error) {
-	end := source.Offset + int64(source.Length)
+	position := 0
 	pollError := s.raw.Write(func(socket uintptr) bool {
-		for source.Offset < end && sendError == nil {
-			count, err := unix.Sendfile(int(socket), source.Descriptor, &source.Offset, int(end-source.Offset))
+		for position < source.Length && sendError == nil {
+			offset, length := source.LocateRun(position)
+			count, err := unix.Sendfile(int(socket), source.Descriptor, &offset, length)
 			switch {
 			case errors.Is(err, unix.EAGAIN):
 				s.recordReadiness(false)
 				return false
 			case count > 0:
+				position += count
 				s.recordReadiness(true)
 			case !errors.Is(err, unix.EINTR):
 				sendError = os.NewSyscallError("sendfile", cmp.Or(err, io.ErrUnexpectedEOF))

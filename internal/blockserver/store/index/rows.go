@@ -37,6 +37,8 @@ type Location struct {
 	Segment segment.ID
 	Offset  int64
 	Padding uint16
+	// IsChunked is encoded as one more byte.
+	IsChunked bool
 }
 
 // Row is the index's entry for one key. The zero Row is Absent.
@@ -79,18 +81,22 @@ func appendRow(output []byte, row Row) []byte {
 		output = binary.LittleEndian.AppendUint64(output, uint64(row.Offset))
 		output = binary.LittleEndian.AppendUint16(output, row.Padding)
 	}
+	if row.IsChunked {
+		output = append(output, 1)
+	}
 	return output
 }
 
 func (x *Index) decodeRow(key block.Key, value []byte) (Row, error) {
 	row := Row{Status: Missing}
 	switch len(value) {
-	case contentSize + locationSize:
+	case contentSize + locationSize, contentSize + locationSize + 1:
 		row.Status = Present
 		row.Location = Location{
-			Segment: segment.ID(binary.LittleEndian.Uint64(value[contentSize:])),
-			Offset:  int64(binary.LittleEndian.Uint64(value[contentSize+8:])),
-			Padding: binary.LittleEndian.Uint16(value[contentSize+16:]),
+			Segment:   segment.ID(binary.LittleEndian.Uint64(value[contentSize:])),
+			Offset:    int64(binary.LittleEndian.Uint64(value[contentSize+8:])),
+			Padding:   binary.LittleEndian.Uint16(value[contentSize+16:]),
+			IsChunked: len(value) > contentSize+locationSize,
 		}
 		fallthrough
 	case contentSize:

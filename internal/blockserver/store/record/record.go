@@ -19,7 +19,13 @@ const (
 	checksumOffset      = paddingOffset + 2
 )
 
-var magic = []byte{0xc0, 'w', 'R', 1}
+// magic is followed by one of the formats.
+var magic = []byte{0xc0, 'w', 'R'}
+
+const (
+	plainFormat   = 1
+	chunkedFormat = 2
+)
 
 // Position is where a record starts. It is part of the header's checksum, so that block content which looks like a
 // record, such as a copy of a segment file, is not taken for one.
@@ -38,15 +44,21 @@ type Header struct {
 	DurableLength int64
 	// Padding is the number of unused bytes after the content.
 	Padding uint16
+	// IsChunked means that CRCs are interleaved with the content. It requires feature.Level2.
+	IsChunked bool
 }
 
 // Size returns the length of the whole record, padding included.
-func (h Header) Size() int64 { return HeaderSize + int64(h.Pointer.Length) + int64(h.Padding) }
+func (h Header) Size() int64 { return h.GetUsedSize() + int64(h.Padding) }
 
 // Append appends the HeaderSize bytes that encode h at position.
 func (h Header) Append(output []byte, position Position) []byte {
 	start := len(output)
-	output = append(output, magic...)
+	format := byte(plainFormat)
+	if h.IsChunked {
+		format = chunkedFormat
+	}
+	output = append(append(output, magic...), format)
 	output = binary.LittleEndian.AppendUint64(output, uint64(h.Family))
 	output = h.Pointer.Append(output)
 	output = binary.LittleEndian.AppendUint64(output, uint64(h.DurableLength))
@@ -61,12 +73,14 @@ func DecodeHeader(input []byte, position Position) (Header, bool) {
 		return Header{}, false
 	}
 	pointer, err := block.DecodePointer(input[pointerOffset:durableLengthOffset])
+	format := input[len(magic)]
 	return Header{
 		Family:        block.FamilyID(binary.LittleEndian.Uint64(input[familyOffset:])),
 		Pointer:       pointer,
 		DurableLength: int64(binary.LittleEndian.Uint64(input[durableLengthOffset:])),
 		Padding:       binary.LittleEndian.Uint16(input[paddingOffset:]),
-	}, err == nil
+		IsChunked:     format == chunkedFormat,
+	}, err == nil && (format == plainFormat || format == chunkedFormat)
 }
 
 func computeChecksum(fields []byte, position Position) uint32 {

@@ -7,6 +7,8 @@ import (
 	"io"
 	"iter"
 	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
 const maxScanBufferSize = 1 << 20
@@ -59,13 +61,15 @@ func (s *scanner) readRecord() (Record, error) {
 	if err != nil {
 		return Record{}, err
 	}
-	length := HeaderSize + int(header.Pointer.Length)
+	length := int(header.GetUsedSize())
 	s.content = slices.Grow(s.content[:0], length)[:length]
 	if _, err := io.ReadFull(s.input, s.content); err != nil {
 		return Record{}, err
 	}
-	next := Record{Header: header, Offset: s.position.Offset, Data: s.content[HeaderSize:]}
-	next.IsDamaged = header.Pointer.Verify(next.Data) != nil
+	next := Record{Header: header, Offset: s.position.Offset}
+	if next.Data, err = header.ExtractSpans(s.content, []block.Span{{Length: header.Pointer.Length}}); err != nil {
+		next.Data, next.IsDamaged = s.content[HeaderSize:], true
+	}
 	s.position.Offset += int64(length)
 	return next, nil
 }
