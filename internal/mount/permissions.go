@@ -17,7 +17,7 @@ const (
 	executeFlag = 0x20
 )
 
-// permissionFilter enforces the owner's mode bits; the kernel admits no other user. The mount option default_permissions
+// permissionFilter enforces the owner's mode bits; the kernel admits no other user. The option default_permissions
 // would do that too, but the kernel would then answer access(2) itself, without regard to grants.
 type permissionFilter struct{ *fileSystem }
 

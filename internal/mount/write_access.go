@@ -65,5 +65,5 @@ func (p *publisher) keepRefusedDraft(n *kernelInode) {
 		return
 	}
 	d.file.Committed().Close()
-	logger.Warn("kept as a deleted file, for `cowstore restore` once the quota admits it", "saved_as", result.Files[0].Path)
+	logger.Warn("kept as a deleted file for `cowstore restore` once it fits the quota", "saved_as", result.Files[0].Path)
 }
