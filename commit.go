@@ -21,8 +21,8 @@ const flushConcurrency = 32
 // and a quorum of the catalog has persisted the change. If a response is lost, Commit resends the request, which the
 // catalog deduplicates. It returns ErrOutcomeUnknown only if it has no answer when the timeout passes or ctx ends.
 //
-// After ErrConflict, ErrNoQuorum, ErrOverloaded or ErrQuotaExceeded the transaction stays open with its uploaded data:
-// call Commit again, perhaps after File.SaveAs, or call Abort. Any other outcome finishes the transaction.
+// After ErrConflict, ErrNoQuorum, ErrOverloaded, ErrQuotaExceeded, ErrLockLost or ErrStale the transaction stays open
+// with its uploaded data: call Commit again, perhaps after File.SaveAs, or call Abort. Any other outcome finishes it.
 func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	err := t.modify(func() error {
 		t.state = stateCommitting

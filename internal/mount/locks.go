@@ -239,7 +239,8 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, i
 
 // closeHandle calls serve, and then releases all locks of the holders of handle's file that match.
 func (h *lockHandler) closeHandle(handle *fileHandle, matches func(*lockHolder) bool, serve func()) (err error) {
-	holders := slices.DeleteFunc(h.locks.listHolders(handle.inode), func(other *lockHolder) bool { return !matches(other) })
+	holders := slices.DeleteFunc(h.locks.listHolders(handle.inode),
+		func(other *lockHolder) bool { return !matches(other) })
 	if len(holders) > 0 {
 		h.locks.closingCount.Add(1)
 		defer h.locks.closingCount.Add(-1)
