@@ -166,3 +166,42 @@ func TestNothingNewIsStoredOrSentUntilTheLevelRises(t *testing.T) {
 	w.requireProgress(a, b, c)
 	require.NotNil(t, b.getKnownGeneration(c))
 }
+
+func TestOneOfThreeDisksMayBeLostDuringARejoin(t *testing.T) {
+	w, a, b, c := startThree(t)
+	w.blockPackets(func(p packet) bool { return p.isWithin(b, c) || p.to == c && p.Message != nil })
+	c.reboot()
+	c.start()
+	c.waitForRecovery()
+	w.commitOnlyOn(a, b)
+	require.False(t, w.history.membership.FindByName(c.name).IsVoter())
+	a.restartErased()
+	w.blockPackets(nil)
+	w.requireProgress(a, b, c)
+}
+
+// Replica b holds the entry that demotes it, and does not know that a has since committed alone.
+func TestHalfOfTheDisksAreNotEnoughBeforeAPendingDemotion(t *testing.T) {
+	w := newWorld(t, 1, 2, 1)
+	a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
+	w.blockPackets(func(p packet) bool { return p.to == c })
+	w.startReplicas()
+	w.runFor(time.Second)
+	w.addMember(c)
+	w.runFor(time.Second)
+	lastIndex := w.history.lastIndex
+	w.blockPackets(func(p packet) bool { return p.to == c || p.Message.GetCommit() > lastIndex })
+	for _, s := range w.servers {
+		s.stop()
+	}
+	a.callNode(func(node *core.Engine) { node.RemoveMember(b.name, func(error) {}) })
+	w.runFor(100 * time.Millisecond)
+	w.commitWithin(time.Second)
+	a.restartErased()
+	w.runFor(time.Second)
+	for _, s := range w.servers {
+		s.start()
+	}
+	w.blockPackets(nil)
+	a.requireWait(noIntactMajority)
+}
