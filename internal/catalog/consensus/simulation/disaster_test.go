@@ -56,7 +56,10 @@ func (d *disasterInjector) startAll(*replica) {
 	d.startReplicas()
 }
 
-func (d *disasterInjector) addMembers(*replica) {
+func (d *disasterInjector) addMembers(stopped *replica) {
+	if d.drawEvent(0.5) && stopped != d.findLeader() {
+		stopped.kill()
+	}
 	for _, r := range d.replicas {
 		if leader := d.findLeader(); leader != nil && d.history.membership.FindByAddress(r.name) == nil {
 			leader.callNode(func(node *core.Engine) { node.AddMember(r.name, r.name, d.countSuccess(r, "member added")) })
@@ -96,14 +99,16 @@ func (d *disasterInjector) losePower(*replica) {
 	d.runSteps(time.Second)
 }
 
-func (d *disasterInjector) eraseDisks(first *replica) {
-	for _, r := range d.replicas {
-		if (r == first || d.drawEvent(0.25)) && d.admitFault(r, nil) {
+// eraseDisks affects the oldest machines, which may also be cut off together from those that were added later.
+func (d *disasterInjector) eraseDisks(last *replica) {
+	group := d.replicas[:slices.Index(d.replicas, last)+1]
+	for _, r := range group {
+		if r.process != nil && d.drawEvent(0.7) && d.admitFault(r, nil) {
 			r.eraseDisk()
 		}
 	}
-	if d.drawEvent(0.5) {
-		d.changePartition()
+	if d.drawEvent(0.6) {
+		d.connectOnly(group...)
 	}
 	d.startReplicas()
 }
