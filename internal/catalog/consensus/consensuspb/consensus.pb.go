@@ -720,11 +720,9 @@ type PollReply struct {
 	Membership *Membership `protobuf:"bytes,5,opt,name=membership,proto3" json:"membership,omitempty"`
 	IsLeader   bool        `protobuf:"varint,6,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// The disk is empty, or known to lack writes.
-	IsStale bool `protobuf:"varint,7,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
-	// The memberships in the log that the sender does not know to be committed.
-	PendingMemberships []*Membership `protobuf:"bytes,8,rep,name=pending_memberships,json=pendingMemberships,proto3" json:"pending_memberships,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	IsStale       bool `protobuf:"varint,7,opt,name=is_stale,json=isStale,proto3" json:"is_stale,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollReply) Reset() {
@@ -804,13 +802,6 @@ func (x *PollReply) GetIsStale() bool {
 		return x.IsStale
 	}
 	return false
-}
-
-func (x *PollReply) GetPendingMemberships() []*Membership {
-	if x != nil {
-		return x.PendingMemberships
-	}
-	return nil
 }
 
 type Ping struct {
@@ -1402,7 +1393,7 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1e\n" +
 	"\vold_raft_id\x18\x02 \x01(\x06R\toldRaftId\x12\x1e\n" +
-	"\vnew_raft_id\x18\x03 \x01(\x06R\tnewRaftId\"\xba\x02\n" +
+	"\vnew_raft_id\x18\x03 \x01(\x06R\tnewRaftId\"\xe9\x01\n" +
 	"\tPollReply\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1413,8 +1404,7 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1e.cowstore.consensus.MembershipR\n" +
 	"membership\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x19\n" +
-	"\bis_stale\x18\a \x01(\bR\aisStale\x12O\n" +
-	"\x13pending_memberships\x18\b \x03(\v2\x1e.cowstore.consensus.MembershipR\x12pendingMemberships\"W\n" +
+	"\bis_stale\x18\a \x01(\bR\aisStale\"W\n" +
 	"\x04Ping\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x122\n" +
 	"\x06health\x18\x02 \x01(\v2\x1a.cowstore.consensus.HealthR\x06health\"(\n" +
@@ -1506,16 +1496,15 @@ var file_internal_catalog_consensus_consensuspb_consensus_proto_depIdxs = []int3
 	11, // 8: cowstore.consensus.Header.ping_reply:type_name -> cowstore.consensus.PingReply
 	4,  // 9: cowstore.consensus.Header.generations:type_name -> cowstore.consensus.Generation
 	2,  // 10: cowstore.consensus.PollReply.membership:type_name -> cowstore.consensus.Membership
-	2,  // 11: cowstore.consensus.PollReply.pending_memberships:type_name -> cowstore.consensus.Membership
-	12, // 12: cowstore.consensus.Ping.health:type_name -> cowstore.consensus.Health
-	13, // 13: cowstore.consensus.Health.obstacle:type_name -> cowstore.consensus.Obstacle
-	1,  // 14: cowstore.consensus.ImageHeader.snapshot_metadata:type_name -> cowstore.consensus.Metadata
-	15, // 15: cowstore.consensus.OpenImageResponse.header:type_name -> cowstore.consensus.ImageHeader
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	12, // 11: cowstore.consensus.Ping.health:type_name -> cowstore.consensus.Health
+	13, // 12: cowstore.consensus.Health.obstacle:type_name -> cowstore.consensus.Obstacle
+	1,  // 13: cowstore.consensus.ImageHeader.snapshot_metadata:type_name -> cowstore.consensus.Metadata
+	15, // 14: cowstore.consensus.OpenImageResponse.header:type_name -> cowstore.consensus.ImageHeader
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_consensus_consensuspb_consensus_proto_init() }

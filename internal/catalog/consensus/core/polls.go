@@ -41,7 +41,6 @@ func (n *Engine) handlePoll(p *peer, poll *consensuspb.Poll) {
 		reply := &consensuspb.PollReply{
 			Nonce: poll.Nonce, Term: n.storage.state.Term, LastTerm: end.term, LastIndex: end.index,
 			Membership: n.storage.getCommittedMembership(), IsLeader: n.isLeader(), IsStale: n.fence.isStale,
-			PendingMemberships: n.storage.listPendingMemberships(),
 		}
 		n.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PollReply{PollReply: reply}}, nil)
 	}})

@@ -3,7 +3,6 @@ package core
 import (
 	"cmp"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
@@ -41,7 +40,7 @@ func (r *recovery) listSilentMembers() []string {
 
 // checkIntactMajority requires a disk in every majority that may have committed an entry.
 func (r *recovery) checkIntactMajority() *consensuspb.Obstacle {
-	if r.membership.HasQuorum(r.isIntact) || r.isHalfSufficient() {
+	if r.membership.HasQuorum(r.isIntact) {
 		return nil
 	}
 	names := r.membership.ListNames(func(member *consensuspb.Member) bool {
@@ -55,26 +54,6 @@ func (r *recovery) checkIntactMajority() *consensuspb.Obstacle {
 		obstacle.OverrideCommand = "cowstore catalog restore BACKUP --dir DIRECTORY"
 	}
 	return obstacle
-}
-
-// isHalfSufficient keeps a rejoin, which leaves an even number of voters, from lowering the number of disks that may be
-// lost. Half of the voters intersect every majority, so they hold each entry that was committed under that membership,
-// including the next membership. The same must then hold for that one, which may be committed without their knowledge.
-func (r *recovery) isHalfSufficient() bool {
-	isLost := func(member *consensuspb.Member) bool { return !r.isIntact(member) }
-	// A learner may have been a voter of the previous membership, which can still elect a leader.
-	isLostLearner := func(member *consensuspb.Member) bool { return !member.IsVoter() && isLost(member) }
-	isJoining := func(member *consensuspb.Member) bool { return !member.IsVoter() && !member.IsLeaving }
-	if !r.engine.fence.isEnabled() || r.membership.Find(isJoining) == nil || r.membership.Find(isLostLearner) != nil {
-		return false
-	}
-	memberships := append(r.engine.storage.listPendingMemberships(), r.membership)
-	for _, reply := range r.round.replies {
-		memberships = append(memberships, reply.PendingMemberships...)
-	}
-	return !slices.ContainsFunc(memberships, func(membership *consensuspb.Membership) bool {
-		return membership.Index >= r.membership.Index && membership.HasQuorum(isLost)
-	})
 }
 
 func (r *recovery) getHighestEnd() position {

@@ -175,17 +175,6 @@ func (s *storage) getCommittedMembership() *consensuspb.Membership {
 	return membership
 }
 
-// listPendingMemberships returns those after the commit index.
-func (s *storage) listPendingMemberships() (memberships []*consensuspb.Membership) {
-	for _, entry := range s.getEntries(max(s.applied.index, s.state.Commit), s.getEnd().index) {
-		if entry.GetType() == raftpb.EntryConfChange {
-			_, membership := decodeMembershipChange(entry)
-			memberships = append(memberships, membership)
-		}
-	}
-	return memberships
-}
-
 func (s *storage) measureAppliedEntries() int {
 	return measureEntries(s.getEntries(s.getBaseIndex(), s.applied.index))
 }

@@ -65,7 +65,7 @@ func TestErasedReplicaDoesNotRecoverFromAReplacedMachine(t *testing.T) {
 
 // The replaced machine never hears that it is outdated, so the others must refuse what it sends.
 func TestEnvelopesOfAReplacedMachineAreRefused(t *testing.T) {
-	w, a, spare, c := startWithReplacedMachine(t, true)
+	w, _, spare, c := startWithReplacedMachine(t, true)
 	b := spare.moveAddress()
 	w.connectOnly(b, c)
 	w.network.observe = func(p packet) {
@@ -75,9 +75,6 @@ func TestEnvelopesOfAReplacedMachineAreRefused(t *testing.T) {
 	}
 	w.runFor(3 * time.Second)
 	w.requireNoService(3 * time.Second)
-	a.restartErased()
-	w.blockPackets(nil)
-	a.requireWait("without an answer from b")
 }
 
 func TestEveryEnvelopeCarriesEveryGeneration(t *testing.T) {
