@@ -116,7 +116,9 @@ func (n *Engine) replaceRaftID(address string, oldID, newID uint64) {
 	}
 	// With two replicas outside the voter set, a minority of all disks could hold the only copies of an entry.
 	nonVoter := n.storage.membership.Find(func(other *consensuspb.Member) bool { return !other.IsVoter() })
-	if member.IsVoter() && (nonVoter != nil || !n.hasQuorumWithout(member)) {
+	// Three voters recover from the loss of a disk by themselves, and the two that would remain could not.
+	isSmall := len(n.storage.membership.Members) <= 3
+	if member.IsVoter() && (nonVoter != nil || isSmall || !n.hasQuorumWithout(member)) {
 		return
 	}
 	assigned := &consensuspb.Member{

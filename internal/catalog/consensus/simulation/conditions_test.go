@@ -166,3 +166,15 @@ func TestNothingNewIsStoredOrSentUntilTheLevelRises(t *testing.T) {
 	w.requireProgress(a, b, c)
 	require.NotNil(t, b.getKnownGeneration(c))
 }
+
+func TestOneOfThreeDisksMayBeLostWhileAnotherReplicaRecovers(t *testing.T) {
+	w, a, b, c := startThree(t)
+	w.blockPackets(func(p packet) bool { return p.isWithin(b, c) || p.to == c && p.Message != nil })
+	c.reboot()
+	c.start()
+	w.runFor(5 * time.Second)
+	w.commitOnlyOn(a, b)
+	a.restartErased()
+	w.blockPackets(nil)
+	w.requireProgress(a, b, c)
+}

@@ -113,7 +113,7 @@ func TestTwoMachinesThatStartFromOneDiskGetDifferentGenerations(t *testing.T) {
 
 // Another machine may have recovered under the Raft ID that this one requested.
 func TestFencedMachineRequestsAnotherRaftID(t *testing.T) {
-	w, a, b, c := startThree(t)
+	w, a, b, c, _, _ := startFive(t)
 	isRejoinRequest := func(header *consensuspb.Header) bool { return header.GetPoll().GetNewRaftId() != 0 }
 	w.blockPackets(func(p packet) bool { return isRejoinRequest(p.Header) || p.isWithin(b, c) })
 	b.reboot()

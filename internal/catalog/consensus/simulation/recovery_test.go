@@ -164,7 +164,7 @@ func TestOnlyOneVoterAtATimeIsRemovedToRejoin(t *testing.T) {
 
 // A rejoin request arrives after its sender has recovered under its old Raft ID.
 func TestRunningReplicaNoticesThatItsRaftIDWasReplaced(t *testing.T) {
-	w, a, b, c := startThree(t)
+	w, a, b, c, _, _ := startFive(t)
 	isRejoinRequest := func(p packet) bool { return p.to == a && p.Header.GetPoll().GetNewRaftId() != 0 }
 	w.blockPackets(func(p packet) bool { return isRejoinRequest(p) || p.isWithin(b, c) })
 	b.reboot()
