@@ -1,0 +1,40 @@
+# Witnesses and generations
+
+R14 polled the members that a possibly stale disk listed, counted empty disks, and believed a replaced machine's marker.
+A grown catalog split, one old disk led alone, and a replica that was behind rolled the catalog back and reused IDs.
+[consensus.md](../docs/consensus.md) has the rule that replaced it.
+
+## Choices
+
+- **At most 15 witnesses.** Listing 600 servers would take 600 entries, and by estimate 18 KB in each poll reply.
+- **The catalog calls the witnesses,** instead of using heartbeat replies, so one method serves the leader, recovery and
+  restore. A delayed call could refill an erased witness, so it names a process that the leader knew before its barrier.
+- **Two slots overwritten in place.** A rename needs free space, so a full disk could not have stored a generation.
+- **`trust-disk` stores its era on the witnesses first,** and then changes the state in one batch, so it can be repeated
+  after a crash. It begins an era at feature level 1 too, because the result has the formats of a restore.
+
+## Seeds that `TestRandomDisasters` needs with a fix reverted
+
+| reverted | failure | first seed |
+| --- | --- | --- |
+| witnesses and the intact majority | three original replicas split from five | 870; 5,008 when starting at 5,001 |
+| witnesses | the old disk of a former only replica leads alone | 33 |
+| the intact majority and the witnessed index | rollback to a replica that is behind | 13 |
+| the era of `trust-disk` | a term is used twice | 11 |
+| generations | a returning machine panics | 7 |
+
+The first row kept a majority of disks intact, ran no `trust-disk`, and used only catalogs that began with three replicas
+after seed 400, because the other failures come sooner. Scripted schedules fail for each of 33 mutations of the rule.
+One, accepting an outdated machine's poll reply, survived at first: the poll itself fences that machine.
+
+The final code passes 600 seeds of that test and 1,000 of `TestRandomFaults`.
+
+## What went wrong
+
+- `trust-disk` on a removed replica built an era without voters. A random seed found it.
+- Choosing a witness among the servers that had the newest membership never converged: the one just unlisted answered first.
+- In 3 of 1,000 seeds, one of three voters rejoined, and one of the other two then lost its disk, which needed an operator.
+  I guessed that half of the voters suffice if that holds for every later membership too. An exhaustive model refuted it
+  in six steps, because the previous membership can still elect a leader; 1,500 random seeds had not. Also requiring intact
+  learners (3fbcd14, reverted) passed three scopes and fixed two of the seeds. Instead, a voter of three no longer rejoins.
+  Five voters that lose two more disks during a rejoin still wait for an operator.
