@@ -19,7 +19,7 @@ const maxInlineLength = 256 << 10
 // requestedBlock is a decoded GetBlockRequest.
 type requestedBlock struct {
 	store *store.Store
-	block.Selection
+	store.ReadRequest
 }
 
 func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedBlock, error) {
@@ -28,7 +28,7 @@ func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedB
 		return requestedBlock{}, err
 	}
 	selection, err := request.DecodeSelection()
-	return requestedBlock{source, selection}, err
+	return requestedBlock{source, store.ReadRequest{Selection: selection}}, err
 }
 
 func (s *Server) getBlock(
@@ -88,10 +88,8 @@ func attachCachedBlock(ctx context.Context, requested requestedBlock) bool {
 }
 
 func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buffer.Buffer, error) {
-	content, err := requested.store.Read(store.ReadRequest{
-		Selection:     requested.Selection,
-		ReserveMemory: func(size int) error { return rpc.ReserveResponse(ctx, size) },
-	})
+	requested.ReserveMemory = func(size int) error { return rpc.ReserveResponse(ctx, size) }
+	content, err := requested.store.Read(requested.ReadRequest)
 	if errors.Is(err, errcode.Corrupt) {
 		s.Repair.RequestRepair(requested.store.ID(), requested.GetKey().ID.Partition)
 	}
@@ -107,6 +105,7 @@ func (s *Server) checkBlock(ctx context.Context, request *protocol.GetBlockReque
 	if err != nil {
 		return nil, err
 	}
+	requested.IsCheck = true
 	content, err := s.readBlock(ctx, requested)
 	content.Release()
 	return nil, err

@@ -19,6 +19,8 @@ const maxCachedReadSize = 384 << 10
 // ReadRequest is a client's read.
 type ReadRequest struct {
 	block.Selection
+	// IsCheck reads the whole block, whatever is selected. The content must not be sent to the client.
+	IsCheck bool
 	// ReserveMemory, if not nil, is called once before a buffer of size bytes is allocated.
 	ReserveMemory func(size int) error
 }
@@ -164,14 +166,16 @@ func (s *Store) readBlock(key block.Key, request *ReadRequest) (block.Pointer, *
 
 // prepareRead reserves memory, and returns the spans to read. A nil request selects the whole block.
 func (r *ReadRequest) prepareRead(row index.Row) (spans []block.Span, err error) {
-	if r == nil {
-		return []block.Span{{Length: row.Pointer.Length}}, nil
+	if r == nil || r.IsCheck {
+		spans = []block.Span{{Length: row.Pointer.Length}}
+	} else {
+		spans = r.Spans
 	}
-	if reserve := r.ReserveMemory; reserve != nil {
-		start, end := getLayout(row).LocateSpans(r.Spans)
-		r.ReserveMemory, err = nil, reserve(min(int(end-start), int(row.Pointer.Length)))
+	if r != nil && r.ReserveMemory != nil {
+		start, end := getLayout(row).LocateSpans(spans)
+		r.ReserveMemory, err = nil, r.ReserveMemory(min(int(end-start), int(row.Pointer.Length)))
 	}
-	return r.Spans, err
+	return spans, err
 }
 
 func (s *Store) findPresentRow(key block.Key, request *ReadRequest) (index.Row, error) {

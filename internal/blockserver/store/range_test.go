@@ -100,8 +100,8 @@ func TestRangesGrantOnlyVisibleBytes(t *testing.T) {
 
 	widened, whole, moved := head, head, head
 	widened.Length, whole.Length, moved.ID = 44, 100, twin.Pointer.ID
-	shortened := head
-	shortened.BlockLength, shortened.Capability = 40, block.Digest{}
+	shortened, lengthened := head, derive(90, 110)
+	shortened.BlockLength, lengthened.BlockLength = 40, 200
 	for name, selection := range map[string]block.Selection{
 		"hidden bytes":      block.SelectSpan(1, head, hidden.Span),
 		"one byte too many": block.SelectSpan(1, head, block.Span{Length: 41}),
@@ -109,6 +109,7 @@ func TestRangesGrantOnlyVisibleBytes(t *testing.T) {
 		"widened range":     block.SelectSpan(1, widened, hidden.Span),
 		"MAC as a digest":   block.SelectSpan(1, whole, whole.Span),
 		"shortened block":   block.SelectSpan(1, shortened, head.Span),
+		"lengthened block":  block.SelectSpan(1, lengthened, lengthened.Span),
 		"another block":     block.SelectSpan(1, moved, head.Span),
 	} {
 		_, err := f.Read(store.ReadRequest{Selection: selection})

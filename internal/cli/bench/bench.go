@@ -51,6 +51,7 @@ var definitions = map[string]definition{
 	"hot-file": {prepareHotFile, 1, 64 << 20},
 	"clone":    {prepareClone, 16, 64 << 20},
 	"put":      {preparePut, 16, 64 << 20},
+	"render":   {prepareRender, 16, 64 << 20},
 	"get":      {prepareGet, 16, 64 << 20},
 }
 

@@ -76,7 +76,7 @@ type Client struct {
 // New returns a Client. It makes no request.
 func New(options Options) *Client {
 	lifetime, cancel := context.WithCancel(context.Background())
-	return &Client{
+	client := &Client{
 		scheduler: options.Scheduler,
 		caller:    options.Caller,
 		timeout:   cmp.Or(options.Timeout, defaultTimeout),
@@ -86,11 +86,12 @@ func New(options Options) *Client {
 		routes:    newRouteCache(lifetime, options.Scheduler, options.Catalog),
 		writable:  &writableSet{lifetime: lifetime, scheduler: options.Scheduler, catalog: options.Catalog},
 		health:    newHealthTable(lifetime, options.Scheduler, options.Caller),
-		loads:     newLoadTable(options.CacheSize),
 		nodes:     newNodeCache(cmp.Or(options.NodeCacheSize, defaultNodeCacheSize), options.ReadsWrittenNodes),
 		hedges:    retryBudget{successesPerToken: getsPerHedge},
 		rewrites:  retryBudget{successesPerToken: putsPerRewrite},
 	}
+	client.loads = newLoadTable(client, options.CacheSize)
+	return client
 }
 
 // Close cancels loads, route requests and probes.

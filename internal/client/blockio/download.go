@@ -1,7 +1,6 @@
 package blockio
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,25 +16,12 @@ import (
 )
 
 const (
-	// A get is hedged after hedgeFactor times the 95th percentile. A hedge usually costs a disk read, because only the
-	// preferred replica has the block cached.
-	hedgeFactor   = 2
-	minHedgeDelay = time.Millisecond
 	// routeRefreshInterval is the age from which one failed request is a reason to refresh a route.
 	routeRefreshInterval = 5 * time.Second
 	// maxDenialCount is how often each replica of a current route must report a block missing or damaged before the get
 	// fails. One answer from each is not enough, because repair may move the block between two requests.
 	maxDenialCount = 3
 )
-
-// source is a replica that a download may ask.
-type source struct {
-	replica *protocol.Replica
-	// isBusy means that a request is in flight, and isTried that one was sent in this round.
-	isBusy, isTried bool
-	sentAt          time.Duration
-	denialCount     int
-}
 
 // download gets one block. It works in rounds, each of which asks every member and former member once. It starts with
 // one worker, which moves to the next source on an error; each hedge adds a worker.
@@ -51,6 +37,7 @@ type download struct {
 	query queryFunc
 	// isOptional makes the download fail instead of waiting for a server that is down.
 	isOptional bool
+	isNode     bool
 	// finish receives each worker's result.
 	finish func(*buffer.Buffer, error)
 
@@ -63,12 +50,15 @@ type download struct {
 	firstSentAt, lastSentAt time.Duration
 	isSent                  bool
 	lastError               error
+	// acceptedDelay is the wait for a disk that the last request expects, and roundTripTime that of the last decline.
+	acceptedDelay, roundTripTime time.Duration
 }
 
-func (d *download) start(client *Client, selection block.Selection, finish func(*buffer.Buffer, error)) {
-	d.client, d.selection, d.finish, d.startedAt = client, selection, finish, client.scheduler.Now()
-	d.deadline.Store(int64(d.startedAt + client.timeout))
-	d.ctx, d.cancel = context.WithCancel(client.lifetime)
+// start requires d.client and d.selection.
+func (d *download) start(finish func(*buffer.Buffer, error)) {
+	d.finish, d.startedAt = finish, d.client.scheduler.Now()
+	d.deadline.Store(int64(d.startedAt + d.client.timeout))
+	d.ctx, d.cancel = context.WithCancel(d.client.lifetime)
 	d.startWorker()
 }
 
@@ -77,39 +67,9 @@ func (d *download) startWorker() {
 	d.client.scheduler.Go(func() { d.finish(d.runWorker()) })
 }
 
-func (d *download) waitWithHedging(ctx context.Context, done <-chan struct{}) error {
-	for !d.client.scheduler.Wait(ctx, done, d.hedgeIfDue()) {
-		if ctx.Err() != nil {
-			return ctx.Err()
-		}
-	}
-	return nil
-}
-
-// hedgeIfDue adds a worker if the last request is slow. It returns the time until the next check.
-func (d *download) hedgeIfDue() time.Duration {
-	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(d.selection.GetLength()))
-	now := d.client.scheduler.Now()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	if remaining := d.lastSentAt + delay - now; d.isSent && remaining > 0 {
-		return remaining
-	}
-	if !d.isSent || d.workerCount >= len(d.sources) {
-		return max(delay, (now-d.startedAt)/2)
-	}
-	if remaining := d.lastSentAt + exhaustedBudgetFactor*delay - now; remaining > 0 && !d.client.hedges.takeToken() {
-		return remaining
-	}
-	d.lastSentAt = now
-	d.client.hedgeCount.Add(1)
-	d.startWorker()
-	return delay
-}
-
 func (d *download) runWorker() (*buffer.Buffer, error) {
 	for d.ctx.Err() == nil {
-		chosen, round := d.takeSource()
+		chosen, maxDelay, round := d.takeSource()
 		if chosen == nil {
 			if err := d.startRound(round); err != nil {
 				if d.isOptional || !d.client.outage.WaitForRetry(d.ctx, d.startedAt, err) {
@@ -119,44 +79,18 @@ func (d *download) runWorker() (*buffer.Buffer, error) {
 			}
 			continue
 		}
-		content, err := d.requestBlock(chosen.replica)
-		if err == nil {
+		content, reportedDelay, err := d.requestBlock(chosen.replica, maxDelay)
+		switch {
+		case reportedDelay > 0:
+			d.recordDecline(chosen, reportedDelay)
+		case err == nil:
 			d.recordSuccess(chosen)
 			return content, nil
-		}
-		if d.ctx.Err() == nil {
+		case d.ctx.Err() == nil:
 			d.recordFailure(chosen, err)
 		}
 	}
 	return nil, d.ctx.Err()
-}
-
-// takeSource returns the first available source that is not avoided, else the first available one, else nil.
-func (d *download) takeSource() (chosen *source, round int) {
-	now := d.client.scheduler.Now()
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	for _, candidate := range d.sources {
-		if candidate.isBusy || candidate.isTried {
-			continue
-		}
-		if !d.client.health.isAvoided(candidate.replica, getOperation) {
-			chosen = candidate
-			break
-		}
-		chosen = cmp.Or(chosen, candidate)
-	}
-	if chosen == nil || now >= d.getDeadline() {
-		return nil, d.round
-	}
-	chosen.isBusy = true
-	chosen.isTried = true
-	chosen.sentAt = now
-	d.lastSentAt = now
-	if !d.isSent {
-		d.isSent, d.firstSentAt = true, now
-	}
-	return chosen, d.round
 }
 
 func (d *download) getDeadline() time.Duration { return time.Duration(d.deadline.Load()) }
@@ -186,23 +120,6 @@ func (d *download) startRound(round int) error {
 	return nil
 }
 
-// listSources returns the members from the preferred one on, then the former members.
-// A source keeps its state across rounds.
-func (d *download) listSources(route *protocol.Route) []*source {
-	preferred := d.client.chooseFirstMember(route, d.selection.GetKey().Transaction)
-	replicas := slices.Concat(route.Members[preferred:], route.Members[:preferred], route.FormerMembers)
-	sources := make([]*source, len(replicas))
-	for i, replica := range replicas {
-		sources[i] = &source{replica: replica}
-		for _, known := range d.sources {
-			if known.replica.Store == replica.Store && known.replica.Address == replica.Address {
-				sources[i], known.isTried = known, false
-			}
-		}
-	}
-	return sources
-}
-
 // checkExhausted returns the download's error if another round is pointless.
 func (d *download) checkExhausted() error {
 	d.mutex.Lock()
@@ -227,16 +144,20 @@ func (d *download) checkExhausted() error {
 	return nil
 }
 
-func (d *download) requestBlock(replica *protocol.Replica) (*buffer.Buffer, error) {
+// requestBlock returns either the content, or the delay with which replica has declined, or an error.
+func (d *download) requestBlock(
+	replica *protocol.Replica, maxDelay time.Duration,
+) (content *buffer.Buffer, reportedDelay time.Duration, err error) {
 	ctx, cancel := d.client.scheduler.WithTimeout(d.ctx, d.client.computeRequestTimeout(d.getDeadline()))
 	defer cancel()
 	request := protocol.NewGetBlockRequest(replica.Store, d.selection)
 	if d.query != nil {
-		return nil, d.query(ctx, replica.Address, request)
+		return nil, 0, d.query(ctx, replica.Address, request)
 	}
+	request.IsNode, request.MaxDelayMicroseconds = d.isNode, uint32(maxDelay.Microseconds())
 	response, content, err := protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
-	if err != nil {
-		return nil, err
+	if err != nil || maxDelay > 0 && response.DelayMicroseconds > 0 {
+		return nil, time.Duration(response.GetDelayMicroseconds()) * time.Microsecond, err
 	}
 	if content == nil {
 		content = buffer.Wrap(nil)
@@ -244,9 +165,9 @@ func (d *download) requestBlock(replica *protocol.Replica) (*buffer.Buffer, erro
 	if err := verifyResponse(d.selection, response, content); err != nil {
 		content.Release()
 		d.client.reportDamage(replica.Address, request)
-		return nil, err
+		return nil, 0, err
 	}
-	return content, nil
+	return content, 0, nil
 }
 
 // verifyResponse checks content, and reduces it to the selected bytes if the server has sent the whole block.
@@ -285,6 +206,7 @@ func (d *download) recordSuccess(winner *source) {
 	// The sample runs from the first request. The winner's own latency would hide the tail, and lower the hedge delay
 	// until every get was hedged.
 	client.getLatency.addSample(d.selection.GetLength(), now-d.firstSentAt)
+	client.getLatency.recordStart(d.selection.GetLength(), winner.sentAt)
 	for _, other := range d.sources {
 		if isOvertaken := other.isBusy && other.sentAt < winner.sentAt; isOvertaken {
 			client.health.recordSlowGet(other.replica, other.sentAt)

@@ -1,6 +1,7 @@
 package blockio
 
 import (
+	"math"
 	"math/bits"
 	"slices"
 	"sync"
@@ -26,6 +27,8 @@ type latencyWindow struct {
 	samples     [windowLength]time.Duration
 	sampleCount int
 	p95         time.Duration
+	// latestStart is the latest time at which a request was sent that has since finished.
+	latestStart time.Duration
 }
 
 // findSizeClass puts sizes below 32 KiB in class 0. Each further class is 4 times as large, with the usual block sizes
@@ -39,7 +42,7 @@ func (t *latencyTracker) addSample(size int, latency time.Duration) {
 	defer t.mutex.Unlock()
 	class := t.findSizeClass(size)
 	if t.windows[class] == nil {
-		t.windows[class] = new(latencyWindow)
+		t.windows[class] = &latencyWindow{latestStart: math.MinInt64}
 	}
 	window := t.windows[class]
 	window.samples[window.sampleCount%windowLength] = latency
@@ -64,4 +67,21 @@ func (t *latencyTracker) estimateP95(size int) time.Duration {
 	default:
 		return window.p95
 	}
+}
+
+// recordStart follows the addSample of a request that was sent at sentAt.
+func (t *latencyTracker) recordStart(size int, sentAt time.Duration) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	window := t.windows[t.findSizeClass(size)]
+	window.latestStart = max(window.latestStart, sentAt)
+}
+
+func (t *latencyTracker) getLatestStart(size int) (sentAt time.Duration, hasSamples bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if window := t.windows[t.findSizeClass(size)]; window != nil {
+		return window.latestStart, true
+	}
+	return 0, false
 }

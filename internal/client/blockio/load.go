@@ -2,6 +2,7 @@ package blockio
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
@@ -9,10 +10,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// Load is a counted reference to a block that is being downloaded or is in memory. All concurrent readers of a block
-// share one Load, and the data cache is one more reference to it.
+// Load is a counted reference to bytes of one block that are being downloaded or are in memory. All concurrent readers
+// of those bytes share one Load, and the data cache is one more reference to it.
 type Load struct {
-	key         blockKey
 	download    download
 	isCacheable bool
 	// done is closed once content or err is set.
@@ -27,7 +27,7 @@ type Load struct {
 
 // StartLoad starts to get a data block, unless it is cached or already loading. The caller must release the Load.
 func (c *Client) StartLoad(family block.FamilyID, pointer block.Pointer) *Load {
-	return c.loads.acquireLoad(c, blockKey{family, pointer}, true)
+	return c.loads.acquireBlock(family, pointer, false)
 }
 
 // Wait returns the verified content, which is read-only and valid until Release. It fails with errcode.Corrupt if no
@@ -56,63 +56,125 @@ func (l *Load) Release() {
 	table.dropReference(l)
 }
 
-// loadTable indexes the loads that are referenced and have not failed.
-type loadTable struct {
-	mutex sync.Mutex
-	loads map[blockKey]*Load
-	cache *lru.Cache[blockKey, *Load]
+// rangeKey includes the family and the capability, so a Load serves only the requests that a server would (R2).
+type rangeKey struct {
+	family  block.FamilyID
+	visible block.Range
 }
 
-func newLoadTable(cacheSize int64) *loadTable {
-	table := &loadTable{loads: map[blockKey]*Load{}}
-	table.cache = lru.New[blockKey](cacheSize, table.dropReference)
+// loadedSpan is a span that load contains.
+type loadedSpan struct {
+	block.Span
+	load *Load
+}
+
+// loadTable indexes the loads that are referenced and have not failed.
+type loadTable struct {
+	client    *Client
+	cacheSize int64
+
+	mutex sync.Mutex
+	// spans has ascending, disjoint lists.
+	spans map[rangeKey][]loadedSpan
+	cache *lru.Cache[*Load, *Load]
+	// pendingBytes is the length of the loads that have not finished.
+	pendingBytes int
+}
+
+func newLoadTable(client *Client, cacheSize int64) *loadTable {
+	table := &loadTable{client: client, cacheSize: cacheSize, spans: map[rangeKey][]loadedSpan{}}
+	table.cache = lru.New[*Load](cacheSize, table.dropReference)
 	return table
 }
 
-func (t *loadTable) acquireLoad(client *Client, key blockKey, isCacheable bool) *Load {
+// GetPendingBytes returns the number of bytes that have been requested and not received.
+func (c *Client) GetPendingBytes() int {
+	c.loads.mutex.Lock()
+	defer c.loads.mutex.Unlock()
+	return c.loads.pendingBytes
+}
+
+// acquireBlock returns one Load of a whole block, which supersedes any loads of its parts.
+func (t *loadTable) acquireBlock(family block.FamilyID, pointer block.Pointer, isNode bool) *Load {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	load, ok := t.loads[key]
-	if ok {
-		t.cache.Get(key)
-	} else {
-		load = &Load{key: key, isCacheable: isCacheable, done: make(chan struct{})}
-		t.loads[key] = load
-		load.download.start(client, block.SelectBlock(key.family, key.pointer),
-			func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
+	key := rangeKey{family, pointer.GetWholeRange()}
+	if known := t.spans[key]; len(known) == 1 && known[0].Span == key.visible.Span {
+		return t.addReference(known[0].load)
 	}
-	load.referenceCount++
-	return load
+	load := t.newLoad(block.SelectBlock(family, pointer), !isNode)
+	load.download.isNode = isNode
+	t.spans[key] = []loadedSpan{{key.visible.Span, load}}
+	t.startLoad(load)
+	return t.addReference(load)
+}
+
+func (t *loadTable) newLoad(selection block.Selection, isCacheable bool) *Load {
+	return &Load{
+		download:    download{client: t.client, selection: selection},
+		isCacheable: isCacheable && t.cacheSize > 0,
+		done:        make(chan struct{}),
+	}
+}
+
+// startLoad requires the mutex.
+func (t *loadTable) startLoad(load *Load) {
+	t.pendingBytes += load.download.selection.GetLength()
+	load.download.start(func(content *buffer.Buffer, err error) { t.finishLoad(load, content, err) })
 }
 
 // finishLoad publishes the first result of a load that is still referenced, and discards any other.
 func (t *loadTable) finishLoad(load *Load, content *buffer.Buffer, err error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if load.isFinished || load.referenceCount == 0 {
+	if load.isFinished {
 		content.Release()
 		return
 	}
-	load.isFinished, load.content, load.err = true, content, err
+	t.stopLoad(load)
+	load.content, load.err = content, err
 	close(load.done)
-	load.download.cancel()
 	if err != nil {
-		delete(t.loads, load.key)
+		t.removeSpans(load)
 	} else if load.isCacheable {
-		load.referenceCount++
-		t.cache.Add(load.key, load, cap(content.Bytes))
+		t.cache.Add(load, t.addReference(load), cap(content.Bytes))
 	}
 }
 
-// dropReference requires the mutex.
+// stopLoad requires the mutex, as do the remaining methods.
+func (t *loadTable) stopLoad(load *Load) {
+	if !load.isFinished {
+		load.isFinished = true
+		load.download.cancel()
+		t.pendingBytes -= load.download.selection.GetLength()
+	}
+}
+
+func (t *loadTable) addReference(load *Load) *Load {
+	t.cache.Get(load)
+	load.referenceCount++
+	return load
+}
+
 func (t *loadTable) dropReference(load *Load) {
 	if load.referenceCount == 0 {
-		panic("load of block " + load.key.pointer.ID.String() + " released twice")
+		panic("load of block " + load.download.selection.GetKey().String() + " released twice")
 	}
 	load.referenceCount--
-	if load.referenceCount == 0 && load.err == nil {
-		delete(t.loads, load.key)
-		load.download.cancel()
+	if load.referenceCount == 0 {
+		t.stopLoad(load)
+		t.removeSpans(load)
 		load.content.Release()
+	}
+}
+
+func (t *loadTable) removeSpans(load *Load) {
+	for _, visible := range load.download.selection.Ranges {
+		key := rangeKey{load.download.selection.Family, visible}
+		if kept := slices.DeleteFunc(t.spans[key], func(s loadedSpan) bool { return s.load == load }); len(kept) > 0 {
+			t.spans[key] = kept
+		} else {
+			delete(t.spans, key)
+		}
 	}
 }

@@ -26,7 +26,7 @@ type memoryLimits struct {
 	draftChanges int
 }
 
-var defaultMemoryLimits = memoryLimits{write: 80 << 20, load: 32 << 20, readAhead: 48 << 20, draftChanges: 4096}
+var defaultMemoryLimits = memoryLimits{write: 80 << 20, load: 32 << 20, readAhead: 128 << 20, draftChanges: 4096}
 
 // Client creates the Readers, Writers and Folds that share one memory budget. It is safe for concurrent use.
 type Client struct {
@@ -59,7 +59,7 @@ func newClientWithLimits(scheduler sched.Scheduler, blocks *blockio.Client, limi
 		blocks:          blocks,
 		writeBudget:     &budget{scheduler: scheduler, available: limits.write},
 		loadBudget:      &budget{scheduler: scheduler, available: limits.load},
-		readAhead:       &readAheadPool{scheduler: scheduler, blocks: blocks, capacity: limits.readAhead},
+		readAhead:       &readAheadPool{scheduler: scheduler, blocks: blocks, capacity: int64(limits.readAhead)},
 		maxDraftChanges: limits.draftChanges,
 	}
 }

@@ -48,6 +48,11 @@ func (d *draft) lookupPointer(ctx context.Context, index uint64) (block.Pointer,
 	return slot.Pointer, err
 }
 
+func (d *draft) lookupSlot(ctx context.Context, index uint64) (tree.Slot, error) {
+	pointer, err := d.lookupPointer(ctx, index)
+	return tree.Slot{Pointer: pointer}, err
+}
+
 func (d *draft) setPointer(index uint64, pointer block.Pointer) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -51,12 +50,12 @@ func (f *Fold) moveAppend(ctx context.Context, patch *protocol.MergeRequest) err
 
 // readAppended passes the bytes that patch adds to its base to consume.
 func (f *Fold) readAppended(ctx context.Context, patch *protocol.MergeRequest, consume func([]byte) error) error {
-	source := f.client.newStream(f.current.Root, func(_ context.Context, index uint64) (block.Pointer, error) {
+	source := f.client.newStream(f.current.Root, func(_ context.Context, index uint64) (tree.Slot, error) {
 		position := slices.IndexFunc(patch.Changes, func(change *protocol.BlockChange) bool { return change.Index == index })
 		if position < 0 {
-			return block.Pointer{}, nil
+			return tree.Slot{}, nil
 		}
-		return block.DecodePointer(patch.Changes[position].Pointer)
+		return tree.DecodeSlot(patch.Changes[position].Pointer)
 	})
 	return source.readRange(ctx, newExtent(int64(patch.MinimumSize), int64(patch.Size)), consume)
 }

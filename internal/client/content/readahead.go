@@ -2,126 +2,163 @@ package content
 
 import (
 	"container/list"
-	"slices"
+	"math"
 	"sync"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// readAheadIdleTimeout is how long a stream may make no progress before others take its share of the pool.
-const readAheadIdleTimeout = time.Second
+const (
+	// readAheadIdleTimeout is how long a stream may make no progress before others take its share of the pool. One that
+	// has paused before gets up to maxReadAheadPause more.
+	readAheadIdleTimeout = time.Second
+	maxReadAheadPause    = 30 * time.Second
+	// A client loads minAllowance ahead, plus what it has downloaded in about the last allowancePeriod. A request
+	// therefore waits for a slow link only briefly, and a fast one keeps many disks busy.
+	minAllowance    = 8 << 20
+	allowancePeriod = 250 * time.Millisecond
+	// maxWindowBlocks bounds a window of small blocks.
+	maxWindowBlocks = 64
+)
 
-// readAheadPool bounds the blocks that all streams of a Client keep loaded for later reads.
+// readAheadPool bounds the bytes that all streams of a Client keep loaded for later reads.
 //
-// A window only holds references. The read itself starts a load by pointer, which joins the held one, so a stale or
+// A window only holds references. The read itself starts a fetch by capability, which joins the held one, so a stale or
 // evicted window can cost time but cannot produce wrong bytes.
 type readAheadPool struct {
 	scheduler sched.Scheduler
 	blocks    *blockio.Client
-	capacity  int
+	capacity  int64
 
 	mutex sync.Mutex
-	size  int
+	size  int64
 	// windows lists each *window that is not empty, least recently used first.
 	windows list.List
+	// recentBytes is the exponentially decayed sum of the downloadedBytes that were counted up to measuredAt.
+	recentBytes     float64
+	downloadedBytes uint64
+	measuredAt      time.Duration
 }
 
-// window is the blocks that one sequence of reads holds. The pool's mutex guards it.
+// window is the fetches that one sequence of reads holds. The pool's mutex guards it.
 type window struct {
-	blocks  []heldBlock
-	size    int
+	// fetches is ascending.
+	fetches []heldFetch
+	size    int64
 	usedAt  time.Duration
+	// pause is the longest recent time between two reads, which is long if many files are read in turn.
+	pause   time.Duration
 	element *list.Element
 }
 
-type heldBlock struct {
-	index uint64
-	id    block.ID
-	size  int
-	load  *blockio.Load
+type heldFetch struct {
+	Extent
+	fetch blockio.Fetch
 }
 
-// holdBlock starts to load a block and keeps it in w. It returns false if that would exceed w's share of the pool.
-func (p *readAheadPool) holdBlock(w *window, family block.FamilyID, index uint64, pointer block.Pointer) bool {
+// findEnd returns the offset, at least readOffset, from which w holds nothing.
+func (w *window) findEnd(readOffset int64) int64 {
+	if len(w.fetches) == 0 {
+		return readOffset
+	}
+	return max(readOffset, w.fetches[len(w.fetches)-1].End())
+}
+
+// planExtension returns the next extent of one slot that w should hold for a reader at offset, or an empty extent.
+func (p *readAheadPool) planExtension(w *window, offset int64, expected prediction, blockSize int64) Extent {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if pointer.IsHole() || slices.ContainsFunc(w.blocks, func(held heldBlock) bool { return held.id == pointer.ID }) {
-		return true
+	now := p.scheduler.Now()
+	p.evictIdleWindows(now, blockSize)
+	start, share := w.findEnd(offset), p.capacity/int64(max(1, p.windows.Len()))
+	heldLength, slotRemainder := start-offset, blockSize-start%blockSize
+	if expected.isFinal {
+		slotRemainder = min(slotRemainder, expected.End()-start)
 	}
-	p.releaseBlocks(w, func(held uint64) bool { return held == index })
-	w.usedAt = p.scheduler.Now()
-	size := max(int(pointer.Length), block.MinSize)
-	if w.element != nil {
-		p.windows.MoveToBack(w.element)
+	// Half of the share is left for the next request, so that it overlaps the reads of this one.
+	length := min(slotRemainder, expected.End()-start, share/2)
+	// Each request costs a seek, so a part of a slot is requested only if it at least doubles the held bytes.
+	if length <= 0 || length < min(slotRemainder, heldLength) || !p.canReserve(w, length) {
+		return Extent{}
 	}
-	for !p.canReserve(w, size) {
-		if !p.evictIdleWindow(w.usedAt) {
-			return false
+	if heldLength > 0 {
+		allowance := p.measureAllowance(now)
+		if heldLength >= min(allowance, maxWindowBlocks*blockSize) || int64(p.blocks.GetPendingBytes()) >= allowance {
+			return Extent{}
 		}
 	}
-	if w.element == nil {
-		w.element = p.windows.PushBack(w)
-	}
-	w.blocks = append(w.blocks, heldBlock{index, pointer.ID, size, p.blocks.StartLoad(family, pointer)})
-	w.size += size
-	p.size += size
-	return true
+	return Extent{start, length}
 }
 
-// canReserve keeps the last third of the pool for windows that are within an equal share of it.
-func (p *readAheadPool) canReserve(w *window, size int) bool {
-	if w.size > 0 && w.size+size > p.capacity/p.windows.Len() {
-		return p.size+size <= p.capacity*2/3
+// measureAllowance returns how many bytes may be loading, and how far ahead of a reader.
+func (p *readAheadPool) measureAllowance(now time.Duration) int64 {
+	downloadedBytes := p.blocks.Statistics().DownloadedBytes
+	decay := math.Exp(-float64(now-p.measuredAt) / float64(allowancePeriod))
+	p.recentBytes = (p.recentBytes + float64(downloadedBytes-p.downloadedBytes)) * min(decay, 1)
+	p.downloadedBytes, p.measuredAt = downloadedBytes, now
+	return minAllowance + int64(p.recentBytes)
+}
+
+// canReserve keeps the last quarter of the pool for windows that are within an equal share of it.
+func (p *readAheadPool) canReserve(w *window, size int64) bool {
+	if w.size > 0 && w.size+size > p.capacity/int64(p.windows.Len()) {
+		return p.size+size <= p.capacity*3/4
 	}
 	return p.size+size <= p.capacity
 }
 
-func (p *readAheadPool) evictIdleWindow(now time.Duration) bool {
-	oldest := p.windows.Front()
-	if oldest == nil || now-oldest.Value.(*window).usedAt < readAheadIdleTimeout {
-		return false
-	}
-	p.releaseBlocks(oldest.Value.(*window), func(uint64) bool { return true })
-	return true
-}
-
-// trimWindow releases the blocks of w outside the indexes [first, end).
-func (p *readAheadPool) trimWindow(w *window, first, end uint64) {
+// holdExtent adds the result of startFetch to w, unless a concurrent read has invalidated the plan for extent.
+func (p *readAheadPool) holdExtent(w *window, extent Extent, startFetch func() blockio.Fetch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	p.releaseBlocks(w, func(index uint64) bool { return index < first || index >= end })
+	if w.findEnd(extent.Offset) > extent.Offset || !p.canReserve(w, extent.Length) {
+		return
+	}
+	if w.element == nil {
+		w.element, w.usedAt = p.windows.PushBack(w), p.scheduler.Now()
+	}
+	w.fetches = append(w.fetches, heldFetch{extent, startFetch()})
+	w.size += extent.Length
+	p.size += extent.Length
 }
 
-func (p *readAheadPool) releaseWindow(w *window) { p.trimWindow(w, 0, 0) }
-
-// releaseBlocks requires the mutex.
-func (p *readAheadPool) releaseBlocks(w *window, isReleased func(index uint64) bool) {
-	w.blocks = slices.DeleteFunc(w.blocks, func(held heldBlock) bool {
-		if !isReleased(held.index) {
-			return false
+// evictIdleWindows releases the least recently used windows while they are idle, and either occupy half of the pool
+// or leave each window a share of less than two blocks.
+func (p *readAheadPool) evictIdleWindows(now time.Duration, blockSize int64) {
+	for max(p.size, int64(p.windows.Len())*blockSize) > p.capacity/2 {
+		oldest := p.windows.Front().Value.(*window)
+		if now-oldest.usedAt < readAheadIdleTimeout+min(4*oldest.pause, maxReadAheadPause) {
+			return
 		}
-		held.load.Release()
-		w.size -= held.size
-		p.size -= held.size
-		return true
-	})
-	if len(w.blocks) == 0 && w.element != nil {
+		p.releaseFetches(oldest, math.MaxInt64)
+	}
+}
+
+// advanceWindow marks w as used, and releases its fetches that end by offset.
+func (p *readAheadPool) advanceWindow(w *window, offset int64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.releaseFetches(w, offset); w.element != nil {
+		now := p.scheduler.Now()
+		w.usedAt, w.pause = now, max(now-w.usedAt, w.pause-w.pause/64)
+		p.windows.MoveToBack(w.element)
+	}
+}
+
+func (p *readAheadPool) releaseWindow(w *window) { p.advanceWindow(w, math.MaxInt64) }
+
+// releaseFetches requires the mutex.
+func (p *readAheadPool) releaseFetches(w *window, offset int64) {
+	for len(w.fetches) > 0 && w.fetches[0].End() <= offset {
+		w.fetches[0].fetch.Release()
+		w.size -= w.fetches[0].Length
+		p.size -= w.fetches[0].Length
+		w.fetches[0], w.fetches = heldFetch{}, w.fetches[1:]
+	}
+	if len(w.fetches) == 0 && w.element != nil {
 		p.windows.Remove(w.element)
 		w.element = nil
 	}
-}
-
-// skipHeldBlocks returns the index after the run of held blocks that starts at index.
-func (p *readAheadPool) skipHeldBlocks(w *window, index uint64) uint64 {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, held := range w.blocks {
-		if held.index == index {
-			index++
-		}
-	}
-	return index
 }

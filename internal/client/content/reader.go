@@ -27,7 +27,7 @@ func (c *Client) NewReader(root *protocol.Root) (*Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Reader{tree: version, stream: c.newStream(version.Root, newDraft(version).lookupPointer)}, nil
+	return &Reader{tree: version, stream: c.newStream(version.Root, version.Lookup)}, nil
 }
 
 // Size returns the file size.
@@ -39,7 +39,7 @@ func (r *Reader) ReadAt(ctx context.Context, p []byte, offset int64) (int, error
 	if len(p) == 0 {
 		return 0, endError
 	}
-	if err := r.stream.readFull(ctx, p, offset); err != nil {
+	if err := r.stream.readFull(ctx, p, offset, r.Size()); err != nil {
 		return 0, err
 	}
 	return len(p), endError

@@ -93,19 +93,19 @@ func TestReadOfCollectedVersionFails(t *testing.T) {
 func TestIdleReaderLosesItsReadAhead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		limits := defaultMemoryLimits
-		limits.readAhead = testBlockSize
+		limits.readAhead = 2 * testBlockSize
 		h := newHarness(t, limits)
-		root := h.createFile(h.generateBytes(2 * testBlockSize))
-		for _, offset := range []int64{0, testBlockSize} {
+		root := h.createFile(h.generateBytes(8 * testBlockSize))
+		for index := range int64(8) {
 			reader := h.openReader(root)
 			traffic := h.measureTraffic(func() {
 				for i := range int64(2) {
-					_, err := reader.ReadAt(ctx, make([]byte, 1), offset+i)
+					_, err := reader.ReadAt(ctx, make([]byte, 1), index*testBlockSize+testBlockSize/2+i)
 					require.NoError(t, err)
 				}
 			})
 			require.EqualValues(t, 1, traffic.GetCount)
-			require.Equal(t, limits.readAhead, h.readAhead.size)
+			require.LessOrEqual(t, h.readAhead.size, int64(limits.readAhead))
 			time.Sleep(readAheadIdleTimeout)
 		}
 	})

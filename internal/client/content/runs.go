@@ -12,7 +12,14 @@ const (
 	minSequentialReads = 2
 	// reorderTolerance is how many read lengths from the expected offset a read may start and still belong to a
 	// sequential run. The kernel sends the concurrent reads of a mount in no fixed order.
-	reorderTolerance = 8
+	reorderTolerance   = 8
+	maxReorderDistance = 8 << 20
+	// A shorter read also loads the bytes after it, up to minFetchLength, for a program that parses field by field.
+	minFetchLength = 4 << 10
+	// A run of minScanLength, or of half as much from the start of a file, is longer than a header or a tile. It loads at
+	// least minScanDistance ahead, which amortizes a seek.
+	minScanLength   = 512 << 10
+	minScanDistance = 4 << 20
 )
 
 // run is a series of adjacent reads, with the blocks loaded for them.
@@ -34,9 +41,15 @@ type runTable struct {
 	runs []*run
 }
 
-// beginRead returns the run of a read, and the offset up to which loading ahead is likely to be useful. That distance
-// equals the length of the run, so at most half of what is loaded can be wasted.
-func (t *runTable) beginRead(read Extent) (current *run, predictedEnd int64) {
+// prediction is the extent that a series of reads is expected to cover.
+type prediction struct {
+	Extent
+	// isFinal means that the series cannot continue after the extent.
+	isFinal bool
+}
+
+// beginRead returns the run of a read, and how far it is expected to go.
+func (t *runTable) beginRead(read Extent, fileSize int64) (current *run, expected prediction) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	current = t.takeRun(read)
@@ -46,10 +59,20 @@ func (t *runTable) beginRead(read Extent) (current *run, predictedEnd int64) {
 		current.sequentialCount++
 	}
 	current.extent = newExtent(current.extent.Offset, max(current.extent.End(), read.End()))
-	if current.sequentialCount < minSequentialReads {
-		return current, read.End()
+	end := max(current.predictEnd(read), read.Offset+minFetchLength)
+	return current, prediction{newExtent(current.extent.Offset, min(end, fileSize)), end >= fileSize}
+}
+
+// predictEnd expects a sequential run to double, so at most half of what a long one loads can be wasted.
+func (r *run) predictEnd(read Extent) int64 {
+	switch {
+	case r.sequentialCount > 0 && r.extent.Offset == 0 && r.extent.Length >= minScanLength/2,
+		r.sequentialCount >= minSequentialReads && r.extent.Length >= minScanLength:
+		return r.extent.End() + max(r.extent.Length, minScanDistance)
+	case r.sequentialCount >= minSequentialReads:
+		return r.extent.End() + r.extent.Length
 	}
-	return current, current.extent.End() + current.extent.Length
+	return read.End()
 }
 
 // takeRun removes and returns the run that read continues, or makes room for a new one.
@@ -69,7 +92,7 @@ func (t *runTable) takeRun(read Extent) *run {
 }
 
 func computeReorderDistance(read Extent) int64 {
-	return min(reorderTolerance*read.Length, maxWindowSize/4)
+	return min(reorderTolerance*read.Length, maxReorderDistance)
 }
 
 func (t *runTable) endRead(current *run) {

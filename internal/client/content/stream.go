@@ -3,17 +3,12 @@ package content
 import (
 	"context"
 	"io"
-	"math"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
-)
-
-const (
-	// A stream loads at most this far ahead.
-	maxWindowBlocks = 64
-	maxWindowSize   = 32 << 20
 )
 
 // stream reads byte ranges of a file, loading its blocks in parallel. It is safe for concurrent use.
@@ -21,11 +16,11 @@ type stream struct {
 	client *Client
 	// geometry supplies the family and the block size.
 	geometry tree.Root
-	lookup   func(ctx context.Context, index uint64) (block.Pointer, error)
+	lookup   func(ctx context.Context, index uint64) (tree.Slot, error)
 	runs     runTable
 }
 
-func (c *Client) newStream(geometry tree.Root, lookup func(context.Context, uint64) (block.Pointer, error)) *stream {
+func (c *Client) newStream(geometry tree.Root, lookup func(context.Context, uint64) (tree.Slot, error)) *stream {
 	return &stream{client: c, geometry: geometry, lookup: lookup, runs: runTable{pool: c.readAhead}}
 }
 
@@ -40,112 +35,155 @@ func clipRead(p []byte, offset, size int64) ([]byte, error) {
 	return p, nil
 }
 
-// readFull fills p from offset. If the read continues earlier ones, it leaves the following blocks loading.
-func (s *stream) readFull(ctx context.Context, p []byte, offset int64) error {
+// readFull fills p from offset, in a file of fileSize bytes. If the read continues earlier ones, it leaves the
+// following bytes loading.
+func (s *stream) readFull(ctx context.Context, p []byte, offset, fileSize int64) error {
 	extent := Extent{offset, int64(len(p))}
-	current, predictedEnd := s.runs.beginRead(extent)
+	current, expected := s.runs.beginRead(extent, fileSize)
 	defer s.runs.endRead(current)
-	return s.readBlocks(ctx, &current.window, extent, predictedEnd, func(chunk []byte) error {
-		p = p[copy(p, chunk):]
+	return s.readSlots(ctx, &current.window, extent, expected, newCopier(p))
+}
+
+// newCopier returns a function that fills destination with consecutive chunks.
+func newCopier(destination []byte) func(chunk []byte) error {
+	return func(chunk []byte) error {
+		destination = destination[copy(destination, chunk):]
 		return nil
-	})
+	}
 }
 
 // readRange passes the bytes of extent to consume, in order. A chunk is read-only and valid until consume returns.
 func (s *stream) readRange(ctx context.Context, extent Extent, consume func(chunk []byte) error) error {
 	var held window
 	defer s.client.readAhead.releaseWindow(&held)
-	return s.readBlocks(ctx, &held, extent, extent.End(), consume)
+	return s.readSlots(ctx, &held, extent, prediction{extent, true}, consume)
 }
 
-// readBlocks slides held over the blocks of extent, extending it as far as predictedEnd.
-func (s *stream) readBlocks(
-	ctx context.Context, held *window, extent Extent, predictedEnd int64, consume func([]byte) error,
+// readSlots slides held over the slots of extent, extending it up to the end of expected.
+func (s *stream) readSlots(
+	ctx context.Context, held *window, extent Extent, expected prediction, consume func([]byte) error,
 ) error {
-	pool, blockSize := s.client.readAhead, s.geometry.BlockSize
-	windowLength := uint64(min(maxWindowBlocks, maxWindowSize/blockSize))
-	var reorderLength uint64
-	if predictedEnd > extent.End() {
-		reorderLength = min(s.geometry.CountBlocks(computeReorderDistance(extent)), 2*maxWindowBlocks)
+	var reorderDistance int64
+	if expected.Offset < extent.Offset {
+		reorderDistance = computeReorderDistance(extent)
 	}
-	var prefetched uint64
 	for offset := extent.Offset; offset < extent.End(); {
 		index, start := s.geometry.SplitOffset(offset)
-		end := int(min(int64(blockSize), extent.End()-s.geometry.GetOffset(index)))
-		pointer, err := s.lookup(ctx, index)
+		current := newExtent(offset, min(extent.End(), s.geometry.GetOffset(index+1)))
+		parts, err := s.listParts(ctx, current)
 		if err != nil {
 			return err
 		}
-		windowEnd := min(index+1+windowLength, s.geometry.CountBlocks(predictedEnd))
-		pool.trimWindow(held, index-min(index, reorderLength), windowEnd+reorderLength)
-		// A block that is read in part stays loaded for the next read. One that precedes others starts to load first.
-		if end < blockSize || windowEnd > index+1 {
-			pool.holdBlock(held, s.geometry.Family, index, pointer)
-			prefetched = s.prefetchBlocks(ctx, held, max(prefetched, index+1), windowEnd)
+		s.client.readAhead.advanceWindow(held, offset-reorderDistance)
+		if expected.End() > current.End() {
+			s.extendWindow(ctx, held, offset, expected)
 		}
-		err = s.client.readBlock(ctx, s.geometry, pointer, func(content []byte) error {
-			return consumePadded(content, start, end, consume)
+		read := slotRead{s.geometry.Family, parts, uint32(start), uint32(start) + uint32(current.Length), expected.Length}
+		if err := s.client.consumeParts(ctx, read, consume); err != nil {
+			return err
+		}
+		offset = current.End()
+	}
+	return nil
+}
+
+// extendWindow starts to load as much from offset on as the pool permits. It leaves a lookup error for the read of
+// that slot to report.
+func (s *stream) extendWindow(ctx context.Context, held *window, offset int64, expected prediction) {
+	pool := s.client.readAhead
+	for range maxWindowBlocks {
+		extent := pool.planExtension(held, offset, expected, int64(s.geometry.BlockSize))
+		if extent.Length == 0 {
+			return
+		}
+		parts, err := s.listParts(ctx, extent)
+		if err != nil {
+			return
+		}
+		parts = s.addPartsOfSameBlocks(ctx, parts, extent, expected.End())
+		pool.holdExtent(held, extent, func() blockio.Fetch {
+			return s.client.blocks.StartFetch(s.geometry.Family, parts, expected.Length)
 		})
-		if err != nil {
-			return err
-		}
-		offset += int64(end - start)
 	}
-	return nil
 }
 
-// prefetchBlocks starts to load the blocks [index, end), and returns the first index that it did not start. A lookup
-// error ends prefetching for the current read, and is left for the read of that block to report.
-func (s *stream) prefetchBlocks(ctx context.Context, held *window, index, end uint64) uint64 {
-	for index = s.client.readAhead.skipHeldBlocks(held, index); index < end; index++ {
-		pointer, err := s.lookup(ctx, index)
-		if err != nil {
-			return math.MaxUint64
-		}
-		if !s.client.readAhead.holdBlock(held, s.geometry.Family, index, pointer) {
-			break
-		}
+// addPartsOfSameBlocks extends the parts of a whole slot by those of the next slot, up to end, that are in the same
+// blocks. After a shift every block spans two slots, and would otherwise cost two seeks.
+func (s *stream) addPartsOfSameBlocks(ctx context.Context, parts []blockio.Part, slot Extent, end int64) []blockio.Part {
+	isPartial := func(part blockio.Part) bool { return !part.Range.IsWhole() }
+	if slot.Length < int64(s.geometry.BlockSize) || slot.End() >= end || !slices.ContainsFunc(parts, isPartial) {
+		return parts
 	}
-	return index
+	// The read of the next slot reports an error.
+	following, _ := s.listParts(ctx, Extent{slot.End(), min(slot.Length, end-slot.End())})
+	return append(parts, slices.DeleteFunc(following, func(next blockio.Part) bool {
+		return !slices.ContainsFunc(parts, func(part blockio.Part) bool { return part.Range.ID == next.Range.ID })
+	})...)
 }
 
-// consumePadded passes on the bytes [start, end) of content followed by zeros.
-func consumePadded(content []byte, start, end int, consume func([]byte) error) error {
-	boundary := min(max(len(content), start), end)
-	if start < boundary {
-		if err := consume(content[start:boundary]); err != nil {
-			return err
+// listParts returns the stored bytes of an extent that lies within one slot.
+func (s *stream) listParts(ctx context.Context, extent Extent) (parts []blockio.Part, err error) {
+	index, start := s.geometry.SplitOffset(extent.Offset)
+	slot, err := s.lookup(ctx, index)
+	if int(slot.GetLength()) > s.geometry.BlockSize {
+		return nil, errcode.Corrupt.Errorf("the block at index %d has length=%d, above block_size=%d",
+			index, slot.GetLength(), s.geometry.BlockSize)
+	}
+	for _, slice := range slot.ListSlices() {
+		first, end := max(slice.Position, uint32(start)), min(slice.GetEndPosition(), uint32(start)+uint32(extent.Length))
+		if first < end {
+			span := block.Span{Offset: slice.Offset + first - slice.Position, Length: end - first}
+			parts = append(parts, blockio.Part{Position: first, Range: slice.Range, Span: span})
 		}
 	}
-	if boundary < end {
-		return consume(zeros[:end-boundary])
-	}
-	return nil
+	return parts, err
 }
 
-// readBlock calls use with the stored bytes of a data block. It returns the load budget before that, because use may
-// block on another stream of the same Client.
-func (c *Client) readBlock(
-	ctx context.Context, geometry tree.Root, pointer block.Pointer, use func(content []byte) error,
-) error {
-	switch {
-	case ctx.Err() != nil:
-		return ctx.Err()
-	case pointer.IsHole():
-		return use(nil)
-	case int(pointer.Length) > geometry.BlockSize:
-		return errcode.Corrupt.Errorf("data block %s has length=%d, above block_size=%d",
-			pointer.ID, pointer.Length, geometry.BlockSize)
-	}
-	if err := c.loadBudget.acquire(ctx, int(pointer.Length)); err != nil {
+// slotRead is the positions [start, end) of a slot, with the ascending parts within them. The other bytes are zeros.
+type slotRead struct {
+	family     block.FamilyID
+	parts      []blockio.Part
+	start, end uint32
+	// scanLength is that of blockio.Client.StartFetch.
+	scanLength int64
+}
+
+// readParts fills destination, which starts at position 0, with ascending parts and the zeros between them.
+func (c *Client) readParts(ctx context.Context, family block.FamilyID, parts []blockio.Part, destination []byte) error {
+	read := slotRead{family: family, parts: parts, end: uint32(len(destination))}
+	return c.consumeParts(ctx, read, newCopier(destination))
+}
+
+// consumeParts passes the bytes of read to consume. It returns the load budget before that, because consume may block
+// on another stream of the same Client.
+func (c *Client) consumeParts(ctx context.Context, read slotRead, consume func([]byte) error) error {
+	length := int(read.end - read.start)
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	load := c.blocks.StartLoad(geometry.Family, pointer)
-	defer load.Release()
-	content, err := load.Wait(ctx)
-	c.loadBudget.release(int(pointer.Length))
-	if err != nil {
+	if err := c.loadBudget.acquire(ctx, length); err != nil {
 		return err
 	}
-	return use(content)
+	fetch := c.blocks.StartFetch(read.family, read.parts, read.scanLength)
+	defer fetch.Release()
+	chunks, err := read.waitForChunks(ctx, fetch)
+	c.loadBudget.release(length)
+	for _, chunk := range chunks {
+		if err == nil && len(chunk) > 0 {
+			err = consume(chunk)
+		}
+	}
+	return err
+}
+
+func (r slotRead) waitForChunks(ctx context.Context, fetch blockio.Fetch) ([][]byte, error) {
+	chunks, position := make([][]byte, 0, 2*len(fetch)+1), r.start
+	for _, fragment := range fetch {
+		content, err := fragment.Wait(ctx)
+		if err != nil {
+			return nil, err
+		}
+		chunks, position = append(chunks, zeros[:fragment.Position-position], content), fragment.Position+fragment.Length
+	}
+	return append(chunks, zeros[:r.end-position]), nil
 }

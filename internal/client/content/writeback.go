@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
@@ -103,13 +104,13 @@ func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newB
 		return newBlock{}, err
 	}
 	if gaps := dirty.written.listGaps(0, int64(min(int(previous.Length), len(dirty.storage.Bytes)))); len(gaps) > 0 {
-		err := b.client.readBlock(ctx, b.base.Root, previous, func(content []byte) error {
-			dirty.fillGaps(gaps, content)
-			return nil
-		})
+		content, whole := buffer.Get(int(previous.Length)), previous.GetWholeRange()
+		defer content.Release()
+		err := b.client.readParts(ctx, b.base.Family, []blockio.Part{{Range: whole, Span: whole.Span}}, content.Bytes)
 		if err != nil {
 			return newBlock{}, err
 		}
+		dirty.fillGaps(gaps, content.Bytes)
 	}
 	// If the upload is retried, the draft may no longer have previous.
 	dirty.written.add(0, int64(b.base.BlockSize))

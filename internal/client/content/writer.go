@@ -57,7 +57,7 @@ func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root) (*Writer
 	blocks := newWriteBuffer(c, upload, version)
 	writer := &Writer{
 		buffer:        blocks,
-		stream:        c.newStream(version.Root, blocks.draft.lookupPointer),
+		stream:        c.newStream(version.Root, blocks.draft.lookupSlot),
 		lock:          sched.NewSemaphore(c.scheduler, 1),
 		truncatedSize: notTruncated,
 	}
@@ -182,7 +182,7 @@ func (w *Writer) readLocked(ctx context.Context, p []byte, offset int64) (int, e
 		return 0, err
 	}
 	for _, gap := range gaps {
-		if err := w.stream.readFull(ctx, p[gap.Offset-offset:][:gap.Length], gap.Offset); err != nil {
+		if err := w.stream.readFull(ctx, p[gap.Offset-offset:][:gap.Length], gap.Offset, w.Size()); err != nil {
 			return 0, err
 		}
 	}

@@ -81,7 +81,7 @@ func (p Pointer) Authorize(held []Range, spans []Span) error {
 	granted := make([]Span, 0, 4)
 	for _, r := range held {
 		expected := p.DeriveRange(r.Span)
-		if subtle.ConstantTimeCompare(r.Capability[:], expected.Capability[:]) != 1 {
+		if r.BlockLength != p.Length || subtle.ConstantTimeCompare(r.Capability[:], expected.Capability[:]) != 1 {
 			return errcode.PermissionDenied.Errorf("the request does not have the digest or a MAC of block %s", p.ID)
 		}
 		granted = append(granted, r.Span)

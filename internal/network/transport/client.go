@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 const (
@@ -102,6 +104,16 @@ func (c *Client) IsConnected(address string) bool {
 	defer c.mutex.Unlock()
 	pooled := c.connections[address]
 	return pooled != nil && pooled.lifetime.Err() == nil
+}
+
+// GetIdleTime returns the time since the last byte from address, or the longest Duration without a connection.
+func (c *Client) GetIdleTime(address string) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if pooled := c.connections[address]; pooled != nil && pooled.socket.Load() != nil {
+		return sched.System.Now() - time.Duration(pooled.socket.Load().lastReadAt.Load())
+	}
+	return math.MaxInt64
 }
 
 func (c *Client) acquireConnection(address string) *pooledConnection {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -22,6 +23,8 @@ type connection struct {
 	ready     chan struct{}
 	stream    *stream
 	dialError error
+	// socket is set before the handshake.
+	socket atomic.Pointer[rawSocket]
 
 	mutex         sync.Mutex
 	lastRequestID uint32
@@ -54,6 +57,7 @@ func (c *connection) dial(options ClientOptions, mayPipeline bool) error {
 		return errcode.Unreachable.Errorf("%s", err.Error())
 	}
 	c.stream = newStream(socket, options.TLS, tls.Client)
+	c.socket.Store(c.stream.socket)
 	context.AfterFunc(c.lifetime, c.stream.close)
 	return c.stream.sendHello(ctx, options, mayPipeline)
 }

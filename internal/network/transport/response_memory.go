@@ -12,8 +12,9 @@ import (
 const (
 	// responseMemoryLimit bounds the response payloads that handlers have reserved.
 	responseMemoryLimit = 96 << 20
-	// connectionResponseLimit is one connection's part of it, so that a few stalled clients cannot hold it all.
-	connectionResponseLimit = 8 << 20
+	// connectionResponseLimit is one connection's part of it, so that a few stalled clients cannot hold it all. It
+	// lets one reader keep six of a server's disks busy.
+	connectionResponseLimit = 24 << 20
 	// stalledWriteTimeout is how long a write may make no progress while other responses wait for memory.
 	stalledWriteTimeout = time.Second
 )

@@ -10,6 +10,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // maximumVectorCount is the kernel's IOV_MAX.
@@ -31,6 +33,8 @@ type rawSocket struct {
 	// blockedSince is when a write found the socket full, or nil if one has made progress since.
 	// Any goroutine may read it.
 	blockedSince atomic.Pointer[time.Time]
+	// lastReadAt holds the time.Duration of sched.System at which a read last returned. Any goroutine may read it.
+	lastReadAt atomic.Int64
 }
 
 // transfer is one direction of a rawSocket.
@@ -65,6 +69,7 @@ func newRawSocket(connection net.Conn, onWriteBlocked func()) *rawSocket {
 
 func (s *rawSocket) Read(destination []byte) (int, error) {
 	count, err := s.input.run(s.raw.Read, [][]byte{destination}, 0)
+	s.lastReadAt.Store(int64(sched.System.Now()))
 	if count == 0 && err == nil && len(destination) > 0 {
 		return 0, io.EOF
 	}

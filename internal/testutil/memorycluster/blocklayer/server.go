@@ -149,7 +149,7 @@ func (s *Server) injectFaults(method *rpc.Descriptor, next rpc.Handler) rpc.Hand
 		if method == protocol.PutBlocks.Descriptor && errors.Is(err, errcode.Conflict) {
 			panic(err)
 		}
-		if method == protocol.GetBlock.Descriptor && err == nil {
+		if method == protocol.GetBlock.Descriptor && response.Payload != nil {
 			// As over a socket, the client does not get the store's buffer, which is larger than the block.
 			content := bytes.Clone(response.Payload.Bytes)
 			response.Payload.Release()

@@ -1,0 +1,67 @@
+package blockio
+
+import (
+	"context"
+	"slices"
+	"time"
+)
+
+const (
+	// A get is hedged after hedgeFactor times the 95th percentile. A hedge usually costs a disk read, because only the
+	// preferred replica has the block cached.
+	hedgeFactor   = 2
+	minHedgeDelay = time.Millisecond
+)
+
+// IdleTimer is an rpc.Caller that observes its connections.
+type IdleTimer interface {
+	// GetIdleTime returns the time since the last byte from address was received.
+	GetIdleTime(address string) time.Duration
+}
+
+func (d *download) waitWithHedging(ctx context.Context, done <-chan struct{}) error {
+	for !d.client.scheduler.Wait(ctx, done, d.hedgeIfDue()) {
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// hedgeIfDue adds a worker if the last request is slow. It returns the time until the next check.
+func (d *download) hedgeIfDue() time.Duration {
+	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(d.selection.GetLength()))
+	now := d.client.scheduler.Now()
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if remaining := d.lastSentAt + d.acceptedDelay + delay - now; d.isSent && remaining > 0 {
+		return remaining
+	}
+	if !d.isSent || d.workerCount >= len(d.sources) {
+		return max(delay, (now-d.startedAt)/2)
+	}
+	if d.isWaitingForLink(now, delay) {
+		return delay
+	}
+	if remaining := d.lastSentAt + exhaustedBudgetFactor*delay - now; remaining > 0 && !d.client.hedges.takeToken() {
+		return remaining
+	}
+	d.lastSentAt = now
+	d.client.hedgeCount.Add(1)
+	d.startWorker()
+	return delay
+}
+
+// isWaitingForLink reports whether the client's own link seems to delay the download, which a hedge would slow further:
+// bytes are arriving from its server, and no later get has finished. It requires the mutex.
+func (d *download) isWaitingForLink(now, hedgeDelay time.Duration) bool {
+	timer, ok := d.client.caller.(IdleTimer)
+	elapsed := now - d.lastSentAt
+	latestStart, hasSamples := d.client.getLatency.getLatestStart(d.selection.GetLength())
+	if !ok || hasSamples && (latestStart > d.lastSentAt || elapsed > exhaustedBudgetFactor*hedgeDelay) {
+		return false
+	}
+	return slices.ContainsFunc(d.sources, func(s *source) bool {
+		return s.isBusy && timer.GetIdleTime(s.replica.Address) < elapsed/2
+	})
+}
