@@ -14,8 +14,8 @@ const (
 	// sequential run. The kernel sends the concurrent reads of a mount in no fixed order.
 	reorderTolerance   = 8
 	maxReorderDistance = 8 << 20
-	// A shorter read also loads the bytes after it, up to minFetchLength, for a program that parses field by field.
-	minFetchLength = 4 << 10
+	// A shorter read also loads the rest of its page, for a program that parses field by field.
+	pageSize = 4 << 10
 	// A run of minScanLength, or of half as much from the start of a file, is longer than a header or a tile. It loads at
 	// least minScanDistance ahead, which amortizes a seek.
 	minScanLength   = 512 << 10
@@ -59,7 +59,10 @@ func (t *runTable) beginRead(read Extent, fileSize int64) (current *run, expecte
 		current.sequentialCount++
 	}
 	current.extent = newExtent(current.extent.Offset, max(current.extent.End(), read.End()))
-	end := max(current.predictEnd(read), read.Offset+minFetchLength)
+	end := current.predictEnd(read)
+	if read.Length < pageSize {
+		end += -end & (pageSize - 1)
+	}
 	return current, prediction{newExtent(current.extent.Offset, min(end, fileSize)), end >= fileSize}
 }
 
