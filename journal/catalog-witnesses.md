@@ -38,3 +38,5 @@ The final code passes 600 seeds of that test and 1,000 of `TestRandomFaults`.
   in six steps, because the previous membership can still elect a leader; 1,500 random seeds had not. Also requiring intact
   learners (3fbcd14, reverted) passed three scopes and fixed two of the seeds. Instead, a voter of three no longer rejoins.
   Five voters that lose two more disks during a rejoin still wait for an operator.
+- Restored directories waited forever on machines that still had the lost catalog's markers, because all counted as stale.
+  The deployment guide's test found it. A log that is exactly as a restore wrote it is now only unverified.

@@ -129,6 +129,8 @@ func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 	case !n.fence.isEnabled() && len(storage.getCommittedMembership().GetWitnesses()) > 0:
 		n.fence.level = feature.Level2
 		n.beginRecovery("the disk lacks its generations", true)
+	case contents.Freshness == raftlog.Stale && !local.IsStale && storage.isNewlyRestored():
+		n.beginRecovery("the restart marker predates the restore", false)
 	case contents.Freshness == raftlog.Stale || local.IsStale:
 		n.beginRecovery("the disk lacks writes of an earlier process", true)
 	case contents.Freshness == raftlog.Unverified:

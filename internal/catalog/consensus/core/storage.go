@@ -115,6 +115,14 @@ func loadStorage(contents raftlog.Contents, machine StateMachine) (s *storage, i
 	return s, contents.FirstIndex <= appliedIndex+1, nil
 }
 
+// isNewlyRestored reports whether the log is as a restore wrote it. Its machine may still have the marker of the catalog
+// that was lost, so the witnesses decide whether it is current.
+func (s *storage) isNewlyRestored() bool {
+	index := s.membership.GetIndex()
+	return block.GetEra(index) > 0 && s.getEnd().index == index && s.state.AssignedIndex == index &&
+		s.state.Term == s.membership.GetFoundingTerm() && s.state.Vote == raft.None
+}
+
 // InitialState implements raft.Storage.
 func (s *storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 	state := &raftpb.HardState{Term: new(s.state.Term), Vote: new(s.state.Vote), Commit: new(s.state.Commit)}
