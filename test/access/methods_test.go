@@ -69,10 +69,11 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 	cluster := clustertest.Start(t, options)
 	cluster.MustRun(t, "server", "remove", "block-server-4")
 	var addresses []string
+	removed := openNode(t, cluster, "block-server-4", "")
 	for _, node := range listNodes(t, cluster) {
-		if node.Name == "catalog-1" || node.Name == "block-server-1" {
+		if strings.HasPrefix(node.Name, "catalog-") || node.Name == "block-server-1" {
 			addresses = append(addresses, node.Address)
-			waitForRemoval(openNode(t, cluster, "block-server-4", ""), node.Address)
+			waitForRemoval(removed, node.Address)
 		}
 	}
 	expected := map[string]string{}
@@ -90,7 +91,7 @@ func TestEveryMethodAgainstEveryRole(t *testing.T) {
 			openNode(t, cluster, "block-server-2", kinds.blockServer), openNode(t, cluster, "block-server-4", kinds.blockServer),
 			openNode(t, cluster, "former-catalog", kinds.catalog),
 		} {
-			for method := range caller.listPermittedMethods(addresses) {
+			for method := range caller.listPermittedMethods(addresses, roles[index] == "unlisted") {
 				actual[method] = strings.TrimSpace(actual[method] + " " + roles[index])
 			}
 		}
@@ -107,7 +108,8 @@ func waitForRemoval(removed *user, address string) {
 	}, func() any { return err })
 }
 
-func (u *user) listPermittedMethods(addresses []string) map[string]bool {
+// listPermittedMethods also requires that each refusal is final, unless mayBeRetryable.
+func (u *user) listPermittedMethods(addresses []string, mayBeRetryable bool) map[string]bool {
 	methods := map[string]bool{}
 	for _, address := range addresses {
 		for id := range uint16(methodIDCount) {
@@ -117,6 +119,9 @@ func (u *user) listPermittedMethods(addresses []string) map[string]bool {
 				methods[match[1]] = true
 			} else if errcode.Classify(err) != errcode.UnsupportedVersion {
 				require.Regexp(u.t, "requires role=|may not call", err.Error())
+				if !mayBeRetryable {
+					require.ErrorIs(u.t, err, errcode.PermissionDenied)
+				}
 			}
 		}
 	}

@@ -35,10 +35,9 @@ const (
 
 	beginCycleID   = 64
 	abandonCycleID = 72
+	trimAuditLogID = 154
 	// recordVerificationID has an effect only after a restore, which is not a log entry. TestStoredFormats covers it.
 	recordVerificationID = 71
-	// trimAuditLogID has an effect only after 2^25 records. Package audit covers it.
-	trimAuditLogID = 154
 )
 
 // recordedEntry is a command of a catalog's log, and the hash of the state that the recording release derived from it.
@@ -73,7 +72,7 @@ func TestRecordedLogs(t *testing.T) {
 	}
 	machine := openEmptyMachine(t)
 	for id, isCovered := range hasChangedState {
-		if !isCovered && id != recordVerificationID && id != trimAuditLogID {
+		if !isCovered && id != recordVerificationID {
 			// Register panics for an ID that is in use.
 			require.NotPanics(t, func() {
 				state.NewCommand[protocol.Empty, protocol.Empty](uint8(id), "Unused").Register(machine, nil)
@@ -153,7 +152,7 @@ func (f *fixture) recordEntries() []recordedEntry {
 			recording.entries = append(recording.entries, recordedEntry{Index: entry.GetIndex(), Command: entry.Data})
 		}
 	}
-	return insertAbandonment(f.t, recording.entries)
+	return appendAuditTrim(f.t, insertAbandonment(f.t, recording.entries))
 }
 
 func (f *fixture) runEveryCommand() {
@@ -210,9 +209,22 @@ func insertAbandonment(t *testing.T, entries []recordedEntry) []recordedEntry {
 	for entries[len(entries)-1].Command[0] != beginCycleID {
 		entries = entries[:len(entries)-1]
 	}
-	last, begin := entries[len(entries)-1], &gcpb.BeginCycle{}
-	require.NoError(t, proto.Unmarshal(last.Command[1:], begin))
-	command, err := proto.MarshalOptions{}.MarshalAppend([]byte{abandonCycleID}, begin.Id)
+	begin := &gcpb.BeginCycle{}
+	require.NoError(t, proto.Unmarshal(entries[len(entries)-1].Command[1:], begin))
+	return appendCommand(t, entries, abandonCycleID, begin.Id)
+}
+
+// appendAuditTrim adds the command that a leader proposes only after 2^25 audit records.
+func appendAuditTrim(t *testing.T, entries []recordedEntry) []recordedEntry {
+	trimmed := &protocol.AuditSequenceList{}
+	for sequence := uint64(1); sequence < 100; sequence += 2 {
+		trimmed.Sequences = append(trimmed.Sequences, sequence)
+	}
+	return appendCommand(t, entries, trimAuditLogID, trimmed)
+}
+
+func appendCommand(t *testing.T, entries []recordedEntry, id byte, request proto.Message) []recordedEntry {
+	command, err := proto.MarshalOptions{}.MarshalAppend([]byte{id}, request)
 	require.NoError(t, err)
-	return append(entries, recordedEntry{Index: last.Index + 1, Command: command})
+	return append(entries, recordedEntry{Index: entries[len(entries)-1].Index + 1, Command: command})
 }

@@ -69,9 +69,17 @@ type namespaceMachine struct {
 	lastSize uint64
 }
 
-// applyCommit proposes one Commit command, without the relinking that the service does before a restore.
+// applyCommit commits through the service, unless that would relink entries before a restore, which the model omits.
 func (m *namespaceMachine) applyCommit(t *rapid.T, operations ...*protocol.Operation) *protocol.CommitResult {
-	c := m.client
+	c, needsRelinking := m.client, false
+	c.readLocal(func(reader state.Reader) {
+		needsRelinking = slices.ContainsFunc(operations, func(operation *protocol.Operation) bool {
+			return operation.GetRestore() != nil && len(planRestore(newPeerHistory(c.ctx, reader), operation).removals) > 0
+		})
+	})
+	if !needsRelinking {
+		return c.sendCommit(c.newCommit(operations...))
+	}
 	command := &catalogpb.Commit{Caller: c.newCaller(c.ctx), Request: c.newCommit(operations...)}
 	result, err := c.proposeCommit(c.ctx, command)
 	require.NoError(t, err)
