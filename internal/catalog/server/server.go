@@ -54,7 +54,8 @@ type Options struct {
 	LocalBackupDirectory string
 	// HasQuarantinedState is that of statecheck.Options.
 	HasQuarantinedState func() bool
-	// The following options override the defaults of placement and garbage collection if nonzero.
+	// The following options override the defaults of placement, garbage collection and state checks if nonzero.
+	StateCheckInterval    time.Duration
 	PollInterval          time.Duration
 	MaxShardVersions      int
 	ReplicasPerStore      int
@@ -150,6 +151,7 @@ func New(options Options) *Server {
 		Name:                options.Identity.Name,
 		ReportReplicas:      options.Log.ReportStatus,
 		HasQuarantinedState: options.HasQuarantinedState,
+		Interval:            options.StateCheckInterval,
 		GetSettings:         namespace.GetSettings,
 	})
 	if options.ConfirmGCInput == nil {

@@ -1,6 +1,7 @@
 package statecheck
 
 import (
+	"cmp"
 	"context"
 	"sync/atomic"
 	"time"
@@ -40,6 +41,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 		interval = max(intervalEpochCount*s.options.GetSettings(reader).EpochInterval, minInterval)
 		return nil
 	})
+	interval = cmp.Or(s.options.Interval, interval)
 	for pause := minInterval; sched.Sleep(ctx, s.options.Scheduler, pause) == nil; pause = max(interval,
 		pauseFactor*hashingTime) {
 		startKey, hashingTime = s.compareRange(ctx, startKey)

@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -68,6 +69,8 @@ type Options struct {
 	HasQuarantinedState func() bool
 	// RangeSize is the number of bytes in one comparison, and must be equal on all replicas. 0 selects 64 MiB.
 	RangeSize int
+	// Interval overrides the default pause between comparisons if nonzero.
+	Interval time.Duration
 }
 
 // Statistics counts what this process has done as the leader.
