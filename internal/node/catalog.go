@@ -150,6 +150,7 @@ func openMachine(node config.Catalog) (*state.Machine, error) {
 }
 
 func newConsensusOptions(node config.Catalog, machine *state.Machine, caller rpc.Caller) consensus.Options {
+	client := backup.Client{Caller: caller, Timeout: surveyTimeout}
 	return consensus.Options{
 		Directory:       filepath.Join(node.DataDirectory, logDirectoryName),
 		MarkerDirectory: node.MarkerDirectory,
@@ -158,7 +159,7 @@ func newConsensusOptions(node config.Catalog, machine *state.Machine, caller rpc
 		Address:         node.Address,
 		Peers:           node.Catalogs,
 		Machine:         machine,
-		Cluster:         backup.Cluster{Machine: machine, Client: backup.Client{Caller: caller, Timeout: surveyTimeout}},
+		Cluster:         backup.Cluster{Scheduler: sched.System, Machine: machine, Client: client},
 		Caller:          caller,
 		Logger:          slog.Default(),
 	}

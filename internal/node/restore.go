@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -63,7 +64,7 @@ func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog,
 		return fmt.Errorf("read %s: %w", options.BackupPath, err)
 	}
 	if r.Survey == nil {
-		cluster := backup.Cluster{Machine: machine, Client: options.Client}
+		cluster := backup.Cluster{Scheduler: sched.System, Machine: machine, Client: options.Client}
 		if r.Survey, err = cluster.SurveyServers(ctx, options.Force); err != nil {
 			return err
 		}

@@ -14,13 +14,19 @@ var races []string
 
 // The races and rare states that a campaign must reach.
 var (
-	eventNoQuorum              = declareRace("log: no replica has a quorum")
-	eventEntryCommittedLate    = declareRace("log: a later leader commits an unanswered entry")
-	eventEntryDiscarded        = declareRace("log: a later leader discards an unanswered entry")
+	eventNoQuorum              = declareRace("log: a leader without a quorum refuses a proposal")
 	eventDeposedLeaderRan      = declareRace("log: a deposed leader keeps running")
-	eventLogReplayed           = declareRace("log: a restarted replica lacks entries")
 	eventSnapshotInstalled     = declareRace("log: a replica installs a snapshot")
 	eventFollowerRead          = declareRace("log: a follower that lacks entries serves a read")
+	eventMemberAdded           = declareRace("catalog: a replica is added")
+	eventMemberRemoved         = declareRace("catalog: a replica is removed")
+	eventLogCopied             = declareRace("catalog: a recovery copies a log")
+	eventRejoined              = declareRace("catalog: a recovery takes a new Raft ID")
+	eventRollbackWithoutMarker = declareRace("catalog: a replica reboots on an old disk")
+	eventMajorityDamaged       = declareRace("catalog: no majority of the disks is intact")
+	eventEraBegun              = declareRace("catalog: trust-disk begins an era")
+	eventEntriesLost           = declareRace("catalog: trust-disk loses entries")
+	eventUpgradeFinalized      = declareRace("catalog: an upgrade is finalized between faults")
 	eventMerged                = declareRace("commit: merged with a concurrent commit")
 	eventRebased               = declareRace("commit: rebased onto a concurrent commit")
 	eventPatchesCombined       = declareRace("commit: several patches in one version")
@@ -67,7 +73,7 @@ func declareRace(name string) string {
 // listEvents returns the name of every fault, operation and race.
 func listEvents() []string {
 	var names []string
-	for _, kind := range faults {
+	for _, kind := range slices.Concat(faults, catalogFaults) {
 		names = append(names, faultPrefix+kind.name)
 	}
 	for _, kind := range slices.Concat(operations, contendedOperations) {

@@ -11,11 +11,16 @@ import (
 // applyRule degrades the network for duration, and reports whether that affected a packet.
 func (f *fault) applyRule(duration time.Duration, rule *virtual.Rule) bool {
 	f.network.Rules = append(f.network.Rules, rule)
-	f.log.scheduleElection()
 	f.holdFault(duration)
 	f.network.Rules = removeElement(f.network.Rules, rule)
-	f.log.scheduleElection()
 	return rule.HitCount > 0
+}
+
+// applyPartition loses every packet that matches.
+func (f *fault) applyPartition(duration time.Duration, matches func(virtual.Packet) bool) bool {
+	f.clock.accelerateTicks()
+	defer f.clock.accelerateTicks()
+	return f.applyRule(duration, &virtual.Rule{LossProbability: 1, Matches: matches})
 }
 
 func (f *fault) drawRuleDuration() time.Duration { return f.DrawDuration(5*time.Minute, 4*time.Hour) }
@@ -42,10 +47,10 @@ func (f *fault) partitionNetwork(isTwoWay bool) bool {
 		sides[member.name] = minority
 	}
 	f.logf("partition sides=%v", sides)
-	return f.applyRule(2*f.drawOutage(), &virtual.Rule{LossProbability: 1, Matches: func(packet virtual.Packet) bool {
+	return f.applyPartition(2*f.drawOutage(), func(packet virtual.Packet) bool {
 		source, destination := sides[packet.Source], sides[packet.Destination]
 		return source*destination < 0 && (isTwoWay || source < destination)
-	}})
+	})
 }
 
 func (f *fault) losePackets() bool {
@@ -97,12 +102,4 @@ func (f *fault) slowServerDisk() bool {
 		) bool {
 			return packet.IsResponse && packet.Source == name || !packet.IsResponse && packet.Destination == name
 		}})
-}
-
-func (f *fault) slowCatalogDisk() bool {
-	latency := f.DrawDuration(100*time.Millisecond, time.Minute)
-	f.log.diskLatency += latency
-	f.holdFault(f.drawRuleDuration())
-	f.log.diskLatency -= latency
-	return true
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -31,17 +32,20 @@ func (f *fault) beginRetirement(server *blockServer) bool {
 	return server.isRetiring
 }
 
-// setServerState repeats the request until the catalog has accepted it.
-func (f *fault) setServerState(server *blockServer, state protocol.ServerState) {
-	request := &protocol.SetServerStateRequest{Name: server.name, State: state}
+// repeatCommand repeats an operator's request until the catalog has accepted it.
+func repeatCommand[Request, Response any](s *simulation, method rpc.Method[Request, Response], request *Request) {
 	for {
-		if _, err := catalogclient.Call(context.Background(), f.operator, protocol.SetServerState, request); err == nil {
+		if _, err := catalogclient.Call(context.Background(), s.operator, method, request); err == nil {
 			return
-		} else if f.Now() > f.faultDeadline+time.Hour {
-			f.Failf("set %s to %s: %w", server.name, state, err)
+		} else if s.Now() > s.faultDeadline+time.Hour {
+			s.Failf("%s %v: %w", method.Name, request, err)
 		}
-		f.control.Sleep(5 * time.Minute)
+		s.control.Sleep(operatorInterval)
 	}
+}
+
+func (f *fault) setServerState(server *blockServer, state protocol.ServerState) {
+	repeatCommand(f.simulation, protocol.SetServerState, &protocol.SetServerStateRequest{Name: server.name, State: state})
 }
 
 // retireServer drains a server, while other faults may affect it. If the server is removed and becomes empty, it is

@@ -24,14 +24,15 @@ var faults = []action[func(*fault) bool]{
 	{"crash of a block server", 6, func(f *fault) bool {
 		return f.crashHosts(f.pickHosts(f.listServerHosts(), 1), f.drawOutage())
 	}},
-	{"crash of a catalog replica", 4, func(f *fault) bool {
-		return f.crashHosts(f.pickHosts(f.catalogs, 1), f.drawOutage())
+	{"kill of a catalog replica", 2, (*fault).killCatalog},
+	{"crash of a catalog replica", 2, func(f *fault) bool {
+		return f.crashHosts(f.pickHosts(f.listCatalogHosts(), 1), f.drawOutage())
 	}},
 	{"crash of a client", 1, func(f *fault) bool {
 		return f.crashHosts(f.pickHosts(f.listClientHosts(), 1), time.Second)
 	}},
 	{"crash of a catalog majority", 1, func(f *fault) bool {
-		return f.crashHosts(f.pickHosts(f.catalogs, 2), f.drawOutage())
+		return f.crashHosts(f.pickHosts(f.listCatalogHosts(), 2), f.drawOutage())
 	}},
 	{"power loss of all servers", 1, (*fault).crashAllServers},
 	{"2-hour outage", 2, func(f *fault) bool { return f.crashServerFor(2 * time.Hour) }},
@@ -44,11 +45,11 @@ var faults = []action[func(*fault) bool]{
 	}},
 	{"crash at an index flush", 3, func(f *fault) bool { return f.crashAtOperation(indexFlush) }},
 	{"pause of a block server", 3, func(f *fault) bool { return f.pauseHost(f.listServerHosts(), 3*f.drawOutage()) }},
-	{"pause of a catalog replica", 3, func(f *fault) bool { return f.pauseHost(f.catalogs, f.drawOutage()) }},
+	{"pause of a catalog replica", 3, func(f *fault) bool { return f.pauseHost(f.listCatalogHosts(), f.drawOutage()) }},
 	{"pause of a client", 3, func(f *fault) bool {
 		return f.pauseHost(f.listClientHosts(), f.DrawDuration(10*time.Minute, 16*time.Hour))
 	}},
-	{"leader change", 4, func(f *fault) bool { return f.log.electLeader() }},
+	{"leader change", 4, (*fault).transferLeadership},
 	{"clock step", 2, (*fault).stepClock},
 	{"two-way partition", 3, func(f *fault) bool { return f.partitionNetwork(true) }},
 	{"one-way partition", 3, func(f *fault) bool { return f.partitionNetwork(false) }},
@@ -58,7 +59,7 @@ var faults = []action[func(*fault) bool]{
 	{"request duplication", 3, (*fault).duplicateRequests},
 	{"slow mark", 1, (*fault).slowMarking},
 	{"slow block server disk", 2, (*fault).slowServerDisk},
-	{"slow catalog disk", 1, (*fault).slowCatalogDisk},
+	{"slow catalog disk", 1, (*fault).slowCatalogDisks},
 	{"full disk", 2, (*fault).fillDisk},
 	{"failed fsync", 1, (*fault).failSync},
 	{"transient read errors", 3, (*fault).failReads},
@@ -72,6 +73,13 @@ var faults = []action[func(*fault) bool]{
 	{"drained server", 1, func(f *fault) bool { return f.retireServer(protocol.ServerState_SERVER_STATE_DRAINING) }},
 	{"removed server", 1, func(f *fault) bool { return f.retireServer(protocol.ServerState_SERVER_STATE_REMOVED) }},
 	{"requested cycle", 2, (*fault).requestCycle},
+}
+
+// catalogFaults are enabled together, because a recovery is hardest after a change of the membership.
+var catalogFaults = []action[func(*fault) bool]{
+	{"resized catalog", 3, (*fault).resizeCatalog},
+	{"old or empty catalog disks", 5, (*fault).damageCatalogDisks},
+	{"replaced catalog machine", 1, (*fault).replaceCatalogMachine},
 }
 
 // criticalMethods are the steps of commits, collection and repair. They trigger faults, and are lost selectively.
@@ -88,6 +96,9 @@ func (s *simulation) injectFaults(context.Context) {
 	var enabled []action[func(*fault) bool]
 	for _, index := range s.Random.Perm(len(faults))[:len(faults)/pickRandom(s.Random, 1, 2, 4)] {
 		enabled = append(enabled, faults[index])
+	}
+	if s.DrawBool(0.5) {
+		enabled = append(enabled, catalogFaults...)
 	}
 	meanGap := s.DrawDuration(8*time.Minute, 45*time.Minute)
 	group := sched.NewGroup(s.control, 0)
@@ -135,7 +146,7 @@ func (s *simulation) listClientHosts() (hosts []*host) {
 }
 
 func (s *simulation) listHosts() []*host {
-	return slices.Concat(s.catalogs, s.listServerHosts(), s.listClientHosts())
+	return slices.Concat(s.listCatalogHosts(), s.listServerHosts(), s.listClientHosts())
 }
 
 // pickHosts returns up to count of the candidates that no other fault has reserved.
@@ -168,9 +179,13 @@ func (f *fault) reserveServer(inject func(*blockServer) bool) bool {
 }
 
 func (f *fault) crashHosts(targets []*host, downtime time.Duration) bool {
+	return f.restartHosts(targets, (*host).cutPower, downtime)
+}
+
+func (f *fault) restartHosts(targets []*host, stopHost func(*host), downtime time.Duration) bool {
 	for _, target := range targets {
 		target.isReserved = true
-		target.cutPower()
+		stopHost(target)
 	}
 	f.holdFault(downtime)
 	for _, target := range targets {
@@ -182,7 +197,7 @@ func (f *fault) crashHosts(targets []*host, downtime time.Duration) bool {
 }
 
 func (f *fault) crashAllServers() bool {
-	hosts := slices.Concat(f.catalogs, f.listServerHosts())
+	hosts := slices.Concat(f.listCatalogHosts(), f.listServerHosts())
 	return f.crashHosts(f.pickHosts(hosts, len(hosts)), f.drawOutage())
 }
 

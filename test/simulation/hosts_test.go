@@ -3,17 +3,16 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
-	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
-	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
-	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
@@ -24,8 +23,6 @@ const (
 	tokenKey       = "simulation"
 )
 
-var catalogAddresses = []string{"catalog-0", "catalog-1", "catalog-2"}
-
 // host is a machine, which runs one process at a time.
 type host struct {
 	*simulation
@@ -34,6 +31,8 @@ type host struct {
 	process *virtual.Process
 	// boot starts the program in process.
 	boot func()
+	// afterPowerLoss may be nil.
+	afterPowerLoss func()
 	// isReserved means that a fault controls the host.
 	isReserved bool
 }
@@ -42,7 +41,7 @@ func (h *host) startProcess() {
 	h.logf("start %s", h.name)
 	h.process = h.StartProcess(h.name)
 	h.boot()
-	h.log.scheduleElection()
+	h.reportChange()
 }
 
 // cutPower kills the process, and loses or tears its unsynced writes.
@@ -52,14 +51,29 @@ func (h *host) cutPower() {
 		crashed.trap = nil
 		h.disks[index] = newDisk(crashed.Crash(h.Random))
 	}
+	if h.afterPowerLoss != nil {
+		h.afterPowerLoss()
+	}
+	h.killProcess()
+}
+
+func (h *host) killProcess() {
+	h.logf("kill %s", h.name)
 	h.process.Kill()
-	h.log.scheduleElection()
+	h.reportChange()
+}
+
+// reportChange lets the consensus cores react promptly if the host is a catalog replica.
+func (h *host) reportChange() {
+	if slices.Contains(catalogAddresses, h.name) {
+		h.clock.accelerateTicks()
+	}
 }
 
 func (h *host) setPaused(isPaused bool) {
 	h.logf("set %s paused=%t", h.name, isPaused)
 	h.process.SetPaused(isPaused)
-	h.log.scheduleElection()
+	h.reportChange()
 }
 
 func (s *simulation) connectProcess(process *virtual.Process, role rpc.Role) (rpc.Caller, *catalogclient.Client) {
@@ -67,45 +81,22 @@ func (s *simulation) connectProcess(process *virtual.Process, role rpc.Role) (rp
 	return caller, catalogclient.New(process, caller, catalogAddresses, catalogTimeout)
 }
 
-func (s *simulation) addCatalog(index int) {
-	added := &host{simulation: s, name: catalogAddresses[index], disks: []*disk{newDisk(storetest.NewDisk())}}
-	added.boot = func() {
-		process, machine := added.process, openMachine(added.disks[0])
-		process.AfterExit = func() { _ = machine.Close() }
-		caller, _ := s.connectProcess(process, rpc.RoleServer)
-		server := catalogserver.New(catalogserver.Options{
-			Scheduler: process, Logger: s.newLogger(process), Machine: machine, Log: s.log.startReplica(index, process, machine),
-			Identity: rpc.Peer{Name: added.name, Role: rpc.RoleServer}, Caller: caller, TokenKey: auth.LeaseTokenKey(tokenKey),
-			Catalog:      catalogclient.New(process, caller, []string{added.name}, catalogTimeout),
-			PollInterval: s.pollInterval, MaxShardVersions: s.maxShardVersions, ReplicasPerStore: s.replicasPerStore,
-		})
-		s.startServer(process, server.RegisterHandlers, server.Run)
-	}
-	s.catalogs = append(s.catalogs, added)
-	added.startProcess()
-}
-
-// openMachine opens a catalog state. On an empty disk it applies the first log entry, which holds the settings.
-func openMachine(fileSystem vfs.FS) *state.Machine {
-	machine := mustSucceed(state.Open(state.Options{FS: fileSystem, Directory: "/state", CacheSize: 8 << 20}))
-	catalogserver.RegisterCommands(machine)
-	if index, _ := machine.GetApplied(); index == 0 {
-		panicOnError(
-			namespace.Initialize(context.Background(), state.NewDatabase(machine, state.NewLocalLog(machine)), getSettings()))
-	}
-	return machine
-}
-
-func (s *simulation) startServer(process *virtual.Process, registerHandlers func(*rpc.Mux), run func(context.Context)) {
+func (s *simulation) startServer(process *virtual.Process, run func(context.Context), registrations ...func(*rpc.Mux)) {
 	var mux rpc.Mux
-	registerHandlers(&mux)
+	rpc.Handle(&mux, protocol.GetNodeProgram, func(context.Context, *protocol.Empty) (*protocol.ProgramStatus, error) {
+		return &protocol.ProgramStatus{SupportedLevel: uint32(feature.SupportedLevel)}, nil
+	})
+	for _, registerHandlers := range registrations {
+		registerHandlers(&mux)
+	}
 	s.network.Listen(process, &mux)
 	process.Go(func() { run(context.Background()) })
 }
 
 type blockServer struct {
 	host
-	rack string
+	rack    string
+	witness *witness.Witness
 	// stores and views are parallel to disks.
 	stores []*store.Store
 	views  []*storeView
@@ -156,8 +147,19 @@ func (b *blockServer) startServices() {
 		Stores: stores, Name: b.name, Address: b.name, Rack: b.rack,
 		MaxBufferedKeys: b.maxBufferedKeys, MaxChunkSize: 8 * b.maxBufferedKeys,
 	})
-	b.startServer(process, server.RegisterHandlers, server.Run)
+	b.witness = witness.Open(witness.Options{
+		FS: b.disks[0], Directories: []string{storeDirectory}, Name: b.name, Random: process, Logger: logger,
+	})
+	b.startServer(process, server.Run, server.RegisterHandlers, b.registerWitnessHandlers)
 	b.watchStores(server)
+}
+
+// registerWitnessHandlers adds the methods that a catalog recovery calls. No simulated operator revokes an identity.
+func (b *blockServer) registerWitnessHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.SyncWitness, b.witness.Sync)
+	rpc.Handle(mux, protocol.GetSavedRevocations, func(context.Context, *protocol.Empty) (*protocol.RevocationList, error) {
+		return &protocol.RevocationList{}, nil
+	})
 }
 
 // watchStores shows the stores to the oracle now, and after every step that may have changed a row.

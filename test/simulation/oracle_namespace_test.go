@@ -41,6 +41,8 @@ type intent struct {
 	effects []effect
 	// isCommitted is what the log says, and isRefused what the client was told.
 	isCommitted, isRefused bool
+	// isLost means that trust-disk has discarded the commit.
+	isLost bool
 }
 
 // loggedAttempt is an attempt in a log entry.
@@ -60,7 +62,31 @@ type namespaceOracle struct {
 	intents map[uint64]*intent
 	clones  map[string]*intent
 	// trash holds the files that each directory had when it was last removed.
-	trash map[string]fileTable
+	trash   map[string]fileTable
+	undoLog []undoRecord
+}
+
+// undoRecord holds the state before the entry at logIndex, and the intents that the entry committed.
+type undoRecord struct {
+	logIndex uint64
+	files    fileTable
+	trash    map[string]fileTable
+	intents  []*intent
+}
+
+// rollBackHistory makes the state at retainedIndex the current one.
+func (n *namespaceOracle) rollBackHistory(retainedIndex uint64) {
+	files := n.getCurrent()
+	for index, record := range slices.Backward(n.undoLog) {
+		if record.logIndex <= retainedIndex {
+			break
+		}
+		files, n.trash, n.undoLog = record.files, record.trash, n.undoLog[:index]
+		for _, lost := range record.intents {
+			lost.isLost = true
+		}
+	}
+	n.history = append(n.history, files)
 }
 
 func (n *namespaceOracle) getCurrent() fileTable { return n.history[n.getCurrentIndex()] }
@@ -81,15 +107,16 @@ func (n *namespaceOracle) checkEntry(attempts ...loggedAttempt) {
 	for _, file := range n.reference.listFiles("/") {
 		actual[file.Path] = fileState{file.Version, n.protection.loadVersion(file.Version, file.Root).content}
 	}
+	undo := undoRecord{logIndex: n.log.lastIndex, files: n.getCurrent(), trash: maps.Clone(n.trash)}
 	n.history = append(n.history, actual)
-	commitCount := 0
 	for _, logged := range attempts {
 		if n.applyAttempt(logged, expected) {
-			commitCount++
+			undo.intents = append(undo.intents, logged.intent)
 		}
 	}
-	n.countEventIf(commitCount > 1, eventPatchesCombined)
-	n.countEventIf(commitCount > 0 && n.isMarking, eventCommitDuringMark)
+	n.undoLog = append(n.undoLog, undo)
+	n.countEventIf(len(undo.intents) > 1, eventPatchesCombined)
+	n.countEventIf(len(undo.intents) > 0 && n.isMarking, eventCommitDuringMark)
 	if len(expected) != len(actual) {
 		n.Failf("the files are %v, expected %v", slices.Sorted(maps.Keys(actual)), slices.Sorted(maps.Keys(expected)))
 	}
@@ -126,7 +153,7 @@ func (n *namespaceOracle) applyAttempt(logged loggedAttempt, expected fileTable)
 
 // checkOutcome compares what a client was told with the log.
 func (n *namespaceOracle) checkOutcome(subject *intent, err error) {
-	if errors.Is(err, cowstore.ErrOutcomeUnknown) {
+	if errors.Is(err, cowstore.ErrOutcomeUnknown) || subject.isLost {
 		return
 	}
 	if subject.isRefused = err != nil; subject.isRefused == subject.isCommitted {

@@ -146,6 +146,26 @@ func (p *protectionOracle) refresh() {
 	})
 }
 
+// skipEras ends every lease, forgets the versions that a rollback has lost, and protects those that it has restored.
+func (p *protectionOracle) skipEras(eraCount uint64) {
+	for _, lease := range p.leases {
+		p.expiryTimes[lease.user] = p.Now()
+	}
+	clear(p.leases)
+	p.leaseCount += block.LeaseID(eraCount * block.CounterStride)
+	for _, record := range p.blocks {
+		record.referenceCount = 0
+	}
+	p.unpurgedVersions = nil
+	for _, root := range readReference(p.reference, listUnpurgedVersions) {
+		version := p.versions[root.Version]
+		p.unpurgedVersions = append(p.unpurgedVersions, version)
+		for _, record := range version.blocks {
+			record.referenceCount++
+		}
+	}
+}
+
 func (p *protectionOracle) extendProtection(records []*blockRecord) {
 	retainUntil := p.Now() + getSettings().GracePeriod
 	for _, record := range records {

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
@@ -29,6 +31,7 @@ const (
 	commandFinishClone   = 32
 	commandBeginCycle    = 64
 	commandRecordShard   = 66
+	commandRaiseLevel    = 170
 )
 
 // oracle checks the promises. It sees each committed log entry, each executed request and each change of a store's
@@ -36,6 +39,7 @@ const (
 type oracle struct {
 	*recorder
 	reference  *reference
+	log        *logOracle
 	protection *protectionOracle
 	storage    *storageOracle
 	namespace  *namespaceOracle
@@ -45,8 +49,12 @@ type oracle struct {
 	markStartTime time.Duration
 }
 
-func newOracle(recorder *recorder) *oracle {
-	o := &oracle{recorder: recorder, reference: newReference()}
+func newOracle(recorder *recorder, level feature.Level) *oracle {
+	o := &oracle{recorder: recorder, reference: newReference(level)}
+	o.log = &logOracle{
+		oracle: o, entries: map[uint64]logEntry{}, leaders: map[uint64]string{}, firstWitnessIndex: math.MaxUint64,
+	}
+	o.log.lastIndex, _ = o.reference.machine.GetApplied()
 	o.protection = newProtectionOracle(o)
 	o.storage = &storageOracle{oracle: o, freedCycles: map[block.Key]uint64{}, removals: map[string]*removalRecord{}}
 	o.namespace = &namespaceOracle{
@@ -59,8 +67,16 @@ func newOracle(recorder *recorder) *oracle {
 	return o
 }
 
-func (o *oracle) applyEntry(index uint64, command []byte) {
-	applyBatch(o.reference.machine, index, [][]byte{command})
+func (o *oracle) applyEntry(index uint64, command, metadata []byte) {
+	// A sync discards the overwritten rows, which slow down scans.
+	const syncInterval = 512
+	o.reference.machine.Apply(index, [][]byte{command}, metadata)
+	if index%syncInterval == 0 {
+		panicOnError(o.reference.machine.Sync())
+	}
+	if len(command) == 0 {
+		return
+	}
 	switch body := command[1:]; command[0] {
 	case commandOpenLease:
 		o.protection.openLease(decodeMessage[catalogpb.Caller](body).User)
@@ -85,6 +101,8 @@ func (o *oracle) applyEntry(index uint64, command []byte) {
 		})
 	case commandBeginCycle, commandRecordShard:
 		o.observeMarking()
+	case commandRaiseLevel:
+		o.log.irrevocableIndex = index
 	}
 }
 
@@ -113,6 +131,8 @@ func (o *oracle) observeExchange(exchange virtual.Exchange) {
 		o.countEventIf(errors.Is(exchange.Err, errcode.Aborted), eventDeadPutRefused)
 		o.countEventIf(errors.Is(exchange.Err, errcode.StaleRoute), eventStalePutRefused)
 		o.countEventIf(errors.Is(exchange.Err, errcode.NoSpace), eventFullPutRefused)
+	case method == protocol.SetServerState.Descriptor && exchange.Err == nil:
+		o.log.irrevocableIndex = o.log.lastIndex
 	case method == protocol.ScanShard.Descriptor:
 		o.countEventIf(errors.Is(exchange.Err, errcode.Conflict), eventLateScanRefused)
 	case method == protocol.Merge.Descriptor && exchange.Err == nil:
@@ -132,8 +152,9 @@ type reference struct {
 	collector *gc.Service
 }
 
-func newReference() *reference {
+func newReference(level feature.Level) *reference {
 	machine := openMachine(vfs.NewMem())
+	initializeMachine(machine, level)
 	database := state.NewDatabase(machine, state.NewLocalLog(machine))
 	return &reference{
 		machine: machine, database: database,

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -42,9 +43,15 @@ func (s *simulation) checkRecovery() {
 	for _, path := range slices.Sorted(maps.Keys(s.oracle.namespace.getCurrent())) {
 		reader.requireSuccess("read "+path, func(o *operation) error { return o.readFile(path, 0) })
 	}
-	for _, replica := range s.log.replicas {
-		replica.catchUp()
+	for _, catalog := range s.catalogs {
+		if r := catalog.replica; catalog.isMember() {
+			r.process.Go(func() {
+				panicOnError(r.awaitEngine(context.Background(), errcode.NoQuorum, r.engine.Read))
+				s.oracle.log.compareState(catalog.name, r.machine)
+			})
+		}
 	}
+	s.control.Sleep(time.Minute)
 }
 
 func (c *client) requireSuccess(description string, run func(*operation) error) {

@@ -12,15 +12,15 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
 
 const (
-	catalogCount = 3
-	clientCount  = 4
-	blockSize    = block.MinSize
+	clientCount = 4
+	blockSize   = block.MinSize
 	// reclamationDeadline is promise 4.
 	reclamationDeadline = 24 * time.Hour
 )
@@ -32,15 +32,25 @@ type simulation struct {
 	// control runs the fault injector and the operator. No fault affects it.
 	control  *virtual.Process
 	operator *catalogclient.Client
-	log      *replicatedLog
+	clock    *consensusClock
 	oracle   *oracle
 
-	catalogs     []*host
+	catalogs     []*catalogHost
 	blockServers []*blockServer
 	clients      []*client
 	triggers     []*trigger
 
+	// One fault at a time damages the catalog's disks, and one changes its membership.
+	isDamagingCatalog, isResizingCatalog bool
+	// leavingCatalog names the replica that the operator is removing, if any.
+	leavingCatalog string
+	// mayNeedOverride means that the last damage to the catalog left no majority of its disks intact.
+	mayNeedOverride bool
+
 	// These options vary between seeds.
+	initialLevel                      feature.Level
+	foundingCatalogCount, maxLogSize  int
+	rejoinTimeout                     time.Duration
 	pollInterval                      time.Duration
 	maxShardVersions, maxBufferedKeys int
 	rackCount, replicasPerStore       int
@@ -67,18 +77,22 @@ func runSeed(seed uint64, logOutput io.Writer) (*recorder, error) {
 	s.replicasPerStore = pickRandom(s.Random, 4, 4, 8)
 	s.rackCount = pickRandom(s.Random, 1, 3, 4)
 	s.faultDeadline = s.DrawDuration(10*time.Hour, 26*time.Hour)
+	s.initialLevel = pickRandom(s.Random, feature.Level1, feature.Level2, feature.Level2, feature.Level2)
+	s.foundingCatalogCount = pickRandom(s.Random, 1, 3, 3, 3)
+	s.maxLogSize = pickRandom(s.Random, 32<<10, 128<<10)
+	s.rejoinTimeout = pickRandom(s.Random, 300*time.Millisecond, 3*time.Second)
 	s.network = virtual.NewNetwork(s.World, s.DrawDuration(time.Millisecond, 50*time.Millisecond), s.observeExchange)
 	s.control = s.StartProcess("control")
 	_, s.operator = s.connectProcess(s.control, rpc.RoleAdmin)
-	s.oracle = newOracle(s.recorder)
+	s.oracle = newOracle(s.recorder, s.initialLevel)
 	defer s.oracle.reference.machine.Close()
-	s.log = &replicatedLog{simulation: s}
+	s.clock = s.startConsensusClock()
 	return s.recorder, s.Run(s.control, s.runPhases)
 }
 
 func (s *simulation) runPhases() {
-	for index := range catalogCount {
-		s.addCatalog(index)
+	for range s.foundingCatalogCount {
+		s.addCatalog()
 	}
 	for range 4 + s.Random.IntN(3) {
 		s.addBlockServer()
@@ -92,6 +106,10 @@ func (s *simulation) runPhases() {
 			s.oracle.protection.refresh()
 		}
 	})
+	s.control.Go(s.superviseCatalog)
+	if s.initialLevel < feature.SupportedLevel {
+		s.control.Go(s.finalizeUpgrade)
+	}
 	sched.RunAll(context.Background(), s.control, s.runWorkload, s.injectFaults)
 	s.checkRecovery()
 }
@@ -137,6 +155,10 @@ func pickRandom[T any](random *rand.Rand, choices ...T) T { return choices[rando
 
 func removeElement[T comparable](elements []T, removed T) []T {
 	return slices.DeleteFunc(elements, func(element T) bool { return element == removed })
+}
+
+func countMatches[T any](elements []T, matches func(T) bool) int {
+	return len(elements) - len(slices.DeleteFunc(slices.Clone(elements), matches))
 }
 
 // action is a named fault or operation, with its relative frequency.

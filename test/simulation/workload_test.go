@@ -72,6 +72,7 @@ func (s *simulation) addClient() *client {
 		caller, _ := s.connectProcess(added.process, rpc.RoleAdmin)
 		added.library = mustSucceed(cowstore.Dial(context.Background(), cowstore.Config{Catalogs: catalogAddresses},
 			cowstore.WithRuntime(added.process, caller), cowstore.WithLogger(s.newLogger(added.process)),
+			cowstore.WithTimeout(pickRandom(s.Random, catalogTimeout, catalogTimeout, catalogTimeout, 15*time.Minute)),
 			cowstore.WithCacheSize(pickRandom[int64](s.Random, 0, 0, 16*blockSize))))
 	}
 	s.clients = append(s.clients, added)

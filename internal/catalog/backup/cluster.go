@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -11,8 +12,9 @@ import (
 
 // Cluster implements core.Cluster on a replica's state.
 type Cluster struct {
-	Machine *state.Machine
-	Client  Client
+	Scheduler sched.Scheduler
+	Machine   *state.Machine
+	Client    Client
 }
 
 // ListBlockServers implements core.Cluster.

@@ -39,6 +39,7 @@ type Survey struct {
 	client Client
 	// level is the highest feature level of the state and the servers, because a level never falls.
 	level      feature.Level
+	scheduler  sched.Scheduler
 	membership *consensuspb.Membership
 	// isPolled is keyed by address, and witnessStates by name.
 	isPolled      map[string]bool
@@ -55,7 +56,7 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 		return nil, err
 	}
 	s := &Survey{
-		SilentAddresses: []string{}, client: c.Client, membership: metadata.Membership,
+		SilentAddresses: []string{}, scheduler: c.Scheduler, client: c.Client, membership: metadata.Membership,
 		level: level, isPolled: map[string]bool{}, witnessStates: map[string]*protocol.WitnessState{},
 	}
 	var addresses []string
@@ -90,7 +91,7 @@ type serverAnswer struct {
 // pollServers polls those of addresses that have not been polled, and returns their number.
 func (s *Survey) pollServers(ctx context.Context, addresses []string) int {
 	var answers []*serverAnswer
-	group, caller := sched.NewGroup(sched.System, maxConcurrentPolls), s.client.Caller
+	group, caller := sched.NewGroup(s.scheduler, maxConcurrentPolls), s.client.Caller
 	for _, address := range addresses {
 		if s.isPolled[address] {
 			continue
@@ -98,7 +99,7 @@ func (s *Survey) pollServers(ctx context.Context, addresses []string) int {
 		answer := &serverAnswer{address: address}
 		s.isPolled[address], answers = true, append(answers, answer)
 		group.Go(func() error {
-			ctx, cancel := context.WithTimeout(ctx, s.client.Timeout)
+			ctx, cancel := s.scheduler.WithTimeout(ctx, s.client.Timeout)
 			defer cancel()
 			answer.revision, _ = protocol.GetSeenRevision.Call(ctx, caller, address, &protocol.Empty{})
 			answer.revocations, _ = protocol.GetSavedRevocations.Call(ctx, caller, address, &protocol.Empty{})
@@ -179,7 +180,7 @@ func (s *Survey) AnnounceEra(ctx context.Context, membership *consensuspb.Member
 		request := &protocol.SyncWitnessRequest{
 			Record: record, ProcessId: s.witnessStates[witness.Name].ProcessId, IsNewEra: true,
 		}
-		callContext, cancel := context.WithTimeout(ctx, s.client.Timeout)
+		callContext, cancel := s.scheduler.WithTimeout(ctx, s.client.Timeout)
 		stored, err := protocol.SyncWitness.Call(callContext, s.client.Caller, witness.Address, request)
 		cancel()
 		if !proto.Equal(stored.GetRecord(), record) {

@@ -17,7 +17,7 @@ const defaultCallTimeout = time.Minute
 // Packet describes a request or a response. An address is the name of a process.
 type Packet struct {
 	Source, Destination string
-	// Method is nil in a test of connectivity.
+	// Method is nil for SendMessage.
 	Method     *rpc.Descriptor
 	IsResponse bool
 }
@@ -78,16 +78,41 @@ func (n *Network) DrawLatency() time.Duration {
 	return n.maxLatency - time.Duration(n.world.Random.Int64N(int64(n.maxLatency*9/10)))
 }
 
-// IsConnected reports whether packets can pass in both directions between two addresses.
-func (n *Network) IsConnected(first, second string) bool {
+// SendMessage runs deliver in a task of destination, unless a rule loses the message. A rule may also repeat it.
+func (n *Network) SendMessage(source, destination *Process, deliver func()) {
+	packet, startTask := Packet{Source: source.Name, Destination: destination.Name}, func() { destination.Go(deliver) }
+	if n.schedulePacket(packet, startTask) {
+		n.scheduleDuplicates(packet, startTask)
+	}
+}
+
+// schedulePacket returns false if a rule loses the packet.
+func (n *Network) schedulePacket(packet Packet, deliver func()) bool {
+	delay := n.DrawLatency()
 	for _, rule := range n.Rules {
-		if rule.LossProbability == 1 &&
-			(rule.Matches(Packet{Source: first, Destination: second}) ||
-				rule.Matches(Packet{Source: second, Destination: first})) {
+		if !rule.Matches(packet) {
+			continue
+		}
+		if n.world.DrawBool(rule.LossProbability) {
+			rule.HitCount++
 			return false
 		}
+		if rule.MaxDelay > 0 {
+			rule.HitCount++
+			delay += n.world.DrawDuration(time.Millisecond, rule.MaxDelay)
+		}
 	}
+	n.world.Schedule(delay, deliver)
 	return true
+}
+
+func (n *Network) scheduleDuplicates(packet Packet, deliver func()) {
+	for _, rule := range n.Rules {
+		if rule.Matches(packet) && n.world.DrawBool(rule.DuplicationProbability) {
+			rule.HitCount++
+			n.world.Schedule(n.world.DrawDuration(time.Millisecond, 10*time.Hour), deliver)
+		}
+	}
 }
 
 type caller struct {
@@ -135,24 +160,9 @@ func (c *caller) Call(
 }
 
 func (c *call) transmitPacket(packet Packet, deliver func()) {
-	delay := c.DrawLatency()
-	for _, rule := range c.Rules {
-		if !rule.Matches(packet) {
-			continue
-		}
-		if c.world.DrawBool(rule.LossProbability) {
-			rule.HitCount++
-			if c.world.DrawBool(0.3) {
-				c.resetConnection()
-			}
-			return
-		}
-		if rule.MaxDelay > 0 {
-			rule.HitCount++
-			delay += c.world.DrawDuration(time.Millisecond, rule.MaxDelay)
-		}
+	if !c.schedulePacket(packet, deliver) && c.world.DrawBool(0.3) {
+		c.resetConnection()
 	}
-	c.world.Schedule(delay, deliver)
 }
 
 func (c *call) serveRequest() {
@@ -166,13 +176,8 @@ func (c *call) serveRequest() {
 		Source: c.request.Destination, Destination: c.request.Source, Method: c.request.Method, IsResponse: true,
 	}
 	c.transmitPacket(reply, func() { c.deliverAnswer(response, err) })
-	for _, rule := range c.Rules {
-		if err == nil && rule.Matches(c.request) && c.world.DrawBool(rule.DuplicationProbability) {
-			rule.HitCount++
-			c.world.Schedule(c.world.DrawDuration(time.Millisecond, 10*time.Hour), func() {
-				c.server.process.Go(func() { _, _ = c.executeRequest() })
-			})
-		}
+	if err == nil {
+		c.scheduleDuplicates(c.request, func() { c.server.process.Go(func() { _, _ = c.executeRequest() }) })
 	}
 }
 

@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// overrideTimeout bounds one trust-disk command.
+const overrideTimeout = 10 * time.Minute
+
+// superviseCatalog is the operator who runs trust-disk when the catalog has stopped, but only if R14 lets it wait. From
+// every other fault, it must recover unattended.
+func (s *simulation) superviseCatalog() {
+	log, isIncomplete := s.oracle.log, false
+	for {
+		s.control.Sleep(operatorInterval)
+		if s.Now() < s.faultDeadline && (len(s.catalogs[0].oldDisks) == 0 || s.DrawBool(0.03)) {
+			s.saveOldDisks()
+		}
+		hasStopped := s.Now()-log.entries[log.lastIndex].applyTime > operatorInterval
+		mayWait := isIncomplete || s.mayNeedOverride && s.hasCatalogDamage() || s.hasLostWitnessMajority()
+		isReserved := slices.ContainsFunc(s.catalogs, func(catalog *catalogHost) bool { return catalog.isReserved })
+		if hasStopped && mayWait && !isReserved {
+			isIncomplete = s.trustDisk(s.findHighestMember(nil)) != nil
+		}
+	}
+}
+
+// hasLostWitnessMajority reports whether half of the witnesses have been shut down or have lost their record.
+func (s *simulation) hasLostWitnessMajority() bool {
+	return len(s.oracle.log.membership.ListMissingWitnesses(func(name string) bool {
+		return slices.ContainsFunc(s.blockServers, func(server *blockServer) bool {
+			return server.name == name && len(server.disks) > 0 &&
+				mustSucceed(server.witness.Sync(context.Background(), &protocol.SyncWitnessRequest{})).Record != nil
+		})
+	})) > 0
+}
+
+// trustDisk follows the documented procedure, with all replicas but target powered off.
+func (s *simulation) trustDisk(target *catalogHost) error {
+	for _, catalog := range s.catalogs {
+		if catalog.isReserved = true; catalog != target {
+			catalog.cutPower()
+		}
+	}
+	s.clock.accelerateTicks()
+	ctx, cancel := s.control.WithTimeout(context.Background(), overrideTimeout)
+	defer cancel()
+	caller, _ := s.connectProcess(s.control, rpc.RoleAdmin)
+	request := &protocol.CatalogReplicaRequest{Name: target.name, Force: s.hasLostWitnessMajority()}
+	_, err := protocol.TrustCatalogDisk.Call(ctx, caller, target.name, request)
+	s.logf("trust-disk %v: error=%v", request, err)
+	if errors.Is(err, errcode.NoResponse) || errors.Is(err, errcode.OutcomeUnknown) {
+		// The command must not continue once the others run.
+		target.killProcess()
+		target.startProcess()
+	}
+	for _, catalog := range s.catalogs {
+		if catalog.isReserved = false; catalog != target {
+			catalog.damageIndex = s.oracle.log.lastIndex
+			catalog.startProcess()
+		}
+	}
+	if readReference(s.oracle.reference, gc.IsRestorePending) {
+		s.control.Go(s.resumeCollection)
+	}
+	return err
+}
+
+// resumeCollection ends a restore. The guide requires every block server to run first.
+func (s *simulation) resumeCollection() {
+	isDown := func(node *protocol.NodeStatus) bool { return !node.Up }
+	for readReference(s.oracle.reference, gc.IsRestorePending) {
+		s.control.Sleep(2 * operatorInterval)
+		ctx := context.Background()
+		status, err := catalogclient.Call(ctx, s.operator, protocol.GetStatus, &protocol.Empty{})
+		if err == nil && !slices.ContainsFunc(status.Nodes, isDown) {
+			// The loop repeats a command that fails.
+			_, _ = catalogclient.Call(ctx, s.operator, protocol.RecordVerification, &protocol.Empty{})
+			_, _ = catalogclient.Call(ctx, s.operator, protocol.ConfigureGC, &protocol.ConfigureGCRequest{Paused: new(false)})
+		}
+	}
+}
