@@ -88,6 +88,7 @@ func (p *protectionOracle) recordPut(request *protocol.PutBlocksRequest, payload
 		if !bytes.Equal(record.data, data) {
 			p.Failf("R1: block %s was stored with two contents", key)
 		}
+		p.storage.putKeys[block.StoreID(request.Store)] = append(p.storage.putKeys[block.StoreID(request.Store)], key)
 		record.stores = append(removeElement(record.stores, request.Store), request.Store)
 	}
 }
@@ -100,7 +101,11 @@ func (p *protectionOracle) openLease(user string) {
 func (p *protectionOracle) renewLease(request *protocol.RenewLeaseRequest) {
 	lease, current := p.leases[block.LeaseID(request.Lease)], getSettings()
 	isRecent := request.ObservedEpoch+current.CountEpochs(current.LeaseTTL) >= readReference(p.reference, namespace.GetEpoch)
-	if lease != nil && request.Sequence > lease.sequence && isRecent &&
+	if lease == nil || request.Sequence <= lease.sequence || !isRecent {
+		return
+	}
+	// A lease that has ended within lease_ttl fails the next refresh in any case.
+	if p.Now()-lease.renewalTime < current.LeaseTTL ||
 		!hasEnded(readReference(p.reference, namespace.GetFrontier), block.LeaseID(request.Lease)) {
 		lease.sequence, lease.renewalTime = request.Sequence, p.Now()
 	}

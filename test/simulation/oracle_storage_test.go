@@ -18,6 +18,8 @@ type storageOracle struct {
 	views []*storeView
 	// freedCycles holds the lowest cycle whose sweep freed each block on any store.
 	freedCycles map[block.Key]uint64
+	// putKeys holds the blocks that each store has acknowledged since its last inspection.
+	putKeys map[block.StoreID][]block.Key
 	// removals is indexed by server name.
 	removals map[string]*removalRecord
 	// damages are the faults that have destroyed data and have not been repaired.
@@ -64,6 +66,7 @@ func (s *storageOracle) inspectStores(views []*storeView, stores []*store.Store)
 		for _, replica := range stores[index].ListReplicas() {
 			current[replica.Partition] = s.inspectReplica(view, stores[index], replica, previous[replica.Partition])
 		}
+		delete(s.putKeys, stores[index].ID())
 		lostKeys = append(lostKeys, s.replaceReplicas(view, current)...)
 	}
 	slices.SortFunc(lostKeys, block.Key.Compare)
@@ -103,10 +106,10 @@ func (s *storageOracle) inspectReplica(
 	server := view.server
 	areSuspectsIntact := view.hasTransientErrors &&
 		!slices.ContainsFunc(s.damages, func(damage *damageRecord) bool { return damage.server == server })
-	summary := replicaSummary{replica.Incarnation, replica.SweepState.Cycle, replica.BlockCount, replica.MissingCount}
+	summary := summarizeReplica(replica)
 	if old == nil {
 		old = &replicaView{freedCycles: map[block.Key]uint64{}}
-	} else if old.summary == summary {
+	} else if old.summary == summary || s.addPutRows(server, s.putKeys[source.ID()], replica, old) {
 		return old
 	}
 	current := &replicaView{summary: summary, rows: make(map[block.Key]bool, len(old.rows)), freedCycles: old.freedCycles}
@@ -132,6 +135,30 @@ func (s *storageOracle) inspectReplica(
 		}
 	}
 	return current
+}
+
+func summarizeReplica(replica store.Replica) replicaSummary {
+	return replicaSummary{replica.Incarnation, replica.SweepState.Cycle, replica.BlockCount, replica.MissingCount}
+}
+
+// addPutRows updates view without a listing, and returns true, if putKeys explain the whole change of the summary.
+func (s *storageOracle) addPutRows(server string, putKeys []block.Key, replica store.Replica, view *replicaView) bool {
+	added := map[block.Key]bool{}
+	for _, key := range putKeys {
+		if _, hasRow := view.rows[key]; !hasRow && key.Partition == replica.Partition {
+			added[key] = true
+		}
+	}
+	expected := view.summary
+	if expected.blockCount += int64(len(added)); expected != summarizeReplica(replica) {
+		return false
+	}
+	view.summary = expected
+	for key := range added {
+		view.rows[key] = true
+		s.checkNotSwept(server, key, replica.SweepState, view)
+	}
+	return true
 }
 
 func (s *storageOracle) recordFree(server string, key block.Key, replica *replicaView) {

@@ -56,7 +56,10 @@ func newOracle(recorder *recorder, level feature.Level) *oracle {
 	}
 	o.log.lastIndex, _ = o.reference.machine.GetApplied()
 	o.protection = newProtectionOracle(o)
-	o.storage = &storageOracle{oracle: o, freedCycles: map[block.Key]uint64{}, removals: map[string]*removalRecord{}}
+	o.storage = &storageOracle{
+		oracle: o, freedCycles: map[block.Key]uint64{}, removals: map[string]*removalRecord{},
+		putKeys: map[block.StoreID][]block.Key{},
+	}
 	o.namespace = &namespaceOracle{
 		oracle:  o,
 		history: []fileTable{{}},
