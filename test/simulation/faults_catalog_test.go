@@ -99,8 +99,8 @@ func (f *fault) pickVictims() []*catalogHost {
 // damageCatalogDisks gives any number of replicas an old or empty disk, often while the others are unreachable.
 func (f *fault) damageCatalogDisks() bool {
 	victims := f.pickVictims()
-	if len(victims) < len(f.catalogs) && !f.hasCatalogDamage() && f.DrawBool(0.7) {
-		f.control.Go(func() { f.isolateCatalogs(victims, f.DrawDuration(5*time.Minute, time.Hour)) })
+	if isAdmitted, _ := f.admitCatalogDamage(victims); isAdmitted && f.DrawBool(0.7) {
+		f.control.Go(func() { f.isolateCatalogs(victims, f.DrawDuration(5*time.Minute, 30*time.Minute)) })
 		f.holdFault(f.DrawDuration(time.Second, 10*time.Minute))
 	}
 	isAdmitted, mayReboot := f.admitCatalogDamage(victims)

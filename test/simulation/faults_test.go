@@ -77,7 +77,7 @@ var faults = []action[func(*fault) bool]{
 
 // catalogFaults are enabled together, because a recovery is hardest after a change of the membership.
 var catalogFaults = []action[func(*fault) bool]{
-	{"resized catalog", 3, (*fault).resizeCatalog},
+	{"resized catalog", 2, (*fault).resizeCatalog},
 	{"old or empty catalog disks", 5, (*fault).damageCatalogDisks},
 	{"replaced catalog machine", 1, (*fault).replaceCatalogMachine},
 }
@@ -92,15 +92,20 @@ var criticalMethods = []*rpc.Descriptor{
 
 // injectFaults returns once every fault has been undone. Each seed uses its own subset and rate of faults, because
 // some bugs need much of one fault and others need the absence of one.
-func (s *simulation) injectFaults(context.Context) {
+func (s *simulation) injectFaults(ctx context.Context) {
 	var enabled []action[func(*fault) bool]
 	for _, index := range s.Random.Perm(len(faults))[:len(faults)/pickRandom(s.Random, 1, 2, 4)] {
 		enabled = append(enabled, faults[index])
 	}
-	if s.DrawBool(0.5) {
-		enabled = append(enabled, catalogFaults...)
-	}
-	meanGap := s.DrawDuration(8*time.Minute, 45*time.Minute)
+	meanGap, hasCatalogFaults := s.DrawDuration(8*time.Minute, 45*time.Minute), s.DrawBool(0.5)
+	sched.RunAll(ctx, s.control, func(context.Context) { s.injectSeries(enabled, meanGap) }, func(context.Context) {
+		if hasCatalogFaults {
+			s.injectSeries(catalogFaults, s.DrawDuration(15*time.Minute, time.Hour))
+		}
+	})
+}
+
+func (s *simulation) injectSeries(enabled []action[func(*fault) bool], meanGap time.Duration) {
 	group := sched.NewGroup(s.control, 0)
 	for s.Now() < s.faultDeadline {
 		group.Go(func() error {
