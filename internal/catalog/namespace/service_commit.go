@@ -64,6 +64,9 @@ func (s *Service) screenCommit(command *catalogpb.Commit) (refusal *protocol.Com
 		return nil
 	}
 	s.options.Database.SimulateCommand(feature.Level2, func(tx *state.Tx) {
+		if GetEpoch(tx) == 0 {
+			return // The replica has an empty disk, and so no root directory.
+		}
 		result := executeCommit(tx, command.Caller, command.Request, nil)
 		if code := errcode.Classify(result.Refusal.Decode()); code == errcode.LimitExceeded || code == errcode.Corrupt {
 			refusal = result
