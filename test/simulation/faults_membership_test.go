@@ -51,7 +51,9 @@ func (f *fault) pickCatalog(isMember bool) *catalogHost {
 }
 
 // changeMembership repeats method until target has joined or left.
-func (f *fault) changeMembership(method rpc.Method[protocol.CatalogReplicaRequest, protocol.Empty], target *catalogHost) {
+func (f *fault) changeMembership(
+	method rpc.Method[protocol.CatalogReplicaRequest, protocol.Empty], target *catalogHost,
+) {
 	request, wasMember := &protocol.CatalogReplicaRequest{Name: target.name, Address: target.name}, target.isMember()
 	// A removal could turn a damaged minority into a majority.
 	for wasMember && f.hasCatalogDamage() && f.Now() < f.faultDeadline {

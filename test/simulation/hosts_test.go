@@ -157,7 +157,9 @@ func (b *blockServer) startServices() {
 // registerWitnessHandlers adds the methods that a catalog recovery calls. No simulated operator revokes an identity.
 func (b *blockServer) registerWitnessHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.SyncWitness, b.witness.Sync)
-	rpc.Handle(mux, protocol.GetSavedRevocations, func(context.Context, *protocol.Empty) (*protocol.RevocationList, error) {
+	rpc.Handle(mux, protocol.GetSavedRevocations, func(
+		context.Context, *protocol.Empty,
+	) (*protocol.RevocationList, error) {
 		return &protocol.RevocationList{}, nil
 	})
 }

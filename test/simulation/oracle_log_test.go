@@ -57,7 +57,8 @@ func (l *logOracle) checkBatch(name string, firstIndex uint64, commands [][]byte
 
 func (l *logOracle) recordMetadata(encoded []byte) {
 	l.irrevocableIndex = l.lastIndex
-	if membership := mustSucceed(consensuspb.DecodeMetadata(encoded)).Membership; membership.Index > l.membership.GetIndex() {
+	membership := mustSucceed(consensuspb.DecodeMetadata(encoded)).Membership
+	if membership.Index > l.membership.GetIndex() {
 		l.logf("membership %v", membership)
 		l.witnessedIndex, l.membership = l.membership.GetIndex(), membership
 		if len(membership.Witnesses) > 0 {
