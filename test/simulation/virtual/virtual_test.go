@@ -76,5 +76,18 @@ func TestOneWayPartitionExecutesTheRequestAndLosesTheResponse(t *testing.T) {
 	}))
 	require.ErrorIs(t, err, errcode.NoResponse)
 	require.Equal(t, 1, executionCount)
-	require.False(t, network.IsConnected(client.Name, server.Name))
+}
+
+func TestOneWayPartitionLosesMessagesInOneDirection(t *testing.T) {
+	world := NewWorld(1)
+	network := NewNetwork(world, time.Millisecond, func(Exchange) {})
+	first, second := world.StartProcess("first"), world.StartProcess("second")
+	network.Rules = []*Rule{{LossProbability: 1, Matches: func(packet Packet) bool { return packet.Source == "first" }}}
+	var receivers []string
+	require.NoError(t, world.Run(first, func() {
+		network.SendMessage(first, second, func() { receivers = append(receivers, "second") })
+		network.SendMessage(second, first, func() { receivers = append(receivers, "first") })
+		first.Sleep(time.Second)
+	}))
+	require.Equal(t, []string{"first"}, receivers)
 }
