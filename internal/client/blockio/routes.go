@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// maxCachedRoutes bounds the route cache to about 16 MiB on a cluster of any size.
-	maxCachedRoutes = 32 << 10
+	// routeCacheSize is in bytes, and holds about 32,000 routes.
+	routeCacheSize = 16 << 20
 	// requestsPerTable GetRoutes calls show that a client reads widely enough to repay the download of the
 	// whole route table.
 	requestsPerTable = 8
@@ -61,7 +61,7 @@ func newRouteCache(lifetime context.Context, scheduler sched.Scheduler, catalog 
 		lifetime:  lifetime,
 		scheduler: scheduler,
 		catalog:   catalog,
-		routes:    lru.New[block.PartitionID, cachedRoute](maxCachedRoutes, nil),
+		routes:    lru.New[block.PartitionID, cachedRoute](routeCacheSize, nil),
 		pending:   map[block.PartitionID]*routeRequest{},
 
 		staleTime:     scheduler.Now() - routeRefreshInterval,
