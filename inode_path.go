@@ -10,7 +10,8 @@ import (
 // JoinInodePath returns a path that names relativePath below a directory's FileInfo.Inode, wherever that directory is
 // when the catalog evaluates the path. An empty relativePath names the inode itself, which may then be a file. Every
 // call accepts such a path. Grants and quotas apply to the current absolute path, which results report. If the inode
-// has been deleted, the call fails with ErrStale.
+// has been deleted, the call fails with ErrStale. That of a file which was renamed over another one names the
+// destination until the retention ends.
 func JoinInodePath(inode uint64, relativePath string) string {
 	return limits.JoinInodePath(inode, relativePath)
 }

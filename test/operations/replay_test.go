@@ -142,7 +142,7 @@ func (f *fixture) recordEntries() []recordedEntry {
 	require.NoError(f.t, f.KillNode(f.t.Context(), leader.Name))
 	log, contents, err := raftlog.Open(raftlog.Options{
 		FS: vfs.Default, Directory: filepath.Join(leader.DataDirectory, "raft"),
-		MarkerFS: vfs.NewMem(), Owner: raftlog.NewOwner(leader.ClusterID, leader.Name),
+		MarkerFS: vfs.NewMem(), Owner: raftlog.NewOwner(leader.ClusterID, leader.Name), SegmentSize: 1 << 20,
 	})
 	require.NoError(f.t, err)
 	defer log.Close()

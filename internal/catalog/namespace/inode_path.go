@@ -13,12 +13,18 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// maxSuccessorCount bounds the reads for a file that has been renamed over one file after another.
+const maxSuccessorCount = 256
+
 // resolveCallerPath is resolvePath that also accepts an inode path. The result has the current absolute path, on which
 // the caller still has to check the grants.
 func resolveCallerPath(reader state.Reader, permissions access.Permissions, path string) (*resolvedPath, error) {
 	inode, remainder := limits.CutInodePath(path)
 	if inode == 0 {
 		return resolvePath(reader, path)
+	}
+	if remainder == "/" {
+		inode = findSuccessor(reader, inode)
 	}
 	resolved, err := resolveInodePath(reader, inode, remainder)
 	if err == nil && !permissions.IsAdmin() && !permissions.IsVisible(resolved.String()) {
@@ -44,6 +50,27 @@ func resolveInodePath(reader state.Reader, inode uint64, remainder string) (*res
 		return nil, errcode.Stale.Errorf("inode %d has been deleted, or is not a directory", inode)
 	}
 	return resolved, nil
+}
+
+// recordSuccessor lets the inode paths and locks of source follow it into the inode that it was renamed over.
+func (e *editor) recordSuccessor(source *resolvedPath, successor uint64) {
+	if e.level >= feature.Level2 {
+		location := source.getLocation()
+		location.Successor = successor
+		locations.Put(e.tx, state.NewKey(source.file.Inode), location)
+	}
+}
+
+// findSuccessor returns the inode in which a file has ended up by renames over other files, or else its own.
+func findSuccessor(reader state.Reader, inode uint64) uint64 {
+	for range maxSuccessorCount {
+		successor := locations.Get(reader, state.NewKey(inode)).GetSuccessor()
+		if successor == 0 {
+			break
+		}
+		inode = successor
+	}
+	return inode
 }
 
 // findInodeNames follows up to maxDepth parent pointers. The result is incomplete for an inode that is deeper, or in a

@@ -34,6 +34,17 @@ func TestInodePathFollowsItsDirectory(t *testing.T) {
 	}
 }
 
+func TestInodePathFollowsAFileOverOthers(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	alice.requireCommit(newCreate("/a", 1), newCreate("/b", 2), newCreate("/archive/c", 3))
+	file := limits.JoinInodePath(alice.lookupFile("/a", 0).Inode, "")
+	alice.requireCommit(withForce(newRename("/a", "/b")), withForce(newRename("/b", "/archive/c")))
+	alice.requireCommit(newRename(file, "/d"))
+	require.Equal(t, []uint64{1, 3}, alice.listHistorySizes("/d"))
+	alice.advanceEpochs(purgeEpochs, alice)
+	alice.requireRefusal(errcode.Stale, newRemove(file, false))
+}
+
 func TestInodePathHasTheGrantsAndQuotasOfItsCurrentPath(t *testing.T) {
 	alice := newFixture(t).newClient("alice")
 	bob := alice.newClient("bob")

@@ -35,7 +35,7 @@ func GetLastID(reader state.Reader) uint64 { return lastID.Get(reader) }
 func FindLockedFile(
 	reader state.Reader, permissions access.Permissions, set *protocol.LockSet,
 ) (path string, file *protocol.FileInfo, err error) {
-	path, _ = findInodePath(reader, set.Inode)
+	path, _ = findInodePath(reader, findSuccessor(reader, set.Inode))
 	if resolved, err := resolvePath(reader, path); err == nil && resolved.file.ResolveIdentity() == set.Identity {
 		resolved.file.Path = path
 		return path, resolved.file, checkLockGrant(permissions, path, set)

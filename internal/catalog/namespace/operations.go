@@ -206,6 +206,7 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 		e.setIdentity(target.file, moved.ResolveIdentity())
 		e.touchParent(target)
 		e.moveToTrash(source, nil)
+		e.recordSuccessor(source, target.file.Inode)
 		return nil
 	}
 	// The source is unlinked last: a target that is its parent must not look empty.

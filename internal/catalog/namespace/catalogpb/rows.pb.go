@@ -139,9 +139,11 @@ func (x *EntryHeader) GetInode() uint64 {
 
 // Location is an inode's parent pointer. A deleted inode keeps its last one until it is purged.
 type Location struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Parent        uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Parent uint64                 `protobuf:"varint,1,opt,name=parent,proto3" json:"parent,omitempty"`
+	Name   string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	// successor is the inode of the file that this deleted one was renamed over, or 0.
+	Successor     uint64 `protobuf:"varint,3,opt,name=successor,proto3" json:"successor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -188,6 +190,13 @@ func (x *Location) GetName() string {
 		return x.Name
 	}
 	return ""
+}
+
+func (x *Location) GetSuccessor() uint64 {
+	if x != nil {
+		return x.Successor
+	}
+	return 0
 }
 
 // TrashEntry is a removed directory entry. The entries below a removed directory stay where they were.
@@ -951,10 +960,11 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"/internal/catalog/namespace/catalogpb/rows.proto\x12\x10cowstore.catalog\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\"K\n" +
 	"\vEntryHeader\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
-	"\x05inode\x18\x03 \x01(\x04R\x05inode\"6\n" +
+	"\x05inode\x18\x03 \x01(\x04R\x05inode\"T\n" +
 	"\bLocation\x12\x16\n" +
 	"\x06parent\x18\x01 \x01(\x04R\x06parent\x12\x12\n" +
-	"\x04name\x18\x02 \x01(\tR\x04name\"\xc5\x01\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1c\n" +
+	"\tsuccessor\x18\x03 \x01(\x04R\tsuccessor\"\xc5\x01\n" +
 	"\n" +
 	"TrashEntry\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12#\n" +
