@@ -58,6 +58,7 @@ func recordFlush(handle *fileHandle, threadID int) (closer closingThread, mayBeL
 	}
 	isOpener := state.processID == handle.opener.processID
 	handle.wasFlushed, handle.wasFlushedByOpener = true, handle.wasFlushedByOpener || isOpener || err != nil
+	handle.hasOpenerEnded = handle.hasOpenerEnded || isOpener && state.isExiting
 	closer = closingThread{state, threadID, isOpener || handle.isWrittenBy(state.processID)}
 	// Otherwise a child drops an inherited descriptor, usually in execve, where it blocks any search that inspects it.
 	return closer, err == nil && (closer.isProducer || state.isExiting)

@@ -37,7 +37,8 @@ type directoryHandler struct {
 
 // OpenDir implements fuse.RawFileSystem.
 func (h *directoryHandler) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
-	if err := h.resolver.revalidateDirectory(h.inodes.getInode(in.NodeId)); err != nil {
+	directory := h.inodes.getInode(in.NodeId)
+	if err := h.resolver.revalidateDirectory(directory, h.inodes.findCachedPath(directory)); err != nil {
 		return h.convertError(err)
 	}
 	out.Fh = h.directories.addHandle(&directoryHandle{})
@@ -104,7 +105,7 @@ func (h *directoryHandler) addEntry(
 func (h *directoryHandler) acquireListedInode(directory *kernelInode, entry directoryEntry) *kernelInode {
 	known := h.inodes.acquireChild(directory, entry.name)
 	if known == nil {
-		if entry.info.Type == cowstore.TypeDirectory && h.inodes.hasIdentity(entry.info.Identity) {
+		if h.inodes.hasIdentity(entry.info.Identity) {
 			return nil
 		}
 		child := newInode(getChildKind(directory, entry.name), entry.info)

@@ -30,6 +30,8 @@ type fileHandle struct {
 	mapperID int
 	// wasFlushed means that some descriptor has been closed, and isClosed that all of them have.
 	wasFlushed, wasFlushedByOpener, isClosed bool
+	// hasOpenerEnded means that the FLUSH of the opener's exit has been served.
+	hasOpenerEnded bool
 }
 
 // contribution is a handle's part in the inode's current draft.

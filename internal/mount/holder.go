@@ -24,8 +24,8 @@ type opener struct {
 	// olderProcesses existed at the open, so they have not inherited the descriptor.
 	olderProcesses processSet
 	// canMap means that the access mode permits a writable shared mapping.
-	canMap      bool
-	isAppending bool
+	canMap                     bool
+	isAppending, isSynchronous bool
 }
 
 // identifyOpener fails for a thread outside the mount's PID namespace, whose death would look like a close.
@@ -38,7 +38,7 @@ func identifyOpener(threadID int, flags uint32) (opener, error) {
 	processes, err := listProcesses()
 	return opener{
 		processID: state.processID, olderProcesses: processes, canMap: flags&syscall.O_ACCMODE == syscall.O_RDWR,
-		isAppending: flags&syscall.O_APPEND != 0,
+		isAppending: flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0,
 	}, err
 }
 

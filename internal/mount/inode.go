@@ -35,6 +35,8 @@ type kernelInode struct {
 	redirection atomic.Pointer[kernelInode]
 	// move is the last move of this directory, by another machine, that a lookup in it has noticed.
 	move atomic.Pointer[directoryMove]
+	// nameCachedAt is when the kernel last received the name of this directory.
+	nameCachedAt atomic.Pointer[time.Time]
 
 	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
 	overwrites sync.Map

@@ -94,9 +94,9 @@ func (t *inodeTable) markUnlinked(n *kernelInode) {
 	t.forgetIdentity(n)
 }
 
-// listFileInodes returns the inodes of n's file.
-func (t *inodeTable) listFileInodes(n *kernelInode) []*kernelInode {
+// listFileInodes returns the inodes of the file with identity.
+func (t *inodeTable) listFileInodes(identity uint64) []*kernelInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Clone(t.byIdentity[n.identity.Load()])
+	return slices.Clone(t.byIdentity[identity])
 }

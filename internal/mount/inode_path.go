@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -41,6 +42,17 @@ func (t *inodeTable) getFilePath(n *kernelInode) string {
 func (t *inodeTable) findCatalogDirectory(n *kernelInode) uint64 {
 	directory, _ := t.splitPath(n, true)
 	return directory
+}
+
+// findCachedPath returns the path of the deepest directory at or above n whose name the kernel may have taken from its
+// cache, or "". The second entryTimeout covers the kernel's rounding and the request's time in the queue.
+func (t *inodeTable) findCachedPath(n *kernelInode) string {
+	for ; n != nil; n, _ = t.getLocation(n) {
+		if cachedAt := n.nameCachedAt.Load(); cachedAt != nil && time.Since(*cachedAt) < 2*entryTimeout {
+			return t.getPath(n)
+		}
+	}
+	return ""
 }
 
 // splitPath returns the absolute path of n or, if isRelative, its nearest directory and the path below that.

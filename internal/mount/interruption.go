@@ -69,7 +69,8 @@ func (n *kernelInode) recordWriteback() {
 		}
 		handle.isDirty, handle.writtenBackAt = true, time.Now()
 		// The search cannot find the mapping of a non-dumpable process, which is then most likely the opener.
-		if handle.wasFlushed && inspectProcess(cmp.Or(handle.mapperID, handle.opener.processID)).isKilled {
+		mapperID := cmp.Or(handle.mapperID, handle.opener.processID)
+		if handle.wasFlushed && !handle.isEndedOpener(mapperID) && inspectProcess(mapperID).isKilled {
 			n.draft.interruption = interruptedInWrite
 		}
 	}
@@ -120,7 +121,7 @@ func (h *fileHandle) recordKill(killed threadState) {
 // detectKills finds the killed processes whose FLUSH has not been served yet. inspectedID needs no second inspection.
 func (h *fileHandle) detectKills(inspectedID int) {
 	for _, processID := range append(h.listWriters(), h.opener.processID) {
-		if processID == inspectedID {
+		if processID == inspectedID || h.isEndedOpener(processID) {
 			continue
 		}
 		if state := inspectProcess(processID); state.isKilled {
@@ -155,4 +156,10 @@ func (h *fileHandle) canRepair(threadID int) bool {
 func (h *fileHandle) isWrittenBy(processID int) bool {
 	writers := h.listWriters()
 	return !h.writtenBackAt.IsZero() || slices.Contains(writers, processID) || slices.Contains(writers, unknownProcessID)
+}
+
+// isEndedOpener reports whether processID is the opener, and the FLUSH of its exit has been served. The kernel writes
+// back its mapped pages before that, so its death concerns no later write.
+func (h *fileHandle) isEndedOpener(processID int) bool {
+	return h.hasOpenerEnded && processID == h.opener.processID
 }

@@ -44,6 +44,10 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	handle := h.files.getHandle(in.Fh)
 	offset, err := h.writeData(handle, in, data)
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		// An invalidation would wait for the end of this writeback.
+		return in.Size, h.convertError(err)
+	}
 	if handle.isRedirected {
 		// With a larger size, the kernel would extend the readers' last page with zeros.
 		h.server.InodeNotify(in.NodeId, h.inodes.getInode(in.NodeId).getInfo().Size, 0)
@@ -97,13 +101,13 @@ func (h *fileHandler) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 }
 
 // CopyFileRange implements fuse.RawFileSystem. A copy from the start of a committed version into an empty file is a
-// clone. For any other, EOPNOTSUPP makes the kernel copy the bytes.
+// clone. For any other, and with O_SYNC or O_DSYNC, EOPNOTSUPP makes the kernel copy the bytes.
 func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	source, handle := h.files.getHandle(in.FhIn).inode, h.files.getHandle(in.FhOut)
 	target, offset := handle.inode, int64(in.OffIn)
 	defer lockInodes(source, target)()
 	isAppend := in.OffOut == in.OffIn && offset == target.info.Size
-	if !isAppend || source.draft != nil || source.failure != nil ||
+	if !isAppend || handle.opener.isSynchronous || source.draft != nil || source.failure != nil ||
 		offset > 0 && (target.draft == nil || target.draft.clonedVersion != source.reader.Info().Version) {
 		return 0, fuse.ENOTSUP
 	}

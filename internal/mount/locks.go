@@ -112,7 +112,7 @@ func (h *lockHandler) prepareConversion(holder *lockHolder, mode cowstore.LockMo
 
 // refreshHandles brings locked up to newest, and the other handles through which the process can write to the file.
 func (h *lockHandler) refreshHandles(locked *fileHandle, processID int, newest cowstore.FileInfo) error {
-	for _, n := range h.inodes.listFileInodes(locked.inode) {
+	for _, n := range h.inodes.listFileInodes(locked.inode.identity.Load()) {
 		if writer := n.findWriter(processID); writer != nil && n != locked.inode {
 			// After an error, that handle's writes are a conflict.
 			_ = h.publisher.refreshLockedHandle(writer, newest)
@@ -224,7 +224,8 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, i
 		h.server.InodeNotify(n.id, 0, 0)
 	}
 	defer h.lockPathAndInode(n)()
-	hasWritten := holder.handle.inode == n && holder.handle.isDirty
+	locked := holder.handle
+	hasWritten := locked.inode == n && (locked.isDirty || locked.opener.isAppending && n.draft != nil)
 	if !hasWritten && (!isExclusive || n.draft == nil || n.info.ChangedTime.Before(holder.createdAt)) {
 		return nil
 	}

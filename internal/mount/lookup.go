@@ -34,8 +34,9 @@ func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name str
 	if child == nil {
 		var err error
 		child, err = h.resolver.resolveChild(parent, name, func() (cowstore.FileInfo, error) {
+			cachedPath := h.inodes.findCachedPath(parent)
 			entry, err := h.resolver.statChild(parent, name)
-			return entry, cmp.Or(h.resolver.detectMove(parent, name, entry, err), err)
+			return entry, cmp.Or(h.resolver.detectMove(parent, cachedPath, name, entry, err), err)
 		})
 		if err != nil {
 			return h.convertError(err)
@@ -56,6 +57,7 @@ func (v *volume) fillEntry(n *kernelInode, out *fuse.EntryOut) {
 	out.SetAttrTimeout(n.getAttributeTimeout())
 	if n.isDirectory() {
 		out.SetEntryTimeout(entryTimeout)
+		n.nameCachedAt.Store(new(time.Now()))
 	}
 }
 
@@ -78,21 +80,23 @@ type directoryMove struct {
 }
 
 // detectMove is revalidateDirectory for parent, without a round trip if the result of statChild shows parent's path.
-func (r *resolver) detectMove(parent *kernelInode, name string, entry cowstore.FileInfo, statError error) error {
+func (r *resolver) detectMove(
+	parent *kernelInode, cachedPath, name string, entry cowstore.FileInfo, statError error,
+) error {
 	switch {
 	case parent.id == fuse.FUSE_ROOT_ID || getChildKind(parent, name) != kindEntry:
 	case statError == nil:
-		return r.checkDirectoryPath(parent, path.Dir(entry.Path))
+		return r.checkDirectoryPath(parent, cachedPath, path.Dir(entry.Path))
 	case errors.Is(statError, os.ErrNotExist) &&
 		!strings.Contains(statError.Error(), strconv.Quote(path.Join(r.inodes.getPath(parent), name))):
-		return r.revalidateDirectory(parent)
+		return r.revalidateDirectory(parent, cachedPath)
 	}
 	return nil
 }
 
 // revalidateDirectory returns ESTALE, which makes the kernel resolve its path again, if another machine has deleted the
 // directory or has just moved it. The kernel may have reached it by a cached name that now belongs to another one.
-func (r *resolver) revalidateDirectory(directory *kernelInode) error {
+func (r *resolver) revalidateDirectory(directory *kernelInode, cachedPath string) error {
 	if directory.id == fuse.FUSE_ROOT_ID || directory.kind != kindEntry {
 		return nil
 	}
@@ -100,11 +104,12 @@ func (r *resolver) revalidateDirectory(directory *kernelInode) error {
 	if err != nil {
 		return err
 	}
-	return r.checkDirectoryPath(directory, entry.Path)
+	return r.checkDirectoryPath(directory, cachedPath, entry.Path)
 }
 
-// checkDirectoryPath returns ESTALE, once the cached names have expired, if the directory has just left its path.
-func (r *resolver) checkDirectoryPath(directory *kernelInode, newPath string) error {
+// checkDirectoryPath returns ESTALE, once the cached names have expired, if the directory has just left its path, and
+// with it cachedPath. It avoids the error otherwise, because mkdir and symlink do not repeat their last lookup.
+func (r *resolver) checkDirectoryPath(directory *kernelInode, cachedPath, newPath string) error {
 	oldPath := r.inodes.getPath(directory)
 	if newPath == oldPath {
 		directory.move.Store(nil)
@@ -116,7 +121,8 @@ func (r *resolver) checkDirectoryPath(directory *kernelInode, newPath string) er
 		directory.move.Store(move)
 	}
 	// The second entryTimeout covers the kernel's rounding, and concurrent lookups that notice the same move.
-	if remaining := 2*entryTimeout - time.Since(move.noticedAt); remaining > entryTimeout/2 {
+	remaining := 2*entryTimeout - time.Since(move.noticedAt)
+	if remaining > entryTimeout/2 && (cachedPath == oldPath || !strings.HasPrefix(newPath, cachedPath+"/")) {
 		time.Sleep(remaining)
 		return syscall.ESTALE
 	}
@@ -157,6 +163,9 @@ func (r *resolver) resolveChild(
 			moved.mutex.Unlock()
 			return moved, nil
 		}
+		if r.attachMovedWriters(entry, parent, name) {
+			continue
+		}
 		if child := newInode(getChildKind(parent, name), entry); r.inodes.insertChild(parent, name, nil, child) {
 			return child, nil
 		}
@@ -175,7 +184,7 @@ func (r *resolver) refreshInode(
 		return false, false
 	case n.commitCount != commitCount:
 		// The inode was current at its own commit, which happened during this lookup.
-	case r.publisher.followAppends(n, entry):
+	case r.publisher.followWriters(n, entry):
 	case !n.matchesEntry(entry):
 		r.inodes.detachInode(n)
 		return false, true

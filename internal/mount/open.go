@@ -33,6 +33,8 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		if err := h.publisher.truncateAtOpen(handle, in.Flags); err != nil {
 			return h.convertError(errors.Join(err, h.publisher.releaseHandle(handle)))
 		}
+	} else {
+		h.invalidateCache(handle.inode)
 	}
 	h.fillOpen(handle, in.Flags, out)
 	return fuse.OK

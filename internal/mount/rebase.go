@@ -99,18 +99,15 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:
 // they hold different ranges, or one has only created or emptied a lock file. It also does if both have created the
-// file and one left it empty, as touch does. It reports whether it did.
+// file and one left it empty, as touch does, or if the file has only been moved. It reports whether it did.
 func (p *publisher) rebaseAfterConflict(n *kernelInode, filePath string) bool {
-	if !n.usesLocks && n.info.Version != 0 {
-		return false
-	}
 	newest, err := p.client.Open(p.ctx, filePath)
 	if err != nil {
 		return false
 	}
 	identity := newest.Info().Identity
-	if identity != cmp.Or(n.identity.Load(), identity) ||
-		n.draft.size > 0 && newest.Size() > 0 && !p.locks.hasPartialLock(n) {
+	canMerge := (n.usesLocks || n.info.Version == 0) && min(n.info.Size, newest.Size()) == 0 || p.locks.hasPartialLock(n)
+	if identity != cmp.Or(n.identity.Load(), identity) || !canMerge && !n.hasOnlyMoved(newest) {
 		newest.Close()
 		return false
 	}

@@ -31,6 +31,7 @@ func (p *publisher) refreshLockedHandle(handle *fileHandle, newest cowstore.File
 
 func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileInfo) error {
 	n := handle.inode
+	takesName := handle.isWriter && !p.hasDraftOnOtherInode(n)
 	defer p.lockPathAndInode(n)()
 	newestPath := cowstore.JoinInodePath(newest.Inode, "")
 	if n.kind == kindEntry && !p.inodes.supportsInodePaths() {
@@ -62,7 +63,7 @@ func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileI
 			return err
 		}
 	}
-	if handle.isWriter {
+	if takesName {
 		// Another open on this mount then shares the uncommitted writes.
 		p.inodes.reattachInode(n, path.Base(newest.Path))
 	}

@@ -1,0 +1,66 @@
+package mount
+
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// An open shares the uncommitted writes of the inode that is attached at its name. The functions of this file keep an
+// inode with writers attached through those changes by other machines that are no conflict.
+
+// attachMovedWriters attaches the inode with writers of a file that another machine has moved to name, and reports
+// whether there is one.
+func (r *resolver) attachMovedWriters(entry cowstore.FileInfo, parent *kernelInode, name string) bool {
+	return slices.ContainsFunc(r.inodes.listFileInodes(entry.Identity), func(n *kernelInode) bool {
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		return n.hasWriters() && n.diversion == nil && n.failure == nil &&
+			(n.matchesEntry(entry) || r.publisher.followWriters(n, entry)) && r.inodes.attachInode(n, parent, name)
+	})
+}
+
+// attachInode moves n to name, unless name has an inode or n has been released.
+func (t *inodeTable) attachInode(n, parent *kernelInode, name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if parent.link.children[name] != nil || n.link.referenceCount == 0 {
+		return false
+	}
+	removeLink(n)
+	addLink(n, parent, name)
+	return true
+}
+
+// followWriters moves n to entry if that is a newer version of its file, with which its writers have no conflict. It
+// reports whether it did. It requires n's mutex.
+func (p *publisher) followWriters(n *kernelInode, entry cowstore.FileInfo) bool {
+	if p.followAppends(n, entry) {
+		return true
+	}
+	if entry.Version <= n.info.Version || entry.Identity != n.identity.Load() || !n.hasWriters() || n.isInterrupted() ||
+		n.draft != nil && n.draft.unresolvedSize != 0 || slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion) {
+		return false
+	}
+	mayMerge := entry.Inode != n.info.Inode || p.locks.hasPartialLock(n)
+	return mayMerge && p.rebaseAfterConflict(n, p.inodes.getFilePath(n))
+}
+
+// hasOnlyMoved reports whether newest has the content of n's version, and results from a rename over another file. It
+// requires the mutex.
+func (n *kernelInode) hasOnlyMoved(newest *cowstore.Reader) bool {
+	if n.reader == nil || newest.Info().Inode == n.info.Inode {
+		return false
+	}
+	differences, err := n.reader.Diff(newest)
+	return err == nil && len(differences) == 0 && n.reader.Size() == newest.Size()
+}
+
+// hasDraftOnOtherInode reports whether another inode of n's file has uncommitted writes. The caller holds no mutex.
+func (v *volume) hasDraftOnOtherInode(n *kernelInode) bool {
+	return slices.ContainsFunc(v.inodes.listFileInodes(n.identity.Load()), func(other *kernelInode) bool {
+		other.mutex.RLock()
+		defer other.mutex.RUnlock()
+		return other != n && other.draft != nil
+	})
+}
