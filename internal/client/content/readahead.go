@@ -47,6 +47,7 @@ type window struct {
 	// fetches is ascending.
 	fetches []heldFetch
 	size    int64
+	isUsed  bool
 	usedAt  time.Duration
 	// pause is the longest recent time between two reads, which is long if many files are read in turn.
 	pause   time.Duration
@@ -117,7 +118,7 @@ func (p *readAheadPool) holdExtent(w *window, extent Extent, startFetch func() b
 		return
 	}
 	if w.element == nil {
-		w.element, w.usedAt = p.windows.PushBack(w), p.scheduler.Now()
+		w.element = p.windows.PushBack(w)
 	}
 	w.fetches = append(w.fetches, heldFetch{extent, startFetch()})
 	w.size += extent.Length
@@ -140,9 +141,12 @@ func (p *readAheadPool) evictIdleWindows(now time.Duration, blockSize int64) {
 func (p *readAheadPool) advanceWindow(w *window, offset int64) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	now := p.scheduler.Now()
+	if w.isUsed {
+		w.pause = max(now-w.usedAt, w.pause-w.pause/64)
+	}
+	w.isUsed, w.usedAt = true, now
 	if p.releaseFetches(w, offset); w.element != nil {
-		now := p.scheduler.Now()
-		w.usedAt, w.pause = now, max(now-w.usedAt, w.pause-w.pause/64)
 		p.windows.MoveToBack(w.element)
 	}
 }

@@ -29,6 +29,8 @@ type run struct {
 	// The runTable's mutex guards these fields.
 	extent          Extent
 	sequentialCount int
+	// readBytes is below the length of extent while a read in it is missing.
+	readBytes int64
 	// referenceCount counts the reads in progress and the table's entry.
 	referenceCount int
 }
@@ -46,6 +48,8 @@ type prediction struct {
 	Extent
 	// isFinal means that the series cannot continue after the extent.
 	isFinal bool
+	// reorderDistance is how far before the current read another one may still need its bytes.
+	reorderDistance int64
 }
 
 // beginRead returns the run of a read, and how far it is expected to go.
@@ -63,7 +67,12 @@ func (t *runTable) beginRead(read Extent, fileSize int64) (current *run, expecte
 	if read.Length < pageSize {
 		end += -end & (pageSize - 1)
 	}
-	return current, prediction{newExtent(current.extent.Offset, min(end, fileSize)), end >= fileSize}
+	expected = prediction{Extent: newExtent(current.extent.Offset, min(end, fileSize)), isFinal: end >= fileSize}
+	current.readBytes += read.Length
+	if isConcurrent := current.referenceCount > 2; isConcurrent || current.readBytes < current.extent.Length {
+		expected.reorderDistance = computeReorderDistance(read)
+	}
+	return current, expected
 }
 
 // predictEnd expects a sequential run to double, so at most half of what a long one loads can be wasted.

@@ -56,17 +56,13 @@ func newCopier(destination []byte) func(chunk []byte) error {
 func (s *stream) readRange(ctx context.Context, extent Extent, consume func(chunk []byte) error) error {
 	var held window
 	defer s.client.readAhead.releaseWindow(&held)
-	return s.readSlots(ctx, &held, extent, prediction{extent, true}, consume)
+	return s.readSlots(ctx, &held, extent, prediction{Extent: extent, isFinal: true}, consume)
 }
 
 // readSlots slides held over the slots of extent, extending it up to the end of expected.
 func (s *stream) readSlots(
 	ctx context.Context, held *window, extent Extent, expected prediction, consume func([]byte) error,
 ) error {
-	var reorderDistance int64
-	if expected.Offset < extent.Offset {
-		reorderDistance = computeReorderDistance(extent)
-	}
 	for offset := extent.Offset; offset < extent.End(); {
 		index, start := s.geometry.SplitOffset(offset)
 		current := newExtent(offset, min(extent.End(), s.geometry.GetOffset(index+1)))
@@ -74,7 +70,7 @@ func (s *stream) readSlots(
 		if err != nil {
 			return err
 		}
-		s.client.readAhead.advanceWindow(held, offset-reorderDistance)
+		s.client.readAhead.advanceWindow(held, offset-expected.reorderDistance)
 		if expected.End() > current.End() {
 			s.extendWindow(ctx, held, offset, expected)
 		}
