@@ -26,8 +26,13 @@ func (s *Server) putBlocks(
 	if err := s.checkOwnership(rpc.GetPeer(ctx), blocks, request.LeaseToken); err != nil {
 		return nil, nil, err
 	}
+	ticket, err := target.ReservePut(rpc.GetPeer(ctx).GetPrincipal(), int64(len(payload)))
+	if err != nil {
+		return nil, nil, err
+	}
+	defer ticket.Release()
 	start := s.scheduler.Now()
-	err = target.Put(block.PartitionID(request.Partition), request.Generation, blocks)
+	err = target.PutReserved(ctx, ticket, block.PartitionID(request.Partition), request.Generation, blocks)
 	s.Repair.RecordPutLatency(target.ID(), s.scheduler.Now()-start)
 	if errors.Is(err, errcode.StaleRoute) || errors.Is(err, errcode.Unavailable) {
 		s.Repair.RequestMapUpdate()

@@ -3,10 +3,12 @@ package blockserver
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -28,7 +30,8 @@ func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedB
 		return requestedBlock{}, err
 	}
 	selection, err := request.DecodeSelection()
-	return requestedBlock{source, store.ReadRequest{Selection: selection}}, err
+	maxDelay := time.Duration(request.MaxDelayMicroseconds) * time.Microsecond
+	return requestedBlock{source, store.ReadRequest{Selection: selection, MaxDelay: maxDelay}}, err
 }
 
 func (s *Server) getBlock(
@@ -39,6 +42,9 @@ func (s *Server) getBlock(
 		return nil, nil, err
 	}
 	content, err := s.findContent(ctx, requested, request.IsNode && requested.IsWhole())
+	if refusal, ok := errors.AsType[*diskqueue.Refusal](err); ok && requested.MaxDelay > 0 {
+		return &protocol.GetBlockResponse{DelayMicroseconds: uint32(min(refusal.Delay, time.Hour).Microseconds())}, nil, nil
+	}
 	if err != nil || requested.IsWhole() {
 		return nil, content, err
 	}
@@ -89,7 +95,8 @@ func attachCachedBlock(ctx context.Context, requested requestedBlock) bool {
 
 func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buffer.Buffer, error) {
 	requested.ReserveMemory = func(size int) error { return rpc.ReserveResponse(ctx, size) }
-	content, err := requested.store.Read(requested.ReadRequest)
+	requested.User = rpc.GetPeer(ctx).GetPrincipal()
+	content, err := requested.store.Read(ctx, requested.ReadRequest)
 	if errors.Is(err, errcode.Corrupt) {
 		s.Repair.RequestRepair(requested.store.ID(), requested.GetKey().ID.Partition)
 	}

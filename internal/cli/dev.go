@@ -90,7 +90,10 @@ func (d *devCommands) newUpCommand() *cobra.Command {
 	}
 	command.Flags().IntVar(&options.CatalogCount, "catalogs", 3, "number of catalog replicas")
 	command.Flags().IntVar(&options.BlockServerCount, "block-servers", 6, "number of block servers")
-	command.Flags().Var((*sizeFlag)(&options.Capacity), "capacity", "limit on each block server's allocated bytes")
+	command.Flags().Var((*sizeFlag)(&options.Capacity), "capacity", "limit on each store's allocated bytes")
+	command.Flags().IntVar(&options.StoreCount, "stores", 0, "number of stores of each block server (default 1)")
+	command.Flags().BoolVar(&options.HasHardDisks, "hard-disks", false,
+		"slow each store to 100 MB/s and 100 seeks/s, without a page cache")
 	registerCreationFlags(command, &options.Settings, &options.Insecure)
 	return command
 }
@@ -113,6 +116,8 @@ func (d *devCommands) openOrCreateCluster(
 		"catalogs":      options.CatalogCount == cluster.Options.CatalogCount,
 		"block-servers": options.BlockServerCount == cluster.Options.BlockServerCount,
 		"capacity":      options.Capacity == cluster.Options.Capacity,
+		"stores":        max(options.StoreCount, 1) == max(cluster.Options.StoreCount, 1),
+		"hard-disks":    options.HasHardDisks == cluster.Options.HasHardDisks,
 		"set":           slices.Equal(options.Settings, cluster.Options.Settings),
 		"insecure":      options.Insecure == cluster.Options.Insecure,
 	} {

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskmodel"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
@@ -82,8 +83,12 @@ func (s *storeSet) findOriginal(node config.BlockServer, index int, id block.Sto
 }
 
 func buildStoreOptions(node config.BlockServer, configured config.Store) store.Options {
+	fileSystem := vfs.Default
+	if configured.SimulateHardDisk {
+		fileSystem = diskmodel.New(fileSystem)
+	}
 	return store.Options{
-		FS:        vfs.Default,
+		FS:        fileSystem,
 		Directory: configured.Directory,
 		ClusterID: node.ClusterID,
 		CacheSize: int64(node.CacheSize) / int64(len(node.Stores)),

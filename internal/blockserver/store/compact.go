@@ -2,10 +2,12 @@ package store
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"io"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 )
@@ -72,7 +74,7 @@ func (m *blockMover) addBlock(b Block) (err error) {
 func (m *blockMover) writeBatch() error {
 	request := &writeRequest{kind: writeMove, blocks: m.batch, source: m.source}
 	m.batch, m.batchSize = nil, 0
-	return m.store.submitWrite(request)
+	return m.store.submitWrite(context.Background(), request)
 }
 
 // addScannedBlocks adds the intact records of the live extents. It leaves what it cannot read to addIndexedBlocks.
@@ -105,7 +107,7 @@ func (m *blockMover) addIndexedBlocks(segment.Space) error {
 		return err
 	}
 	for _, key := range keys {
-		pointer, content, err := s.readBlock(key, nil)
+		pointer, content, err := s.readBlock(context.Background(), key, newInternalRead(diskqueue.Background))
 		if errors.Is(err, errcode.Corrupt) {
 			return errHasSuspects
 		}

@@ -1,13 +1,16 @@
 package store
 
 import (
+	"context"
 	"crypto/subtle"
 	"errors"
 	"io"
 	"io/fs"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -23,11 +26,22 @@ type ReadRequest struct {
 	IsCheck bool
 	// ReserveMemory, if not nil, is called once before a buffer of size bytes is allocated.
 	ReserveMemory func(size int) error
+	// Class, User and MaxDelay are those of diskqueue.Request.
+	Class    diskqueue.Class
+	User     string
+	MaxDelay time.Duration
+
+	// isInternal marks a read by the store or a peer, which has no Selection.
+	isInternal bool
+}
+
+func newInternalRead(class diskqueue.Class) *ReadRequest {
+	return &ReadRequest{Class: class, IsCheck: true, isInternal: true}
 }
 
 // Get is Read for a whole block.
 func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
-	return s.Read(ReadRequest{Selection: block.SelectBlock(family, pointer)})
+	return s.Read(context.Background(), ReadRequest{Selection: block.SelectBlock(family, pointer)})
 }
 
 // Read returns the selected bytes of a block, verified, in a Buffer that the caller owns.
@@ -35,8 +49,8 @@ func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffe
 // It returns errcode.PermissionDenied without a capability for the bytes. An unreadable copy becomes a suspect and
 // returns errcode.Corrupt. Any other lack of the block is errcode.NotFound if it is conclusive, errcode.Unavailable if
 // not, and errcode.StaleRoute if the store has no replica of the partition.
-func (s *Store) Read(request ReadRequest) (*buffer.Buffer, error) {
-	_, content, err := s.serveBlock(request.GetKey(), &request)
+func (s *Store) Read(ctx context.Context, request ReadRequest) (*buffer.Buffer, error) {
+	_, content, err := s.serveBlock(ctx, request.GetKey(), &request)
 	return content, err
 }
 
@@ -119,15 +133,15 @@ func (s *Store) CheckBlock(family block.FamilyID, pointer block.Pointer) error {
 
 // ReadBlock is Get for a peer, which knows only the key of a block that it is missing. It must not serve clients.
 func (s *Store) ReadBlock(key block.Key) (block.Pointer, *buffer.Buffer, error) {
-	return s.serveBlock(key, nil)
+	return s.serveBlock(context.Background(), key, newInternalRead(diskqueue.Repair))
 }
 
 // serveBlock runs readBlock as an operation of its own.
 func (s *Store) serveBlock(
-	key block.Key, request *ReadRequest,
+	ctx context.Context, key block.Key, request *ReadRequest,
 ) (pointer block.Pointer, content *buffer.Buffer, err error) {
 	err = s.runOperation(func() error {
-		if pointer, content, err = s.readBlock(key, request); errors.Is(err, errcode.Corrupt) {
+		if pointer, content, err = s.readBlock(ctx, key, request); errors.Is(err, errcode.Corrupt) {
 			s.flushSuspects()
 		}
 		return err
@@ -135,9 +149,11 @@ func (s *Store) serveBlock(
 	return pointer, content, err
 }
 
-// readBlock reads the block with key, or what request selects of it if that is not nil. It holds no lock, so
+// readBlock reads what request selects of the block with key. It holds no lock, so
 // the record may be deallocated during the read. The row has then changed, and the read starts again.
-func (s *Store) readBlock(key block.Key, request *ReadRequest) (block.Pointer, *buffer.Buffer, error) {
+func (s *Store) readBlock(
+	ctx context.Context, key block.Key, request *ReadRequest,
+) (block.Pointer, *buffer.Buffer, error) {
 	for {
 		row, err := s.findPresentRow(key, request)
 		if err != nil {
@@ -147,7 +163,7 @@ func (s *Store) readBlock(key block.Key, request *ReadRequest) (block.Pointer, *
 		if err != nil {
 			return block.Pointer{}, nil, err
 		}
-		content, readErr := s.readRecord(key, row, spans)
+		content, readErr := s.readRecord(ctx, request, key, row, spans)
 		if readErr == nil && spans[0].Length == row.Pointer.Length && s.isSuspect(key) {
 			// A failure takes the store offline, and the content is intact regardless.
 			_, _ = s.recordRead(key, row, nil)
@@ -164,14 +180,14 @@ func (s *Store) readBlock(key block.Key, request *ReadRequest) (block.Pointer, *
 	}
 }
 
-// prepareRead reserves memory, and returns the spans to read. A nil request selects the whole block.
+// prepareRead reserves memory, and returns the spans to read.
 func (r *ReadRequest) prepareRead(row index.Row) (spans []block.Span, err error) {
-	if r == nil || r.IsCheck {
+	if r.IsCheck {
 		spans = []block.Span{{Length: row.Pointer.Length}}
 	} else {
 		spans = r.Spans
 	}
-	if r != nil && r.ReserveMemory != nil {
+	if r.ReserveMemory != nil {
 		start, end := getLayout(row).LocateSpans(spans)
 		r.ReserveMemory, err = nil, r.ReserveMemory(min(int(end-start), int(row.Pointer.Length)))
 	}
@@ -182,7 +198,7 @@ func (s *Store) findPresentRow(key block.Key, request *ReadRequest) (index.Row, 
 	s.lookups.recordStart()
 	defer s.lookups.recordFinish()
 	getRow := s.index.LoadRow
-	if request == nil {
+	if request.isInternal {
 		// Repair and scrubbing read each block once, and would only evict the rows that clients use.
 		getRow = s.index.GetRow
 	}
@@ -191,7 +207,7 @@ func (s *Store) findPresentRow(key block.Key, request *ReadRequest) (index.Row, 
 	case err != nil:
 	case row.Status != index.Present:
 		err = s.newAbsentBlockError(key, row)
-	case request != nil:
+	case !request.isInternal:
 		err = row.Pointer.Authorize(request.Ranges, request.Spans)
 	}
 	return row, err
@@ -221,19 +237,31 @@ func (s *Store) newAbsentBlockError(key block.Key, row index.Row) error {
 
 // readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record may be lost,
 // and another error if the failure is unrelated to it, for example for lack of file descriptors.
-func (s *Store) readRecord(key block.Key, row index.Row, spans []block.Span) (*buffer.Buffer, error) {
-	s.reads.recordStart()
-	defer s.reads.recordFinish()
+func (s *Store) readRecord(
+	ctx context.Context, request *ReadRequest, key block.Key, row index.Row, spans []block.Span,
+) (*buffer.Buffer, error) {
 	if content := s.readCachedRecord(row, spans); content != nil {
 		return content, nil
 	}
+	start, end := getLayout(row).LocateSpans(spans)
+	ticket, err := s.queue.Acquire(ctx, diskqueue.Request{
+		Class: request.Class, User: request.User, MaxDelay: request.MaxDelay,
+		Cost: diskqueue.Cost{Seeks: 1, Bytes: end - start},
+	})
+	if err != nil {
+		return nil, err
+	}
+	defer ticket.Release()
+	s.reads.recordStart()
+	defer s.reads.recordFinish()
 	content, offset := newRecordBuffer(row, spans)
 	isOpened := false
-	err := s.files.Read(row.Segment, func(file io.ReaderAt) error {
+	err = s.files.Read(row.Segment, func(file io.ReaderAt) error {
 		isOpened = true
 		if _, err := file.ReadAt(content.Bytes, offset); err != nil {
 			return err
 		}
+		ticket.Release()
 		return s.extractContent(content, row, spans)
 	})
 	if err != nil {

@@ -2,14 +2,12 @@ package store
 
 import (
 	"cmp"
-	"slices"
+	"context"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 )
-
-// maxGroupSize bounds the bytes that share one fdatasync, and so the latency of the group's first request.
-const maxGroupSize = 16 << 20
 
 // pendingRecord is an admitted block of a group.
 type pendingRecord struct {
@@ -20,59 +18,41 @@ type pendingRecord struct {
 
 // submitWrite returns once request has been refused, or is durable and indexed. Requests that arrive during a write
 // form the next group, and one of their callers writes it.
-func (s *Store) submitWrite(request *writeRequest) error {
-	log := &s.log
-	request.done = make(chan struct{})
-	log.queueMutex.Lock()
-	log.queue = append(log.queue, request)
-	log.queueMutex.Unlock()
-	for !isClosed(request.done) {
-		select {
-		case <-request.done:
-		case log.leadership <- struct{}{}:
-			if !isClosed(request.done) {
-				s.leadGroup()
-			}
-			<-log.leadership
+func (s *Store) submitWrite(ctx context.Context, request *writeRequest) (err error) {
+	ticket := request.ticket
+	if ticket == nil {
+		cost := GetWriteCost(countRecordBytes(request.blocks))
+		if ticket, err = s.queue.Admit(diskqueue.Request{Class: writeClasses[request.kind], Cost: cost}); err != nil {
+			return err
 		}
 	}
-	return request.err
-}
-
-func isClosed(channel <-chan struct{}) bool {
-	select {
-	case <-channel:
-		return true
-	default:
-		return false
+	defer ticket.Release()
+	writes, err := ticket.WaitToWrite(ctx, request)
+	if len(writes) > 0 {
+		s.leadGroup(writes)
 	}
+	return cmp.Or(err, request.err)
 }
 
-// leadGroup writes the requests at the head of the queue and wakes their callers.
-func (s *Store) leadGroup() {
+// leadGroup performs writes and sets their results.
+func (s *Store) leadGroup(writes []any) {
 	s.writes.recordStart()
 	defer s.writes.recordFinish()
-	group := s.log.takeGroup()
-	finishGroup(group, s.writeGroup(group))
-}
-
-func finishGroup(group []*writeRequest, err error) {
+	var group []*writeRequest
+	var err error
+	for _, write := range writes {
+		request := write.(*writeRequest)
+		group = append(group, request)
+		if active := s.log.active; active != nil && active.id == request.source {
+			err = s.sealActiveSegment(active.Length)
+		}
+	}
+	if err == nil {
+		err = s.writeGroup(group)
+	}
 	for _, request := range group {
 		request.err = cmp.Or(request.err, err)
-		close(request.done)
 	}
-}
-
-func (l *writeLog) takeGroup() []*writeRequest {
-	l.queueMutex.Lock()
-	defer l.queueMutex.Unlock()
-	count := 0
-	for size := int64(0); count < len(l.queue) && size < maxGroupSize; count++ {
-		size += countRecordBytes(l.queue[count].blocks)
-	}
-	group := slices.Clone(l.queue[:count])
-	l.queue = slices.Delete(l.queue, 0, count)
-	return group
 }
 
 // writeGroup tests each block twice. The test before the write keeps refused blocks out of the segment, where a rebuild

@@ -1,10 +1,10 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
@@ -17,13 +17,8 @@ import (
 // such intervals.
 const checkpointInterval = 256 << 20
 
-// writeLog is the queue of write requests and the segment that they are appended to.
+// writeLog is the segment that writes are appended to. Only the leader of the running group uses it.
 type writeLog struct {
-	queueMutex sync.Mutex
-	queue      []*writeRequest
-
-	// leadership is a lock that a waiter can abandon. It guards the fields below.
-	leadership chan struct{}
 	// active and writer are nil from the sealing of a segment until the next write.
 	active               *segmentState
 	writer               *segment.Writer
@@ -36,7 +31,7 @@ func (s *Store) getPosition(id segment.ID, offset int64) record.Position {
 }
 
 // appendRecords makes records durable in the active segment. It returns them in the order of their locations, and the
-// segment's new length. The caller has the leadership.
+// segment's new length. The caller is the group's leader.
 func (s *Store) appendRecords(records []pendingRecord) (written []pendingRecord, end int64, err error) {
 	log := &s.log
 	s.startCheckpointIfDue()
@@ -126,12 +121,7 @@ func (s *Store) sealActiveSegment(fileLength int64) error {
 
 // sealIfActive ensures that nothing more is appended to a segment.
 func (s *Store) sealIfActive(state *segmentState) error {
-	s.log.leadership <- struct{}{}
-	defer func() { <-s.log.leadership }()
-	if s.log.active != state {
-		return nil
-	}
-	return s.sealActiveSegment(state.Length)
+	return s.submitWrite(context.Background(), &writeRequest{kind: writeMove, source: state.id})
 }
 
 func (s *Store) startCheckpointIfDue() {

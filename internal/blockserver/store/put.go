@@ -1,9 +1,11 @@
 package store
 
 import (
+	"context"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
@@ -39,19 +41,27 @@ const (
 	writeReplay
 )
 
+var writeClasses = [...]diskqueue.Class{
+	writePut: diskqueue.Put, writeFill: diskqueue.Repair, writeMove: diskqueue.Background,
+}
+
+// GetWriteCost returns the cost of a durable write of size bytes. The second seek is to the file system's journal.
+func GetWriteCost(size int64) diskqueue.Cost { return diskqueue.Cost{Seeks: 2, Bytes: size} }
+
 // writeRequest is a set of blocks that one caller appends to the log.
 type writeRequest struct {
 	kind   writeKind
 	blocks []Block
 	// generation is the generation that a put names.
 	generation uint64
-	// source is the segment that a move empties.
+	// source is the segment that a move empties. It is sealed first.
 	source segment.ID
+	// ticket is nil unless the caller has reserved the disk.
+	ticket *diskqueue.Ticket
 
-	// The group's leader sets the results and then closes done.
+	// The group's leader sets the results.
 	indexedCount int
 	err          error
-	done         chan struct{}
 }
 
 func countRecordBytes(blocks []Block) (size int64) {
@@ -66,7 +76,21 @@ func countRecordBytes(blocks []Block) (size int64) {
 // It returns errcode.StaleRoute unless the store is a member at generation (R5), errcode.Conflict for a second content
 // under one ID (R1), errcode.Aborted for a dead block (R11), errcode.Corrupt for a wrong CRC, and errcode.NoSpace.
 func (s *Store) Put(partition block.PartitionID, generation uint64, blocks []Block) error {
-	return s.writeBlocks(partition, &writeRequest{kind: writePut, blocks: blocks, generation: generation})
+	return s.PutReserved(context.Background(), nil, partition, generation, blocks)
+}
+
+// ReservePut admits a put of size bytes, or returns a *diskqueue.Refusal. It never blocks. The caller releases the
+// ticket, whether or not it passes it to PutReserved.
+func (s *Store) ReservePut(user string, size int64) (*diskqueue.Ticket, error) {
+	return s.queue.Admit(diskqueue.Request{Class: diskqueue.Put, User: user, Cost: GetWriteCost(size)})
+}
+
+// PutReserved is Put with a ticket from ReservePut. It writes nothing if ctx ends before the ticket's turn.
+func (s *Store) PutReserved(
+	ctx context.Context, ticket *diskqueue.Ticket, partition block.PartitionID, generation uint64, blocks []Block,
+) error {
+	request := &writeRequest{kind: writePut, blocks: blocks, generation: generation, ticket: ticket}
+	return s.writeBlocks(ctx, partition, request)
 }
 
 // Fill durably stores those of blocks that still have a missing row when they are indexed (R12), and returns their
@@ -76,11 +100,11 @@ func (s *Store) Fill(blocks []Block) (filledCount int, err error) {
 		return 0, s.Err()
 	}
 	request := &writeRequest{kind: writeFill, blocks: blocks}
-	err = s.writeBlocks(blocks[0].Pointer.ID.Partition, request)
+	err = s.writeBlocks(context.Background(), blocks[0].Pointer.ID.Partition, request)
 	return request.indexedCount, err
 }
 
-func (s *Store) writeBlocks(partition block.PartitionID, request *writeRequest) (err error) {
+func (s *Store) writeBlocks(ctx context.Context, partition block.PartitionID, request *writeRequest) (err error) {
 	request.blocks = slices.Clone(request.blocks)
 	for i, b := range request.blocks {
 		if b.Pointer.ID.Partition != partition || b.Pointer.IsHole() || len(b.Data) == 0 || len(b.Data) > block.MaxSize {
@@ -92,7 +116,7 @@ func (s *Store) writeBlocks(partition block.PartitionID, request *writeRequest) 
 		}
 	}
 	return s.runOperation(func() error {
-		err := s.submitWrite(request)
+		err := s.submitWrite(ctx, request)
 		for _, b := range request.blocks {
 			if err == nil && b.ExpectsReads {
 				err = s.cacheBlock(b)

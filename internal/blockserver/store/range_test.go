@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"context"
 	"slices"
 	"testing"
 
@@ -17,7 +18,7 @@ import (
 
 // readSpans returns the bytes of spans, and the size of the buffer that the store needed.
 func (f *fixture) readSpans(b store.Block, spans ...block.Span) (content []byte, bufferSize int, err error) {
-	result, err := f.Read(store.ReadRequest{
+	result, err := f.Read(context.Background(), store.ReadRequest{
 		Selection: block.Selection{Family: b.Family, Ranges: []block.Range{b.Pointer.GetWholeRange()}, Spans: spans},
 		ReserveMemory: func(size int) error {
 			bufferSize = size
@@ -112,7 +113,7 @@ func TestRangesGrantOnlyVisibleBytes(t *testing.T) {
 		"lengthened block":  block.SelectSpan(1, lengthened, lengthened.Span),
 		"another block":     block.SelectSpan(1, moved, head.Span),
 	} {
-		_, err := f.Read(store.ReadRequest{Selection: selection})
+		_, err := f.Read(t.Context(), store.ReadRequest{Selection: selection})
 		require.ErrorIs(t, err, errcode.PermissionDenied, name)
 		_, err = f.DeriveRanges(selection)
 		require.ErrorIs(t, err, errcode.PermissionDenied, name)

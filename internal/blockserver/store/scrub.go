@@ -1,9 +1,11 @@
 package store
 
 import (
+	"context"
 	"errors"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -61,7 +63,7 @@ func (s *Store) RecordScrubPosition(position block.Key) {
 // verifyBlocks reads the blocks with keys that the store still holds, and counts those that are unreadable.
 func (s *Store) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
 	for _, key := range keys {
-		_, content, err := s.readBlock(key, nil)
+		_, content, err := s.readBlock(context.Background(), key, newInternalRead(diskqueue.Background))
 		content.Release()
 		if err != nil && !s.isBlockAbsent(err) {
 			return corruptCount, err

@@ -46,9 +46,5 @@ func (s *Store) CheckForStall() {
 
 // TakeOffline makes every later operation fail with cause. The store then changes nothing on its disk.
 func (s *Store) TakeOffline(cause error) {
-	err := s.index.Fail(cause)
-	// The queued requests hold memory that the server needs for its other stores.
-	for group := s.log.takeGroup(); len(group) > 0; group = s.log.takeGroup() {
-		finishGroup(group, err)
-	}
+	s.queue.Fail(s.index.Fail(cause))
 }

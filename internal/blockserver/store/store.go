@@ -24,6 +24,8 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/lru"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -52,8 +54,9 @@ type Options struct {
 	CacheSize int64
 	// Random draws the store ID and the boot ID.
 	Random rand.Source
-	// Logger may be nil.
-	Logger *slog.Logger
+	// Scheduler and Logger may be nil.
+	Scheduler sched.Scheduler
+	Logger    *slog.Logger
 }
 
 func (o Options) getPath(name string) string { return o.FS.PathJoin(o.Directory, name) }
@@ -68,6 +71,7 @@ type Store struct {
 	directoryLock io.Closer
 	index         *index.Index
 	files         *segment.Directory
+	queue         *diskqueue.Queue
 	nodes         nodeCache
 	ballast       ballast
 	counters      counters
@@ -124,7 +128,7 @@ func Open(options Options) (*Store, error) {
 		bootID:      drawNonZero(options.Random),
 		files:       segment.NewDirectory(options.FS, options.getPath(segmentDirectoryName)),
 		nodes:       nodeCache{entries: lru.New[index.Row, []byte](options.CacheSize/nodeCacheDivisor, nil)},
-		log:         writeLog{leadership: make(chan struct{}, 1)},
+		queue:       diskqueue.New(cmp.Or(options.Scheduler, sched.System)),
 		roles:       map[block.PartitionID]role{},
 		replicas:    map[block.PartitionID]*replica{},
 		sweepStates: map[block.Digest]*sharedSweepState{},
@@ -159,6 +163,9 @@ func drawNonZero(random rand.Source) uint64 { return max(random.Uint64(), 1) }
 
 // GetDirectory returns Options.FS and Options.Directory. The store ignores entries there that are not its own.
 func (s *Store) GetDirectory() (vfs.FS, string) { return s.options.FS, s.options.Directory }
+
+// GetQueue returns the scheduler of the store's disk.
+func (s *Store) GetQueue() *diskqueue.Queue { return s.queue }
 
 // Close waits for the operations in progress, flushes the index unless the store is offline,
 // and releases the directory.

@@ -27,6 +27,7 @@ const (
 	maxCatalogCount     = 9
 	minBlockServerCount = 3
 	maxBlockServerCount = 2000
+	maxStoreCount       = 100
 )
 
 // ErrNoCluster is returned by Open for a directory that holds no development cluster.
@@ -36,8 +37,12 @@ var ErrNoCluster = errors.New("no development cluster")
 type Options struct {
 	CatalogCount     int `toml:"catalog_count"`
 	BlockServerCount int `toml:"block_server_count"`
-	// Capacity limits the allocated bytes of each block server. With 0, only the file system does.
+	// Capacity limits the allocated bytes of each store. With 0, only the file system does.
 	Capacity int64 `toml:"capacity"`
+	// StoreCount is the number of stores of each block server. 0 means 1.
+	StoreCount int `toml:"store_count,omitzero"`
+	// HasHardDisks sets config.Store.SimulateHardDisk.
+	HasHardDisks bool `toml:"hard_disks,omitempty"`
 	// Settings are NAME=VALUE assignments that override the defaults.
 	Settings []string `toml:"settings"`
 	Insecure bool     `toml:"insecure"`
@@ -50,6 +55,9 @@ func (o Options) validate() error {
 	if o.BlockServerCount < minBlockServerCount || o.BlockServerCount > maxBlockServerCount {
 		return errcode.InvalidArgument.Errorf("block-servers=%d must be from %d (one for each copy of a block) to %d",
 			o.BlockServerCount, minBlockServerCount, maxBlockServerCount)
+	}
+	if o.StoreCount < 0 || o.StoreCount > maxStoreCount {
+		return errcode.InvalidArgument.Errorf("stores=%d must be from 1 to %d", o.StoreCount, maxStoreCount)
 	}
 	return nil
 }

@@ -56,8 +56,15 @@ func (m *manifest) addBlockServer(authority *provision.Authority) (string, error
 	if err != nil {
 		return "", err
 	}
-	return options.Name, authority.AddBlockServer(options, config.BlockServer{
-		Machine: options.Name,
-		Stores:  []config.Store{{Directory: provision.DataDirectoryName, Capacity: config.Size(m.Capacity)}},
-	})
+	stores := make([]config.Store, max(m.StoreCount, 1))
+	for index := range stores {
+		directory := provision.DataDirectoryName
+		if len(stores) > 1 {
+			directory = filepath.Join(directory, fmt.Sprint("store-", index+1))
+		}
+		stores[index] = config.Store{
+			Directory: directory, Capacity: config.Size(m.Capacity), SimulateHardDisk: m.HasHardDisks,
+		}
+	}
+	return options.Name, authority.AddBlockServer(options, config.BlockServer{Machine: options.Name, Stores: stores})
 }

@@ -133,6 +133,8 @@ type Store struct {
 	Directory string `toml:"directory"`
 	// Capacity limits the allocated bytes. With 0, only the file system does.
 	Capacity Size `toml:"capacity,omitzero"`
+	// SimulateHardDisk slows the store to the speed of a hard disk, for measurements on a development machine.
+	SimulateHardDisk bool `toml:"simulate_hard_disk,omitempty"`
 }
 
 // LoadBlockServer reads a block server's configuration. Relative directories start at the file's directory.

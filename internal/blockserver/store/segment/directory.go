@@ -6,6 +6,7 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+	"strings"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -15,7 +16,8 @@ import (
 )
 
 const (
-	nameFormat     = "%016x.segment"
+	nameFormat     = "%016x" + nameSuffix
+	nameSuffix     = ".segment"
 	maxOpenReaders = 1024
 	maxFolioSize   = 2 << 20
 )
@@ -24,6 +26,17 @@ const (
 type HolePuncher interface {
 	PunchHole(offset, length int64) error
 }
+
+// PunchHole deallocates an extent of file.
+func PunchHole(file vfs.File, hole Extent) error {
+	if puncher, ok := file.(HolePuncher); ok {
+		return puncher.PunchHole(hole.Start, hole.Length())
+	}
+	return punchHole(file.Fd(), hole)
+}
+
+// IsSegmentPath reports whether path has the suffix of a segment file.
+func IsSegmentPath(path string) bool { return strings.HasSuffix(path, nameSuffix) }
 
 // Directory is the directory of a store's segment files. It is safe for concurrent use.
 type Directory struct {
@@ -197,12 +210,7 @@ func (d *Directory) PunchHoles(id ID, holes []Extent) error {
 	}
 	defer file.Close()
 	for _, hole := range holes {
-		if puncher, ok := file.(HolePuncher); ok {
-			err = puncher.PunchHole(hole.Start, hole.Length())
-		} else {
-			err = punchHole(file.Fd(), hole)
-		}
-		if err != nil {
+		if err := PunchHole(file, hole); err != nil {
 			return fmt.Errorf("punch hole at offset=%d length=%d in %s: %w", hole.Start, hole.Length(), d.getPath(id), err)
 		}
 	}

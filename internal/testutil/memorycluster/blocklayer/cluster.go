@@ -34,6 +34,8 @@ type Options struct {
 	Logger *slog.Logger
 	// CatalogTimeout bounds a server's calls to the catalog. 0 means 30 seconds.
 	CatalogTimeout time.Duration
+	// HasHardDisks opens each store on a diskmodel.Disk.
+	HasHardDisks bool
 	// NewServer wraps blockserver.New.
 	NewServer func(blockserver.Options) *blockserver.Server
 	// RunServer is the background work of each block server.

@@ -10,11 +10,14 @@ import (
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskmodel"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -40,6 +43,8 @@ type Server struct {
 	Address string
 	Replica *protocol.Replica
 	Disk    *storetest.Disk
+	// HardDisk wraps Disk while the store is open, with Options.HasHardDisks.
+	HardDisk *diskmodel.Disk
 	// Capacity is store.Options.Capacity.
 	Capacity int64
 	// Store is nil after Crash, and Services while the server is stopped.
@@ -106,9 +111,15 @@ func (s *Server) openStore() {
 	if s.Store != nil {
 		return
 	}
+	var fileSystem vfs.FS = s.Disk
+	if s.cluster.options.HasHardDisks {
+		s.HardDisk = diskmodel.New(s.Disk)
+		fileSystem = s.HardDisk
+	}
 	var err error
 	s.Store, err = store.Open(store.Options{
-		FS: s.Disk, Directory: StoreDirectory, ClusterID: "test", Capacity: s.Capacity, Random: s.random,
+		FS: fileSystem, Directory: StoreDirectory, ClusterID: "test", Capacity: s.Capacity, Random: s.random,
+		Scheduler: s.cluster.Scheduler,
 	})
 	PanicOnError(err)
 	s.Replica = &protocol.Replica{Store: uint64(s.Store.ID()), Address: s.Address}
@@ -116,6 +127,9 @@ func (s *Server) openStore() {
 
 func (s *Server) closeStore() {
 	if s.Store != nil {
+		if s.HardDisk != nil {
+			s.HardDisk.StopDelays()
+		}
 		_ = s.Store.Close() // It fails for a store that a test has taken offline.
 		s.Store = nil
 	}

@@ -1,0 +1,215 @@
+// Package diskqueue schedules the work of one disk.
+//
+// Admit bounds the backlog by its expected delay, and Wait divides the disk's time by start-time fair queueing: among
+// the classes by their shares, and equally among the users of a class. A share that is not used goes to the others.
+package diskqueue
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+)
+
+// Class is a kind of work with a minimum share of the disk's time.
+type Class uint8
+
+// The classes. Background is garbage collection and scrubbing.
+const (
+	Read Class = iota
+	Put
+	Repair
+	Background
+	ClassCount
+)
+
+// MaxPutBytes bounds the payloads of the admitted puts, except that a user below an equal share is still admitted.
+const MaxPutBytes = 128 << 20
+
+// activityWindow is how long a class is expected to use its share after its last request.
+const activityWindow = 100 * time.Millisecond
+
+// A class without maxDelay is never refused, because servers bound its concurrency.
+var policies = [ClassCount]struct {
+	name     string
+	share    float64
+	maxDelay time.Duration
+	// timeoutCode ends a wait for a disk that hangs. To a reader, errcode.Unavailable would mean a missing block.
+	timeoutCode errcode.Code
+}{
+	Read:       {"read", 0.60, 400 * time.Millisecond, errcode.Overloaded},
+	Put:        {"put", 0.25, 2 * time.Second, errcode.Unavailable},
+	Repair:     {name: "repair", share: 0.10},
+	Background: {name: "background", share: 0.05},
+}
+
+func (c Class) String() string { return policies[c].name }
+
+// Request describes work for Admit.
+type Request struct {
+	Class Class
+	User  string
+	Cost
+	// MaxDelay, if not 0, lowers the class's limit on the expected delay.
+	MaxDelay time.Duration
+}
+
+// Refusal is the errcode.Overloaded error of Admit.
+type Refusal struct {
+	error
+	// Delay is the expected delay of the refused request.
+	Delay time.Duration
+}
+
+func (r *Refusal) Unwrap() error { return r.error }
+
+// Queue is the scheduler of one disk. It is safe for concurrent use, and only a Ticket's Wait methods block.
+type Queue struct {
+	scheduler sched.Scheduler
+
+	mutex   sync.Mutex
+	speed   speedEstimator
+	classes [ClassCount]classState
+	// virtualTime is the start tag of the class that was dispatched last.
+	virtualTime  time.Duration
+	runningCount int
+	// runningReads is the cost of the running tickets other than the write.
+	runningReads Cost
+	runningWrite *Ticket
+	// progressTime is the later of the last completion and the start of the busy period.
+	progressTime time.Duration
+	failure      error
+}
+
+type classState struct {
+	ClassStatistics
+	// users are those with tickets, in order of arrival.
+	users []*userState
+	// startTag orders the classes, and virtualTime is the start tag of the user who was dispatched last.
+	startTag, virtualTime time.Duration
+	activeUntil           time.Duration
+}
+
+type userState struct {
+	name        string
+	ticketCount int
+	backlog     Cost
+	startTag    time.Duration
+	waiting     []*Ticket
+}
+
+// New returns an empty Queue.
+func New(scheduler sched.Scheduler) *Queue {
+	q := &Queue{scheduler: scheduler}
+	q.speed.seekNanoseconds, q.speed.byteNanoseconds = initialSeekNanoseconds, initialByteNanoseconds
+	for class := range q.classes {
+		q.classes[class].activeUntil = scheduler.Now()
+	}
+	return q
+}
+
+// Admit reserves disk time, or returns a *Refusal. The caller releases the Ticket.
+func (q *Queue) Admit(request Request) (*Ticket, error) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	class := &q.classes[request.Class]
+	delay, ahead := q.estimateDelay(request)
+	limit := policies[request.Class].maxDelay
+	isOverloaded := limit > 0 && delay > limit || request.Class == Put && ahead.Bytes >= MaxPutBytes
+	if isOverloaded {
+		class.RefusedCount++
+	}
+	if isOverloaded || delay > cmp.Or(request.MaxDelay, delay) {
+		return nil, &Refusal{Delay: delay, error: errcode.Overloaded.Errorf(
+			"the disk is overloaded: class=%s expected_delay=%s queued_bytes=%d", request.Class, delay, ahead.Bytes)}
+	}
+	user := class.findUser(request.User)
+	if user == nil {
+		user = &userState{name: request.User}
+		class.users = append(class.users, user)
+	}
+	user.ticketCount++
+	user.backlog.add(request.Cost, +1)
+	class.QueuedCount++
+	return &Ticket{Delay: delay, queue: q, request: request, user: user}, nil
+}
+
+func (c *classState) findUser(name string) *userState {
+	if index := slices.IndexFunc(c.users, func(user *userState) bool { return user.name == name }); index >= 0 {
+		return c.users[index]
+	}
+	return nil
+}
+
+// EstimateDelay returns how long request would wait for the disk.
+func (q *Queue) EstimateDelay(request Request) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	delay, _ := q.estimateDelay(request)
+	return delay
+}
+
+// estimateDelay also returns the work of request's class that precedes it.
+func (q *Queue) estimateDelay(request Request) (delay time.Duration, ahead Cost) {
+	now := q.scheduler.Now()
+	ahead = q.sumPrecedingWork(request)
+	var activeShare float64
+	for class := range ClassCount {
+		if state := &q.classes[class]; class == request.Class || state.QueuedCount > 0 || now < state.activeUntil {
+			activeShare += policies[class].share
+		}
+	}
+	delay = time.Duration(float64(q.speed.estimateTime(ahead)) * activeShare / policies[request.Class].share)
+	// A disk that has made no progress for some time is expected to need as long again.
+	if !q.hasCapacity() {
+		delay = max(delay, now-q.progressTime)
+	}
+	if request.Class == Put && q.runningWrite != nil {
+		delay = max(delay, now-q.runningWrite.startTime)
+	}
+	return delay, ahead
+}
+
+// sumPrecedingWork counts each other user's backlog up to that of request's user, because users are served equally.
+func (q *Queue) sumPrecedingWork(request Request) (ahead Cost) {
+	class := &q.classes[request.Class]
+	own := request.Cost
+	if user := class.findUser(request.User); user != nil {
+		own.add(user.backlog, +1)
+	}
+	ownTime := float64(q.speed.estimateTime(own) + 1)
+	for _, user := range class.users {
+		// Each user's first request precedes a new one, however small that is.
+		part := min(max(ownTime/float64(q.speed.estimateTime(user.backlog)+1), 1/float64(user.ticketCount)), 1)
+		ahead.add(Cost{int64(part*float64(user.backlog.Seeks) + 0.5), int64(part * float64(user.backlog.Bytes))}, +1)
+	}
+	return ahead
+}
+
+// ClassStatistics describes the work of one class since New.
+type ClassStatistics struct {
+	// QueuedCount is the number of tickets that are not released, and QueuedTime their estimated disk time.
+	QueuedCount int64
+	QueuedTime  time.Duration
+	// DroppedCount counts the tickets whose wait ended before their turn.
+	RefusedCount, DroppedCount int64
+	Completed                  Cost
+	// BusyTime is the class's part of the time during which work was running.
+	BusyTime time.Duration
+}
+
+// GetStatistics returns the statistics of each class.
+func (q *Queue) GetStatistics() (statistics [ClassCount]ClassStatistics) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for class := range q.classes {
+		statistics[class] = q.classes[class].ClassStatistics
+		for _, user := range q.classes[class].users {
+			statistics[class].QueuedTime += q.speed.estimateTime(user.backlog)
+		}
+	}
+	return statistics
+}
