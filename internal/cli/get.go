@@ -12,7 +12,7 @@ import (
 )
 
 type getOptions struct {
-	recursive bool
+	treeFlags
 	version   cowstore.Version
 	selection cowstore.Range
 }
@@ -23,7 +23,8 @@ func newGetCommand(app *application) *cobra.Command {
 		Use:   "get PATH LOCAL",
 		Short: "Download a file or a directory, or write a file to stdout (-)",
 		Long: `Download a file or a directory, or write a file to stdout (-).
-A file appears under its final name only once it is complete.
+A file appears under its final name only once it is complete. Blocks that are already in LOCAL, or that a killed
+download left, are not downloaded again.
 With -r, LOCAL is the copy itself, and running the command again skips identical files.`,
 		Example: "  cowstore get /show/shot/scene.usd scene.usd\n  cowstore get /show/shot/scene.usd - --length 4KiB",
 		Args:    cobra.ExactArgs(2),
@@ -33,22 +34,24 @@ With -r, LOCAL is the copy itself, and running the command again skips identical
 			if isDescriptor && isSameFile(local, "/proc/self/fd/1") {
 				local = streamArgument
 			}
-			switch {
+			switch err := options.validate(); {
+			case err != nil:
+				return err
 			case local == "":
 				return newUsageError("LOCAL is empty")
-			case local == streamArgument && (options.recursive || app.jsonOutput):
+			case local == streamArgument && (options.isRecursive || app.jsonOutput):
 				return newUsageError("stdout (-) cannot be the destination with -r or --json")
-			case isDescriptor && options.recursive:
+			case isDescriptor && options.isRecursive:
 				return newUsageError("the file descriptor %q cannot be the destination with -r", local)
-			case !options.recursive:
+			case !options.isRecursive:
 				return app.getFile(ctx, client, path, local, options)
 			}
-			return app.transferTree(client, func(copier *transfer.Copier) (transfer.Summary, error) {
+			return app.transferTree(client, options.treeFlags, func(copier *transfer.Copier) (transfer.Summary, error) {
 				return copier.GetTree(ctx, path, local)
 			})
 		}),
 	}
-	registerRecursiveFlag(command, &options.recursive, "download a directory tree")
+	options.register(command, "download a directory tree")
 	command.Flags().Var((*versionFlag)(&options.version), "version", "read this version instead of the current one")
 	command.Flags().Var((*sizeFlag)(&options.selection.Offset), "offset", "start at this byte")
 	command.Flags().Var((*sizeFlag)(&options.selection.Length), "length",

@@ -2,9 +2,7 @@ package cli
 
 import (
 	"context"
-	"fmt"
 	"io"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,7 +13,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
 )
 
@@ -63,26 +60,4 @@ func (a *application) startTransfer(client *cowstore.Client) (copier *transfer.C
 		cancel()
 		drawing.Wait()
 	}
-}
-
-// treeMemoryLimit keeps a tree transfer below the client's limit of 256 MiB. The transfer bounds its live buffers, but
-// the Go runtime would let the heap grow to twice their size.
-const treeMemoryLimit = 192 << 20
-
-// transferTree runs copyTree with a progress bar, and prints its summary.
-func (a *application) transferTree(
-	client *cowstore.Client, copyTree func(*transfer.Copier) (transfer.Summary, error),
-) error {
-	debug.SetMemoryLimit(treeMemoryLimit)
-	copier, stopProgress := a.startTransfer(client)
-	summary, err := copyTree(copier)
-	stopProgress()
-	if err != nil {
-		return err
-	}
-	for _, localPath := range summary.SpecialFiles {
-		fmt.Fprintf(a.stderr, "warning: %q is a socket, FIFO or device, and was not copied\n", localPath)
-	}
-	return a.printMessage(summary, "copied %d files (%s), skipped %d identical files",
-		summary.CopiedFiles, units.FormatSize(summary.CopiedBytes), summary.SkippedFiles)
 }

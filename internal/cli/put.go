@@ -12,7 +12,7 @@ import (
 
 func newPutCommand(app *application) *cobra.Command {
 	var precondition preconditionFlags
-	var recursive bool
+	var tree treeFlags
 	command := &cobra.Command{
 		Use:   "put LOCAL PATH",
 		Short: "Upload a file, a directory or stdin (-)",
@@ -23,19 +23,22 @@ With -r, PATH is the copy itself, and running the command again skips identical 
 		Args:    cobra.ExactArgs(2),
 		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
 			local, path := arguments[0], arguments[1]
-			if !recursive {
+			if err := tree.validate(); err != nil {
+				return err
+			}
+			if !tree.isRecursive {
 				return app.putFile(ctx, client, local, path, precondition.buildOption())
 			}
 			if local == streamArgument {
 				return newUsageError("-r cannot read a directory from stdin")
 			}
-			return app.transferTree(client, func(copier *transfer.Copier) (transfer.Summary, error) {
+			return app.transferTree(client, tree, func(copier *transfer.Copier) (transfer.Summary, error) {
 				return copier.PutTree(ctx, local, path, precondition.force)
 			})
 		}),
 	}
 	precondition.register(command)
-	registerRecursiveFlag(command, &recursive, "upload a directory tree")
+	tree.register(command, "upload a directory tree")
 	command.MarkFlagsMutuallyExclusive("recursive", "if-version")
 	return command
 }

@@ -2,15 +2,12 @@ package transfer
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"os"
-	"slices"
 
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 )
 
 // listLocalExtents returns the ranges of the first size bytes of file that are not holes.
@@ -84,44 +81,4 @@ func (c *Copier) copyExtents(extents []cowstore.Range, size int64, copyExtent fu
 	}
 	c.progress.Advance(size - end)
 	return nil
-}
-
-// isContentEqual compares a local file with a version by block digests, without downloading data. Sizes and times
-// would be cheaper, but a tool that preserves times would then get a changed file skipped.
-func (c *Copier) isContentEqual(localPath string, reader *cowstore.Reader) (bool, error) {
-	size, blockSize := reader.Size(), int64(reader.Info().BlockSize)
-	if local, err := os.Lstat(localPath); err != nil || !local.Mode().IsRegular() || local.Size() != size {
-		return false, nil
-	}
-	file, err := os.Open(localPath)
-	if err != nil {
-		return false, err
-	}
-	defer file.Close()
-	localExtents, localErr := listLocalExtents(file, size)
-	storedExtents, storedErr := reader.ListExtents()
-	if err := cmp.Or(localErr, storedErr); err != nil {
-		return false, err
-	}
-	// A block that is a hole on both sides needs no comparison.
-	extents := append(localExtents, storedExtents...)
-	slices.SortFunc(extents, func(a, b cowstore.Range) int { return cmp.Compare(a.Offset, b.Offset) })
-	localBlock := buffer.Get(int(min(blockSize, size)))
-	defer localBlock.Release()
-	var index int64
-	for _, extent := range extents {
-		for index = max(index, extent.Offset/blockSize); index*blockSize < extent.Offset+extent.Length; index++ {
-			content := localBlock.Bytes[:min(blockSize, size-index*blockSize)]
-			if _, err := file.ReadAt(content, index*blockSize); err != nil {
-				return false, err
-			}
-			if digest, err := reader.ReadDigest(index); err != nil || digest != cowstore.ComputeDigest(content) {
-				return false, err
-			}
-			// The comparison may stop at any block, so it is announced one block at a time.
-			c.progress.AddTotal(int64(len(content)))
-			c.progress.Advance(int64(len(content)))
-		}
-	}
-	return true, nil
 }

@@ -42,11 +42,18 @@ func (c *Copier) GetFile(reader *cowstore.Reader, selection cowstore.Range, loca
 			return err
 		}
 	}
-	removeAbandonedFiles(filepath.Dir(localPath))
 	selection = clipRange(selection, reader.Size())
 	c.progress.AddTotal(selection.Length)
-	return writeAtomically(localPath, mode, func(file *os.File) error {
-		if err := c.downloadContent(reader, selection, file); err != nil || existing == nil {
+	return writeAtomically(localPath, mode, func(file partialFile) error {
+		removeAbandonedFiles(filepath.Dir(localPath))
+		created, err := file.Stat()
+		if err != nil {
+			return err
+		}
+		if existing == nil {
+			mode &= created.Mode()
+		}
+		if err := c.downloadContent(reader, selection, file); err != nil || mode == created.Mode() {
 			return err
 		}
 		return file.Chmod(mode)
@@ -61,30 +68,54 @@ func (c *Copier) writeSpecialFile(reader *cowstore.Reader, selection cowstore.Ra
 	return cmp.Or(c.GetStream(reader, selection, file), file.Close())
 }
 
-// downloadContent writes selection to an empty local file, keeping holes and the modification time.
-func (c *Copier) downloadContent(reader *cowstore.Reader, selection cowstore.Range, file *os.File) error {
-	storedExtents, err := reader.ListExtents()
+// downloadContent makes file a copy of selection, with its holes and modification time.
+func (c *Copier) downloadContent(reader *cowstore.Reader, selection cowstore.Range, file partialFile) error {
+	missing, err := c.prepareContent(reader, selection, file)
 	if err != nil {
 		return err
 	}
-	var localExtents []cowstore.Range
-	for _, extent := range storedExtents {
-		start := max(extent.Offset-selection.Offset, 0)
-		if end := min(extent.Offset+extent.Length-selection.Offset, selection.Length); start < end {
-			localExtents = append(localExtents, cowstore.Range{Offset: start, Length: end - start})
+	for _, extent := range missing {
+		output := &sparseWriter{file: file.File, offset: extent.Offset - selection.Offset}
+		if err := c.downloadRange(reader, extent, output); err != nil {
+			return err
+		}
+	}
+	return setModifiedTime(file.Name(), reader.Info().ModifiedTime)
+}
+
+// prepareContent gives file its final size, and returns the ranges of reader that it still lacks.
+func (c *Copier) prepareContent(
+	reader *cowstore.Reader, selection cowstore.Range, file partialFile,
+) ([]cowstore.Range, error) {
+	isWholeFile := selection.Length == reader.Size()
+	if file.isResumed && !isWholeFile {
+		if err := file.Truncate(0); err != nil {
+			return nil, err
 		}
 	}
 	if err := file.Truncate(selection.Length); err != nil {
-		return err
+		return nil, err
 	}
-	err = c.copyExtents(localExtents, selection.Length, func(extent cowstore.Range) error {
-		source := cowstore.Range{Offset: selection.Offset + extent.Offset, Length: extent.Length}
-		return c.downloadRange(reader, source, &sparseWriter{file: file, offset: extent.Offset})
-	})
-	if err != nil {
-		return err
+	if isWholeFile {
+		return c.reuseLocalBlocks(reader, file)
 	}
-	return setModifiedTime(file.Name(), reader.Info().ModifiedTime)
+	return c.listSelectedExtents(reader, selection)
+}
+
+// listSelectedExtents returns the parts of selection that are not holes, and reports the holes as progress.
+func (c *Copier) listSelectedExtents(reader *cowstore.Reader, selection cowstore.Range) ([]cowstore.Range, error) {
+	extents, err := reader.ListExtents()
+	var selected []cowstore.Range
+	holeBytes := selection.Length
+	for _, extent := range extents {
+		start := max(extent.Offset, selection.Offset)
+		if end := min(extent.Offset+extent.Length, selection.Offset+selection.Length); start < end {
+			selected = append(selected, cowstore.Range{Offset: start, Length: end - start})
+			holeBytes -= end - start
+		}
+	}
+	c.progress.Advance(holeBytes)
+	return selected, err
 }
 
 func (c *Copier) downloadRange(reader *cowstore.Reader, source cowstore.Range, destination io.Writer) error {

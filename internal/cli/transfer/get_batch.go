@@ -2,8 +2,9 @@ package transfer
 
 import (
 	"context"
+	"io/fs"
 	"os"
-	"sync"
+	"syscall"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
@@ -13,35 +14,35 @@ import (
 func (c *Copier) downloadFiles(ctx context.Context, plan *listing) error {
 	// A batch keeps its files open. Three quarters of the descriptors remain for comparisons and connections.
 	maxEntries := min(maxBatchEntries, rlimit.GetDescriptorLimit()/4/maxConcurrentBatches)
-	var summaryMutex sync.Mutex
 	return forEachBatch(ctx, readEntries(&plan.files), maxEntries, func(batch []*entry) batchTask {
 		return func(ctx context.Context) error {
-			if err := c.downloadBatch(ctx, batch); err != nil {
+			downloaded, err := c.downloadBatch(ctx, plan, batch)
+			if err != nil {
 				return err
 			}
-			summaryMutex.Lock()
-			defer summaryMutex.Unlock()
-			for _, file := range batch {
-				plan.summary.countFile(file)
+			plan.summaryMutex.Lock()
+			defer plan.summaryMutex.Unlock()
+			for _, file := range downloaded {
+				plan.summary.countFile(file, c.TreeOptions)
 			}
 			return nil
 		}
 	})
 }
 
-func (c *Copier) downloadBatch(ctx context.Context, batch []*entry) error {
+func (c *Copier) downloadBatch(ctx context.Context, plan *listing, batch []*entry) ([]*entry, error) {
 	var partials partialSet
 	defer partials.discardFiles()
-	err := c.forEachFile(ctx, batch, func(file *entry) error {
+	downloaded, err := c.tryEachFile(ctx, plan, batch, func(file *entry) error {
 		if file.Info.Type == cowstore.TypeSymlink {
-			return writeSymlink(file)
+			return c.writeSymlink(file)
 		}
-		return c.downloadFile(ctx, file, &partials)
+		return markUnreadable(c.downloadFile(ctx, file, &partials))
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return partials.publishFiles()
+	return downloaded, partials.publishFiles()
 }
 
 // downloadFile adds the current version of file to partials, unless the local file has its content.
@@ -55,23 +56,29 @@ func (c *Copier) downloadFile(ctx context.Context, file *entry, partials *partia
 	if file.IsIdentical, err = c.isContentEqual(file.LocalPath, reader); err != nil {
 		return err
 	}
-	if file.IsIdentical {
+	switch local, err := os.Lstat(file.LocalPath); {
+	case err == nil && local.IsDir():
+		return &fs.PathError{Op: "replace", Path: file.LocalPath, Err: syscall.EISDIR}
+	case c.IsDryRun:
+		return nil
+	case file.IsIdentical:
 		c.progress.Advance(file.Info.Size)
 		return setAttributes(file.LocalPath, file.Info)
 	}
-	partial, err := partials.createFile(file.LocalPath, 0o600)
-	if err != nil {
-		return err
-	}
-	if err := c.downloadContent(reader, cowstore.Range{Length: file.Info.Size}, partial); err != nil {
-		return err
-	}
-	return setAttributes(partial.Name(), file.Info)
+	return partials.addFile(file.LocalPath, ownerReadWrite, func(partial partialFile) error {
+		if err := c.downloadContent(reader, cowstore.Range{Length: file.Info.Size}, partial); err != nil {
+			return err
+		}
+		return setAttributes(partial.Name(), file.Info)
+	})
 }
 
-func writeSymlink(link *entry) error {
+func (c *Copier) writeSymlink(link *entry) error {
 	target, err := os.Readlink(link.LocalPath)
 	link.IsIdentical = err == nil && target == link.Info.SymlinkTarget
+	if c.IsDryRun {
+		return nil
+	}
 	if !link.IsIdentical {
 		partialPath := generatePartialPath(link.LocalPath)
 		if err := os.Symlink(link.Info.SymlinkTarget, partialPath); err != nil {

@@ -26,6 +26,10 @@ func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, 
 	if err := c.planDownload(ctx, &plan, root, localRoot); err != nil {
 		return Summary{}, err
 	}
+	if c.IsDryRun {
+		err := c.downloadFiles(ctx, &plan)
+		return plan.summary, err
+	}
 	ancestors := listChangingAncestors(localRoot)
 	if err := forEachDirectory(ctx, &plan.preorder, prepareDirectory); err != nil {
 		return Summary{}, err
@@ -35,6 +39,7 @@ func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, 
 	}
 	// Children come first, because a parent's final mode may deny access to them.
 	err = forEachDirectory(ctx, &plan.postorder, func(directory *entry) error {
+		removeAbandonedFiles(directory.LocalPath)
 		return setAttributes(directory.LocalPath, directory.Info)
 	})
 	return plan.summary, cmp.Or(err, syncDirectories(ctx, ancestors, &plan.postorder))
@@ -55,7 +60,8 @@ func (c *Copier) planDownload(ctx context.Context, plan *listing, root, localRoo
 	if existing, err := os.Lstat(localRoot); err == nil && existing.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 		return errcode.InvalidArgument.Errorf("%q is a socket, FIFO or device, which a tree cannot replace", localRoot)
 	}
-	return c.listStoredTree(ctx, plan, &entry{LocalPath: filepath.Clean(localRoot), Info: rootInfo})
+	plan.localRoot = filepath.Clean(localRoot)
+	return c.listStoredTree(ctx, plan, &entry{LocalPath: plan.localRoot, Info: rootInfo})
 }
 
 // listStoredTree adds root and everything below it to plan.
@@ -69,9 +75,12 @@ func (c *Copier) listStoredTree(ctx context.Context, plan *listing, root *entry)
 	}
 	for info, err := range c.client.ReadDir(ctx, root.Info.Path) {
 		if err != nil {
-			return err
+			return cmp.Or(plan.recordFailure(root.LocalPath, markUnreadable(err)), plan.postorder.appendEntry(root))
 		}
 		child := &entry{LocalPath: filepath.Join(root.LocalPath, path.Base(info.Path)), Info: info}
+		if c.isExcluded(plan.localRoot, child.LocalPath, info.Type == cowstore.TypeDirectory) {
+			continue
+		}
 		if err := c.listStoredTree(ctx, plan, child); err != nil {
 			return err
 		}
@@ -106,7 +115,6 @@ func prepareDirectory(directory *entry) error {
 	case existing.Mode()&ownerAccess != ownerAccess:
 		err = os.Chmod(directory.LocalPath, existing.Mode()|ownerAccess)
 	}
-	removeAbandonedFiles(directory.LocalPath)
 	return err
 }
 

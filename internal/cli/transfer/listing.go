@@ -1,6 +1,8 @@
 package transfer
 
 import (
+	"sync"
+
 	"github.com/timbrel-animation/cowstore"
 )
 
@@ -11,15 +13,21 @@ type Summary struct {
 	// SkippedFiles were already identical at the destination.
 	SkippedFiles int `json:"skipped_files"`
 	// SpecialFiles are the local sockets, FIFOs and devices, which cannot be stored.
-	SpecialFiles []string `json:"special_files,omitempty"`
+	SpecialFiles []string  `json:"special_files,omitempty"`
+	Failures     []Failure `json:"failures,omitempty"`
+	// Paths are the stored paths of the files that a dry run counts as copied.
+	Paths []string `json:"paths,omitempty"`
 }
 
-func (s *Summary) countFile(file *entry) {
+func (s *Summary) countFile(file *entry, options TreeOptions) {
 	if file.IsIdentical {
 		s.SkippedFiles++
-	} else {
-		s.CopiedFiles++
-		s.CopiedBytes += file.Info.Size
+		return
+	}
+	s.CopiedFiles++
+	s.CopiedBytes += file.Info.Size
+	if options.IsDryRun {
+		s.Paths = append(s.Paths, file.Info.Path)
 	}
 }
 
@@ -34,6 +42,7 @@ type entry struct {
 	IsIdentical bool
 	// HasChangedEntries marks a directory whose attributes an upload sets after all other entries are committed.
 	HasChangedEntries bool
+	hasFailed         bool
 
 	// The remaining fields serve the planning of an upload. hasSameAttributes means that the destination has the mode
 	// and the modification time of the source.
@@ -44,11 +53,13 @@ type entry struct {
 
 // listing holds the entries of a tree that a transfer has to process. The zero value is empty.
 type listing struct {
+	localRoot string
 	// preorder has each directory after its parent. postorder has it before its parent.
 	preorder, postorder spool
 	// files includes symlinks.
-	files   spool
-	summary Summary
+	files        spool
+	summary      Summary
+	summaryMutex sync.Mutex
 	// addedBytes is the net growth that an upload causes.
 	addedBytes int64
 	// ancestors are the directories that contain the latest entry of an upload.

@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"os"
 	"path/filepath"
 	"testing"
 
@@ -14,7 +13,7 @@ func TestDownloadsAreSyncedBeforeTheirRenames(t *testing.T) {
 	calls := synctrace.TraceCalls(t, func() error {
 		var partials partialSet
 		for range 2 {
-			_, err := partials.createFile(filepath.Join(t.TempDir(), "file"), 0o600)
+			err := partials.addFile(filepath.Join(t.TempDir(), "file"), 0o600, func(partialFile) error { return nil })
 			require.NoError(t, err)
 		}
 		return partials.publishFiles()
@@ -24,7 +23,7 @@ func TestDownloadsAreSyncedBeforeTheirRenames(t *testing.T) {
 
 func TestGetSyncsTheDirectoryAfterTheRename(t *testing.T) {
 	calls := synctrace.TraceCalls(t, func() error {
-		return writeAtomically(filepath.Join(t.TempDir(), "file"), 0o600, func(*os.File) error { return nil })
+		return writeAtomically(filepath.Join(t.TempDir(), "file"), 0o600, func(partialFile) error { return nil })
 	})
 	require.Equal(t, []string{"fsync", "rename", "fsync"}, calls)
 }

@@ -10,15 +10,16 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
-// planUpload compares a local tree with the destination, and adds the entries that differ to plan. It finds invalid
-// names and conflicts before anything is committed.
+// planUpload compares a local tree with the destination, and adds the entries that differ to plan. It finds
+// conflicts before anything is committed.
 func (c *Copier) planUpload(ctx context.Context, plan *listing, localRoot, root string, force bool) error {
 	localRoot, err := filepath.EvalSymlinks(localRoot)
 	if err != nil {
 		return err
 	}
+	plan.localRoot = localRoot
 	entries := func(yield func(*entry, error) bool) {
-		walker := localWalker{client: c.client, localRoot: localRoot, yield: yield}
+		walker := localWalker{Copier: c, plan: plan, yield: yield}
 		if err := walker.visitPath(ctx, localRoot, root, true); err != nil && !errors.Is(err, fs.SkipAll) {
 			yield(nil, err)
 		}
@@ -28,13 +29,14 @@ func (c *Copier) planUpload(ctx context.Context, plan *listing, localRoot, root 
 		previous, succeeded := lastBatch, make(chan struct{})
 		lastBatch = succeeded
 		return func(ctx context.Context) error {
-			if err := c.forEachFile(ctx, batch, func(file *entry) error { return c.compareFile(ctx, file, force) }); err != nil {
+			compared, err := c.tryEachFile(ctx, plan, batch, func(file *entry) error { return c.compareFile(ctx, file, force) })
+			if err != nil {
 				return err
 			}
 			if err := waitForBatch(ctx, previous); err != nil {
 				return err
 			}
-			if err := plan.addUploads(batch); err != nil {
+			if err := plan.addUploads(compared, c.TreeOptions); err != nil {
 				return err
 			}
 			close(succeeded)
@@ -43,7 +45,7 @@ func (c *Copier) planUpload(ctx context.Context, plan *listing, localRoot, root 
 	})
 }
 
-func (l *listing) addUploads(batch []*entry) error {
+func (l *listing) addUploads(batch []*entry, options TreeOptions) error {
 	for _, added := range batch {
 		if err := l.trackDirectories(added); err != nil {
 			return err
@@ -56,7 +58,7 @@ func (l *listing) addUploads(batch []*entry) error {
 		case cowstore.TypeDirectory:
 			destination = &l.preorder
 		default:
-			l.summary.countFile(added)
+			l.summary.countFile(added, options)
 			l.addedBytes += added.Info.Size - added.storedSize
 		}
 		if added.IsIdentical && added.hasSameAttributes {

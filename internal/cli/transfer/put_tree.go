@@ -31,8 +31,11 @@ func (c *Copier) PutTree(ctx context.Context, localRoot, root string, force bool
 	if err := c.client.CheckWriteAccess(ctx, root, plan.addedBytes); errors.Is(err, cowstore.ErrQuotaExceeded) {
 		return Summary{}, err
 	}
-	c.progress.AddTotal(plan.summary.CopiedBytes)
-	return plan.summary, c.commitBatches(ctx, &plan)
+	if !c.IsDryRun {
+		c.progress.AddTotal(plan.summary.CopiedBytes)
+		err = c.commitBatches(ctx, &plan)
+	}
+	return plan.summary, err
 }
 
 // commitBatches commits the batches that create directories in order, then those with files concurrently, and last
@@ -54,7 +57,7 @@ func (c *Copier) commitBatches(ctx context.Context, plan *listing) error {
 				return err
 			}
 			_, err := c.client.Update(ctx, func(transaction *cowstore.Transaction) error {
-				return c.stageBatch(ctx, transaction, batch, earlierBatches)
+				return c.stageBatch(ctx, plan, transaction, batch, earlierBatches)
 			})
 			if err == nil || errors.Is(err, cowstore.ErrOutcomeUnknown) {
 				mayHaveCommitted.Store(true)
@@ -74,13 +77,13 @@ func (c *Copier) commitBatches(ctx context.Context, plan *listing) error {
 // stageBatch adds the directories at the start of batch in order, and then uploads its files concurrently. The
 // directories at its end wait for earlierBatches, which may change their entries.
 func (c *Copier) stageBatch(
-	ctx context.Context, transaction *cowstore.Transaction, batch []*entry, earlierBatches []chan struct{},
+	ctx context.Context, plan *listing, transaction *cowstore.Transaction, batch []*entry, earlierBatches []chan struct{},
 ) error {
 	index := slices.IndexFunc(batch, func(staged *entry) bool { return staged.HasChangedEntries })
 	if index < 0 {
-		return c.stageEntries(ctx, transaction, batch)
+		return c.stageEntries(ctx, plan, transaction, batch)
 	}
-	if err := c.stageEntries(ctx, transaction, batch[:index]); err != nil {
+	if err := c.stageEntries(ctx, plan, transaction, batch[:index]); err != nil {
 		return err
 	}
 	for _, earlier := range earlierBatches {
@@ -88,16 +91,25 @@ func (c *Copier) stageBatch(
 			return err
 		}
 	}
-	return c.stageEntries(ctx, transaction, batch[index:])
+	return c.stageEntries(ctx, plan, transaction, batch[index:])
 }
 
-func (c *Copier) stageEntries(ctx context.Context, transaction *cowstore.Transaction, batch []*entry) error {
+func (c *Copier) stageEntries(ctx context.Context, plan *listing, transaction *cowstore.Transaction, batch []*entry) error {
 	for ; len(batch) > 0 && batch[0].Info.Type == cowstore.TypeDirectory; batch = batch[1:] {
 		if err := stageDirectory(transaction, batch[0]); err != nil {
 			return err
 		}
 	}
-	return c.forEachFile(ctx, batch, func(file *entry) error { return c.stageFile(ctx, transaction, file) })
+	_, err := c.tryEachFile(ctx, plan, batch, func(file *entry) error { return c.stageFile(ctx, transaction, file) })
+	plan.summaryMutex.Lock()
+	defer plan.summaryMutex.Unlock()
+	for _, file := range batch {
+		if file.hasFailed {
+			plan.summary.CopiedFiles--
+			plan.summary.CopiedBytes -= file.Info.Size
+		}
+	}
+	return err
 }
 
 // listOptions returns the options of an operation that gives the destination the source's attributes.
@@ -137,6 +149,7 @@ func (c *Copier) stageFile(ctx context.Context, transaction *cowstore.Transactio
 		return err
 	}
 	if err := c.uploadContent(file, source); err != nil {
+		file.Discard()
 		return err
 	}
 	return file.Flush()

@@ -75,5 +75,7 @@ func (s *sourceSnapshot) checkUnchanged() error {
 }
 
 func (s *sourceSnapshot) newChangeError() error {
-	return fmt.Errorf("%q changed while it was read; put it again once it is completely written", s.file.Name())
+	return entryError{
+		fmt.Errorf("%q changed while it was read; put it again once it is completely written", s.file.Name()),
+	}
 }

@@ -31,6 +31,7 @@ type Progress interface {
 
 // Copier transfers files through one client.
 type Copier struct {
+	TreeOptions
 	client   *cowstore.Client
 	progress Progress
 	memory   *semaphore.Weighted
@@ -44,6 +45,9 @@ func NewCopier(client *cowstore.Client, progress Progress) *Copier {
 // beginTreeTransfer contacts the catalog, so that an unreachable cluster is reported after the ordinary timeout. Calls
 // with the returned context wait during a later outage.
 func (c *Copier) beginTreeTransfer(ctx context.Context) (context.Context, error) {
+	if err := c.validate(); err != nil {
+		return nil, err
+	}
 	_, err := c.client.GetBlockSize(ctx)
 	return c.client.NewTransferContext(ctx), err
 }

@@ -103,7 +103,7 @@ func TestTreeRoundTripsAndRerunsSkip(t *testing.T) {
 	require.Zero(t, progress.remainingBytes.Load())
 }
 
-func TestPutTreeChangesNothingUnlessEveryFileIsAccepted(t *testing.T) {
+func TestPutTreeChangesNothingAfterAConflict(t *testing.T) {
 	copier, client, _ := newTestCopier(t)
 	source := t.TempDir()
 	// The local file has the stored one's size and time.
@@ -114,13 +114,9 @@ func TestPutTreeChangesNothingUnlessEveryFileIsAccepted(t *testing.T) {
 
 	_, err := copier.PutTree(t.Context(), source, "/", false)
 	require.ErrorIs(t, err, cowstore.ErrConflict)
-	invalidName := writeFile(t, source, "latin1-\xe9", nil)
-	_, err = copier.PutTree(t.Context(), source, "/", true)
-	require.ErrorIs(t, err, fs.ErrInvalid)
 	_, err = client.Stat(t.Context(), "/added")
 	require.ErrorIs(t, err, fs.ErrNotExist)
 
-	require.NoError(t, os.Remove(invalidName))
 	summary, err := copier.PutTree(t.Context(), source, "/", true)
 	require.NoError(t, err)
 	require.Equal(t,
@@ -231,7 +227,7 @@ func TestFailedGetKeepsTheExistingFile(t *testing.T) {
 
 func TestCleanupKeepsDownloadInProgress(t *testing.T) {
 	directory := t.TempDir()
-	require.NoError(t, writeAtomically(filepath.Join(directory, "scene"), 0o600, func(*os.File) error {
+	require.NoError(t, writeAtomically(filepath.Join(directory, "scene"), 0o600, func(partialFile) error {
 		removeAbandonedFiles(directory)
 		return nil
 	}))
@@ -307,8 +303,9 @@ func TestFailedGetTreeLeavesNoTemporaryFile(t *testing.T) {
 	}
 	require.NoError(t, os.Mkdir(filepath.Join(destination, "b"), 0o700))
 
-	_, err := copier.GetTree(t.Context(), "/show", destination)
-	require.ErrorContains(t, err, filepath.Join(destination, "b"))
+	summary, err := copier.GetTree(t.Context(), "/show", destination)
+	require.NoError(t, err)
+	require.Len(t, summary.Failures, 1)
 	for name := range describeTree(t, destination) {
 		require.Contains(t, []string{"", "/a", "/b", "/c"}, name)
 	}

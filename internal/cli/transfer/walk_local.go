@@ -24,18 +24,23 @@ const maxSortedNames = 1 << 16
 // localWalker yields the entries of a local tree, parents first. It compares each directory with its destination, so
 // that nothing below a new directory needs a lookup.
 type localWalker struct {
-	client    *cowstore.Client
-	localRoot string
-	yield     func(*entry, error) bool
+	*Copier
+	plan  *listing
+	yield func(*entry, error) bool
 }
 
 // visitPath yields localPath and everything below it. It returns fs.SkipAll if the consumer ends the iteration.
 func (w *localWalker) visitPath(ctx context.Context, localPath, path string, isParentStored bool) error {
-	info, err := describeLocalFile(localPath, path)
+	local, err := os.Lstat(localPath)
+	isRoot := localPath == w.plan.localRoot
+	if err != nil || !isRoot && w.isExcluded(w.plan.localRoot, localPath, local.IsDir()) {
+		return err
+	}
+	info, err := describeLocalFile(local, localPath, path)
 	if err != nil {
 		return err
 	}
-	visited := &entry{LocalPath: localPath, Info: info, isRoot: localPath == w.localRoot, isParentStored: isParentStored}
+	visited := &entry{LocalPath: localPath, Info: info, isRoot: isRoot, isParentStored: isParentStored}
 	isDirectory := info.Type == cowstore.TypeDirectory
 	if isDirectory && isParentStored {
 		if err := compareMetadata(ctx, w.client, visited); err != nil {
@@ -53,7 +58,8 @@ func (w *localWalker) visitPath(ctx context.Context, localPath, path string, isP
 
 func (w *localWalker) visitChildren(ctx context.Context, parent *entry) error {
 	return forEachName(parent.LocalPath, func(name string) error {
-		return w.visitPath(ctx, filepath.Join(parent.LocalPath, name), parent.Info.Path+"/"+name, parent.Exists)
+		localPath := filepath.Join(parent.LocalPath, name)
+		return w.plan.recordFailure(localPath, w.visitPath(ctx, localPath, parent.Info.Path+"/"+name, parent.Exists))
 	})
 }
 
@@ -81,13 +87,10 @@ func forEachName(localPath string, visit func(name string) error) error {
 }
 
 // describeLocalFile returns what localPath would be at path.
-func describeLocalFile(localPath, path string) (cowstore.FileInfo, error) {
-	local, err := os.Lstat(localPath)
+func describeLocalFile(local fs.FileInfo, localPath, path string) (cowstore.FileInfo, error) {
+	path, err := limits.CleanPath(path)
 	if err != nil {
-		return cowstore.FileInfo{}, err
-	}
-	if path, err = limits.CleanPath(path); err != nil {
-		return cowstore.FileInfo{}, fmt.Errorf("cannot store %q: %w", localPath, err)
+		return cowstore.FileInfo{}, entryError{fmt.Errorf("cannot store %q: %w", localPath, err)}
 	}
 	info := cowstore.FileInfo{Path: path, Mode: local.Mode() & storedModeBits, ModifiedTime: local.ModTime()}
 	switch local.Mode().Type() {
