@@ -27,6 +27,7 @@ Neither generates conflicting saves, lapsed locks or outages; the scenario tests
 | sequential | releasing a shared lock did not commit appends | it does |
 | both | `mkdir` and `symlink` in a moved working directory gave `ESTALE`, which Linux does not retry for their last lookup | `ESTALE` only while an old name may be cached |
 | by hand | `copy_file_range` with `O_SYNC` was acknowledged and lost with the mount | the kernel copies the bytes |
+| the suite under load | a killed process's mapping was published in 3 of 15 runs while another process read its `/proc` entry, which delays the writeback beyond the reaping | such a writeback gives a recovery name |
 | by hand, and sequential | a writer lost its file when another machine renamed that over an existing one, as log rotation does | see below |
 
 ## A file that is renamed over another
@@ -44,3 +45,7 @@ A writer that makes no commit during the whole retention after such a rename get
 ## Not fixed
 
 The kernel resolves `..` without a request, so it leads to the old parent after another machine's move. The guide says so.
+
+A process that has only a mapping, with no dirty page, sends no request when it is killed. A writeback just before that
+looks like the one of `munmap`, so the file is published if the process is reaped before RELEASE: 3 of 15 runs with a
+forced writeback. Refusing it would give a recovery name to every program that exits right after `munmap`.

@@ -70,7 +70,9 @@ func (n *kernelInode) recordWriteback() {
 		handle.isDirty, handle.writtenBackAt = true, time.Now()
 		// The search cannot find the mapping of a non-dumpable process, which is then most likely the opener.
 		mapperID := cmp.Or(handle.mapperID, handle.opener.processID)
-		if handle.wasFlushed && !handle.isEndedOpener(mapperID) && inspectProcess(mapperID).isKilled {
+		isKilled := handle.wasFlushed && !handle.isEndedOpener(mapperID) && inspectProcess(mapperID).isKilled
+		// A child, or a reader of /proc, can keep a mapping beyond the reaping of its process. Its end is then unknown.
+		if isKilled || handle.mapperID != 0 && isReaped(handle.mapperID) {
 			n.draft.interruption = interruptedInWrite
 		}
 	}

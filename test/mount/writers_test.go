@@ -68,10 +68,11 @@ func testLockKeepsNewerDraft(t *testing.T, m *mount) {
 
 func TestCommitsOfUncommonDescriptors(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
-		"msync returns with O_APPEND":                 testMappingOfAnAppender,
-		"copy_file_range commits with O_SYNC":         testSynchronousCopy,
-		"releasing a shared lock commits appends":     testAppendUnderSharedLock,
-		"an opener's death interrupts no later draft": testDraftAfterOpenerDeath,
+		"msync returns with O_APPEND":                   testMappingOfAnAppender,
+		"a killed child publishes no inherited mapping": testKilledInheritedMapping,
+		"copy_file_range commits with O_SYNC":           testSynchronousCopy,
+		"releasing a shared lock commits appends":       testAppendUnderSharedLock,
+		"an opener's death interrupts no later draft":   testDraftAfterOpenerDeath,
 	})
 }
 
@@ -116,4 +117,21 @@ func testSynchronousCopy(t *testing.T, m *mount) {
 	_, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), nil, len("content"), 0)
 	require.NoError(t, err)
 	require.Equal(t, "content", m.getContent("target"))
+}
+
+func testKilledInheritedMapping(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	m.runScript(`python3 -c '
+import mmap, os, time
+descriptor, parent = os.open("file", os.O_RDWR), os.getpid()
+mapping = mmap.mmap(descriptor, 0)
+os.closerange(descriptor, descriptor + 2)
+if os.fork() != 0:
+    os._exit(0)
+while os.path.exists(f"/proc/{parent}"):
+    time.sleep(0.005)
+mapping[:1] = b"1"
+os.kill(os.getpid(), 9)'`)
+	require.Equal(t, "1ld", m.waitForSingleMatch("file.recovered-*"))
+	require.Equal(t, "old", m.getContent("file"))
 }
