@@ -7,15 +7,22 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
-// flushConcurrency bounds the files of one commit that upload their last blocks at once.
-const flushConcurrency = 32
+const (
+	// flushConcurrency bounds the files of one commit that upload their last blocks at once.
+	flushConcurrency = 32
+	// maxMergeRequestSize leaves room in a message for the path and the attempt.
+	maxMergeRequestSize = rpc.MaxMessageSize - 1<<20
+)
 
 // Commit publishes every operation of the transaction, or none. It returns nil once the data has three durable replicas
 // and a quorum of the catalog has persisted the change. If a response is lost, Commit resends the request, which the
@@ -69,7 +76,7 @@ func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error
 	case len(t.operations) == 0:
 		return CommitResult{}, nil
 	case mergeIndex < 0:
-		return t.commitStrict(ctx)
+		return t.commitStrict(ctx, kindRebase)
 	case len(t.operations) == 1:
 		return t.commitMerge(ctx, t.operations[0].file)
 	default:
@@ -82,13 +89,16 @@ func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error
 // round and costs the catalog leader no tree work.
 func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult, error) {
 	if file.base.IsUncontended {
-		if result, err := t.commitStrict(ctx); !errors.Is(err, ErrConflict) {
+		if result, err := t.commitStrict(ctx, kindNone); !errors.Is(err, ErrConflict) {
 			return result, err
 		}
 	}
 	patch, err := file.writer.FlushPatch(ctx)
 	if err != nil {
 		return CommitResult{}, file.describeFlushError(ctx, err)
+	}
+	if proto.Size(patch) > maxMergeRequestSize {
+		return t.commitStalePatch(ctx, file)
 	}
 	patch.AllowsGrowth = patch.AllowsGrowth && file.options.allowsGrowth
 	result, err := t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
@@ -97,25 +107,44 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 		patch.BaseVersion, patch.BaseChecksum = file.base.File.Version, file.base.File.Root.ComputeChecksum()
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Merge, patch)
 	})
+	if errors.Is(result.GetRefusal().Decode(), errcode.StalePatch) {
+		return t.commitStalePatch(ctx, file)
+	}
 	return decodeOutcome(t.ID(), file.options.path, result, err)
 }
 
-// commitStrict makes attempts until one ends in anything but a conflict that rebasing can overcome.
-func (t *Transaction) commitStrict(ctx context.Context) (CommitResult, error) {
-	for mayRebase := true; ; {
+// commitStalePatch merges on the client what the combiner cannot, because it compares no content and copies no slice.
+func (t *Transaction) commitStalePatch(ctx context.Context, file *File) (CommitResult, error) {
+	switch isRebased, err := file.rebase(ctx); {
+	case err != nil:
+		return CommitResult{}, err
+	case isRebased:
+		return t.commitStrict(ctx, kindMerge)
+	}
+	return t.commitStrict(ctx, kindNone)
+}
+
+// commitStrict makes attempts until one ends in anything but a conflict that can be overcome by rebasing a file with
+// one of the options rebasedKinds.
+func (t *Transaction) commitStrict(ctx context.Context, rebasedKinds optionKind) (CommitResult, error) {
+	for {
 		result, err := t.submitOperations(ctx)
 		failed := t.operations[min(int(result.GetFailedOperation()), len(t.operations)-1)]
 		decoded, err := decodeOutcome(t.ID(), failed.getPath(), result, err)
 		if failed.getExpectedVersion() == 0 {
 			err = markAbsenceRequired(err)
 		}
-		if !mayRebase || !errors.Is(err, ErrConflict) || !failed.hasOption(kindRebase) {
+		if !errors.Is(err, ErrConflict) || !failed.hasOption(rebasedKinds) {
 			return decoded, err
 		}
-		// If the edit cannot be rebased, one more attempt reports the newest conflict and ends this writer's turn.
-		if mayRebase, err = failed.file.rebase(ctx); err != nil {
-			return CommitResult{}, fmt.Errorf("rebase %q: %w", failed.getPath(),
-				t.lease.ExplainError(ctx, failed.file.base, err))
+		refusedBase := failed.file.base
+		if _, err := failed.file.rebase(ctx); err != nil {
+			return CommitResult{}, err
+		}
+		if failed.file.base == refusedBase {
+			// The edit conflicts with another writer, or with an earlier operation of this transaction. One more attempt
+			// reports the newest conflict and ends this writer's turn.
+			rebasedKinds = kindNone
 		}
 	}
 }

@@ -86,7 +86,7 @@ func (f *File) Size() int64 {
 	return writer.Size()
 }
 
-// BlockSize returns the unit of upload. A write that covers only part of a block must first download the rest.
+// BlockSize returns the unit in which merges detect conflicts, and the most efficient length of a write.
 func (f *File) BlockSize() int {
 	if _, base := f.getContent(); base != nil {
 		return int(base.File.Root.BlockSize)
@@ -106,13 +106,11 @@ func (f *File) Base() (FileInfo, bool) {
 // counts as modified.
 func (f *File) IsModified() (bool, error) {
 	root, err := f.flushRoot()
-	_, base := f.getContent()
+	writer, base := f.getContent()
 	if err != nil || base == nil {
 		return true, err
 	}
-	return f.transaction.client.findDifference(f.transaction.ctx, base.File.Root, root, func(content.Extent) bool {
-		return true
-	})
+	return writer.DiffersFromBase(f.transaction.ctx, root)
 }
 
 // SaveAs changes the path and the precondition under which the file is committed, for example to keep the work after a

@@ -23,6 +23,8 @@ type OperationOption struct {
 // optionKind is a set of kinds of options.
 type optionKind uint8
 
+const kindNone optionKind = 0
+
 const (
 	kindPrecondition optionKind = 1 << iota
 	kindAttribute

@@ -124,7 +124,8 @@ func (r *Reader) ListExtents() ([]Range, error) {
 	return readVersion(r, func() ([]Range, error) { return collectRanges(r.content.Extents(r.ctx, 0)) })
 }
 
-// ReadDigest returns the digest of the block at offset blockIndex * Info().BlockSize. It reads no file data.
+// ReadDigest returns the digest of the block at offset blockIndex * Info().BlockSize. It reads the block only
+// if that was patched in part.
 func (r *Reader) ReadDigest(blockIndex int64) (Digest, error) {
 	if blockIndex < 0 {
 		return Digest{}, errcode.InvalidArgument.Errorf("blockIndex=%d is negative", blockIndex)

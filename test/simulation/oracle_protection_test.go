@@ -226,22 +226,46 @@ func (p *protectionOracle) walkTree(
 	if pointer.IsHole() {
 		return
 	}
-	key := block.Key{Family: block.FamilyID(root.Family), ID: pointer.ID}
+	data := p.referenceBlock(version, root, pointer.ID)
+	if level == 0 || data == nil {
+		version.content.setBlock(index, data)
+		return
+	}
+	node := mustSucceed(tree.DecodeNode(data))
+	for slot := range node.Len() {
+		if child, childIndex := node.Slot(slot), index*int64(root.Fanout)+int64(slot); child.IsSliced() {
+			version.content.setBlock(childIndex, p.walkSlices(version, root, child))
+		} else {
+			p.walkTree(version, root, child.Pointer, level-1, childIndex)
+		}
+	}
+}
+
+// walkSlices adds the blocks of a slot to version, and returns its content.
+func (p *protectionOracle) walkSlices(version *versionRecord, root *protocol.Root, slot tree.Slot) []byte {
+	content := make([]byte, slot.GetLength())
+	for _, slice := range slot.Slices {
+		data := p.referenceBlock(version, root, slice.ID)
+		if slice.Range != block.NewPointer(slice.ID, data).DeriveRange(slice.Span) {
+			p.Failf("version %d has a slice of block %s without the capability of exactly its bytes", version.id, slice.ID)
+			return nil
+		}
+		copy(content[slice.Position:], data[slice.Offset:slice.End()])
+	}
+	return content
+}
+
+// referenceBlock adds a block to version, and returns its content.
+func (p *protectionOracle) referenceBlock(version *versionRecord, root *protocol.Root, id block.ID) []byte {
+	key := block.Key{Family: block.FamilyID(root.Family), ID: id}
 	record := p.blocks[key]
 	if record == nil || len(record.stores) < block.ReplicaCount {
 		p.Failf("R2, R5: version %d references block %s, which three stores have not acknowledged", version.id, key)
-		return
+		return nil
 	}
 	version.blocks = append(version.blocks, record)
 	if record.referenceCount++; record.referenceCount == 1 {
 		p.storage.checkDurability(key)
 	}
-	if level == 0 {
-		version.content.setBlock(index, record.data)
-		return
-	}
-	node := mustSucceed(tree.DecodeNode(record.data))
-	for slot := range node.Len() {
-		p.walkTree(version, root, node.Pointer(slot), level-1, index*int64(root.Fanout)+int64(slot))
-	}
+	return record.data
 }

@@ -53,6 +53,8 @@ const (
 	LockLost Code = 31
 	// Stale means that the inode at which a path starts has been deleted.
 	Stale Code = 24
+	// StalePatch means that the combiner cannot fold a patch, which may still have no conflict: its client rebases it.
+	StalePatch Code = 40
 )
 
 var descriptions = map[Code]string{
@@ -82,6 +84,7 @@ var descriptions = map[Code]string{
 	Locked:             "locked",
 	LockLost:           "lock lost",
 	Stale:              "stale inode",
+	StalePatch:         "stale patch",
 }
 
 var standardErrors = map[Code]error{

@@ -106,7 +106,7 @@ func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) {
 		switch err := b.applyPatch(next, bases[index]); {
 		case err == nil:
 			b.folded = append(b.folded, next)
-		case errors.Is(err, errcode.Conflict) && len(b.folded) > 0:
+		case content.IsMismatch(err) && len(b.folded) > 0:
 			// The cause may be a folded patch that never commits. This one leads the next batch, where it is tested
 			// against committed content only.
 		default:
@@ -119,7 +119,8 @@ func (b *batch) startFold(patches []*patch) (err error) {
 	if b.current == nil || b.current.File.Root == nil {
 		return errcode.Conflict.Errorf("%q is no longer a file", b.path)
 	}
-	b.fold, err = b.content.NewFold(b.blocks.NewUpload(b.transaction.ID, b.transaction.LeaseToken), b.current.File.Root)
+	upload := b.blocks.NewUpload(b.transaction.ID, b.transaction.LeaseToken)
+	b.fold, err = b.content.NewFold(upload, b.current.File.Root, b.options.Database.GetLocalLevel())
 	if err != nil {
 		return err
 	}

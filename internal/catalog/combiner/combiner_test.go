@@ -250,7 +250,7 @@ func TestMalformedPatchesAreRefused(t *testing.T) {
 		"another user's transaction": {"other", &protocol.MergeRequest{}, errcode.PermissionDenied},
 		"another transaction's block": {
 			clienttest.User, &protocol.MergeRequest{Changes: []*protocol.BlockChange{{Pointer: foreignBlock}}},
-			errcode.InvalidArgument,
+			errcode.StalePatch,
 		},
 		"foreign block as unchanged": {
 			clienttest.User,

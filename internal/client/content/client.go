@@ -22,9 +22,12 @@ import (
 type memoryLimits struct {
 	// write bounds dirty blocks, load the downloads that callers wait for, and readAhead the others.
 	write, load, readAhead int
-	// draftChanges is how many changed pointers a file keeps in memory before it writes their nodes.
+	// draftChanges is how many changed slots a file keeps in memory before it writes their nodes.
 	draftChanges int
 }
+
+// maxCopiedBytes bounds the new blocks that are assembled from several pieces. Their holders wait only for loads.
+const maxCopiedBytes = 4 * maxBatchSize
 
 var defaultMemoryLimits = memoryLimits{write: 80 << 20, load: 32 << 20, readAhead: 128 << 20, draftChanges: 4096}
 
@@ -38,6 +41,7 @@ type Client struct {
 	blocks          *blockio.Client
 	writeBudget     *budget
 	loadBudget      *budget
+	copyBudget      *budget
 	readAhead       *readAheadPool
 	maxDraftChanges int
 	// lastTimeout is the error of the latest upload whose blocks were kept. Each upload stores a distinct pointer.
@@ -59,6 +63,7 @@ func newClientWithLimits(scheduler sched.Scheduler, blocks *blockio.Client, limi
 		blocks:          blocks,
 		writeBudget:     &budget{scheduler: scheduler, available: limits.write},
 		loadBudget:      &budget{scheduler: scheduler, available: limits.load},
+		copyBudget:      &budget{scheduler: scheduler, available: maxCopiedBytes},
 		readAhead:       &readAheadPool{scheduler: scheduler, blocks: blocks, capacity: int64(limits.readAhead)},
 		maxDraftChanges: limits.draftChanges,
 	}

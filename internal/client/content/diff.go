@@ -10,57 +10,106 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
-// Diff yields the maximal runs of blocks in which two files differ, and the bytes that only one of them has. Files with
-// the same block size and fanout are compared by digest, skipping shared subtrees; others are read.
-func (r *Reader) Diff(ctx context.Context, other *Reader) iter.Seq2[Extent, error] {
-	commonSize, totalSize := min(r.Size(), other.Size()), max(r.Size(), other.Size())
-	return coalesceExtents(func(yield func(Extent, error) bool) {
-		var digestEnd int64
-		if r.tree.BlockSize == other.tree.BlockSize && r.tree.Fanout == other.tree.Fanout {
-			// The digests of a block that only one file has in full say nothing about the common part.
-			if digestEnd = commonSize; commonSize < totalSize {
-				digestEnd -= commonSize % int64(r.tree.BlockSize)
-			}
-			if !r.compareDigests(ctx, other, digestEnd, yield) {
-				return
-			}
-		}
-		if r.compareBytes(ctx, other, digestEnd, commonSize, yield) {
-			yield(newExtent(commonSize, totalSize), nil)
-		}
-	})
+// comparison finds the blocks in which two files differ.
+type comparison struct {
+	left, right *Reader
+	// isRelevant selects the blocks to compare.
+	isRelevant func(Extent) bool
+	yield      func(Extent, error) bool
 }
 
-// compareDigests yields the blocks before end whose digests differ. It returns false if yield did.
-func (r *Reader) compareDigests(ctx context.Context, other *Reader, end int64, yield func(Extent, error) bool) bool {
-	for difference, err := range tree.Diff(ctx, r.tree, other.tree, 0) {
-		extent := newExtent(r.tree.GetOffset(difference.Index), min(r.tree.GetOffset(difference.Index+1), end))
+// Diff yields the maximal runs of blocks in which two files differ, and the bytes that only one of them has. Files with
+// the same block size and fanout are compared by digest, skipping shared subtrees. Other files are read, and so are the
+// parts that two slots without digests do not share.
+func (r *Reader) Diff(ctx context.Context, other *Reader) iter.Seq2[Extent, error] {
+	return coalesceExtents(r.listDifferences(ctx, other, func(Extent) bool { return true }))
+}
+
+func (r *Reader) listDifferences(
+	ctx context.Context, other *Reader, isRelevant func(Extent) bool,
+) iter.Seq2[Extent, error] {
+	commonSize, totalSize := min(r.Size(), other.Size()), max(r.Size(), other.Size())
+	return func(yield func(Extent, error) bool) {
+		c := comparison{r, other, isRelevant, yield}
+		compareBlocks := c.compareBytes
+		if r.tree.BlockSize == other.tree.BlockSize && r.tree.Fanout == other.tree.Fanout {
+			compareBlocks = c.compareSlots
+		}
+		tail := newExtent(commonSize, totalSize)
+		if compareBlocks(ctx, commonSize) && tail.Length > 0 && isRelevant(tail) {
+			yield(tail, nil)
+		}
+	}
+}
+
+// compareSlots yields the blocks before end that differ. It returns false if yield did.
+func (c *comparison) compareSlots(ctx context.Context, end int64) bool {
+	geometry := c.left.tree
+	for difference, err := range tree.Diff(ctx, c.left.tree, c.right.tree, 0) {
+		extent := newExtent(geometry.GetOffset(difference.Index), min(geometry.GetOffset(difference.Index+1), end))
 		if err == nil && extent.Offset >= end {
 			break
 		}
-		if (err != nil || difference.Old.Pointer.Digest != difference.New.Pointer.Digest) && !yield(extent, err) {
+		isEqual := err == nil
+		if isEqual && c.isRelevant(extent) {
+			isEqual, err = c.hasEqualSlots(ctx, difference, extent)
+		}
+		if !isEqual && !c.yield(extent, err) {
 			return false
 		}
 	}
 	return true
 }
 
-// compareBytes yields the blocks of [offset, end) whose bytes differ, skipping common holes.
-// It returns false if yield did.
-func (r *Reader) compareBytes(
-	ctx context.Context, other *Reader, offset, end int64, yield func(Extent, error) bool,
-) bool {
-	step := int64(min(r.tree.BlockSize, other.tree.BlockSize))
-	for offset < end {
-		left, leftError := r.findData(ctx, offset)
-		right, rightError := other.findData(ctx, offset)
+// hasEqualSlots compares the part of a block that both files have.
+func (c *comparison) hasEqualSlots(ctx context.Context, slots tree.Difference, extent Extent) (bool, error) {
+	length := int64(max(slots.Old.GetLength(), slots.New.GetLength()))
+	left, isLeftKnown := slots.Old.GetChecksum()
+	right, isRightKnown := slots.New.GetChecksum()
+	// A checksum says nothing about a part of its slot. Only a hole is all zeros.
+	if length <= extent.Length && (isLeftKnown && isRightKnown || slots.Old.IsHole() || slots.New.IsHole()) {
+		return isLeftKnown == isRightKnown && left == right, nil
+	}
+	for _, gap := range listSharedPositions(slots.Old, slots.New).listGaps(0, min(length, extent.Length)) {
+		probe := Extent{extent.Offset + gap.Offset, min(gap.Length, probeLength)}
+		for _, part := range []Extent{probe, {probe.End(), gap.Length - probe.Length}} {
+			if isEqual, err := c.left.hasEqualBytes(ctx, c.right, part); !isEqual {
+				return false, err
+			}
+		}
+	}
+	return true, nil
+}
+
+// listSharedPositions returns the positions at which two slots show the same byte of the same block.
+func listSharedPositions(first, second tree.Slot) (shared extentSet) {
+	for left, right := first.ListSlices(), second.ListSlices(); len(left) > 0 && len(right) > 0; left = left[1:] {
+		if left[0].GetEndPosition() > right[0].GetEndPosition() {
+			left, right = right, left
+		}
+		a, b := left[0], right[0]
+		start := max(a.Position, b.Position)
+		if a.ID == b.ID && a.Position-a.Offset == b.Position-b.Offset && start < a.GetEndPosition() {
+			shared.add(int64(start), int64(a.GetEndPosition()))
+		}
+	}
+	return shared
+}
+
+// compareBytes yields the blocks before end whose bytes differ, skipping common holes. It returns false if yield did.
+func (c *comparison) compareBytes(ctx context.Context, end int64) bool {
+	step := int64(min(c.left.tree.BlockSize, c.right.tree.BlockSize))
+	for offset := int64(0); offset < end; {
+		left, leftError := c.left.findData(ctx, offset)
+		right, rightError := c.right.findData(ctx, offset)
 		start := min(left, right)
 		extent := newExtent(start, min(start+step, end))
-		isEqual, err := false, errors.Join(leftError, rightError)
-		if err == nil {
-			isEqual, err = r.hasEqualBytes(ctx, other, extent)
+		err := errors.Join(leftError, rightError)
+		isEqual := err == nil
+		if isEqual && c.isRelevant(extent) {
+			isEqual, err = c.left.hasEqualBytes(ctx, c.right, extent)
 		}
-		if !isEqual && !yield(extent, err) {
+		if !isEqual && !c.yield(extent, err) {
 			return false
 		}
 		offset = extent.End()

@@ -6,13 +6,13 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 )
 
-// dirtyBlock holds the bytes written to one block since it was last uploaded. Its other bytes are those of the block
-// that the draft has at its index, which is read only at upload, and only if any are left.
+// dirtyBlock holds the bytes written to one block since it was last uploaded. Its other bytes are those of the slot
+// that the draft has at its index.
 type dirtyBlock struct {
 	index uint64
 	// storage is charged to the write budget. It is at least as long as the part of the block that is within the file.
 	storage *buffer.Buffer
-	// storage.Bytes[:length] is initialized, with zeros where nothing was written.
+	// length is the end of the last written byte in storage. The bytes that were not written are undefined.
 	length int
 	// written has offsets within the block. What it covers past length is zeros, left by a truncation.
 	written   extentSet
@@ -22,15 +22,13 @@ type dirtyBlock struct {
 }
 
 func (b *dirtyBlock) write(p []byte, offset int) {
-	b.storeBytes(p, offset)
-	b.written.add(int64(offset), int64(offset+len(p)))
-}
-
-func (b *dirtyBlock) storeBytes(p []byte, offset int) {
-	if offset > b.length {
-		clear(b.storage.Bytes[b.length:offset])
+	for _, extent := range b.written[b.written.findExtent(int64(b.length)):] {
+		if start, end := max(int(extent.Offset), b.length), min(int(extent.End()), offset); start < end {
+			clear(b.storage.Bytes[start:end])
+		}
 	}
 	b.length = max(b.length, offset+copy(b.storage.Bytes[offset:], p))
+	b.written.add(int64(offset), int64(offset+len(p)))
 }
 
 // truncate zeroes the block from offset on.
@@ -39,7 +37,7 @@ func (b *dirtyBlock) truncate(offset, blockSize int) {
 	b.written.add(int64(offset), int64(blockSize))
 }
 
-// read fills p from offset, with zeros where nothing was written.
+// read fills p from offset, with undefined bytes where nothing was written.
 func (b *dirtyBlock) read(p []byte, offset int) {
 	clear(p[copy(p, b.storage.Bytes[min(offset, b.length):b.length]):])
 }
@@ -49,12 +47,22 @@ func (b *dirtyBlock) isFinished(blockSize int) bool {
 	return b.length == blockSize && b.written[0].Length == int64(blockSize)
 }
 
-// fillGaps copies the given ranges from the block's previous content.
-func (b *dirtyBlock) fillGaps(gaps extentSet, previous []byte) {
-	for _, gap := range gaps {
-		b.storeBytes(previous[gap.Offset:gap.End()], int(gap.Offset))
-	}
+// getBytes returns the bytes of a written extent, without the zeros of a truncation at its end.
+func (b *dirtyBlock) getBytes(extent Extent) []byte {
+	return b.storage.Bytes[min(int(extent.Offset), b.length):min(int(extent.End()), b.length)]
 }
 
-// getContent returns the stored form of the block, once its gaps are filled.
-func (b *dirtyBlock) getContent() []byte { return trimZeros(b.storage.Bytes[:b.length]) }
+func (b *dirtyBlock) countWrittenBytes() (count int) {
+	for _, extent := range b.written {
+		count += len(b.getBytes(extent))
+	}
+	return count
+}
+
+// applyTo repeats the block's writes on edit.
+func (b *dirtyBlock) applyTo(edit *slotEdit) {
+	for _, extent := range b.written {
+		edit.replacePieces(uint32(extent.Offset), uint32(extent.End()))
+		edit.writeBytes(uint32(extent.Offset), b.getBytes(extent))
+	}
+}

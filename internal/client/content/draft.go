@@ -9,154 +9,192 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
-// maxLeavesPerBatch bounds the nodes of one put, and so their memory, however scattered the changes are.
-const maxLeavesPerBatch = 128
+// These bound the nodes of one put, and so their memory, however scattered the changes are.
+const (
+	maxLeavesPerBatch    = 128
+	maxLeafBytesPerBatch = 10 << 20
+)
 
-// draft is a stored tree plus the pointer changes whose nodes have not been written. Every pointer in it is durable.
-//
-// Lookups and setPointer may run concurrently with anything. The owner does not run truncate and writeNodes together.
-type draft struct {
-	mutex  sync.Mutex
+// draftState is a stored tree plus the slot changes whose nodes have not been written. Every block in it is durable.
+type draftState struct {
 	stored tree.Tree
-	// keepCount is the number of leading blocks of stored that have not been truncated away.
+	// keepCount is the number of leading slots of stored that have not been truncated away.
 	keepCount uint64
-	changes   map[uint64]block.Pointer
+	changes   map[uint64]tree.Slot
+	// hasSlices is false only if no change has slices.
+	hasSlices bool
 }
 
-// newBlock is a data block that is ready to be uploaded.
-type newBlock struct {
-	index   uint64
-	content blockio.Block
+func (s *draftState) setSlot(index uint64, slot tree.Slot) {
+	s.changes[index], s.hasSlices = slot, s.hasSlices || slot.IsSliced()
 }
 
-func newDraft(base tree.Tree) *draft {
-	return &draft{stored: base, keepCount: tree.KeepAll, changes: map[uint64]block.Pointer{}}
+func (s *draftState) truncate(slotCount uint64) {
+	s.keepCount = min(s.keepCount, slotCount)
+	maps.DeleteFunc(s.changes, func(index uint64, _ tree.Slot) bool { return index >= slotCount })
 }
 
-func (d *draft) lookupPointer(ctx context.Context, index uint64) (block.Pointer, error) {
-	d.mutex.Lock()
-	pointer, isChanged := d.changes[index]
-	stored, keepCount := d.stored, d.keepCount
-	d.mutex.Unlock()
-	if isChanged || index >= keepCount {
-		return pointer, nil
+func (s *draftState) listChanges() []tree.Entry {
+	changes := make([]tree.Entry, 0, len(s.changes))
+	for index, slot := range s.changes {
+		changes = append(changes, tree.Entry{Index: index, Slot: slot})
 	}
-	slot, err := stored.Lookup(ctx, index)
-	return slot.Pointer, err
+	slices.SortFunc(changes, func(a, b tree.Entry) int { return cmp.Compare(a.Index, b.Index) })
+	return changes
 }
+
+// draft is the uploaded part of a file's next version.
+//
+// Lookups, setSlot and putEdits may run concurrently with anything, provided that each slot has one edit at a time. The
+// owner runs the other methods one at a time.
+type draft struct {
+	client *Client
+	upload *blockio.Upload
+	level  feature.Level
+	// geometry supplies the family, the block size and the fanout.
+	geometry tree.Root
+
+	mutex sync.Mutex
+	state draftState
+	// compactedIndexes lists the slots that were changed only to keep a leaf within its bounds.
+	compactedIndexes []uint64
+}
+
+func (c *Client) newDraft(upload *blockio.Upload, base tree.Tree, level feature.Level) *draft {
+	return &draft{
+		client: c, upload: upload, level: level, geometry: base.Root,
+		state: draftState{stored: base, keepCount: tree.KeepAll, changes: map[uint64]tree.Slot{}},
+	}
+}
+
+// allowsSlices reports whether an edit may leave more than a hole or one whole block.
+func (d *draft) allowsSlices() bool { return d.level >= feature.Level2 }
 
 func (d *draft) lookupSlot(ctx context.Context, index uint64) (tree.Slot, error) {
-	pointer, err := d.lookupPointer(ctx, index)
-	return tree.Slot{Pointer: pointer}, err
+	d.mutex.Lock()
+	slot, isChanged := d.state.changes[index]
+	stored, keepCount := d.state.stored, d.state.keepCount
+	d.mutex.Unlock()
+	if isChanged || index >= keepCount {
+		return slot, nil
+	}
+	return stored.Lookup(ctx, index)
 }
 
-func (d *draft) setPointer(index uint64, pointer block.Pointer) {
+func (d *draft) setSlot(index uint64, slot tree.Slot) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.changes[index] = pointer
+	d.state.setSlot(index, slot)
 }
 
-// truncate turns the blocks from blockCount on into holes.
-func (d *draft) truncate(blockCount uint64) {
+// recordEdits sets the slots of uploaded edits. A compaction yields to a change that was made in the meantime.
+func (d *draft) recordEdits(edits []*slotEdit) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.keepCount = min(d.keepCount, blockCount)
-	maps.DeleteFunc(d.changes, func(index uint64, _ block.Pointer) bool { return index >= blockCount })
+	for _, edit := range edits {
+		if edit.compacted != nil {
+			if current, isChanged := d.state.changes[edit.index]; isChanged && !current.Equal(*edit.compacted) {
+				continue
+			}
+			d.compactedIndexes = append(d.compactedIndexes, edit.index)
+		}
+		d.state.setSlot(edit.index, edit.result)
+	}
+}
+
+// truncate turns the slots from slotCount on into holes.
+func (d *draft) truncate(slotCount uint64) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.state.truncate(slotCount)
+	d.compactedIndexes = slices.DeleteFunc(d.compactedIndexes, func(index uint64) bool { return index >= slotCount })
 }
 
 func (d *draft) countChanges() int {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	return len(d.changes)
+	return len(d.state.changes)
 }
 
-// getEdit returns the stored tree and the edit that turns it into the draft. Each of blocks gets a change, whose
-// pointer the caller fills in.
-func (d *draft) getEdit(size int64, blocks []newBlock) (tree.Tree, tree.Edit) {
+func (d *draft) listCompactedIndexes() []uint64 {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	changes := make([]tree.Entry, 0, len(d.changes)+len(blocks))
-	for index, pointer := range d.changes {
-		changes = append(changes, tree.Entry{Index: index, Slot: tree.Slot{Pointer: pointer}})
-	}
-	for _, added := range blocks {
-		if _, ok := d.changes[added.index]; !ok {
-			changes = append(changes, tree.Entry{Index: added.index})
-		}
-	}
-	slices.SortFunc(changes, func(a, b tree.Entry) int { return compareIndex(a, b.Index) })
-	return d.stored, tree.Edit{KeepCount: d.keepCount, Size: size, Changes: changes}
+	return slices.Clone(d.compactedIndexes)
 }
 
-func compareIndex(entry tree.Entry, index uint64) int { return cmp.Compare(entry.Index, index) }
+func (d *draft) copyState() draftState {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	state := d.state
+	state.changes = maps.Clone(state.changes)
+	return state
+}
 
-// writeNodes stores the tree of the draft with the given size and with blocks added. Each of blocks is uploaded in the
-// same batch as its ancestors, so a small commit is one round trip.
-func (d *draft) writeNodes(
-	ctx context.Context, upload *blockio.Upload, size int64, blocks []newBlock,
-) (tree.Root, error) {
-	stored, edit := d.getEdit(size, blocks)
-	for remaining := edit.Changes; ; edit.KeepCount = tree.KeepAll {
-		count := countBatchChanges(remaining, uint64(stored.Fanout))
-		edit.Changes, remaining = remaining[:count], remaining[count:]
-		root, err := putEdit(ctx, upload, stored, edit, blocks)
+// putPatch is putEdits for a merge, whose leaves the combiner writes. It also brings those within their bounds.
+func (d *draft) putPatch(ctx context.Context, edits []*slotEdit) error {
+	edits, err := d.limitLeaves(ctx, new(d.copyState()), edits)
+	if err != nil {
+		return err
+	}
+	return d.putBatches(ctx, edits, nil)
+}
+
+// writeNodes stores the tree of the draft with the given size and with edits applied. Their blocks are uploaded in the
+// same batch as the nodes, so a small commit is one round trip.
+func (d *draft) writeNodes(ctx context.Context, size int64, edits []*slotEdit) (tree.Root, error) {
+	state := d.copyState()
+	edits, err := d.limitLeaves(ctx, &state, edits)
+	for err == nil {
+		var root tree.Root
+		edit := tree.Edit{KeepCount: state.keepCount, Size: size, IsNodeLost: func(pointer block.Pointer) bool {
+			return !d.upload.HasIntactCopy(ctx, d.geometry.Family, pointer)
+		}}
+		err = d.putBatches(ctx, edits, func(batch *blockio.Batch) (err error) {
+			for _, uploaded := range edits {
+				state.setSlot(uploaded.index, uploaded.result)
+			}
+			edit.Changes = d.takeBatchChanges(state.listChanges())
+			root, err = state.stored.Apply(ctx, edit, batch.AddNode)
+			return err
+		})
 		if err != nil {
-			return tree.Root{}, err
+			break
 		}
-		stored.Root = root
-		d.advanceStored(stored, edit.Changes, blocks)
-		if len(remaining) == 0 {
+		d.mutex.Lock()
+		d.state.advanceStored(root, edit.Changes)
+		d.mutex.Unlock()
+		if state.advanceStored(root, edit.Changes); len(state.changes) == 0 {
 			return root, nil
 		}
+		edits = nil
 	}
+	return tree.Root{}, err
 }
 
-// countBatchChanges returns how many of the sorted changes fall in the first maxLeavesPerBatch leaves.
-func countBatchChanges(changes []tree.Entry, fanout uint64) int {
-	leafCount := 1
+// takeBatchChanges returns those of the sorted changes whose leaves fit in the next put.
+func (d *draft) takeBatchChanges(changes []tree.Entry) []tree.Entry {
+	leafCount, maxLeafLength := 1, d.geometry.Fanout*block.PointerSize+d.getMaxLeafSlices()*tree.SliceSize
 	for i := 1; i < len(changes); i++ {
-		if changes[i].Index/fanout != changes[i-1].Index/fanout {
+		if d.getLeafStart(changes[i].Index) != d.getLeafStart(changes[i-1].Index) {
 			leafCount++
 		}
-		if leafCount > maxLeavesPerBatch {
-			return i
+		if leafCount > maxLeavesPerBatch || leafCount*maxLeafLength > maxLeafBytesPerBatch {
+			return changes[:i]
 		}
 	}
-	return len(changes)
-}
-
-// putEdit uploads, as one batch, those of blocks that edit has a change for and the nodes of the edited tree. It sets
-// the pointers of those changes.
-func putEdit(
-	ctx context.Context, upload *blockio.Upload, base tree.Tree, edit tree.Edit, blocks []newBlock,
-) (root tree.Root, err error) {
-	edit.IsNodeLost = func(pointer block.Pointer) bool { return !upload.HasIntactCopy(ctx, base.Family, pointer) }
-	err = upload.Put(ctx, base.Family, func(batch *blockio.Batch) (err error) {
-		for _, added := range blocks {
-			if position, ok := slices.BinarySearchFunc(edit.Changes, added.index, compareIndex); ok {
-				edit.Changes[position].Slot.Pointer = batch.Add(added.content)
-			}
-		}
-		root, err = base.Apply(ctx, edit, batch.AddNode)
-		return err
-	})
-	return root, err
+	return changes
 }
 
 // advanceStored replaces the stored tree with one that includes applied. A change made in the meantime stays.
-func (d *draft) advanceStored(stored tree.Tree, applied []tree.Entry, blocks []newBlock) {
-	d.mutex.Lock()
-	defer d.mutex.Unlock()
-	d.stored, d.keepCount = stored, tree.KeepAll
+func (s *draftState) advanceStored(root tree.Root, applied []tree.Entry) {
+	s.stored.Root, s.keepCount = root, tree.KeepAll
 	for _, change := range applied {
-		if d.changes[change.Index] == change.Slot.Pointer {
-			delete(d.changes, change.Index)
+		if s.changes[change.Index].Equal(change.Slot) {
+			delete(s.changes, change.Index)
 		}
-	}
-	for _, added := range blocks {
-		delete(d.changes, added.index)
 	}
 }

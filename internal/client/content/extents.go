@@ -4,6 +4,8 @@ import (
 	"iter"
 	"slices"
 	"sort"
+
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 // Extent is a range of bytes.
@@ -58,6 +60,22 @@ func (s extentSet) listGaps(start, end int64) extentSet {
 		gaps = append(gaps, newExtent(start, end))
 	}
 	return gaps
+}
+
+// splitByBlock yields the index of each block that the set touches, with the set's extents in it.
+func (s extentSet) splitByBlock(geometry tree.Root) iter.Seq2[uint64, []Extent] {
+	return func(yield func(uint64, []Extent) bool) {
+		var next uint64
+		for _, extent := range s {
+			first, _ := geometry.SplitOffset(extent.Offset)
+			for next = max(next, first); next < geometry.CountBlocks(extent.End()); next++ {
+				start, end := geometry.GetOffset(next), geometry.GetOffset(next+1)
+				if !yield(next, s.listGaps(start, end).listGaps(start, end)) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // coalesceExtents joins the extents that touch or overlap in a sequence sorted by offset, and drops empty ones.

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -9,6 +10,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -27,13 +29,13 @@ type Fold struct {
 	// writer holds the size and the moved appends. Other patches go straight into its draft.
 	writer *Writer
 	draft  *draft
-	// From firstMovedIndex on, the writer may have blocks that are newer than the draft's pointers.
+	// From firstMovedIndex on, the writer may have blocks that are newer than the draft's slots.
 	firstMovedIndex uint64
 }
 
 // NewFold starts from the file's current version. The caller closes the Fold.
-func (c *Client) NewFold(upload *blockio.Upload, current *protocol.Root) (*Fold, error) {
-	writer, err := c.NewWriter(upload, current)
+func (c *Client) NewFold(upload *blockio.Upload, current *protocol.Root, level feature.Level) (*Fold, error) {
+	writer, err := c.NewWriter(upload, current, level)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +50,7 @@ func (f *Fold) Prefetch(ctx context.Context, patches []*protocol.MergeRequest) {
 	var firstIndexes []uint64
 	for _, patch := range patches {
 		for _, change := range patch.Changes {
-			firstIndexes = append(firstIndexes, change.Index-change.Index%uint64(f.current.Fanout))
+			firstIndexes = append(firstIndexes, f.draft.getLeafStart(change.Index))
 		}
 	}
 	slices.Sort(firstIndexes)
@@ -58,14 +60,15 @@ func (f *Fold) Prefetch(ctx context.Context, patches []*protocol.MergeRequest) {
 		if i < len(racing) {
 			return f.readAppended(ctx, racing[i], func([]byte) error { return nil })
 		}
-		_, err := f.draft.lookupPointer(ctx, firstIndexes[i-len(racing)])
+		_, err := f.draft.lookupSlot(ctx, firstIndexes[i-len(racing)])
 		return err
 	})
 }
 
 // Apply adds a patch that was made on base. It fails with errcode.Conflict unless the family, the size and every block
-// that the patch writes or removes are, in the version folded so far, as they are in base. A malformed patch is
-// errcode.InvalidArgument. After any error the Fold is unchanged.
+// that the patch writes or removes are, in the version folded so far, as they are in base. It fails with
+// errcode.StalePatch if only the content could tell that, or if the patch does not fit the folded version's slots and
+// bounds. A malformed patch is errcode.InvalidArgument. After any error the Fold is unchanged.
 //
 // A patch with AllowsGrowth also applies to a larger file.
 // If it is an append, its bytes move by appendShift to the end.
@@ -76,7 +79,7 @@ func (f *Fold) Apply(
 	if err != nil {
 		return 0, err
 	}
-	changes, err := decodePatch(baseTree.Root, patch)
+	changes, err := f.decodePatch(baseTree.Root, patch)
 	if err != nil {
 		return 0, err
 	}
@@ -86,10 +89,15 @@ func (f *Fold) Apply(
 	}
 	growth := f.writer.Size() - baseTree.Size
 	err = f.applyInPlace(ctx, baseTree, patch, changes)
-	if errors.Is(err, errcode.Conflict) && growth >= 0 && isMovableAppend(patch) {
+	if IsMismatch(err) && growth >= 0 && isMovableAppend(patch) {
 		return growth, f.moveAppend(ctx, patch)
 	}
 	return 0, err
+}
+
+// IsMismatch reports whether an error of Apply depends on the version folded so far.
+func IsMismatch(err error) bool {
+	return errors.Is(err, errcode.Conflict) || errors.Is(err, errcode.StalePatch)
 }
 
 // Flush uploads the nodes and the moved appends of the folded version, and returns its root.
@@ -104,19 +112,30 @@ func (f *Fold) applyInPlace(
 	if err := f.checkSize(base.Size, patch); err != nil {
 		return err
 	}
+	slots := make(map[uint64]tree.Slot, len(changes))
 	for _, change := range changes {
-		if err := f.checkPointer(ctx, change.Index, change.Old.Pointer); err != nil {
+		if id, ok := findUnprotectedBlock(patch, change); ok {
+			return errcode.StalePatch.Errorf("the patch shows bytes of block %s that the file lacks at index=%d", id, change.Index)
+		}
+		if err := f.checkSlot(ctx, change.Index, change.Old); err != nil {
 			return err
 		}
+		slots[change.Index] = change.New
 	}
-	if keepCount := base.CountBlocks(int64(patch.MinimumSize)); keepCount < base.BlockCount() {
-		if err := f.checkRemovedBlocks(ctx, base, keepCount); err != nil {
-			return err
-		}
+	keepCount := base.CountBlocks(int64(patch.MinimumSize))
+	if keepCount == base.BlockCount() {
+		keepCount = tree.KeepAll
+	} else if err := f.checkRemovedBlocks(ctx, base, keepCount); err != nil {
+		return err
+	}
+	if isWithinBounds, err := f.draft.isWithinBounds(ctx, keepCount, slots); !isWithinBounds {
+		return cmp.Or(err, errcode.StalePatch.Errorf("the patch would exceed the bounds of a leaf"))
+	}
+	if keepCount != tree.KeepAll {
 		f.draft.truncate(keepCount)
 	}
 	for _, change := range changes {
-		f.draft.setPointer(change.Index, change.New.Pointer)
+		f.draft.setSlot(change.Index, change.New)
 	}
 	f.writer.size.Add(int64(patch.Size) - base.Size)
 	return nil
@@ -134,13 +153,19 @@ func (f *Fold) checkSize(baseSize int64, patch *protocol.MergeRequest) error {
 	return nil
 }
 
-func (f *Fold) checkPointer(ctx context.Context, index uint64, expected block.Pointer) error {
-	actual, err := f.draft.lookupPointer(ctx, index)
-	if err == nil && (actual != expected || index >= f.firstMovedIndex) {
-		return errcode.Conflict.Errorf("the block at offset %d has changed since the base version",
-			f.current.GetOffset(index))
+// checkSlot reports a conflict only if expected is a whole block or a hole. A patch may change a slot with slices that
+// its user did not write, to keep a leaf within its bounds.
+func (f *Fold) checkSlot(ctx context.Context, index uint64, expected tree.Slot) error {
+	actual, err := f.draft.lookupSlot(ctx, index)
+	if err != nil || actual.Equal(expected) && index < f.firstMovedIndex {
+		return err
 	}
-	return err
+	code := errcode.Conflict
+	mayBeEqual := index < f.firstMovedIndex && (actual.IsSliced() || actual.Pointer.Digest == expected.Pointer.Digest)
+	if f.draft.allowsSlices() && (expected.IsSliced() || mayBeEqual) {
+		code = errcode.StalePatch
+	}
+	return code.Errorf("the block at offset %d has changed since the base version", f.current.GetOffset(index))
 }
 
 // checkRemovedBlocks compares the blocks from first on. The fold can differ from base only where its stored tree does,
@@ -154,20 +179,20 @@ func (f *Fold) checkRemovedBlocks(ctx context.Context, base tree.Tree, first uin
 		if err != nil {
 			return err
 		}
-		return f.checkPointer(ctx, index, expected.Pointer)
+		return f.checkSlot(ctx, index, expected)
 	}
-	stored, edit := f.draft.getEdit(f.writer.Size(), nil)
-	for difference, err := range tree.Diff(ctx, base, stored, first) {
+	state := f.draft.copyState()
+	for difference, err := range tree.Diff(ctx, base, state.stored, first) {
 		if err := checkBlock(difference.Index, err); err != nil {
 			return err
 		}
 	}
-	for entry, err := range base.Entries(ctx, max(first, edit.KeepCount)) {
+	for entry, err := range base.Entries(ctx, max(first, state.keepCount)) {
 		if err := checkBlock(entry.Index, err); err != nil {
 			return err
 		}
 	}
-	for _, change := range edit.Changes {
+	for _, change := range state.listChanges() {
 		if err := checkBlock(change.Index, nil); err != nil {
 			return err
 		}
@@ -176,7 +201,7 @@ func (f *Fold) checkRemovedBlocks(ctx context.Context, base tree.Tree, first uin
 }
 
 // decodePatch validates a patch from an untrusted client.
-func decodePatch(base tree.Root, patch *protocol.MergeRequest) ([]tree.Difference, error) {
+func (f *Fold) decodePatch(base tree.Root, patch *protocol.MergeRequest) ([]tree.Difference, error) {
 	isTruncation := patch.MinimumSize < uint64(base.Size)
 	hasValidSizes := patch.Size <= tree.MaxFileSize && patch.MinimumSize <= min(patch.Size, uint64(base.Size))
 	if !hasValidSizes || (isTruncation && patch.AllowsGrowth) {
@@ -192,7 +217,7 @@ func decodePatch(base tree.Root, patch *protocol.MergeRequest) ([]tree.Differenc
 				message.Index, patch.Size)
 		}
 		var err error
-		if changes[i], err = decodeChange(base, patch, message); err != nil {
+		if changes[i], err = f.decodeChange(base, patch, message); err != nil {
 			return nil, err
 		}
 		needsCutBlock = needsCutBlock && message.Index != cutIndex
@@ -204,22 +229,40 @@ func decodePatch(base tree.Root, patch *protocol.MergeRequest) ([]tree.Differenc
 	return changes, nil
 }
 
-func decodeChange(
+func (f *Fold) decodeChange(
 	base tree.Root, patch *protocol.MergeRequest, message *protocol.BlockChange,
 ) (tree.Difference, error) {
-	previous, previousError := block.DecodePointer(message.Previous)
-	pointer, pointerError := block.DecodePointer(message.Pointer)
-	transaction := block.TransactionID(patch.Attempt.GetTransaction())
-	switch err := errors.Join(previousError, pointerError); {
+	previous, previousError := tree.DecodeSlot(message.Previous)
+	slot, slotError := tree.DecodeSlot(message.Pointer)
+	change := tree.Difference{Index: message.Index, Old: previous, New: slot}
+	switch err := errors.Join(previousError, slotError); {
 	case err != nil:
-		return tree.Difference{}, err
-	case !pointer.IsHole() && pointer != previous && pointer.ID.Transaction != transaction:
-		// Only the patch's own transaction is protected by the commit (R6). previous is checked against the fold.
-		return tree.Difference{}, errcode.InvalidArgument.Errorf("patch of transaction %d references block %s",
-			transaction, pointer.ID)
-	case int64(pointer.Length) > min(int64(base.BlockSize), int64(patch.Size)-base.GetOffset(message.Index)):
-		return tree.Difference{}, errcode.InvalidArgument.Errorf(
-			"patch block with index=%d length=%d does not fit in size=%d", message.Index, pointer.Length, patch.Size)
+		return change, err
+	case int64(slot.GetLength()) > min(int64(base.BlockSize), int64(patch.Size)-base.GetOffset(message.Index)):
+		return change, errcode.InvalidArgument.Errorf(
+			"patch block with index=%d length=%d does not fit in size=%d", message.Index, slot.GetLength(), patch.Size)
+	case slot.IsSliced() || f.draft.allowsSlices():
+		return change, f.draft.level.Require(feature.Level2, "a slot with slices")
 	}
-	return tree.Difference{Index: message.Index, Old: tree.Slot{Pointer: previous}, New: tree.Slot{Pointer: pointer}}, nil
+	// A client below feature.Level2 does not know errcode.StalePatch, and never moves a block.
+	if id, ok := findUnprotectedBlock(patch, change); ok {
+		return change, errcode.InvalidArgument.Errorf("patch of transaction %d references block %s",
+			patch.Attempt.GetTransaction(), id)
+	}
+	return change, nil
+}
+
+// findUnprotectedBlock returns a block of which change shows bytes that the commit may not protect. The commit names
+// only the patch's transaction and the folded version (R6), against which change.Old is checked.
+func findUnprotectedBlock(patch *protocol.MergeRequest, change tree.Difference) (block.ID, bool) {
+	previous := change.Old.ListSlices()
+	for _, slice := range change.New.ListSlices() {
+		if uint64(slice.ID.Transaction) != patch.Attempt.GetTransaction() &&
+			!slices.ContainsFunc(previous, func(outer tree.Slice) bool {
+				return outer.ID == slice.ID && outer.BlockLength == slice.BlockLength && outer.Contains(slice.Span)
+			}) {
+			return slice.ID, true
+		}
+	}
+	return block.ID{}, false
 }

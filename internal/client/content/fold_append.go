@@ -62,11 +62,13 @@ func (f *Fold) readAppended(ctx context.Context, patch *protocol.MergeRequest, c
 
 // listRacingAppends predicts which of patches Apply will move, as far as their blocks fit in FoldCacheSize.
 func (f *Fold) listRacingAppends(patches []*protocol.MergeRequest) (racing []*protocol.MergeRequest) {
-	isResized, blockCount := false, 0
+	isResized, size := false, 0
 	for _, patch := range patches {
 		if isMovableAppend(patch) && (isResized || int64(patch.MinimumSize) < f.current.Size) {
-			blockCount += len(patch.Changes)
-			if blockCount*f.current.BlockSize < FoldCacheSize {
+			if size += int(patch.Size - patch.MinimumSize); !f.draft.allowsSlices() {
+				size += f.current.BlockSize
+			}
+			if size < FoldCacheSize/2 {
 				racing = append(racing, patch)
 			}
 		}

@@ -1,6 +1,7 @@
 package content
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -23,7 +25,7 @@ func (h *harness) createPatch(base *protocol.Root, mutations ...mutation) *proto
 }
 
 func (h *harness) openFold(current *protocol.Root) *Fold {
-	fold, err := h.NewFold(h.beginUpload(), current)
+	fold, err := h.NewFold(h.beginUpload(), current, h.level)
 	require.NoError(h.t, err)
 	return fold
 }
@@ -36,9 +38,25 @@ func applyPlainMerge(fold *Fold, base *protocol.Root, patch *protocol.MergeReque
 }
 
 // Both patches have the same base. The first is either in the same fold or already committed.
-func TestFoldDetectsConflicts(t *testing.T) {
+func TestFoldDetectsConflicts(t *testing.T) { runAtEachLevel(t, testFoldDetectsConflicts) }
+
+func runAtEachLevel(t *testing.T, test func(*testing.T, *harness)) {
+	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
+		h := newHarness(t, defaultMemoryLimits)
+		h.level = level
+		test(t, h)
+	}
+}
+
+// requireFoldError accepts that a Fold leaves a conflict for the client to find, if slots can have slices.
+func (h *harness) requireFoldError(err, expected error, name string) {
+	if h.level < feature.Level2 || !errors.Is(expected, errcode.Conflict) || !errors.Is(err, errcode.StalePatch) {
+		require.ErrorIs(h.t, err, expected, name)
+	}
+}
+
+func testFoldDetectsConflicts(t *testing.T, h *harness) {
 	const size = 8 * testBlockSize
-	h := newHarness(t, defaultMemoryLimits)
 	content := h.generateBytes(size)
 	clear(content[6*testBlockSize : 7*testBlockSize])
 	base := h.createFile(content)
@@ -76,7 +94,7 @@ func TestFoldDetectsConflicts(t *testing.T) {
 			expected = applyMutations(expected, test.second...)
 		}
 		for _, fold := range []*Fold{pending, flushed} {
-			require.ErrorIs(t, applyPlainMerge(fold, base, second), test.expected, test.name)
+			h.requireFoldError(applyPlainMerge(fold, base, second), test.expected, test.name)
 			root, err := fold.Flush(ctx)
 			require.NoError(t, err)
 			h.requireContent(expected, root)
@@ -91,8 +109,9 @@ func TestFoldRefusesPatchOfAnotherFamily(t *testing.T) {
 	require.ErrorIs(t, applyPlainMerge(fold, base, h.createPatch(base, mutation{0, []byte{1}})), errcode.Conflict)
 }
 
-func TestFoldRefusesMalformedPatch(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
+func TestFoldRefusesMalformedPatch(t *testing.T) { runAtEachLevel(t, testFoldRefusesMalformedPatch) }
+
+func testFoldRefusesMalformedPatch(t *testing.T, h *harness) {
 	base := h.createFile(h.generateBytes(4 * testBlockSize))
 	valid := h.createPatch(base, mutation{0, h.generateBytes(2 * testBlockSize)})
 	fold := h.openFold(base)
@@ -109,18 +128,23 @@ func TestFoldRefusesMalformedPatch(t *testing.T) {
 	} {
 		patch := proto.CloneOf(valid)
 		damagePatch(patch)
-		require.ErrorIs(t, applyPlainMerge(fold, base, patch), errcode.InvalidArgument, name)
+		expected := errcode.InvalidArgument
+		if h.level >= feature.Level2 && !proto.Equal(patch.Attempt, valid.Attempt) {
+			expected = errcode.StalePatch
+		}
+		require.ErrorIs(t, applyPlainMerge(fold, base, patch), expected, name)
 	}
 	require.NoError(t, applyPlainMerge(fold, base, valid))
 }
 
-func TestFoldMovesOnlyPureAppendsOfBoundedSize(t *testing.T) {
+func TestFoldMovesOnlyPureAppendsOfBoundedSize(t *testing.T) { runAtEachLevel(t, testFoldMovesAppends) }
+
+func testFoldMovesAppends(t *testing.T, h *harness) {
 	const size = testBlockSize + 100
-	h := newHarness(t, defaultMemoryLimits)
 	content, first, second := h.generateBytes(size), h.generateBytes(50), h.generateBytes(2*testBlockSize)
 	base := h.createFile(content)
 	unreadable := h.createPatch(base, mutation{size, first})
-	unreadable.Changes[0].Pointer[8] += 100 // The sequence number.
+	h.collectGarbage(base, 0)
 	fold := h.openFold(h.patchFile(base, first, size))
 	for _, test := range []struct {
 		name     string
@@ -138,7 +162,7 @@ func TestFoldMovesOnlyPureAppendsOfBoundedSize(t *testing.T) {
 		{"write of the first block", h.createPatch(base, mutation{0, first}), nil},
 	} {
 		_, err := fold.Apply(ctx, base, test.patch)
-		require.ErrorIs(t, err, test.expected, test.name)
+		h.requireFoldError(err, test.expected, test.name)
 	}
 	root, err := fold.Flush(ctx)
 	require.NoError(t, err)

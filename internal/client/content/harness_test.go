@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
@@ -26,7 +27,10 @@ type harness struct {
 	t               require.TestingT
 	cluster         *blocklayer.Cluster
 	random          *rand.ChaCha8
+	level           feature.Level
 	lastTransaction block.TransactionID
+	// shiftCount counts the calls of showBase.
+	shiftCount int
 }
 
 type testingT interface {
@@ -37,7 +41,7 @@ type testingT interface {
 func newHarness(t testingT, limits memoryLimits) *harness {
 	cluster := blocklayer.Start(t, 6)
 	client := newClientWithLimits(sched.System, cluster.NewClient(blockio.Options{}), limits)
-	return &harness{Client: client, t: t, cluster: cluster, random: rand.NewChaCha8([32]byte{})}
+	return &harness{Client: client, t: t, cluster: cluster, random: rand.NewChaCha8([32]byte{}), level: feature.Level2}
 }
 
 // generateBytes returns random bytes, none of which is zero.
@@ -61,7 +65,7 @@ func (h *harness) newEmptyRoot(blockSize, fanout int) *protocol.Root {
 }
 
 func (h *harness) openWriter(base *protocol.Root) *Writer {
-	writer, err := h.NewWriter(h.beginUpload(), base)
+	writer, err := h.NewWriter(h.beginUpload(), base, h.level)
 	require.NoError(h.t, err)
 	return writer
 }
@@ -112,6 +116,7 @@ func (h *harness) listReferences(root *protocol.Root) map[block.Key]bool {
 // root's family on all members of its partition (R2, R5, R6).
 func (h *harness) requireProtected(root, base *protocol.Root, transactions ...block.TransactionID) {
 	require.Equal(h.t, base.Family, root.Family)
+	h.requireValidSlices(root)
 	inherited := h.listReferences(base)
 	for key := range h.listReferences(root) {
 		if inherited[key] {
@@ -124,6 +129,31 @@ func (h *harness) requireProtected(root, base *protocol.Root, transactions ...bl
 	}
 }
 
+// requireValidSlices checks the space and the blocks that root references, and that it reveals no overwritten byte.
+func (h *harness) requireValidSlices(root *protocol.Root) {
+	version, err := h.openTree(root)
+	require.NoError(h.t, err)
+	readBlock := func(id block.ID) []byte {
+		return h.cluster.ListMembers(id.Partition)[0].ReadBlock(block.Key{Family: version.Family, ID: id})
+	}
+	lengths := map[block.ID]int{}
+	for entry, err := range version.Entries(ctx, 0) {
+		require.NoError(h.t, err)
+		require.LessOrEqual(h.t, len(tree.GroupByBlock(entry.Slot.Slices)), maxSlotBlocks)
+		lengths[entry.Slot.Pointer.ID] = int(entry.Slot.Pointer.Length)
+		for _, slice := range entry.Slot.Slices {
+			pointer := block.NewPointer(slice.ID, readBlock(slice.ID))
+			require.Equal(h.t, pointer.DeriveRange(slice.Span), slice.Range)
+			lengths[slice.ID] = int(pointer.Length)
+		}
+	}
+	referencedBytes := 0
+	for _, length := range lengths {
+		referencedBytes += length
+	}
+	require.LessOrEqual(h.t, referencedBytes, int(version.Size+version.Size/20)+version.BlockSize)
+}
+
 func (h *harness) requireContent(expected []byte, root *protocol.Root) {
 	reader := h.openReader(root)
 	defer reader.Close()
@@ -132,6 +162,15 @@ func (h *harness) requireContent(expected []byte, root *protocol.Root) {
 	require.NoError(h.t, err)
 	require.EqualValues(h.t, len(expected), count)
 	require.True(h.t, bytes.Equal(expected, actual.Bytes()), "content differs from the model")
+	for entry, err := range reader.tree.Entries(ctx, 0) {
+		require.NoError(h.t, err)
+		content := expected[reader.tree.GetOffset(entry.Index):]
+		content = trimZeros(content[:min(len(content), reader.tree.BlockSize)])
+		require.NotEmpty(h.t, content, "slot %d has only zeros", entry.Index)
+		if checksum, isKnown := entry.Slot.GetChecksum(); isKnown {
+			require.Equal(h.t, block.ComputeCRC(content), checksum.CRC, "checksum of slot %d", entry.Index)
+		}
+	}
 }
 
 // measureTraffic returns the counters that operation added.

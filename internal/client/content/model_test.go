@@ -14,7 +14,9 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
@@ -55,8 +57,18 @@ func drawOffset(t *rapid.T, maxBlockCount int) int {
 func (h *harness) mutateWriter(t *rapid.T, writer *Writer, base []byte) mutation {
 	m := mutation{offset: drawOffset(t, 40)}
 	length := max(1, drawOffset(t, 12))
-	switch rapid.SampledFrom([]string{"write", "write", "write", "append", "zeros", "unchanged", "truncate"}).Draw(
-		t, "kind") {
+	if rapid.Bool().Draw(t, "is_small") {
+		length = rapid.IntRange(1, 200).Draw(t, "length")
+	}
+	kinds := []string{"write", "write", "write", "append", "zeros", "unchanged", "truncate", "shift"}
+	switch rapid.SampledFrom(kinds).Draw(t, "kind") {
+	case "shift":
+		if source := drawOffset(t, 20); source < len(base) && writer.buffer.draft.allowsSlices() {
+			m.content = base[source:min(len(base), source+length)]
+			h.showBase(writer, m, int64(source))
+			return m
+		}
+		m.content = h.generateBytes(length)
 	case "truncate":
 		require.NoError(t, writer.Truncate(ctx, int64(m.offset)))
 		return m
@@ -74,9 +86,35 @@ func (h *harness) mutateWriter(t *rapid.T, writer *Writer, base []byte) mutation
 	return m
 }
 
+// showBase makes the write m, whose content the base has at source, without copying it.
+func (h *harness) showBase(writer *Writer, m mutation, source int64) {
+	base, draft := writer.buffer.base, writer.buffer.draft
+	require.NoError(h.t, writer.buffer.flush(ctx, draft.putEdits))
+	h.shiftCount++
+	written := extentSet{{int64(m.offset), int64(len(m.content))}}
+	for index, extents := range written.splitByBlock(base.Root) {
+		previous, err := draft.lookupSlot(ctx, index)
+		require.NoError(h.t, err)
+		edit, skippedBytes := newSlotEdit(index, previous), extents[0].Offset-int64(m.offset)
+		position := uint32(extents[0].Offset - base.GetOffset(index))
+		for sourceIndex, parts := range (extentSet{{source + skippedBytes, extents[0].Length}}).splitByBlock(base.Root) {
+			slot, err := base.Lookup(ctx, sourceIndex)
+			require.NoError(h.t, err)
+			span := block.Span{Offset: uint32(parts[0].Offset - base.GetOffset(sourceIndex)), Length: uint32(parts[0].Length)}
+			edit.showRange(position, slot, span)
+			position += span.Length
+		}
+		if content := trimZeros(m.content[skippedBytes:][:extents[0].Length]); len(content) == base.BlockSize {
+			edit.checksum, _ = tree.Slot{Pointer: block.NewPointer(block.ID{}, content)}.GetChecksum()
+		}
+		require.NoError(h.t, draft.putEdits(ctx, []*slotEdit{edit}))
+	}
+	writer.recordWrite(written[0].Offset, written[0].End())
+}
+
 func (h *harness) drawEmptyVersion(t *rapid.T) version {
 	blockSize := rapid.SampledFrom([]int{testBlockSize, testBlockSize, maxModelBlockSize}).Draw(t, "block_size")
-	return version{root: h.newEmptyRoot(blockSize, rapid.SampledFrom([]int{2, 3, 4, 256}).Draw(t, "fanout"))}
+	return version{root: h.newEmptyRoot(blockSize, rapid.SampledFrom([]int{2, 3, 4, 20, 256}).Draw(t, "fanout"))}
 }
 
 func (h *harness) drawMutations(t *rapid.T, base version) (*Writer, []mutation) {
@@ -121,6 +159,7 @@ func checkProperty(t *testing.T, property func(*rapid.T, *harness)) {
 		rapid.SyncTest(t, func(t *rapid.T) {
 			limits := rapid.SampledFrom([]memoryLimits{defaultMemoryLimits, tinyLimits}).Draw(t, "limits")
 			h := newHarness(t, limits)
+			h.level = rapid.SampledFrom([]feature.Level{feature.Level2, feature.Level2, feature.Level1}).Draw(t, "level")
 			defer func() {
 				h.blocks.Close()
 				time.Sleep(time.Minute)
@@ -259,7 +298,7 @@ func collectExtents(t require.TestingT, extents iter.Seq2[Extent, error]) (colle
 }
 
 // An accepted patch must have the effect of its mutations on the folded content, and must overwrite or remove no byte
-// that has changed since its base. A patch on the current version must be accepted.
+// that has changed since its base. A patch on the current version must be accepted, unless it shifts content.
 func TestFoldMatchesModel(t *testing.T) {
 	checkProperty(t, func(t *rapid.T, h *harness) {
 		content := h.generateBytes(drawOffset(t, 10) + 45*testBlockSize)
@@ -270,11 +309,13 @@ func TestFoldMatchesModel(t *testing.T) {
 			model, transactions := current.model, []block.TransactionID{fold.writer.buffer.upload.Transaction()}
 			for range 4 {
 				base := history[rapid.IntRange(0, len(history)-1).Draw(t, "base")]
+				shiftCount := h.shiftCount
 				patch, mutations := h.drawPatch(t, base)
 				patch.AllowsGrowth = patch.AllowsGrowth && rapid.IntRange(0, 3).Draw(t, "mode") < 3
 				fold.Prefetch(ctx, []*protocol.MergeRequest{patch})
 				shift, err := fold.Apply(ctx, base.root, patch)
-				if errors.Is(err, errcode.Conflict) && (base.root != current.root || len(transactions) > 1) {
+				isFirst := base.root == current.root && len(transactions) == 1
+				if IsMismatch(err) && (!isFirst || errors.Is(err, errcode.StalePatch) && h.shiftCount > shiftCount) {
 					continue
 				}
 				require.NoError(t, err)

@@ -9,7 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// maxPatchBlocks keeps a MergeRequest within rpc.MaxMessageSize.
+// maxPatchBlocks keeps a MergeRequest without slices within rpc.MaxMessageSize.
 const maxPatchBlocks = 1 << 17
 
 // FlushPatch makes the written data blocks durable, and returns the Changes, Size and MinimumSize of a merge. Blocks
@@ -24,32 +24,41 @@ func (w *Writer) FlushPatch(ctx context.Context) (*protocol.MergeRequest, error)
 	if err != nil {
 		return nil, err
 	}
-	if err := w.flushData(ctx); err != nil {
+	if err := w.flushData(ctx, w.buffer.draft.putPatch); err != nil {
 		return nil, err
 	}
+	indexes = append(indexes, w.buffer.draft.listCompactedIndexes()...)
+	slices.Sort(indexes)
 	base := w.buffer.base
 	patch := &protocol.MergeRequest{Size: uint64(w.Size()), MinimumSize: uint64(min(w.truncatedSize, base.Size))}
 	patch.AllowsGrowth = w.isEligibleForGrowth()
-	for _, index := range indexes {
+	for _, index := range slices.Compact(indexes) {
 		previous, baseError := base.Lookup(ctx, index)
-		pointer, draftError := w.buffer.draft.lookupPointer(ctx, index)
+		slot, draftError := w.buffer.draft.lookupSlot(ctx, index)
 		if err := errors.Join(baseError, draftError); err != nil {
 			return nil, err
 		}
 		patch.Changes = append(patch.Changes, &protocol.BlockChange{
-			Index: index, Previous: previous.Encode(), Pointer: pointer.Encode(),
+			Index: index, Previous: previous.Encode(), Pointer: slot.Encode(),
 		})
 	}
 	return patch, nil
 }
 
-// flushData moves every dirty block into the draft, for a merge or a rebase. Both need the written extents.
-func (w *Writer) flushData(ctx context.Context) error {
+// flushData moves every dirty block into the draft, for a merge or a rebase.
+func (w *Writer) flushData(ctx context.Context, put func(context.Context, []*slotEdit) error) error {
+	if err := w.requireWrittenExtents(); err != nil {
+		return err
+	}
+	return w.buffer.flush(ctx, put)
+}
+
+func (w *Writer) requireWrittenExtents() error {
 	if w.isFragmented {
 		return errcode.LimitExceeded.Errorf("a patch of more than %d separate ranges cannot be merged or rebased",
 			maxWrittenExtents)
 	}
-	return w.buffer.flush(ctx, w.buffer.putBlocks)
+	return nil
 }
 
 // listWrittenBlocks returns the sorted indexes of the written blocks, and of the base block that a truncation cut.
@@ -60,16 +69,12 @@ func (w *Writer) listWrittenBlocks() ([]uint64, error) {
 		written.add(w.truncatedSize-1, w.truncatedSize)
 	}
 	var indexes []uint64
-	var next uint64
-	for _, extent := range written {
-		first, _ := base.SplitOffset(extent.Offset)
-		for next = max(next, first); next < base.CountBlocks(extent.End()); next++ {
-			if len(indexes) == maxPatchBlocks {
-				return nil, errcode.LimitExceeded.Errorf("a merge can write at most %d blocks: commit in strict mode",
-					maxPatchBlocks)
-			}
-			indexes = append(indexes, next)
+	for index := range written.splitByBlock(base.Root) {
+		if len(indexes) == maxPatchBlocks {
+			return nil, errcode.LimitExceeded.Errorf("a merge can write at most %d blocks: commit in strict mode",
+				maxPatchBlocks)
 		}
+		indexes = append(indexes, index)
 	}
 	return indexes, nil
 }

@@ -7,6 +7,7 @@ import (
 	"io"
 	"iter"
 
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -75,10 +76,19 @@ func (r *Reader) Extents(ctx context.Context, offset int64) iter.Seq2[Extent, er
 	})
 }
 
-// GetDigest returns what ComputeDigest returns for the content of a block, without reading it.
+// GetDigest returns what ComputeDigest returns for the content of a block. It reads only a slot that has no
+// checksum.
 func (r *Reader) GetDigest(ctx context.Context, blockIndex uint64) (block.Digest, error) {
 	slot, err := r.tree.Lookup(ctx, blockIndex)
-	return slot.Pointer.Digest, err
+	if checksum, isKnown := slot.GetChecksum(); isKnown {
+		return checksum.Digest, err
+	}
+	content := buffer.Get(min(int(slot.GetLength()), r.tree.BlockSize))
+	defer content.Release()
+	if err := r.stream.readFull(ctx, content.Bytes, r.tree.GetOffset(blockIndex), r.Size()); err != nil {
+		return block.Digest{}, err
+	}
+	return ComputeDigest(content.Bytes), nil
 }
 
 // IsIntact reports whether the servers have an intact copy of each data block and tree node.

@@ -1,23 +1,72 @@
 package content
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// maxRebasedEdits bounds the slots that a rebase edits at once.
+const maxRebasedEdits = 256
+
+// ConflictsWith reports whether current, which is nil if the path is no longer a file, differs from the base in its
+// size or in a block that w writes or truncates away. It compares content, so current may belong to another family.
+// With allowsGrowth, a patch that keeps the size accepts a larger file.
+func (w *Writer) ConflictsWith(ctx context.Context, current *protocol.Root, allowsGrowth bool) (bool, error) {
+	if err := w.acquireLock(ctx); err != nil {
+		return false, err
+	}
+	defer w.lock.Release()
+	base, blockSize := w.buffer.base, int64(w.buffer.base.BlockSize)
+	allowsGrowth = allowsGrowth && w.truncatedSize == notTruncated && w.Size() == base.Size
+	if size := int64(current.GetSize()); current == nil || size < base.Size || size > base.Size && !allowsGrowth {
+		return true, nil
+	}
+	if err := w.requireWrittenExtents(); err != nil {
+		return false, err
+	}
+	return w.findDifference(ctx, current, func(changed Extent) bool {
+		next := w.written.findExtent(changed.Offset - changed.Offset%blockSize + 1)
+		end := base.GetOffset(base.CountBlocks(changed.End()))
+		isCut := w.truncatedSize < base.Size && w.truncatedSize < end
+		return isCut || next < len(w.written) && w.written[next].Offset < end
+	})
+}
+
+// DiffersFromBase reports whether root has other content than w's base.
+func (w *Writer) DiffersFromBase(ctx context.Context, root *protocol.Root) (bool, error) {
+	return w.findDifference(ctx, root, func(Extent) bool { return true })
+}
+
+func (w *Writer) findDifference(ctx context.Context, root *protocol.Root, isRelevant func(Extent) bool) (bool, error) {
+	base, baseError := w.buffer.client.NewReader(w.buffer.base.Encode())
+	other, otherError := w.buffer.client.NewReader(root)
+	if err := cmp.Or(baseError, otherError); err != nil {
+		return false, err
+	}
+	defer base.Close()
+	defer other.Close()
+	for _, err := range base.listDifferences(ctx, other, isRelevant) {
+		return err == nil, err
+	}
+	return false, nil
+}
+
 // Rebase returns a new Writer of the same transaction, with the content that w's writes and truncations produce on
 // another base. The old base must stay readable until it returns. w is left as it was, and must still be closed.
 //
-// The result references nothing of the old base, which may be purged before the commit. It keeps an uploaded block only
-// if every byte of it was written and the family is the same (R2); all other written bytes are written again.
+// The result references nothing of the old base, which may be purged before the commit. It keeps written bytes that
+// are in a block of w's transaction, if the family is the same (R2). The other written bytes are written again.
 func (w *Writer) Rebase(ctx context.Context, base *protocol.Root) (*Writer, error) {
 	if err := w.acquireLock(ctx); err != nil {
 		return nil, err
 	}
 	defer w.lock.Release()
-	target, err := w.buffer.client.NewWriter(w.buffer.upload, base)
+	target, err := w.buffer.client.NewWriter(w.buffer.upload, base, w.buffer.draft.level)
 	if err != nil {
 		return nil, err
 	}
@@ -29,18 +78,17 @@ func (w *Writer) Rebase(ctx context.Context, base *protocol.Root) (*Writer, erro
 }
 
 func (w *Writer) replayPatch(ctx context.Context, target *Writer) error {
-	if err := w.flushData(ctx); err != nil {
+	if err := w.flushData(ctx, w.buffer.draft.putEdits); err != nil {
 		return err
 	}
 	if err := w.replayTruncation(ctx, target); err != nil {
 		return err
 	}
-	for _, extent := range w.written {
-		if err := w.replayExtent(ctx, target, extent); err != nil {
-			return err
-		}
+	// The block that the truncation cut is dirty in target, which would zero the tail of a slot set under it.
+	if err := target.buffer.flush(ctx, target.buffer.draft.putEdits); err != nil {
+		return err
 	}
-	return nil
+	return w.replayWrites(ctx, target)
 }
 
 func (w *Writer) replayTruncation(ctx context.Context, target *Writer) error {
@@ -53,43 +101,63 @@ func (w *Writer) replayTruncation(ctx context.Context, target *Writer) error {
 	return target.Truncate(ctx, w.Size())
 }
 
-// replayExtent transfers the pointers of the whole blocks that target may reference, and copies the bytes between them.
-func (w *Writer) replayExtent(ctx context.Context, target *Writer, extent Extent) error {
-	geometry, offset := w.buffer.base.Root, extent.Offset
-	for index := geometry.CountBlocks(offset); geometry.GetOffset(index+1) <= extent.End(); index++ {
-		pointer, err := w.buffer.draft.lookupPointer(ctx, index)
+// replayWrites transfers the slices of each written slot if target may reference them all, or else copies its bytes.
+func (w *Writer) replayWrites(ctx context.Context, target *Writer) error {
+	var edits []*slotEdit
+	for index, extents := range w.written.splitByBlock(w.buffer.base.Root) {
+		edit, err := w.transferSlot(ctx, target, index, extents)
+		for _, extent := range extents {
+			if edit != nil {
+				target.recordWrite(extent.Offset, extent.End())
+			} else if err == nil {
+				err = w.copyExtent(ctx, target, extent)
+			}
+		}
+		if edit != nil {
+			edits = append(edits, edit)
+		}
+		if len(edits) == maxRebasedEdits {
+			edits, err = nil, cmp.Or(target.buffer.draft.putEdits(ctx, edits), target.limitDraft(ctx))
+		}
 		if err != nil {
 			return err
 		}
-		// The block that the truncation cut is dirty in target, which would zero the tail of a pointer set under it.
-		isCut := geometry.GetOffset(index) < w.truncatedSize && w.truncatedSize < geometry.GetOffset(index+1)
-		if isCut || !w.isTransferable(pointer, target) {
-			continue
-		}
-		if err := w.copyExtent(ctx, target, newExtent(offset, geometry.GetOffset(index))); err != nil {
-			return err
-		}
-		if err := target.limitDraft(ctx); err != nil {
-			return err
-		}
-		offset = geometry.GetOffset(index + 1)
-		target.buffer.draft.setPointer(index, pointer)
-		target.recordWrite(geometry.GetOffset(index), offset)
 	}
-	return w.copyExtent(ctx, target, newExtent(offset, extent.End()))
+	return target.buffer.draft.putEdits(ctx, edits)
 }
 
-func (w *Writer) isTransferable(pointer block.Pointer, target *Writer) bool {
-	from, to := w.buffer.base, target.buffer.base
-	isOwn := pointer.ID.Transaction == w.buffer.upload.Transaction()
-	return from.BlockSize == to.BlockSize && (pointer.IsHole() || (isOwn && from.Family == to.Family))
+// transferSlot returns the edit that shows the written extents of one slot in target, or nil if none may.
+func (w *Writer) transferSlot(ctx context.Context, target *Writer, index uint64, extents []Extent) (*slotEdit, error) {
+	from, to := w.buffer.draft, target.buffer.draft
+	isWhole := extents[0].Length == int64(from.geometry.BlockSize)
+	if from.geometry.BlockSize != to.geometry.BlockSize || !isWhole && !to.allowsSlices() {
+		return nil, nil
+	}
+	source, sourceError := from.lookupSlot(ctx, index)
+	previous, previousError := to.lookupSlot(ctx, index)
+	if err := cmp.Or(sourceError, previousError); err != nil {
+		return nil, err
+	}
+	isForeign := func(p piece) bool {
+		return p.source.ID.Transaction != to.upload.Transaction() || from.geometry.Family != to.geometry.Family
+	}
+	edit, pieces := newSlotEdit(index, previous), listPieces(source)
+	for _, extent := range extents {
+		span := block.Span{Offset: uint32(extent.Offset - from.geometry.GetOffset(index)), Length: uint32(extent.Length)}
+		if slices.ContainsFunc(appendClipped(nil, pieces, span.Offset, span.End()), isForeign) {
+			return nil, nil
+		}
+		edit.showRange(span.Offset, source, span)
+	}
+	return edit, nil
 }
 
 func (w *Writer) copyExtent(ctx context.Context, target *Writer, extent Extent) error {
-	offset := extent.Offset
-	return w.stream.readRange(ctx, extent, func(chunk []byte) error {
-		count, err := target.WriteAt(ctx, chunk, offset)
-		offset += int64(count)
+	content := buffer.Get(int(extent.Length))
+	defer content.Release()
+	if err := w.stream.readFull(ctx, content.Bytes, extent.Offset, w.Size()); err != nil {
 		return err
-	})
+	}
+	_, err := target.WriteAt(ctx, content.Bytes, extent.Offset)
+	return err
 }

@@ -144,12 +144,6 @@ type slotRead struct {
 	scanLength int64
 }
 
-// readParts fills destination, which starts at position 0, with ascending parts and the zeros between them.
-func (c *Client) readParts(ctx context.Context, family block.FamilyID, parts []blockio.Part, destination []byte) error {
-	read := slotRead{family: family, parts: parts, end: uint32(len(destination))}
-	return c.consumeParts(ctx, read, newCopier(destination))
-}
-
 // consumeParts passes the bytes of read to consume. It returns the load budget before that, because consume may block
 // on another stream of the same Client.
 func (c *Client) consumeParts(ctx context.Context, read slotRead, consume func([]byte) error) error {

@@ -6,11 +6,11 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 const (
@@ -27,7 +27,7 @@ func (b *writeBuffer) queueBlocks(sealed []*dirtyBlock) {
 		b.workerCount++
 		b.client.scheduler.Go(func() {
 			for batch := b.takeBatch(); len(batch) > 0; batch = b.takeBatch() {
-				_ = b.storeBlocks(b.lifetime, batch, b.putBlocks) // The next flush reports the error or retries.
+				_ = b.storeBlocks(b.lifetime, batch, b.draft.putEdits) // The next flush reports the error or retries.
 			}
 		})
 	}
@@ -49,11 +49,11 @@ func (b *writeBuffer) takeBatch() []*dirtyBlock {
 
 // flush empties the buffer. It calls put once, after every background upload has ended, with the blocks that are left
 // to upload: all those of a small commit, and otherwise none.
-func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []newBlock) error) error {
+func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []*slotEdit) error) error {
 	b.mutex.Lock()
 	isIdle := b.isIdle()
 	last := b.sealBlocks(b.listUnsealed())
-	if !isIdle || !b.isSmallCommit(len(last)) {
+	if !isIdle || !b.isSmallCommit(last) {
 		b.queueBlocks(last)
 		last = nil
 	}
@@ -72,17 +72,17 @@ func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []new
 	return b.storeBlocks(ctx, last, put)
 }
 
-// storeBlocks moves sealed blocks into the draft. put uploads those with new content and records their pointers.
+// storeBlocks moves sealed blocks into the draft. put uploads those with new content and records their slots.
 func (b *writeBuffer) storeBlocks(
-	ctx context.Context, sealed []*dirtyBlock, put func(context.Context, []newBlock) error,
+	ctx context.Context, sealed []*dirtyBlock, put func(context.Context, []*slotEdit) error,
 ) error {
-	blocks := make([]newBlock, len(sealed))
+	edits := make([]*slotEdit, len(sealed))
 	err := b.client.runInParallel(len(sealed), func(i int) (err error) {
-		blocks[i], err = b.prepareBlock(ctx, sealed[i])
+		edits[i], err = b.prepareBlock(ctx, sealed[i])
 		return err
 	})
 	if err == nil {
-		err = put(ctx, slices.DeleteFunc(blocks, func(prepared newBlock) bool { return prepared.content.IsEmpty() }))
+		err = put(ctx, slices.DeleteFunc(edits, func(edit *slotEdit) bool { return edit == nil }))
 	}
 	if b.client.IsResumable && errcode.IsTransient(err) {
 		b.restoreBlocks(sealed, err)
@@ -92,69 +92,70 @@ func (b *writeBuffer) storeBlocks(
 	return b.getError()
 }
 
-// prepareBlock completes and hashes a sealed block. A hole needs no upload, nor does a block of which the base or the
-// draft has an intact copy at its index. For those it records the pointer and returns an empty newBlock.
-func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (newBlock, error) {
-	original, err := b.findReusablePointer(ctx, dirty.index)
+// prepareBlock returns the edit that a sealed block makes. Whole content of which the base or the draft has an intact
+// copy at that index needs no upload: for that it records the slot and returns nil.
+func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (*slotEdit, error) {
+	previous, err := b.draft.lookupSlot(ctx, dirty.index)
 	if err != nil {
-		return newBlock{}, err
+		return nil, err
 	}
-	previous, err := b.draft.lookupPointer(ctx, dirty.index)
+	edit := newSlotEdit(dirty.index, previous)
+	dirty.applyTo(edit)
+	if len(edit.pieces) == 0 || b.draft.allowsSlices() && edit.gainsFromSlices() {
+		return edit, nil
+	}
+	data, err := b.fillGaps(ctx, dirty, edit)
+	if len(data) == 0 {
+		return newSlotEdit(dirty.index, tree.Slot{}), err
+	}
+	original, err := b.findReusableSlot(ctx, dirty.index)
 	if err != nil {
-		return newBlock{}, err
+		return nil, err
 	}
-	if gaps := dirty.written.listGaps(0, int64(min(int(previous.Length), len(dirty.storage.Bytes)))); len(gaps) > 0 {
-		content, whole := buffer.Get(int(previous.Length)), previous.GetWholeRange()
-		defer content.Release()
-		err := b.client.readParts(ctx, b.base.Family, []blockio.Part{{Range: whole, Span: whole.Span}}, content.Bytes)
-		if err != nil {
-			return newBlock{}, err
-		}
-		dirty.fillGaps(gaps, content.Bytes)
-	}
-	// If the upload is retried, the draft may no longer have previous.
-	dirty.written.add(0, int64(b.base.BlockSize))
-	var content blockio.Block
-	if stored := dirty.getContent(); len(stored) > 0 {
-		content = blockio.NewBlock(stored)
-	}
-	for _, existing := range slices.Compact([]block.Pointer{{}, original, previous}) {
-		if content.Matches(existing) && (existing.IsHole() || b.upload.HasIntactCopy(ctx, b.base.Family, existing)) {
-			b.draft.setPointer(dirty.index, existing)
-			return newBlock{}, nil
+	content := blockio.NewBlock(data)
+	for _, existing := range slices.CompactFunc([]tree.Slot{original, previous}, tree.Slot.Equal) {
+		if b.canReuseSlot(ctx, existing, content) {
+			b.draft.setSlot(dirty.index, existing)
+			return nil, nil
 		}
 	}
-	return newBlock{dirty.index, content}, nil
+	return newBlockEdit(dirty.index, data, content), nil
 }
 
-// findReusablePointer returns the base's pointer at index. Once a node of the base is known to be lost it returns
-// holes, so that a damaged file can be overwritten.
-func (b *writeBuffer) findReusablePointer(ctx context.Context, index uint64) (block.Pointer, error) {
+// fillGaps completes the storage of dirty with the content that edit has, and returns it without trailing zeros.
+func (b *writeBuffer) fillGaps(ctx context.Context, dirty *dirtyBlock, edit *slotEdit) ([]byte, error) {
+	var end uint32
+	pieces := appendClipped(nil, edit.pieces, 0, uint32(len(dirty.storage.Bytes)))
+	for _, p := range pieces {
+		clear(dirty.storage.Bytes[end:p.position])
+		end = p.getEnd()
+	}
+	stored := slices.DeleteFunc(pieces, func(p piece) bool { return p.isPending })
+	if err := b.client.readPieces(ctx, b.base.Family, stored, dirty.storage.Bytes); err != nil {
+		return nil, err
+	}
+	return trimZeros(dirty.storage.Bytes[:end]), nil
+}
+
+// canReuseSlot reports whether slot has content, and the servers have just verified its blocks.
+func (b *writeBuffer) canReuseSlot(ctx context.Context, slot tree.Slot, content blockio.Block) bool {
+	checksum, _ := slot.GetChecksum()
+	return content.Matches(block.Pointer{Length: checksum.Length, CRC: checksum.CRC, Digest: checksum.Digest}) &&
+		!slices.ContainsFunc(slot.ListSlices(), func(slice tree.Slice) bool {
+			return !b.client.blocks.HasIntactRange(ctx, b.base.Family, slice.Range)
+		})
+}
+
+// findReusableSlot returns the base's slot at index. Once a node of the base is known to be lost it returns holes, so
+// that a damaged file can be overwritten.
+func (b *writeBuffer) findReusableSlot(ctx context.Context, index uint64) (tree.Slot, error) {
 	if !b.isBaseDamaged.Load() {
 		if slot, err := b.base.Lookup(ctx, index); !errors.Is(err, errcode.Corrupt) {
-			return slot.Pointer, err
+			return slot, err
 		}
 		b.isBaseDamaged.Store(true)
 	}
-	return block.Pointer{}, nil
-}
-
-// putBlocks uploads data blocks as one batch, without nodes.
-func (b *writeBuffer) putBlocks(ctx context.Context, blocks []newBlock) error {
-	pointers := make([]block.Pointer, len(blocks))
-	err := b.upload.Put(ctx, b.base.Family, func(batch *blockio.Batch) error {
-		for i, added := range blocks {
-			pointers[i] = batch.Add(added.content)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	for i, added := range blocks {
-		b.draft.setPointer(added.index, pointers[i])
-	}
-	return nil
+	return tree.Slot{}, nil
 }
 
 // runInParallel calls task for each index below count, one of them in the calling goroutine. It starts no more after

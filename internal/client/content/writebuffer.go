@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
@@ -59,18 +60,26 @@ type writeBuffer struct {
 	err error
 }
 
-func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree) *writeBuffer {
+func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree, level feature.Level) *writeBuffer {
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &writeBuffer{
-		client: client, upload: upload, base: base, draft: newDraft(base),
+		client: client, upload: upload, base: base, draft: client.newDraft(upload, base, level),
 		lifetime: lifetime, cancel: cancel, progress: sched.NewSignal(), blocks: map[uint64]*dirtyBlock{},
 	}
 }
 
 func (b *writeBuffer) getBatchLength() int { return min(maxBatchBlocks, maxBatchSize/b.base.BlockSize) }
 
-func (b *writeBuffer) isSmallCommit(blockCount int) bool {
-	return blockCount <= max(b.getBatchLength(), smallCommitSize/b.base.BlockSize)
+func (b *writeBuffer) isSmallCommit(blocks []*dirtyBlock) bool {
+	size := 0
+	for _, dirty := range blocks {
+		if b.draft.allowsSlices() {
+			size += dirty.countWrittenBytes()
+		} else {
+			size += b.base.BlockSize
+		}
+	}
+	return size <= max(b.getBatchLength()*b.base.BlockSize, smallCommitSize)
 }
 
 // lockWhen waits until isReady holds under the mutex, and returns with the mutex held unless it returns an error.
@@ -154,7 +163,7 @@ func (b *writeBuffer) recordWrite(dirty *dirtyBlock) {
 		return
 	}
 	b.finished = append(b.finished, dirty)
-	b.isStreaming = b.isStreaming || !b.isSmallCommit(len(b.finished))
+	b.isStreaming = b.isStreaming || !b.isSmallCommit(b.finished)
 	count := len(b.finished)
 	if b.client.writeBudget.hasWaiters() {
 		b.queueFinished(count)

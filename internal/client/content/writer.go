@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -49,12 +50,12 @@ type Writer struct {
 
 // NewWriter returns a Writer with the content of base. For a new file, base is an empty root of a new family. It does
 // no I/O. The caller keeps the base version from being purged until it closes the Writer.
-func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root) (*Writer, error) {
+func (c *Client) NewWriter(upload *blockio.Upload, base *protocol.Root, level feature.Level) (*Writer, error) {
 	version, err := c.openTree(base)
 	if err != nil {
 		return nil, err
 	}
-	blocks := newWriteBuffer(c, upload, version)
+	blocks := newWriteBuffer(c, upload, version, level)
 	writer := &Writer{
 		buffer:        blocks,
 		stream:        c.newStream(version.Root, blocks.draft.lookupSlot),
@@ -139,7 +140,7 @@ func (w *Writer) limitDraft(ctx context.Context) error {
 	if w.buffer.draft.countChanges() < w.buffer.client.maxDraftChanges {
 		return nil
 	}
-	_, err := w.buffer.draft.writeNodes(ctx, w.buffer.upload, w.Size(), nil)
+	_, err := w.buffer.draft.writeNodes(ctx, w.Size(), nil)
 	return err
 }
 
@@ -217,8 +218,8 @@ func (w *Writer) Flush(ctx context.Context) (*protocol.Root, error) {
 	}
 	defer w.lock.Release()
 	var root tree.Root
-	err := w.buffer.flush(ctx, func(ctx context.Context, blocks []newBlock) (err error) {
-		root, err = w.buffer.draft.writeNodes(ctx, w.buffer.upload, w.Size(), blocks)
+	err := w.buffer.flush(ctx, func(ctx context.Context, edits []*slotEdit) (err error) {
+		root, err = w.buffer.draft.writeNodes(ctx, w.Size(), edits)
 		return err
 	})
 	if err != nil {

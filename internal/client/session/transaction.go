@@ -6,6 +6,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -18,6 +19,8 @@ type Transaction struct {
 	LeaseToken []byte
 	// BlockSize is the block size of new families.
 	BlockSize int
+	// Level is the cluster's feature level at Begin.
+	Level feature.Level
 	// RequiredLocks must be held when an attempt is applied.
 	RequiredLocks []*protocol.LockSet
 
@@ -36,7 +39,8 @@ func (s *Session) Begin(ctx context.Context) (transaction *Transaction, err erro
 	err = s.useLease(ctx, func(held *lease) {
 		held.transactionCount++
 		transaction = &Transaction{
-			ID: held.allocateTransaction(), LeaseToken: held.token, BlockSize: s.settings.BlockSize, session: s, lease: held,
+			ID: held.allocateTransaction(), LeaseToken: held.token, BlockSize: s.settings.BlockSize, Level: s.level,
+			session: s, lease: held,
 		}
 	})
 	return transaction, err

@@ -892,13 +892,13 @@ func (x *CommitResult) GetOmittedDeletionCount() uint64 {
 	return 0
 }
 
-// BlockChange replaces one data block. Pointers are encoded block.Pointer values; empty is a hole.
+// BlockChange replaces one slot. Slots are encoded tree.Slot values; empty is a hole.
 type BlockChange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Index uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
-	// The pointer in the base version.
+	// The slot in the base version.
 	Previous []byte `protobuf:"bytes,2,opt,name=previous,proto3" json:"previous,omitempty"`
-	// A block of the patch's own transaction, a hole, or previous if the content is unchanged.
+	// The new slot. It shows only blocks of the patch's own transaction, and bytes that previous shows.
 	Pointer       []byte `protobuf:"bytes,3,opt,name=pointer,proto3" json:"pointer,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -175,6 +175,3 @@ func locateSlices(field []byte) (first, count int) {
 	return int(binary.LittleEndian.Uint32(field[firstSliceOffset:])),
 		int(binary.LittleEndian.Uint32(field[sliceCountOffset:]))
 }
-
-// Pointer returns the pointer in a slot without slices.
-func (n Node) Pointer(slot int) block.Pointer { return n.Slot(slot).Pointer }

@@ -63,6 +63,17 @@ type Slot struct {
 	Checksum Checksum
 }
 
+// NewSlot returns the canonical slot with the given slices: one whole block at position 0 is a pointer.
+func NewSlot(list []Slice, checksum Checksum) Slot {
+	switch {
+	case len(list) == 0:
+		return Slot{}
+	case len(list) == 1 && list[0].Position == 0 && list[0].IsWhole():
+		return Slot{Pointer: list[0].GetPointer()}
+	}
+	return Slot{Slices: list, Checksum: checksum}
+}
+
 // IsHole reports whether s references no block.
 func (s Slot) IsHole() bool { return s.Pointer.IsHole() && !s.IsSliced() }
 
