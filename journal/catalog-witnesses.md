@@ -40,3 +40,7 @@ The final code passes 600 seeds of that test and 1,000 of `TestRandomFaults`.
   Five voters that lose two more disks during a rejoin still wait for an operator.
 - Restored directories waited forever on machines that still had the lost catalog's markers, because all counted as stale.
   The deployment guide's test found it. A log that is exactly as a restore wrote it is now only unverified.
+- Before `upgrade finalize` there are no witnesses. On real processes, a former single replica that rebooted on its old disk
+  still acknowledged a `mkdir` alone. Such a recovery now waits 1 s for the pings of members that it does not know. That does not
+  help if they are paused: two old disks and one that was behind, of five, formed their own group, and GC freed a committed file.
+  A replaced machine that returns also still loses a commit at that level.

@@ -163,6 +163,7 @@ func (r *recovery) evaluateRound() {
 		if r.override != nil {
 			r.override.evaluateRound()
 		}
+	case r.awaitsUnknownMembers():
 	case r.hasStableReplies():
 		r.copyHighestLog(r.finishPoll)
 	default:

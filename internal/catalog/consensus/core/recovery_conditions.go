@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 )
@@ -11,6 +12,8 @@ import (
 const (
 	diskRemedy       = "start the catalog replicas on their current data directories"
 	trustDiskCommand = "cowstore catalog trust-disk "
+	// memberDiscoveryDelay is the time in which a running member reconnects to a restarted one and answers its poll.
+	memberDiscoveryDelay = time.Second
 )
 
 // findObstacle returns the first condition of R14 that the current round fails, or nil.
@@ -100,6 +103,13 @@ func (r *recovery) checkWitnessedEnd() *consensuspb.Obstacle {
 			"and the highest log ends at revision %d of term %d", witnessed.index, witnessed.term, end.index, end.term),
 		Remedy: diskRemedy,
 	}
+}
+
+// awaitsUnknownMembers delays a recovery that has neither witnesses nor a leader. Only the pings of the members that
+// were added later can then reveal an old disk.
+func (r *recovery) awaitsUnknownMembers() bool {
+	return !r.engine.fence.isEnabled() && r.round.findLeader(0) == "" &&
+		r.engine.env.Now()-r.startTime < memberDiscoveryDelay
 }
 
 // hasStableReplies reports whether the same processes answered both rounds. They were then all running at one instant,

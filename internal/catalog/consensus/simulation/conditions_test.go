@@ -178,3 +178,18 @@ func TestOneOfThreeDisksMayBeLostWhileAnotherReplicaRecovers(t *testing.T) {
 	w.blockPackets(nil)
 	w.requireProgress(a, b, c)
 }
+
+func TestOldDiskWithoutWitnessesFindsTheRunningMembers(t *testing.T) {
+	w := newWorldAtLevel(t, 1, 1, 2, feature.Level1)
+	a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
+	w.startReplicas()
+	w.requireProgress(a)
+	oldImage := a.copyImage()
+	w.addVoters(b, c)
+	w.connectOnly(b, c)
+	a.rebootWithDisk(oldImage)
+	w.runFor(500 * time.Millisecond)
+	require.True(t, a.getStatistics().IsRecovering)
+	w.blockPackets(nil)
+	w.requireProgress(a, b, c)
+}
