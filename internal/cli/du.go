@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/cli/inspect"
 	"github.com/timbrel-animation/cowstore/internal/cli/transfer"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // usageReport sums the current versions at and below Path.
@@ -20,46 +21,97 @@ type usageReport struct {
 	FileCount     int64  `json:"file_count"`
 	LogicalBytes  int64  `json:"logical_bytes"`
 	DistinctBytes *int64 `json:"distinct_bytes,omitempty"`
+	*inspect.ExclusiveUsage
+	Children []usageReport `json:"children,omitempty"`
+}
+
+func (r usageReport) String() string {
+	text := fmt.Sprintf("%s: %s in %d files", r.Path, units.FormatSize(r.LogicalBytes), r.FileCount)
+	if r.DistinctBytes != nil {
+		text += fmt.Sprintf(", %s distinct", units.FormatSize(*r.DistinctBytes))
+	}
+	if r.ExclusiveUsage != nil {
+		text += fmt.Sprintf(", %s exclusive, %s retained",
+			units.FormatSize(r.ExclusiveBytes), units.FormatSize(r.RetainedBytes))
+	}
+	return text
+}
+
+// usageMeter makes the reports that the flags of `du` ask for.
+type usageMeter struct {
+	countsDistinctBytes, countsExclusiveBytes bool
+
+	client  *cowstore.Client
+	catalog *catalogclient.Client
+	blocks  *blockio.Client
 }
 
 func newUsageCommand(app *application) *cobra.Command {
-	var countsDistinctBytes bool
+	var meter usageMeter
+	var includesChildren bool
 	command := &cobra.Command{
 		Use:   "du PATH",
 		Short: "Sum the sizes of the files at and below a path",
 		Args:  cobra.ExactArgs(1),
 		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
-			report, err := measureUsage(ctx, client, arguments[0])
+			cluster, err := app.openCluster()
 			if err != nil {
 				return err
 			}
-			message := fmt.Sprintf("%s: %s in %d files", report.Path, units.FormatSize(report.LogicalBytes), report.FileCount)
-			if countsDistinctBytes {
-				size, err := app.measureDistinctBytes(ctx, report.Path)
-				if err != nil {
-					return err
-				}
-				report.DistinctBytes, message = &size, fmt.Sprintf("%s, %s distinct", message, units.FormatSize(size))
+			defer cluster.Close()
+			meter.client, meter.catalog = client, cluster.Catalog
+			meter.blocks = blockio.New(blockio.Options{
+				Scheduler: sched.System, Caller: cluster.Caller, Catalog: cluster.Catalog, Timeout: app.timeout,
+			})
+			defer meter.blocks.Close()
+			report, err := meter.measurePath(ctx, arguments[0])
+			if err == nil && includesChildren {
+				report.Children, err = meter.measureChildren(ctx, report.Path)
 			}
-			return app.printMessage(report, "%s", message)
+			if err != nil {
+				return err
+			}
+			if !app.jsonOutput {
+				for _, child := range report.Children {
+					fmt.Fprintln(app.stdout, escapeText(child.String()))
+				}
+			}
+			return app.printMessage(report, "%s", report)
 		}),
 	}
-	command.Flags().BoolVar(&countsDistinctBytes, "distinct", false,
+	command.Flags().BoolVar(&meter.countsDistinctBytes, "distinct", false,
 		"also sum the stored bytes, counting each shared block once")
+	command.Flags().BoolVar(&meter.countsExclusiveBytes, "exclusive", false,
+		"also sum what deleting the path would free, and what its earlier and deleted versions hold")
+	command.Flags().BoolVar(&includesChildren, "children", false, "also report each entry of the directory")
 	return command
 }
 
-func (a *application) measureDistinctBytes(ctx context.Context, path string) (int64, error) {
-	cluster, err := a.openCluster()
-	if err != nil {
-		return 0, err
+func (m *usageMeter) measurePath(ctx context.Context, path string) (usageReport, error) {
+	report, err := measureUsage(ctx, m.client, path)
+	if err == nil && m.countsDistinctBytes {
+		report.DistinctBytes = new(int64)
+		*report.DistinctBytes, err = inspect.MeasureDistinctBytes(ctx, m.catalog, m.blocks, report.Path)
 	}
-	defer cluster.Close()
-	blocks := blockio.New(blockio.Options{
-		Scheduler: sched.System, Caller: cluster.Caller, Catalog: cluster.Catalog, Timeout: a.timeout,
-	})
-	defer blocks.Close()
-	return inspect.MeasureDistinctBytes(ctx, cluster.Catalog, blocks, path)
+	if err == nil && m.countsExclusiveBytes {
+		report.ExclusiveUsage = new(inspect.ExclusiveUsage)
+		*report.ExclusiveUsage, err = inspect.MeasureExclusiveUsage(ctx, m.catalog, m.blocks, report.Path)
+	}
+	return report, err
+}
+
+func (m *usageMeter) measureChildren(ctx context.Context, path string) (reports []usageReport, err error) {
+	for child, err := range m.client.ReadDir(ctx, path) {
+		if err != nil {
+			return nil, err
+		}
+		report, err := m.measurePath(ctx, child.Path)
+		if err != nil {
+			return nil, err
+		}
+		reports = append(reports, report)
+	}
+	return reports, nil
 }
 
 func measureUsage(ctx context.Context, client *cowstore.Client, path string) (usageReport, error) {

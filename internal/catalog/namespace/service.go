@@ -69,6 +69,8 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListDirectory, s.ListDirectory)
 	rpc.Handle(mux, protocol.ListHistory, s.ListHistory)
 	rpc.Handle(mux, protocol.ListVersions, s.ListVersions)
+	rpc.Handle(mux, protocol.ListTreeVersions, s.listTreeVersions)
+	rpc.Handle(mux, protocol.ListFamilyVersions, s.listFamilyVersions)
 	rpc.Handle(mux, protocol.Commit, s.Commit)
 	rpc.Handle(mux, protocol.CloneDirectory, s.CloneDirectory)
 	rpc.Handle(mux, protocol.ResolveTransaction, s.ResolveTransaction)

@@ -2,6 +2,8 @@ package inspect
 
 import (
 	"context"
+	"iter"
+	"maps"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -19,68 +21,81 @@ const concurrentFamilyCount = 16
 func MeasureDistinctBytes(
 	ctx context.Context, catalog *catalogclient.Client, loader tree.Loader, path string,
 ) (int64, error) {
-	top, err := catalogclient.Call(ctx, catalog, protocol.Lookup, &protocol.LookupRequest{Path: path})
-	if err != nil {
-		return 0, err
-	}
 	families := map[uint64][]*protocol.Root{}
-	if err := collectRoots(ctx, catalog, top.File, families); err != nil {
+	if err := visitFiles(ctx, catalog, path, func(file *protocol.FileInfo) {
+		families[file.Root.Family] = append(families[file.Root.Family], file.Root)
+	}); err != nil {
 		return 0, err
 	}
-	// No block belongs to two families, so only the families in progress keep their block IDs in memory.
 	var total atomic.Int64
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(concurrentFamilyCount)
-	for _, roots := range families {
-		group.Go(func() error {
-			size, err := measureFamily(ctx, loader, roots)
-			total.Add(size)
-			return err
-		})
-	}
-	err = group.Wait()
+	err := forEachFamily(ctx, maps.Keys(families), func(ctx context.Context, family uint64) error {
+		return blockSet{}.addRoots(ctx, loader, families[family], &total)
+	})
 	return total.Load(), err
 }
 
-// collectRoots adds the roots at and below file to families.
-func collectRoots(
-	ctx context.Context, catalog *catalogclient.Client, file *protocol.FileInfo, families map[uint64][]*protocol.Root,
-) error {
-	if root := file.Root; root != nil {
-		families[root.Family] = append(families[root.Family], root)
+// forEachFamily runs measure concurrently. No block belongs to two families, so only the families in progress keep
+// their block IDs in memory.
+func forEachFamily(ctx context.Context, families iter.Seq[uint64], measure func(context.Context, uint64) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(concurrentFamilyCount)
+	for family := range families {
+		group.Go(func() error { return measure(ctx, family) })
 	}
-	if file.Type != protocol.FileType_FILE_TYPE_DIRECTORY {
+	return group.Wait()
+}
+
+// visitFiles calls visit for the current version of each file at or below path.
+func visitFiles(ctx context.Context, catalog *catalogclient.Client, path string, visit func(*protocol.FileInfo)) error {
+	top, err := catalogclient.Call(ctx, catalog, protocol.Lookup, &protocol.LookupRequest{Path: path})
+	if err != nil {
+		return err
+	}
+	return visitEntry(ctx, catalog, top.File, visit)
+}
+
+func visitEntry(
+	ctx context.Context, catalog *catalogclient.Client, entry *protocol.FileInfo, visit func(*protocol.FileInfo),
+) error {
+	if entry.Root != nil {
+		visit(entry)
+	}
+	if entry.Type != protocol.FileType_FILE_TYPE_DIRECTORY {
 		return nil
 	}
-	for child, err := range catalog.ListFiles(ctx, protocol.ListDirectory, file.Path) {
+	for child, err := range catalog.ListFiles(ctx, protocol.ListDirectory, entry.Path) {
 		if err != nil {
 			return err
 		}
-		if err := collectRoots(ctx, catalog, child, families); err != nil {
+		if err := visitEntry(ctx, catalog, child, visit); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func measureFamily(ctx context.Context, loader tree.Loader, roots []*protocol.Root) (size int64, err error) {
-	visited := map[block.ID]bool{}
-	countBlock := func(visible block.Range, _ int) (descend bool, err error) {
-		if visited[visible.ID] {
+type blockSet map[block.ID]bool
+
+// addRoots adds the blocks of roots to s, and the lengths of those that were not in it to addedBytes.
+func (s blockSet) addRoots(
+	ctx context.Context, loader tree.Loader, roots []*protocol.Root, addedBytes *atomic.Int64,
+) error {
+	addBlock := func(visible block.Range, _ int) (descend bool, err error) {
+		if s[visible.ID] {
 			return false, nil
 		}
-		visited[visible.ID] = true
-		size += int64(visible.BlockLength)
+		s[visible.ID] = true
+		addedBytes.Add(int64(visible.BlockLength))
 		return true, nil
 	}
 	for _, encoded := range roots {
 		root, err := tree.DecodeRoot(encoded)
 		if err != nil {
-			return 0, err
+			return err
 		}
-		if err := (tree.Tree{Root: root, Loader: loader}).Walk(ctx, countBlock); err != nil {
-			return 0, err
+		if err := (tree.Tree{Root: root, Loader: loader}).Walk(ctx, addBlock); err != nil {
+			return err
 		}
 	}
-	return size, nil
+	return nil
 }

@@ -483,8 +483,10 @@ type ListRequest struct {
 	// ListDirectory also returns the newest restorable entry of each name that has no current one, and accepts a deleted
 	// directory.
 	IncludesDeleted bool `protobuf:"varint,3,opt,name=includes_deleted,json=includesDeleted,proto3" json:"includes_deleted,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// ListFamilyVersions takes this in place of a path.
+	Family        uint64 `protobuf:"varint,8,opt,name=family,proto3" json:"family,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListRequest) Reset() {
@@ -536,6 +538,13 @@ func (x *ListRequest) GetIncludesDeleted() bool {
 		return x.IncludesDeleted
 	}
 	return false
+}
+
+func (x *ListRequest) GetFamily() uint64 {
+	if x != nil {
+		return x.Family
+	}
+	return 0
 }
 
 type ListResponse struct {
@@ -683,12 +692,13 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x14is_write_access_only\x18\x03 \x01(\bR\x11isWriteAccessOnly\"_\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"k\n" +
+	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"\x83\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12)\n" +
-	"\x10includes_deleted\x18\x03 \x01(\bR\x0fincludesDeleted\"`\n" +
+	"\x10includes_deleted\x18\x03 \x01(\bR\x0fincludesDeleted\x12\x16\n" +
+	"\x06family\x18\b \x01(\x04R\x06family\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +
 	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"J\n" +

@@ -1,0 +1,46 @@
+package access_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/test/clustertest"
+)
+
+type usageReport struct {
+	ExclusiveBytes int           `json:"exclusive_bytes"`
+	RetainedBytes  int           `json:"retained_bytes"`
+	Children       []usageReport `json:"children"`
+}
+
+// countBlocks returns the exclusive and the retained data blocks. The tree nodes add up to less than a block.
+func (r usageReport) countBlocks() [2]int {
+	return [2]int{r.ExclusiveBytes / blockSize, r.RetainedBytes / blockSize}
+}
+
+func TestExclusiveUsageIsWhatADeletionFrees(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, newOptions())
+	cluster.MustRun(t, "config", "set", "retention=1h")
+	artist := addUser(t, cluster, "artist", "/show")
+	artist.runCommand(0, "put", writeLocalFile(t, 4), "/show/a/cache")
+	artist.runCommand(0, "clone", "-r", "/show/a", "/show/b")
+	artist.runCommand(0, "put", writeLocalFile(t, 2), "/show/b/unique")
+	artist.runCommand(0, "put", writeLocalFile(t, 3), "/show/c/scratch")
+	artist.runCommand(0, "rm", "/show/c/scratch")
+
+	var report usageReport
+	cluster.RunJSON(t, &report, "du", "/show", "--exclusive", "--children", "--config", artist.configPath)
+	require.Equal(t, [2]int{6, 3}, report.countBlocks())
+	require.Len(t, report.Children, 3)
+	for index, expected := range [][2]int{{0, 0}, {2, 0}, {0, 3}} {
+		require.Equal(t, expected, report.Children[index].countBlocks(), "child %d", index)
+	}
+
+	cluster.MustRun(t, "clone", "/show/b/unique", "/secret/clone")
+	cluster.RunJSON(t, &report, "du", "/show", "--exclusive")
+	require.Equal(t, [2]int{4, 3}, report.countBlocks())
+	require.Contains(t, artist.runCommand(exitRefused, "du", "/show", "--exclusive").Stderr, "administrator")
+	artist.runCommand(exitRefused, "du", "/", "--exclusive")
+}
