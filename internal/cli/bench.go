@@ -53,6 +53,7 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.Var((*sizeFlag)(&options.FileSize), "file-size", "size of each file (default: 2GiB for studio, otherwise 64MiB)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the access pattern")
 	flags.BoolVar(&options.Strict, "strict", false, "hot-file: compare-and-swap with retries instead of merge mode")
+	flags.BoolVar(&options.Aged, "aged", false, "studio: patch every block several times first, and replace no file")
 	flags.TimeVar(&options.StartTime, "start-at", time.Time{}, []string{time.RFC3339},
 		"wait with the timed part until this RFC 3339 `TIME`, so that other processes can create their files")
 	flags.StringVar(&latencyLogPath, "latency-log", "",

@@ -29,6 +29,8 @@ type Options struct {
 	ClientCount int
 	// Strict makes hot-file use compare-and-swap with retries instead of merge mode.
 	Strict bool
+	// Aged makes studio start from files whose every block has been patched several times, and never replace them.
+	Aged bool
 	// StartTime is the earliest start of the timed part.
 	StartTime time.Time
 	// Dial returns a new client without a data cache.

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"io"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
@@ -15,10 +16,16 @@ type file struct {
 }
 
 func putFile(ctx context.Context, client *cowstore.Client, created file, options ...cowstore.OperationOption) error {
+	return putStream(ctx, client, created.path, created.content.NewReader(), options...)
+}
+
+func putStream(
+	ctx context.Context, client *cowstore.Client, path string, content io.Reader, options ...cowstore.OperationOption,
+) error {
 	_, err := client.Update(ctx, func(transaction *cowstore.Transaction) error {
-		output, err := transaction.Create(ctx, created.path, options...)
+		output, err := transaction.Create(ctx, path, options...)
 		if err == nil {
-			_, err = output.ReadFrom(created.content.NewReader())
+			_, err = output.ReadFrom(content)
 		}
 		return err
 	})

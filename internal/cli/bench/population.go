@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,7 +45,11 @@ type slot struct {
 }
 
 func createPopulation(ctx context.Context, r *run) (*population, error) {
-	originals, err := r.createFiles(ctx, originalCount)
+	createFiles, patchBudget := r.createFiles, int(r.FileSize/2/(blocksPerPublish*r.blockSize))
+	if r.Aged {
+		createFiles, patchBudget = r.createAgedFiles, math.MaxInt
+	}
+	originals, err := createFiles(ctx, originalCount)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +71,6 @@ func createPopulation(ctx context.Context, r *run) (*population, error) {
 			empty.file.Store(empty.trackClone(result.Files[index]))
 		}
 	}
-	patchBudget := int(r.FileSize / 2 / (blocksPerPublish * r.blockSize))
 	return &population{run: r, clones: slots[:r.FileCount], outputs: slots[r.FileCount:], patchBudget: patchBudget}, nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math/rand/v2"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore"
@@ -141,10 +142,14 @@ func (s *studio) publishNewName(ctx context.Context, worker *load.Worker, source
 func (s *studio) drawPatch(worker *load.Worker, size int64) synthetic.Content {
 	patch := make(synthetic.Content, 1+worker.Random.IntN(maxPatchRanges))
 	for index := range patch {
-		length := min(1+worker.Random.Int64N(2*s.blockSize/7), size)
-		patch[index] = newWrite(worker.Random.Int64N(size-length+1), length)
+		patch[index] = s.drawPatchRange(worker.Random, size)
 	}
 	return patch
+}
+
+func (r *run) drawPatchRange(random *rand.Rand, size int64) synthetic.Write {
+	length := min(1+random.Int64N(2*r.blockSize/7), size)
+	return newWrite(random.Int64N(size-length+1), length)
 }
 
 // drawLength returns the length of an append or a new file, which also touch about 4 blocks on average.

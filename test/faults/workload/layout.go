@@ -14,6 +14,8 @@ const (
 	regionCount     = 8
 	blocksPerRegion = 4
 	maxPatchRanges  = 6
+	// One patch in 8 also writes up to maxTinyRanges single bytes.
+	maxTinyRanges = 64
 )
 
 // regionStrides are the distances in blocks between the regions of a new file. They give trees of 1, 2 and 3 levels.
@@ -56,6 +58,11 @@ func (l layout) drawPatch(random *rand.Rand, size int64) synthetic.Content {
 	for index := range patch {
 		offset := l.drawOffset(random, size)
 		patch[index] = newWrite(random, offset, min(1+random.Int64N(2*l.blockSize/7), size-offset))
+	}
+	// These stay within the blocks that are written anyway, and make slots of many slices.
+	for range max(0, random.IntN(8*maxTinyRanges)-7*maxTinyRanges) {
+		offset := patch[random.IntN(len(patch))].Offset/l.blockSize*l.blockSize + random.Int64N(l.blockSize)
+		patch = append(patch, newWrite(random, min(offset, size-1), 1))
 	}
 	return patch
 }
