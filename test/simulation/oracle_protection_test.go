@@ -215,8 +215,23 @@ func (p *protectionOracle) loadVersion(id uint64, root *protocol.Root) *versionR
 	p.versions[id], p.unpurgedVersions = version, append(p.unpurgedVersions, version)
 	p.walkTree(version, root, mustSucceed(block.DecodePointer(root.Pointer)), root.Height, 0)
 	p.extendProtection(version.blocks)
+	p.checkReferencedBytes(version)
 	p.countEventIf(root.Height >= 3, eventDeepTree)
+	p.countEventIf(root.Height == 1 && root.Size <= blockSize, eventLeafOfOneSlot)
 	return version
+}
+
+func (p *protectionOracle) checkReferencedBytes(version *versionRecord) {
+	isCounted, size := map[*blockRecord]bool{}, version.content.size
+	var byteCount int64
+	for _, record := range version.blocks {
+		if !isCounted[record] {
+			isCounted[record], byteCount = true, byteCount+int64(len(record.data))
+		}
+	}
+	if byteCount > size+size/20+blockSize {
+		p.Failf("promise 4: version %d of size=%d references %d bytes", version.id, size, byteCount)
+	}
 }
 
 // walkTree adds a subtree to version. index is the subtree's position among those of its level.
@@ -243,6 +258,7 @@ func (p *protectionOracle) walkTree(
 
 // walkSlices adds the blocks of a slot to version, and returns its content.
 func (p *protectionOracle) walkSlices(version *versionRecord, root *protocol.Root, slot tree.Slot) []byte {
+	p.countEventIf(len(tree.GroupByBlock(slot.Slices)) == 4, eventSlotOfManyBlocks)
 	content := make([]byte, slot.GetLength())
 	for _, slice := range slot.Slices {
 		data := p.referenceBlock(version, root, slice.ID)

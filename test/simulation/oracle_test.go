@@ -142,6 +142,7 @@ func (o *oracle) observeExchange(exchange virtual.Exchange) {
 		request, result := decodeMessage[protocol.MergeRequest](exchange.Body), decodeMessage[protocol.CommitResult](
 			exchange.ResponseBody)
 		o.countEventIf(errors.Is(result.Refusal.Decode(), errcode.Conflict), eventMergeConflict)
+		o.countEventIf(errors.Is(result.Refusal.Decode(), errcode.StalePatch), eventPatchStale)
 		isTruncation := int64(request.MinimumSize) < o.protection.versions[request.BaseVersion].content.size
 		o.countEventIf(result.Refusal == nil && isTruncation, eventTruncationMerged)
 	}

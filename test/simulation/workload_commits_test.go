@@ -219,6 +219,35 @@ func (c *commit) editConcurrently(mode cowstore.OperationOption, event string) e
 	return c.writeEdits(file, edits)
 }
 
+// patchWithMerge scatters short writes over the first blocks, whose slots then reach their bounds.
+func (c *commit) patchWithMerge() error {
+	path := c.pickPath("/")
+	file, err := c.transaction.Edit(c.ctx, path, cowstore.MergeAppends())
+	if err != nil {
+		return err
+	}
+	base, edits := c.pinBase(file), make([]edit, pickRandom(c.Random, 1, 2, 6))
+	size := base.content.size
+	if size == 0 {
+		return errcode.NotFound
+	}
+	for index := range edits {
+		offset, data := c.Random.Int64N(min(size, 3*blockSize)), drawData(c.Random)
+		edits[index] = edit{offset, data[:min(int64(len(data)), size-offset, blockSize/2)]}
+	}
+	c.expectEffect(func(files fileTable) error {
+		current, exists := files[path]
+		grownBase := fileContent{max(size, current.content.size), base.content.blocks}
+		if !exists || !canMerge(grownBase, current.content, edits) {
+			return fmt.Errorf("its patch of %s overwrote a change made since base version %d", path, base.id)
+		}
+		c.countEventIf(current.content.size > size, eventPatchOnGrownFile)
+		files[path] = fileState{content: current.content.applyEdits(edits)}
+		return nil
+	})
+	return c.writeEdits(file, edits)
+}
+
 // appendWithMerge expects its bytes at the end of whichever version it commits on.
 func (c *commit) appendWithMerge() error {
 	path := c.pickPath("/")
