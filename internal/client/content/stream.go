@@ -156,7 +156,7 @@ func (c *Client) consumeParts(ctx context.Context, read slotRead, consume func([
 	}
 	fetch := c.blocks.StartFetch(read.family, read.parts, read.scanLength)
 	defer fetch.Release()
-	chunks, err := read.waitForChunks(ctx, fetch)
+	chunks, err := read.appendChunks(ctx, make([][]byte, 0, 3), fetch)
 	c.loadBudget.release(length)
 	for _, chunk := range chunks {
 		if err == nil && len(chunk) > 0 {
@@ -166,8 +166,9 @@ func (c *Client) consumeParts(ctx context.Context, read slotRead, consume func([
 	return err
 }
 
-func (r slotRead) waitForChunks(ctx context.Context, fetch blockio.Fetch) ([][]byte, error) {
-	chunks, position := make([][]byte, 0, 2*len(fetch)+1), r.start
+// appendChunks waits for fetch, and appends its bytes and the zeros around them.
+func (r slotRead) appendChunks(ctx context.Context, chunks [][]byte, fetch blockio.Fetch) ([][]byte, error) {
+	position := r.start
 	for _, fragment := range fetch {
 		content, err := fragment.Wait(ctx)
 		if err != nil {
