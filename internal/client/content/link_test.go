@@ -1,0 +1,215 @@
+package content
+
+import (
+	"context"
+	"flag"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
+)
+
+const studioBlockSize = 4 << 20
+
+var printsReadRates = flag.Bool("read-rates", false, "run TestReadRates, which needs 3 GB of memory")
+
+// downlink is an rpc.Caller whose responses share one link. Those of one server arrive in order.
+type downlink struct {
+	rpc.Caller
+	bitsPerSecond float64
+	roundTrip     time.Duration
+	connections   map[string]chan struct{}
+
+	mutex         sync.Mutex
+	busyUntil     time.Time
+	receivedAt    map[string]time.Time
+	receivedBytes int
+}
+
+// connectOverLink returns a new Client that downloads over a link.
+func (h *harness) connectOverLink(bitsPerSecond float64, roundTrip time.Duration) (*Client, *downlink) {
+	link := &downlink{
+		Caller: h.cluster, bitsPerSecond: bitsPerSecond, roundTrip: roundTrip,
+		connections: map[string]chan struct{}{}, receivedAt: map[string]time.Time{},
+	}
+	for _, server := range h.cluster.Servers {
+		link.connections[server.Address] = make(chan struct{}, 1)
+	}
+	return NewClient(h.cluster.Scheduler, h.cluster.NewClient(blockio.Options{Caller: link})), link
+}
+
+func (l *downlink) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
+	time.Sleep(l.roundTrip)
+	response, err := l.Caller.Call(ctx, address, method, body, payload)
+	if response.Payload == nil {
+		return response, err
+	}
+	l.connections[address] <- struct{}{}
+	defer func() { <-l.connections[address] }()
+	for packet := range slices.Chunk(response.Payload.Bytes, 32<<10) {
+		l.mutex.Lock()
+		delay := max(0, time.Until(l.busyUntil)) + time.Duration(float64(len(packet))*8e9/l.bitsPerSecond)
+		l.busyUntil, l.receivedAt[address] = time.Now().Add(delay), time.Now()
+		l.receivedBytes += len(packet)
+		l.mutex.Unlock()
+		time.Sleep(delay)
+	}
+	return response, ctx.Err()
+}
+
+func (l *downlink) GetIdleTime(address string) time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return time.Since(l.receivedAt[address])
+}
+
+// runOnHardDisks runs test on 64 partitions with random members.
+func runOnHardDisks(t *testing.T, diskCount int, level feature.Level, test func(*testing.T, *harness)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := blocklayer.New(blocklayer.Options{HasHardDisks: true})
+		defer cluster.Close()
+		h := &harness{t: t, cluster: cluster, random: rand.NewChaCha8([32]byte{})}
+		for range diskCount {
+			server := cluster.AddServer(storetest.NewUncrashableDisk(), 0)
+			server.Start()
+			require.NoError(t, server.Store.RaiseLevel(level))
+		}
+		for range 64 {
+			order := rand.New(h.random).Perm(diskCount)
+			cluster.AddPartition(cluster.Servers[order[0]], cluster.Servers[order[1]], cluster.Servers[order[2]])
+		}
+		h.Client = NewClient(cluster.Scheduler, cluster.NewClient(blockio.Options{}))
+		test(t, h)
+		// Abandoned responses leave the link.
+		time.Sleep(time.Minute)
+	})
+}
+
+// repeatBlocks returns slotCount slots that cycle through the file's blocks.
+func (f storedFile) repeatBlocks(slotCount int) []tree.Slot {
+	slots := make([]tree.Slot, slotCount)
+	for index := range slots {
+		slots[index].Pointer = f.pointers[index%len(f.pointers)]
+	}
+	return slots
+}
+
+// measureScan returns the rate in MB/s at which client reads slots.
+func (h *harness) measureScan(client *Client, geometry tree.Root, slots []tree.Slot) float64 {
+	start, extent := time.Now(), Extent{0, int64(len(slots) * geometry.BlockSize)}
+	require.NoError(h.t, client.newSlotStream(geometry, slots).readRange(ctx, extent, func([]byte) error { return nil }))
+	return float64(extent.Length) / 1e6 / time.Since(start).Seconds()
+}
+
+func TestSlowLinkCausesNoDuplicateDownload(t *testing.T) {
+	runOnHardDisks(t, 6, feature.Level2, func(t *testing.T, h *harness) {
+		file := h.storeFile(studioBlockSize, 10)
+		client, link := h.connectOverLink(10e6, 50*time.Millisecond)
+		h.measureScan(client, file.Root, file.repeatBlocks(10))
+		require.Equal(t, len(file.content), link.receivedBytes)
+	})
+}
+
+func TestConcurrentReadsUseEveryReplica(t *testing.T) {
+	runOnHardDisks(t, 3, feature.Level2, func(t *testing.T, h *harness) {
+		const readLength = 1 << 20
+		file := h.storeFile(studioBlockSize, 1)
+		source, group := h.newSlotStream(file.Root, file.repeatBlocks(1)), sched.NewGroup(sched.System, 0)
+		for index := range int64(3) {
+			group.Go(func() error {
+				return source.readRange(ctx, Extent{index * readLength, readLength}, func([]byte) error { return nil })
+			})
+			time.Sleep(time.Millisecond)
+		}
+		require.NoError(t, group.Wait())
+		for _, server := range h.cluster.Servers {
+			require.EqualValues(t, readLength, server.Store.Statistics().ReadBytes)
+		}
+	})
+}
+
+// TestReadRates is a benchmark in virtual time, which package synctest offers only to tests.
+func TestReadRates(t *testing.T) {
+	if !*printsReadRates {
+		t.Skip("needs -read-rates")
+	}
+	const roundTrip = 200 * time.Microsecond
+	runOnHardDisks(t, 36, feature.Level2, func(t *testing.T, h *harness) {
+		file := h.storeFile(studioBlockSize, 80)
+		for _, slotCount := range []int{256, 1024} {
+			client, _ := h.connectOverLink(10e9, roundTrip)
+			rate := h.measureScan(client, file.Root, file.repeatBlocks(slotCount))
+			t.Logf("36 disks, 10 Gbit/s, %d MiB: %.0f MB/s", 4*slotCount, rate)
+		}
+	})
+	runOnHardDisks(t, 6, feature.Level2, func(t *testing.T, h *harness) {
+		file := h.storeFile(studioBlockSize, 64)
+		for _, link := range []struct {
+			bitsPerSecond float64
+			roundTrip     time.Duration
+		}{{1e9, roundTrip}, {1e9, 50 * time.Millisecond}, {100e6, 20 * time.Millisecond}, {10e6, 50 * time.Millisecond}} {
+			client, _ := h.connectOverLink(link.bitsPerSecond, link.roundTrip)
+			rate := h.measureScan(client, file.Root, file.repeatBlocks(64))
+			t.Logf("6 disks, %.0f Mbit/s, %s: %.0f%%", link.bitsPerSecond/1e6, link.roundTrip, rate*8e8/link.bitsPerSecond)
+		}
+		for patchCount := range 4 {
+			client, _ := h.connectOverLink(10e9, roundTrip)
+			rate := h.measureScan(client, file.Root, h.patchSlots(file, 512, patchCount))
+			t.Logf("6 disks, 10 Gbit/s, %d blocks in each slot: %.0f MB/s", patchCount+1, rate)
+		}
+	})
+	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
+		runOnHardDisks(t, 6, level, func(t *testing.T, h *harness) {
+			t.Logf("6 disks, level %d: %.0f scattered reads/s", level, h.measureScatteredReads(h.storeFile(studioBlockSize, 64)))
+		})
+	}
+}
+
+// patchSlots is repeatBlocks with patchCount slices of other blocks in each slot.
+func (h *harness) patchSlots(file storedFile, slotCount, patchCount int) []tree.Slot {
+	const patchLength = 16 << 10
+	slots, random, blockCount := make([]tree.Slot, slotCount), rand.New(h.random), len(file.pointers)
+	for index := range slots {
+		slot, position := &slots[index], 0
+		for ; position < patchCount*patchLength; position += patchLength {
+			offset := random.IntN(file.BlockSize - patchLength)
+			slot.Slices = append(slot.Slices, file.newSlice(position, random.IntN(blockCount), offset, patchLength))
+		}
+		slot.Slices = append(slot.Slices, file.newSlice(position, index%blockCount, position, file.BlockSize-position))
+	}
+	return slots
+}
+
+// measureScatteredReads returns how many reads of 4 to 256 KiB a group of clients makes in a second.
+func (h *harness) measureScatteredReads(file storedFile) float64 {
+	const clientCount, readCount = 32, 100
+	start, group := time.Now(), sched.NewGroup(sched.System, 0)
+	for range clientCount {
+		client, _ := h.connectOverLink(10e9, 200*time.Microsecond)
+		source := client.newSlotStream(file.Root, file.repeatBlocks(len(file.pointers)))
+		random := rand.New(rand.NewPCG(h.random.Uint64(), 0))
+		group.Go(func() (err error) {
+			for i := 0; i < readCount && err == nil; i++ {
+				length := int64(4<<10) << random.IntN(7)
+				err = source.readFull(ctx, make([]byte, length), random.Int64N(file.Size-length), file.Size)
+			}
+			return err
+		})
+	}
+	require.NoError(h.t, group.Wait())
+	return clientCount * readCount / time.Since(start).Seconds()
+}
