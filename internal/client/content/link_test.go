@@ -126,18 +126,22 @@ func TestSlowLinkCausesNoDuplicateDownload(t *testing.T) {
 
 func TestConcurrentReadsUseEveryReplica(t *testing.T) {
 	runOnHardDisks(t, 3, feature.Level2, func(t *testing.T, h *harness) {
-		const readLength = 1 << 20
 		file := h.storeFile(studioBlockSize, 1)
-		source, group := h.newSlotStream(file.Root, file.repeatBlocks(1)), sched.NewGroup(sched.System, 0)
-		for index := range int64(3) {
+		group := sched.NewGroup(sched.System, 0)
+		var expected []int64
+		for _, server := range h.cluster.Servers {
+			expected = append(expected, server.Store.Statistics().ReadBytes+studioBlockSize)
+		}
+		for range h.cluster.Servers {
+			client, _ := h.connectOverLink(10e9, 0)
 			group.Go(func() error {
-				return source.readRange(ctx, Extent{index * readLength, readLength}, func([]byte) error { return nil })
+				return client.newSlotStream(file.Root, file.repeatBlocks(1)).readFull(ctx, make([]byte, file.Size), 0, file.Size)
 			})
 			time.Sleep(time.Millisecond)
 		}
 		require.NoError(t, group.Wait())
-		for _, server := range h.cluster.Servers {
-			require.EqualValues(t, readLength, server.Store.Statistics().ReadBytes)
+		for i, server := range h.cluster.Servers {
+			require.Equal(t, expected[i], server.Store.Statistics().ReadBytes)
 		}
 	})
 }

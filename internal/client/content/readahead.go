@@ -95,10 +95,12 @@ func (p *readAheadPool) planExtension(w *window, offset int64, expected predicti
 
 // measureAllowance returns how many bytes may be loading, and how far ahead of a reader.
 func (p *readAheadPool) measureAllowance(now time.Duration) int64 {
-	downloadedBytes := p.blocks.Statistics().DownloadedBytes
-	decay := math.Exp(-float64(now-p.measuredAt) / float64(allowancePeriod))
-	p.recentBytes = (p.recentBytes + float64(downloadedBytes-p.downloadedBytes)) * min(decay, 1)
-	p.downloadedBytes, p.measuredAt = downloadedBytes, now
+	if periodCount := float64(now-p.measuredAt) / float64(allowancePeriod); periodCount > 0 {
+		downloadedBytes := p.blocks.Statistics().DownloadedBytes
+		bytesPerPeriod := float64(downloadedBytes-p.downloadedBytes) / periodCount
+		p.recentBytes += (p.recentBytes - bytesPerPeriod) * math.Expm1(-periodCount)
+		p.downloadedBytes, p.measuredAt = downloadedBytes, now
+	}
 	return minAllowance + int64(p.recentBytes)
 }
 
