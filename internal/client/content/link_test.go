@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
@@ -77,7 +78,7 @@ func (l *downlink) GetIdleTime(address string) time.Duration {
 	return time.Since(l.receivedAt[address])
 }
 
-// runOnHardDisks runs test on 64 partitions with random members.
+// runOnHardDisks runs test on partitions with random members, 32 for each disk.
 func runOnHardDisks(t *testing.T, diskCount int, level feature.Level, test func(*testing.T, *harness)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := blocklayer.New(blocklayer.Options{HasHardDisks: true})
@@ -88,7 +89,7 @@ func runOnHardDisks(t *testing.T, diskCount int, level feature.Level, test func(
 			server.Start()
 			require.NoError(t, server.Store.RaiseLevel(level))
 		}
-		for range 64 {
+		for range diskCount * 32 / block.ReplicaCount {
 			order := rand.New(h.random).Perm(diskCount)
 			cluster.AddPartition(cluster.Servers[order[0]], cluster.Servers[order[1]], cluster.Servers[order[2]])
 		}
