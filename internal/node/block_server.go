@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/uploads"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
@@ -20,6 +21,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/transport"
 	"github.com/timbrel-animation/cowstore/internal/node/metrics"
 )
 
@@ -72,7 +74,8 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	})
 	metricSource := metrics.NewBlockServerSource(server, stores.byDirectory)
 	cacheSize := cmp.Or(int64(node.CacheSize), store.DefaultCacheSize*int64(len(node.Stores)))
-	return serveNode(ctx, node.Node, &mux, server.GetLevel,
+	return serveNode(ctx, node.Node, &mux,
+		transport.ServerOptions{GetLevel: server.GetLevel, QueuedBytes: int64(len(stores.opened)) * diskqueue.MaxPutBytes},
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
 		newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) }),
 		newInfallibleTask(func(ctx context.Context) { limitMemory(ctx, baseMemoryBudget+cacheSize) }),

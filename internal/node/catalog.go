@@ -24,6 +24,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/transport"
 	"github.com/timbrel-animation/cowstore/internal/node/metrics"
 )
 
@@ -128,7 +129,7 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 	mux.Wrap(replica.ObserveHeartbeats)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
-	return serveNode(ctx, node.Node, &mux, server.Database.GetLocalLevel,
+	return serveNode(ctx, node.Node, &mux, transport.ServerOptions{GetLevel: server.Database.GetLocalLevel},
 		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run))
 }

@@ -36,7 +36,7 @@ func newCaller(node config.Node) (*transport.Client, error) {
 // serveNode serves mux and the HTTP endpoints and runs tasks, until ctx ends or any of them fails.
 // It refuses callers that do not support the result of getLevel.
 func serveNode(
-	ctx context.Context, node config.Node, mux *rpc.Mux, getLevel func() feature.Level,
+	ctx context.Context, node config.Node, mux *rpc.Mux, options transport.ServerOptions,
 	tasks ...func(context.Context) error,
 ) error {
 	tlsConfig, err := node.ServerTLS()
@@ -47,9 +47,8 @@ func serveNode(
 	if err != nil {
 		return fmt.Errorf("listen_address=%s: %w", node.ListenAddress, err)
 	}
-	server := transport.NewServer(mux, transport.ServerOptions{
-		TLS: tlsConfig, ClusterID: node.ClusterID, Logger: slog.Default(), GetLevel: getLevel,
-	})
+	options.TLS, options.ClusterID, options.Logger = tlsConfig, node.ClusterID, slog.Default()
+	server := transport.NewServer(mux, options)
 	slog.Info("node started", "name", node.Name, "address", node.Address)
 
 	group, ctx := errgroup.WithContext(ctx)

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -31,13 +32,15 @@ func (m *Mux) AllowInline(method *Descriptor) {
 // AllowsInline reports whether AllowInline was called for a method.
 func (m *Mux) AllowsInline(methodID uint16) bool { return m.routes[methodID].allowsInline }
 
-// Responder is the transport's interface to a handler with a large response payload.
+// Responder is the transport's interface to a handler with a large payload.
 type Responder interface {
 	// ReserveMemory waits until there is memory for a payload of size bytes, and holds it until the response has been
 	// sent. A handler calls it at most once, and returns its error.
 	ReserveMemory(ctx context.Context, size int) error
 	// AttachFile takes ownership of payload and sends it with the response. The handler then returns no payload or error.
 	AttachFile(payload *buffer.FileRange)
+	// TakePayload passes ownership of the request's payload to the handler.
+	TakePayload() *buffer.Buffer
 }
 
 type responderKey struct{}
@@ -59,4 +62,12 @@ func ReserveResponse(ctx context.Context, size int) error {
 		return responder.ReserveMemory(ctx, size)
 	}
 	return nil
+}
+
+// RetainPayload returns the request's payload in a buffer that outlives the handler. The caller bounds that memory.
+func RetainPayload(ctx context.Context, payload []byte) *buffer.Buffer {
+	if responder, ok := GetResponder(ctx); ok {
+		return responder.TakePayload()
+	}
+	return buffer.Wrap(bytes.Clone(payload))
 }

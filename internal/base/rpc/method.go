@@ -6,6 +6,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -55,6 +56,10 @@ type Message struct {
 	Body    []byte
 	Payload *buffer.Buffer
 }
+
+// ErrHandshakeRefused is wrapped by the error of a call that was not sent because the caller and the node do not accept
+// each other's credentials, cluster or release. Either may be at fault, so another node may accept the call.
+var ErrHandshakeRefused = errors.New("handshake refused")
 
 // Caller sends requests. It is safe for concurrent use.
 type Caller interface {

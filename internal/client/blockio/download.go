@@ -10,6 +10,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -148,8 +149,11 @@ func (d *download) checkExhausted() error {
 func (d *download) requestBlock(
 	replica *protocol.Replica, maxDelay time.Duration,
 ) (content *buffer.Buffer, reportedDelay time.Duration, err error) {
-	ctx, cancel := d.client.scheduler.WithTimeout(d.ctx, d.client.computeRequestTimeout(d.getDeadline()))
+	sentAt, timeout := d.client.scheduler.Now(), d.client.computeRequestTimeout(d.getDeadline())
+	ctx, cancel := rpc.WithProgressTimeout(d.ctx, d.client.scheduler, d.client.caller, replica.Address, timeout)
 	defer cancel()
+	// Progress that has extended the request's timeout also extends that of the download.
+	defer func() { d.deadline.Add(int64(max(0, d.client.scheduler.Now()-sentAt-timeout).Truncate(time.Second))) }()
 	request := protocol.NewGetBlockRequest(replica.Store, d.selection)
 	if d.query != nil {
 		return nil, 0, d.query(ctx, replica.Address, request)

@@ -67,7 +67,7 @@ func NewClient(options ClientOptions) *Client {
 	}
 	client := &Client{options: options, connections: map[string]*pooledConnection{}}
 	client.lifetime, client.cancel = context.WithCancel(context.Background())
-	go client.closeIdleConnections()
+	go client.closeUnusableConnections()
 	return client
 }
 
@@ -120,16 +120,21 @@ func (c *Client) acquireConnection(address string) *pooledConnection {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	pooled := c.connections[address]
-	if pooled == nil {
+	switch {
+	case pooled == nil:
 		processConnectionCount.Add(1)
-	}
-	if pooled == nil || pooled.lifetime.Err() != nil {
+		pooled = c.addConnection(address, new(transferClock), c.hasSucceeded.Load())
+	case pooled.lifetime.Err() != nil:
 		// The failure of the previous connection may have been a refusal, which only the reply reports as such.
-		mayPipeline := pooled == nil && c.hasSucceeded.Load()
-		pooled = &pooledConnection{connection: startConnection(c.lifetime, address, c.options, mayPipeline)}
-		c.connections[address] = pooled
+		pooled = c.addConnection(address, pooled.clock, false)
 	}
 	pooled.userCount++
+	return pooled
+}
+
+func (c *Client) addConnection(address string, clock *transferClock, mayPipeline bool) *pooledConnection {
+	pooled := &pooledConnection{connection: startConnection(c.lifetime, address, c.options, clock, mayPipeline)}
+	c.connections[address] = pooled
 	return pooled
 }
 
@@ -166,8 +171,8 @@ func (c *Client) removeConnection(pooled *pooledConnection) {
 	}
 }
 
-func (c *Client) closeIdleConnections() {
-	ticks := time.Tick(idleTimeout / 6)
+func (c *Client) closeUnusableConnections() {
+	ticks := time.Tick(addressCheckInterval)
 	for isClosed := false; !isClosed; {
 		select {
 		case <-c.lifetime.Done():
@@ -175,6 +180,7 @@ func (c *Client) closeIdleConnections() {
 		case <-ticks:
 		}
 		c.mutex.Lock()
+		c.failMovedConnections(isSourceAddress)
 		for _, pooled := range c.connections {
 			if isClosed || pooled.userCount == 0 && time.Since(pooled.lastUse) >= idleTimeout {
 				c.removeConnection(pooled)

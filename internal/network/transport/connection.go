@@ -25,6 +25,8 @@ type connection struct {
 	dialError error
 	// socket is set before the handshake.
 	socket atomic.Pointer[rawSocket]
+	// clock is shared with the failed connections that this one replaces.
+	clock *transferClock
 
 	mutex         sync.Mutex
 	lastRequestID uint32
@@ -33,8 +35,10 @@ type connection struct {
 }
 
 // startConnection dials in the background. With mayPipeline, requests need not wait for the reply to the hello.
-func startConnection(ctx context.Context, address string, options ClientOptions, mayPipeline bool) *connection {
-	c := &connection{address: address, ready: make(chan struct{}), waiters: map[uint32]chan response{}}
+func startConnection(
+	ctx context.Context, address string, options ClientOptions, clock *transferClock, mayPipeline bool,
+) *connection {
+	c := &connection{address: address, clock: clock, ready: make(chan struct{}), waiters: map[uint32]chan response{}}
 	c.lifetime, c.fail = context.WithCancelCause(ctx)
 	go func() {
 		if c.dialError = c.dial(options, mayPipeline); c.dialError != nil {
@@ -57,6 +61,7 @@ func (c *connection) dial(options ClientOptions, mayPipeline bool) error {
 		return errcode.Unreachable.Errorf("%s", err.Error())
 	}
 	c.stream = newStream(socket, options.TLS, tls.Client)
+	c.stream.socket.clock, c.stream.socket.traffic = c.clock, &ClientTraffic
 	c.socket.Store(c.stream.socket)
 	context.AfterFunc(c.lifetime, c.stream.close)
 	return c.stream.sendHello(ctx, options, mayPipeline)
@@ -94,11 +99,20 @@ func (c *connection) call(
 		case result := <-waiter:
 			return result.message, result.failure
 		case <-ctx.Done():
-			err = ctx.Err()
+			err = getContextError(ctx)
+			c.sendCancellation(requestID)
 		}
 	}
 	c.takeWaiter(requestID)
 	return rpc.Message{}, c.classifySendError(method, err)
+}
+
+// getContextError reports the end of rpc.WithProgressTimeout as a timeout.
+func getContextError(ctx context.Context) error {
+	if errors.Is(context.Cause(ctx), context.DeadlineExceeded) {
+		return context.DeadlineExceeded
+	}
+	return ctx.Err()
 }
 
 func (c *connection) classifySendError(method *rpc.Descriptor, err error) error {

@@ -18,7 +18,13 @@ const fileChunkSize = 128 << 10
 // responder implements rpc.Responder for one request.
 type responder struct {
 	responseReservation
-	file *buffer.FileRange
+	file           *buffer.FileRange
+	requestPayload *buffer.Buffer
+}
+
+func (r *responder) TakePayload() (payload *buffer.Buffer) {
+	payload, r.requestPayload = r.requestPayload, nil
+	return payload
 }
 
 func (r *responder) AttachFile(payload *buffer.FileRange) { r.file = payload }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"net"
 	"time"
 
@@ -50,13 +51,15 @@ func (s *stream) sendHello(ctx context.Context, options ClientOptions, mayPipeli
 	}
 	switch {
 	case isCredentialError(err):
-		return errcode.PermissionDenied.Errorf("TLS handshake with %s: %w; check that the credentials in the "+
-			"configuration file belong to this cluster and have not expired", s.socket.RemoteAddr(), err)
+		return errcode.PermissionDenied.Errorf("TLS %w with %s: %w; check that the credentials in the configuration "+
+			"file belong to this cluster and have not expired", rpc.ErrHandshakeRefused, s.socket.RemoteAddr(), err)
 	case err != nil:
 		return errcode.Unreachable.Errorf("handshake with %s (tls=%t): %s",
 			s.socket.RemoteAddr(), s.secure != nil, err.Error())
+	case reply.failure != nil:
+		return fmt.Errorf("%w: %w", rpc.ErrHandshakeRefused, reply.failure)
 	}
-	return reply.failure
+	return nil
 }
 
 func (s *stream) exchangeHello(ctx context.Context, body []byte) (response, error) {

@@ -66,6 +66,7 @@ func (r *recordBatcher) Write(record []byte) (int, error) {
 	r.writeMutex.Lock()
 	defer r.writeMutex.Unlock()
 	if r.output == nil {
+		r.traffic.SentBytes.Add(uint64(len(record)))
 		return r.Conn.Write(record)
 	}
 	if len(r.output.Bytes)+len(record) <= cap(r.output.Bytes) {

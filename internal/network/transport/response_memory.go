@@ -34,7 +34,7 @@ func (s *Server) evictStalledClients(ctx context.Context) {
 			continue
 		}
 		for key := range s.clients.Range {
-			if client := key.(*stream); client.socket.isWriteStalled(stalledWriteTimeout) {
+			if client := key.(*stream); client.socket.getStallTime() > stalledWriteTimeout {
 				s.options.Logger.Warn("closing a stalled connection to free response memory",
 					"remote_address", client.socket.RemoteAddr().String())
 				client.close()

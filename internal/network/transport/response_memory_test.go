@@ -58,7 +58,7 @@ func TestStalledClientsDoNotBlockOtherResponses(t *testing.T) {
 	require.Eventually(t, func() bool {
 		count := 0
 		for key := range server.clients.Range {
-			if key.(*stream).socket.isWriteStalled(stalledWriteTimeout / 4) {
+			if key.(*stream).socket.getStallTime() > stalledWriteTimeout/4 {
 				count++
 			}
 		}

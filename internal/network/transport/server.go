@@ -22,12 +22,13 @@ import (
 const (
 	// MaxServerConnections bounds the connections that one node accepts.
 	MaxServerConnections = 50_000
-	// requestMemoryLimit bounds the requests in progress, each counted as its size plus requestOverhead.
+	// requestMemoryLimit bounds the requests in progress, each counted as its size plus requestOverhead. Those with a
+	// payload have a separate limit, so that they delay no others.
 	requestMemoryLimit = 96 << 20
 	requestOverhead    = 4 << 10
 	// admissionTimeout is how long a request waits for memory before it is refused.
 	admissionTimeout = time.Second
-	// transferTimeout bounds the transfer of one frame, so that a stalled client cannot hold memory.
+	// transferTimeout bounds a stall within a frame, so that a client cannot hold memory without progress.
 	transferTimeout = 30 * time.Second
 	// acceptsPerCore bounds the handshakes per second. Thousands at once would starve the open connections, and so
 	// depose a catalog leader. The others wait in the kernel's backlog.
@@ -45,6 +46,9 @@ type ServerOptions struct {
 	Logger    *slog.Logger
 	// GetLevel, if set, returns the feature level that callers must support.
 	GetLevel func() feature.Level
+	// QueuedBytes is the memory for payloads in the queues of the node's disks, which bound it themselves. It adds to the
+	// limits on both requests and responses.
+	QueuedBytes int64
 }
 
 // Server executes the requests of many connections.
@@ -53,6 +57,7 @@ type Server struct {
 	options        ServerOptions
 	connections    *semaphore.Weighted
 	requestMemory  *semaphore.Weighted
+	payloadMemory  *semaphore.Weighted
 	responseMemory *semaphore.Weighted
 	// clients has the *stream of each open connection as a key.
 	clients sync.Map
@@ -70,7 +75,8 @@ func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 		options:        options,
 		connections:    semaphore.NewWeighted(MaxServerConnections),
 		requestMemory:  semaphore.NewWeighted(requestMemoryLimit),
-		responseMemory: semaphore.NewWeighted(responseMemoryLimit),
+		payloadMemory:  semaphore.NewWeighted(requestMemoryLimit + options.QueuedBytes),
+		responseMemory: semaphore.NewWeighted(responseMemoryLimit + options.QueuedBytes),
 		idleWorkers:    make(chan func()),
 		refusalLog:     rate.Sometimes{Interval: time.Minute},
 	}
@@ -116,9 +122,10 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 
 	callerContext, err := client.acceptHello(ctx, s)
 	connectionMemory := semaphore.NewWeighted(connectionResponseLimit)
+	requests := &requestTable{cancels: map[uint32]context.CancelFunc{}}
 	for err == nil {
 		var execute func()
-		if execute, err = s.receiveRequest(callerContext, client, connectionMemory); execute != nil {
+		if execute, err = s.receiveRequest(callerContext, client, connectionMemory, requests); execute != nil {
 			s.runOnWorker(serverContext, execute)
 		}
 	}
@@ -129,7 +136,7 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 
 // receiveRequest reads one request. It returns the function that executes it, unless it has already been handled.
 func (s *Server) receiveRequest(
-	ctx context.Context, client *stream, connectionMemory *semaphore.Weighted,
+	ctx context.Context, client *stream, connectionMemory *semaphore.Weighted, requests *requestTable,
 ) (execute func(), err error) {
 	header, err := readFrameHeader(client.reader)
 	if err != nil {
@@ -138,18 +145,26 @@ func (s *Server) receiveRequest(
 	if header.kind != kindRequest && header.kind != kindOneWay {
 		return nil, errcode.Corrupt.Errorf("frame has kind=%d, expected a request", header.kind)
 	}
+	if header.kind == kindOneWay && header.method == cancelMethodID && header.bodyLength+header.payloadLength == 0 {
+		requests.cancelRequest(header.requestID)
+		return nil, nil
+	}
 	// Consensus messages bypass admission, because the requests that hold the memory wait for them.
 	if header.kind == kindOneWay && rpc.GetPeer(ctx).Role == rpc.RoleServer {
 		request, err := receiveContent(client, header)
 		if err == nil {
 			_, _ = s.dispatch(ctx, header, request)
+			request.Payload.Release()
 		}
 		return nil, err
 	}
 
 	size := header.bodyLength + header.payloadLength
-	cost := int64(size + requestOverhead)
-	if !s.admitRequest(ctx, cost) {
+	cost, memory := int64(size+requestOverhead), s.requestMemory
+	if header.payloadLength > 0 {
+		memory = s.payloadMemory
+	}
+	if !admitRequest(ctx, memory, cost) {
 		if _, err := client.reader.Discard(size); err != nil {
 			return nil, err
 		}
@@ -159,22 +174,24 @@ func (s *Server) receiveRequest(
 	}
 	request, err := receiveContent(client, header)
 	if err != nil {
-		s.requestMemory.Release(cost)
+		memory.Release(cost)
 		return nil, err
 	}
 	if s.executeInline(ctx, client, header, request) {
-		s.requestMemory.Release(cost)
+		memory.Release(cost)
 		return nil, nil
 	}
+	requestContext, finish := requests.addRequest(ctx, header)
 	return func() {
-		defer s.requestMemory.Release(cost)
+		defer memory.Release(cost)
 		responder := &responder{
 			responseReservation: responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory},
+			requestPayload:      request.Payload,
 		}
 		defer responder.release()
-		requestContext, cancel := context.WithTimeout(ctx, header.timeout)
 		message, failure := s.dispatch(rpc.WithResponder(requestContext, responder), header, request)
-		cancel()
+		finish()
+		responder.requestPayload.Release()
 		if responder.file == nil {
 			respond(client, header, message, failure)
 			return
@@ -198,19 +215,18 @@ func (s *Server) executeInline(ctx context.Context, client *stream, header frame
 	return true
 }
 
-func (s *Server) admitRequest(ctx context.Context, cost int64) bool {
-	if s.requestMemory.TryAcquire(cost) {
+func admitRequest(ctx context.Context, memory *semaphore.Weighted, cost int64) bool {
+	if memory.TryAcquire(cost) {
 		return true
 	}
 	ctx, cancel := context.WithTimeout(ctx, admissionTimeout)
 	defer cancel()
-	return s.requestMemory.Acquire(ctx, cost) == nil
+	return memory.Acquire(ctx, cost) == nil
 }
 
 func (s *Server) dispatch(ctx context.Context, header frameHeader, request rpc.Message) (rpc.Message, error) {
 	var payload []byte
 	if request.Payload != nil {
-		defer request.Payload.Release()
 		payload = request.Payload.Bytes
 	}
 	// The level may have risen since the handshake.
@@ -224,10 +240,7 @@ func receiveContent(client *stream, header frameHeader) (rpc.Message, error) {
 	if client.reader.Buffered() >= header.bodyLength+header.payloadLength {
 		return readFrameContent(client.reader, header)
 	}
-	if err := client.socket.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
-		return rpc.Message{}, err
-	}
-	request, err := readFrameContent(client.reader, header)
+	request, err := readFrameContent(&requestReader{stream: client}, header)
 	return request, errors.Join(err, client.socket.SetReadDeadline(time.Time{}))
 }
 

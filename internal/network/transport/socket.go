@@ -35,6 +35,8 @@ type rawSocket struct {
 	blockedSince atomic.Pointer[time.Time]
 	// lastReadAt holds the time.Duration of sched.System at which a read last returned. Any goroutine may read it.
 	lastReadAt atomic.Int64
+	clock      *transferClock
+	traffic    *Traffic
 }
 
 // transfer is one direction of a rawSocket.
@@ -57,6 +59,8 @@ func newRawSocket(connection net.Conn, onWriteBlocked func()) *rawSocket {
 		input:          transfer{trap: unix.SYS_READV},
 		output:         transfer{trap: unix.SYS_WRITEV},
 		onWriteBlocked: onWriteBlocked,
+		clock:          new(transferClock),
+		traffic:        new(Traffic),
 	}
 	s.input.callback = s.input.invoke
 	s.output.callback = func(descriptor uintptr) bool {
@@ -70,6 +74,7 @@ func newRawSocket(connection net.Conn, onWriteBlocked func()) *rawSocket {
 func (s *rawSocket) Read(destination []byte) (int, error) {
 	count, err := s.input.run(s.raw.Read, [][]byte{destination}, 0)
 	s.lastReadAt.Store(int64(sched.System.Now()))
+	s.traffic.ReceivedBytes.Add(uint64(count))
 	if count == 0 && err == nil && len(destination) > 0 {
 		return 0, io.EOF
 	}
@@ -78,10 +83,13 @@ func (s *rawSocket) Read(destination []byte) (int, error) {
 
 func (s *rawSocket) writeAll(parts ...[]byte) error {
 	for written, total := 0, sumLengths(parts); written < total; {
+		startTime := sched.System.Now()
 		count, err := s.output.run(s.raw.Write, parts, written)
 		if err != nil {
 			return err
 		}
+		s.clock.recordProgress(startTime)
+		s.traffic.SentBytes.Add(uint64(count))
 		written += count
 	}
 	return nil
@@ -127,8 +135,10 @@ func (s *rawSocket) recordReadiness(isReady bool) {
 	}
 }
 
-// isWriteStalled reports whether a write has made no progress for longer than timeout.
-func (s *rawSocket) isWriteStalled(timeout time.Duration) bool {
-	blockedSince := s.blockedSince.Load()
-	return blockedSince != nil && time.Since(*blockedSince) > timeout
+// getStallTime returns for how long a write has made no progress.
+func (s *rawSocket) getStallTime() time.Duration {
+	if blockedSince := s.blockedSince.Load(); blockedSince != nil {
+		return time.Since(*blockedSince)
+	}
+	return 0
 }

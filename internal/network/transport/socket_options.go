@@ -18,6 +18,8 @@ const (
 	acknowledgementTimeout = 10 * time.Second
 	// keepAliveTime exceeds idleTimeout, so that probes are sent only if a peer has vanished or a call lasts that long.
 	keepAliveTime = 2 * idleTimeout
+	// maxUnsentBytes bounds the kernel's queue, so that the progress of a write is that of the link.
+	maxUnsentBytes = 256 << 10
 )
 
 var dialer = net.Dialer{
@@ -31,6 +33,7 @@ var dialer = net.Dialer{
 func setClientOptions(descriptor int) error {
 	return errors.Join(
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgementTimeout.Milliseconds())),
+		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
 		// The acknowledgements of the handshake travel with its messages.
 		unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, 0),
 		// Closing takes one packet instead of three, and frees the port at once.

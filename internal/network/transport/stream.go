@@ -42,8 +42,9 @@ type stream struct {
 
 // newStream wraps socket with startTLS (tls.Client or tls.Server) unless config is nil.
 func newStream(socket net.Conn, config *tls.Config, startTLS func(net.Conn, *tls.Config) *tls.Conn) *stream {
-	s := &stream{watchdog: writeWatchdog{socket: socket}, writePermit: make(chan struct{}, 1)}
+	s := &stream{writePermit: make(chan struct{}, 1)}
 	s.socket = newRawSocket(socket, s.watchdog.arm)
+	s.watchdog.socket = s.socket
 	var plaintext io.Reader = s.socket
 	if config != nil {
 		s.records = &recordBatcher{rawSocket: s.socket}
@@ -158,7 +159,7 @@ func (s *stream) readResponse() (requestID uint32, result response, err error) {
 	if err != nil {
 		return 0, response{}, err
 	}
-	message, err := readFrameContent(s.reader, header)
+	message, err := readFrameContent(responseReader{s}, header)
 	if err != nil || header.kind == kindResponse {
 		return header.requestID, response{message: message}, err
 	}

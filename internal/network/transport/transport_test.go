@@ -217,7 +217,8 @@ func FuzzReadFrame(f *testing.F) {
 	f.Add(append(encodeFrameHead(frameHeader{kind: kindError, requestID: 7}, []byte{8, 3}, 1), 1))
 	f.Fuzz(func(t *testing.T, input []byte) {
 		header, headerError := readFrameHeader(bufio.NewReader(bytes.NewReader(input)))
-		requestID, _, err := (&stream{reader: bufio.NewReader(bytes.NewReader(input))}).readResponse()
+		socket := &rawSocket{clock: new(transferClock)}
+		requestID, _, err := (&stream{socket: socket, reader: bufio.NewReader(bytes.NewReader(input))}).readResponse()
 		if err == nil {
 			require.NoError(t, headerError)
 			require.Equal(t, header.requestID, requestID)

@@ -2,18 +2,17 @@ package transport
 
 import (
 	"context"
-	"io"
 	"time"
 )
 
 // abortDelay is how long a write may continue after its call ended, before the connection is closed under it.
 const abortDelay = 100 * time.Millisecond
 
-// writeWatchdog closes a socket whose write fails or takes too long, because half a frame cannot be taken back. Most
+// writeWatchdog closes a socket whose write fails or stalls, because half a frame cannot be taken back. Most
 // writes never block, and cost it nothing. Only the holder of the stream's write permit uses it.
 type writeWatchdog struct {
-	socket io.Closer
-	// timeout, if nonzero, bounds each write from the time at which it first blocks.
+	socket *rawSocket
+	// timeout, if nonzero, is how long a write may make no progress.
 	timeout time.Duration
 
 	// cancelled belongs to the context of the current write. finished is nil until that write has blocked.
@@ -47,13 +46,17 @@ func (w *writeWatchdog) closeUnlessFinished(cancelled, finished <-chan struct{})
 	if w.timeout > 0 {
 		expired = time.After(w.timeout)
 	}
-	for {
+	for isCancelled := false; ; {
 		select {
 		case <-finished:
 			return
 		case <-cancelled:
-			cancelled, expired = nil, time.After(abortDelay)
+			isCancelled, cancelled, expired = true, nil, time.After(abortDelay)
 		case <-expired:
+			if remaining := w.timeout - w.socket.getStallTime(); !isCancelled && remaining > 0 {
+				expired = time.After(remaining)
+				continue
+			}
 			_ = w.socket.Close()
 			return
 		}
