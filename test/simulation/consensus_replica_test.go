@@ -95,7 +95,8 @@ func (r *replica) Propose(ctx context.Context, command []byte) (any, error) {
 func (r *replica) ReadBarrier(ctx context.Context) error {
 	read, requiredIndex := r.engine.ReadAsLeader, r.oracle.log.lastIndex
 	if state.IsFollowerReadAllowed(ctx) {
-		if read = r.engine.Read; r.servingTerm != 0 && r.DrawBool(readRefusalProbability) {
+		read = r.engine.Read
+		if r.servingTerm != 0 && r.Now() < r.faultDeadline && r.DrawBool(readRefusalProbability) {
 			return errcode.Overloaded
 		}
 	}

@@ -44,10 +44,11 @@ func (s *simulation) hasLostWitnessMajority() bool {
 	})) > 0
 }
 
-// trustDisk follows the documented procedure, with all replicas but target powered off.
+// trustDisk follows the documented procedure: every other replica either answers or is powered off.
 func (s *simulation) trustDisk(target *catalogHost) error {
+	isAlone := len(s.network.Rules) > 0 || s.DrawBool(0.5)
 	for _, catalog := range s.catalogs {
-		if catalog.isReserved = true; catalog != target {
+		if catalog.isReserved = true; isAlone && catalog != target {
 			catalog.cutPower()
 		}
 	}
@@ -59,13 +60,15 @@ func (s *simulation) trustDisk(target *catalogHost) error {
 	_, err := protocol.TrustCatalogDisk.Call(ctx, caller, target.name, request)
 	s.logf("trust-disk %v: error=%v", request, err)
 	if errors.Is(err, errcode.NoResponse) || errors.Is(err, errcode.OutcomeUnknown) {
-		// The command must not continue once the others run.
+		// The command must not continue once faults affect the replicas again.
 		target.killProcess()
 		target.startProcess()
 	}
 	for _, catalog := range s.catalogs {
 		if catalog.isReserved = false; catalog != target {
 			catalog.damageIndex = s.oracle.log.lastIndex
+		}
+		if !catalog.process.IsRunning() {
 			catalog.startProcess()
 		}
 	}

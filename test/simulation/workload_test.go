@@ -70,10 +70,16 @@ func (s *simulation) addClient() *client {
 	added := &client{host: host{simulation: s, name: fmt.Sprintf("client-%d", len(s.clients))}}
 	added.boot = func() {
 		caller, _ := s.connectProcess(added.process, rpc.RoleAdmin)
-		added.library = mustSucceed(cowstore.Dial(context.Background(), cowstore.Config{Catalogs: catalogAddresses},
+		options := []cowstore.Option{
 			cowstore.WithRuntime(added.process, caller), cowstore.WithLogger(s.newLogger(added.process)),
-			cowstore.WithTimeout(pickRandom(s.Random, catalogTimeout, catalogTimeout, catalogTimeout, 15*time.Minute)),
-			cowstore.WithCacheSize(pickRandom[int64](s.Random, 0, 0, 16*blockSize))))
+			cowstore.WithCacheSize(pickRandom[int64](s.Random, 0, 0, 16*blockSize)),
+		}
+		// Only a short timeout makes unknown outcomes frequent.
+		if timeout := pickRandom(s.Random, 0, catalogTimeout, catalogTimeout, catalogTimeout, 15*time.Minute); timeout > 0 {
+			options = append(options, cowstore.WithTimeout(timeout))
+		}
+		config := cowstore.Config{Catalogs: catalogAddresses}
+		added.library = mustSucceed(cowstore.Dial(context.Background(), config, options...))
 	}
 	s.clients = append(s.clients, added)
 	added.startProcess()
