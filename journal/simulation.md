@@ -11,6 +11,7 @@ several hours, whether space returns within 24 hours, or how to repeat a failure
   that runs next, and nothing can pause or kill a process. Each task is an `iter.Pull` coroutine. The scheduler cannot
   see channel operations, so it polls the waiters of the process that has just run.
 - **A simulated log.** Raft's heartbeats would dominate a run of 25 hours, and Raft has its own simulation.
+  [The real core](consensus-in-the-simulation.md) has since replaced it.
 - **The oracle works in true time.** It records when it last saw each lease renewed, each version current and each block
   protected, so it shares no epoch arithmetic with the rules that it checks. It does trust the catalog's version index
   and frontier, and checks those against what the clients did.

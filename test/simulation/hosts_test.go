@@ -130,6 +130,7 @@ func (b *blockServer) startServices() {
 			ClusterID: "simulation",
 			Capacity:  b.storeCapacity,
 			Random:    process,
+			Scheduler: process,
 			Logger:    logger,
 		})))
 	}

@@ -100,7 +100,8 @@ func (p *protectionOracle) openLease(user string) {
 
 func (p *protectionOracle) renewLease(request *protocol.RenewLeaseRequest) {
 	lease, current := p.leases[block.LeaseID(request.Lease)], getSettings()
-	isRecent := request.ObservedEpoch+current.CountEpochs(current.LeaseTTL) >= readReference(p.reference, namespace.GetEpoch)
+	epoch := readReference(p.reference, namespace.GetEpoch)
+	isRecent := request.ObservedEpoch+current.CountEpochs(current.LeaseTTL) >= epoch
 	if lease == nil || request.Sequence <= lease.sequence || !isRecent {
 		return
 	}

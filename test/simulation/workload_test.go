@@ -60,6 +60,7 @@ var contendedOperations = []action[func(*operation) error]{
 	{"strict edit", 1, newCommitOperation((*commit).editStrictly)},
 	{"forced edit", 1, newCommitOperation((*commit).editWithForce)},
 	{"merge", 6, newCommitOperation((*commit).editWithMerge)},
+	{"short patch", 6, newCommitOperation((*commit).patchWithMerge)},
 	{"append", 3, newCommitOperation((*commit).appendWithMerge)},
 	{"rebase", 3, newCommitOperation((*commit).editWithRebase)},
 	{"rewrite as a new family", 1, newCommitOperation((*commit).rewriteAsNewFamily)},

@@ -1,0 +1,64 @@
+# The consensus core in the main simulation
+
+## Problem
+
+The main simulation fed the catalog from a simulated log, so no test combined a catalog recovery with GC, repair and real
+clients. A seed spans over 24 hours, which is more than 4 million ticks of 20 ms for each replica.
+
+## Ticks
+
+| Option | Ticks in 24 hours (calculated) | Result |
+| --- | --- | --- |
+| The real tick | 4,320,000 | Not tried |
+| A fixed tick of 2 s | 43,200 | Not tried. An election would take 50 s, and outlast every request |
+| 100 ms after a disturbance, growing by 4% a tick to 15 s | 5,760, and 128 for each disturbance | Chosen. An election takes about 4 s |
+
+The core's safety does not depend on the length of a tick. One service does: the leader expects a follower to apply an entry
+within 2 s before it hashes its state or GC's input. The simulated follower runs a read barrier first. States are compared
+every 30 minutes instead of every minute.
+
+## Oracle
+
+An entry counts as committed when any replica first applies it. The operator runs `trust-disk` only if half of the disks or
+witnesses were lost, so every other outage must end unattended. After `trust-disk` the models roll back to the retained
+index. A rollback is at most 30 minutes, within `grace_period`, and crosses no change of term or membership.
+
+## Seeds needed with a fix reverted
+
+Each run began at seed 1, with the change applied by `go test -overlay`. Any commit may change what a seed does.
+
+| Reverted | Failure | First seed |
+| --- | --- | --- |
+| Witnesses, for a disk with several members | Three originals, on two old disks and an empty one, split from a grown catalog | 5 |
+| Witnesses, for a disk with one member | The old disk leads alone | 2 and 6 on two revisions. On a third, none of 27, of which only 2 had one founder and catalog faults |
+| The intact majority and the witnessed index | Another entry at an index that was applied, 23 entries back | 3 |
+| The protections of a restore in `trust-disk` | A file has the ID of a version with other content | 8 |
+
+With catalog faults drawn from the common list, 21 seeds replaced disks 18 times. In their own series, 6 seeds did so 26 times.
+
+## Bugs found
+
+| Symptom | Cause | Test |
+| --- | --- | --- |
+| A commit request crashed a replica with an empty disk | An empty state reads as feature level 1, where a commit is first simulated locally. It had no root directory | `TestReplicaWithAnEmptyDiskRefusesACommit` |
+| Two of five stores were full after an outage | With a timeout of 15 minutes and a silent catalog, uploads retried outdated routes, and left 6,859 batches in an hour | Not fixed by this change |
+
+One failure was the simulation's own: it kept refusing a fifth of the leader's reads after the last fault. A catalog of one
+replica has no follower to ask, so a client spent its retry budget. The refusals now end with the other faults.
+
+## Cost
+
+The oracle's inspections of stores took 20% of the time, and its frontier for each renewal 5%. It now lists a replica only if
+acknowledged puts do not explain its counters, and reads the frontier only for a lease that may have expired.
+
+On an 8-core VM at a load of 30 to 50, the simulated log took 14 core-seconds a seed (6 seeds). The real core took 7.9 (4
+seeds without catalog disasters), and 13.7 with them and with other changes to the store (14 seeds, from 4.6 to 31).
+Seeds differ too much for these samples to show a gain or a loss.
+
+## Why the consensus simulation stays
+
+- `TestRandomFaults` crashes between a vote and its write, tears log records, and injects `EIO`, `ENOSPC` and corruption.
+  Here a log write is one step, and ticks are too long for the replacement of a slow leader to be timed.
+- `TestRandomDisasters` runs `trust-disk` on any replica with any loss, erases every disk, and keeps two machines of one
+  replica running. That found the era without voters. The file and block models cannot follow such a rollback.
+- Its scripted schedules reach orders of messages that no random test does reliably.
