@@ -24,6 +24,8 @@ Neither generates conflicting saves, lapsed locks or outages; the scenario tests
 | sequential, 7 of 80 seeds | `msync` on an `O_RDWR\|O_APPEND` descriptor never returned: the writeback's handler invalidated its own page | no invalidation in a writeback |
 | sequential | a lock on an outdated descriptor took the name from an inode with a draft, and a `chmod` was lost | the draft keeps the name |
 | sequential | a killed, unreaped opener interrupted its child's later saves | an opener counts until the FLUSH of its exit |
+| sequential | so did a writer that was killed after its `close` | the search for kills ignores zombies |
+| sequential | after an `unlink`, a descriptor on an earlier inode of the file got `ESTALE` | all its inodes become unlinked |
 | sequential | releasing a shared lock did not commit appends | it does |
 | both | `mkdir` and `symlink` in a moved working directory gave `ESTALE`, which Linux does not retry for their last lookup | `ESTALE` only while an old name may be cached |
 | by hand | `copy_file_range` with `O_SYNC` was acknowledged and lost with the mount | the kernel copies the bytes |

@@ -94,6 +94,7 @@ func (h *entryHandler) removeEntry(parent *kernelInode, name string, isDirectory
 		return err
 	}
 	defer h.inodes.releaseInode(n, 1)
+	defer h.propagateUnlink(n)
 	if err := h.resolver.checkRemovable(n, isDirectory); err != nil {
 		return err
 	}

@@ -64,3 +64,17 @@ func (v *volume) hasDraftOnOtherInode(n *kernelInode) bool {
 		return other != n && other.draft != nil
 	})
 }
+
+// propagateUnlink marks the other inodes of n's file as unlinked, if n is. It accepts nil. The caller holds no mutex.
+func (v *volume) propagateUnlink(n *kernelInode) {
+	if n == nil {
+		return
+	}
+	for _, other := range v.inodes.listFileInodes(n.identity.Load()) {
+		unlock := lockInodes(n, other)
+		if n.isUnlinked && other.diversion == nil && other.kind == kindEntry {
+			v.inodes.markUnlinked(other)
+		}
+		unlock()
+	}
+}

@@ -123,10 +123,10 @@ func (h *fileHandle) recordKill(killed threadState) {
 // detectKills finds the killed processes whose FLUSH has not been served yet. inspectedID needs no second inspection.
 func (h *fileHandle) detectKills(inspectedID int) {
 	for _, processID := range append(h.listWriters(), h.opener.processID) {
-		if processID == inspectedID || h.isEndedOpener(processID) {
+		if processID == inspectedID {
 			continue
 		}
-		if state := inspectProcess(processID); state.isKilled {
+		if state := inspectProcess(processID); state.isKilled && !state.isZombie {
 			h.recordKill(state)
 		}
 	}

@@ -38,6 +38,8 @@ type threadState struct {
 	hasTerminatingSignal        bool
 	// isKilled and hasSucceeded imply isExiting. Neither is set for an ordinary error status.
 	isExiting, isKilled, hasSucceeded bool
+	// isZombie means that all threads have ended, so the FLUSH of each descriptor has been served.
+	isZombie bool
 }
 
 // inspectThread also accepts a process ID. An exiting thread records its exit code, drops its memory and then closes
@@ -59,6 +61,7 @@ func inspectThread(threadID int) (state threadState, err error) {
 		return state, err
 	}
 	state.isExiting = true
+	state.isZombie = bytes.Contains(status, []byte("\nState:\tZ")) && parseField("Threads", 10) == 1
 	state.isKilled, state.hasSucceeded, err = inspectExit(threadID)
 	return state, err
 }

@@ -55,6 +55,7 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 	err := cmp.Or(h.resolveOperand(&source), h.resolveOperand(&target))
 	defer h.inodes.releaseInode(source.inode, 1)
 	defer h.inodes.releaseInode(target.inode, 1)
+	defer h.propagateUnlink(target.inode)
 	if err == nil {
 		err = h.renameEntry(source, target, in.Flags)
 	}

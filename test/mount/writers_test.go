@@ -3,6 +3,7 @@ package mount_test
 import (
 	"cmp"
 	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -69,6 +70,8 @@ func testLockKeepsNewerDraft(t *testing.T, m *mount) {
 func TestCommitsOfUncommonDescriptors(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"msync returns with O_APPEND":                   testMappingOfAnAppender,
+		"a death after the close interrupts nothing":    testDeathAfterClose,
+		"an unlink applies to earlier descriptors":      testUnlinkOfEarlierInode,
 		"a killed child publishes no inherited mapping": testKilledInheritedMapping,
 		"copy_file_range commits with O_SYNC":           testSynchronousCopy,
 		"releasing a shared lock commits appends":       testAppendUnderSharedLock,
@@ -134,4 +137,25 @@ mapping[:1] = b"1"
 os.kill(os.getpid(), 9)'`)
 	require.Equal(t, "1ld", m.waitForSingleMatch("file.recovered-*"))
 	require.Equal(t, "old", m.getContent("file"))
+}
+
+func testDeathAfterClose(t *testing.T, m *mount) {
+	file, child := m.beginSave("file", ""), exec.Command("sh", "-c", "printf output; exec >&-; kill -KILL $$")
+	child.Stdout = file
+	require.NoError(t, child.Start())
+	require.NoError(t, unix.Waitid(unix.P_PID, child.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
+	require.NoError(t, file.Close())
+	require.Error(t, child.Wait())
+	require.Equal(t, "output", m.getContent("file"))
+}
+
+func testUnlinkOfEarlierInode(t *testing.T, m *mount) {
+	m.putContent("file", "first")
+	earlier := m.openFile("file", os.O_RDWR)
+	m.putContent("file", "second")
+	require.NoError(t, os.Remove(m.getPath("file")))
+	require.NoError(t, earlier.Chmod(0o600))
+	writeAt(t, earlier, "discarded", 0)
+	require.NoError(t, earlier.Close())
+	require.Empty(t, m.findNames("*"))
 }
