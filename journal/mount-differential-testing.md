@@ -26,6 +26,7 @@ Neither generates conflicting saves, lapsed locks or outages; the scenario tests
 | sequential | a killed, unreaped opener interrupted its child's later saves | an opener counts until the FLUSH of its exit |
 | sequential | so did a writer that was killed after its `close` | the search for kills ignores zombies |
 | sequential | after an `unlink`, a descriptor on an earlier inode of the file got `ESTALE` | all its inodes become unlinked |
+| sequential | a lock gave the name back to a file that an uncommitted one had replaced, so opens reached the unlinked file | an unlinked inode is never refreshed |
 | sequential | releasing a shared lock did not commit appends | it does |
 | both | `mkdir` and `symlink` in a moved working directory gave `ESTALE`, which Linux does not retry for their last lookup | `ESTALE` only while an old name may be cached |
 | by hand | `copy_file_range` with `O_SYNC` was acknowledged and lost with the mount | the kernel copies the bytes |

@@ -49,7 +49,7 @@ func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileI
 		return n.failure
 	case n.diversion != nil:
 		return n.diversion.cause
-	case newest.Version == 0:
+	case newest.Version == 0 || n.isUnlinked:
 		// Programs check st_nlink to learn whether the previous holder has removed a lock file.
 		n.isRemoved = n.kind == kindEntry
 		n.cacheGeneration.Add(1)

@@ -70,6 +70,7 @@ func testLockKeepsNewerDraft(t *testing.T, m *mount) {
 func TestCommitsOfUncommonDescriptors(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"msync returns with O_APPEND":                   testMappingOfAnAppender,
+		"a lock gives a replaced file no name":          testLockOnReplacedFile,
 		"a death after the close interrupts nothing":    testDeathAfterClose,
 		"an unlink applies to earlier descriptors":      testUnlinkOfEarlierInode,
 		"a killed child publishes no inherited mapping": testKilledInheritedMapping,
@@ -158,4 +159,14 @@ func testUnlinkOfEarlierInode(t *testing.T, m *mount) {
 	writeAt(t, earlier, "discarded", 0)
 	require.NoError(t, earlier.Close())
 	require.Empty(t, m.findNames("*"))
+}
+
+func testLockOnReplacedFile(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	replaced, replacement := m.openFile("file", os.O_RDWR), m.beginSave("replacement", "new")
+	require.NoError(t, cmp.Or(os.Rename(m.getPath("replacement"), m.getPath("file")), replacement.Close()))
+	require.NoError(t, setFlock(replaced, unix.LOCK_EX))
+	require.Equal(t, "old", readContent(t, replaced))
+	m.writeFile("file", "newer")
+	require.Equal(t, "newer", m.getContent("file"))
 }
