@@ -87,6 +87,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	mux.AllowInline(protocol.GetBlock.Descriptor)
 	rpc.Handle(mux, protocol.CheckBlock, s.checkBlock)
 	rpc.Handle(mux, protocol.DeriveRanges, s.deriveRanges)
+	rpc.Handle(mux, protocol.ComputeSignatures, s.computeSignatures)
 	rpc.Handle(mux, protocol.GetSeenRevision, s.getSeenRevision)
 	s.Repair.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)

@@ -29,11 +29,22 @@ func (c *Client) HasIntactRange(ctx context.Context, family block.FamilyID, visi
 	return check.runQuery(ctx) == nil
 }
 
+// HasIndexedRange is HasIntactRange from a server's index, so it misses damage that no read or scrub has found. It
+// requires feature.Level2.
+func (c *Client) HasIndexedRange(ctx context.Context, family block.FamilyID, visible block.Range) bool {
+	check := &download{client: c, selection: block.SelectSpan(family, visible, visible.Span), isOptional: true}
+	_, err := c.runDerivation(ctx, check)
+	return err == nil
+}
+
 // DeriveRanges has a server narrow and join selection.Ranges into one Range for each of selection.Spans. The server
 // reads no content. It fails with errcode.Corrupt if every replica knows that its copy is lost.
 func (c *Client) DeriveRanges(ctx context.Context, selection block.Selection) ([]block.Range, error) {
+	return c.runDerivation(ctx, &download{client: c, selection: selection})
+}
+
+func (c *Client) runDerivation(ctx context.Context, derivation *download) ([]block.Range, error) {
 	var result atomic.Pointer[protocol.DeriveRangesResponse]
-	derivation := &download{client: c, selection: selection}
 	derivation.query = func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
 		response, err := protocol.DeriveRanges.Call(ctx, c.caller, address, request)
 		if err == nil {

@@ -19,6 +19,9 @@ type dirtyBlock struct {
 	writtenAt time.Duration
 	// isSealed means that an upload owns the block. Whoever needs it waits until it is in the draft.
 	isSealed bool
+	// matches are sorted and disjoint, and lie within the written bytes.
+	matches    []match
+	comparison comparisonStage
 }
 
 func (b *dirtyBlock) write(p []byte, offset int) {
@@ -28,13 +31,18 @@ func (b *dirtyBlock) write(p []byte, offset int) {
 		}
 	}
 	b.length = max(b.length, offset+copy(b.storage.Bytes[offset:], p))
-	b.written.add(int64(offset), int64(offset+len(p)))
+	b.recordChange(offset, offset+len(p))
+}
+
+func (b *dirtyBlock) recordChange(start, end int) {
+	b.written.add(int64(start), int64(end))
+	b.matches, b.comparison = nil, notCompared
 }
 
 // truncate zeroes the block from offset on.
 func (b *dirtyBlock) truncate(offset, blockSize int) {
 	b.length = min(b.length, offset)
-	b.written.add(int64(offset), int64(blockSize))
+	b.recordChange(offset, blockSize)
 }
 
 // read fills p from offset, with undefined bytes where nothing was written.
@@ -50,6 +58,14 @@ func (b *dirtyBlock) isFinished(blockSize int) bool {
 // getBytes returns the bytes of a written extent, without the zeros of a truncation at its end.
 func (b *dirtyBlock) getBytes(extent Extent) []byte {
 	return b.storage.Bytes[min(int(extent.Offset), b.length):min(int(extent.End()), b.length)]
+}
+
+// findWrittenBytes returns the bytes in the positions of p, or nil unless all of them were written.
+func (b *dirtyBlock) findWrittenBytes(p piece) []byte {
+	if int(p.getEnd()) > b.length || len(b.written.listGaps(int64(p.position), int64(p.getEnd()))) > 0 {
+		return nil
+	}
+	return b.storage.Bytes[p.position:p.getEnd()]
 }
 
 func (b *dirtyBlock) countWrittenBytes() (count int) {

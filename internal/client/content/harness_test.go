@@ -29,7 +29,7 @@ type harness struct {
 	random          *rand.ChaCha8
 	level           feature.Level
 	lastTransaction block.TransactionID
-	// shiftCount counts the calls of showBase.
+	// shiftCount counts the calls of showBase and drawSave.
 	shiftCount int
 }
 

@@ -123,6 +123,9 @@ func (h *harness) drawMutations(t *rapid.T, base version) (*Writer, []mutation) 
 	for i := range mutations {
 		mutations[i] = h.mutateWriter(t, writer, base.model)
 	}
+	if rapid.IntRange(0, 7).Draw(t, "save_choice") == 7 {
+		mutations = append(mutations, h.drawSave(t, writer, base.model)...)
+	}
 	return writer, mutations
 }
 
@@ -199,6 +202,10 @@ func TestWriterMatchesModel(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"mutate_1": mutate, "mutate_2": mutate, "mutate_3": mutate, "mutate_4": mutate,
+			"save": func(t *rapid.T) {
+				saved := h.drawSave(t, writer, base.model)
+				mutations, model = append(mutations, saved...), applyMutations(model, saved...)
+			},
 			"fault": h.drawFault,
 			"read": func(t *rapid.T) {
 				requireRead(t, model, drawOffset(t, 40), func(p []byte, offset int64) (int, error) {

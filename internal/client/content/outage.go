@@ -16,13 +16,8 @@ func (b *writeBuffer) restoreBlocks(sealed []*dirtyBlock, err error) {
 		b.removeBlocks(sealed)
 		return
 	}
-	for _, dirty := range slices.Concat(sealed, b.queue) {
-		dirty.isSealed = false
-		b.sealedCount--
-	}
-	b.queue = nil
 	b.client.lastTimeout.Store(&err)
-	b.progress.Notify()
+	b.unsealBlocks(slices.Concat(sealed, b.takeQueuedBlocks())...)
 }
 
 // CopyPatch repeats w's writes and truncations on target, which has an equal base and may belong to another

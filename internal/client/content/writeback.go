@@ -3,13 +3,11 @@ package content
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
@@ -20,8 +18,8 @@ const (
 	maxParallelTasks = 32
 )
 
-// queueBlocks uploads sealed blocks in the background. It requires the mutex.
-func (b *writeBuffer) queueBlocks(sealed []*dirtyBlock) {
+// startUploads uploads sealed blocks in the background. It requires the mutex.
+func (b *writeBuffer) startUploads(sealed []*dirtyBlock) {
 	b.queue = append(b.queue, sealed...)
 	for remaining := len(sealed); remaining > 0 && b.workerCount < maxUploadWorkers; remaining -= b.getBatchLength() {
 		b.workerCount++
@@ -50,6 +48,8 @@ func (b *writeBuffer) takeBatch() []*dirtyBlock {
 // flush empties the buffer. It calls put once, after every background upload has ended, with the blocks that are left
 // to upload: all those of a small commit, and otherwise none.
 func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []*slotEdit) error) error {
+	b.setFlushing(true)
+	defer b.setFlushing(false)
 	b.mutex.Lock()
 	isIdle := b.isIdle()
 	last := b.sealBlocks(b.listUnsealed())
@@ -69,7 +69,14 @@ func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []*sl
 	if hasRestoredBlocks {
 		return *b.client.lastTimeout.Load()
 	}
+	b.compareBlocks(ctx, last)
 	return b.storeBlocks(ctx, last, put)
+}
+
+func (b *writeBuffer) setFlushing(isFlushing bool) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.isFlushing = isFlushing
 }
 
 // storeBlocks moves sealed blocks into the draft. put uploads those with new content and records their slots.
@@ -101,6 +108,9 @@ func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (*slo
 	}
 	edit := newSlotEdit(dirty.index, previous)
 	dirty.applyTo(edit)
+	if len(edit.pieces) > 0 && len(dirty.matches) > 0 {
+		return edit, b.reuseMatches(ctx, dirty, edit)
+	}
 	if len(edit.pieces) == 0 || b.draft.allowsSlices() && edit.gainsFromSlices() {
 		return edit, nil
 	}
@@ -135,27 +145,6 @@ func (b *writeBuffer) fillGaps(ctx context.Context, dirty *dirtyBlock, edit *slo
 		return nil, err
 	}
 	return trimZeros(dirty.storage.Bytes[:end]), nil
-}
-
-// canReuseSlot reports whether slot has content, and the servers have just verified its blocks.
-func (b *writeBuffer) canReuseSlot(ctx context.Context, slot tree.Slot, content blockio.Block) bool {
-	checksum, _ := slot.GetChecksum()
-	return content.Matches(block.Pointer{Length: checksum.Length, CRC: checksum.CRC, Digest: checksum.Digest}) &&
-		!slices.ContainsFunc(slot.ListSlices(), func(slice tree.Slice) bool {
-			return !b.client.blocks.HasIntactRange(ctx, b.base.Family, slice.Range)
-		})
-}
-
-// findReusableSlot returns the base's slot at index. Once a node of the base is known to be lost it returns holes, so
-// that a damaged file can be overwritten.
-func (b *writeBuffer) findReusableSlot(ctx context.Context, index uint64) (tree.Slot, error) {
-	if !b.isBaseDamaged.Load() {
-		if slot, err := b.base.Lookup(ctx, index); !errors.Is(err, errcode.Corrupt) {
-			return slot, err
-		}
-		b.isBaseDamaged.Store(true)
-	}
-	return tree.Slot{}, nil
 }
 
 // runInParallel calls task for each index below count, one of them in the calling goroutine. It starts no more after

@@ -53,7 +53,14 @@ type writeBuffer struct {
 	// queue lists the sealed blocks that no worker has taken.
 	queue                    []*dirtyBlock
 	sealedCount, workerCount int
-	isStreaming              bool
+	isStreaming, isFlushing  bool
+	// finder is set once a truncation has removed bytes of the base from the slot firstComparedIndex on. It is replaced
+	// only while no block is sealed, and used only by the holder of one.
+	finder             *shiftFinder
+	firstComparedIndex uint64
+	// comparisonQueue lists the sealed blocks that wait for finder.
+	comparisonQueue []*dirtyBlock
+	isComparing     bool
 	// element is the entry in client.buffers, while there are blocks.
 	element *list.Element
 	// err is permanent, because the bytes of a failed upload are gone.
@@ -198,6 +205,22 @@ func (b *writeBuffer) sealBlocks(blocks []*dirtyBlock) []*dirtyBlock {
 	return blocks
 }
 
+// unsealBlocks is the inverse of sealBlocks.
+func (b *writeBuffer) unsealBlocks(sealed ...*dirtyBlock) {
+	for _, dirty := range sealed {
+		dirty.isSealed = false
+	}
+	b.sealedCount -= len(sealed)
+	b.progress.Notify()
+}
+
+// takeQueuedBlocks empties both queues.
+func (b *writeBuffer) takeQueuedBlocks() []*dirtyBlock {
+	queued := slices.Concat(b.queue, b.comparisonQueue)
+	b.queue, b.comparisonQueue = nil, nil
+	return queued
+}
+
 // removeBlocks frees sealed blocks.
 func (b *writeBuffer) removeBlocks(sealed []*dirtyBlock) {
 	for _, dirty := range sealed {
@@ -219,7 +242,7 @@ func (b *writeBuffer) finishBlocks(sealed []*dirtyBlock, err error) {
 	if err != nil && b.err == nil {
 		b.err = err
 		b.cancel()
-		sealed, b.queue = slices.Concat(sealed, b.queue, b.sealBlocks(b.listUnsealed())), nil
+		sealed = slices.Concat(sealed, b.takeQueuedBlocks(), b.sealBlocks(b.listUnsealed()))
 	}
 	b.removeBlocks(sealed)
 }
@@ -244,6 +267,7 @@ func (b *writeBuffer) truncate(ctx context.Context, oldSize, size int64) error {
 		return dirty.index < keepCount
 	})))
 	b.draft.truncate(keepCount)
+	b.enableComparison(size)
 	return nil
 }
 

@@ -28,6 +28,17 @@ func ComputeDigest(content []byte) Digest {
 	return Digest(sum[:16])
 }
 
+// ComputeJoinedDigest is ComputeDigest for the concatenation of head and tail.
+func ComputeJoinedDigest(head, tail []byte) Digest {
+	if len(tail) == 0 {
+		return ComputeDigest(head)
+	}
+	hasher := blake3.New(len(Digest{}), nil)
+	_, _ = hasher.Write(head)
+	_, _ = hasher.Write(tail)
+	return Digest(hasher.Sum(nil))
+}
+
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // ComputeCRC returns the CRC32C of content.

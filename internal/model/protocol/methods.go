@@ -18,6 +18,9 @@ var (
 	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser, rpc.KindCatalog)
 	// DeriveRanges narrows and joins capabilities without reading the block. It fails if the copy is known to be damaged.
 	DeriveRanges = rpc.NewMethod[GetBlockRequest, DeriveRangesResponse](200, "DeriveRanges", rpc.RoleUser, rpc.KindCatalog)
+	// ComputeSignatures reads spans of a block as GetBlock does, and returns a checksum for each chunk of them.
+	ComputeSignatures = rpc.NewMethod[ComputeSignaturesRequest, ComputeSignaturesResponse](
+		230, "ComputeSignatures", rpc.RoleUser)
 	// Ping does nothing. Clients use it to learn that a server is responsive again.
 	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser, rpc.AllKinds...)
 	// GetUncommittedBytes counts the uploads since the server started.

@@ -220,6 +220,104 @@ func (x *DeriveRangesResponse) GetRanges() [][]byte {
 	return nil
 }
 
+type ComputeSignaturesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Block *GetBlockRequest       `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	// Each requested span is divided into chunks of this length, and a shorter last one.
+	ChunkSize     uint32 `protobuf:"varint,2,opt,name=chunk_size,json=chunkSize,proto3" json:"chunk_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComputeSignaturesRequest) Reset() {
+	*x = ComputeSignaturesRequest{}
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComputeSignaturesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComputeSignaturesRequest) ProtoMessage() {}
+
+func (x *ComputeSignaturesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComputeSignaturesRequest.ProtoReflect.Descriptor instead.
+func (*ComputeSignaturesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *ComputeSignaturesRequest) GetBlock() *GetBlockRequest {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *ComputeSignaturesRequest) GetChunkSize() uint32 {
+	if x != nil {
+		return x.ChunkSize
+	}
+	return 0
+}
+
+type ComputeSignaturesResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The result of block.AppendSignatures for each requested span, concatenated.
+	Signatures    []byte `protobuf:"bytes,1,opt,name=signatures,proto3" json:"signatures,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ComputeSignaturesResponse) Reset() {
+	*x = ComputeSignaturesResponse{}
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ComputeSignaturesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ComputeSignaturesResponse) ProtoMessage() {}
+
+func (x *ComputeSignaturesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ComputeSignaturesResponse.ProtoReflect.Descriptor instead.
+func (*ComputeSignaturesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ComputeSignaturesResponse) GetSignatures() []byte {
+	if x != nil {
+		return x.Signatures
+	}
+	return nil
+}
+
 var File_internal_model_protocol_reads_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_reads_proto_rawDesc = "" +
@@ -238,7 +336,15 @@ const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicrosecondsB\v\n" +
 	"\t_span_crc\".\n" +
 	"\x14DeriveRangesResponse\x12\x16\n" +
-	"\x06ranges\x18\x01 \x03(\fR\x06rangesB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x06ranges\x18\x01 \x03(\fR\x06ranges\"j\n" +
+	"\x18ComputeSignaturesRequest\x12/\n" +
+	"\x05block\x18\x01 \x01(\v2\x19.cowstore.GetBlockRequestR\x05block\x12\x1d\n" +
+	"\n" +
+	"chunk_size\x18\x02 \x01(\rR\tchunkSize\";\n" +
+	"\x19ComputeSignaturesResponse\x12\x1e\n" +
+	"\n" +
+	"signatures\x18\x01 \x01(\fR\n" +
+	"signaturesB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_reads_proto_rawDescOnce sync.Once
@@ -252,18 +358,21 @@ func file_internal_model_protocol_reads_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_reads_proto_rawDescData
 }
 
-var file_internal_model_protocol_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_model_protocol_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_model_protocol_reads_proto_goTypes = []any{
-	(*GetBlockRequest)(nil),      // 0: cowstore.GetBlockRequest
-	(*GetBlockResponse)(nil),     // 1: cowstore.GetBlockResponse
-	(*DeriveRangesResponse)(nil), // 2: cowstore.DeriveRangesResponse
+	(*GetBlockRequest)(nil),           // 0: cowstore.GetBlockRequest
+	(*GetBlockResponse)(nil),          // 1: cowstore.GetBlockResponse
+	(*DeriveRangesResponse)(nil),      // 2: cowstore.DeriveRangesResponse
+	(*ComputeSignaturesRequest)(nil),  // 3: cowstore.ComputeSignaturesRequest
+	(*ComputeSignaturesResponse)(nil), // 4: cowstore.ComputeSignaturesResponse
 }
 var file_internal_model_protocol_reads_proto_depIdxs = []int32{
-	0, // [0:0] is the sub-list for method output_type
-	0, // [0:0] is the sub-list for method input_type
-	0, // [0:0] is the sub-list for extension type_name
-	0, // [0:0] is the sub-list for extension extendee
-	0, // [0:0] is the sub-list for field type_name
+	0, // 0: cowstore.ComputeSignaturesRequest.block:type_name -> cowstore.GetBlockRequest
+	1, // [1:1] is the sub-list for method output_type
+	1, // [1:1] is the sub-list for method input_type
+	1, // [1:1] is the sub-list for extension type_name
+	1, // [1:1] is the sub-list for extension extendee
+	0, // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_reads_proto_init() }
@@ -278,7 +387,7 @@ func file_internal_model_protocol_reads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_reads_proto_rawDesc), len(file_internal_model_protocol_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
