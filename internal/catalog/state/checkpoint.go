@@ -3,22 +3,21 @@ package state
 import (
 	"bytes"
 	"crypto/sha256"
-
-	"github.com/cockroachdb/pebble/v2"
 )
 
 // Checkpoint is the state at the log index of one command, which may be in the middle of a batch.
 type Checkpoint struct {
 	index    uint64
-	snapshot *pebble.Snapshot
-	// pending is a copy of the batch's earlier writes, which snapshot lacks.
-	pending pendingRows
+	snapshot view
 }
 
-// SaveCheckpoint keeps the state that tx sees, in place of the previous checkpoint. It copies no stored row.
+// SaveCheckpoint keeps the state that tx sees, in place of the previous checkpoint. It copies no row, so the
+// command must not roll back an earlier write afterwards.
 func (m *Machine) SaveCheckpoint(tx *Tx) {
-	snapshot := m.db.NewSnapshot()
-	m.checkpoint.Swap(&Checkpoint{tx.revision, snapshot, tx.pending.clone()}).Close()
+	snapshot := *tx.view
+	snapshot.writeCount = snapshot.active.writeCount
+	snapshot.base.referenceCount.Add(1)
+	m.checkpoint.Swap(&Checkpoint{tx.revision, snapshot}).Close()
 }
 
 // TakeCheckpoint hands over the checkpoint at index, or returns nil if the machine does not hold it.
@@ -35,7 +34,7 @@ func (m *Machine) TakeCheckpoint(index uint64) *Checkpoint {
 func (c *Checkpoint) HashRange(startKey []byte, sizeLimit int) (digest, nextKey []byte) {
 	hash := sha256.New()
 	var record []byte
-	for key, value := range scanMerged(c.snapshot, &c.pending, startKey, keySpaceEnd) {
+	for key, value := range c.snapshot.scan(startKey, keySpaceEnd) {
 		// The header depends on how the replica divided the log into batches.
 		if string(key) == headerKey {
 			continue
@@ -53,6 +52,6 @@ func (c *Checkpoint) HashRange(startKey []byte, sizeLimit int) (digest, nextKey 
 // Close releases the checkpoint, which may be nil.
 func (c *Checkpoint) Close() {
 	if c != nil {
-		checkStorage(c.snapshot.Close())
+		c.snapshot.release()
 	}
 }

@@ -41,9 +41,9 @@ func (d *Database) Read(ctx context.Context, read func(Reader) error) error {
 
 // ReadLocal calls read with a snapshot of this replica, which may be stale. A damaged row panics.
 func (d *Database) ReadLocal(read func(Reader) error) error {
-	snapshot := d.machine.db.NewSnapshot()
-	defer snapshot.Close()
-	return read(snapshotReader{snapshot})
+	snapshot := d.machine.storage.acquireView()
+	defer snapshot.release()
+	return read(snapshot)
 }
 
 // NewLocalLog returns an unreplicated Log that applies each command at once. It prepares the state of a new replica.

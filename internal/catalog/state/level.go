@@ -24,10 +24,11 @@ func readLevel(reader Reader) feature.Level { return feature.Decode(uint32(featu
 
 // SimulateCommand runs apply on a snapshot of this replica as if the cluster were at level, and discards its writes.
 func (d *Database) SimulateCommand(level feature.Level, apply func(*Tx)) {
-	const cacheSize = 1 << 20
-	snapshot := d.machine.db.NewSnapshot()
-	defer snapshot.Close()
-	apply(&Tx{level: level, pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(snapshot, cacheSize)})
+	const expectedSize = 64 << 10
+	snapshot := d.machine.storage.acquireView()
+	defer snapshot.release()
+	snapshot.private = newWriteBuffer(0, expectedSize)
+	apply(&Tx{view: snapshot, level: level, output: snapshot.private})
 }
 
 // RaiseLevel sets the cluster's feature level, unless it is higher already.

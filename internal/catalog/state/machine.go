@@ -1,7 +1,8 @@
 // Package state is the replicated key-value state machine under the catalog: typed tables in Pebble, changed only by
 // deterministic commands from the log.
 //
-// Pebble runs without its write-ahead log, because the consensus log is one. Each batch stores the applied index with
+// Commands write to a buffer in memory, which goes to Pebble in the background once it is full.
+// Pebble runs without its write-ahead log, because the consensus log is one. Each buffer stores the applied index with
 // the rows that it changed, so after a crash the state is that of some earlier index. A storage failure panics: a
 // replica that cannot apply an entry must stop rather than diverge.
 package state
@@ -43,6 +44,7 @@ type Options struct {
 // Machine is one replica's copy of the state.
 type Machine struct {
 	db         *pebble.DB
+	storage    *storage
 	dbOptions  *pebble.Options
 	directory  string
 	handlers   map[uint8]func(*Tx, []byte) result
@@ -91,7 +93,7 @@ func Open(options Options) (*Machine, error) {
 		dbOptions:   dbOptions,
 		directory:   options.Directory,
 		handlers:    map[uint8]func(*Tx, []byte) result{},
-		tx:          Tx{pending: pendingRows{rows: map[string]row{}}, cache: newRowCache(db, int(options.CacheSize/16))},
+		storage:     newStorage(db, int(options.CacheSize/32), int(options.CacheSize/2)),
 		flushErrors: flushErrors,
 		damage:      sched.NewSignal(),
 		prefetcher:  startPrefetcher(),
@@ -130,14 +132,14 @@ func newVersionError(subject string, version byte) error {
 func (m *Machine) Close() error {
 	m.prefetcher.stopWorkers()
 	m.checkpoint.Swap(nil).Close()
-	return m.db.Close()
+	return m.storage.close()
 }
 
 // Apply executes the consecutive log entries that start at firstIndex, in one atomic batch, and returns a result for
 // each. An empty command does nothing. A nil metadata keeps the stored one.
 func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
-	results := m.executeCommands(firstIndex, commands)
-	m.commitBatch(firstIndex+uint64(len(commands))-1, metadata)
+	var results []any
+	m.applyBatch(firstIndex+uint64(len(commands))-1, metadata, func() { results = m.executeCommands(firstIndex, commands) })
 	return results
 }
 
@@ -164,38 +166,45 @@ func (m *Machine) Rewrite(index uint64, change func(*Tx)) { m.ApplyAndRewrite(ni
 // ApplyAndRewrite is Apply for the entries after the applied one, and then Rewrite, in one atomic batch.
 func (m *Machine) ApplyAndRewrite(commands [][]byte, index uint64, metadata []byte, change func(*Tx)) {
 	appliedIndex, _ := m.GetApplied()
-	m.executeCommands(appliedIndex+1, commands)
-	m.tx.beginCommand(index)
-	change(&m.tx)
-	m.commitBatch(index, metadata)
+	m.applyBatch(index, metadata, func() {
+		m.executeCommands(appliedIndex+1, commands)
+		m.tx.beginCommand(index)
+		change(&m.tx)
+	})
 }
 
-func (m *Machine) commitBatch(lastIndex uint64, metadata []byte) {
-	tx := &m.tx
-	previous, exists := tx.get(headerKey)
-	if metadata == nil {
-		_, metadata = decodeHeader(previous, exists)
-	}
-	header := binary.BigEndian.AppendUint64([]byte{byte(readLevel(tx))}, lastIndex)
-	hasNewVersion := exists && previous[0] != header[0]
-	tx.pending.writeRow(headerKey, row{append(header, metadata...), true})
-	tx.commit(m.db)
-	if hasNewVersion {
+func (m *Machine) applyBatch(lastIndex uint64, metadata []byte, execute func()) {
+	if hasNewVersion := m.writeBatch(lastIndex, metadata, execute); hasNewVersion {
 		// An earlier release must refuse the directory from now on. If this fails, it stops at the unknown log entry.
 		_ = m.Sync()
 	}
+	m.storage.limitBuffers()
+}
+
+// writeBatch publishes the writes that execute makes to m.tx, together with a new header.
+func (m *Machine) writeBatch(lastIndex uint64, metadata []byte, execute func()) (hasNewVersion bool) {
+	m.storage.writerMutex.Lock()
+	defer m.storage.writerMutex.Unlock()
+	tx := &m.tx
+	tx.view = m.storage.acquireView()
+	defer tx.release()
+	tx.output, tx.writeCount = tx.active, allWrites
+	execute()
+	previous, exists := tx.get([]byte(headerKey))
+	if metadata == nil {
+		_, metadata = tx.getApplied()
+	}
+	header := binary.BigEndian.AppendUint64([]byte{byte(readLevel(tx))}, lastIndex)
+	tx.output.addWrite([]byte(headerKey), row{append(header, metadata...), true})
+	m.storage.publishWrites()
+	return exists && previous[0] != header[0]
 }
 
 // GetApplied returns the index of the last applied entry and the metadata stored with it.
 func (m *Machine) GetApplied() (index uint64, metadata []byte) {
-	return decodeHeader(getValue(m.db, headerKey))
-}
-
-func decodeHeader(header []byte, exists bool) (index uint64, metadata []byte) {
-	if !exists {
-		return 0, nil
-	}
-	return binary.BigEndian.Uint64(header[1:]), header[9:]
+	snapshot := m.storage.acquireView()
+	defer snapshot.release()
+	return snapshot.getApplied()
 }
 
 // Sync makes every applied entry durable. Unlike Pebble's Flush, it returns if the disk is full or has failed.
@@ -204,13 +213,20 @@ func (m *Machine) Sync() error {
 	case <-m.flushErrors: //nolint:errcheck // The cause of an earlier error may have passed.
 	default:
 	}
+	if err := m.waitForFlush(m.storage.drainBuffers()); err != nil {
+		return err
+	}
 	flushed, err := m.db.AsyncFlush()
 	if err != nil {
 		return err
 	}
+	defer m.adjustPrefetch()
+	return m.waitForFlush(flushed)
+}
+
+func (m *Machine) waitForFlush(done <-chan struct{}) error {
 	select {
-	case <-flushed:
-		m.adjustPrefetch()
+	case <-done:
 		return nil
 	case err := <-m.flushErrors:
 		return fmt.Errorf("flush catalog state in %s: %w", m.directory, err)

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"iter"
 	"sync"
 	"sync/atomic"
 
@@ -16,11 +15,13 @@ const (
 )
 
 // RegisterPrefetch sets a function that reads the rows which the command will probably need. It only fills the row
-// cache, and cannot change a result. It runs concurrently with Apply, so its rows may come from different revisions.
+// cache, and cannot change a result.
 func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func(Reader, *Request)) {
 	machine.prefetcher.handlers[c.id] = func(encoded []byte) {
 		_ = machine.catchDamage(errcode.Unavailable, func() error {
-			read(prefetchReader{machine.tx.cache}, decodeStored[Request](encoded))
+			snapshot := machine.storage.acquireView()
+			defer snapshot.release()
+			read(snapshot, decodeStored[Request](encoded))
 			return nil
 		})
 	}
@@ -41,7 +42,7 @@ func (m *Machine) Prefetch(command []byte) {
 // adjustPrefetch enables the prefetch for a state that may not fit in the row cache. For a smaller one, it costs more
 // CPU time than it saves (journal/metadata-scale.md).
 func (m *Machine) adjustPrefetch() {
-	m.prefetcher.isEnabled.Store(m.db.Metrics().Total().TablesSize > int64(m.tx.cache.generationSize))
+	m.prefetcher.isEnabled.Store(m.db.Metrics().Total().TablesSize > int64(m.storage.cacheSize/8))
 }
 
 // prefetcher reads rows in parallel while the log replicates their commands. Commands apply one at a time, so each
@@ -68,18 +69,4 @@ func startPrefetcher() *prefetcher {
 func (p *prefetcher) stopWorkers() {
 	close(p.commands)
 	p.workers.Wait()
-}
-
-// prefetchReader reads the latest value of each row.
-type prefetchReader struct{ cache *rowCache }
-
-func (r prefetchReader) Revision() uint64 { return readAppliedIndex(r) }
-
-func (r prefetchReader) get(key string) ([]byte, bool) {
-	found := r.cache.getRow(key)
-	return found.value, found.exists
-}
-
-func (r prefetchReader) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
-	return scanValues(r.cache.stored, lower, upper)
 }

@@ -10,11 +10,10 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The row cache holds about a tenth of the keys, so the prefetch loads rows while they are written and evicted.
+// The prefetch loads rows while they are written and evicted.
 func TestPrefetchNeverCachesAStaleRow(t *testing.T) {
 	const keyCount = 60
 	machine := openMachine(t, vfs.NewMem())
-	machine.tx.cache.generationSize = 3 * rowOverhead
 	machine.prefetcher.isEnabled.Store(true)
 	var expected [keyCount]uint64
 	var prefetchCount atomic.Int64
@@ -46,7 +45,7 @@ func TestSnapshotOfSeveralFilesReplacesTheStateAndEnablesPrefetch(t *testing.T) 
 	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // It never fails.
 	source.Rewrite(1, func(tx *Tx) {
 		for index := range uint64(9) {
-			tx.pending.writeRow(numbers.encodeKey(NewKey(3*index)), row{value, true})
+			tx.writeRow(numbers.encodeKey(NewKey(3*index)), row{value, true})
 		}
 	})
 	applyEntries(t, target, 200, 10)

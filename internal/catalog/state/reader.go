@@ -2,8 +2,9 @@ package state
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
-	"iter"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 )
@@ -13,25 +14,62 @@ type Reader interface {
 	// Revision returns the log index of the view, or of the command that is being applied.
 	Revision() uint64
 
-	// get returns a value that the caller must not modify.
-	get(key string) (value []byte, exists bool)
-	// scan yields slices that are valid until the next iteration.
-	scan(lower, upper []byte) iter.Seq2[[]byte, []byte]
+	getView() *view
 }
 
-type snapshotReader struct{ snapshot *pebble.Snapshot }
-
-func (r snapshotReader) Revision() uint64 { return readAppliedIndex(r) }
-
-func (r snapshotReader) get(key string) ([]byte, bool) { return getValue(r.snapshot, key) }
-
-func (r snapshotReader) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
-	return scanValues(r.snapshot, lower, upper)
+// view is a snapshot of the state. Its layers, from the newest, are private, active, frozen and base.
+type view struct {
+	// private has the writes of a simulated command. It is usually nil.
+	private *writeBuffer
+	// The view has the first writeCount writes of active.
+	active     *writeBuffer
+	writeCount int
+	// frozen is ordered from the newest buffer to the oldest.
+	frozen []*writeBuffer
+	base   *baseSnapshot
+	// changeCount counts the writes and rollbacks of the Tx that has this view.
+	changeCount int
 }
 
-func readAppliedIndex(reader Reader) uint64 {
-	index, _ := decodeHeader(reader.get(headerKey))
+func (v *view) getView() *view { return v }
+
+func (v *view) release() { v.base.release() }
+
+func (v *view) Revision() uint64 {
+	index, _ := v.getApplied()
 	return index
+}
+
+func (v *view) getApplied() (index uint64, metadata []byte) {
+	header, exists := v.get([]byte(headerKey))
+	if !exists {
+		return 0, nil
+	}
+	return binary.BigEndian.Uint64(header[1:]), slices.Clip(header[9:])
+}
+
+// visitBuffers yields each write buffer, from the newest, and the number of its writes that the view has.
+func (v *view) visitBuffers(yield func(*writeBuffer, int) bool) {
+	if v.private != nil && !yield(v.private, allWrites) || !yield(v.active, v.writeCount) {
+		return
+	}
+	for _, buffer := range v.frozen {
+		if !yield(buffer, allWrites) {
+			return
+		}
+	}
+}
+
+// get returns a value that the caller must not modify.
+func (v *view) get(key []byte) (value []byte, exists bool) {
+	hash := hashKey(key)
+	for buffer, writeCount := range v.visitBuffers {
+		if found := buffer.findWrite(hash, key, writeCount); found != nil {
+			return found.getRow().value, found.exists
+		}
+	}
+	found := v.base.cache.getRow(v.base.snapshot, v.active.generation, hash, key)
+	return found.value, found.exists
 }
 
 func getValue(source pebble.Reader, key string) ([]byte, bool) {
@@ -43,20 +81,4 @@ func getValue(source pebble.Reader, key string) ([]byte, bool) {
 	value = bytes.Clone(value)
 	checkStorage(closer.Close())
 	return value, true
-}
-
-func scanValues(source pebble.Reader, lower, upper []byte) iter.Seq2[[]byte, []byte] {
-	return func(yield func(key, value []byte) bool) {
-		iterator, err := source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-		checkStorage(err)
-		// Close reports a read error, which would otherwise look like the end of the range.
-		defer func() { checkStorage(iterator.Close()) }()
-		for valid := iterator.First(); valid; valid = iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			checkStorage(err)
-			if !yield(iterator.Key(), value) {
-				return
-			}
-		}
-	}
 }

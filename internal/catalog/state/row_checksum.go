@@ -39,17 +39,24 @@ func computeRowChecksum(key Key, message []byte) uint32 {
 	return crc32.Update(^checksum, castagnoliTable, message)
 }
 
-func encodeRow(level feature.Level, key Key, message any) []byte {
-	typed := message.(proto.Message)
-	value := make([]byte, checksumHeaderSize, checksumHeaderSize+proto.Size(typed))
-	value, err := proto.MarshalOptions{Deterministic: true, UseCachedSize: true}.MarshalAppend(value, typed)
-	checkStorage(err)
+// encodeRow returns the stored form of message. It reuses the memory of buffer.
+func encodeRow(buffer []byte, level feature.Level, key Key, message any) []byte {
+	if level < feature.Level2 {
+		return appendMessage(buffer[:0], message)
+	}
+	value := appendMessage(append(buffer[:0], make([]byte, checksumHeaderSize)...), message)
 	encoded := value[checksumHeaderSize:]
-	if level < feature.Level2 || len(encoded) == 0 {
-		return encoded
+	if len(encoded) == 0 {
+		return value[:0]
 	}
 	binary.LittleEndian.PutUint32(value[copy(value, checksumTag):], computeRowChecksum(key, encoded))
 	return value
+}
+
+func appendMessage(buffer []byte, message any) []byte {
+	buffer, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, message.(proto.Message))
+	checkStorage(err)
+	return buffer
 }
 
 // verifyRow returns the message in value, and whether value matches its checksum or has none.

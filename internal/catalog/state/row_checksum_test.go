@@ -26,10 +26,11 @@ func openDamagedDatabase(t *testing.T) *Database {
 	require.NoError(t, database.RaiseLevel(t.Context(), feature.Level2))
 	require.NoError(t, errors.Join(incrementRow(t, database, 1), incrementRow(t, database, 2)))
 	key := numbers.encodeKey(NewKey(1))
-	value, _ := getValue(machine.db, key)
-	value[len(value)-1] ^= 4
-	require.NoError(t, machine.db.Set([]byte(key), value, pebble.NoSync))
-	machine.tx.cache.reset()
+	require.NoError(t, machine.storage.changeDirectly(func() error {
+		value, _ := getValue(machine.db, string(key))
+		value[len(value)-1] ^= 4
+		return machine.db.Set(key, value, pebble.NoSync)
+	}))
 	return database
 }
 

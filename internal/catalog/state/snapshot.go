@@ -16,17 +16,17 @@ var keySpaceEnd = []byte{0xff}
 
 // OpenSnapshot returns the current state as a stream, which the caller must close.
 func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.ReadCloser) {
-	snapshot := m.db.NewSnapshot()
-	index, metadata = decodeHeader(getValue(snapshot, headerKey))
+	snapshot := m.storage.acquireView()
+	index, metadata = snapshot.getApplied()
 	reader, writer := io.Pipe()
-	stream := snapshotStream{reader, make(chan error, 1)}
+	stream := snapshotStream{reader, make(chan struct{})}
 	go func() {
-		_, err := writeSnapshot(writer, scanValues(snapshot, nil, nil))
+		_, err := writeSnapshot(writer, snapshot.scan(nil, keySpaceEnd))
 		if errors.Is(err, errcode.Corrupt) {
 			m.damage.Notify()
 		}
 		writer.CloseWithError(err)
-		stream.released <- snapshot.Close()
+		snapshot.release()
 		close(stream.released)
 	}()
 	return index, metadata, stream
@@ -34,27 +34,28 @@ func (m *Machine) OpenSnapshot() (index uint64, metadata []byte, content io.Read
 
 // WriteSnapshot writes the state that reader sees, in the format that StageSnapshot reads.
 func WriteSnapshot(output io.Writer, reader Reader) error {
-	_, err := writeSnapshot(output, reader.scan(nil, keySpaceEnd))
+	_, err := writeSnapshot(output, reader.getView().scan(nil, keySpaceEnd))
 	return err
 }
 
 type snapshotStream struct {
 	*io.PipeReader
-	released chan error
+	released chan struct{}
 }
 
 func (s snapshotStream) Close() error {
 	err := s.PipeReader.Close()
-	return errors.Join(err, <-s.released)
+	<-s.released
+	return err
 }
 
 // ComputeHash returns a digest of the whole state. Replicas at the same index have the same digest.
 func (m *Machine) ComputeHash() (index uint64, digest []byte) {
-	snapshot := m.db.NewSnapshot()
-	defer snapshot.Close()
-	digest, err := writeSnapshot(io.Discard, scanValues(snapshot, nil, nil))
+	snapshot := m.storage.acquireView()
+	defer snapshot.release()
+	digest, err := writeSnapshot(io.Discard, snapshot.scan(nil, keySpaceEnd))
 	checkStorage(err)
-	return snapshotReader{snapshot}.Revision(), digest
+	return snapshot.Revision(), digest
 }
 
 // StageSnapshot verifies a stream from OpenSnapshot and stores it beside the state, replacing any staged before.
@@ -84,12 +85,15 @@ func (m *Machine) InstallSnapshot() error {
 	paths := m.stagedFiles
 	m.stagedFiles = nil
 	defer m.adjustPrefetch()
-	defer m.tx.cache.reset()
-	return m.db.Ingest(context.Background(), paths)
+	return m.ingestFiles(paths)
 }
 
-// Import replaces the table's rows from the first key of rows to the last. The keys must ascend. It bypasses the log
-// and the row cache, so it is only for generating a state before any command is applied.
+func (m *Machine) ingestFiles(paths []string) error {
+	return m.storage.changeDirectly(func() error { return m.db.Ingest(context.Background(), paths) })
+}
+
+// Import replaces the table's rows from the first key of rows to the last. The keys must ascend. It bypasses the log,
+// so it is only for generating a state before any command is applied.
 // Imports of disjoint ranges may be concurrent.
 func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
 	fileSystem := machine.dbOptions.FS
@@ -100,12 +104,12 @@ func (t Table[Row]) Import(machine *Machine, rows iter.Seq2[Key, *Row]) error {
 	var lastKey []byte
 	for key, value := range rows {
 		lastKey = append(lastKey[:0], t.encodeKey(key)...)
-		if err := stager.addRow(lastKey, encodeRow(feature.Level1, nil, value)); err != nil {
+		if err := stager.addRow(lastKey, encodeRow(nil, feature.Level1, nil, value)); err != nil {
 			return errors.Join(err, stager.finishFiles(keySpaceEnd))
 		}
 	}
 	if err := stager.finishFiles(append(lastKey, 0)); err != nil {
 		return err
 	}
-	return errors.Join(machine.db.Ingest(context.Background(), stager.paths), fileSystem.RemoveAll(stager.directory))
+	return errors.Join(machine.ingestFiles(stager.paths), fileSystem.RemoveAll(stager.directory))
 }

@@ -46,11 +46,15 @@ type Table[Row any] struct{ prefix byte }
 // NewTable declares a table. Its prefix, from 1 to 254, is part of the stored format.
 func NewTable[Row any](prefix byte) Table[Row] { return Table[Row]{prefix} }
 
-func (t Table[Row]) encodeKey(key Key) string { return string([]byte{t.prefix}) + string(key) }
+// encodeKey is inlined, so that a key of the usual length stays on the stack.
+func (t Table[Row]) encodeKey(key Key) []byte {
+	const usualLength = 64
+	return append(append(make([]byte, 0, usualLength), t.prefix), key...)
+}
 
 // Get returns a copy of the row, or nil if it is absent.
 func (t Table[Row]) Get(reader Reader, key Key) *Row {
-	value, ok := reader.get(t.encodeKey(key))
+	value, ok := reader.getView().get(t.encodeKey(key))
 	if !ok {
 		return nil
 	}
@@ -59,17 +63,18 @@ func (t Table[Row]) Get(reader Reader, key Key) *Row {
 
 // Has reports whether the row exists.
 func (t Table[Row]) Has(reader Reader, key Key) bool {
-	_, ok := reader.get(t.encodeKey(key))
+	_, ok := reader.getView().get(t.encodeKey(key))
 	return ok
 }
 
 // Put inserts or replaces a row.
 func (t Table[Row]) Put(tx *Tx, key Key, value *Row) {
-	tx.pending.writeRow(t.encodeKey(key), row{encodeRow(tx.level, key, value), true})
+	tx.encoded = encodeRow(tx.encoded, tx.level, key, value)
+	tx.writeRow(t.encodeKey(key), row{tx.encoded, true})
 }
 
 // Delete removes a row if it exists.
-func (t Table[Row]) Delete(tx *Tx, key Key) { tx.pending.writeRow(t.encodeKey(key), row{}) }
+func (t Table[Row]) Delete(tx *Tx, key Key) { tx.writeRow(t.encodeKey(key), row{}) }
 
 // DeleteAll removes every row, one at a time.
 func (t Table[Row]) DeleteAll(tx *Tx) {
@@ -82,14 +87,14 @@ func (t Table[Row]) DeleteAll(tx *Tx) {
 // body may write; the scan sees the writes that are ahead of its position.
 func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
 	return func(yield func(Key, *Row) bool) {
-		start, end := []byte(t.encodeKey(lower)), []byte{t.prefix + 1}
+		start, end := t.encodeKey(lower), []byte{t.prefix + 1}
 		if upper != nil {
-			end = []byte(t.encodeKey(upper))
+			end = t.encodeKey(upper)
 		}
 		if bytes.Compare(start, end) >= 0 {
 			return
 		}
-		for key, value := range reader.scan(start, end) {
+		for key, value := range reader.getView().scan(start, end) {
 			if !yield(slices.Clone(key[1:]), t.decodeRow(key[1:], value)) {
 				return
 			}
@@ -114,21 +119,22 @@ func unmarshalStored(encoded []byte, message any) error {
 }
 
 // Counter is a stored number that starts at 0.
-type Counter struct{ key string }
+type Counter struct{ prefix byte }
 
 // NewCounter declares a counter. Counters and tables share one space of prefixes.
-func NewCounter(prefix byte) Counter { return Counter{string([]byte{prefix})} }
+func NewCounter(prefix byte) Counter { return Counter{prefix} }
 
 // Get returns the value.
 func (c Counter) Get(reader Reader) uint64 {
-	encoded, _ := reader.get(c.key)
+	encoded, _ := reader.getView().get([]byte{c.prefix})
 	value, _ := binary.Uvarint(encoded)
 	return value
 }
 
 // Set replaces the value.
 func (c Counter) Set(tx *Tx, value uint64) {
-	tx.pending.writeRow(c.key, row{binary.AppendUvarint(nil, value), true})
+	tx.encoded = binary.AppendUvarint(tx.encoded[:0], value)
+	tx.writeRow([]byte{c.prefix}, row{tx.encoded, true})
 }
 
 // Increment adds 1 and returns the new value.

@@ -1,0 +1,67 @@
+package state
+
+import (
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// Views of many ages share the row cache, while buffers fill, roll back and move to Pebble.
+func TestViewsKeepTheirRevisionWhileCommandsApply(t *testing.T) {
+	type heldView struct {
+		*view
+		expected map[uint64]uint64
+	}
+	for _, segmentSize := range []int{0, 1 << 10} {
+		machine, random := openMachine(t, vfs.NewMem()), rand.New(rand.NewPCG(1, 2))
+		machine.storage.latest.base.cache.segmentSize = segmentSize
+		views := make(chan heldView, 16)
+		var readers sync.WaitGroup
+		for range 4 {
+			readers.Go(func() {
+				for held := range views {
+					rows := map[uint64]uint64{}
+					for key := range uint64(30) {
+						if found := numbers.Get(held, NewKey(key)); found != nil {
+							rows[key] = found.Value
+						}
+					}
+					assert.Equal(t, held.expected, rows)
+					assert.Equal(t, held.expected, readNumbers(held))
+					if held.Revision()%200 == 0 {
+						assert.NoError(t, machine.Sync())
+					}
+					held.release()
+				}
+			})
+		}
+		model, delayed := map[uint64]uint64{}, map[int]heldView{}
+		for index := range uint64(2000) {
+			machine.Rewrite(index+1, func(tx *Tx) { mutateRandomly(t, tx, model, random) })
+			views <- heldView{machine.storage.acquireView(), maps.Clone(model)}
+			slot := random.IntN(10)
+			if old, ok := delayed[slot]; ok {
+				views <- old
+			}
+			delayed[slot] = heldView{machine.storage.acquireView(), maps.Clone(model)}
+		}
+		for _, old := range delayed {
+			views <- old
+		}
+		close(views)
+		readers.Wait()
+	}
+}
+
+func TestRowCacheSeparatesKeysWithEqualHashes(t *testing.T) {
+	var shard cacheShard
+	shard.insertEntry(1, []byte("first"), cacheEntry{row: row{[]byte("stale"), true}}, 0)
+	shard.insertEntry(1, []byte("second"), cacheEntry{}, 0)
+	_, ok := shard.findEntry(1, []byte("first"), 0)
+	require.False(t, ok)
+}
