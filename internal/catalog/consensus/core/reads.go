@@ -3,10 +3,15 @@ package core
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
+
+// readRequestInterval is the minimum time between two ReadIndex requests that are both in flight. Each costs a round of
+// heartbeats, so on a fast network the reads of a whole round trip share one.
+const readRequestInterval = 2 * time.Millisecond
 
 type pendingRead struct {
 	complete func(error)
@@ -36,21 +41,28 @@ func (b readBatch) completeRemoteReads() readBatch {
 	return local
 }
 
+type requestedBatch struct {
+	reads       readBatch
+	requestID   uint64
+	requestTick uint64
+}
+
 type confirmedBatch struct {
 	reads       readBatch
 	index       uint64
 	requestTick uint64
 }
 
-// readQueue keeps one ReadIndex request in flight. A read never joins a request that was sent before it arrived.
+// readQueue batches reads into ReadIndex requests. A read never joins a request that was sent before it arrived.
 type readQueue struct {
 	engine  *Engine
 	waiting readBatch
-	// requested waits for the response to the request with requestID. IDs start at the random process ID, because a
-	// leader may send this process the response to an earlier one.
-	requested   readBatch
+	// requested is ordered by age, and waits for responses.
+	requested []requestedBatch
+	// requestID and requestTime are those of the last request. IDs start at the random process ID, because a leader may
+	// send this process the response to an earlier one.
 	requestID   uint64
-	requestTick uint64
+	requestTime time.Duration
 	// confirmed is ordered by index, and waits for the state machine.
 	confirmed []confirmedBatch
 }
@@ -87,29 +99,33 @@ func (q *readQueue) flushReads() {
 			return
 		}
 	}
-	if len(q.requested) == 0 && (isFollowing || n.GetServingTerm() != 0) {
-		q.requested = q.waiting
-		q.waiting = nil
-		q.requestTick = n.tickCount
+	isDue := len(q.requested) == 0 || n.env.Now() >= q.requestTime+readRequestInterval
+	if isDue && (isFollowing || n.GetServingTerm() != 0) {
 		q.requestID++
+		q.requested = append(q.requested, requestedBatch{q.waiting, q.requestID, n.tickCount})
+		q.waiting, q.requestTime = nil, n.env.Now()
 		n.raft.ReadIndex(binary.LittleEndian.AppendUint64(nil, q.requestID))
 	}
 }
 
 // retryReads repeats a leader's request that the library may have dropped without notice.
 func (q *readQueue) retryReads() {
-	if q.engine.tickCount >= q.requestTick+checkQuorumTicks {
-		q.waiting, q.requested = append(q.requested, q.waiting...), nil
+	if len(q.requested) > 0 && q.isOverdue(q.requested[0].requestTick) {
+		for _, batch := range q.requested {
+			q.waiting = append(q.waiting, batch.reads...)
+		}
+		q.requested = nil
 	}
+}
+
+func (q *readQueue) isOverdue(requestTick uint64) bool {
+	return q.engine.tickCount >= requestTick+checkQuorumTicks
 }
 
 // expireReads bounds the reads of a follower whose request was lost, or whose state machine is far behind.
 func (q *readQueue) expireReads() {
-	oldestTick := q.requestTick
-	if len(q.confirmed) > 0 {
-		oldestTick = q.confirmed[0].requestTick
-	}
-	if len(q.requested)+len(q.confirmed) > 0 && q.engine.tickCount >= oldestTick+checkQuorumTicks {
+	if len(q.requested) > 0 && q.isOverdue(q.requested[0].requestTick) ||
+		len(q.confirmed) > 0 && q.isOverdue(q.confirmed[0].requestTick) {
 		q.abortReads()
 	}
 }
@@ -146,13 +162,16 @@ func (p *peer) takeAwaitedCommit(message *raftpb.Message) bool {
 	return true
 }
 
+// confirmReads also applies each response to the earlier requests, whose own responses may be lost.
 func (q *readQueue) confirmReads(states []raft.ReadState) {
 	for _, state := range states {
-		if binary.LittleEndian.Uint64(state.RequestCtx) == q.requestID {
-			local := q.requested.completeRemoteReads()
-			q.confirmed, q.requested = append(q.confirmed, confirmedBatch{local, state.Index, q.requestTick}), nil
-			q.completeReads()
+		requestID := binary.LittleEndian.Uint64(state.RequestCtx)
+		count := 1 + slices.IndexFunc(q.requested, func(batch requestedBatch) bool { return batch.requestID == requestID })
+		for _, batch := range q.requested[:count] {
+			q.confirmed = append(q.confirmed, confirmedBatch{batch.reads.completeRemoteReads(), state.Index, batch.requestTick})
 		}
+		q.requested = slices.Delete(q.requested, 0, count)
+		q.completeReads()
 	}
 }
 
@@ -168,7 +187,9 @@ func (q *readQueue) completeReads() {
 func (q *readQueue) abortReads() {
 	err := q.engine.newNotLeaderError()
 	q.waiting.complete(err)
-	q.requested.complete(err)
+	for _, batch := range q.requested {
+		batch.reads.complete(err)
+	}
 	for _, batch := range q.confirmed {
 		batch.reads.complete(err)
 	}

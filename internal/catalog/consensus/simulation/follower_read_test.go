@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,4 +68,30 @@ func TestFollowerIgnoresReadIndexOfItsEarlierProcess(t *testing.T) {
 	w.runFor(10 * time.Millisecond)
 	require.Equal(t, 1, responseCount)
 	require.False(t, read.isComplete)
+}
+
+// A follower's read takes one round trip to the leader, and the leader's round of heartbeats.
+func TestReadsDoNotWaitForEarlierRequests(t *testing.T) {
+	const roundTrip, readCount = 25 * time.Millisecond, 1000
+	w, a, b, c := startThree(t)
+	a.sendDelay, b.sendDelay, c.sendDelay = roundTrip/2, roundTrip/2, roundTrip/2
+	var pending []*request
+	var totalTime time.Duration
+	for index := 0; index < readCount || len(pending) > 0; index++ {
+		if index < readCount {
+			w.propose(a, func(*request) {})
+			w.read(a)
+			w.read(b)
+			pending = append(pending, w.read(c))
+		}
+		w.runFor(time.Millisecond)
+		totalTime += time.Duration(len(pending)) * time.Millisecond
+		pending = slices.DeleteFunc(pending, func(read *request) bool {
+			require.False(t, read.isRefused())
+			return read.isComplete
+		})
+	}
+	meanRoundTrips := float64(totalTime/readCount) / float64(roundTrip)
+	t.Logf("a follower's read takes %.2f round trips of virtual time", meanRoundTrips)
+	require.Less(t, meanRoundTrips, 2.25)
 }
