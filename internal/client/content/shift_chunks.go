@@ -64,9 +64,7 @@ func (f *shiftFinder) searchBlock(ctx context.Context, dirty *dirtyBlock) {
 	for range maxSearchPasses {
 		inputs, searchedCount := f.listSearchInputs(dirty), len(indexes)
 		for _, input := range inputs {
-			extent := newExtent(input.offset, input.getEnd())
-			before, after := f.getAdjacentShifts(dirty, input.offset)
-			for _, index := range append(f.listSourceIndexes(extent, before), f.listSourceIndexes(extent, after)...) {
+			for _, index := range f.listLikelySources(dirty, newExtent(input.offset, input.getEnd())) {
 				if len(indexes) < maxSearchedSlots && !slices.Contains(indexes, index) {
 					indexes = append(indexes, index)
 				}
@@ -78,23 +76,40 @@ func (f *shiftFinder) searchBlock(ctx context.Context, dirty *dirtyBlock) {
 		signatures := f.loadSignatures(ctx, slices.Sorted(slices.Values(indexes)))
 		search := chunkSearch{signatures, newSignatureIndex(signatures, f.getChunkSize()), f.getChunkSize()}
 		for _, input := range inputs {
-			shift, _ := f.getAdjacentShifts(dirty, input.offset)
-			search.findMatches(input, shift, func(found match) { dirty.addMatch(f.base.Root, found) })
+			before, _ := f.getAdjacentMatches(dirty, input.offset)
+			search.findMatches(input, before.shift, func(found match) { dirty.addMatch(f.base.Root, found) })
 		}
 	}
 	dirty.keepLongestMatches(maxSlotMatches)
 }
 
-// getAdjacentShifts returns the shifts of the matches before and after an unmatched offset.
-func (f *shiftFinder) getAdjacentShifts(dirty *dirtyBlock, offset int64) (before, after int64) {
-	before = f.lastCompared.shift
+// listLikelySources returns the slots of the base that hold an unmatched extent after a small change, after a long
+// insertion, or after a deletion of up to a block.
+func (f *shiftFinder) listLikelySources(dirty *dirtyBlock, extent Extent) (indexes []uint64) {
+	before, after := f.getAdjacentMatches(dirty, extent.Offset)
+	shifts := []int64{before.shift, after.shift}
+	if before.Length > 0 {
+		shifts = append(shifts, before.shift+extent.Offset-before.End())
+	}
+	if before.End() == extent.Offset && before.Length > 0 && after.Offset < extent.Offset {
+		shifts = append(shifts, before.shift-int64(f.base.BlockSize))
+	}
+	for _, shift := range shifts {
+		indexes = append(indexes, f.listSourceIndexes(extent, shift)...)
+	}
+	return indexes
+}
+
+// getAdjacentMatches returns the matches before and after an unmatched offset, or else the latest ones.
+func (f *shiftFinder) getAdjacentMatches(dirty *dirtyBlock, offset int64) (before, after match) {
+	before = f.lastCompared
 	for _, found := range dirty.matches {
 		if found.Offset > offset {
-			return before, found.shift
+			return before, found
 		}
-		before = found.shift
+		before = found
 	}
-	return before, f.last.shift
+	return before, f.last
 }
 
 // tryChargeOverhead reports whether a leaf is likely to stay within its bounds with the slices of dirty's matches and
