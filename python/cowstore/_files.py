@@ -32,6 +32,15 @@ class BinaryReader(io.BufferedReader):
         super().__init__(raw, _READ_BUFFER_SIZE)
         self.info: FileInfo = raw.info
         self.size: int = raw.size
+        self._reader = raw
+
+    def read(self, size: int | None = -1) -> bytes:
+        self._reader.requested_size = size or 0
+        return super().read(size)
+
+    def readinto(self, buffer: Any) -> int:
+        self._reader.requested_size = memoryview(buffer).nbytes
+        return super().readinto(buffer)
 
     def read1(self, size: int = -1) -> bytes:
         # The inherited method bypasses the buffer, so text mode would call the bridge for every 8 KiB.

@@ -12,7 +12,7 @@ from ._commit import PendingCommit
 from ._errors import InvalidArgumentError
 from ._info import FileInfo, StrPath
 
-_MIN_READ_SIZE = 64 << 10
+_MIN_READ_SIZE = 4 << 10
 # From this file size on, a refusal before the upload is worth a round trip.
 _ACCESS_CHECK_SIZE = 256 << 10
 
@@ -29,6 +29,7 @@ class _RawFile(io.RawIOBase):
     _handle: Handle
     _offset = 0
     _run = range(0)  # The offsets that the latest consecutive reads covered.
+    requested_size = 64 << 10  # How many bytes the caller of the buffered file needs, or a guess.
 
     def __del__(self) -> None:
         """Do nothing: the handle has its own finalizer."""
@@ -53,7 +54,8 @@ class _RawFile(io.RawIOBase):
         # The length grows with the sequential run, so that a small read after a seek does not fill the whole buffer.
         if self._offset != self._run.stop:
             self._run = range(self._offset, self._offset)
-        count = self._fill_buffer(memoryview(buffer).cast("B")[: max(_MIN_READ_SIZE, 4 * len(self._run))])
+        length = max(_MIN_READ_SIZE, self.requested_size, 4 * len(self._run))
+        count = self._fill_buffer(memoryview(buffer).cast("B")[:length])
         self._run = range(self._run.start, self._offset)
         return count
 
