@@ -18,6 +18,7 @@ type Upload struct {
 	leaseToken  []byte
 	// issuedCount only grows, also when a put fails, so no ID is ever given to a second content (R1).
 	issuedCount atomic.Uint64
+	spreader    storeSpreader
 }
 
 // NewUpload returns the Upload of a transaction. A second one for the same transaction would reuse its IDs.

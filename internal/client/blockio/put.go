@@ -23,6 +23,7 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 	client, now := u.client, u.client.scheduler.Now()
 	state := failover{
 		client:              client,
+		spreader:            &u.spreader,
 		startedAt:           now,
 		deadline:            now + client.timeout,
 		initialRefreshCount: client.writable.getSnapshot().refreshCount,
@@ -33,6 +34,7 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 			return err
 		}
 		if batch.route != nil {
+			u.spreader.recordBatch(batch)
 			failures := replicateBatch(ctx, batch, &state)
 			if len(failures) == 0 {
 				client.recordPut(batch)
@@ -94,6 +96,7 @@ func hasUsableRoute(routes []*protocol.Route, failures []putFailure) bool {
 // writable partition, and the next starts after a backoff, with new routes from the catalog.
 type failover struct {
 	client              *Client
+	spreader            *storeSpreader
 	startedAt, deadline time.Duration
 	initialRefreshCount int
 
@@ -109,7 +112,9 @@ func (f *failover) chooseRoute() *protocol.Route {
 	routes := f.client.writable.getSnapshot().routes
 	var best *protocol.Route
 	bestCount := block.ReplicaCount + 1
-	first := f.client.affinity.drawIndex(f.client.scheduler, len(routes))
+	first := f.spreader.chooseIndex(routes, func() int {
+		return f.client.affinity.drawIndex(f.client.scheduler, len(routes))
+	})
 	for i := 0; i < len(routes) && bestCount > 0; i++ {
 		route := routes[(first+i)%len(routes)]
 		if !isUsable(route, f.failures) {

@@ -1,0 +1,65 @@
+package blockio
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// Batches from minSpreadSize on avoid the stores of the last spreadDistance, which share a reader's window with them.
+	minSpreadSize  = 8 << 20
+	spreadDistance = 7
+	candidateCount = 8
+)
+
+// storeSpreader puts neighbouring batches of a large upload on different disks, so that they are written and read in
+// parallel. It only reorders random draws, so each store keeps the share that its free space gives it.
+type storeSpreader struct {
+	mutex sync.Mutex
+	// recentStores is ordered from oldest to newest.
+	recentStores []uint64
+	// candidates are the drawn indexes that have not been used.
+	candidates []int
+}
+
+// chooseIndex returns an index of routes that drawIndex has returned now or earlier.
+func (s *storeSpreader) chooseIndex(routes []*protocol.Route, drawIndex func() int) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.recentStores) == 0 || len(routes) == 0 {
+		return drawIndex()
+	}
+	for len(s.candidates) < candidateCount {
+		s.candidates = append(s.candidates, drawIndex())
+	}
+	measureOverlap := func(index int) (overlap int) {
+		for _, member := range routes[index%len(routes)].Members {
+			for position, store := range s.recentStores {
+				if store == member.Store {
+					overlap += position + 1
+				}
+			}
+		}
+		return overlap
+	}
+	slices.SortStableFunc(s.candidates, func(a, b int) int { return cmp.Compare(measureOverlap(a), measureOverlap(b)) })
+	chosen := s.candidates[0]
+	s.candidates = s.candidates[1:]
+	return chosen % len(routes)
+}
+
+func (s *storeSpreader) recordBatch(batch *Batch) {
+	if batch.size < minSpreadSize {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, member := range batch.route.GetMembers() {
+		s.recentStores = append(s.recentStores, member.Store)
+	}
+	s.recentStores = s.recentStores[max(0, len(s.recentStores)-spreadDistance*block.ReplicaCount):]
+}

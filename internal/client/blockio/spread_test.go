@@ -1,0 +1,32 @@
+package blockio
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func TestSpreaderSeparatesNeighboursAndKeepsShares(t *testing.T) {
+	routes := make([]*protocol.Route, 20)
+	for index := range routes {
+		routes[index] = &protocol.Route{Members: []*protocol.Replica{{Store: uint64(index)}}}
+	}
+	var spreader storeSpreader
+	random, unusedCounts, previous := rand.New(rand.NewPCG(1, 2)), make([]int, len(routes)), -1
+	for range 1000 {
+		chosen := spreader.chooseIndex(routes, func() int {
+			index := min(random.IntN(len(routes)), random.IntN(len(routes)))
+			unusedCounts[index]++
+			return index
+		})
+		require.NotEqual(t, previous, chosen)
+		require.Positive(t, unusedCounts[chosen])
+		require.LessOrEqual(t, unusedCounts[chosen], candidateCount)
+		unusedCounts[chosen]--
+		spreader.recordBatch(&Batch{route: routes[chosen], size: minSpreadSize})
+		previous = chosen
+	}
+}
