@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 )
 
@@ -43,4 +44,17 @@ func addStore(scrape Scrape, localStore *store.Store) {
 	addCounter(scrape, "store_corrupt_blocks_total", "Blocks found damaged.", work.CorruptBlocks)
 	addCounter(scrape, "store_swept_bytes_total", "Bytes freed by garbage collection.", work.SweptBytes)
 	addCounter(scrape, "store_compacted_bytes_total", "Live bytes copied by compaction.", work.CompactedBytes)
+	for class, queued := range localStore.GetQueue().GetStatistics() {
+		addDiskClass(scrape.withLabels(prometheus.Labels{"class": diskqueue.Class(class).String()}), queued)
+	}
+}
+
+func addDiskClass(scrape Scrape, class diskqueue.ClassStatistics) {
+	addGauge(scrape, "disk_queued_requests", "Requests that are admitted and not finished.", class.QueuedCount)
+	addGauge(scrape, "disk_queued_seconds", "Estimated disk time of the queued requests.", class.QueuedTime.Seconds())
+	addCounter(scrape, "disk_busy_seconds_total", "Time during which the disk had work.", class.BusyTime.Seconds())
+	addCounter(scrape, "disk_seeks_total", "Seeks charged for completed requests.", class.Completed.Seeks)
+	addCounter(scrape, "disk_bytes_total", "Bytes of completed requests.", class.Completed.Bytes)
+	addCounter(scrape, "disk_refused_total", "Requests refused because the disk was overloaded.", class.RefusedCount)
+	addCounter(scrape, "disk_dropped_total", "Requests cancelled or expired before their turn.", class.DroppedCount)
 }

@@ -6,6 +6,7 @@ package metrics
 
 import (
 	"crypto/tls"
+	"maps"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -29,7 +30,10 @@ type Scrape struct {
 	labels prometheus.Labels
 }
 
-func (s Scrape) withLabels(labels prometheus.Labels) Scrape { return Scrape{s.output, labels} }
+func (s Scrape) withLabels(labels prometheus.Labels) Scrape {
+	maps.Copy(labels, s.labels)
+	return Scrape{s.output, labels}
+}
 
 func (s Scrape) addSample(name, help string, kind prometheus.ValueType, value float64) {
 	description := prometheus.NewDesc(prefix+name, help, nil, s.labels)
