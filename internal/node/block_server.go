@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +72,8 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
 	})
 	metricSource := metrics.NewBlockServerSource(server, stores.byDirectory)
-	cacheSize := cmp.Or(int64(node.CacheSize), store.DefaultCacheSize*int64(len(node.Stores)))
+	storeCount := int64(len(node.Stores))
+	cacheSize := storeCount * store.GetHeapCacheSize(int64(node.CacheSize)/storeCount)
 	return serveNode(ctx, node.Node, &mux,
 		transport.ServerOptions{GetLevel: server.GetLevel, QueuedBytes: int64(len(stores.opened)) * diskqueue.MaxPutBytes},
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),

@@ -76,6 +76,7 @@ func (q *Queue) startTicket(t *Ticket) {
 		q.runningWrite = t
 		q.mergeWrites(t)
 	}
+	q.classes[t.request.Class].running.add(t.runningCost, +1)
 	t.ready.Notify()
 }
 
@@ -103,10 +104,23 @@ func (q *Queue) chargeTicket(t *Ticket, cost Cost) {
 	t.user.startTag += duration
 }
 
+// divideBusyTime divides elapsed among the classes in proportion to their running work.
+func (q *Queue) divideBusyTime(elapsed time.Duration) {
+	var total Cost
+	for class := range q.classes {
+		total.add(q.classes[class].running, +1)
+	}
+	scale := float64(elapsed) / float64(q.speed.estimateTime(total)+1)
+	for class := range q.classes {
+		q.classes[class].BusyTime += time.Duration(scale * float64(q.speed.estimateTime(q.classes[class].running)))
+	}
+}
+
 func (q *Queue) finishTicket(t *Ticket) {
 	class, now := &q.classes[t.request.Class], q.scheduler.Now()
 	class.Completed.add(t.runningCost, +1)
-	class.BusyTime += now - q.progressTime
+	q.divideBusyTime(now - q.progressTime)
+	class.running.add(t.runningCost, -1)
 	class.activeUntil = now + activityWindow
 	q.speed.recordWork(t.runningCost, now-q.progressTime)
 	q.progressTime = now

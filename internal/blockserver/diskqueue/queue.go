@@ -40,10 +40,10 @@ var policies = [ClassCount]struct {
 	// timeoutCode ends a wait for a disk that hangs. To a reader, errcode.Unavailable would mean a missing block.
 	timeoutCode errcode.Code
 }{
-	Read:       {"read", 0.60, 400 * time.Millisecond, errcode.Overloaded},
+	Read:       {"read", 0.55, 400 * time.Millisecond, errcode.Overloaded},
 	Put:        {"put", 0.25, 2 * time.Second, errcode.Unavailable},
 	Repair:     {name: "repair", share: 0.10},
-	Background: {name: "background", share: 0.05},
+	Background: {name: "background", share: 0.10},
 }
 
 func (c Class) String() string { return policies[c].name }
@@ -91,6 +91,7 @@ type classState struct {
 	// startTag orders the classes, and virtualTime is the start tag of the user who was dispatched last.
 	startTag, virtualTime time.Duration
 	activeUntil           time.Duration
+	running               Cost
 }
 
 type userState struct {

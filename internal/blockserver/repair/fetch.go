@@ -84,7 +84,7 @@ func (p *fetchPlan) needsSource(index int) bool {
 func (r *replica) retrySuspects(ctx context.Context, plan *fetchPlan) {
 	for _, key := range plan.localSuspectKeys {
 		_ = r.store.throttle.run(ctx, verificationPriority, func() (int64, error) {
-			pointer, content, err := r.store.ReadBlock(key)
+			pointer, content, err := r.store.ReadBlock(ctx, key)
 			content.Release()
 			return int64(pointer.Length), err
 		})

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -107,7 +108,7 @@ func matchesDigest(localStore *managedStore, request *protocol.ListPartitionRequ
 }
 
 func (s *Service) handleCopyBlocks(
-	_ context.Context, request *protocol.CopyBlocksRequest, _ []byte,
+	ctx context.Context, request *protocol.CopyBlocksRequest, _ []byte,
 ) (*protocol.CopyBlocksResponse, *buffer.Buffer, error) {
 	localStore, err := s.findStore(request.Store)
 	if err != nil {
@@ -117,7 +118,7 @@ func (s *Service) handleCopyBlocks(
 	var contents []*buffer.Buffer
 	byteCount := 0
 	for _, row := range request.Rows {
-		pointer, content, err := localStore.ReadBlock(decodeKey(block.PartitionID(request.Partition), row))
+		pointer, content, err := localStore.ReadBlock(ctx, decodeKey(block.PartitionID(request.Partition), row))
 		if err != nil {
 			// The caller tries another holder. If the copy was damaged, it now has a missing row here too.
 			response.Pointers = append(response.Pointers, nil)
@@ -135,5 +136,5 @@ func (s *Service) handleCopyBlocks(
 		payload.Bytes = append(payload.Bytes, content.Bytes...)
 		content.Release()
 	}
-	return response, payload, localStore.Err()
+	return response, payload, cmp.Or(ctx.Err(), localStore.Err())
 }

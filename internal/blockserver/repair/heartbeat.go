@@ -10,7 +10,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -114,10 +113,7 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 		return nil
 	}
 	maps.Copy(h.acknowledged, sent)
-	for _, localStore := range h.stores {
-		h.recordRevision(localStore, response.Revision)
-		h.recordLevel(localStore, feature.Decode(response.FeatureLevel))
-	}
+	h.updateStores(ctx, response)
 	h.applySettings(response)
 	h.applyMap(ctx, response)
 	return nil
@@ -130,28 +126,6 @@ func (h *heartbeatLoop) takeStoresOffline(reasons map[uint64]string) {
 		}
 	}
 	h.heartbeatRequested.Notify()
-}
-
-// recordRevision waits for the disk once after each restore of the catalog. The next restore must learn of this era
-// even after a power loss, or it would issue the same IDs again.
-func (h *heartbeatLoop) recordRevision(localStore *managedStore, revision uint64) {
-	isNewEra := block.GetEra(revision) > block.GetEra(localStore.GetRevision())
-	localStore.RecordRevision(revision)
-	if isNewEra {
-		if err := localStore.SyncRevision(); err != nil {
-			h.options.Logger.Warn("the catalog revision was not stored", "revision", revision, "error", err)
-		}
-	}
-}
-
-// recordLevel waits for the disk once after each rise of the feature level.
-func (h *heartbeatLoop) recordLevel(localStore *managedStore, level feature.Level) {
-	if localStore.Err() != nil {
-		return
-	}
-	if err := localStore.RaiseLevel(level); err != nil {
-		h.options.Logger.Warn("the feature level was not stored", "level", level, "error", err)
-	}
 }
 
 func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {

@@ -2,81 +2,71 @@ package repair
 
 import (
 	"context"
-	"slices"
+	"math"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// runScrubber checks every block of a store once per scrub_interval, at an even pace and in key order. The store
-// keeps the position, so a server that restarts more often than that still checks them all.
+const (
+	// A step of scrubbing covers 1/minScrubStepCount of scrub_interval, or maxScrubStep if that is less.
+	minScrubStepCount = 32
+	maxScrubStep      = time.Minute
+	// phaseMultiplier is 2^64 divided by the golden ratio, which spreads consecutive IDs evenly.
+	phaseMultiplier = 0x9e3779b97f4a7c15
+)
+
+// runScrubber checks every segment of a store, and compares every replica with its peers, once per scrub_interval. A
+// position cycles through the 64-bit integers in that time, and each ID has a fixed phase in the cycle. The store keeps
+// the position, so a server that restarts more often than that still checks everything.
 func (s *Service) runScrubber(ctx context.Context, localStore *managedStore) {
-	for ctx.Err() == nil && localStore.Err() == nil {
-		if replicas := localStore.ListReplicas(); len(replicas) > 0 {
-			s.scrubNextReplica(ctx, localStore, replicas)
-		} else {
-			s.waitForScrubSchedule(ctx, localStore, s.options.Scheduler.Now(), 1)
+	scrubber, scheduler := store.NewScrubber(localStore.Store), s.options.Scheduler
+	for stepStart := scheduler.Now(); ctx.Err() == nil && localStore.Err() == nil; {
+		current, _ := s.getSettings()
+		step := max(min(current.ScrubInterval/minScrubStepCount, maxScrubStep), 1)
+		stepStart = max(stepStart, scheduler.Now()-current.ScrubInterval)
+		if remaining := stepStart + step - scheduler.Now(); remaining > 0 {
+			scheduler.Wait(ctx, localStore.settingsChanged, remaining)
+			continue
 		}
+		position := scrubber.GetPosition()
+		distance := math.MaxUint64 / uint64(current.ScrubInterval) * uint64(step)
+		isDue := func(id uint64) bool { return id*phaseMultiplier-position < distance }
+		// Scrubbing fails only if ctx has ended or the store is offline, which heartbeats report.
+		if s.scrubSegments(ctx, scrubber, isDue) == nil {
+			s.requestSyncs(localStore, isDue)
+			scrubber.RecordPosition(position + distance)
+		}
+		stepStart += step
 	}
 }
 
-// scrubNextReplica scrubs from the store's position to the end of a replica, in that replica's share of the interval. A
-// member then compares its index with its peers'.
-func (s *Service) scrubNextReplica(ctx context.Context, localStore *managedStore, replicas []store.Replica) {
-	start, position := s.options.Scheduler.Now(), localStore.GetScrubPosition()
-	stored := replicas[max(0, slices.IndexFunc(replicas, func(stored store.Replica) bool {
-		return stored.Partition >= position.Partition
-	}))]
-	if stored.Partition != position.Partition {
-		position = block.Key{}
+func (s *Service) scrubSegments(ctx context.Context, scrubber *store.Scrubber, isDue func(id uint64) bool) error {
+	for _, id := range scrubber.ListSegments(isDue) {
+		checkedBytes, err := scrubber.ScanSegment(ctx, id)
+		if err != nil {
+			return err
+		}
+		s.updateStatistics(func(statistics *Statistics) { statistics.ScrubbedBytes += checkedBytes })
 	}
-	// Each step is due at the end of its share of the interval, so that a start costs no I/O.
-	dueBytes := int64(batchSize)
-	waitForStep := func(previous store.ScrubResult) {
-		dueBytes += previous.CheckedBytes
-		s.waitForScrubSchedule(ctx, localStore, start,
-			min(float64(dueBytes)/float64(max(stored.LiveBytes, 1)), 1)/float64(len(replicas)))
-	}
-	waitForStep(store.ScrubResult{})
-	if replica := s.findReplica(localStore, stored.Partition); replica != nil && ctx.Err() == nil {
-		// Scrubbing fails only if ctx has ended, the replica was dropped or the store is offline, which heartbeats report.
-		err := replica.scrubBlocks(ctx, scrubPriority, position, func(step store.ScrubResult) {
-			localStore.RecordScrubPosition(step.Last)
-			waitForStep(step)
-		})
-		if err == nil {
+	corruptCount, err := scrubber.VerifyDoubtfulSegments()
+	s.updateStatistics(func(statistics *Statistics) { statistics.CorruptBlocks += corruptCount })
+	return err
+}
+
+func (s *Service) requestSyncs(localStore *managedStore, isDue func(id uint64) bool) {
+	for _, stored := range localStore.ListReplicas() {
+		if replica := s.findReplica(localStore, stored.Partition); replica != nil && isDue(uint64(stored.Partition)) {
 			replica.updateProgress(func(known *progress) { known.isSyncRequested = true })
 			replica.wakeup.Notify()
 		}
 	}
-	if ctx.Err() == nil {
-		localStore.RecordScrubPosition(block.Key{ID: block.ID{Partition: stored.Partition + 1}})
-	}
 }
 
-// waitForScrubSchedule returns once fraction of the current scrub_interval has passed since start, or ctx has ended.
-func (s *Service) waitForScrubSchedule(
-	ctx context.Context, localStore *managedStore, start time.Duration, fraction float64,
-) {
-	for ctx.Err() == nil {
-		current, _ := s.getSettings()
-		remaining := time.Duration(fraction*float64(current.ScrubInterval)) - (s.options.Scheduler.Now() - start)
-		if remaining <= 0 {
-			return
-		}
-		s.options.Scheduler.Wait(ctx, localStore.settingsChanged, remaining)
-	}
-}
-
-// scrubBlocks checks the CRC of every block with a key above after, which turns the damaged ones into missing rows. It
-// calls observeStep after each step but the last.
-func (r *replica) scrubBlocks(
-	ctx context.Context, urgency priority, after block.Key, observeStep func(store.ScrubResult),
-) error {
-	result := store.ScrubResult{Last: after}
-	for {
-		err := r.store.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
+// verifyBlocks checks the CRC of every block of the replica, which turns the damaged ones into missing rows.
+func (r *replica) verifyBlocks(ctx context.Context) error {
+	for result := (store.ScrubResult{HasMore: true}); result.HasMore; {
+		err := r.store.throttle.run(ctx, verificationPriority, func() (byteCount int64, err error) {
 			result, err = r.store.Scrub(r.partition, result.Last, batchSize)
 			return result.CheckedBytes, err
 		})
@@ -87,9 +77,6 @@ func (r *replica) scrubBlocks(
 			statistics.ScrubbedBytes += result.CheckedBytes
 			statistics.CorruptBlocks += result.CorruptCount
 		})
-		if !result.HasMore {
-			return nil
-		}
-		observeStep(result)
 	}
+	return nil
 }

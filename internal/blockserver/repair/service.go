@@ -89,6 +89,8 @@ type managedStore struct {
 	// filledBlockCount is the part of the store's PutBlocks counter that is due to repair.
 	filledBlockCount atomic.Int64
 	putLatency       latencyAverage
+	// isUpdating is true during syncEraAndLevel.
+	isUpdating atomic.Bool
 }
 
 func newManagedStore(blockStore *store.Store, options Options) *managedStore {

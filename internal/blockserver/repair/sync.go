@@ -28,7 +28,7 @@ func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error 
 		}
 		// A confirmation rests on missing rows read after the last fetch and CRC check, so both need a further sync.
 		if formerCount > 0 && current.IsVerifier && r.verifiedGeneration != current.Generation {
-			if err := r.scrubBlocks(ctx, verificationPriority, block.Key{}, func(store.ScrubResult) {}); err != nil {
+			if err := r.verifyBlocks(ctx); err != nil {
 				return err
 			}
 			r.verifiedGeneration = current.Generation

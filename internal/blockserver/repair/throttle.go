@@ -17,7 +17,6 @@ type priority int
 const (
 	lastCopyPriority     priority = 1
 	verificationPriority priority = block.ReplicaCount
-	scrubPriority        priority = block.ReplicaCount + 1
 	// Every fairTurnPeriod-th turn goes to the longest waiter, which gives each priority a minimum share.
 	fairTurnPeriod = 16
 	// A step delays every put that overlaps it. The pause after it is its own duration for each busyPutRate blocks per

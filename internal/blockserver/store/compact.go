@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
@@ -12,7 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 )
 
-// moveBatchSize bounds a compaction's memory, and the delay that it adds to the puts in the same group.
+// moveBatchSize bounds a compaction's memory, and the delay that it adds to puts.
 const moveBatchSize = 2 << 20
 
 var errHasSuspects = errors.New("the segment has unreadable records")
@@ -24,16 +23,17 @@ func isCompactionDeferred(err error) bool {
 
 // compactSegment appends a segment's live records to the log, and unlinks the segment once their new rows are durable.
 // Each batch is an ordinary write, so after an error or a crash every row references one intact copy or the other.
-func (s *Store) compactSegment(state *segmentState) error {
+func (r *reclaimer) compactSegment(state *segmentState) error {
+	s := r.store
 	if state.suspectCount.Load() > 0 {
 		return errHasSuspects
 	}
+	mover := blockMover{store: s, source: state.id}
 	if space, _ := s.cloneSpace(state); !space.IsSealed {
-		if err := s.sealIfActive(state); err != nil {
+		if err := mover.moveBlocks(nil); err != nil {
 			return err
 		}
 	}
-	mover := blockMover{store: s, source: state.id}
 	for _, findBlocks := range []func(segment.Space) error{mover.addScannedBlocks, mover.addIndexedBlocks} {
 		space, _ := s.cloneSpace(state)
 		if space.UsedBytes == 0 {
@@ -46,7 +46,7 @@ func (s *Store) compactSegment(state *segmentState) error {
 			return err
 		}
 	}
-	return s.removeSegment(state)
+	return r.removeSegment(state)
 }
 
 // blockMover copies blocks out of one segment in batches.
@@ -71,32 +71,38 @@ func (m *blockMover) addBlock(b Block) (err error) {
 	return m.writeBatch()
 }
 
+// writeBatch writes the small blocks and the others as two requests, which separates them.
 func (m *blockMover) writeBatch() error {
-	request := &writeRequest{kind: writeMove, blocks: m.batch, source: m.source}
+	bySize := map[bool][]Block{}
+	for _, b := range m.batch {
+		isSmall := int64(len(b.Data)) < m.store.smallBlockLength.Load()
+		bySize[isSmall] = append(bySize[isSmall], b)
+	}
 	m.batch, m.batchSize = nil, 0
-	return m.store.submitWrite(context.Background(), request)
+	for _, blocks := range [][]Block{bySize[true], bySize[false]} {
+		if len(blocks) == 0 {
+			continue
+		}
+		if err := m.moveBlocks(blocks); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moveBlocks first seals the source segment.
+func (m *blockMover) moveBlocks(blocks []Block) error {
+	return m.store.submitWrite(context.Background(), &writeRequest{kind: writeMove, blocks: blocks, source: m.source})
 }
 
 // addScannedBlocks adds the intact records of the live extents. It leaves what it cannot read to addIndexedBlocks.
-func (m *blockMover) addScannedBlocks(space segment.Space) (writeErr error) {
-	s := m.store
-	readErr := s.files.Read(m.source, func(file io.ReaderAt) error {
-		for _, extent := range space.ListLiveExtents() {
-			for found, err := range record.Scan(file, s.getPosition(m.source, extent.Start), extent.End) {
-				if err != nil {
-					return err
-				}
-				if writeErr = m.addBlock(Block{Family: found.Family, Pointer: found.Pointer, Data: found.Data}); writeErr != nil {
-					return nil
-				}
-			}
+func (m *blockMover) addScannedBlocks(space segment.Space) error {
+	for found := range m.store.scanRecords(context.Background(), m.source, space.ListLiveExtents()) {
+		if err := m.addBlock(Block{Family: found.Family, Pointer: found.Pointer, Data: found.Data}); err != nil {
+			return err
 		}
-		return nil
-	})
-	if readErr != nil {
-		s.options.Logger.Warn("cannot scan segment", "segment", m.source, "error", readErr)
 	}
-	return writeErr
+	return nil
 }
 
 // addIndexedBlocks reads each block that still references the segment. It stops at an unreadable one.

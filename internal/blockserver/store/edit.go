@@ -93,6 +93,9 @@ func (e *edit) replaceRow(key block.Key, oldRow, newRow index.Row) {
 	if newRow.Status == index.Absent {
 		s.maintenanceEdit = s.editCount
 	}
+	for rows := range s.rowCaches {
+		rows.stored[key] = newRow
+	}
 	if s.scan != nil && s.scan.partition == key.Partition {
 		s.scan.recordChange(key, oldRow, newRow)
 	}

@@ -144,8 +144,10 @@ func copyCrashedDisks(disk *storetest.Disk, random *rand.Rand) []vfs.FS {
 // TestCrashAtEveryOperation copies the disk before each create, write, sync, rename, punch and unlink of the workload.
 // Every copy must recover to the state before or after the step in progress. The copies with only synced data make this
 // test fail if a necessary fsync or flush is removed.
-func TestCrashAtEveryOperation(t *testing.T) {
-	steps, disk, random := newWorkload(), storetest.NewDisk(), rand.New(rand.NewPCG(1, 1))
+func TestCrashAtEveryOperation(t *testing.T) { crashAtEveryOperation(t, newWorkload()) }
+
+func crashAtEveryOperation(t *testing.T, steps workload) {
+	disk, random := storetest.NewDisk(), rand.New(rand.NewPCG(1, 1))
 	var mutex sync.Mutex
 	images, current := make([][]vfs.FS, len(steps)), 0
 	disk.SetFault(func(storetest.Operation) error {

@@ -81,7 +81,7 @@ func TestDetectedDamageSurvivesACrash(t *testing.T) {
 			require.ErrorIs(t, f.CheckBlock(damaged.Family, damaged.Pointer), errcode.Corrupt)
 		},
 		"copy to a peer": func(t *testing.T, f *fixture, damaged store.Block) {
-			_, _, err := f.ReadBlock(damaged.Key())
+			_, _, err := f.ReadBlock(t.Context(), damaged.Key())
 			require.ErrorIs(t, err, errcode.Corrupt)
 		},
 		"scrub": func(t *testing.T, f *fixture, _ store.Block) {

@@ -132,8 +132,8 @@ func (s *Store) CheckBlock(family block.FamilyID, pointer block.Pointer) error {
 }
 
 // ReadBlock is Get for a peer, which knows only the key of a block that it is missing. It must not serve clients.
-func (s *Store) ReadBlock(key block.Key) (block.Pointer, *buffer.Buffer, error) {
-	return s.serveBlock(context.Background(), key, newInternalRead(diskqueue.Repair))
+func (s *Store) ReadBlock(ctx context.Context, key block.Key) (block.Pointer, *buffer.Buffer, error) {
+	return s.serveBlock(ctx, key, newInternalRead(diskqueue.Repair))
 }
 
 // serveBlock runs readBlock as an operation of its own.

@@ -3,10 +3,12 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
 // pendingRecord is an admitted block of a group.
@@ -29,49 +31,63 @@ func (s *Store) submitWrite(ctx context.Context, request *writeRequest) (err err
 	defer ticket.Release()
 	writes, err := ticket.WaitToWrite(ctx, request)
 	if len(writes) > 0 {
-		s.leadGroup(writes)
+		s.log.leadGroup(writes)
 	}
 	return cmp.Or(err, request.err)
 }
 
 // leadGroup performs writes and sets their results.
-func (s *Store) leadGroup(writes []any) {
-	s.writes.recordStart()
-	defer s.writes.recordFinish()
-	var group []*writeRequest
-	var err error
+func (l *writeLog) leadGroup(writes []any) {
+	l.store.writes.recordStart()
+	defer l.store.writes.recordFinish()
+	err := l.store.syncNewEra()
+	groups := map[*logHead][]*writeRequest{}
 	for _, write := range writes {
 		request := write.(*writeRequest)
-		group = append(group, request)
-		if active := s.log.active; active != nil && active.id == request.source {
-			err = s.sealActiveSegment(active.Length)
+		selected := l.selectHead(request)
+		groups[selected] = append(groups[selected], request)
+		for _, head := range l.listHeads() {
+			if head.active != nil && head.active.id == request.source {
+				err = errors.Join(err, l.sealSegment(head))
+			}
 		}
 	}
-	if err == nil {
-		err = s.writeGroup(group)
-	}
-	for _, request := range group {
-		request.err = cmp.Or(request.err, err)
+	for _, head := range l.listHeads() {
+		groupErr := err
+		if err == nil && len(groups[head]) > 0 {
+			groupErr = l.writeGroup(head, groups[head])
+		}
+		for _, request := range groups[head] {
+			request.err = cmp.Or(request.err, groupErr)
+		}
 	}
 }
 
 // writeGroup tests each block twice. The test before the write keeps refused blocks out of the segment, where a rebuild
 // would find them. The test after it decides, because a sweep or a new generation may have come in between.
-func (s *Store) writeGroup(group []*writeRequest) error {
-	rows := s.newRowCache()
-	records, editCount := s.admitGroup(rows, group)
+func (l *writeLog) writeGroup(head *logHead, group []*writeRequest) error {
+	s := l.store
+	var keys []block.Key
+	for _, request := range group {
+		for _, b := range request.blocks {
+			keys = append(keys, b.Key())
+		}
+	}
+	rows, err := s.watchRows(keys)
+	if err != nil {
+		return err
+	}
+	defer rows.stopWatching()
+	records := l.admitGroup(rows, group)
 	if len(records) == 0 {
 		return nil
 	}
-	records, end, err := s.appendRecords(records)
+	records, end, err := l.appendRecords(head, records)
 	if err != nil {
 		return err
 	}
 	return s.applyEdit(func(e *edit) {
 		clear(rows.staged)
-		if s.editCount != editCount+1 {
-			clear(rows.stored)
-		}
 		for _, pending := range records {
 			request := pending.request
 			isIndexed, err := e.indexBlock(rows, request, pending.Block, pending.location)
@@ -81,19 +97,20 @@ func (s *Store) writeGroup(group []*writeRequest) error {
 				s.counters.countWrite(request.kind, int64(len(pending.Data)))
 			}
 		}
-		e.skipTo(s.log.active, end)
+		e.skipTo(head.active, end)
 	})
 }
 
-// admitGroup returns the records to write and the edit count at which it read their rows. It sets the error of each
-// refused request, and returns none of that request's records.
-func (s *Store) admitGroup(rows *rowCache, group []*writeRequest) (records []pendingRecord, editCount uint64) {
+// admitGroup returns the records to write. It sets the error of each refused request, and returns none of that
+// request's records.
+func (l *writeLog) admitGroup(rows *rowCache, group []*writeRequest) (records []pendingRecord) {
+	s := l.store
 	availableBytes := s.measureAvailableBytes()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	var admittedBytes int64
 	for _, request := range group {
-		admitted, err := s.admitRequest(rows, request)
+		admitted, err := l.admitRequest(rows, request)
 		size := countRecordBytes(admitted)
 		if free := max(s.countFreeBytes(request.kind, availableBytes)-admittedBytes, 0); size > free {
 			err = errcode.NoSpace.Errorf("store %016x is full: the write needs %d bytes, free_bytes=%d capacity=%d",
@@ -107,17 +124,14 @@ func (s *Store) admitGroup(rows *rowCache, group []*writeRequest) (records []pen
 			records = append(records, pendingRecord{Block: b, request: request})
 		}
 	}
-	return records, s.editCount
+	return records
 }
 
-func (s *Store) admitRequest(rows *rowCache, request *writeRequest) ([]Block, error) {
+func (l *writeLog) admitRequest(rows *rowCache, request *writeRequest) ([]Block, error) {
 	admitted := make([]Block, 0, len(request.blocks))
 	for _, b := range request.blocks {
-		row, err := rows.getRow(b.Key())
-		if err != nil {
-			return nil, err
-		}
-		isAdmitted, err := s.admitBlock(request, b, row)
+		row := rows.getRow(b.Key())
+		isAdmitted, err := l.store.admitBlock(request, b, row)
 		if err != nil {
 			return nil, err
 		}

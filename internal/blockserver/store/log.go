@@ -1,7 +1,6 @@
 package store
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -13,32 +12,83 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
-// checkpointInterval is the number of appended bytes after which the index is flushed. Recovery replays at most two
-// such intervals.
-const checkpointInterval = 256 << 20
+const (
+	// checkpointInterval is the number of appended bytes after which the index is flushed. Recovery replays at most two
+	// such intervals.
+	checkpointInterval = 256 << 20
+	// SmallBlockLength is the argument of SeparateSmallBlocks for a cluster whose full blocks are far longer.
+	SmallBlockLength = 256 << 10
+	// A segment of small blocks grows by zeroFillFactor times their maximum length. The groups that overwrite those zeros
+	// change no metadata, so their sync needs no seek to the file system's journal.
+	zeroFillFactor = 4
+)
 
-// writeLog is the segment that writes are appended to. Only the leader of the running group uses it.
+// SeparateSmallBlocks appends the writes whose blocks are all shorter than length to segments of their own, and leaves
+// dead extents shorter than length to compaction. Both keep the file system's free space in long extents. It changes no
+// format. With 0, the initial value, all blocks share one segment and every dead page is punched.
+func (s *Store) SeparateSmallBlocks(length int64) { s.smallBlockLength.Store(length) }
+
+// writeLog appends groups of writes to the segments. Only the leader of the running group uses it.
 type writeLog struct {
-	// active and writer are nil from the sealing of a segment until the next write.
-	active               *segmentState
-	writer               *segment.Writer
+	store                *Store
+	large, small         logHead
 	bytesSinceCheckpoint int64
 	waitForCheckpoint    func() error
+}
+
+// logHead is a segment that is being appended to. It is zero from the sealing of a segment until the next write.
+type logHead struct {
+	active *segmentState
+	writer *segment.Writer
+}
+
+func (l *writeLog) listHeads() []*logHead { return []*logHead{&l.small, &l.large} }
+
+func (l *writeLog) selectHead(request *writeRequest) *logHead {
+	smallLength := l.store.smallBlockLength.Load()
+	if slices.ContainsFunc(request.blocks, func(b Block) bool { return int64(len(b.Data)) >= smallLength }) {
+		return &l.large
+	}
+	return &l.small
+}
+
+func (l *writeLog) close() (err error) {
+	for _, head := range l.listHeads() {
+		if head.writer != nil {
+			err = errors.Join(err, head.writer.Close())
+		}
+	}
+	return err
 }
 
 func (s *Store) getPosition(id segment.ID, offset int64) record.Position {
 	return record.Position{Salt: s.identity.salt, Segment: uint64(id), Offset: offset}
 }
 
-// appendRecords makes records durable in the active segment. It returns them in the order of their locations, and the
-// segment's new length. The caller is the group's leader.
-func (s *Store) appendRecords(records []pendingRecord) (written []pendingRecord, end int64, err error) {
-	log := &s.log
-	s.startCheckpointIfDue()
-	if err := s.prepareActiveSegment(); err != nil {
+// appendRecords makes records durable in head's segment. It returns them in the order of their locations, and the
+// segment's new length.
+func (l *writeLog) appendRecords(head *logHead, records []pendingRecord) (written []pendingRecord, end int64, _ error) {
+	s := l.store
+	l.startCheckpointIfDue()
+	if err := l.prepareSegment(head); err != nil {
 		return nil, 0, err
 	}
-	end = log.active.Length
+	written, end, err := l.writeRecords(head, records)
+	if err != nil {
+		// An unknown part was written, so nothing may be appended after it.
+		return nil, 0, errors.Join(s.classifyWriteError(err), l.sealSegment(head))
+	}
+	if err := head.writer.Sync(); err != nil {
+		// After a failed fsync the kernel may have dropped the data, and a retry would report success.
+		return nil, 0, s.index.Fail(fmt.Errorf("sync segment %d: %w", head.active.id, err))
+	}
+	s.counters.groupSyncs.Add(1)
+	l.bytesSinceCheckpoint += end - head.active.Length
+	return written, end, nil
+}
+
+func (l *writeLog) writeRecords(head *logHead, records []pendingRecord) (written []pendingRecord, end int64, _ error) {
+	end = head.active.Length
 	for _, isDirect := range []bool{true, false} {
 		selected := slices.DeleteFunc(slices.Clone(records), func(pending pendingRecord) bool {
 			return pending.ExpectsReads == isDirect
@@ -47,37 +97,33 @@ func (s *Store) appendRecords(records []pendingRecord) (written []pendingRecord,
 			continue
 		}
 		var parts [][]byte
-		parts, end = s.encodeRecords(selected, end)
-		if err := log.writer.Append(parts, isDirect); err != nil {
-			// An unknown part was written, so nothing may be appended after it.
-			return nil, 0, errors.Join(s.classifyWriteError(err), s.sealActiveSegment(end))
+		parts, end = l.encodeRecords(head.active, selected, end)
+		if err := head.writer.Append(parts, isDirect); err != nil {
+			return nil, 0, err
 		}
 		written = append(written, selected...)
 	}
-	if err := log.writer.Sync(); err != nil {
-		// After a failed fsync the kernel may have dropped the data, and a retry would report success.
-		return nil, 0, s.index.Fail(fmt.Errorf("sync segment %d: %w", log.active.id, err))
+	if smallLength := l.store.smallBlockLength.Load(); head == &l.small && end-head.active.Length <= smallLength {
+		return written, end, head.writer.FillAheadIfGrown(min(zeroFillFactor*smallLength, l.store.limits.segmentSize-end))
 	}
-	s.counters.groupSyncs.Add(1)
-	log.bytesSinceCheckpoint += end - log.active.Length
 	return written, end, nil
 }
 
-// encodeRecords lays out records from offset start of the active segment. The last one is padded to a page boundary.
-func (s *Store) encodeRecords(records []pendingRecord, start int64) (parts [][]byte, end int64) {
-	id := s.log.active.id
+// encodeRecords lays out records from offset start of a segment. The last one is padded to a page boundary.
+func (l *writeLog) encodeRecords(active *segmentState, records []pendingRecord, start int64) (_ [][]byte, end int64) {
+	id := active.id
 	headers := make([]byte, 0, len(records)*record.HeaderSize)
-	parts = make([][]byte, 0, 2*len(records))
+	parts := make([][]byte, 0, 2*len(records))
 	end = start
 	for position := range records {
 		pending := &records[position]
-		header := record.Header{Family: pending.Family, Pointer: pending.Pointer, DurableLength: s.log.active.Length}
-		header.IsChunked = pending.trailers != nil && s.GetLevel() >= feature.Level2
+		header := record.Header{Family: pending.Family, Pointer: pending.Pointer, DurableLength: active.Length}
+		header.IsChunked = pending.trailers != nil && l.store.GetLevel() >= feature.Level2
 		if contentEnd := end + header.Size(); position == len(records)-1 {
 			header.Padding = uint16(segment.RoundUp(contentEnd) - contentEnd)
 		}
 		pending.location = index.Location{Segment: id, Offset: end, Padding: header.Padding, IsChunked: header.IsChunked}
-		headers = header.Append(headers, s.getPosition(id, end))
+		headers = header.Append(headers, l.store.getPosition(id, end))
 		parts = header.AppendContent(append(parts, headers[position*record.HeaderSize:]), pending.Data, pending.trailers)
 		end += header.Size()
 	}
@@ -92,46 +138,40 @@ func (s *Store) classifyWriteError(err error) error {
 	return s.index.Fail(err)
 }
 
-func (s *Store) prepareActiveSegment() error {
-	log := &s.log
-	if log.active != nil {
-		if log.active.Length < s.limits.segmentSize {
+func (l *writeLog) prepareSegment(head *logHead) error {
+	s := l.store
+	if head.active != nil {
+		if head.active.Length < s.limits.segmentSize {
 			return nil
 		}
-		if err := s.sealActiveSegment(log.active.Length); err != nil {
+		if err := l.sealSegment(head); err != nil {
 			return err
 		}
 	}
-	// Only the leader changes LastSegment and the active segment's Length, so it may read them without s.mutex.
+	// Only the leader changes LastSegment and an active segment's Length, so it may read them without s.mutex.
 	id := s.header.LastSegment + 1
 	writer, err := s.files.Create(id)
 	if err != nil {
 		return s.classifyWriteError(err)
 	}
-	return s.applyEdit(func(e *edit) { log.active, log.writer = e.addSegment(id), writer })
+	return s.applyEdit(func(e *edit) { *head = logHead{e.addSegment(id), writer} })
 }
 
-func (s *Store) sealActiveSegment(fileLength int64) error {
-	active := s.log.active
+func (l *writeLog) sealSegment(head *logHead) error {
+	sealed := *head
+	*head = logHead{}
 	// Every acknowledged record has been synced, so an error on closing loses nothing.
-	s.log.writer.Close()
-	s.log.active, s.log.writer = nil, nil
-	return s.applyEdit(func(e *edit) { e.sealSegment(active, fileLength) })
+	sealed.writer.Close()
+	return l.store.applyEdit(func(e *edit) { e.sealSegment(sealed.active, sealed.writer.GetFileLength()) })
 }
 
-// sealIfActive ensures that nothing more is appended to a segment.
-func (s *Store) sealIfActive(state *segmentState) error {
-	return s.submitWrite(context.Background(), &writeRequest{kind: writeMove, source: state.id})
-}
-
-func (s *Store) startCheckpointIfDue() {
-	log := &s.log
-	if log.bytesSinceCheckpoint < checkpointInterval {
+func (l *writeLog) startCheckpointIfDue() {
+	if l.bytesSinceCheckpoint < checkpointInterval {
 		return
 	}
-	if log.waitForCheckpoint != nil {
+	if l.waitForCheckpoint != nil {
 		// A failure has taken the store offline, and Pebble retries a flush that found the disk full.
-		_ = log.waitForCheckpoint()
+		_ = l.waitForCheckpoint()
 	}
-	log.bytesSinceCheckpoint, log.waitForCheckpoint = 0, s.index.StartFlush()
+	l.bytesSinceCheckpoint, l.waitForCheckpoint = 0, l.store.index.StartFlush()
 }

@@ -19,13 +19,16 @@ import (
 
 // TestStoreMatchesModel runs random operations, some of them in the middle of a sweep, with crashes and corruption, and
 // compares the store with the model after each. Pass -rapid.seed to try other sequences.
-func TestStoreMatchesModel(t *testing.T) {
+func TestStoreMatchesModel(t *testing.T) { compareWithModel(t, 0) }
+
+func compareWithModel(t *testing.T, smallBlockLength int64) {
 	if flag.Lookup("rapid.seed").Value.String() == "0" {
 		require.NoError(t, flag.Set("rapid.seed", "1"))
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		m := &stateMachine{
 			f: openFixture(t, newOptions(storetest.NewDisk())), model: newModel(), damaged: map[block.Key]bool{},
+			smallBlockLength: smallBlockLength,
 		}
 		defer func() { require.NoError(t, m.f.Close()) }()
 		m.AddMissing(t)
@@ -39,7 +42,8 @@ type stateMachine struct {
 	f     *fixture
 	model model
 	// damaged holds the missing rows whose content the store knows.
-	damaged map[block.Key]bool
+	damaged          map[block.Key]bool
+	smallBlockLength int64
 }
 
 func (m *stateMachine) drawReplica(t *rapid.T) block.PartitionID {
@@ -69,6 +73,7 @@ func (m *stateMachine) drawRows(t *rapid.T, partition block.PartitionID) []block
 }
 
 func (m *stateMachine) Check(t *rapid.T) {
+	m.f.SeparateSmallBlocks(m.smallBlockLength) // A restart resets it.
 	require.Equal(t, m.model, m.f.readModel())
 	maps.DeleteFunc(m.damaged, func(key block.Key, _ bool) bool {
 		_, hasRow := m.model.Rows[key]

@@ -175,40 +175,9 @@ func (s *Store) checkMembership(request *writeRequest, partition block.Partition
 	return nil
 }
 
-// rowCache reads rows for a sequence of writes, each of which must see the ones before it. It requires Store.mutex.
-type rowCache struct {
-	store *Store
-	// stored caches the index, and staged overrides it with rows that are not committed.
-	stored, staged map[block.Key]index.Row
-}
-
-func (s *Store) newRowCache() *rowCache {
-	return &rowCache{store: s, stored: map[block.Key]index.Row{}, staged: map[block.Key]index.Row{}}
-}
-
-func (c *rowCache) getRow(key block.Key) (index.Row, error) {
-	if row, ok := c.staged[key]; ok {
-		return row, nil
-	}
-	if row, ok := c.stored[key]; ok {
-		return row, nil
-	}
-	if r := c.store.replicas[key.Partition]; r != nil && r.bounds.excludesKey(key) {
-		return index.Row{}, nil
-	}
-	row, err := c.store.index.GetRow(key)
-	if err == nil {
-		c.stored[key] = row
-	}
-	return row, err
-}
-
 // indexBlock references the durable record of b at location, if admitBlock admits it.
 func (e *edit) indexBlock(rows *rowCache, request *writeRequest, b Block, location index.Location) (bool, error) {
-	oldRow, err := rows.getRow(b.Key())
-	if err != nil {
-		return false, err
-	}
+	oldRow := rows.getRow(b.Key())
 	isAdmitted, err := e.store.admitBlock(request, b, oldRow)
 	if isAdmitted {
 		e.store.assertReplaceable(request.kind, b, oldRow)

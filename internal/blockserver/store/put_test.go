@@ -70,7 +70,7 @@ func TestGetNeedsDigestAndSaysNotFoundOnlyWhenSynced(t *testing.T) {
 	guessed := blocks[0].Pointer
 	guessed.Digest[15]++
 	require.ErrorIs(t, f.CheckBlock(1, guessed), errcode.PermissionDenied)
-	pointer, content, err := f.ReadBlock(blocks[0].Key())
+	pointer, content, err := f.ReadBlock(t.Context(), blocks[0].Key())
 	require.NoError(t, err)
 	require.Equal(t, blocks[0], store.Block{Family: 1, Pointer: pointer, Data: content.Bytes})
 

@@ -1,8 +1,12 @@
 package store
 
 import (
+	"context"
 	"errors"
+	"slices"
+	"sync"
 
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 )
 
@@ -12,35 +16,47 @@ const (
 	// Padding and the pages that dead records share with live ones cannot be punched. Compaction keeps this waste
 	// within 1/wasteDivisor of the used bytes.
 	wasteDivisor = 28
+	// punchBatchLength is the number of holes in one turn of the disk.
+	punchBatchLength = 4
 )
 
 // Reclaim returns the dead space of one segment to the file system, and reports whether to call it again. It unlinks
 // an empty segment, compacts a sparse one and punches holes in any other. It costs little when there is nothing to do.
 func (s *Store) Reclaim() (hasMore bool, err error) {
 	err = s.runOperation(func() error {
-		s.reclaimMutex.Lock()
-		defer s.reclaimMutex.Unlock()
-		hasMore = true
-		if state := s.dequeueForReclaim(); state != nil {
-			err := s.reclaimSegment(state)
-			if err != nil {
-				s.mutex.Lock()
-				defer s.mutex.Unlock()
-				s.enqueueForReclaim(state)
-			}
-			return err
-		}
-		if state := s.findWastefulSegment(); state != nil {
-			// Without room for the copies, the waste stays until a later sweep frees some.
-			if err := s.compactSegment(state); !isCompactionDeferred(err) {
-				return err
-			}
-		}
-		hasMore = false
-		s.restoreBallast()
-		return s.maintainIndex()
+		hasMore, err = s.reclaimer.runStep()
+		return err
 	})
 	return hasMore && err == nil, err
+}
+
+// reclaimer returns dead space to the file system.
+type reclaimer struct {
+	store *Store
+	// mutex serializes the steps.
+	mutex sync.Mutex
+}
+
+func (r *reclaimer) runStep() (hasMore bool, err error) {
+	s := r.store
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state := r.dequeueForReclaim(); state != nil {
+		if err = r.reclaimSegment(state); err != nil {
+			s.mutex.Lock()
+			defer s.mutex.Unlock()
+			s.enqueueForReclaim(state)
+		}
+		return true, err
+	}
+	if state := r.findWastefulSegment(); state != nil {
+		// Without room for the copies, the waste stays until a later sweep frees some.
+		if err := r.compactSegment(state); !isCompactionDeferred(err) {
+			return true, err
+		}
+	}
+	s.restoreBallast()
+	return false, r.maintainIndex()
 }
 
 // enqueueForReclaim requires s.mutex.
@@ -51,7 +67,8 @@ func (s *Store) enqueueForReclaim(state *segmentState) {
 	}
 }
 
-func (s *Store) dequeueForReclaim() *segmentState {
+func (r *reclaimer) dequeueForReclaim() *segmentState {
+	s := r.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for len(s.reclaimQueue) > 0 {
@@ -72,37 +89,39 @@ func (s *Store) cloneSpace(state *segmentState) (space segment.Space, isDurable 
 }
 
 // cloneDurableSpace returns a Space of the segment whose dead extents may be deallocated.
-func (s *Store) cloneDurableSpace(state *segmentState) (segment.Space, error) {
-	space, isDurable := s.cloneSpace(state)
+func (r *reclaimer) cloneDurableSpace(state *segmentState) (segment.Space, error) {
+	space, isDurable := r.store.cloneSpace(state)
 	if isDurable {
 		return space, nil
 	}
-	return space, s.flushIndex()
+	return space, r.store.flushIndex()
 }
 
 func isSparse(space segment.Space) bool {
 	return space.UsedBytes == 0 || space.IsSealed && space.UsedBytes < space.Length/sparseDivisor
 }
 
-func (s *Store) reclaimSegment(state *segmentState) error {
-	if space, _ := s.cloneSpace(state); isSparse(space) {
-		if err := s.compactSegment(state); !isCompactionDeferred(err) {
+func (r *reclaimer) reclaimSegment(state *segmentState) error {
+	if space, _ := r.store.cloneSpace(state); isSparse(space) {
+		if err := r.compactSegment(state); !isCompactionDeferred(err) {
 			return err
 		}
 	}
-	return s.punchSegment(state)
+	return r.punchSegment(state)
 }
 
-func (s *Store) punchSegment(state *segmentState) error {
-	space, err := s.cloneDurableSpace(state)
-	holes := space.ListHolesToPunch()
+func (r *reclaimer) punchSegment(state *segmentState) error {
+	s := r.store
+	space, err := r.cloneDurableSpace(state)
+	minLength := s.smallBlockLength.Load()
+	holes := space.ListHolesToPunch(minLength)
 	if err != nil || len(holes) == 0 {
 		return err
 	}
 	if err := s.checkPunchable(state.id, space); err != nil {
 		return err
 	}
-	err = s.files.PunchHoles(state.id, holes)
+	err = r.punchHoles(state.id, holes)
 	if errors.Is(err, errors.ErrUnsupported) {
 		// The dead extents count as waste, which compaction removes.
 		return nil
@@ -111,14 +130,31 @@ func (s *Store) punchSegment(state *segmentState) error {
 		return s.classifyWriteError(err)
 	}
 	return s.applyEdit(func(e *edit) {
-		state.MarkPunched(space)
+		state.MarkPunched(space, minLength)
 		s.counters.punchedBytes.Add(state.allocatedBytes - state.CountAllocatedBytes())
 		e.changedSegments[state] = struct{}{}
 	})
 }
 
+func (r *reclaimer) punchHoles(id segment.ID, holes []segment.Extent) error {
+	for batch := range slices.Chunk(holes, punchBatchLength) {
+		ticket, err := r.store.queue.Acquire(context.Background(),
+			diskqueue.Request{Class: diskqueue.Background, Cost: diskqueue.Cost{Seeks: int64(len(batch))}})
+		if err != nil {
+			return err
+		}
+		err = r.store.files.PunchHoles(id, batch)
+		ticket.Release()
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // findWastefulSegment returns the segment that frees the most per byte copied, or nil if the total waste is tolerable.
-func (s *Store) findWastefulSegment() *segmentState {
+func (r *reclaimer) findWastefulSegment() *segmentState {
+	s := r.store
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.totals.segmentBytes-s.totals.usedBytes <= s.totals.usedBytes/wasteDivisor+s.limits.slack {
@@ -140,8 +176,9 @@ func (s *Store) findWastefulSegment() *segmentState {
 }
 
 // removeSegment unlinks a sealed segment that no row references.
-func (s *Store) removeSegment(state *segmentState) error {
-	space, err := s.cloneDurableSpace(state)
+func (r *reclaimer) removeSegment(state *segmentState) error {
+	s := r.store
+	space, err := r.cloneDurableSpace(state)
 	if err != nil {
 		return err
 	}
@@ -157,7 +194,8 @@ func (s *Store) removeSegment(state *segmentState) error {
 }
 
 // maintainIndex returns the space of deleted rows, and retries a flush that found the file system full.
-func (s *Store) maintainIndex() error {
+func (r *reclaimer) maintainIndex() error {
+	s := r.store
 	s.mutex.Lock()
 	isDue := s.maintenanceEdit != 0
 	isDurable := s.maintenanceEdit <= s.durableEditCount

@@ -10,38 +10,43 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
 // replayBatchLength is the number of replayed records that share one edit.
 const replayBatchLength = 4096
 
+// recovery is the work of Open, during which nothing else uses the store.
+type recovery struct{ store *Store }
+
 // recoverIndex opens the index and brings it up to date with the segments, all of which it seals. A lost or damaged
 // index is rebuilt by the same replay, starting from an empty one.
-func (s *Store) recoverIndex() error {
+func (c recovery) recoverIndex() error {
+	s := c.store
 	ids, err := s.files.List()
 	if err != nil {
 		return err
 	}
-	metadata, err := s.openIndex()
+	metadata, err := c.openIndex()
 	if err == nil && metadata.Header == nil && len(ids)+len(metadata.Segments) > 0 {
 		err = errcode.Corrupt.Errorf("the index is lost or incomplete")
 	}
 	if errors.Is(err, errcode.Corrupt) {
 		s.options.Logger.Warn("rebuilding the index from the segments", "segment_count", len(ids), "cause", err)
-		metadata, err = s.replaceIndex()
+		metadata, err = c.replaceIndex()
 	}
 	if err != nil {
 		return err
 	}
-	s.loadMetadata(metadata)
-	if err := s.loadSuspects(); err != nil {
+	c.loadMetadata(metadata)
+	if err := c.loadSuspects(); err != nil {
 		return err
 	}
-	if err := s.replaySegments(ids); err != nil {
+	if err := c.replaySegments(ids); err != nil {
 		return err
 	}
-	if err := s.markLostSegments(ids); err != nil {
+	if err := c.markLostSegments(ids); err != nil {
 		return err
 	}
 	if err := s.applyEdit(func(*edit) { s.isRebuilding, s.maintenanceEdit = false, s.editCount }); err != nil {
@@ -54,12 +59,15 @@ func (s *Store) recoverIndex() error {
 	return nil
 }
 
-func (s *Store) openIndex() (_ index.Metadata, err error) {
+func (c recovery) openIndex() (_ index.Metadata, err error) {
+	s := c.store
+	heapSize := GetHeapCacheSize(s.options.CacheSize)
 	s.index, err = index.Open(index.Options{
 		FS:           s.options.FS,
 		Directory:    s.options.getPath(indexDirectoryName),
 		Logger:       s.options.Logger,
-		CacheSize:    s.options.CacheSize - s.options.CacheSize/nodeCacheDivisor,
+		CacheSize:    heapSize - heapSize/nodeCacheDivisor,
+		ResidentSize: s.options.CacheSize - heapSize,
 		ReleaseSpace: s.ballast.release,
 	})
 	if err != nil {
@@ -69,7 +77,8 @@ func (s *Store) openIndex() (_ index.Metadata, err error) {
 }
 
 // replaceIndex deletes the index and opens an empty one.
-func (s *Store) replaceIndex() (index.Metadata, error) {
+func (c recovery) replaceIndex() (index.Metadata, error) {
+	s := c.store
 	if s.index != nil {
 		s.index.Close()
 		s.index = nil
@@ -77,13 +86,15 @@ func (s *Store) replaceIndex() (index.Metadata, error) {
 	if err := s.options.FS.RemoveAll(s.options.getPath(indexDirectoryName)); err != nil {
 		return index.Metadata{}, err
 	}
-	return s.openIndex()
+	return c.openIndex()
 }
 
-func (s *Store) loadMetadata(metadata index.Metadata) {
+func (c recovery) loadMetadata(metadata index.Metadata) {
+	s := c.store
 	s.isRebuilding = metadata.Header == nil
 	if !s.isRebuilding {
 		s.header = *metadata.Header
+		s.durableEra.Store(uint64(block.GetEra(s.header.Revision)))
 	}
 	for digest, state := range metadata.SweepStates {
 		s.sweepStates[digest] = &sharedSweepState{SweepState: state}
@@ -100,13 +111,14 @@ func (s *Store) loadMetadata(metadata index.Metadata) {
 		s.segments[id] = state
 		s.totals.usedBytes += state.UsedBytes
 		s.updateAllocatedBytes(state)
-		if isSparse(state.Space) || len(state.ListHolesToPunch()) > 0 {
+		if isSparse(state.Space) || len(state.ListHolesToPunch(0)) > 0 {
 			s.enqueueForReclaim(state)
 		}
 	}
 }
 
-func (s *Store) replaySegments(ids []segment.ID) error {
+func (c recovery) replaySegments(ids []segment.ID) error {
+	s := c.store
 	for _, id := range ids {
 		var err error
 		switch state := s.segments[id]; {
@@ -114,7 +126,7 @@ func (s *Store) replaySegments(ids []segment.ID) error {
 			// The crash undid the unlinking of an empty segment.
 			err = s.files.Remove(id)
 		case state == nil || !state.IsSealed:
-			err = s.replaySegment(id)
+			err = c.replaySegment(id)
 		}
 		if err != nil {
 			return fmt.Errorf("recover segment %d: %w", id, err)
@@ -124,7 +136,8 @@ func (s *Store) replaySegments(ids []segment.ID) error {
 }
 
 // replaySegment indexes the records beyond the part of a segment that the index accounts for, and seals the segment.
-func (s *Store) replaySegment(id segment.ID) error {
+func (c recovery) replaySegment(id segment.ID) error {
+	s := c.store
 	// After the crash of only the process, records that were never synced can still be read from the page cache.
 	fileLength, err := s.files.Sync(id)
 	if err != nil {
@@ -136,7 +149,7 @@ func (s *Store) replaySegment(id segment.ID) error {
 		}
 	}
 	state := s.segments[id]
-	records, hasLostRecord, err := s.scanTail(state, fileLength)
+	records, hasLostRecord, err := c.scanTail(state, fileLength)
 	if err != nil {
 		return err
 	}
@@ -147,16 +160,29 @@ func (s *Store) replaySegment(id segment.ID) error {
 		}
 	}
 	for batch := range slices.Chunk(records, replayBatchLength) {
-		if err := s.applyEdit(func(e *edit) { e.replayRecords(id, batch) }); err != nil {
+		if err := c.replayBatch(id, batch); err != nil {
 			return err
 		}
 	}
 	return s.applyEdit(func(e *edit) { e.sealSegment(state, fileLength) })
 }
 
-func (e *edit) replayRecords(id segment.ID, records []record.Record) {
+func (c recovery) replayBatch(id segment.ID, records []record.Record) error {
+	var keys []block.Key
+	for _, found := range records {
+		keys = append(keys, block.Key{Family: found.Family, ID: found.Pointer.ID})
+	}
+	rows, err := c.store.watchRows(keys)
+	if err != nil {
+		return err
+	}
+	defer rows.stopWatching()
+	return c.store.applyEdit(func(e *edit) { e.replayRecords(rows, id, records) })
+}
+
+func (e *edit) replayRecords(rows *rowCache, id segment.ID, records []record.Record) {
 	s := e.store
-	rows, request := s.newRowCache(), &writeRequest{kind: writeReplay}
+	request := &writeRequest{kind: writeReplay}
 	for _, found := range records {
 		if partition := found.Pointer.ID.Partition; s.replicas[partition] == nil {
 			if !s.isRebuilding {
@@ -166,8 +192,7 @@ func (e *edit) replayRecords(id segment.ID, records []record.Record) {
 			e.addReplica(partition, frontier.SweepState{})
 		}
 		replayed := Block{Family: found.Family, Pointer: found.Pointer}
-		// A failed lookup makes the edit fail.
-		if row, _ := rows.getRow(replayed.Key()); found.IsDamaged && row.Status == index.Present {
+		if found.IsDamaged && rows.getRow(replayed.Key()).Status == index.Present {
 			continue
 		}
 		location := index.Location{Segment: id, Offset: found.Offset, Padding: found.Padding, IsChunked: found.IsChunked}
@@ -186,7 +211,8 @@ func (e *edit) resetSweepStates() {
 }
 
 // markLostSegments turns the rows of the segments whose files are not among the sorted ids into suspects.
-func (s *Store) markLostSegments(ids []segment.ID) error {
+func (c recovery) markLostSegments(ids []segment.ID) error {
+	s := c.store
 	lost := map[segment.ID]bool{}
 	for id, state := range s.segments {
 		if _, exists := slices.BinarySearch(ids, id); !exists {
@@ -199,13 +225,8 @@ func (s *Store) markLostSegments(ids []segment.ID) error {
 		}
 	})
 	maps.DeleteFunc(lost, func(_ segment.ID, hasRows bool) bool { return !hasRows })
-	if err != nil || len(lost) == 0 {
-		return err
+	if err == nil {
+		_, err = s.verifySegments(lost)
 	}
-	keys, err := s.findKeysInSegments(lost)
-	if err != nil {
-		return err
-	}
-	_, err = s.verifyBlocks(keys)
 	return err
 }

@@ -46,18 +46,16 @@ func (s *Store) Scrub(partition block.PartitionID, after block.Key, byteLimit in
 	return result, err
 }
 
-// GetScrubPosition returns the key that RecordScrubPosition last received.
-func (s *Store) GetScrubPosition() block.Key {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.header.ScrubPosition
-}
-
-// RecordScrubPosition keeps a key across restarts. It becomes durable with the next sweep, or with Close.
-func (s *Store) RecordScrubPosition(position block.Key) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.header.ScrubPosition = position
+// verifySegments is verifyBlocks for the rows that reference one of segments.
+func (s *Store) verifySegments(segments map[segment.ID]bool) (corruptCount int64, err error) {
+	if len(segments) == 0 {
+		return 0, nil
+	}
+	keys, err := s.findKeysInSegments(segments)
+	if err != nil {
+		return 0, err
+	}
+	return s.verifyBlocks(keys)
 }
 
 // verifyBlocks reads the blocks with keys that the store still holds, and counts those that are unreadable.

@@ -40,8 +40,18 @@ const (
 	segmentDirectoryName = "segments"
 )
 
-// DefaultCacheSize is the default of Options.CacheSize.
-const DefaultCacheSize = 32 << 20
+const (
+	// defaultCacheSize holds the index of a full 16 TiB disk of 4 MiB blocks. A smaller index takes only its own size.
+	defaultCacheSize  = 312 << 20
+	baseHeapCacheSize = 32 << 20
+)
+
+// GetHeapCacheSize returns the part of Options.CacheSize that caches rows, index blocks and tree nodes. The rest holds
+// the index's files, outside the Go heap.
+func GetHeapCacheSize(cacheSize int64) int64 {
+	cacheSize = cmp.Or(cacheSize, defaultCacheSize)
+	return max(min(cacheSize, baseHeapCacheSize), cacheSize/10)
+}
 
 // Options configures Open.
 type Options struct {
@@ -50,7 +60,7 @@ type Options struct {
 	ClusterID string
 	// Capacity limits the allocated bytes. 0 means the size of the file system.
 	Capacity int64
-	// CacheSize is the memory for the index and tree nodes. 0 selects DefaultCacheSize. The kernel caches data blocks.
+	// CacheSize is the memory for the index and tree nodes. 0 selects a default. The kernel caches data blocks.
 	CacheSize int64
 	// Random draws the store ID and the boot ID.
 	Random rand.Source
@@ -76,14 +86,17 @@ type Store struct {
 	ballast       ballast
 	counters      counters
 
+	smallBlockLength atomic.Int64
+	// durableEra is the era of the highest revision that is known to be durable.
+	durableEra atomic.Uint64
+
 	lookups, reads, writes, flushes stallDetector
 
 	// lifetime is held for reading by every operation, so that Close waits for them.
 	lifetime sync.RWMutex
 	isClosed bool
 
-	// reclaimMutex serializes Reclaim.
-	reclaimMutex sync.Mutex
+	reclaimer reclaimer
 	// maintenanceMutex serializes the operations that create, sweep, extend or drop a whole replica.
 	maintenanceMutex sync.Mutex
 
@@ -100,6 +113,7 @@ type Store struct {
 	isRebuilding    bool
 	lastIncarnation uint64
 	totals          totals
+	rowCaches       map[*rowCache]struct{}
 	// scan is the maintenance scan in progress, if any.
 	scan *partitionScan
 	// reclaimQueue holds the segments that have new dead extents.
@@ -122,19 +136,21 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	options.Logger = options.Logger.With("directory", options.Directory)
-	options.CacheSize = cmp.Or(options.CacheSize, DefaultCacheSize)
+	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
+	nodeCacheSize := GetHeapCacheSize(options.CacheSize) / nodeCacheDivisor
 	s := &Store{
 		options:     options,
 		bootID:      drawNonZero(options.Random),
 		files:       segment.NewDirectory(options.FS, options.getPath(segmentDirectoryName)),
-		nodes:       nodeCache{entries: lru.New[index.Row, []byte](options.CacheSize/nodeCacheDivisor, nil)},
+		nodes:       nodeCache{entries: lru.New[index.Row, []byte](nodeCacheSize, nil)},
 		queue:       diskqueue.New(cmp.Or(options.Scheduler, sched.System)),
+		rowCaches:   map[*rowCache]struct{}{},
 		roles:       map[block.PartitionID]role{},
 		replicas:    map[block.PartitionID]*replica{},
 		sweepStates: map[block.Digest]*sharedSweepState{},
 		segments:    map[segment.ID]*segmentState{},
 	}
-	s.lastIncarnation = s.bootID
+	s.lastIncarnation, s.log.store, s.reclaimer.store = s.bootID, s, s
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, errors.Join(err, s.releaseResources()))
 	}
@@ -152,7 +168,7 @@ func (s *Store) open() (err error) {
 		return err
 	}
 	s.ballast = ballast{fs: s.options.FS, path: s.options.getPath(ballastFileName), size: s.limits.slack}
-	if err := s.recoverIndex(); err != nil {
+	if err := (recovery{s}).recoverIndex(); err != nil {
 		return err
 	}
 	s.restoreBallast()
@@ -186,9 +202,7 @@ func (s *Store) Close() error {
 func (s *Store) releaseResources() error {
 	var errs []error
 	s.files.Close()
-	if s.log.writer != nil {
-		errs = append(errs, s.log.writer.Close())
-	}
+	errs = append(errs, s.log.close())
 	if s.index != nil {
 		errs = append(errs, s.index.Close())
 	}
@@ -222,28 +236,6 @@ func (s *Store) runOperation(operation func() error) error {
 		}
 	}
 	return errcode.Unavailable.Errorf("store %s is offline: %s", s.options.Directory, s.index.Err().Error())
-}
-
-// GetRevision returns the highest catalog revision that was recorded.
-func (s *Store) GetRevision() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.header.Revision
-}
-
-// RecordRevision raises the highest catalog revision seen. It becomes durable with the next sweep or drop.
-func (s *Store) RecordRevision(revision uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.header.Revision = max(s.header.Revision, revision)
-}
-
-// SyncRevision makes the recorded revision durable.
-func (s *Store) SyncRevision() error { return s.runMaintenance(s.storeRevision) }
-
-func (s *Store) storeRevision() error {
-	// Every edit, also an empty one, stores the newest revision.
-	return errors.Join(s.applyEdit(func(*edit) {}), s.flushIndex())
 }
 
 // Flush makes all earlier sweeps durable.

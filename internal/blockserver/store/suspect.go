@@ -22,11 +22,14 @@ func (s *Store) isSuspect(key block.Key) bool {
 
 // recordRead records whether a read of row has failed. It reports whether row is still the row of key.
 func (s *Store) recordRead(key block.Key, row index.Row, readErr error) (isCurrent bool, err error) {
+	rows, err := s.watchRows([]block.Key{key})
+	if err != nil {
+		return false, err
+	}
+	defer rows.stopWatching()
 	hasChanged := false
 	err = s.applyEdit(func(e *edit) {
-		// A failed lookup takes the store offline, which applyEdit reports.
-		current, _ := s.index.GetRow(key)
-		isCurrent = current == row
+		isCurrent = rows.getRow(key) == row
 		if hasChanged = isCurrent && e.setSuspect(key, row, readErr != nil); hasChanged {
 			s.lastSuspectEdit = s.editCount
 		}
@@ -62,7 +65,8 @@ func (e *edit) setSuspect(key block.Key, row index.Row, isSuspect bool) bool {
 	return true
 }
 
-func (s *Store) loadSuspects() error {
+func (c recovery) loadSuspects() error {
+	s := c.store
 	suspects, err := s.index.LoadSuspects()
 	if err != nil {
 		return err

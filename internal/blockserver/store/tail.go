@@ -15,16 +15,16 @@ var zeroPage [segment.PageSize]byte
 //
 // Holes are punched only below the durable Length, so except in a rebuild, a gap between these records is not a hole.
 // A gap or a damaged record is a torn write, unless a later record was written when it was already durable.
-func (s *Store) scanTail(
+func (c recovery) scanTail(
 	state *segmentState, fileLength int64,
 ) (records []record.Record, hasLostRecord bool, err error) {
-	records, err = s.scanWithRetry(state.id, segment.Extent{Start: state.Length, End: fileLength})
+	records, err = c.scanWithRetry(state.id, segment.Extent{Start: state.Length, End: fileLength})
 	if err != nil || len(records) == 0 {
 		return nil, false, err
 	}
 	firstGap, durableLength := state.Length, records[len(records)-1].DurableLength
 	records = slices.DeleteFunc(records, func(found record.Record) bool {
-		return found.IsDamaged && !s.isRebuilding && found.Offset >= durableLength
+		return found.IsDamaged && !c.store.isRebuilding && found.Offset >= durableLength
 	})
 	for _, found := range records {
 		if found.Offset == firstGap && !found.IsDamaged {
@@ -35,8 +35,8 @@ func (s *Store) scanTail(
 }
 
 // scanWithRetry reads the gaps between the intact records a second time, because a mismatch may be transient.
-func (s *Store) scanWithRetry(id segment.ID, extent segment.Extent) (records []record.Record, err error) {
-	firstPass, err := s.scanExtent(id, extent)
+func (c recovery) scanWithRetry(id segment.ID, extent segment.Extent) (records []record.Record, err error) {
+	firstPass, err := c.scanExtent(id, extent)
 	if err != nil {
 		return nil, err
 	}
@@ -47,8 +47,8 @@ func (s *Store) scanWithRetry(id segment.ID, extent segment.Extent) (records []r
 			continue
 		}
 		if gap := (segment.Extent{Start: gapStart, End: found.Offset}); gap.Length() > 0 {
-			s.files.EvictCached(id, gap)
-			secondPass, err := s.scanExtent(id, gap)
+			c.store.files.EvictCached(id, gap)
+			secondPass, err := c.scanExtent(id, gap)
 			if err != nil {
 				return nil, err
 			}
@@ -60,7 +60,8 @@ func (s *Store) scanWithRetry(id segment.ID, extent segment.Extent) (records []r
 }
 
 // scanExtent returns the records with an intact header, other than those that a rebuild finds partly deallocated.
-func (s *Store) scanExtent(id segment.ID, extent segment.Extent) (records []record.Record, err error) {
+func (c recovery) scanExtent(id segment.ID, extent segment.Extent) (records []record.Record, err error) {
+	s := c.store
 	err = s.files.Read(id, func(file io.ReaderAt) error {
 		for found, err := range record.ScanWithDamaged(file, s.getPosition(id, extent.Start), extent.End) {
 			if err != nil {

@@ -7,13 +7,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 func (w *Worker) handleReadNodes(
-	_ context.Context, request *protocol.ReadNodesRequest, _ []byte,
+	ctx context.Context, request *protocol.ReadNodesRequest, _ []byte,
 ) (*protocol.ReadNodesResponse, *buffer.Buffer, error) {
 	pointers := make([]block.Pointer, len(request.Nodes))
 	totalLength := 0
@@ -32,21 +33,29 @@ func (w *Worker) handleReadNodes(
 	payload := buffer.Get(totalLength)
 	payload.Bytes = payload.Bytes[:0]
 	for index, node := range request.Nodes {
-		if err := w.appendNode(payload, block.StoreID(node.Store), block.FamilyID(node.Family), pointers[index]); err != nil {
+		err := w.appendNode(ctx, payload, block.StoreID(node.Store), block.FamilyID(node.Family), pointers[index])
+		if err != nil {
 			response.Errors[uint32(index)] = protocol.EncodeError(err)
 		}
 	}
-	return response, payload, nil
+	return response, payload, ctx.Err()
+}
+
+func readNode(ctx context.Context, source *store.Store, selection block.Selection) (*buffer.Buffer, error) {
+	if node := source.GetCachedNode(selection); node != nil {
+		return buffer.Wrap(node), nil
+	}
+	return source.Read(ctx, store.ReadRequest{Selection: selection, Class: diskqueue.Background, User: "mark"})
 }
 
 func (w *Worker) appendNode(
-	payload *buffer.Buffer, storeID block.StoreID, family block.FamilyID, pointer block.Pointer,
+	ctx context.Context, payload *buffer.Buffer, storeID block.StoreID, family block.FamilyID, pointer block.Pointer,
 ) error {
 	index := slices.IndexFunc(w.options.Stores, func(localStore *store.Store) bool { return localStore.ID() == storeID })
 	if index < 0 {
 		return errcode.StaleRoute.Errorf("%s has no store=%016x", w.options.Address, uint64(storeID))
 	}
-	content, err := w.options.Stores[index].Get(family, pointer)
+	content, err := readNode(ctx, w.options.Stores[index], block.SelectBlock(family, pointer))
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -27,6 +28,8 @@ const (
 	// corruptionMarker is the file that makes Open refuse an index in which an earlier process found damage.
 	corruptionMarker = "CORRUPT"
 	memTableSize     = 4 << 20
+	// tableSize keeps the loading of a table as short as the read of one block.
+	tableSize = 4 << 20
 	// The row cache gets 1/rowCacheDivisor of the cache size, and Pebble the rest.
 	rowCacheDivisor = 4
 	// compactionSlack is the size below which the index is never compacted only to save space.
@@ -40,6 +43,8 @@ type Options struct {
 	Logger    *slog.Logger
 	// CacheSize is the memory for caching the index.
 	CacheSize int64
+	// ResidentSize is the memory for whole table files.
+	ResidentSize int64
 	// ReleaseSpace is called when the file system is full, before the write is retried.
 	ReleaseSpace func()
 }
@@ -56,6 +61,7 @@ func Open(options Options) (*Index, error) {
 	if _, err := options.FS.Stat(options.FS.PathJoin(options.Directory, corruptionMarker)); err == nil {
 		return nil, errcode.Corrupt.Errorf("index %s was found damaged while in use", options.Directory)
 	}
+	options.FS = newResidentFS(options.FS, options.ResidentSize)
 	rowCacheSize := options.CacheSize / rowCacheDivisor
 	x := &Index{guard: newGuardedFS(options), cache: newRowCache(rowCacheSize)}
 	var err error
@@ -92,6 +98,12 @@ func (x *Index) buildPebbleOptions(cacheSize int64) *pebble.Options {
 			BackgroundError: func(err error) { x.guard.options.Logger.Debug("index background error", "error", err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { _ = x.reportCorruption(info.Details) },
 		},
+	}
+	// The default read-ahead opens a table a second time, which would load a second copy.
+	options.Local.ReadaheadConfig = objstorageprovider.NewReadaheadConfig()
+	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
+	for level := range options.TargetFileSizes {
+		options.TargetFileSizes[level] = tableSize
 	}
 	options.Experimental.FileCacheShards = 1
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

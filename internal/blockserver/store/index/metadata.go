@@ -30,7 +30,7 @@ type Header struct {
 	Revision uint64
 	// HighestTransaction is at least the transaction of every row.
 	HighestTransaction block.TransactionID
-	// ScrubPosition is the key after which periodic scrubbing continues.
+	// ScrubPosition holds the position of periodic scrubbing in its Family. v0.1.0 uses the whole key.
 	ScrubPosition block.Key
 }
 

@@ -28,13 +28,13 @@ func TestSpaceMatchesBitmap(t *testing.T) {
 			space.MarkDead(records[position])
 			clear(isLive[records[position].Start:records[position].End])
 			if random.IntN(3) == 0 {
-				for _, hole := range punching.ListHolesToPunch() {
+				for _, hole := range punching.ListHolesToPunch(0) {
 					require.Equal(t, -1, bytes.IndexByte(isLive[hole.Start:hole.End], 1))
 					for offset := hole.Start; offset < hole.End; offset += PageSize {
 						punchedPages[offset] = true
 					}
 				}
-				space.MarkPunched(punching)
+				space.MarkPunched(punching, 0)
 				punching = space.Clone()
 			}
 			listed := make([]byte, space.Length)

@@ -78,11 +78,12 @@ func (s *Space) MarkDead(extents ...Extent) {
 	s.Dead = merged
 }
 
-// ListHolesToPunch returns the whole pages of each dead extent that still has an allocated one.
-func (s *Space) ListHolesToPunch() []Extent {
+// ListHolesToPunch returns the whole pages of each dead extent that still has an allocated one, if they
+// span at least minLength bytes.
+func (s *Space) ListHolesToPunch(minLength int64) []Extent {
 	var holes []Extent
 	for _, dead := range s.Dead {
-		if hole := dead.trimToPages(); hole.Length() > dead.PunchedBytes {
+		if hole := dead.trimToPages(); hole.Length() > dead.PunchedBytes && hole.Length() >= minLength {
 			holes = append(holes, hole)
 		}
 	}
@@ -91,9 +92,11 @@ func (s *Space) ListHolesToPunch() []Extent {
 
 // MarkPunched records that the holes which previous listed have been punched. previous is an earlier Clone of s, and no
 // other holes were punched since.
-func (s *Space) MarkPunched(previous Space) {
+func (s *Space) MarkPunched(previous Space, minLength int64) {
 	for _, dead := range previous.Dead {
-		s.Dead[s.findDead(dead.End)].PunchedBytes += max(dead.trimToPages().Length()-dead.PunchedBytes, 0)
+		if length := dead.trimToPages().Length(); length >= minLength {
+			s.Dead[s.findDead(dead.End)].PunchedBytes += max(length-dead.PunchedBytes, 0)
+		}
 	}
 }
 

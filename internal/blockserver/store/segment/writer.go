@@ -11,15 +11,17 @@ import (
 // maxWriteSize bounds the staging buffer. It lets a 4 MiB block and its tree nodes go out in one write.
 const maxWriteSize = 4<<20 + 128<<10
 
-// Writer appends whole pages to a new segment. No page is written twice, so a torn write cannot damage earlier ones.
+// Writer appends whole pages to a new segment. It never rewrites a record's page, so a torn write damages no other.
 type Writer struct {
 	directory      *Directory
 	file           vfs.File
 	isEntryDurable bool
 	isDirect       bool
+	// appendedLength is at most fileLength. Both include the writes that failed.
+	appendedLength, fileLength int64
 }
 
-// Create creates an empty segment. Only one Writer of a Directory may be in use at a time.
+// Create creates an empty segment. Calls to the Writers of one Directory must not overlap.
 func (d *Directory) Create(id ID) (*Writer, error) {
 	file, err := d.fs.Create(d.getPath(id), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -39,6 +41,8 @@ func (w *Writer) Append(parts [][]byte, isDirect bool) error {
 	for _, part := range parts {
 		length += int64(len(part))
 	}
+	w.appendedLength += RoundUp(length)
+	w.fileLength = max(w.fileLength, w.appendedLength)
 	staging, filled := w.directory.getStagingBuffer(length), 0
 	for _, part := range parts {
 		for len(part) > 0 {
@@ -57,6 +61,22 @@ func (w *Writer) Append(parts [][]byte, isDirect bool) error {
 	_, err := w.file.Write(staging)
 	return err
 }
+
+// FillAheadIfGrown writes up to length zeros for later appends to overwrite, unless some are left.
+func (w *Writer) FillAheadIfGrown(length int64) error {
+	if w.appendedLength < w.fileLength || length <= 0 {
+		return nil
+	}
+	length = min(RoundUp(length), maxWriteSize)
+	zeros := w.directory.getStagingBuffer(length)[:length]
+	clear(zeros)
+	w.fileLength += length
+	_, err := w.file.WriteAt(zeros, w.appendedLength)
+	return err
+}
+
+// GetFileLength returns an upper bound on the length of the file.
+func (w *Writer) GetFileLength() int64 { return w.fileLength }
 
 // getStagingBuffer returns whole pages at a page-aligned address, as direct I/O requires. They hold length bytes, or
 // maxWriteSize if that is less.

@@ -2,6 +2,7 @@ package blocklayer
 
 import (
 	"bytes"
+	"context"
 	"math"
 	"slices"
 
@@ -11,7 +12,7 @@ import (
 
 // ReadBlock returns a copy of a block, or nil if the server does not hold it.
 func (s *Server) ReadBlock(key block.Key) []byte {
-	_, content, err := s.Store.ReadBlock(key)
+	_, content, err := s.Store.ReadBlock(context.Background(), key)
 	if err != nil {
 		return nil
 	}
