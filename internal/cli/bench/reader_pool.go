@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -23,13 +24,28 @@ type readerPool struct {
 type openVersion struct {
 	reader  *cowstore.Reader
 	content synthetic.Content
-	// inUse is read-locked during each read, and locked for good when the reader is closed.
-	inUse sync.RWMutex
+	// referenceCount counts the pool and the reads in progress. The last reference closes the reader.
+	referenceCount atomic.Int64
+}
+
+// addReference fails if the reader is closed.
+func (v *openVersion) addReference() bool {
+	for {
+		if count := v.referenceCount.Load(); count == 0 || v.referenceCount.CompareAndSwap(count, count+1) {
+			return count > 0
+		}
+	}
+}
+
+func (v *openVersion) releaseReference() {
+	if v.referenceCount.Add(-1) == 0 {
+		_ = v.reader.Close()
+	}
 }
 
 // acquireVersion returns an open version of source with inUse read-locked.
 func (p *readerPool) acquireVersion(ctx context.Context, source *trackedFile) (*openVersion, error) {
-	if pooled, ok := p.versions.Load(source); ok && pooled.(*openVersion).inUse.TryRLock() {
+	if pooled, ok := p.versions.Load(source); ok && pooled.(*openVersion).addReference() {
 		return pooled.(*openVersion), nil
 	}
 	acknowledged := source.getAcknowledgedVersion()
@@ -48,12 +64,11 @@ func (p *readerPool) acquireVersion(ctx context.Context, source *trackedFile) (*
 		return nil, err
 	}
 	opened := &openVersion{reader: reader, content: content}
-	opened.inUse.RLock()
+	opened.referenceCount.Store(2)
 	p.versions.Store(source, opened)
 	time.AfterFunc(renderDuration, func() {
 		p.versions.CompareAndDelete(source, opened)
-		opened.inUse.Lock()
-		_ = reader.Close()
+		opened.releaseReference()
 	})
 	return opened, nil
 }

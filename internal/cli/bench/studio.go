@@ -49,7 +49,7 @@ func (s *studio) readBlock(ctx context.Context, worker *load.Worker) (int64, err
 		if err != nil {
 			return 0, err
 		}
-		defer opened.inUse.RUnlock()
+		defer opened.releaseReference()
 		return verifyBlock(opened.reader, opened.content, s.pickBlockOffset(worker, opened.reader.Size()), s.blockSize)
 	})
 }

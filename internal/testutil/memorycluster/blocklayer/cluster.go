@@ -36,6 +36,8 @@ type Options struct {
 	CatalogTimeout time.Duration
 	// HasHardDisks opens each store on a diskmodel.Disk.
 	HasHardDisks bool
+	// Directory, if set, holds the stores in place of Server.Disk, whose holes take memory.
+	Directory string
 	// NewServer wraps blockserver.New.
 	NewServer func(blockserver.Options) *blockserver.Server
 	// RunServer is the background work of each block server.

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -112,13 +113,17 @@ func (s *Server) openStore() {
 		return
 	}
 	var fileSystem vfs.FS = s.Disk
+	directory := StoreDirectory
+	if parent := s.cluster.options.Directory; parent != "" {
+		fileSystem, directory = vfs.Default, filepath.Join(parent, s.Address)
+	}
 	if s.cluster.options.HasHardDisks {
-		s.HardDisk = diskmodel.New(s.Disk)
+		s.HardDisk = diskmodel.New(fileSystem)
 		fileSystem = s.HardDisk
 	}
 	var err error
 	s.Store, err = store.Open(store.Options{
-		FS: fileSystem, Directory: StoreDirectory, ClusterID: "test", Capacity: s.Capacity, Random: s.random,
+		FS: fileSystem, Directory: directory, ClusterID: "test", Capacity: s.Capacity, Random: s.random,
 		Scheduler: s.cluster.Scheduler,
 	})
 	PanicOnError(err)

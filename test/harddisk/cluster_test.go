@@ -1,0 +1,105 @@
+// Package harddisk_test loads the hard disk cluster in virtual time: six block servers with one modelled disk each, on
+// a network without delay.
+package harddisk_test
+
+import (
+	"context"
+	"math"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskmodel"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access/accesstest"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
+)
+
+const serverCount = 6
+
+type cluster struct {
+	*memorycluster.Cluster
+	t *testing.T
+}
+
+// runCluster calls test with a cluster that reclaims garbage within 30 seconds.
+func runCluster(t *testing.T, assignments []string, test func(*testing.T, *cluster)) {
+	initial, err := settings.New(append([]string{
+		"epoch_interval=500ms", "lease_ttl=5s", "retention=2s", "grace_period=2s", "cycle_interval=2s",
+	}, assignments...))
+	require.NoError(t, err)
+	directory := t.TempDir()
+	synctest.Test(t, func(t *testing.T) {
+		c := &cluster{t: t, Cluster: memorycluster.New(memorycluster.Options{
+			Settings: initial, UsesPlacement: true,
+			Blocks: blocklayer.Options{
+				HasHardDisks: true, Directory: directory,
+				RunServer: func(ctx context.Context, server *blockserver.Server) { server.Run(ctx) },
+			},
+		})}
+		defer c.Close()
+		for range serverCount {
+			c.AddServer(nil, 1<<40).Start()
+		}
+		time.Sleep(time.Minute) // Placement creates the partitions.
+		test(t, c)
+	})
+}
+
+// runStudio offers rate publishes per second, and the proportional reads, from startTime.
+func (c *cluster) runStudio(user string, rate float64, startTime time.Time, options ...cowstore.Option) load.Report {
+	peer, err := accesstest.AddWriter(c.Leader.Database, user)
+	assert.NoError(c.t, err)
+	options = append(options, cowstore.WithRuntime(c.Scheduler, c.NewCaller(peer)), cowstore.WithCacheSize(0))
+	report, err := bench.Run(c.t.Context(), bench.Options{
+		Options:  load.Options{Duration: *duration, Rate: rate, Concurrency: 1, Seed: *seed},
+		Workload: "studio", FileSize: *fileMiB << 20, ClientCount: 32, StartTime: startTime, OnLoadStarted: func() {},
+		Dial: func(ctx context.Context) (*cowstore.Client, error) {
+			return cowstore.Dial(ctx, cowstore.Config{Catalogs: []string{blocklayer.CatalogAddress}}, options...)
+		},
+	})
+	assert.NoError(c.t, err)
+	assert.Zero(c.t, report.MismatchCount)
+	c.t.Logf("%s: publishes/s=%.2f p50/p99_ms=%.0f/%.0f reads/s=%.1f p50/p99_ms=%.0f/%.0f errors=%d %q", user,
+		report.PublishesPerSecond, report.PublishP50Milliseconds, report.PublishP99Milliseconds, report.ReadsPerSecond,
+		report.ReadP50Milliseconds, report.ReadP99Milliseconds, report.ErrorCount, report.ErrorSamples)
+	return report
+}
+
+// sumDiskSeconds returns the time that the disks have spent on each activity.
+func (c *cluster) sumDiskSeconds() map[string]float64 {
+	seconds := map[string]float64{}
+	for _, server := range c.Servers {
+		disk, work := server.HardDisk.GetStatistics(), server.Store.Statistics()
+		seconds["busy"] += disk.BusyTime.Seconds()
+		seconds["seeks"] += float64(disk.SeekCount) * diskmodel.SeekTime.Seconds()
+		seconds["read_transfer"] += float64(work.ReadBytes) / diskmodel.BytesPerSecond
+		seconds["put_transfer"] += float64(work.PutBytes) / diskmodel.BytesPerSecond
+		seconds["compaction_transfer"] += 2 * float64(work.CompactedBytes) / diskmodel.BytesPerSecond
+		for class, statistics := range server.Store.GetQueue().GetStatistics() {
+			seconds["class_"+diskqueue.Class(class).String()] += statistics.BusyTime.Seconds()
+		}
+	}
+	return seconds
+}
+
+// logUtilization logs the use of the disks during the load that begins at startTime.
+func (c *cluster) logUtilization(startTime time.Time) {
+	time.Sleep(time.Until(startTime))
+	before := c.sumDiskSeconds()
+	time.Sleep(*duration)
+	percentages := map[string]int{}
+	for activity, seconds := range c.sumDiskSeconds() {
+		percentages[activity] = int(math.Round(100 * (seconds - before[activity]) / duration.Seconds() / serverCount))
+	}
+	c.t.Log("percent of disk time:", percentages)
+}
