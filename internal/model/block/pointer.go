@@ -109,6 +109,12 @@ func (p Pointer) Encode() []byte {
 	return p.Append(make([]byte, 0, PointerSize))
 }
 
+// IsValidPointer reports whether the first PointerSize bytes of input encode a pointer to a block.
+func IsValidPointer(input []byte) bool {
+	length := binary.LittleEndian.Uint32(input[16:])
+	return binary.LittleEndian.Uint64(input) != 0 && length > 0 && length <= MaxSize
+}
+
 // DecodePointer is the inverse of Encode, for untrusted input.
 func DecodePointer(field []byte) (Pointer, error) {
 	if len(field) == 0 {
@@ -118,7 +124,7 @@ func DecodePointer(field []byte) (Pointer, error) {
 		return Pointer{}, errcode.InvalidArgument.Errorf("block pointer has %d bytes, expected %d", len(field), PointerSize)
 	}
 	pointer := ReadPointer(field)
-	if pointer.IsHole() || pointer.Length == 0 || pointer.Length > MaxSize {
+	if !IsValidPointer(field) {
 		return Pointer{}, errcode.InvalidArgument.Errorf("block pointer with id=%s length=%d is invalid",
 			pointer.ID, pointer.Length)
 	}

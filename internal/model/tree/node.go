@@ -56,10 +56,9 @@ func (n Node) checkSlots() (err error) {
 	for slot := range count {
 		field := n.getField(slot)
 		switch first, sliceCount := locateSlices(field); {
+		case block.IsValidPointer(field) || slot < count-1 && isHoleField(field):
 		case sliceCount == 0:
-			if slot == count-1 || !isHoleField(field) {
-				_, err = block.DecodePointer(field)
-			}
+			_, err = block.DecodePointer(field)
 		case first != usedCount || sliceCount > MaxSlotSlices || (first+sliceCount)*SliceSize > sliceBytes:
 			err = errcode.Corrupt.Errorf("first_slice=%d slice_count=%d is invalid", first, sliceCount)
 		default:
@@ -112,13 +111,16 @@ func (n Node) Slot(slot int) Slot {
 // VisitBlocks calls visit with the pointer in slot, which may be a hole, or else once for each distinct block of the
 // slot's slices. The pointer of such a block has only its ID.
 func (n Node) VisitBlocks(slot int, visit func(slot int, pointer block.Pointer)) {
-	encoded := n.getSlices(slot)
-	if len(encoded) == 0 {
+	if n.HasSlices() && len(n.getSlices(slot)) > 0 {
+		n.visitSlicedBlocks(slot, visit)
+	} else {
 		visit(slot, n.getPointer(slot))
-		return
 	}
+}
+
+func (n Node) visitSlicedBlocks(slot int, visit func(slot int, pointer block.Pointer)) {
 	visited := make([]block.ID, 0, 8)
-	for ; len(encoded) > 0; encoded = encoded[SliceSize:] {
+	for encoded := n.getSlices(slot); len(encoded) > 0; encoded = encoded[SliceSize:] {
 		if id := block.ReadID(encoded); !slices.Contains(visited, id) {
 			visited = append(visited, id)
 			visit(slot, block.Pointer{ID: id})
@@ -131,7 +133,7 @@ func (n Node) HasSameSlot(other Node, slot int) bool {
 	if slot >= n.Len() || slot >= other.Len() {
 		return n.Slot(slot).Equal(other.Slot(slot))
 	}
-	if _, sliceCount := locateSlices(n.getField(slot)); sliceCount == 0 {
+	if !n.HasSlices() || len(n.getSlices(slot)) == 0 {
 		return bytes.Equal(n.getField(slot), other.getField(slot))
 	}
 	return bytes.Equal(n.getSlices(slot), other.getSlices(slot)) && n.getChecksum(slot) == other.getChecksum(slot)
