@@ -39,7 +39,8 @@ func prefetchRenewal(reader state.Reader, command *catalogpb.RenewLease) {
 	request := command.Request
 	loadLease(reader, block.LeaseID(request.Lease))
 	heldPins := pins.Get(reader, state.NewKey(request.Lease)).GetVersions()
-	for _, version := range slices.Concat(heldPins, request.PinnedVersions) {
+	requestedPins := sortPins(request)
+	for _, version := range slices.Concat(subtractSorted(heldPins, requestedPins), subtractSorted(requestedPins, heldPins)) {
 		versions.Has(reader, state.NewKey(version))
 	}
 }

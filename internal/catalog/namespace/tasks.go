@@ -134,7 +134,7 @@ func queueDirectoryPurge(tx *state.Tx, deletedEpoch, inode uint64) {
 func purgeVersion(tx *state.Tx, version uint64) {
 	key := state.NewKey(version)
 	row := versions.Get(tx, key)
-	if row.PinCount > 0 {
+	if isPinned(tx, version, row) {
 		row.PurgeDeferred = true
 		versions.Put(tx, key, row)
 		return

@@ -28,7 +28,7 @@ func (d *Database) SimulateCommand(level feature.Level, apply func(*Tx)) {
 	snapshot := d.machine.storage.acquireView()
 	defer snapshot.release()
 	snapshot.private = newWriteBuffer(0, expectedSize)
-	apply(&Tx{view: snapshot, level: level, output: snapshot.private})
+	apply(&Tx{view: snapshot, level: level, output: snapshot.private, references: map[byte]referenceCounts{}})
 }
 
 // RaiseLevel sets the cluster's feature level, unless it is higher already.

@@ -94,6 +94,7 @@ func Open(options Options) (*Machine, error) {
 		directory:   options.Directory,
 		handlers:    map[uint8]func(*Tx, []byte) result{},
 		storage:     newStorage(db, int(options.CacheSize/32), int(options.CacheSize/2)),
+		tx:          Tx{references: map[byte]referenceCounts{}},
 		flushErrors: flushErrors,
 		damage:      sched.NewSignal(),
 		prefetcher:  startPrefetcher(),

@@ -84,6 +84,7 @@ func (m *Machine) InstallSnapshot() error {
 	}
 	paths := m.stagedFiles
 	m.stagedFiles = nil
+	clear(m.tx.references)
 	defer m.adjustPrefetch()
 	return m.ingestFiles(paths)
 }

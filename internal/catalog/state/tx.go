@@ -13,10 +13,20 @@ type Tx struct {
 	// level is the feature level at the start of the command.
 	level  feature.Level
 	output *writeBuffer
-	// undoLog has the command's writes.
-	undoLog []*write
+	// undoLog has the command's changes.
+	undoLog []undoRecord
+	// references has the ReferenceIndex counts that are in use, by table prefix.
+	references map[byte]referenceCounts
 	// encoded is reused for the value of each write.
 	encoded []byte
+}
+
+// undoRecord has either a write, or the change of one reference count.
+type undoRecord struct {
+	write      *write
+	counts     referenceCounts
+	number     uint64
+	difference int32
 }
 
 func (t *Tx) beginCommand(revision uint64) {
@@ -29,14 +39,18 @@ func (t *Tx) Revision() uint64 { return t.revision }
 
 // Try runs change and rolls its writes back if it returns an error. Calls may nest.
 func (t *Tx) Try(change func() error) error {
-	writeCount := len(t.undoLog)
+	recordCount := len(t.undoLog)
 	err := change()
 	if err != nil {
-		for _, undone := range slices.Backward(t.undoLog[writeCount:]) {
-			t.output.removeWrite(undone)
+		for _, undone := range slices.Backward(t.undoLog[recordCount:]) {
+			if undone.write != nil {
+				t.output.removeWrite(undone.write)
+			} else {
+				undone.counts.add(undone.number, -undone.difference)
+			}
 		}
 		t.changeCount++
-		t.undoLog = slices.Delete(t.undoLog, writeCount, len(t.undoLog))
+		t.undoLog = slices.Delete(t.undoLog, recordCount, len(t.undoLog))
 	}
 	return err
 }
@@ -44,5 +58,5 @@ func (t *Tx) Try(change func() error) error {
 // writeRow copies key and next.
 func (t *Tx) writeRow(key []byte, next row) {
 	t.changeCount++
-	t.undoLog = append(t.undoLog, t.output.addWrite(key, next))
+	t.undoLog = append(t.undoLog, undoRecord{write: t.output.addWrite(key, next)})
 }

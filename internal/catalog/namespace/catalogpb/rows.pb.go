@@ -298,7 +298,7 @@ type Version struct {
 	SupersededEpoch uint64 `protobuf:"varint,4,opt,name=superseded_epoch,json=supersededEpoch,proto3" json:"superseded_epoch,omitempty"`
 	Author          string `protobuf:"bytes,5,opt,name=author,proto3" json:"author,omitempty"`
 	ModifiedTime    int64  `protobuf:"fixed64,6,opt,name=modified_time,json=modifiedTime,proto3" json:"modified_time,omitempty"`
-	// The number of leases that pin the version.
+	// The number of leases that pin the version. Feature level 2 neither reads nor updates it.
 	PinCount uint32 `protobuf:"varint,7,opt,name=pin_count,json=pinCount,proto3" json:"pin_count,omitempty"`
 	// Only pins prevent the purge. Releasing the last one purges the version.
 	PurgeDeferred bool  `protobuf:"varint,8,opt,name=purge_deferred,json=purgeDeferred,proto3" json:"purge_deferred,omitempty"`
