@@ -32,7 +32,13 @@ lint:
 	$(TOOL) golangci-lint run ./...
 	linter=$$($(TOOL) -n golangci-lint) && cd bench && go build -o /dev/null ./... && $$linter run ./...
 
+# The catalog's busiest rows, and the files that they import, get codecs without reflection.
+ROW_PROTOS := internal/catalog/namespace/catalogpb/rows.proto \
+	$(patsubst %,internal/model/protocol/%.proto,access commits common files locks)
+
 # Regenerates the committed *.pb.go files. Requires protoc.
 generate:
 	protoc --plugin=protoc-gen-go=$$($(TOOL) -n protoc-gen-go) --go_out=. --go_opt=paths=source_relative \
 		$$(find internal -name '*.proto')
+	protoc --plugin=protoc-gen-go-vtproto=$$($(TOOL) -n protoc-gen-go-vtproto) --go-vtproto_out=. \
+		--go-vtproto_opt=paths=source_relative,features=marshal+unmarshal+size $(ROW_PROTOS)

@@ -37,7 +37,7 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 		var response *Response
 		err := tx.Try(func() error {
 			return machine.applyChecked(func() (err error) {
-				response, err = apply(tx, decodeStored[Request](encoded))
+				response, err = apply(tx, decodeCommand[Request](encoded))
 				return err
 			})
 		})

@@ -21,7 +21,7 @@ func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func
 		_ = machine.catchDamage(errcode.Unavailable, func() error {
 			snapshot := machine.storage.acquireView()
 			defer snapshot.release()
-			read(snapshot, decodeStored[Request](encoded))
+			read(snapshot, decodeCommand[Request](encoded))
 			return nil
 		})
 	}

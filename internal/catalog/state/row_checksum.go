@@ -6,8 +6,6 @@ import (
 	"fmt"
 	"hash/crc32"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -53,12 +51,6 @@ func encodeRow(buffer []byte, level feature.Level, key Key, message any) []byte 
 	return value
 }
 
-func appendMessage(buffer []byte, message any) []byte {
-	buffer, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, message.(proto.Message))
-	checkStorage(err)
-	return buffer
-}
-
 // verifyRow returns the message in value, and whether value matches its checksum or has none.
 func verifyRow(key Key, value []byte) (encoded []byte, ok bool) {
 	if len(value) < checksumHeaderSize || string(value[:len(checksumTag)]) != checksumTag {
@@ -71,7 +63,7 @@ func verifyRow(key Key, value []byte) (encoded []byte, ok bool) {
 func (t Table[Row]) decodeRow(key Key, value []byte) *Row {
 	encoded, ok := verifyRow(key, value)
 	message := new(Row)
-	if !ok || unmarshalStored(encoded, message) != nil {
+	if !ok || unmarshalRow(encoded, message) != nil {
 		panic(damagedRowError{t.prefix})
 	}
 	return message

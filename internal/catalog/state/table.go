@@ -5,8 +5,6 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
-
-	"google.golang.org/protobuf/proto"
 )
 
 // Key is a sequence of big-endian numbers, optionally followed by one text. Keys sort by their components.
@@ -105,17 +103,6 @@ func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
 // ScanPrefix yields the rows whose keys start with prefix.
 func (t Table[Row]) ScanPrefix(reader Reader, prefix Key) iter.Seq2[Key, *Row] {
 	return t.Scan(reader, prefix, prefix.findPrefixEnd())
-}
-
-func decodeStored[Message any](encoded []byte) *Message {
-	message := new(Message)
-	checkStorage(unmarshalStored(encoded, message))
-	return message
-}
-
-func unmarshalStored(encoded []byte, message any) error {
-	// Merge omits the reset of a message that is already empty.
-	return proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}.Unmarshal(encoded, message.(proto.Message))
 }
 
 // Counter is a stored number that starts at 0.
