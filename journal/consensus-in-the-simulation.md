@@ -62,3 +62,14 @@ Seeds differ too much for these samples to show a gain or a loss.
 - `TestRandomDisasters` runs `trust-disk` on any replica with any loss, erases every disk, and keeps two machines of one
   replica running. That found the era without voters. The file and block models cannot follow such a rollback.
 - Its scripted schedules reach orders of messages that no random test does reliably.
+
+## The first 470 seeds
+
+On a 32-core VM, 468 of seeds 101 to 580 passed at about 14 core-seconds each. Eight were cut off by the end of the run.
+
+- **Seed 285, "purged before its retention ends", was the oracle's mistake.** A directory was restored, and `trust-disk` then lost
+  that entry, so the directory was in the trash again with its first deletion time. The oracle kept the retention that the lost
+  restore had begun. It now undoes that with the entry.
+- **Seeds 195 and 248 ran for over 120 s.** In 195, clients repeated a put 18,000 times.
+- **Seed 305 had no leader an hour after the last fault was due to end,** and passed three times with the same binary on another machine. Two of
+  those logs differ in the order of a sweep's events, so the simulation is not fully deterministic.

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -72,6 +73,8 @@ type undoRecord struct {
 	files    fileTable
 	trash    map[string]fileTable
 	intents  []*intent
+	// retentionEnds has the retainUntil of each version that is current after the entry, which may have restored it.
+	retentionEnds map[*versionRecord]time.Duration
 }
 
 // rollBackHistory makes the state at retainedIndex the current one.
@@ -82,6 +85,9 @@ func (n *namespaceOracle) rollBackHistory(retainedIndex uint64) {
 			break
 		}
 		files, n.trash, n.undoLog = record.files, record.trash, n.undoLog[:index]
+		for version, retainUntil := range record.retentionEnds {
+			version.retainUntil = retainUntil
+		}
 		for _, lost := range record.intents {
 			lost.isLost = true
 		}
@@ -108,6 +114,11 @@ func (n *namespaceOracle) checkEntry(attempts ...loggedAttempt) {
 		actual[file.Path] = fileState{file.Version, n.protection.loadVersion(file.Version, file.Root).content}
 	}
 	undo := undoRecord{logIndex: n.log.lastIndex, files: n.getCurrent(), trash: maps.Clone(n.trash)}
+	undo.retentionEnds = map[*versionRecord]time.Duration{}
+	for _, file := range actual {
+		version := n.protection.versions[file.version]
+		undo.retentionEnds[version] = version.retainUntil
+	}
 	n.history = append(n.history, actual)
 	for _, logged := range attempts {
 		if n.applyAttempt(logged, expected) {
