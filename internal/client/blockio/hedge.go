@@ -61,7 +61,12 @@ func (d *download) isWaitingForLink(now, hedgeDelay time.Duration) bool {
 	if !ok || hasSamples && (latestStart > d.lastSentAt || elapsed > exhaustedBudgetFactor*hedgeDelay) {
 		return false
 	}
+	maxIdleTime := elapsed / 2
+	if !hasSamples {
+		// TCP's slow start overshoots a slow link, and then pauses for a retransmission timeout.
+		maxIdleTime = max(maxIdleTime, exhaustedBudgetFactor*hedgeDelay)
+	}
 	return slices.ContainsFunc(d.sources, func(s *source) bool {
-		return s.isBusy && timer.GetIdleTime(s.replica.Address) < elapsed/2
+		return s.isBusy && timer.GetIdleTime(s.replica.Address) < min(now-s.sentAt, maxIdleTime)
 	})
 }
