@@ -46,23 +46,42 @@ func (s *stream) sendFileResponse(requestID uint32, body []byte, source buffer.F
 func (s *stream) copyFile(source buffer.FileRange) error {
 	chunk := buffer.Get(fileChunkSize)
 	defer chunk.Release()
-	for position := 0; position < source.Length; {
+	for position := 0; position < source.Length; position += fileChunkSize {
+		part := chunk.Bytes[:min(fileChunkSize, source.Length-position)]
+		if err := readFileRange(source, part, position); err != nil {
+			return err
+		}
+		if err := s.writeParts(part); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readFileRange fills destination with the bytes of source from position.
+func readFileRange(source buffer.FileRange, destination []byte, position int) error {
+	for len(destination) > 0 {
 		offset, length := source.LocateRun(position)
-		count, err := unix.Pread(source.Descriptor, chunk.Bytes[:min(length, fileChunkSize)], offset)
+		count, err := unix.Pread(source.Descriptor, destination[:min(length, len(destination))], offset)
 		if count <= 0 {
 			return os.NewSyscallError("pread", cmp.Or(err, io.ErrUnexpectedEOF))
 		}
-		if err := s.writeParts(chunk.Bytes[:count]); err != nil {
-			return err
-		}
-		position += count
+		destination, position = destination[count:], position+count
 	}
 	return nil
+}
+
+// setCork selects whether the socket holds back partial segments. A failure only costs segments.
+func setCork(socket uintptr, value int) {
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_CORK, value)
 }
 
 func (s *rawSocket) sendFile(source buffer.FileRange) (sendError error) {
 	position := 0
 	pollError := s.raw.Write(func(socket uintptr) bool {
+		// Each run would otherwise end in a short segment.
+		setCork(socket, 1)
+		defer setCork(socket, 0)
 		for position < source.Length && sendError == nil {
 			offset, length := source.LocateRun(position)
 			count, err := unix.Sendfile(int(socket), source.Descriptor, &offset, length)

@@ -1,10 +1,12 @@
 package transport
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,10 +18,11 @@ import (
 )
 
 func TestFileResponseHasTheRangeOrFails(t *testing.T) {
-	const offset = 77
+	const offset, runLength, gapLength = 77, 50_000, 4
 	content, path := make([]byte, 9<<20), filepath.Join(t.TempDir(), "segment")
 	_, _ = rand.Read(content)
-	require.NoError(t, os.WriteFile(path, content, 0o600))
+	stored := bytes.Join(slices.Collect(slices.Chunk(content[offset:], runLength)), make([]byte, gapLength))
+	require.NoError(t, os.WriteFile(path, slices.Concat(content[:offset], stored), 0o600))
 	file, err := os.Open(path)
 	require.NoError(t, err)
 	defer file.Close()
@@ -30,6 +33,7 @@ func TestFileResponseHasTheRangeOrFails(t *testing.T) {
 		responder, _ := rpc.GetResponder(ctx)
 		responder.AttachFile(&buffer.FileRange{
 			Descriptor: int(file.Fd()), Offset: offset, Length: int(length.Number), Release: func() { released <- struct{}{} },
+			RunLength: runLength, GapLength: gapLength,
 		})
 		return nil, nil
 	}
