@@ -53,6 +53,9 @@ var definitions = map[string]definition{
 	"hot-file": {prepareHotFile, 1, 64 << 20},
 	"clone":    {prepareClone, 16, 64 << 20},
 	"put":      {preparePut, 16, 64 << 20},
+	"catalog":  {prepareCatalog, 280_000, 0},
+	"commit":   {prepareCommit, 280_000, 0},
+	"lookup":   {prepareLookup, 280_000, 0},
 	"render":   {prepareRender, 16, 64 << 20},
 	"get":      {prepareGet, 16, 64 << 20},
 }
