@@ -2,11 +2,15 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -46,6 +50,7 @@ type blockRecord struct {
 
 type versionRecord struct {
 	id      uint64
+	root    *protocol.Root
 	content fileContent
 	blocks  []*blockRecord
 	// retainUntil is retention after the version was last seen current.
@@ -212,7 +217,7 @@ func (p *protectionOracle) loadVersion(id uint64, root *protocol.Root) *versionR
 	if known := p.versions[id]; known != nil {
 		return known
 	}
-	version := &versionRecord{id: id, content: fileContent{size: int64(root.Size), blocks: map[int64]string{}}}
+	version := &versionRecord{id: id, root: root, content: fileContent{int64(root.Size), map[int64]string{}}}
 	p.versions[id], p.unpurgedVersions = version, append(p.unpurgedVersions, version)
 	p.walkTree(version, root, mustSucceed(block.DecodePointer(root.Pointer)), root.Height, 0)
 	p.extendProtection(version.blocks)
@@ -220,6 +225,32 @@ func (p *protectionOracle) loadVersion(id uint64, root *protocol.Root) *versionR
 	p.countEventIf(root.Height >= 3, eventDeepTree)
 	p.countEventIf(root.Height == 1 && root.Size <= blockSize, eventLeafOfOneSlot)
 	return version
+}
+
+// checkSources requires that the versions after the first knownCount, which request has created, reference only blocks
+// that the commit itself protects. Any other block would be there by chance.
+func (p *protectionOracle) checkSources(knownCount int, request *protocol.CommitRequest, patches []*catalogpb.Patch) {
+	transactions := []uint64{request.GetAttempt().GetTransaction()}
+	for _, patch := range patches {
+		if patch.Refusal == nil {
+			transactions = append(transactions, patch.Attempt.Transaction)
+		}
+	}
+	for _, version := range p.unpurgedVersions[knownCount:] {
+		for _, operation := range request.GetOperations() {
+			if write := operation.GetWrite(); proto.Equal(write.GetRoot(), version.root) {
+				p.checkInheritance(version, cmp.Or(p.versions[write.BaseVersion], &versionRecord{}), transactions)
+			}
+		}
+	}
+}
+
+func (p *protectionOracle) checkInheritance(version, base *versionRecord, transactions []uint64) {
+	for _, record := range version.blocks {
+		if !slices.Contains(transactions, uint64(record.key.Transaction)) && !slices.Contains(base.blocks, record) {
+			p.Failf("R6: version %d references block %s, which its base %d does not", version.id, record.key, base.id)
+		}
+	}
 }
 
 func (p *protectionOracle) checkReferencedBytes(version *versionRecord) {

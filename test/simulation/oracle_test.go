@@ -80,6 +80,7 @@ func (o *oracle) applyEntry(index uint64, command, metadata []byte) {
 	if len(command) == 0 {
 		return
 	}
+	knownCount := len(o.protection.unpurgedVersions)
 	switch body := command[1:]; command[0] {
 	case commandOpenLease:
 		o.protection.openLease(decodeMessage[catalogpb.Caller](body).User)
@@ -91,12 +92,15 @@ func (o *oracle) applyEntry(index uint64, command, metadata []byte) {
 		commit := decodeMessage[catalogpb.Commit](body)
 		attempt := commit.Request.Attempt
 		o.namespace.checkEntry(loggedAttempt{commit.Caller.User, attempt, o.namespace.intents[attempt.Transaction]})
+		o.protection.checkSources(knownCount, commit.Request, nil)
 	case commandCommitPatches:
 		var attempts []loggedAttempt
-		for _, patch := range decodeMessage[catalogpb.CommitPatches](body).Patches {
+		batch := decodeMessage[catalogpb.CommitPatches](body)
+		for _, patch := range batch.Patches {
 			attempts = append(attempts, loggedAttempt{patch.User, patch.Attempt, o.namespace.intents[patch.Attempt.Transaction]})
 		}
 		o.namespace.checkEntry(attempts...)
+		o.protection.checkSources(knownCount, batch.Request, batch.Patches)
 	case commandFinishClone:
 		clone := decodeMessage[catalogpb.FinishDirectoryClone](body)
 		o.namespace.checkEntry(loggedAttempt{
