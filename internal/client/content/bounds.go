@@ -231,18 +231,35 @@ func (d *draft) getLeafStart(index uint64) uint64 { return index - index%uint64(
 
 // isWithinBounds reports whether a truncation to keepCount slots and then changes would leave nothing to copy.
 func (d *draft) isWithinBounds(ctx context.Context, keepCount uint64, changes map[uint64]tree.Slot) (bool, error) {
-	state := d.copyState()
+	leafStarts := d.listChangedLeaves(keepCount, changes, nil)
+	state := d.copyLeaves(leafStarts)
 	state.truncate(keepCount)
 	for index, slot := range changes {
 		if state.setSlot(index, slot); len(tree.GroupByBlock(slot.Slices)) > maxSlotBlocks {
 			return false, nil
 		}
 	}
-	for _, first := range d.listChangedLeaves(keepCount, changes, nil) {
+	for _, first := range leafStarts {
 		plan, err := d.planLeaf(ctx, &state, first, nil)
 		if hasExcessSlices, hasExcessOverhead := plan.findExcess(); hasExcessSlices || hasExcessOverhead || err != nil {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// copyLeaves is copyState with only the changes in some leaves.
+func (d *draft) copyLeaves(leafStarts []uint64) draftState {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	state := d.state
+	state.changes = map[uint64]tree.Slot{}
+	for _, first := range leafStarts {
+		for index := first; index < first+uint64(d.geometry.Fanout); index++ {
+			if slot, isChanged := d.state.changes[index]; isChanged {
+				state.changes[index] = slot
+			}
+		}
+	}
+	return state
 }

@@ -10,6 +10,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
+// maxComparedBytes bounds the blocks that a comparison may read at once.
+const maxComparedBytes = 32 << 20
+
 // comparison finds the blocks in which two files differ.
 type comparison struct {
 	left, right *Reader
@@ -42,19 +45,44 @@ func (r *Reader) listDifferences(
 	}
 }
 
-// compareSlots yields the blocks before end that differ. It returns false if yield did.
+// compareSlots yields the blocks before end that differ. It returns false if yield did. Its batches start small,
+// because many callers need only the first difference.
 func (c *comparison) compareSlots(ctx context.Context, end int64) bool {
-	geometry := c.left.tree
+	var batch []tree.Difference
+	batchLength := 1
 	for difference, err := range tree.Diff(ctx, c.left.tree, c.right.tree, 0) {
-		extent := newExtent(geometry.GetOffset(difference.Index), min(geometry.GetOffset(difference.Index+1), end))
-		if err == nil && extent.Offset >= end {
+		if err != nil {
+			return c.yield(Extent{}, err)
+		}
+		extent := c.getExtent(difference.Index, end)
+		if extent.Length <= 0 {
 			break
 		}
-		isEqual := err == nil
-		if isEqual && c.isRelevant(extent) {
-			isEqual, err = c.hasEqualSlots(ctx, difference, extent)
+		if c.isRelevant(extent) {
+			batch = append(batch, difference)
 		}
-		if !isEqual && !c.yield(extent, err) {
+		if len(batch) == batchLength {
+			if !c.compareBatch(ctx, batch, end) {
+				return false
+			}
+			batch, batchLength = batch[:0], min(2*batchLength, maxParallelTasks, maxComparedBytes/c.left.tree.BlockSize)
+		}
+	}
+	return c.compareBatch(ctx, batch, end)
+}
+
+func (c *comparison) getExtent(index uint64, end int64) Extent {
+	return newExtent(c.left.tree.GetOffset(index), min(c.left.tree.GetOffset(index+1), end))
+}
+
+func (c *comparison) compareBatch(ctx context.Context, batch []tree.Difference, end int64) bool {
+	areEqual := make([]bool, len(batch))
+	err := c.left.stream.client.runInParallel(len(batch), func(i int) (err error) {
+		areEqual[i], err = c.hasEqualSlots(ctx, batch[i], c.getExtent(batch[i].Index, end))
+		return err
+	})
+	for i, difference := range batch {
+		if (!areEqual[i] || err != nil) && !c.yield(c.getExtent(difference.Index, end), err) {
 			return false
 		}
 	}

@@ -115,7 +115,8 @@ func (f *Fold) applyInPlace(
 	slots := make(map[uint64]tree.Slot, len(changes))
 	for _, change := range changes {
 		if id, ok := findUnprotectedBlock(patch, change); ok {
-			return errcode.StalePatch.Errorf("the patch shows bytes of block %s that the file lacks at index=%d", id, change.Index)
+			return errcode.StalePatch.Errorf("the patch shows bytes of block %s that the file lacks at index=%d",
+				id, change.Index)
 		}
 		if err := f.checkSlot(ctx, change.Index, change.Old); err != nil {
 			return err

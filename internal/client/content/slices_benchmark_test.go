@@ -53,7 +53,8 @@ func BenchmarkAgedFile(b *testing.B) {
 				publishPatch()
 			}
 			after, seekCount := h.blocks.Statistics(), 0
-			for entry := range h.openReader(root).tree.Entries(ctx, 0) {
+			for entry, err := range h.openReader(root).tree.Entries(ctx, 0) {
+				require.NoError(b, err)
 				seekCount += len(tree.GroupByBlock(entry.Slot.ListSlices()))
 			}
 			b.ReportMetric(float64(after.UploadedBytes-before.UploadedBytes)/blockSize/float64(b.N), "uploaded_blocks/op")

@@ -30,8 +30,8 @@ func (s Selection) IsWhole() bool { return s.Ranges[0].IsWhole() && s.Spans[0] =
 
 // ExtractSpans concatenates ascending spans within content, which holds the bytes of a block from contentOffset on.
 func ExtractSpans(content []byte, contentOffset uint32, spans []Span) []byte {
-	extracted := content[spans[0].Offset-contentOffset:][:0]
-	for _, span := range spans {
+	extracted := content[spans[0].Offset-contentOffset:][:spans[0].Length]
+	for _, span := range spans[1:] {
 		extracted = append(extracted, content[span.Offset-contentOffset:][:span.Length]...)
 	}
 	return extracted

@@ -80,7 +80,8 @@ func TestDecodeNodeReadsVersion2(t *testing.T) {
 	}
 	second := first
 	second.Offset = 4
-	require.Equal(t, Slot{Slices: []Slice{{1, first}, {7, second}}, Checksum: Checksum{9, 7, block.Digest{8}}}, leaf.Slot(0))
+	expected := Slot{Slices: []Slice{{1, first}, {7, second}}, Checksum: Checksum{9, 7, block.Digest{8}}}
+	require.Equal(t, expected, leaf.Slot(0))
 }
 
 func TestDecodeNodeRefusesMalformedSlices(t *testing.T) {

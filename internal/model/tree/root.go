@@ -57,7 +57,8 @@ func DecodeRoot(message *protocol.Root) (Root, error) {
 		Fanout:    int(message.GetFanout()),
 		Family:    block.FamilyID(message.GetFamily()),
 	}
-	root.hasExtraLeaf = message.GetHeight() == 1 && !pointer.IsHole() && root.Size > 0 && root.Size <= int64(root.BlockSize)
+	root.hasExtraLeaf = message.GetHeight() == 1 && !pointer.IsHole() &&
+		root.Size > 0 && root.Size <= int64(root.BlockSize)
 	switch {
 	case root.BlockSize < block.MinSize || root.BlockSize > block.MaxSize || bits.OnesCount(uint(root.BlockSize)) != 1:
 		return Root{}, errcode.InvalidArgument.Errorf(

@@ -71,7 +71,8 @@ func newSlot(seed int) (slot Slot) {
 
 // drawEdit returns a random edit, and the slots that it leaves of model.
 func drawEdit(t *rapid.T, model map[uint64]Slot) (Edit, map[uint64]Slot) {
-	counts := rapid.OneOf(rapid.Just[uint64](1), rapid.Uint64Range(0, 100), rapid.Uint64Range(0, MaxFileSize/block.MinSize))
+	counts := rapid.OneOf(
+		rapid.Just[uint64](1), rapid.Uint64Range(0, 100), rapid.Uint64Range(0, MaxFileSize/block.MinSize))
 	blockCount := counts.Draw(t, "block_count")
 	edit := Edit{
 		Size:      int64(blockCount) * block.MinSize,
