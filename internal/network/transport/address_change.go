@@ -11,14 +11,17 @@ import (
 // addressCheckInterval is how long a connection in use may be silent before its local address is checked.
 const addressCheckInterval = time.Second
 
-// getSilentAddress returns the local address of a connection that has received nothing recently, or nil.
+// getSilentAddress returns the local address of a TCP connection that has received nothing recently, or nil.
 func (c *connection) getSilentAddress() net.IP {
 	socket := c.socket.Load()
 	if socket == nil || c.lifetime.Err() != nil ||
 		sched.System.Now()-time.Duration(socket.lastReadAt.Load()) < addressCheckInterval {
 		return nil
 	}
-	return socket.LocalAddr().(*net.TCPAddr).IP
+	if local, isTCP := socket.LocalAddr().(*net.TCPAddr); isTCP {
+		return local.IP
+	}
+	return nil
 }
 
 // failMovedConnections ends the silent connections from an address that the machine no longer uses, as after docking or
