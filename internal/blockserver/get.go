@@ -73,7 +73,8 @@ func (s *Server) findContent(ctx context.Context, requested requestedBlock, isNo
 	}
 	content, err := s.readBlock(ctx, requested)
 	if err == nil && isNode {
-		requested.store.CacheBlock(store.Block{Family: requested.Family, Pointer: requested.getPointer(), Data: content.Bytes})
+		requested.store.CacheBlock(
+			store.Block{Family: requested.Family, Pointer: requested.getPointer(), Data: content.Bytes})
 	}
 	return content, err
 }
@@ -98,10 +99,10 @@ func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buff
 	requested.User = rpc.GetPeer(ctx).GetPrincipal()
 	content, err := requested.store.Read(ctx, requested.ReadRequest)
 	if errors.Is(err, errcode.Corrupt) {
-		s.Repair.RequestRepair(requested.store.ID(), requested.GetKey().ID.Partition)
+		s.Repair.RequestRepair(requested.store.ID(), requested.GetKey().Partition)
 	}
 	if errors.Is(err, errcode.Unavailable) && requested.store.Err() == nil &&
-		s.Repair.IsLossConfirmed(requested.GetKey().ID.Partition) {
+		s.Repair.IsLossConfirmed(requested.GetKey().Partition) {
 		return nil, errcode.NotFound.Errorf("block %s is lost: no store of the cluster has a copy", requested.GetKey().ID)
 	}
 	return content, err

@@ -2,7 +2,6 @@ package store
 
 import (
 	"context"
-	"crypto/subtle"
 	"errors"
 	"io"
 	"io/fs"
@@ -211,10 +210,6 @@ func (s *Store) findPresentRow(key block.Key, request *ReadRequest) (index.Row, 
 		err = row.Pointer.Authorize(request.Ranges, request.Spans)
 	}
 	return row, err
-}
-
-func hasDigest(row index.Row, digest *block.Digest) bool {
-	return subtle.ConstantTimeCompare(digest[:], row.Pointer.Digest[:]) == 1
 }
 
 // newAbsentBlockError explains why a row is not present. Clients take errcode.NotFound from every replica as proof of

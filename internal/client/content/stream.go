@@ -105,7 +105,9 @@ func (s *stream) extendWindow(ctx context.Context, held *window, offset int64, e
 
 // addPartsOfSameBlocks extends the parts of a whole slot by those of the next slot, up to end, that are in the same
 // blocks. After a shift every block spans two slots, and would otherwise cost two seeks.
-func (s *stream) addPartsOfSameBlocks(ctx context.Context, parts []blockio.Part, slot Extent, end int64) []blockio.Part {
+func (s *stream) addPartsOfSameBlocks(
+	ctx context.Context, parts []blockio.Part, slot Extent, end int64,
+) []blockio.Part {
 	isPartial := func(part blockio.Part) bool { return !part.Range.IsWhole() }
 	if slot.Length < int64(s.geometry.BlockSize) || slot.End() >= end || !slices.ContainsFunc(parts, isPartial) {
 		return parts
