@@ -24,12 +24,16 @@ type memoryLimits struct {
 	write, load, readAhead int
 	// draftChanges is how many changed slots a file keeps in memory before it writes their nodes.
 	draftChanges int
+	// swappedBlocks is how many partly written blocks may be in the swap file.
+	swappedBlocks int
 }
 
 // maxCopiedBytes bounds the new blocks that are assembled from several pieces. Their holders wait only for loads.
 const maxCopiedBytes = 4 * maxBatchSize
 
-var defaultMemoryLimits = memoryLimits{write: 80 << 20, load: 32 << 20, readAhead: 128 << 20, draftChanges: 4096}
+var defaultMemoryLimits = memoryLimits{
+	write: 80 << 20, load: 32 << 20, readAhead: 128 << 20, draftChanges: 4096, swappedBlocks: 512,
+}
 
 // Client creates the Readers, Writers and Folds that share one memory budget. It is safe for concurrent use.
 type Client struct {
@@ -43,6 +47,7 @@ type Client struct {
 	loadBudget      *budget
 	copyBudget      *budget
 	readAhead       *readAheadPool
+	swap            swapFile
 	maxDraftChanges int
 	// lastTimeout is the error of the latest upload whose blocks were kept. Each upload stores a distinct pointer.
 	lastTimeout atomic.Pointer[error]
@@ -65,6 +70,7 @@ func newClientWithLimits(scheduler sched.Scheduler, blocks *blockio.Client, limi
 		loadBudget:      &budget{scheduler: scheduler, available: limits.load},
 		copyBudget:      &budget{scheduler: scheduler, available: maxCopiedBytes},
 		readAhead:       &readAheadPool{scheduler: scheduler, blocks: blocks, capacity: int64(limits.readAhead)},
+		swap:            swapFile{maxAreaCount: limits.swappedBlocks},
 		maxDraftChanges: limits.draftChanges,
 	}
 }

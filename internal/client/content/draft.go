@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -57,6 +58,8 @@ type draft struct {
 	level  feature.Level
 	// geometry supplies the family, the block size and the fanout.
 	geometry tree.Root
+	// uploadedBytes is the length of the data blocks that have been put for written slots.
+	uploadedBytes atomic.Int64
 
 	mutex sync.Mutex
 	state draftState
@@ -96,7 +99,9 @@ func (d *draft) recordEdits(edits []*slotEdit) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, edit := range edits {
-		if edit.compacted != nil {
+		if edit.compacted == nil {
+			d.uploadedBytes.Add(int64(len(edit.pending)))
+		} else {
 			if current, isChanged := d.state.changes[edit.index]; isChanged && !current.Equal(*edit.compacted) {
 				continue
 			}

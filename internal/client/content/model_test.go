@@ -60,7 +60,7 @@ func (h *harness) mutateWriter(t *rapid.T, writer *Writer, base []byte) mutation
 	if rapid.Bool().Draw(t, "is_small") {
 		length = rapid.IntRange(1, 200).Draw(t, "length")
 	}
-	kinds := []string{"write", "write", "write", "append", "zeros", "unchanged", "truncate", "shift"}
+	kinds := []string{"write", "write", "write", "append", "zeros", "unchanged", "truncate", "shift", "punch"}
 	switch rapid.SampledFrom(kinds).Draw(t, "kind") {
 	case "shift":
 		if source := drawOffset(t, 20); source < len(base) && writer.buffer.draft.allowsSlices() {
@@ -72,6 +72,9 @@ func (h *harness) mutateWriter(t *rapid.T, writer *Writer, base []byte) mutation
 	case "truncate":
 		require.NoError(t, writer.Truncate(ctx, int64(m.offset)))
 		return m
+	case "punch":
+		require.NoError(t, writer.WriteZeros(ctx, int64(m.offset), int64(length)))
+		return mutation{m.offset, make([]byte, length)}
 	case "append":
 		m = mutation{int(writer.Size()), h.generateBytes(length)}
 	case "zeros":
@@ -157,6 +160,7 @@ func (h *harness) drawFault(t *rapid.T) {
 func checkProperty(t *testing.T, property func(*rapid.T, *harness)) {
 	tinyLimits := memoryLimits{
 		write: 2 * maxModelBlockSize, load: maxModelBlockSize, readAhead: maxModelBlockSize, draftChanges: 3,
+		swappedBlocks: 5,
 	}
 	rapid.Check(t, func(t *rapid.T) {
 		rapid.SyncTest(t, func(t *rapid.T) {
@@ -174,6 +178,7 @@ func checkProperty(t *testing.T, property func(*rapid.T, *harness)) {
 			require.Equal(t, limits.load, h.loadBudget.available)
 			require.Zero(t, h.readAhead.size)
 			require.Zero(t, h.buffers.Len())
+			require.Zero(t, h.swap.areaCount)
 		})
 	})
 }
@@ -200,8 +205,16 @@ func TestWriterMatchesModel(t *testing.T) {
 			m := h.mutateWriter(t, writer, base.model)
 			mutations, model = append(mutations, m), applyMutations(model, m)
 		}
+		evict := func(*rapid.T) { h.spillIdleBlocks(h.scheduler.Now()) }
 		t.Repeat(map[string]func(*rapid.T){
 			"mutate_1": mutate, "mutate_2": mutate, "mutate_3": mutate, "mutate_4": mutate,
+			"evict_1": evict, "evict_2": evict,
+			"adopt": func(t *rapid.T) {
+				adopted := h.openWriter(base.root)
+				require.NoError(t, writer.CopyPatch(ctx, adopted))
+				writer.Close()
+				writer = adopted
+			},
 			"save": func(t *rapid.T) {
 				saved := h.drawSave(t, writer, base.model)
 				mutations, model = append(mutations, saved...), applyMutations(model, saved...)

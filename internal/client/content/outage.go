@@ -37,15 +37,18 @@ func (w *Writer) CopyPatch(ctx context.Context, target *Writer) error {
 	}
 	chunk := buffer.Get(w.buffer.base.BlockSize)
 	defer chunk.Release()
-	for _, extent := range extents {
-		for offset := extent.Offset; offset < extent.End(); offset += int64(len(chunk.Bytes)) {
-			piece := chunk.Bytes[:min(int64(len(chunk.Bytes)), extent.End()-offset)]
-			if _, err := w.readLocked(ctx, piece, offset); err != nil {
-				return err
+	for index, parts := range extents.splitByBlock(w.buffer.base.Root) {
+		isHole, err := w.buffer.isHole(ctx, index)
+		for i := 0; i < len(parts) && err == nil; i++ {
+			offset, content := parts[i].Offset, chunk.Bytes[:parts[i].Length]
+			if isHole {
+				err = target.WriteZeros(ctx, offset, parts[i].Length)
+			} else if _, err = w.readLocked(ctx, content, offset); err == nil {
+				_, err = target.WriteAt(ctx, content, offset)
 			}
-			if _, err := target.WriteAt(ctx, piece, offset); err != nil {
-				return err
-			}
+		}
+		if err != nil {
+			return err
 		}
 	}
 	return nil

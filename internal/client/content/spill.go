@@ -9,9 +9,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 )
 
-// Uploading a block that is still being written means reading and uploading it again. A write that waits for memory
-// therefore evicts finished blocks at once, others after spillIdleTimeout without a write, and any after
-// spillForceTimeout of waiting.
+// A write that waits for memory uploads finished blocks at once. After spillIdleTimeout it swaps out those of sequential
+// writers, and uploads the others that have had no write in that time. After spillForceTimeout it uploads any.
 const (
 	spillIdleTimeout  = 50 * time.Millisecond
 	spillForceTimeout = 2 * time.Second
@@ -61,13 +60,18 @@ func (b *writeBuffer) spillFinished() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.queueFinished(len(b.finished))
+	if b.isFlushing {
+		b.queueBlocks(b.sealBlocks(b.listUnsealed()))
+	}
 }
 
-// spillIdleBlocks uploads the blocks that were last written at or before cutoff.
+// spillIdleBlocks swaps out what it can, and uploads the other blocks that were last written at or before cutoff.
 func (c *Client) spillIdleBlocks(cutoff time.Duration) {
 	for _, holder := range c.listBuffers() {
 		holder.mutex.Lock()
-		idle := slices.DeleteFunc(holder.listUnsealed(), func(dirty *dirtyBlock) bool { return dirty.writtenAt > cutoff })
+		idle := slices.DeleteFunc(holder.listUnsealed(), func(dirty *dirtyBlock) bool {
+			return holder.trySwapOut(dirty) || dirty.writtenAt > cutoff
+		})
 		holder.queueBlocks(holder.sealBlocks(idle))
 		holder.mutex.Unlock()
 	}

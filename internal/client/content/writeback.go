@@ -14,6 +14,8 @@ import (
 const (
 	// maxUploadWorkers bounds one file's batches in flight.
 	maxUploadWorkers = 24
+	// maxBatchSlots bounds the small patches in one batch.
+	maxBatchSlots = 256
 	// maxParallelTasks bounds the blocks that one call hashes or looks up at once.
 	maxParallelTasks = 32
 )
@@ -35,7 +37,12 @@ func (b *writeBuffer) startUploads(sealed []*dirtyBlock) {
 func (b *writeBuffer) takeBatch() []*dirtyBlock {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	count := min(len(b.queue), b.getBatchLength())
+	count := 0
+	for size := 0; count < min(len(b.queue), maxBatchSlots); count++ {
+		if size += len(b.queue[count].storage.Bytes); size > b.getBatchLength()*b.base.BlockSize {
+			break
+		}
+	}
 	if count == 0 {
 		b.workerCount--
 	}
@@ -50,6 +57,9 @@ func (b *writeBuffer) takeBatch() []*dirtyBlock {
 func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []*slotEdit) error) error {
 	b.setFlushing(true)
 	defer b.setFlushing(false)
+	if err := b.swapInBlocks(ctx); err != nil {
+		return err
+	}
 	b.mutex.Lock()
 	isIdle := b.isIdle()
 	last := b.sealBlocks(b.listUnsealed())
@@ -112,6 +122,10 @@ func (b *writeBuffer) prepareBlock(ctx context.Context, dirty *dirtyBlock) (*slo
 		return edit, b.reuseMatches(ctx, dirty, edit)
 	}
 	if len(edit.pieces) == 0 || b.draft.allowsSlices() && edit.gainsFromSlices() {
+		return edit, nil
+	}
+	if dirty.origin > 0 {
+		edit.flatten()
 		return edit, nil
 	}
 	data, err := b.fillGaps(ctx, dirty, edit)

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"container/list"
 	"context"
-	"math/bits"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -46,8 +44,9 @@ type writeBuffer struct {
 	progress      sched.Signal
 	isBaseDamaged atomic.Bool
 
-	mutex  sync.Mutex
-	blocks map[uint64]*dirtyBlock
+	mutex sync.Mutex
+	// blocks are in memory, and swapped in the client's swap file.
+	blocks, swapped map[uint64]*dirtyBlock
 	// finished lists the unsealed blocks that have been written in full.
 	finished []*dirtyBlock
 	// queue lists the sealed blocks that no worker has taken.
@@ -71,7 +70,8 @@ func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree, leve
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &writeBuffer{
 		client: client, upload: upload, base: base, draft: client.newDraft(upload, base, level),
-		lifetime: lifetime, cancel: cancel, progress: sched.NewSignal(), blocks: map[uint64]*dirtyBlock{},
+		lifetime: lifetime, cancel: cancel, progress: sched.NewSignal(),
+		blocks: map[uint64]*dirtyBlock{}, swapped: map[uint64]*dirtyBlock{},
 	}
 }
 
@@ -112,50 +112,6 @@ func (b *writeBuffer) isIdle() bool { return b.sealedCount == 0 }
 func (b *writeBuffer) isUnsealed(index uint64) bool {
 	dirty, ok := b.blocks[index]
 	return !ok || !dirty.isSealed
-}
-
-// modifyBlock runs modify on the dirty block at index, in a file of fileSize bytes.
-func (b *writeBuffer) modifyBlock(ctx context.Context, index uint64, fileSize int64, modify func(*dirtyBlock)) error {
-	// A file smaller than a block is charged by its size, so that thousands of them fit in the budget.
-	capacity := min(b.base.BlockSize, max(block.MinSize, 1<<bits.Len64(uint64(fileSize-1))))
-	sealedLimit := min(maxSealedBlocks, maxSealedSize/b.base.BlockSize)
-	var storage *buffer.Buffer
-	for {
-		if err := b.lockWhen(ctx, func() bool {
-			return b.isUnsealed(index) && (storage != nil || b.sealedCount < sealedLimit)
-		}); err != nil {
-			b.client.releaseStorage(storage)
-			return err
-		}
-		if storage != nil {
-			b.attachStorage(index, storage)
-		}
-		if dirty, ok := b.blocks[index]; ok && len(dirty.storage.Bytes) >= capacity {
-			modify(dirty)
-			b.recordWrite(dirty)
-			b.mutex.Unlock()
-			return nil
-		}
-		b.mutex.Unlock()
-		var err error
-		if storage, err = b.client.allocateStorage(ctx, capacity); err != nil {
-			return err
-		}
-	}
-}
-
-// attachStorage creates the dirty block at index, or moves it to larger storage.
-func (b *writeBuffer) attachStorage(index uint64, storage *buffer.Buffer) {
-	if dirty, ok := b.blocks[index]; ok {
-		copy(storage.Bytes, dirty.storage.Bytes[:dirty.length])
-		b.client.releaseStorage(dirty.storage)
-		dirty.storage = storage
-		return
-	}
-	if len(b.blocks) == 0 {
-		b.element = b.client.registerBuffer(b)
-	}
-	b.blocks[index] = &dirtyBlock{index: index, storage: storage}
 }
 
 // recordWrite starts the uploads that a write has made due. None starts until the write is too large for a small
@@ -242,6 +198,7 @@ func (b *writeBuffer) finishBlocks(sealed []*dirtyBlock, err error) {
 	if err != nil && b.err == nil {
 		b.err = err
 		b.cancel()
+		b.discardSwapped(0, tree.KeepAll)
 		sealed = slices.Concat(sealed, b.takeQueuedBlocks(), b.sealBlocks(b.listUnsealed()))
 	}
 	b.removeBlocks(sealed)
@@ -250,7 +207,9 @@ func (b *writeBuffer) finishBlocks(sealed []*dirtyBlock, err error) {
 // truncate shrinks the file from oldSize to size.
 func (b *writeBuffer) truncate(ctx context.Context, oldSize, size int64) error {
 	if index, offset := b.base.SplitOffset(size); offset > 0 {
-		err := b.modifyBlock(ctx, index, oldSize, func(dirty *dirtyBlock) { dirty.truncate(offset, b.base.BlockSize) })
+		err := b.modifyBlock(ctx, index, Extent{Offset: int64(offset)}, oldSize, func(dirty *dirtyBlock) {
+			dirty.truncate(offset, b.base.BlockSize)
+		})
 		if err != nil {
 			return err
 		}
@@ -263,9 +222,7 @@ func (b *writeBuffer) truncate(ctx context.Context, oldSize, size int64) error {
 	}
 	defer b.mutex.Unlock()
 	keepCount := b.base.CountBlocks(size)
-	b.removeBlocks(b.sealBlocks(slices.DeleteFunc(b.listUnsealed(), func(dirty *dirtyBlock) bool {
-		return dirty.index < keepCount
-	})))
+	b.discardBlocks(keepCount, tree.KeepAll)
 	b.draft.truncate(keepCount)
 	b.enableComparison(size)
 	return nil
@@ -282,14 +239,17 @@ func (b *writeBuffer) readWritten(ctx context.Context, p []byte, offset int64) (
 			return nil, err
 		}
 		var written extentSet
-		if dirty, ok := b.blocks[index]; ok {
-			dirty.read(p[:length], start)
-			written = dirty.written
+		var err error
+		if dirty := cmp.Or(b.blocks[index], b.swapped[index]); dirty != nil {
+			written, err = dirty.written, dirty.read(p[:length], start)
 		}
 		for _, gap := range written.listGaps(int64(start), int64(start+length)) {
 			gaps.add(b.base.GetOffset(index)+gap.Offset, b.base.GetOffset(index)+gap.End())
 		}
 		b.mutex.Unlock()
+		if err != nil {
+			return nil, err
+		}
 		p, offset = p[length:], offset+int64(length)
 	}
 	return gaps, nil

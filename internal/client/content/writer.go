@@ -46,6 +46,8 @@ type Writer struct {
 	truncatedSize int64
 	written       extentSet
 	isFragmented  bool
+	// minLiveBytes is a lower bound of countLiveBytes.
+	minLiveBytes int64
 }
 
 // NewWriter returns a Writer with the content of base. For a new file, base is an empty root of a new family. It does
@@ -95,15 +97,18 @@ func (w *Writer) WriteAt(ctx context.Context, p []byte, offset int64) (int, erro
 		return 0, err
 	}
 	defer w.lock.Release()
+	return w.writeLocked(ctx, p, offset)
+}
+
+func (w *Writer) writeLocked(ctx context.Context, p []byte, offset int64) (int, error) {
 	for count := 0; count < len(p); {
-		index, start := w.buffer.base.SplitOffset(offset)
+		_, start := w.buffer.base.SplitOffset(offset)
 		piece := p[count:min(len(p), count+w.buffer.base.BlockSize-start)]
 		end := offset + int64(len(piece))
 		if err := w.limitDraft(ctx); err != nil {
 			return count, err
 		}
-		err := w.buffer.modifyBlock(ctx, index, max(w.Size(), end), func(dirty *dirtyBlock) { dirty.write(piece, start) })
-		if err != nil {
+		if err := w.buffer.writeBytes(ctx, piece, offset, max(w.Size(), end)); err != nil {
 			return count, err
 		}
 		w.recordWrite(offset, end)
@@ -204,6 +209,7 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 			return err
 		}
 		w.written.truncate(size)
+		w.minLiveBytes = 0
 	}
 	w.truncatedSize = min(w.truncatedSize, size)
 	w.size.Store(size)
