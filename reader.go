@@ -124,6 +124,11 @@ func (r *Reader) ListExtents() ([]Range, error) {
 	return readVersion(r, func() ([]Range, error) { return collectRanges(r.content.Extents(r.ctx, 0)) })
 }
 
+// CountDataBlocks counts the blocks that are not holes, up to limit. It reads no file data.
+func (r *Reader) CountDataBlocks(limit int) (int, error) {
+	return readVersion(r, func() (int, error) { return r.content.CountDataBlocks(r.ctx, limit) })
+}
+
 // ReadDigest returns the digest of the block at offset blockIndex * Info().BlockSize. It reads the block only
 // if that was patched in part.
 func (r *Reader) ReadDigest(blockIndex int64) (Digest, error) {

@@ -83,14 +83,13 @@ func (n *kernelInode) touchDirectory() {
 	n.entriesChangedAt = time.Now()
 }
 
-// encodeAttributes counts holes in st_blocks, because cp reads a file that looks sparse instead of cloning it.
 func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	size := uint64(n.info.Size) + uint64(len(n.info.SymlinkTarget))
 	attributes := fuse.Attr{
-		Ino: n.inodeNumber, Size: size, Blocks: (size + sectorSize - 1) / sectorSize, Blksize: maxRequestSize,
-		Mode: typeBits[n.fileType] | filemode.Encode(n.info.Mode), Owner: v.owner,
+		Ino: n.inodeNumber, Size: size, Blocks: (n.getAllocatedSize(size) + sectorSize - 1) / sectorSize,
+		Blksize: maxRequestSize, Mode: typeBits[n.fileType] | filemode.Encode(n.info.Mode), Owner: v.owner,
 	}
 	if !n.isUnlinked && !n.isRemoved {
 		attributes.Nlink = 1

@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"cmp"
 	"maps"
 	"path"
@@ -13,18 +14,24 @@ import (
 )
 
 const (
-	// maxListedCandidates bounds the entries of a directory that one search lists.
-	maxListedCandidates = 4096
-	// maxComparedCandidates bounds the files whose digests one search reads.
+	// minSharedSize is the size below which uploading a file costs less than finding a base.
+	minSharedSize = 64 << 10
+	// These bound the entries of a directory that one search lists, for a temporary name and for any other.
+	maxListedForTemporary = 4096
+	maxListedCandidates   = 64
+	// maxComparedCandidates bounds the files whose digests one search reads, and maxProbedCandidates those of which it
+	// reads probeLength bytes at two offsets.
 	maxComparedCandidates = 8
+	maxProbedCandidates   = 2
+	probeLength           = 256
 )
 
-// candidate is a file that a new file may be about to replace.
+// candidate is a file that a new file may be about to replace, or a copy of.
 type candidate struct {
-	name     string
 	info     cowstore.FileInfo
 	openedAt time.Time
-	// nameScore is the length of the part of name that occurs in the new file's name.
+	wasRead  bool
+	// nameScore is the length of the part of the name that occurs in the new file's name.
 	nameScore int
 
 	reader *cowstore.Reader
@@ -32,81 +39,153 @@ type candidate struct {
 	matchCount int
 }
 
-// baseFinder chooses the file whose blocks a new file reuses.
-type baseFinder struct {
-	*volume
+// contentSample is the first bytes that were written to a new file.
+type contentSample struct {
+	offset  int64
+	content []byte
 }
 
-// findBase opens the file in n's directory that shares the most blocks with the staged bytes of n. If none
-// shares any, it trusts a name that looks temporary. It returns nil if there is no such file. Errors only cost uploads,
-// so it ignores them.
-func (f *baseFinder) findBase(n *kernelInode, staged *stagingBuffer) *cowstore.Reader {
-	parent, name := f.inodes.getLocation(n)
-	candidates := f.rankCandidates(parent, name)
-	getDigests := sync.OnceValue(staged.computeDigests)
+// baseFinder chooses the file whose blocks a draft reuses.
+type baseFinder struct {
+	*volume
+	draft  *draft
+	sample contentSample
+}
+
+// findBase opens the file that is most similar to the sample, or returns nil. Errors only cost uploads, so it ignores
+// them.
+func (f *baseFinder) findBase() *cowstore.Reader {
+	parent, name := f.inodes.getLocation(f.draft.inode)
+	candidates := rankCandidates(f.listCandidates(parent, name), name)
+	getDigests := sync.OnceValue(f.computeDigests)
 	var group sync.WaitGroup
 	for _, c := range candidates {
 		group.Go(func() {
-			c.reader, _ = f.client.Open(f.ctx, f.inodes.getChildPath(parent, c.name))
-			if c.reader != nil {
+			if c.reader, _ = f.client.Open(f.ctx, c.info.Path); c.reader != nil {
 				c.matchCount = countMatches(c.reader, getDigests())
 			}
 		})
 	}
 	group.Wait()
 	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.reader == nil })
-	slices.SortStableFunc(candidates, func(a, b *candidate) int { return cmp.Compare(b.matchCount, a.matchCount) })
-	var base *cowstore.Reader
-	for index, c := range candidates {
-		if index == 0 && (c.matchCount > 0 || c.nameScore == len(c.name) || temporaryNamePattern.MatchString(name)) {
-			base = c.reader
-		} else {
+	base := f.chooseBase(candidates, name)
+	for _, c := range candidates {
+		if c.reader != base {
 			c.reader.Close()
 		}
 	}
 	return base
 }
 
-// rankCandidates returns the likeliest files: by name, then those that this mount opened last, then the newest.
-func (f *baseFinder) rankCandidates(parent *kernelInode, newName string) []*candidate {
-	candidates := slices.DeleteFunc(f.listCandidates(parent), func(c *candidate) bool {
-		return c.info.Type != cowstore.TypeFile || c.info.Version == 0 || c.info.Size <= int64(c.info.BlockSize)
+// chooseBase prefers equal blocks, then bytes at another offset. Without either, it trusts a name that looks temporary.
+func (f *baseFinder) chooseBase(candidates []*candidate, name string) *cowstore.Reader {
+	if len(candidates) == 0 {
+		return nil
+	}
+	best := slices.MaxFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.matchCount, b.matchCount) })
+	if best.matchCount > 0 {
+		return best.reader
+	}
+	for _, c := range candidates[:min(len(candidates), maxProbedCandidates)] {
+		if (c.wasRead || c.nameScore > 0) && f.sample.sharesBytesWith(c.reader) {
+			return c.reader
+		}
+	}
+	if best.nameScore == len(path.Base(best.info.Path)) || temporaryNamePattern.MatchString(name) {
+		return best.reader
+	}
+	return nil
+}
+
+func (s contentSample) sharesBytesWith(reader *cowstore.Reader) bool {
+	probe, length := make([]byte, probeLength), min(int64(len(s.content)), reader.Size()-s.offset)
+	return length > 0 && slices.ContainsFunc([]int64{length / 2, length / 8}, func(position int64) bool {
+		_, err := reader.ReadAt(probe, s.offset+position)
+		return err == nil && bytes.Count(probe, probe[:1]) < len(probe) && bytes.Contains(s.content, probe)
 	})
+}
+
+// rankCandidates returns the likeliest files: by name, then those that this mount read or opened last, then the newest.
+func rankCandidates(candidates []*candidate, newName string) []*candidate {
+	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool {
+		return c.info.Type != cowstore.TypeFile || c.info.Version == 0 || c.info.Size < minSharedSize
+	})
+	getReadTime := func(c *candidate) (readAt time.Time) {
+		if c.wasRead {
+			readAt = c.openedAt
+		}
+		return readAt
+	}
 	for _, c := range candidates {
-		for _, part := range []string{strings.TrimSuffix(c.name, path.Ext(c.name)), c.name} {
+		name := path.Base(c.info.Path)
+		for _, part := range []string{strings.TrimSuffix(name, path.Ext(name)), name} {
 			if strings.Contains(newName, part) {
 				c.nameScore = len(part)
 			}
 		}
 	}
 	slices.SortFunc(candidates, func(a, b *candidate) int {
-		return cmp.Or(cmp.Compare(b.nameScore, a.nameScore), b.openedAt.Compare(a.openedAt),
-			b.info.ModifiedTime.Compare(a.info.ModifiedTime))
+		return cmp.Or(cmp.Compare(b.nameScore, a.nameScore), getReadTime(b).Compare(getReadTime(a)),
+			b.openedAt.Compare(a.openedAt), b.info.ModifiedTime.Compare(a.info.ModifiedTime))
 	})
 	return candidates[:min(len(candidates), maxComparedCandidates)]
 }
 
-// listCandidates returns the first entries of the directory, and those that this mount has inodes for.
-func (f *baseFinder) listCandidates(parent *kernelInode) []*candidate {
-	byName := map[string]*candidate{}
+// listCandidates returns the likeliest of the recently read files. For a draft of more than a block or of
+// minStagedSize, it adds the first entries of the directory, and those that this mount has inodes for.
+func (f *baseFinder) listCandidates(parent *kernelInode, newName string) []*candidate {
+	var read []*candidate
+	for _, c := range f.recentReads.listFiles() {
+		read = append(read, &c)
+	}
+	read = rankCandidates(read, newName)
+	maxListedCount := maxListedCandidates
+	if temporaryNamePattern.MatchString(newName) || strings.HasPrefix(newName, ".") {
+		maxListedCount = maxListedForTemporary
+	}
+	if f.draft.size <= min(int64(f.draft.staged.blockSize), minStagedSize) {
+		maxListedCount = 0
+	}
+	byPath := f.listSiblings(parent, maxListedCount)
+	for _, c := range read[:min(len(read), maxComparedCandidates/2)] {
+		byPath[c.info.Path] = c
+	}
+	return slices.Collect(maps.Values(byPath))
+}
+
+func (f *baseFinder) listSiblings(parent *kernelInode, maxListedCount int) map[string]*candidate {
+	byPath := map[string]*candidate{}
+	if maxListedCount == 0 {
+		return byPath
+	}
 	for info, err := range f.client.ReadDir(f.ctx, f.inodes.getCatalogPath(parent)) {
 		if err != nil {
 			break
 		}
-		name := path.Base(info.Path)
-		if byName[name] = (&candidate{name: name, info: info}); len(byName) == maxListedCandidates {
+		info.Path = f.inodes.getChildPath(parent, path.Base(info.Path))
+		if byPath[info.Path] = (&candidate{info: info}); len(byPath) == maxListedCount {
 			break
 		}
 	}
 	for name, sibling := range f.inodes.listChildren(parent) {
 		// The caller holds the mutex of one sibling, so waiting for another could deadlock.
-		if sibling.mutex.TryRLock() {
-			known := cmp.Or(byName[name], &candidate{name: name, info: sibling.info})
-			byName[name], known.openedAt = known, sibling.provenance.openedAt
+		if childPath := f.inodes.getChildPath(parent, name); sibling.mutex.TryRLock() {
+			known := cmp.Or(byPath[childPath], &candidate{info: sibling.info})
+			byPath[childPath], known.info.Path, known.openedAt = known, childPath, sibling.provenance.openedAt
 			sibling.mutex.RUnlock()
 		}
 	}
-	return slices.Collect(maps.Values(byName))
+	return byPath
+}
+
+// computeDigests returns the digests of the leading blocks.
+func (f *baseFinder) computeDigests() (digests []cowstore.Digest) {
+	if f.sample.offset == 0 {
+		for block := range slices.Chunk(f.sample.content, f.draft.staged.blockSize) {
+			digests = append(digests, cowstore.ComputeDigest(block))
+		}
+	}
+	return digests
 }
 
 // countMatches returns how many of digests equal those of the reader's leading blocks, not counting holes.

@@ -94,7 +94,7 @@ func (d *draft) replaceFile(addFile func(*cowstore.Transaction) (*cowstore.File,
 // prepareFile makes file hold exactly the draft's content, in a transaction that can commit.
 func (d *draft) prepareFile() error {
 	if d.file == nil {
-		return d.endStaging()
+		return d.endStaging(contentSample{})
 	}
 	if err := d.renewTransaction(); err != nil || d.clonedVersion == 0 {
 		return err
@@ -116,15 +116,24 @@ func (d *draft) renewTransaction() error {
 	if err := d.dropCommittedAppends(); err != nil {
 		return err
 	}
+	return d.adoptFile()
+}
+
+// adoptFile moves file to a new transaction.
+func (d *draft) adoptFile() error {
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
 		return transaction.Adopt(d.volume.fileCtx, d.file)
 	})
 }
 
-func (d *draft) endStaging() error {
+// endStaging chooses the base by the staged bytes or, if those are fewer, by the write that could not be staged.
+func (d *draft) endStaging(sample contentSample) error {
+	if len(d.staged.content) >= len(sample.content) {
+		sample = contentSample{content: d.staged.content}
+	}
 	var base *cowstore.Reader
-	if d.size > int64(d.staged.blockSize) && !d.inode.isUnlinked {
-		if base = (&baseFinder{d.volume}).findBase(d.inode, &d.staged); base != nil {
+	if d.size >= minSharedSize && !d.inode.isUnlinked {
+		if base = (&baseFinder{d.volume, d, sample}).findBase(); base != nil {
 			defer base.Close()
 		}
 	}
@@ -158,19 +167,21 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	if end > limits.MaxFileSize {
 		return syscall.EFBIG
 	}
-	if d.spool.isUnused() {
-		// A new file has no path yet when its draft is created.
-		d.spool.header.Path = d.volume.inodes.getPath(d.inode)
-	}
+	d.recordWrite(offset, int64(len(p)))
 	d.spool.writeAt(p, offset)
-	d.changes.addWrite(offset, int64(len(p)))
 	if d.file == nil {
 		d.size = max(d.size, end)
 		if d.staged.tryWrite(p, offset) {
 			return nil
 		}
+		if err := d.endStaging(contentSample{offset, p}); err != nil {
+			return err
+		}
 	}
 	if err := d.prepareFile(); err != nil {
+		return err
+	}
+	if err := d.freeOverwrittenUploads(); err != nil {
 		return err
 	}
 	d.size = max(d.size, end)
@@ -178,15 +189,37 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	return err
 }
 
-// zeroRange relies on the library to store a block of zeros as a hole.
-func (d *draft) zeroRange(start, end int64) error {
-	zeros := make([]byte, max(0, min(end-start, maxRequestSize)))
-	for ; start < end; start += maxRequestSize {
-		if err := d.writeAt(zeros[:min(end-start, maxRequestSize)], start); err != nil {
-			return err
-		}
+// freeOverwrittenUploads bounds the space of a file that is rewritten without a commit.
+func (d *draft) freeOverwrittenUploads() error {
+	if isExcessive, err := d.file.HasExcessGarbage(); !isExcessive {
+		return err
 	}
-	return nil
+	return d.adoptFile()
+}
+
+// zeroRange requires that end is within the file.
+func (d *draft) zeroRange(start, end int64) error {
+	if start >= end {
+		return nil
+	}
+	d.recordWrite(start, end-start)
+	d.spool.writeZeros(start, end-start)
+	if d.file == nil {
+		d.staged.zeroRange(start, end)
+		return nil
+	}
+	if err := d.prepareFile(); err != nil {
+		return err
+	}
+	return d.file.WriteZeros(start, end-start)
+}
+
+func (d *draft) recordWrite(offset, length int64) {
+	if d.spool.isUnused() {
+		// A new file has no path yet when its draft is created.
+		d.spool.header.Path = d.volume.inodes.getPath(d.inode)
+	}
+	d.changes.addWrite(offset, length)
 }
 
 func (d *draft) truncate(size int64) error {
@@ -215,6 +248,7 @@ func (d *draft) clonePrefix(source *cowstore.Reader, size int64) error {
 			return err
 		}
 		d.clonedVersion = version
+		d.staged.release()
 	}
 	d.size = size
 	d.changes.addWrite(0, size)

@@ -31,7 +31,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	v := &volume{
 		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(),
 		inodes:  newInodeTable(root, newInodePathCheck(ctx, client)),
-		fileCtx: client.NewTransferContext(ctx),
+		fileCtx: client.NewTransferContext(ctx), pathLock: newPathLock(),
 	}
 	publisher := &publisher{
 		volume: v, spools: newSpoolDirectory(options),

@@ -61,6 +61,8 @@ type kernelInode struct {
 	// reader has the content of info.Version while the inode has handles, and extents caches its data extents.
 	reader  *cowstore.Reader
 	extents []cowstore.Range
+	// holeSize is the part of reader's size that st_blocks omits.
+	holeSize atomic.Int64
 	// draft is nil if the inode has no uncommitted changes.
 	draft *draft
 	// isAppendCommitScheduled means that a timer will publish the draft if it has only appends.
@@ -156,6 +158,7 @@ func (n *kernelInode) setReader(reader *cowstore.Reader) {
 		n.reader.Close()
 	}
 	n.reader, n.extents = reader, nil
+	n.holeSize.Store(0)
 }
 
 func (n *kernelInode) dropDraft() {

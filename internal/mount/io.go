@@ -100,18 +100,18 @@ func (h *fileHandler) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	}))
 }
 
-// CopyFileRange implements fuse.RawFileSystem. A copy from the start of a committed version into an empty file is a
+// CopyFileRange implements fuse.RawFileSystem. A copy from the start of a committed version over all of a file is a
 // clone. For any other, and with O_SYNC or O_DSYNC, EOPNOTSUPP makes the kernel copy the bytes.
 func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn) (uint32, fuse.Status) {
 	source, handle := h.files.getHandle(in.FhIn).inode, h.files.getHandle(in.FhOut)
 	target, offset := handle.inode, int64(in.OffIn)
 	defer lockInodes(source, target)()
-	isAppend := in.OffOut == in.OffIn && offset == target.info.Size
-	if !isAppend || handle.opener.isSynchronous || source.draft != nil || source.failure != nil ||
+	length := min(in.Len, uint64(source.info.Size-offset), maxCopyLength)
+	isPrefix := in.OffOut == in.OffIn && (offset == target.info.Size || offset == 0 && int64(length) >= target.info.Size)
+	if !isPrefix || handle.opener.isSynchronous || source.draft != nil || source.failure != nil ||
 		offset > 0 && (target.draft == nil || target.draft.clonedVersion != source.reader.Info().Version) {
 		return 0, fuse.ENOTSUP
 	}
-	length := min(in.Len, uint64(source.info.Size-offset), maxCopyLength)
 	return uint32(length), h.convertError(h.publisher.modifyDraft(handle, func(d *draft) error {
 		handle.recordWriter(int(in.Pid))
 		return d.clonePrefix(source.reader, offset+int64(length))

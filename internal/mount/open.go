@@ -36,6 +36,9 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	} else {
 		h.invalidateCache(handle.inode)
 	}
+	if !handle.isWriter {
+		h.inspectForReading(handle.inode)
+	}
 	h.fillOpen(handle, in.Flags, out)
 	return fuse.OK
 }

@@ -46,12 +46,12 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
-	lock := h.pathLock.RLocker()
+	lock, unlock := h.pathLock.RLock, h.pathLock.RUnlock
 	if h.inodes.getChild(source.parent, oldName).isDirectory() || h.inodes.getChild(target.parent, newName).isDirectory() {
-		lock = &h.pathLock
+		lock, unlock = h.pathLock.Lock, h.pathLock.Unlock
 	}
-	lock.Lock()
-	defer lock.Unlock()
+	lock()
+	defer unlock()
 	err := cmp.Or(h.resolveOperand(&source), h.resolveOperand(&target))
 	defer h.inodes.releaseInode(source.inode, 1)
 	defer h.inodes.releaseInode(target.inode, 1)

@@ -77,13 +77,30 @@ func (s *spool) replaceBase(base cowstore.FileInfo, size int64) {
 }
 
 func (s *spool) writeAt(p []byte, offset int64) {
+	s.sizeUntilNextCheck -= len(p)
+	s.changeRange(cowstore.Range{Offset: offset, Length: int64(len(p))}, func() error {
+		_, err := s.data.WriteAt(p, offset)
+		return err
+	})
+}
+
+func (s *spool) writeZeros(offset, length int64) {
+	s.changeRange(cowstore.Range{Offset: offset, Length: length}, func() error {
+		// The last byte extends data over the range.
+		_, err := s.data.WriteAt([]byte{0}, offset+length-1)
+		return errors.Join(err,
+			unix.Fallocate(int(s.data.Fd()), unix.FALLOC_FL_PUNCH_HOLE|unix.FALLOC_FL_KEEP_SIZE, offset, length))
+	})
+}
+
+func (s *spool) changeRange(changed cowstore.Range, changeData func() error) {
 	if s.failure == nil {
-		s.recordError(s.tryWrite(p, offset))
+		s.recordError(s.tryChange(changed, changeData))
 	}
 }
 
-func (s *spool) tryWrite(p []byte, offset int64) error {
-	if s.sizeUntilNextCheck -= len(p); s.sizeUntilNextCheck < 0 {
+func (s *spool) tryChange(changed cowstore.Range, changeData func() error) error {
+	if s.sizeUntilNextCheck < 0 {
 		s.sizeUntilNextCheck = spaceCheckInterval
 		if err := s.directory.checkFreeSpace(); err != nil {
 			return err
@@ -95,10 +112,10 @@ func (s *spool) tryWrite(p []byte, offset int64) error {
 		}
 	}
 	// Without a base, data is the whole content.
-	if _, err := s.data.WriteAt(p, offset); err != nil || s.baseSize == 0 {
+	if err := changeData(); err != nil || s.baseSize == 0 {
 		return err
 	}
-	return s.addRecord(journalRecord{Write: &cowstore.Range{Offset: offset, Length: int64(len(p))}})
+	return s.addRecord(journalRecord{Write: &changed})
 }
 
 func (s *spool) createFiles() (err error) {

@@ -4,8 +4,6 @@ import (
 	"slices"
 
 	"golang.org/x/sync/semaphore"
-
-	"github.com/timbrel-animation/cowstore"
 )
 
 const (
@@ -54,14 +52,12 @@ func (b *stagingBuffer) truncate(size int64) {
 	b.content = b.content[:min(size, int64(len(b.content)))]
 }
 
+func (b *stagingBuffer) zeroRange(start, end int64) {
+	length := int64(len(b.content))
+	clear(b.content[min(start, length):min(end, length)])
+}
+
 func (b *stagingBuffer) release() {
 	b.budget.Release(b.chargedSize)
 	b.content, b.chargedSize = nil, 0
-}
-
-func (b *stagingBuffer) computeDigests() (digests []cowstore.Digest) {
-	for block := range slices.Chunk(b.content, b.blockSize) {
-		digests = append(digests, cowstore.ComputeDigest(block))
-	}
-	return digests
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 
@@ -23,10 +22,11 @@ type volume struct {
 	device uint64
 
 	// pathLock is held for writing to rename a directory, and for reading while an inode's path is in use.
-	pathLock sync.RWMutex
-	inodes   *inodeTable
-	files    handleTable[fileHandle]
-	locks    lockTable
+	pathLock    pathLock
+	recentReads recentReads
+	inodes      *inodeTable
+	files       handleTable[fileHandle]
+	locks       lockTable
 }
 
 // lockPathAndInode takes the locks that a commit of n requires, and returns the function that releases them.

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -37,6 +39,54 @@ func TestUploads(t *testing.T) {
 		}
 	}
 	runScenarios(t, scenarios)
+}
+
+func TestShiftedSavesAndCopiesShareBlocks(t *testing.T) {
+	const size = 200 * blockSize
+	const shift = "(echo header; cat v1/a.exr) > $LOCAL/a; "
+	scenarios := map[string]func(*testing.T, *mount){}
+	for name, script := range map[string]string{
+		"ShiftByTruncation": shift + "cat $LOCAL/a > v1/a.exr; cmp $LOCAL/a v1/a.exr",
+		"ShiftByRename":     shift + "cat $LOCAL/a > v1/b; mv v1/b v1/a.exr; cmp $LOCAL/a v1/a.exr",
+		"OtherDirectory":    "mkdir v2; dd if=v1/a.exr of=v2/b bs=1M status=none; cmp v1/a.exr v2/b",
+	} {
+		scenarios[name] = func(t *testing.T, m *mount) {
+			m.putContent("v1/a.exr", string(clustertest.GenerateContent(size)))
+			m.runScript(script)
+			require.Less(t, m.stop(), size/100)
+		}
+	}
+	scenarios["CopyOverAllOfAFile"] = func(t *testing.T, m *mount) {
+		m.putContent("a", "0123456789")
+		source, target := m.openFile("a", os.O_RDONLY), m.beginSave("b", "old")
+		_, err := unix.CopyFileRange(int(source.Fd()), nil, int(target.Fd()), new(int64), 100, 0)
+		require.NoError(t, errors.Join(err, source.Close(), target.Close()))
+		require.Equal(t, "0123456789", m.getContent("b"))
+		require.Zero(t, m.stop())
+	}
+	scenarios["Holes"] = func(t *testing.T, m *mount) {
+		m.putContent("a", "0123456789")
+		require.Equal(t, "0123\nend", m.runScript(`truncate -s 1T a; echo end >> a; fallocate -p -o 4 -l 1023G a
+			tar --sparse -cf $LOCAL/a.tar a; cd $LOCAL; tar -xf a.tar; head -c 10 a | tr -d '\0'; echo; tail -c 4 a`))
+	}
+	runScenarios(t, scenarios)
+}
+
+func TestRewrittenOpenFileHoldsAtMostThreeTimesItsSize(t *testing.T) {
+	const size = 2 << 20
+	m := startMount(t, startCluster(t, "epoch_interval=100ms", "lease_ttl=5s", "grace_period=0"))
+	file := m.beginSave("state", "")
+	var content []byte
+	for range 12 {
+		content = clustertest.GenerateContent(size)
+		_, err := file.WriteAt(content, 0)
+		require.NoError(t, err)
+	}
+	m.cluster.WaitUntil(t, func(status *protocol.ClusterStatus) bool { return status.UsedBytes <= 3*3*size })
+	_, err := m.statEntry("state")
+	require.ErrorIs(t, err, os.ErrNotExist)
+	require.NoError(t, file.Close())
+	require.True(t, string(content) == m.getContent("state"))
 }
 
 // The file is larger than one request of copy_file_range.

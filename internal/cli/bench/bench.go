@@ -56,6 +56,7 @@ var definitions = map[string]definition{
 	"catalog":  {prepareCatalog, 280_000, 0},
 	"commit":   {prepareCommit, 280_000, 0},
 	"lookup":   {prepareLookup, 280_000, 0},
+	"save":     {prepareSave, 16, 64 << 20},
 	"render":   {prepareRender, 16, 64 << 20},
 	"get":      {prepareGet, 16, 64 << 20},
 }

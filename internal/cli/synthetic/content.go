@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 )
@@ -61,6 +62,17 @@ func (c Content) Size() (size int64) {
 		size = max(size, write.Offset+write.Length)
 	}
 	return size
+}
+
+// Splice returns c with removedLength bytes at inserted.Offset replaced by inserted. The bytes after them move.
+func (c Content) Splice(inserted Write, removedLength int64) (spliced Content) {
+	shift := inserted.Length - removedLength
+	for _, write := range c {
+		end, tailOffset := write.Offset+write.Length, max(write.Offset, inserted.Offset+removedLength)
+		spliced = append(spliced, Write{write.Seed, write.Offset, min(end, inserted.Offset) - write.Offset, write.Shift},
+			Write{write.Seed, tailOffset + shift, end - tailOffset, write.Shift + shift})
+	}
+	return slices.DeleteFunc(append(spliced, inserted), func(write Write) bool { return write.Length <= 0 })
 }
 
 // ReadAt fills output. Bytes that no write covers are zeros, also past the end.

@@ -76,6 +76,19 @@ func (r *Reader) Extents(ctx context.Context, offset int64) iter.Seq2[Extent, er
 	})
 }
 
+// CountDataBlocks counts the slots that are not holes, up to limit.
+func (r *Reader) CountDataBlocks(ctx context.Context, limit int) (count int, err error) {
+	if limit <= 0 {
+		return 0, errcode.InvalidArgument.Errorf("limit=%d must be positive", limit)
+	}
+	for _, err = range r.tree.Entries(ctx, 0) {
+		if count++; err != nil || count == limit {
+			break
+		}
+	}
+	return count, err
+}
+
 // GetDigest returns what ComputeDigest returns for the content of a block. It reads only a slot that has no
 // checksum.
 func (r *Reader) GetDigest(ctx context.Context, blockIndex uint64) (block.Digest, error) {
