@@ -58,6 +58,10 @@ func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []*sl
 	b.setFlushing(true)
 	defer b.setFlushing(false)
 	if err := b.swapInBlocks(ctx); err != nil {
+		// An upload that timed out after the return would fail a later call.
+		if b.lockWhen(ctx, b.isIdle) == nil {
+			b.mutex.Unlock()
+		}
 		return err
 	}
 	b.mutex.Lock()
