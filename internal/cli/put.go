@@ -17,7 +17,7 @@ func newPutCommand(app *application) *cobra.Command {
 		Use:   "put LOCAL PATH",
 		Short: "Upload a file, a directory or stdin (-)",
 		Long: `Upload a file, a directory or stdin (-).
-PATH must be absent unless --if-version or --force is given; then only the blocks that differ are uploaded.
+PATH must be absent unless --if-version or --force is given; then only the changed bytes are uploaded.
 With -r, PATH is the copy itself, and running the command again skips identical files.`,
 		Example: "  cowstore put scene.usd /show/shot/scene.usd\n  cowstore put -r ./shot /show/shot",
 		Args:    cobra.ExactArgs(2),

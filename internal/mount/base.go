@@ -56,7 +56,13 @@ type baseFinder struct {
 // them.
 func (f *baseFinder) findBase() *cowstore.Reader {
 	parent, name := f.inodes.getLocation(f.draft.inode)
-	candidates := rankCandidates(f.listCandidates(parent, name), name)
+	isReplacement := f.draft.changes.baseSize > 0 && f.draft.inode.reader != nil
+	var candidates []*candidate
+	if isReplacement {
+		candidates = f.listLaterReads(f.draft.inode)
+	} else {
+		candidates = rankCandidates(f.listCandidates(parent, name), name)
+	}
 	getDigests := sync.OnceValue(f.computeDigests)
 	var group sync.WaitGroup
 	for _, c := range candidates {
@@ -68,7 +74,7 @@ func (f *baseFinder) findBase() *cowstore.Reader {
 	}
 	group.Wait()
 	candidates = slices.DeleteFunc(candidates, func(c *candidate) bool { return c.reader == nil })
-	base := f.chooseBase(candidates, name)
+	base := f.chooseBase(candidates, name, isReplacement)
 	for _, c := range candidates {
 		if c.reader != base {
 			c.reader.Close()
@@ -78,11 +84,15 @@ func (f *baseFinder) findBase() *cowstore.Reader {
 }
 
 // chooseBase prefers equal blocks, then bytes at another offset. Without either, it trusts a name that looks temporary.
-func (f *baseFinder) chooseBase(candidates []*candidate, name string) *cowstore.Reader {
+// The replacement of a file needs as many equal blocks as that file has.
+func (f *baseFinder) chooseBase(candidates []*candidate, name string, isReplacement bool) *cowstore.Reader {
 	if len(candidates) == 0 {
 		return nil
 	}
 	best := slices.MaxFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.matchCount, b.matchCount) })
+	if isReplacement && (best.matchCount == 0 || best.matchCount < countMatches(f.draft.inode.reader, f.computeDigests())) {
+		return nil
+	}
 	if best.matchCount > 0 {
 		return best.reader
 	}
@@ -134,11 +144,7 @@ func rankCandidates(candidates []*candidate, newName string) []*candidate {
 // listCandidates returns the likeliest of the recently read files. For a draft of more than a block or of
 // minStagedSize, it adds the first entries of the directory, and those that this mount has inodes for.
 func (f *baseFinder) listCandidates(parent *kernelInode, newName string) []*candidate {
-	var read []*candidate
-	for _, c := range f.recentReads.listFiles() {
-		read = append(read, &c)
-	}
-	read = rankCandidates(read, newName)
+	read := rankCandidates(f.recentReads.listFiles(), newName)
 	maxListedCount := maxListedCandidates
 	if temporaryNamePattern.MatchString(newName) || strings.HasPrefix(newName, ".") {
 		maxListedCount = maxListedForTemporary

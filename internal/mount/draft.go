@@ -137,6 +137,9 @@ func (d *draft) endStaging(sample contentSample) error {
 			defer base.Close()
 		}
 	}
+	if base == nil && d.changes.baseSize > 0 {
+		base = d.inode.reader
+	}
 	if err := d.beginFile(base); err != nil {
 		return err
 	}
@@ -167,6 +170,7 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	if end > limits.MaxFileSize {
 		return syscall.EFBIG
 	}
+	d.restageReplacement()
 	d.recordWrite(offset, int64(len(p)))
 	d.spool.writeAt(p, offset)
 	if d.file == nil {
@@ -187,6 +191,15 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	d.size = max(d.size, end)
 	_, err := d.file.WriteAt(p, offset)
 	return err
+}
+
+// restageReplacement stages a file that has only been emptied, if it may be about to receive a copy of another.
+func (d *draft) restageReplacement() {
+	if d.file != nil && d.size == 0 && len(d.changes.ranges) == 0 && d.changes.baseSize > 0 && !d.hasLostTransaction &&
+		d.inode.reader != nil && len(d.volume.listLaterReads(d.inode)) > 0 {
+		d.transaction.Abort()
+		d.transaction, d.file = nil, nil
+	}
 }
 
 // freeOverwrittenUploads bounds the space of a file that is rewritten without a commit.

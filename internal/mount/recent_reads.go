@@ -30,9 +30,22 @@ func (r *recentReads) addFile(info cowstore.FileInfo) {
 		candidate{info: info, openedAt: time.Now(), wasRead: true})
 }
 
-func (r *recentReads) listFiles() []candidate {
+// listFiles returns copies, the latest first.
+func (r *recentReads) listFiles() (files []*candidate) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.files = slices.DeleteFunc(r.files, func(c candidate) bool { return time.Since(c.openedAt) > recentReadTimeout })
-	return slices.Clone(r.files)
+	for _, c := range slices.Backward(r.files) {
+		files = append(files, &c)
+	}
+	return files
+}
+
+// listLaterReads returns the last few files that were read after n's version. It requires n's mutex.
+func (v *volume) listLaterReads(n *kernelInode) []*candidate {
+	files := v.recentReads.listFiles()
+	if index := slices.IndexFunc(files, func(c *candidate) bool { return c.info.Version == n.info.Version }); index >= 0 {
+		files = files[:index]
+	}
+	return files[:min(len(files), maxComparedCandidates/2)]
 }

@@ -48,6 +48,7 @@ func TestShiftedSavesAndCopiesShareBlocks(t *testing.T) {
 	for name, script := range map[string]string{
 		"ShiftByTruncation": shift + "cat $LOCAL/a > v1/a.exr; cmp $LOCAL/a v1/a.exr",
 		"ShiftByRename":     shift + "cat $LOCAL/a > v1/b; mv v1/b v1/a.exr; cmp $LOCAL/a v1/a.exr",
+		"ExistingTarget":    "echo old > b; dd if=v1/a.exr of=b bs=1M status=none; cmp v1/a.exr b",
 		"OtherDirectory":    "mkdir v2; dd if=v1/a.exr of=v2/b bs=1M status=none; cmp v1/a.exr v2/b",
 	} {
 		scenarios[name] = func(t *testing.T, m *mount) {
