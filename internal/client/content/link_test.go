@@ -36,6 +36,7 @@ type downlink struct {
 	mutex         sync.Mutex
 	busyUntil     time.Time
 	receivedAt    map[string]time.Time
+	transferTimes map[string]time.Duration
 	receivedBytes int
 }
 
@@ -44,6 +45,7 @@ func (h *harness) connectOverLink(bitsPerSecond float64, roundTrip time.Duration
 	link := &downlink{
 		Caller: h.cluster, bitsPerSecond: bitsPerSecond, roundTrip: roundTrip,
 		connections: map[string]chan struct{}{}, receivedAt: map[string]time.Time{},
+		transferTimes: map[string]time.Duration{},
 	}
 	for _, server := range h.cluster.Servers {
 		link.connections[server.Address] = make(chan struct{}, 1)
@@ -65,6 +67,7 @@ func (l *downlink) Call(
 		l.mutex.Lock()
 		delay := max(0, time.Until(l.busyUntil)) + time.Duration(float64(len(packet))*8e9/l.bitsPerSecond)
 		l.busyUntil, l.receivedAt[address] = time.Now().Add(delay), time.Now()
+		l.transferTimes[address] += delay
 		l.receivedBytes += len(packet)
 		l.mutex.Unlock()
 		time.Sleep(delay)
@@ -76,6 +79,16 @@ func (l *downlink) GetIdleTime(address string) time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return time.Since(l.receivedAt[address])
+}
+
+func (l *downlink) StartTransferTimer(address string) func() time.Duration {
+	getTotal := func() time.Duration {
+		l.mutex.Lock()
+		defer l.mutex.Unlock()
+		return l.transferTimes[address]
+	}
+	initial := getTotal()
+	return func() time.Duration { return getTotal() - initial }
 }
 
 // runOnHardDisks runs test on partitions with random members, 32 for each disk.
