@@ -15,6 +15,11 @@ const (
 	// A worker is unreachable once it has missed missedPollLimit polls and minWorkerTimeout has passed.
 	missedPollLimit  = 6
 	minWorkerTimeout = 3 * time.Second
+	// A shard gets another worker after speculationPollCount polls and minSpeculationDelay, plus the time that the
+	// operator's mark rate requires for maxShardNodes.
+	speculationPollCount = 12
+	minSpeculationDelay  = 10 * time.Second
+	maxShardNodes        = maxShardReferences / 256
 	// A new leader waits warmUpPollCount poll intervals to learn the swept cycles and the shards in progress.
 	warmUpPollCount = 2
 	// A dirty family is marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
@@ -56,10 +61,18 @@ func (s *Service) advanceMarking(ctx context.Context) error {
 		database.ReadLocal(func(reader state.Reader) error { return s.proposeBegin(ctx, reader) }),
 		database.ReadLocal(func(reader state.Reader) error { return s.proposePlan(ctx, reader) }),
 		database.ReadLocal(func(reader state.Reader) error {
-			s.registry.Load().assignShards(listUnfinishedShards(reader))
+			s.assignShards(reader)
 			return nil
 		}),
 	)
+}
+
+func (s *Service) assignShards(reader state.Reader) {
+	delay := max(speculationPollCount*s.getPollInterval(reader), minSpeculationDelay)
+	if rate := getControl(reader).MarkRate; rate != 0 {
+		delay += time.Duration(maxShardNodes/rate) * time.Second
+	}
+	s.registry.Load().assignShards(listUnfinishedShards(reader), s.options.Scheduler.Now(), delay)
 }
 
 func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {

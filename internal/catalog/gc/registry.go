@@ -23,18 +23,29 @@ type registry struct {
 	// shardFailure is the newest reason for a rerun, and shardFailureCycle the cycle in which it occurred.
 	shardFailure      string
 	shardFailureCycle uint64
+	// rejectedWorkers has, by shard index, the addresses whose results of rejectionCycle missed too many servers.
+	rejectedWorkers map[uint32][]string
+	rejectionCycle  uint64
+	// unreachableServers are those that the newest accepted result missed. Missing them is not a worker's fault.
+	unreachableServers []string
 }
 
 type workerState struct {
 	report   *protocol.PollGCRequest
 	pollTime time.Duration
 	shard    *protocol.ShardID
+	// startTime is when shard was assigned.
+	startTime time.Duration
+	// failedCycle is the newest cycle in which an attempt of this worker failed.
+	failedCycle uint64
 	// Idle workers get shards in the order of (rank, address). The order is stable, so that a worker's node cache
 	// serves the next cycle. A worker that had trouble moves to the end.
 	rank uint64
 }
 
-func newRegistry() *registry { return &registry{workers: map[string]*workerState{}} }
+func newRegistry() *registry {
+	return &registry{workers: map[string]*workerState{}, rejectedWorkers: map[uint32][]string{}}
+}
 
 // recordPoll stores a worker's report. A successful outcome in it must already be in the log.
 func (r *registry) recordPoll(report *protocol.PollGCRequest, now time.Duration) {
@@ -43,7 +54,7 @@ func (r *registry) recordPoll(report *protocol.PollGCRequest, now time.Duration)
 	worker := r.workers[report.Address]
 	if worker == nil {
 		// The worker keeps the shard that an earlier leader assigned, so a long mark survives a change of leader.
-		worker = &workerState{shard: report.Shard, rank: r.demotionCount}
+		worker = &workerState{shard: report.Shard, startTime: now, rank: r.demotionCount}
 		r.workers[report.Address] = worker
 	}
 	worker.report, worker.pollTime = report, now
@@ -58,6 +69,11 @@ func (r *registry) recordPoll(report *protocol.PollGCRequest, now time.Duration)
 		// The worker is cut off from a server that the leader hears, and would keep that server from ever sweeping.
 		r.demoteWorker(worker)
 	}
+	for _, other := range r.listByRank() {
+		if outcome.Failure == "" && other.startTime < worker.startTime && proto.Equal(other.shard, worker.shard) {
+			r.recordFailure(other, "a later attempt on "+report.Address+" finished first")
+		}
+	}
 	worker.shard = nil
 }
 
@@ -69,6 +85,7 @@ func (r *registry) demoteWorker(worker *workerState) {
 func (r *registry) recordFailure(worker *workerState, reason string) {
 	r.demoteWorker(worker)
 	r.shardFailureCycle = worker.shard.GetCycle().GetNumber()
+	worker.failedCycle = r.shardFailureCycle
 	r.shardFailure = fmt.Sprintf("shard %d of cycle %d failed on %s: %s",
 		worker.shard.GetIndex(), r.shardFailureCycle, worker.report.Address, reason)
 }
@@ -85,31 +102,6 @@ func (r *registry) expireWorkers(cutoff time.Duration) {
 			r.recordFailure(worker, "the worker stopped polling")
 		}
 		delete(r.workers, worker.report.Address)
-	}
-}
-
-// assignShards gives each unfinished shard at most one worker, and withdraws every other assignment.
-func (r *registry) assignShards(unfinished []*protocol.ShardID) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	unassigned := make(map[uint32]*protocol.ShardID, len(unfinished))
-	for _, shard := range unfinished {
-		unassigned[shard.Index] = shard
-	}
-	var idle []*workerState
-	for _, worker := range r.listByRank() {
-		if worker.shard != nil && proto.Equal(worker.shard, unassigned[worker.shard.Index]) {
-			delete(unassigned, worker.shard.Index)
-			continue
-		}
-		worker.shard = nil
-		idle = append(idle, worker)
-	}
-	for _, shard := range unfinished {
-		if len(idle) > 0 && unassigned[shard.Index] != nil {
-			idle[0].shard = shard
-			idle = idle[1:]
-		}
 	}
 }
 

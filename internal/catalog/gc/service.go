@@ -98,6 +98,7 @@ func (s *Service) handleRun(ctx context.Context, request *protocol.RunGCRequest)
 }
 
 func (s *Service) handlePoll(ctx context.Context, request *protocol.PollGCRequest) (*protocol.PollGCResponse, error) {
+	request.Outcome = s.registry.Load().reviewOutcome(request)
 	if outcome := request.Outcome; outcome != nil && outcome.Failure == "" {
 		// Conflict means that another attempt finished the shard first.
 		if err := s.recordOutcome(ctx, request.Shard, outcome.Skipped); err != nil && !errors.Is(err, errcode.Conflict) {
@@ -124,8 +125,11 @@ func (s *Service) answerPoll(reader state.Reader, request *protocol.PollGCReques
 	workers := s.registry.Load()
 	workers.recordPoll(request, s.options.Scheduler.Now())
 	if request.Outcome != nil {
-		workers.assignShards(listUnfinishedShards(reader))
-		s.wakeup.Notify()
+		defer s.wakeup.Notify()
+		// After a failure, the worker's next attempt waits for its next poll.
+		if request.Outcome.Failure == "" {
+			s.assignShards(reader)
+		}
 	}
 	control := getControl(reader)
 	return &protocol.PollGCResponse{

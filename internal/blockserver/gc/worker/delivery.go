@@ -91,6 +91,16 @@ func (d *delivery) sendToRecipients(ctx context.Context, send func(*recipient) e
 	return cmp.Or(group.Wait(), ctx.Err())
 }
 
+// addFailedAddresses adds the servers that have no complete result to addresses, whatever the error was.
+func (d *delivery) addFailedAddresses(addresses []string) []string {
+	for _, server := range d.recipients {
+		if server.hasFailed && !slices.Contains(addresses, server.address) {
+			addresses = append(addresses, server.address)
+		}
+	}
+	return addresses
+}
+
 // selectKeys returns those of the sorted keys that are in one of the sorted partitions.
 func selectKeys(keys []block.Key, partitions []block.PartitionID) []block.Key {
 	var ranges [][]block.Key

@@ -90,7 +90,7 @@ func (w *Worker) markShard(ctx context.Context, shard *protocol.ShardID) (*proto
 	if err := results.completeResults(ctx, pass.TakeKeys(), marked, outcome.Skipped); err != nil {
 		return nil, err
 	}
-	outcome.UnreachableServers = servers.ListUnreachable()
+	outcome.UnreachableServers = results.addFailedAddresses(servers.ListUnreachable())
 	w.markedShardCount.Add(1)
 	return outcome, nil
 }

@@ -1,0 +1,87 @@
+package gc_test
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/gctest"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// runWithManyShards creates enough files that every worker gets a shard.
+func runWithManyShards(t *testing.T, test func(*testing.T, *gctest.Cluster, []gctest.File)) {
+	gctest.Run(t, gctest.Options{ServerCount: 8, MaxShardVersions: 1}, func(t *testing.T, cluster *gctest.Cluster) {
+		var files []gctest.File
+		for index := range 20 {
+			files = append(files, cluster.CreateFile(fmt.Sprint("/file-", index), 20))
+		}
+		createGarbage(cluster)
+		test(t, cluster, files)
+	})
+}
+
+func TestShardOfFaultyWorkerIsRerunInTheSameCycle(t *testing.T) {
+	failIf := func(condition bool, err error) error {
+		if condition {
+			return err
+		}
+		return nil
+	}
+	for name, fault := range map[string]gctest.Interceptor{
+		"no connection to peers": func(_ context.Context, request gctest.Request) error {
+			return failIf(request.Destination != gctest.CatalogAddress, errcode.Unreachable)
+		},
+		"no connection to one partition": func(_ context.Context, request gctest.Request) error {
+			return failIf(request.Destination >= "server-4" && request.Destination <= "server-6", errcode.Unreachable)
+		},
+		"refused deliveries": func(_ context.Context, request gctest.Request) error {
+			return failIf(request.Method == protocol.DeliverChunk.Descriptor, errcode.PermissionDenied)
+		},
+		"no progress": func(ctx context.Context, request gctest.Request) error {
+			if request.Method == protocol.ScanShard.Descriptor {
+				_ = sched.Sleep(ctx, sched.System, time.Hour) // The call fails in either case.
+				return errcode.NoResponse
+			}
+			return nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithManyShards(t, func(t *testing.T, cluster *gctest.Cluster, files []gctest.File) {
+				cluster.SetInterceptor(func(ctx context.Context, request gctest.Request) error {
+					if request.Source != cluster.Servers[0].Address {
+						return nil
+					}
+					return fault(ctx, request)
+				})
+				cluster.RunCycle()
+				cluster.RequireBlocks(files...)
+				require.Zero(t, cluster.GetStatus().SkippedFamilyCount)
+				waitForFailure(cluster, "failed on "+cluster.Servers[0].Address)
+			})
+		})
+	}
+}
+
+func TestServersThatNoWorkerReachesCauseFewReruns(t *testing.T) {
+	runWithManyShards(t, func(t *testing.T, cluster *gctest.Cluster, files []gctest.File) {
+		cluster.SetInterceptor(func(_ context.Context, request gctest.Request) error {
+			if request.Method == protocol.DeliverChunk.Descriptor && request.Destination > cluster.Servers[2].Address {
+				return errcode.Unreachable
+			}
+			return nil
+		})
+		cycle := cluster.RequestCycle()
+		cluster.WaitUntil(func() bool { return cluster.GetStatus().ReleasedCycle >= cycle })
+		attemptCount := 0
+		for _, server := range cluster.Servers {
+			attemptCount += int(server.Services.Collector.Statistics().MarkedShardCount)
+		}
+		require.Less(t, attemptCount, 2*len(files))
+	})
+}

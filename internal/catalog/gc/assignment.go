@@ -1,0 +1,98 @@
+package gc
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// maxRejectionCount bounds the workers whose result of one shard is rejected, so a cycle waits for no server.
+	maxRejectionCount = 2
+	// maxSpeculativeCount bounds the attempts in the cluster that run beside an earlier attempt at the same shard.
+	maxSpeculativeCount = 3
+)
+
+// assignShards gives the unfinished shards to idle workers, and withdraws every other assignment. A shard whose
+// attempts have all run for speculationDelay gets another. The first to finish counts, so a slow one is never canceled.
+func (r *registry) assignShards(unfinished []*protocol.ShardID, now, speculationDelay time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	shards := make(map[uint32]*protocol.ShardID, len(unfinished))
+	for _, shard := range unfinished {
+		shards[shard.Index] = shard
+	}
+	startTimes, attemptCount := map[uint32]time.Duration{}, 0
+	for _, worker := range r.workers {
+		if index := worker.shard.GetIndex(); worker.shard != nil && proto.Equal(worker.shard, shards[index]) {
+			startTimes[index] = max(startTimes[index], worker.startTime)
+			attemptCount++
+		} else {
+			worker.shard = nil
+		}
+	}
+	var unassigned, overdue []*protocol.ShardID
+	for _, shard := range unfinished {
+		if startTime, isAssigned := startTimes[shard.Index]; !isAssigned {
+			unassigned = append(unassigned, shard)
+		} else if now-startTime >= speculationDelay && attemptCount-len(startTimes)+len(overdue) < maxSpeculativeCount {
+			overdue = append(overdue, shard)
+		}
+	}
+	r.startAttempts(append(unassigned, overdue...), now, speculationDelay)
+}
+
+// startAttempts omits the workers that have failed in this cycle, unless each of the others has an overdue attempt.
+func (r *registry) startAttempts(shards []*protocol.ShardID, now, speculationDelay time.Duration) {
+	if len(shards) == 0 {
+		return
+	}
+	hasFailed := func(worker *workerState) bool { return worker.failedCycle == shards[0].Cycle.Number }
+	workers := r.listByRank()
+	if slices.ContainsFunc(workers, func(worker *workerState) bool {
+		return !hasFailed(worker) && (worker.shard == nil || now-worker.startTime < speculationDelay)
+	}) {
+		workers = slices.DeleteFunc(workers, hasFailed)
+	}
+	for _, worker := range workers {
+		if worker.shard == nil && len(shards) > 0 {
+			worker.shard, worker.startTime, shards = shards[0], now, shards[1:]
+		}
+	}
+}
+
+// reviewOutcome returns report's outcome, or a failure instead if another worker is likely to reach more servers.
+func (r *registry) reviewOutcome(report *protocol.PollGCRequest) *protocol.ShardOutcome {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	outcome := report.Outcome
+	if outcome == nil || outcome.Failure != "" {
+		return outcome
+	}
+	if cycle := report.Shard.GetCycle().GetNumber(); cycle > r.rejectionCycle {
+		r.rejectionCycle = cycle
+		clear(r.rejectedWorkers)
+	}
+	missed := slices.DeleteFunc(slices.Clone(outcome.UnreachableServers), func(address string) bool {
+		return r.workers[address] == nil || slices.Contains(r.unreachableServers, address)
+	})
+	// With fewer missed servers, each partition has a replica that sweeps, and the others sweep from its index.
+	isHarmful := len(missed) >= min(block.ReplicaCount, len(r.workers)/2+1) || len(missed) > 0 && len(outcome.Skipped) > 0
+	index := report.Shard.GetIndex()
+	others := slices.DeleteFunc(slices.Clone(r.rejectedWorkers[index]), func(address string) bool {
+		return address == report.Address
+	})
+	if isHarmful && len(others) < min(maxRejectionCount, len(r.workers)-1) {
+		r.rejectedWorkers[index] = append(others, report.Address)
+		return &protocol.ShardOutcome{
+			Failure: fmt.Sprintf("the worker did not reach %d running servers, such as %s", len(missed), missed[0]),
+		}
+	}
+	r.unreachableServers = outcome.UnreachableServers
+	return outcome
+}
