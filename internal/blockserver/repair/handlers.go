@@ -48,7 +48,8 @@ func (s *Service) handleListPartition(
 	response.OmitsCoveredRows = omitsCoveredRows
 	response.HasMore = page.HasMore
 	if request.After == nil {
-		response.SweepState, response.IsUnaudited = page.Replica.SweepState.Encode(), page.Replica.IsUnaudited
+		response.SweepState = page.Replica.SweepState.Encode(localStore.GetLevel())
+		response.IsUnaudited = page.Replica.IsUnaudited
 	}
 	for _, row := range page.Rows {
 		response.Rows = append(response.Rows, encodeRow(row))

@@ -204,7 +204,7 @@ func (e *edit) deleteReplica(r *replica) {
 }
 
 func (e *edit) setSweepState(r *replica, state frontier.SweepState) {
-	encoded := state.Encode()
+	encoded := state.Encode(e.store.GetLevel())
 	digest := block.ComputeDigest(encoded)
 	shared := e.store.sweepStates[digest]
 	if shared == nil {

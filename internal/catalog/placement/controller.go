@@ -190,7 +190,7 @@ func (s *Service) encodeCreations(reader state.Reader, partitionCount int, creat
 		return nil
 	}
 	sweepState := s.options.GetReleasedSweepState(reader)
-	initialState := &protocol.InitialSweepState{Encoded: sweepState.Encode()}
+	initialState := &protocol.InitialSweepState{Encoded: sweepState.Encode(state.GetLevel(reader))}
 	var proposals []proposal
 	for batch := range slices.Chunk(creations, maxBatchSize) {
 		command := &placementpb.CreatePartitions{

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 func TestSetMatchesModel(t *testing.T) {
@@ -37,7 +38,7 @@ func TestSkippedFamilyKeepsEarlierFrontier(t *testing.T) {
 	}
 	state := SweepState{}.Advance(1, NewSet(Range{1, 10}), nil)
 	state = state.Advance(2, NewSet(Range{1, 20}), []block.FamilyID{7})
-	state, err := DecodeSweepState(state.Advance(3, NewSet(Range{1, 30}), []block.FamilyID{7}).Encode())
+	state, err := DecodeSweepState(state.Advance(3, NewSet(Range{1, 30}), []block.FamilyID{7}).Encode(feature.Level1))
 	require.NoError(t, err)
 	require.True(t, state.Covers(newKey(7, 9)))
 	require.False(t, state.Covers(newKey(7, 10)))
@@ -45,13 +46,45 @@ func TestSkippedFamilyKeepsEarlierFrontier(t *testing.T) {
 	require.True(t, state.Advance(4, state.Closed, nil).Covers(newKey(7, 29)))
 }
 
+func TestSweepStateGrowsWithTheSumOfLeasesAndSkippedFamilies(t *testing.T) {
+	const leaseCount, familiesPerCycle, cycleCount = 10_000, 25_000, 4
+	var state SweepState
+	var skipped []block.FamilyID
+	for cycle := range block.TransactionID(cycleCount) {
+		var ranges []Range
+		for lease := range block.TransactionID(leaseCount) {
+			ranges = append(ranges, Range{lease << 24, lease<<24 + cycle + 1})
+		}
+		for range familiesPerCycle {
+			skipped = append(skipped, block.FamilyID(len(skipped)+1))
+		}
+		state = state.Advance(uint64(cycle+1), NewSet(ranges...), skipped)
+	}
+	encoded := state.Encode(feature.Level2)
+	t.Logf("encoded_size=%d frontier_size=%d", len(encoded), len(state.Closed.Encode()))
+	require.Less(t, len(encoded), cycleCount*len(state.Closed.Encode())+2*len(skipped))
+	decoded, err := DecodeSweepState(encoded)
+	require.NoError(t, err)
+	for index, family := range skipped {
+		firstOpen := block.TransactionID(index / familiesPerCycle)
+		require.False(t, decoded.getFrontier(family).Contains(firstOpen))
+		require.Equal(t, firstOpen > 0, decoded.getFrontier(family).Contains(firstOpen-1))
+	}
+}
+
 func FuzzDecodeSweepState(f *testing.F) {
-	f.Add(SweepState{}.Advance(1, NewSet(Range{1, 4}, Range{9, 1 << 40}), []block.FamilyID{3}).Encode())
+	levels := []feature.Level{feature.Level1, feature.Level2}
+	seed := SweepState{}.Advance(1, NewSet(Range{1, 4}, Range{9, 1 << 40}), []block.FamilyID{3})
+	for _, level := range levels {
+		f.Add(seed.Advance(2, NewSet(Range{1, 1 << 40}), []block.FamilyID{2, 3, 5}).Encode(level))
+	}
 	f.Fuzz(func(t *testing.T, input []byte) {
 		if state, err := DecodeSweepState(input); err == nil {
-			again, err := DecodeSweepState(state.Encode())
-			require.NoError(t, err)
-			require.Equal(t, state, again)
+			for _, level := range levels {
+				again, err := DecodeSweepState(state.Encode(level))
+				require.NoError(t, err)
+				require.Equal(t, state, again)
+			}
 			require.Equal(t, state.Closed, NewSet(state.Closed.Ranges()...))
 		}
 	})

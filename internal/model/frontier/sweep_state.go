@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 // SweepState is a partition replica's range tombstone for every block that was ever freed (R11). The zero value is
@@ -45,26 +46,71 @@ func (s *SweepState) addSkipped(family block.FamilyID, earlier Set) {
 	s.Skipped[family] = earlier
 }
 
-// Encode returns the cycle, the frontier, the count of skipped families and each (family, frontier) in ascending
-// order. Equal states have equal encodings.
-func (s SweepState) Encode() []byte {
+// Encode returns the encoding of level, which docs/formats/gc.md describes. Equal states have equal encodings.
+func (s SweepState) Encode(level feature.Level) []byte {
 	output := s.Closed.appendEncoding(binary.AppendUvarint(nil, s.Cycle))
-	output = binary.AppendUvarint(output, uint64(len(s.Skipped)))
-	for _, family := range slices.Sorted(maps.Keys(s.Skipped)) {
+	families := slices.Sorted(maps.Keys(s.Skipped))
+	if level >= feature.Level2 {
+		return s.appendGroups(binary.AppendUvarint(output, 0), families)
+	}
+	output = binary.AppendUvarint(output, uint64(len(families)))
+	for _, family := range families {
 		output = s.Skipped[family].appendEncoding(binary.AppendUvarint(output, uint64(family)))
 	}
 	return output
 }
 
-// DecodeSweepState is the inverse of SweepState.Encode. Empty input is the zero state.
+// appendGroups appends each distinct frontier of the ascending families once, followed by the families that have it.
+func (s SweepState) appendGroups(output []byte, families []block.FamilyID) []byte {
+	var frontiers setTable
+	groups := map[int][]block.FamilyID{}
+	for _, family := range families {
+		index := frontiers.internSet(s.Skipped[family])
+		groups[index] = append(groups[index], family)
+	}
+	for index, earlier := range frontiers {
+		output = binary.AppendUvarint(earlier.appendEncoding(output), uint64(len(groups[index])))
+		var previous block.FamilyID
+		for _, family := range groups[index] {
+			output, previous = binary.AppendUvarint(output, uint64(family-previous)), family
+		}
+	}
+	return output
+}
+
+// setTable holds distinct sets.
+type setTable []Set
+
+// internSet returns the index of the element that equals set, and appends set if there is none.
+func (t *setTable) internSet(set Set) int {
+	index := slices.IndexFunc(*t, func(known Set) bool {
+		return len(known.ranges) == len(set.ranges) &&
+			(len(set.ranges) == 0 || &known.ranges[0] == &set.ranges[0] || slices.Equal(known.ranges, set.ranges))
+	})
+	if index < 0 {
+		index, *t = len(*t), append(*t, set)
+	}
+	return index
+}
+
+// DecodeSweepState is the inverse of SweepState.Encode at any level. Empty input is the zero state.
 func DecodeSweepState(input []byte) (SweepState, error) {
 	if len(input) == 0 {
 		return SweepState{}, nil
 	}
 	reader := decoder{input: input}
 	state := SweepState{Cycle: reader.readNumber(), Closed: reader.readSet()}
+	var frontiers setTable
 	for count := reader.readNumber(); count > 0 && !reader.malformed; count-- {
-		state.addSkipped(block.FamilyID(reader.readNumber()), reader.readSet())
+		family, index := block.FamilyID(reader.readNumber()), frontiers.internSet(reader.readSet())
+		state.addSkipped(family, frontiers[index])
+	}
+	for reader.offset < len(input) && !reader.malformed {
+		earlier, family := reader.readSet(), block.FamilyID(0)
+		for count := reader.readNumber(); count > 0 && !reader.malformed; count-- {
+			family += block.FamilyID(reader.readNumber())
+			state.addSkipped(family, earlier)
+		}
 	}
 	return state, reader.finish()
 }
