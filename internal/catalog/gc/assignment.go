@@ -61,7 +61,11 @@ func (r *registry) startAttempts(shards []*protocol.ShardID, now, speculationDel
 	}
 	for _, worker := range workers {
 		if worker.shard == nil && len(shards) > 0 {
-			worker.shard, worker.startTime, shards = shards[0], now, shards[1:]
+			index := max(0, slices.IndexFunc(shards, func(shard *protocol.ShardID) bool {
+				return !slices.Contains(r.rejectedWorkers[shard.Index], worker.report.Address)
+			}))
+			worker.shard, worker.startTime = shards[index], now
+			shards = slices.Delete(shards, index, index+1)
 		}
 	}
 }
