@@ -45,6 +45,17 @@ func (c *Cluster) ComputeFill() float64 {
 	return usedBytes / max(capacity, 1)
 }
 
+// computeMeanCapacity omits the stores that are not up, whose capacity a new leader does not know.
+func (c *Cluster) computeMeanCapacity() float64 {
+	var capacity, storeCount float64
+	for _, store := range c.Stores {
+		if store.Liveness == Up {
+			capacity, storeCount = capacity+store.getCapacity(), storeCount+1
+		}
+	}
+	return capacity / max(storeCount, 1)
+}
+
 // HasUnknownLiveness reports whether the leader still expects the first heartbeat of a store.
 func (c *Cluster) HasUnknownLiveness() bool {
 	return slices.ContainsFunc(c.Stores, func(store *Store) bool { return store.Liveness == Unknown })

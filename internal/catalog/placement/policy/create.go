@@ -18,11 +18,20 @@ const (
 	maxPercent = 150
 )
 
+// maxSizeFactor is relative to the mean size of a partition in a full cluster.
+const maxSizeFactor = 1.4
+
 // minWritableReplicasPerStore is what must be writable now, and also after the loss of any one rack.
 const minWritableReplicasPerStore = 2
 
 func (c *Cluster) scaleReplicasPerStore(percent int) int {
 	return cmp.Or(c.ReplicasPerStore, ReplicasPerStore) * percent / 100
+}
+
+// computeMaxPartitionBytes returns the size from which a partition yields its uploads to others. Without that limit,
+// the few partitions on the new stores of a full cluster would grow until no store had space to repair them.
+func (c *Cluster) computeMaxPartitionBytes() int64 {
+	return int64(c.computeMeanCapacity() * maxSizeFactor / float64(c.scaleReplicasPerStore(100)))
 }
 
 func countPartitions(storeCount, replicasPerStore int) int {
@@ -58,8 +67,10 @@ func (p *planner) keepWritableWithout(excludedRack string) {
 		return store.Liveness == Up && store.FreeBytes >= p.MinFreeBytes && (excludedRack == "" || store.Rack != excludedRack)
 	}
 	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
+	maxBytes := p.computeMaxPartitionBytes()
 	for index := 0; index < len(p.Partitions) && deficit > 0; index++ {
-		if p.Partitions[index].findColocatedStore() == nil && countFunc(p.Partitions[index].Members,
+		partition := &p.Partitions[index]
+		if partition.Bytes <= maxBytes && partition.findColocatedStore() == nil && countFunc(partition.Members,
 			func(member Member) bool { return isUsable(member.Store) }) == block.ReplicaCount {
 			deficit--
 		}

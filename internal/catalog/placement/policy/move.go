@@ -108,7 +108,7 @@ func (p *planner) choosePartition(source, destination *Store, maxLoad float64) *
 			continue
 		}
 		others := partition.listOtherStores(source)
-		if p.canReceive(destination, partition, others) &&
+		if p.canReceive(destination, partition, others, 0) &&
 			p.getRackPenalty(partition, others, destination.Rack) <= p.getRackPenalty(partition, others, source.Rack) {
 			return partition
 		}

@@ -3,6 +3,7 @@ package policy
 import (
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
@@ -102,12 +103,16 @@ type planner struct {
 	racks       []string
 	emptyWeight float64
 	isReplaced  map[block.PartitionID]bool
+
+	lastCopyDelay time.Duration
+	uploadReserve float64
 }
 
 func newPlanner(cluster *Cluster, source rand.Source) *planner {
 	p := &planner{
 		Cluster: cluster, random: rand.New(source),
 		allocations: make([]allocation, len(cluster.Stores)), isReplaced: map[block.PartitionID]bool{},
+		lastCopyDelay: cluster.computeLastCopyDelay(), uploadReserve: cluster.computeUploadReserve(),
 	}
 	var capacity float64
 	for _, store := range cluster.Stores {
@@ -203,13 +208,19 @@ func sharesMachine(store *Store, others []*Store) bool {
 	return slices.ContainsFunc(others, func(other *Store) bool { return other.Machine == store.Machine })
 }
 
-func (p *planner) canReceive(store *Store, partition *Partition, others []*Store) bool {
-	return store.FreeBytes-p.allocations[store.Index].incomingBytes >= partition.Bytes &&
+// canReceive requires that the fraction reserve of store stays free.
+func (p *planner) canReceive(store *Store, partition *Partition, others []*Store, reserve float64) bool {
+	requiredBytes := partition.Bytes + int64(reserve*store.getCapacity())
+	return store.FreeBytes-p.allocations[store.Index].incomingBytes >= requiredBytes &&
 		!sharesMachine(store, others) && !partition.hasStore(store)
 }
 
 // chooseDestination returns a store for a new member of partition beside others, or nil. Rack spread comes before load.
 func (p *planner) chooseDestination(partition *Partition, others []*Store) *Store {
+	return p.chooseDestinationWithReserve(partition, others, 0)
+}
+
+func (p *planner) chooseDestinationWithReserve(partition *Partition, others []*Store, reserve float64) *Store {
 	var best *Store
 	bestPenalty := 0
 	lowestPenalty := p.getLowestRackPenalty(partition, others)
@@ -218,7 +229,7 @@ func (p *planner) chooseDestination(partition *Partition, others []*Store) *Stor
 		drawn := p.random.IntN(len(remaining))
 		remaining[0], remaining[drawn] = remaining[drawn], remaining[0]
 		store := remaining[0]
-		if !p.canReceive(store, partition, others) {
+		if !p.canReceive(store, partition, others, reserve) {
 			continue
 		}
 		penalty := p.getRackPenalty(partition, others, store.Rack)

@@ -112,7 +112,7 @@ func TestReplacementDelayDependsOnTheCopiesLeft(t *testing.T) {
 		{2, 4 * time.Minute, false}, {2, 5 * time.Minute, true},
 		{3, 100 * time.Hour, false},
 	} {
-		m := newBalancedModel(t, 8, 1, 1)
+		m := newBalancedModel(t, 20, 1, 1)
 		for _, member := range m.Partitions[0].Members[:test.downCount] {
 			member.Store.Liveness, member.Store.Downtime = Down, test.downtime
 		}

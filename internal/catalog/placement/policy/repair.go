@@ -8,8 +8,34 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// maxLastCopyDelay bounds repair_delay for a partition with only one member up.
-const maxLastCopyDelay = 5 * time.Minute
+const (
+	// maxLastCopyDelay bounds repair_delay for a partition with only one member up. maxMassOutageDelay applies instead
+	// while over massOutagePercent of the stores are down: so many share a cause, such as power, and will return.
+	maxLastCopyDelay   = 5 * time.Minute
+	maxMassOutageDelay = 30 * time.Minute
+	massOutagePercent  = 10
+	// maxUploadReserve bounds the result of computeUploadReserve.
+	maxUploadReserve = 0.15
+)
+
+func (c *Cluster) computeLastCopyDelay() time.Duration {
+	downCount := countFunc(c.Stores, func(store *Store) bool { return store.Liveness == Down })
+	if 100*downCount > massOutagePercent*len(c.Stores) {
+		return min(c.RepairDelay, maxMassOutageDelay)
+	}
+	return min(c.RepairDelay, maxLastCopyDelay)
+}
+
+// computeUploadReserve returns the fraction of each store that third copies for servers that are down leave to uploads.
+// It is half of what would be free with all stores up, so those copies do not change it.
+func (c *Cluster) computeUploadReserve() float64 {
+	var usedBytes float64
+	for index := range c.Partitions {
+		usedBytes += block.ReplicaCount * float64(c.Partitions[index].Bytes)
+	}
+	fill := usedBytes / max(c.computeMeanCapacity()*float64(len(c.Stores)), 1)
+	return min(max(1-fill, 0)/2, maxUploadReserve)
+}
 
 // planRepairs gives the free space to the partitions that have one copy left, largest first, and then to the others.
 func (p *planner) planRepairs() {
@@ -85,7 +111,7 @@ func (p *Partition) hasSource() bool {
 func (p *planner) findExpiredMember(partition *Partition) *Store {
 	delay := p.RepairDelay
 	if partition.hasLastCopy() {
-		delay = min(delay, maxLastCopyDelay)
+		delay = p.lastCopyDelay
 	}
 	for _, member := range partition.Members {
 		store := member.Store
@@ -136,6 +162,9 @@ func (p *planner) chooseRepairDestination(partition *Partition, old *Store) *Sto
 		if former.canRejoin(others) {
 			return former.Store
 		}
+	}
+	if old != nil && old.Liveness == Down && !old.IsDraining && !partition.hasLastCopy() {
+		return p.chooseDestinationWithReserve(partition, others, p.uploadReserve)
 	}
 	return p.chooseDestination(partition, others)
 }

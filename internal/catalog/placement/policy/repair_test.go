@@ -53,3 +53,64 @@ func TestThirdCopyLeavesSpaceForLastCopy(t *testing.T) {
 		})
 	}
 }
+
+func (m *model) stopStores(downtime time.Duration, isStopped func(*Store) bool) {
+	for _, store := range m.Stores {
+		if isStopped(store) {
+			store.Liveness, store.Downtime = Down, downtime
+		}
+	}
+}
+
+func TestThirdCopiesDuringRackOutageLeaveSpaceForUploads(t *testing.T) {
+	m := newBalancedModel(t, 9, 4, 3)
+	m.upload(75)
+	m.stopStores(m.RepairDelay, func(store *Store) bool { return store.Rack == "rack-0" })
+	m.converge()
+	require.Positive(t, m.moveCount)
+	m.upload(7)
+	for _, store := range m.Stores {
+		require.Positive(t, store.FreeBytes)
+	}
+}
+
+func TestNearlyFullClusterReplacesOneServerThatIsDown(t *testing.T) {
+	m := newBalancedModel(t, 100, 1, 10)
+	m.upload(90)
+	m.stopStores(m.RepairDelay, func(store *Store) bool { return store.Index == 0 })
+	m.converge()
+	require.Zero(t, m.countReplicasByStore()[0])
+}
+
+func TestSecondCopiesWaitLongerWhileManyStoresAreDown(t *testing.T) {
+	for downCount, delay := range map[int]time.Duration{10: 5 * time.Minute, 11: 30 * time.Minute} {
+		m := newBalancedModel(t, 100, 1, 10)
+		isStopped := func(store *Store) bool { return store.Index < downCount }
+		m.stopStores(delay-time.Second, isStopped)
+		require.Empty(t, ComputePlan(&m.Cluster, m.random).Replacements)
+		m.stopStores(delay, isStopped)
+		require.NotEmpty(t, ComputePlan(&m.Cluster, m.random).Replacements)
+	}
+}
+
+func TestExpansionOfFullClusterKeepsPartitionsSmall(t *testing.T) {
+	m := newBalancedModel(t, 30, 4, 3)
+	for index := range m.Partitions {
+		m.Partitions[index].Bytes = diskCapacity / ReplicasPerStore
+		// A move takes hours, so none ends while the uploads arrive.
+		m.Partitions[index].Members[0].IsComplete = false
+	}
+	for _, store := range m.Stores {
+		addBytes(store, diskCapacity)
+	}
+	for rack := range 3 {
+		m.addMachine(rack, 4, diskCapacity)
+	}
+	for range 150 {
+		m.applyPlan()
+		m.uploadSamples(0.0005, 1)
+	}
+	for _, partition := range m.Partitions {
+		require.Less(t, partition.Bytes, int64(2*diskCapacity/ReplicasPerStore))
+	}
+}

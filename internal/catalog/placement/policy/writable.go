@@ -19,6 +19,8 @@ const (
 	slowLatencyFactor = 3
 	// minSlowShare keeps the partitions of slow stores in use, in case the others fail.
 	minSlowShare = 0.05
+	// oversizedShare keeps a partition that exceeds computeMaxPartitionBytes writable, in case no other is.
+	oversizedShare = 1e-6
 	// A partition's weight halves for each halvingFill by which its members together exceed the cluster's fill, and
 	// doubles likewise, so uploads correct an imbalance before it needs a move.
 	// The bounds keep the traffic spread over all stores.
@@ -56,10 +58,13 @@ func (p *Partition) isStandby() bool {
 func collectWritable(cluster *Cluster, shares []float64, isStandby bool) Writable {
 	var writable Writable
 	var totalWeight float64
-	fill := cluster.ComputeFill()
+	fill, maxBytes := cluster.ComputeFill(), cluster.computeMaxPartitionBytes()
 	for index := range cluster.Partitions {
 		partition := &cluster.Partitions[index]
 		if weight := computeWriteWeight(partition, shares); weight > 0 && partition.isStandby() == isStandby {
+			if partition.Bytes > maxBytes {
+				weight *= oversizedShare
+			}
 			totalWeight += weight * computeCorrection(partition, fill)
 			writable.partitions = append(writable.partitions, partition.ID)
 			writable.cumulativeWeights = append(writable.cumulativeWeights, totalWeight)
