@@ -85,3 +85,17 @@ func TestServersThatNoWorkerReachesCauseFewReruns(t *testing.T) {
 		require.Less(t, attemptCount, 2*len(files))
 	})
 }
+
+func TestServerThatNeverSweepsDoesNotMakeEveryCycleAFullPass(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *gctest.Cluster) {
+		cluster.Servers[2].Store.RecordRevision(1_000_000)
+		for range 3 {
+			cycle := cluster.RequestCycle()
+			cluster.WaitUntil(func() bool { return cluster.Servers[0].GetSweptCycle() == cycle })
+			waitForFailure(cluster, fmt.Sprint("did not sweep cycle ", cycle))
+			time.Sleep(time.Minute)
+		}
+		plan := gctest.CallCatalog(cluster, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: 3})
+		require.EqualValues(t, 2, plan.SinceCycle)
+	})
+}

@@ -1,6 +1,8 @@
 package gc_test
 
 import (
+	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -96,5 +98,24 @@ func TestSweepContinuesAfterSpoolDiskHangs(t *testing.T) {
 		})
 		fixture.WaitForSweep(fixture.markGarbage())
 		fixture.RequireBlocks()
+	})
+}
+
+func TestSweepNeedsNoSpaceOnAnyDisk(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *gctest.Cluster) {
+		live := cluster.CreateFile("/live", 500)
+		createGarbage(cluster)
+		for _, server := range cluster.Servers {
+			var writeCount atomic.Int64
+			server.Disk.SetFault(func(operation storetest.Operation) error {
+				if operation.Kind == storetest.Write && strings.Contains(operation.Path, "spool") && writeCount.Add(1) > 2 {
+					return syscall.ENOSPC
+				}
+				return nil
+			})
+			defer func() { require.Greater(t, writeCount.Load(), int64(2)) }()
+		}
+		cluster.RunCycle()
+		cluster.RequireBlocks(live)
 	})
 }

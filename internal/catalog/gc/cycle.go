@@ -69,14 +69,17 @@ func beginCycle(tx *state.Tx, control *gcpb.Control, request *gcpb.BeginCycle) e
 // ignores the new cycle.
 func chooseSinceCycle(reader state.Reader, control *gcpb.Control, oldestSweptCycle uint64) uint64 {
 	since := min(oldestSweptCycle, control.ReleasedCycle)
-	row := getCycle(reader, since)
-	isUsable := row != nil && !row.DryRun && since+retainedCycleCount >= control.ReleasedCycle
 	isAuditDue := namespace.GetEpoch(reader) >= control.FullPassEpoch+namespace.GetSettings(reader).CountEpochs(
 		fullPassInterval)
-	if !isUsable || isAuditDue || control.Request.GetFull() {
+	if !isUsableSinceCycle(reader, control, since) || isAuditDue || control.Request.GetFull() {
 		return 0
 	}
 	return since
+}
+
+func isUsableSinceCycle(reader state.Reader, control *gcpb.Control, since uint64) bool {
+	row := getCycle(reader, since)
+	return row != nil && !row.DryRun && since+retainedCycleCount >= control.ReleasedCycle
 }
 
 // planCycle stores the shard plan. It is set once, so results of different attempts always tile the same ranges.

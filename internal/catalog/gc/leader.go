@@ -3,6 +3,7 @@ package gc
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -20,6 +21,8 @@ const (
 	speculationPollCount = 12
 	minSpeculationDelay  = 10 * time.Second
 	maxShardNodes        = maxShardReferences / 256
+	// Replicas that are behind cause at most maxRecentFullPasses within recentCycleCount cycles.
+	maxRecentFullPasses, recentCycleCount = 2, 4
 	// A new leader waits warmUpPollCount poll intervals to learn the swept cycles and the shards in progress.
 	warmUpPollCount = 2
 	// A dirty family is marked whole, so a cycle_interval of seconds would spend ever more time on a growing one. The next
@@ -88,9 +91,29 @@ func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
 	}
 	_, err := beginCycleCommand.Propose(ctx, s.options.Database, &gcpb.BeginCycle{
 		Id:               &protocol.CycleID{Number: namespace.GetNextCycle(reader), Nonce: s.options.Scheduler.Uint64()},
-		OldestSweptCycle: findOldestSweptCycle(reports, control.ReleasedCycle),
+		OldestSweptCycle: findOldestSweptCycle(selectServedReports(reader, control, reports), control.ReleasedCycle),
 	})
 	return err
+}
+
+// selectServedReports returns the reports of the servers that the next cycle must serve. After repeated full passes, it
+// omits those that need another: passes that fail, such as for lack of space, must not keep the others from sweeping.
+func selectServedReports(
+	reader state.Reader, control *gcpb.Control, reports []*protocol.PollGCRequest,
+) []*protocol.PollGCRequest {
+	current := slices.DeleteFunc(slices.Clone(reports), func(report *protocol.PollGCRequest) bool {
+		return !isUsableSinceCycle(reader, control, report.GetOldestSweptCycle())
+	})
+	fullPassCount := 0
+	for age := range min(recentCycleCount, control.LastCycle) {
+		if cycle := getCycle(reader, control.LastCycle-age); cycle != nil && cycle.SinceCycle == 0 && !cycle.DryRun {
+			fullPassCount++
+		}
+	}
+	if len(current) > 0 && fullPassCount >= maxRecentFullPasses {
+		return current
+	}
+	return reports
 }
 
 func (s *Service) proposePlan(ctx context.Context, reader state.Reader) error {

@@ -1,17 +1,12 @@
 package spool
 
 import (
-	"encoding/binary"
 	"fmt"
-	"io"
 	"iter"
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/shardresult"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
@@ -35,35 +30,36 @@ type LiveSet struct {
 	// Marked are the cycle's marked families, ascending.
 	Marked []block.FamilyID
 
-	spool      *Spool
-	results    []resultFile
+	results    []result
 	sizes      map[block.PartitionID]int
 	windowSize int
 	window     map[block.PartitionID][]*gcpb.Run
 }
 
-type resultFile struct {
-	name  string
-	shard *protocol.ShardID
-}
-
-// OpenLiveSet verifies and selects a result for each of the cycle's shards, or names a shard that has none. skipped
-// is the catalog's skipped set, ascending.
-func (s *Spool) OpenLiveSet(cycle *protocol.CycleID, shardCount uint32, skipped []block.FamilyID) (*LiveSet, error) {
-	files, err := s.listFiles()
-	if err != nil {
-		return nil, err
+// OpenLiveSet verifies and selects a result in spools for each of the cycle's shards, or names a shard that has none.
+// skipped is the catalog's skipped set, ascending.
+func OpenLiveSet(
+	spools []*Spool, cycle *protocol.CycleID, shardCount uint32, skipped []block.FamilyID,
+) (*LiveSet, error) {
+	attempts, holders := map[string][]string{}, map[string][]*Spool{}
+	for _, spool := range spools {
+		files, err := spool.listFiles()
+		if err != nil {
+			return nil, err
+		}
+		for _, name := range files[cycle.GetNumber()] {
+			if shardName, _, _ := strings.Cut(name, "."); holders[name] == nil {
+				attempts[shardName] = append(attempts[shardName], name)
+			}
+			holders[name] = append(holders[name], spool)
+		}
 	}
-	attempts := map[string][]string{}
-	for _, name := range files[cycle.GetNumber()] {
-		shardName, _, _ := strings.Cut(name, ".")
-		attempts[shardName] = append(attempts[shardName], name)
-	}
-	set := &LiveSet{spool: s, sizes: map[block.PartitionID]int{}, windowSize: defaultWindowSize}
+	set := &LiveSet{sizes: map[block.PartitionID]int{}, windowSize: defaultWindowSize}
 	for index := range shardCount {
 		err := errcode.NotFound.Errorf("no result arrived")
 		for _, name := range attempts[formatShardName(cycle, index)] {
-			if err = set.addResult(resultFile{name, &protocol.ShardID{Cycle: cycle, Index: index}}, skipped); err == nil {
+			shard := &protocol.ShardID{Cycle: cycle, Index: index}
+			if err = set.addResult(result{name, shard, holders[name]}, skipped); err == nil {
 				break
 			}
 		}
@@ -75,9 +71,9 @@ func (s *Spool) OpenLiveSet(cycle *protocol.CycleID, shardCount uint32, skipped 
 }
 
 // addResult adds the result of the next shard. An error leaves the set unchanged.
-func (l *LiveSet) addResult(result resultFile, skipped []block.FamilyID) error {
+func (l *LiveSet) addResult(added result, skipped []block.FamilyID) error {
 	sizes := map[block.PartitionID]int{}
-	coverage, err := l.spool.readResult(result, func(run *gcpb.Run) {
+	coverage, err := added.readRuns(func(run *gcpb.Run) {
 		sizes[block.PartitionID(run.Partition)] += runMemoryOverhead + len(run.Keys)
 	})
 	if err != nil {
@@ -98,7 +94,7 @@ func (l *LiveSet) addResult(result resultFile, skipped []block.FamilyID) error {
 	})
 	// Shards are ascending ranges, and a family begins in one of them.
 	l.Marked = append(l.Marked, coverage.Marked...)
-	l.results = append(l.results, result)
+	l.results = append(l.results, added)
 	for partition, size := range sizes {
 		l.sizes[partition] += size
 	}
@@ -132,7 +128,7 @@ func (l *LiveSet) loadWindow(partitions []block.PartitionID) error {
 		window[partition] = nil
 	}
 	for _, result := range l.results {
-		_, err := l.spool.readResult(result, func(run *gcpb.Run) {
+		_, err := result.readRuns(func(run *gcpb.Run) {
 			if runs, ok := window[block.PartitionID(run.Partition)]; ok {
 				window[block.PartitionID(run.Partition)] = append(runs, run)
 			}
@@ -143,48 +139,4 @@ func (l *LiveSet) loadWindow(partitions []block.PartitionID) error {
 	}
 	l.window = window
 	return nil
-}
-
-// readResult calls visit for each run. It succeeds only if the file holds a complete result of its shard.
-func (s *Spool) readResult(result resultFile, visit func(*gcpb.Run)) (*shardresult.Coverage, error) {
-	file, err := s.fs.Open(s.fs.PathJoin(s.directory, result.name))
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	var verifier shardresult.Verifier
-	for {
-		chunk, err := readRecord(file)
-		if err != nil {
-			return nil, fmt.Errorf("result is truncated after %d chunks: %w", verifier.GetChunkCount(), err)
-		}
-		if !proto.Equal(chunk.Shard, result.shard) {
-			return nil, errcode.Corrupt.Errorf("file %s holds the result of another shard", result.name)
-		}
-		coverage, err := verifier.AddChunk(chunk)
-		if err != nil {
-			return nil, err
-		}
-		for _, run := range chunk.Runs {
-			visit(run)
-		}
-		if coverage != nil {
-			return coverage, nil
-		}
-	}
-}
-
-func readRecord(input io.Reader) (*gcpb.Chunk, error) {
-	var length uint32
-	if err := binary.Read(input, binary.LittleEndian, &length); err != nil {
-		return nil, err
-	}
-	if length > rpc.MaxPayloadSize {
-		return nil, errcode.Corrupt.Errorf("record has length=%d, the limit is %d", length, rpc.MaxPayloadSize)
-	}
-	encoded := make([]byte, length)
-	if _, err := io.ReadFull(input, encoded); err != nil {
-		return nil, err
-	}
-	return shardresult.DecodeChunk(encoded)
 }

@@ -5,11 +5,11 @@
 package spool
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,33 +17,33 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/shardresult"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const fileSuffix = ".result"
 
-// ErrWrite means that the file system did not store a valid chunk.
-var ErrWrite = errors.New("cannot write shard result")
-
-// Spool is a directory with one file for each attempt at a shard. It is safe for concurrent use.
+// Spool is a directory with at most one file for each attempt at a shard. It is safe for concurrent use.
 type Spool struct {
 	fs        vfs.FS
 	directory string
 
 	mutex sync.Mutex
-	// receipts has an entry, by file name, for each result of which this process has received a chunk.
-	receipts map[string]receipt
-}
-
-type receipt struct {
-	verifier shardresult.Verifier
-	fileSize int64
+	// fileSizes has the bytes that this process has appended, by file name.
+	fileSizes map[string]int64
+	freeBytes int64
 }
 
 // New returns the Spool in directory, which is created on demand.
 func New(fileSystem vfs.FS, directory string) *Spool {
-	return &Spool{fs: fileSystem, directory: directory, receipts: map[string]receipt{}}
+	return &Spool{fs: fileSystem, directory: directory, fileSizes: map[string]int64{}, freeBytes: math.MaxInt64}
+}
+
+// NewInMemory returns a Spool that holds up to capacity bytes in memory.
+func NewInMemory(capacity int64) *Spool {
+	spool := New(vfs.NewMem(), "spool")
+	spool.freeBytes = capacity
+	return spool
 }
 
 // formatShardName returns the part of a file name before the first dot.
@@ -57,30 +57,19 @@ func parseCycleNumber(name string) (uint64, bool) {
 	return number, err == nil && strings.HasSuffix(name, fileSuffix)
 }
 
-// AppendChunk stores the next chunk of a result. It ignores a duplicate and refuses a gap.
-func (s *Spool) AppendChunk(encoded []byte) error {
-	chunk, err := shardresult.DecodeChunk(encoded)
-	if err != nil {
-		return err
-	}
-	name := fmt.Sprintf("%s.%016x%s", formatShardName(chunk.Shard.GetCycle(), chunk.Shard.GetIndex()),
-		chunk.Attempt, fileSuffix)
-
+// AppendRecord adds record to its result's file. After an error, the next record overwrites what was written.
+func (s *Spool) AppendRecord(record Record) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	progress := s.receipts[name]
-	if chunk.Index < progress.verifier.GetChunkCount() {
-		return nil
+	size := int64(len(record.content))
+	if size > s.freeBytes {
+		return errcode.NoSpace.Errorf("shard result has size=%d, and the spool has free_bytes=%d", size, s.freeBytes)
 	}
-	if _, err := progress.verifier.AddChunk(chunk); err != nil {
-		return err
+	if err := s.writeRecord(record.fileName, record.content, s.fileSizes[record.fileName]); err != nil {
+		return fmt.Errorf("write shard result %s: %w", record.fileName, err)
 	}
-	record := append(binary.LittleEndian.AppendUint32(nil, uint32(len(encoded))), encoded...)
-	if err := s.writeRecord(name, record, progress.fileSize); err != nil {
-		return fmt.Errorf("%w %s: %w", ErrWrite, name, err)
-	}
-	progress.fileSize += int64(len(record))
-	s.receipts[name] = progress
+	s.fileSizes[record.fileName] += size
+	s.freeBytes -= size
 	return nil
 }
 
@@ -124,7 +113,8 @@ func (s *Spool) RemoveCycle(number uint64) error {
 	defer s.mutex.Unlock()
 	files, err := s.listFiles()
 	for _, name := range files[number] {
-		delete(s.receipts, name)
+		s.freeBytes += s.fileSizes[name]
+		delete(s.fileSizes, name)
 		err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
 	}
 	return err

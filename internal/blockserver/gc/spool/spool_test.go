@@ -2,6 +2,7 @@ package spool
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -54,9 +55,10 @@ func (r testResult) encodeChunks(t *testing.T) [][]byte {
 }
 
 func appendResults(t *testing.T, spool *Spool, results ...testResult) {
+	receiver := NewReceiver()
 	for _, result := range results {
 		for _, chunk := range result.encodeChunks(t) {
-			require.NoError(t, spool.AppendChunk(chunk))
+			require.NoError(t, receiver.ReceiveChunk(chunk, spool.AppendRecord))
 		}
 	}
 }
@@ -76,13 +78,13 @@ func TestR9LiveSetNeedsEveryShardAndCoversTheirIntersection(t *testing.T) {
 	spool := New(vfs.NewMem(), "spool")
 	first, second := newTestResult(0, 1, 1, 2, 3), newTestResult(1, 2, 2, 3, 4)
 	appendResults(t, spool, first)
-	_, err := spool.OpenLiveSet(testCycle, 2, nil)
+	_, err := OpenLiveSet([]*Spool{spool}, testCycle, 2, nil)
 	require.EqualError(t, err, "shard 1: no result arrived")
 
 	appendResults(t, spool, second)
 	for _, windowSize := range []int{1, defaultWindowSize} {
 		restarted := New(spool.fs, spool.directory)
-		set, err := restarted.OpenLiveSet(testCycle, 2, nil)
+		set, err := OpenLiveSet([]*Spool{restarted}, testCycle, 2, nil)
 		require.NoError(t, err)
 		set.windowSize = windowSize
 		require.Equal(t, []block.PartitionID{2, 3}, set.Partitions)
@@ -100,34 +102,35 @@ func TestR9ResultThatSkippedAnotherFamilyIsVoid(t *testing.T) {
 	rerun, complete := newTestResult(0, 1, 1), newTestResult(0, 2, 1)
 	rerun.coverage.Skipped = []block.FamilyID{7}
 	appendResults(t, spool, rerun)
-	_, err := spool.OpenLiveSet(testCycle, 1, []block.FamilyID{6})
+	_, err := OpenLiveSet([]*Spool{spool}, testCycle, 1, []block.FamilyID{6})
 	require.ErrorContains(t, err, "void")
-	_, err = spool.OpenLiveSet(testCycle, 1, []block.FamilyID{6, 7})
+	_, err = OpenLiveSet([]*Spool{spool}, testCycle, 1, []block.FamilyID{6, 7})
 	require.NoError(t, err)
 
 	appendResults(t, spool, complete)
-	set, err := spool.OpenLiveSet(testCycle, 1, nil)
+	set, err := OpenLiveSet([]*Spool{spool}, testCycle, 1, nil)
 	require.NoError(t, err)
 	require.Equal(t, complete.listKeys(1), readKeys(t, set, 1))
 }
 
 func TestScenario07DuplicateAndReorderedChunks(t *testing.T) {
+	receiver := NewReceiver()
 	spool, result := New(vfs.NewMem(), "spool"), newTestResult(0, 1, 1)
 	chunks := result.encodeChunks(t)
-	require.ErrorIs(t, spool.AppendChunk(chunks[1]), errcode.Corrupt)
+	require.ErrorIs(t, receiver.ReceiveChunk(chunks[1], spool.AppendRecord), errcode.Corrupt)
 	for _, chunk := range chunks {
-		_, err := spool.OpenLiveSet(testCycle, 1, nil)
+		_, err := OpenLiveSet([]*Spool{spool}, testCycle, 1, nil)
 		require.Error(t, err)
-		require.NoError(t, spool.AppendChunk(chunk))
-		require.NoError(t, spool.AppendChunk(chunk))
-		require.NoError(t, spool.AppendChunk(chunks[0]))
+		require.NoError(t, receiver.ReceiveChunk(chunk, spool.AppendRecord))
+		require.NoError(t, receiver.ReceiveChunk(chunk, spool.AppendRecord))
+		require.NoError(t, receiver.ReceiveChunk(chunks[0], spool.AppendRecord))
 	}
-	set, err := spool.OpenLiveSet(testCycle, 1, nil)
+	set, err := OpenLiveSet([]*Spool{spool}, testCycle, 1, nil)
 	require.NoError(t, err)
 	require.Equal(t, result.listKeys(1), readKeys(t, set, 1))
 
 	for _, other := range []*protocol.CycleID{{Number: 5, Nonce: 99}, {Number: 4, Nonce: 100}} {
-		_, err = spool.OpenLiveSet(other, 1, nil)
+		_, err = OpenLiveSet([]*Spool{spool}, other, 1, nil)
 		require.ErrorIs(t, err, errcode.NotFound)
 	}
 }
@@ -135,7 +138,7 @@ func TestScenario07DuplicateAndReorderedChunks(t *testing.T) {
 func TestDamageAfterOpeningIsDetected(t *testing.T) {
 	spool := New(vfs.NewMem(), "spool")
 	appendResults(t, spool, newTestResult(0, 1, 1))
-	set, err := spool.OpenLiveSet(testCycle, 1, nil)
+	set, err := OpenLiveSet([]*Spool{spool}, testCycle, 1, nil)
 	require.NoError(t, err)
 	require.NoError(t, spool.writeRecord(set.results[0].name, []byte{0xff}, 50))
 	_, err = set.ReadKeys(1)
@@ -143,9 +146,10 @@ func TestDamageAfterOpeningIsDetected(t *testing.T) {
 }
 
 func TestRemoveCycleDeletesCompleteAndPartialResults(t *testing.T) {
+	receiver := NewReceiver()
 	spool := New(vfs.Default, t.TempDir()+"/spool")
 	appendResults(t, spool, newTestResult(0, 1, 1))
-	require.NoError(t, spool.AppendChunk(newTestResult(1, 2, 1).encodeChunks(t)[0]))
+	require.NoError(t, receiver.ReceiveChunk(newTestResult(1, 2, 1).encodeChunks(t)[0], spool.AppendRecord))
 	cycles, err := spool.ListCycles()
 	require.NoError(t, err)
 	require.Equal(t, []uint64{4}, cycles)
@@ -154,5 +158,23 @@ func TestRemoveCycleDeletesCompleteAndPartialResults(t *testing.T) {
 	names, err := spool.fs.List(spool.directory)
 	require.NoError(t, err)
 	require.Empty(t, names)
-	require.Empty(t, spool.receipts)
+	require.Empty(t, spool.fileSizes)
+	receiver.RemoveCycle(4)
+	require.Empty(t, receiver.verifiers)
+}
+
+func TestResultMaySpanSpoolsAndRepeatChunks(t *testing.T) {
+	spools, receiver := []*Spool{NewInMemory(1 << 20), NewInMemory(1 << 20), NewInMemory(1 << 20)}, NewReceiver()
+	result := newTestResult(0, 1, 1, 2, 3)
+	for index, chunk := range result.encodeChunks(t) {
+		require.ErrorIs(t, receiver.ReceiveChunk(chunk, NewInMemory(1).AppendRecord), errcode.NoSpace)
+		require.NoError(t, receiver.ReceiveChunk(chunk, func(record Record) error {
+			return errors.Join(spools[index%3].AppendRecord(record), spools[index*index%3].AppendRecord(record))
+		}))
+	}
+	set, err := OpenLiveSet(spools, testCycle, 1, nil)
+	require.NoError(t, err)
+	require.Equal(t, result.listKeys(2), readKeys(t, set, 2))
+	_, err = OpenLiveSet(spools[1:], testCycle, 1, nil)
+	require.ErrorContains(t, err, "truncated")
 }

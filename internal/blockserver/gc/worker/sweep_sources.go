@@ -13,11 +13,11 @@ import (
 // sweepFromSpool sweeps the replicas that the spooled results of cycle cover.
 func (w *Worker) sweepFromSpool(ctx context.Context, cycle uint64) (sweepResult, error) {
 	return w.sweepCycle(ctx, cycle, func(sweep *cycleSweep, plan *protocol.SweepPlan) error {
-		live, spoolStore, err := w.spools.openLiveSet(plan, sweep.plan.Skipped)
+		live, spoolStores, err := w.spools.openLiveSet(plan, sweep.plan.Skipped)
 		if err != nil {
 			return err
 		}
-		sweep.sourceStores = append(sweep.sourceStores, spoolStore)
+		sweep.sourceStores = spoolStores
 		sweep.readKeys = func(replica localReplica) (iter.Seq2[block.Key, error], error) {
 			return live.ReadKeys(replica.partition)
 		}
