@@ -65,7 +65,7 @@ func BenchmarkBlockServer(b *testing.B) {
 	results, cycle := spool.New(vfs.Default, filepath.Join(directory, "spool")), &protocol.CycleID{Number: 1}
 	spoolLiveKeys(b, results, cycle, familyCount)
 	measureStep(b, "sweep", func() {
-		live, err := results.OpenLiveSet(cycle, 1, nil)
+		live, err := spool.OpenLiveSet([]*spool.Spool{results}, cycle, 1, nil)
 		require.NoError(b, err)
 		sweepStores(b, stores, live, familyCount)
 	})
@@ -128,9 +128,10 @@ func fillReplica(disk *store.Store, partition block.PartitionID, familyCount int
 }
 
 func spoolLiveKeys(b *testing.B, results *spool.Spool, cycle *protocol.CycleID, familyCount int) {
+	receiver := spool.NewReceiver()
 	encoder := shardresult.Encoder{
 		Shard: &protocol.ShardID{Cycle: cycle}, MaxChunkSize: 1 << 20,
-		Send: func(_ context.Context, chunk []byte) error { return results.AppendChunk(chunk) },
+		Send: func(_ context.Context, chunk []byte) error { return receiver.ReceiveChunk(chunk, results.AppendRecord) },
 	}
 	coverage := &shardresult.Coverage{}
 	for partition := block.PartitionID(1); partition <= replicaCount; partition++ {
