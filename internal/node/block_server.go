@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/uploads"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
+	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -60,6 +61,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.SyncWitness, openWitness(node.Name, stores.opened).Sync)
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
+	nodecheck.RegisterHandler(&mux, sched.System, caller, node.GetCertificate)
 	registerProgramHandler(&mux, server.GetLevel)
 	var filter *revocationFilter
 	limiter := uploads.InstallLimiter(&mux, uploads.Options{

@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/catalog/statecheck"
@@ -123,6 +124,7 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		HasQuarantinedState:  getQuarantine(node).hasState,
 	})
 	var mux rpc.Mux
+	nodecheck.RegisterHandler(&mux, sched.System, caller, node.GetCertificate)
 	registerProgramHandler(&mux, server.Database.GetLocalLevel)
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)

@@ -32,17 +32,20 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+func getLogOutput() io.Writer {
+	if *printsLog {
+		return os.Stdout
+	}
+	return nil
+}
+
 // TestCampaign runs a range of seeds, one on each processor at a time.
 func TestCampaign(t *testing.T) {
-	var logOutput io.Writer
-	if *printsLog {
-		logOutput = os.Stdout
-	}
 	totals := campaignTotals{eventCounts: map[string]int{}, seedCounts: map[string]int{}}
 	group := sched.NewGroup(sched.System, runtime.GOMAXPROCS(0))
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		group.Go(func() error {
-			run, err := runSeed(seed, logOutput)
+			run, err := runSeed(seed, getLogOutput())
 			if err != nil {
 				t.Errorf("-first-seed=%d -seed-count=1 failed %v", seed, err)
 			}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
+	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
@@ -86,6 +88,8 @@ func (s *simulation) startServer(process *virtual.Process, run func(context.Cont
 	rpc.Handle(&mux, protocol.GetNodeProgram, func(context.Context, *protocol.Empty) (*protocol.ProgramStatus, error) {
 		return &protocol.ProgramStatus{SupportedLevel: uint32(feature.SupportedLevel)}, nil
 	})
+	caller, _ := s.connectProcess(process, rpc.RoleServer)
+	nodecheck.RegisterHandler(&mux, process, caller, func() *tls.Certificate { return nil })
 	for _, registerHandlers := range registrations {
 		registerHandlers(&mux)
 	}

@@ -205,25 +205,41 @@ func (s *storageOracle) listHolders(key block.Key) []string {
 	return slices.Compact(servers)
 }
 
-// compareWithNamespace returns an error unless the stores hold exactly three copies of each block of the current
-// versions, and no other row.
-func (s *storageOracle) compareWithNamespace() error {
+func (s *storageOracle) listReachableKeys() map[block.Key]bool {
 	reachable := map[block.Key]bool{}
 	for _, file := range s.namespace.getCurrent() {
 		for _, record := range s.protection.versions[file.version].blocks {
 			reachable[record.key] = true
 		}
 	}
-	rowCount := 0
+	return reachable
+}
+
+// findGarbage returns an error if a server other than exemptServer has a row that is not in reachable.
+func (s *storageOracle) findGarbage(reachable map[block.Key]bool, exemptServer string) error {
 	for _, view := range s.views {
 		for _, replica := range view.replicas {
-			rowCount += len(replica.rows)
 			for key := range replica.rows {
-				if !reachable[key] {
+				if !reachable[key] && view.server != exemptServer {
 					return fmt.Errorf("%s has a row for unreachable block %s at swept_cycle=%d",
 						view.server, key, replica.summary.cycle)
 				}
 			}
+		}
+	}
+	return nil
+}
+
+// compareWithNamespace returns an error unless the stores hold exactly three copies of each block of the current
+// versions, and no other row.
+func (s *storageOracle) compareWithNamespace() error {
+	reachable, rowCount := s.listReachableKeys(), 0
+	if err := s.findGarbage(reachable, ""); err != nil {
+		return err
+	}
+	for _, view := range s.views {
+		for _, replica := range view.replicas {
+			rowCount += len(replica.rows)
 		}
 	}
 	for key := range reachable {

@@ -23,7 +23,7 @@ const (
 )
 
 // checkRecovery runs after the last fault. The clients stay connected, so an idle lease must hold back no garbage.
-func (s *simulation) checkRecovery() {
+func (s *simulation) checkRecovery(findDivergence func() error) {
 	s.control.Sleep(settlingTime)
 	for _, workstation := range s.clients {
 		if workstation.operationCount > 0 {
@@ -32,7 +32,7 @@ func (s *simulation) checkRecovery() {
 		}
 		workstation.requireSuccess("commit", newCommitOperation((*commit).createFile))
 	}
-	for err := s.findDivergence(); err != nil; err = s.findDivergence() {
+	for err := findDivergence(); err != nil; err = findDivergence() {
 		if s.Now() >= s.faultDeadline+reclamationDeadline {
 			s.Failf("promise 4: %s after the last fault, %w", reclamationDeadline, err)
 		}

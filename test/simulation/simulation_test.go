@@ -69,6 +69,10 @@ func getSettings() settings.Settings {
 
 // runSeed runs one simulation. logOutput may be nil.
 func runSeed(seed uint64, logOutput io.Writer) (*recorder, error) {
+	return runScenario(seed, logOutput, (*simulation).runPhases)
+}
+
+func runScenario(seed uint64, logOutput io.Writer, scenario func(*simulation)) (*recorder, error) {
 	s := &simulation{recorder: newRecorder(seed, logOutput)}
 	s.pollInterval = s.DrawDuration(90*time.Second, 4*time.Minute)
 	s.maxShardVersions = pickRandom(s.Random, 3, 20, 1000)
@@ -87,14 +91,23 @@ func runSeed(seed uint64, logOutput io.Writer) (*recorder, error) {
 	s.oracle = newOracle(s.recorder, s.initialLevel)
 	defer s.oracle.reference.machine.Close()
 	s.clock = s.startConsensusClock()
-	return s.recorder, s.Run(s.control, s.runPhases)
+	return s.recorder, s.Run(s.control, func() { scenario(s) })
 }
 
 func (s *simulation) runPhases() {
+	s.startCluster(4)
+	if s.initialLevel < feature.SupportedLevel {
+		s.control.Go(s.finalizeUpgrade)
+	}
+	sched.RunAll(context.Background(), s.control, s.runWorkload, s.injectFaults)
+	s.checkRecovery(s.findDivergence)
+}
+
+func (s *simulation) startCluster(minServerCount int) {
 	for range s.foundingCatalogCount {
 		s.addCatalog()
 	}
-	for range 4 + s.Random.IntN(3) {
+	for range minServerCount + s.Random.IntN(3) {
 		s.addBlockServer()
 	}
 	for range clientCount {
@@ -107,11 +120,6 @@ func (s *simulation) runPhases() {
 		}
 	})
 	s.control.Go(s.superviseCatalog)
-	if s.initialLevel < feature.SupportedLevel {
-		s.control.Go(s.finalizeUpgrade)
-	}
-	sched.RunAll(context.Background(), s.control, s.runWorkload, s.injectFaults)
-	s.checkRecovery()
 }
 
 func (s *simulation) observeExchange(exchange virtual.Exchange) {

@@ -99,3 +99,16 @@ func TestServerThatNeverSweepsDoesNotMakeEveryCycleAFullPass(t *testing.T) {
 		require.EqualValues(t, 2, plan.SinceCycle)
 	})
 }
+
+func TestGarbagePastItsDeadlineIsCriticalUnlessPaused(t *testing.T) {
+	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"cycle_interval=10s"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
+		cluster.Servers[2].Store.RecordRevision(1_000_000)
+		cluster.WaitUntil(func() bool { return len(cluster.ListAlerts()) > 0 })
+		requireAlert(t, cluster, "gc_stalled", `^1 block servers have swept no garbage .* \(`+cluster.Servers[2].Address)
+		require.True(t, cluster.ListAlerts()[0].Critical)
+		gctest.CallCatalog(cluster, protocol.ConfigureGC, &protocol.ConfigureGCRequest{Paused: new(true)})
+		require.False(t, cluster.ListAlerts()[0].Critical)
+	})
+}

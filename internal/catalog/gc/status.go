@@ -91,20 +91,28 @@ func sumDryRun(reports []*protocol.PollGCRequest, cycle uint64) *protocol.DryRun
 	return sum
 }
 
-// ReportStatus appends the collector's alerts.
+// ListAdminAlerts returns the alerts that only an administrator sees. They may name files.
+func ListAdminAlerts(reader state.Reader) []*protocol.Alert {
+	skippedCount := getCycle(reader, getControl(reader).MarkedCycle).GetSkippedFamilyCount()
+	return slices.Concat(listRestoreAlerts(reader), listSkippedAlerts(reader, skippedCount))
+}
+
+// ReportStatus appends an alert if garbage is past its deadline. It is critical unless the collector is paused.
 func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterStatus) {
 	status, settings := s.GetStatus(reader), namespace.GetSettings(reader)
-	cluster.Alerts = slices.Concat(cluster.Alerts, listRestoreAlerts(reader),
-		listSkippedAlerts(reader, status.SkippedFamilyCount))
-
-	age := time.Duration(status.LastCycleAge)
-	if age <= max(3*(settings.CycleInterval+settings.GracePeriod), minStallAge) {
+	maxAge := max(3*(settings.CycleInterval+settings.GracePeriod), minStallAge)
+	alert := &protocol.Alert{Name: "gc_stalled", Remedy: "cowstore gc status", Critical: !status.Paused}
+	if age := time.Duration(status.LastCycleAge); age > maxAge {
+		alert.Message = "no garbage collection cycle has completed for " + units.FormatDuration(age.Truncate(time.Second))
+	} else if age := time.Duration(status.GarbageAge); age > maxAge {
+		names := s.listLaggingServers(cluster.Nodes, status)
+		if len(names) == 0 {
+			return
+		}
+		alert.Message = fmt.Sprintf("%d block servers have swept no garbage of the last %s (%s)", len(names),
+			units.FormatDuration(age.Truncate(time.Second)), strings.Join(names[:min(len(names), maxListedItems)], ", "))
+	} else {
 		return
-	}
-	alert := &protocol.Alert{
-		Name:    "gc_stalled",
-		Message: "no garbage collection cycle has completed for " + units.FormatDuration(age.Truncate(time.Second)),
-		Remedy:  "cowstore gc status",
 	}
 	if status.Paused {
 		alert.Message += ": it is paused"
@@ -113,6 +121,21 @@ func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterSta
 		alert.Message += ": " + status.Failures[0]
 	}
 	cluster.Alerts = append(cluster.Alerts, alert)
+}
+
+// listLaggingServers returns the names of the nodes that keep status.SweptCycle below status.ReleasedCycle.
+func (s *Service) listLaggingServers(nodes []*protocol.NodeStatus, status *protocol.GCStatus) (names []string) {
+	isLagging := map[string]bool{}
+	for _, report := range s.registry.Load().listReports() {
+		cycle := report.OldestSweptCycle
+		isLagging[report.Address] = cycle != nil && *cycle <= status.SweptCycle && *cycle < status.ReleasedCycle
+	}
+	for _, node := range nodes {
+		if isLagging[node.Address] {
+			names = append(names, node.Name)
+		}
+	}
+	return names
 }
 
 func listSkippedAlerts(reader state.Reader, familyCount uint64) []*protocol.Alert {

@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/locks"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
+	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/catalog/statecheck"
@@ -76,6 +77,7 @@ type Server struct {
 	Backups    *backup.Service
 	StateCheck *statecheck.Service
 	Upgrade    *upgrade.Service
+	NodeCheck  *nodecheck.Service
 
 	name      string
 	scheduler sched.Scheduler
@@ -113,6 +115,9 @@ func New(options Options) *Server {
 	if options.GetReleasedSweepState == nil {
 		options.GetReleasedSweepState = gc.GetReleasedSweepState
 	}
+	server.NodeCheck = nodecheck.NewService(nodecheck.Options{
+		Scheduler: scheduler, Caller: options.Caller, ListNodes: server.listNodes, RoundInterval: options.PollInterval,
+	})
 	server.Placement = placement.NewService(placement.Options{
 		Caller:                options.Caller,
 		Scheduler:             scheduler,
@@ -183,6 +188,7 @@ func New(options Options) *Server {
 		newLeaderTask("backup", server.Backups.RunLeader),
 		newLeaderTask("audit", server.Audit.RunLeader),
 		newLeaderTask("state check", server.StateCheck.RunLeader),
+		newLeaderTask("node check", server.NodeCheck.RunLeader),
 		newLeaderTask("lock", server.Locks.RunLeader),
 	}
 	return server

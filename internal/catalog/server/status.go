@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/catalog/upgrade"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -27,23 +28,33 @@ func (s *Server) GetStatus(ctx context.Context, _ *protocol.Empty) (status *prot
 // BuildStatus is GetStatus on a snapshot of the leader's state.
 func (s *Server) BuildStatus(reader state.Reader) *protocol.ClusterStatus {
 	status := s.buildUserStatus(reader)
-	s.Collector.ReportStatus(reader, status)
-	updateHealth(status)
+	status.Alerts = append(status.Alerts, gc.ListAdminAlerts(reader)...)
 	return status
 }
 
-// buildUserStatus omits the alerts of garbage collection, which name damaged files.
+// buildUserStatus omits the alerts of garbage collection that name damaged files.
 func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	status := &protocol.ClusterStatus{Healthy: true}
 	s.log.ReportStatus(status)
 	s.StateCheck.ReportStatus(status)
 	s.Placement.ReportStatus(reader, status)
+	s.NodeCheck.ReportStatus(status)
+	s.Collector.ReportStatus(reader, status)
 	s.Catalog.ReportStatus(reader, status)
 	s.Backups.ReportStatus(reader, status)
 	upgrade.ReportStatus(reader, status)
 	s.reportStalledTasks(reader, status)
 	updateHealth(status)
 	return status
+}
+
+func (s *Server) listNodes() (nodes []*protocol.NodeStatus) {
+	// After an error, no node is checked until the next call.
+	_ = s.Database.ReadLocal(func(reader state.Reader) error {
+		nodes = s.buildUserStatus(reader).Nodes
+		return nil
+	})
+	return nodes
 }
 
 // updateHealth clears status.Healthy if a node is down or behind, or an alert is critical.

@@ -20,6 +20,8 @@ type Packet struct {
 	// Method is nil for SendMessage.
 	Method     *rpc.Descriptor
 	IsResponse bool
+	// Size is that of the body and the payload, or 0 for SendMessage.
+	Size int
 }
 
 // Rule degrades the packets that it matches.
@@ -32,6 +34,8 @@ type Rule struct {
 	DuplicationProbability float64
 	// MaxDelay bounds an additional random delay, which reorders packets.
 	MaxDelay time.Duration
+	// Refusal, if set, is the error of every request that matches, which is not sent.
+	Refusal error
 	// HitCount counts the packets that the rule has affected.
 	HitCount int
 }
@@ -106,6 +110,16 @@ func (n *Network) schedulePacket(packet Packet, deliver func()) bool {
 	return true
 }
 
+func (n *Network) findRefusal(request Packet) error {
+	for _, rule := range n.Rules {
+		if rule.Refusal != nil && rule.Matches(request) {
+			rule.HitCount++
+			return rule.Refusal
+		}
+	}
+	return nil
+}
+
 func (n *Network) scheduleDuplicates(packet Packet, deliver func()) {
 	for _, rule := range n.Rules {
 		if rule.Matches(packet) && n.world.DrawBool(rule.DuplicationProbability) {
@@ -147,6 +161,11 @@ func (c *caller) Call(
 		caller: c, request: Packet{Source: c.process.Name, Destination: address, Method: method}, server: server,
 		body: bytes.Clone(body), payload: bytes.Join(payload, nil), timeout: defaultCallTimeout, answered: sched.NewSignal(),
 	}
+	sent.request.Size = len(sent.body) + len(sent.payload)
+	if err := c.findRefusal(sent.request); err != nil {
+		c.process.Wait(ctx, nil, c.DrawLatency())
+		return rpc.Message{}, err
+	}
 	waitTimeout := defaultCallTimeout
 	if deadline, ok := ctx.Value(deadlineKey{}).(time.Duration); ok {
 		sent.timeout, waitTimeout = deadline-c.world.now, sched.NoTimeout
@@ -174,6 +193,10 @@ func (c *call) serveRequest() {
 	response, err := c.executeRequest()
 	reply := Packet{
 		Source: c.request.Destination, Destination: c.request.Source, Method: c.request.Method, IsResponse: true,
+		Size: len(response.Body),
+	}
+	if response.Payload != nil {
+		reply.Size += len(response.Payload.Bytes)
 	}
 	c.transmitPacket(reply, func() { c.deliverAnswer(response, err) })
 	if err == nil {

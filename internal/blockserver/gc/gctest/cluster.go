@@ -15,6 +15,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
+	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -129,7 +130,13 @@ func (c *Cluster) GetStatus() *protocol.GCStatus {
 // ListAlerts returns the collector's alerts.
 func (c *Cluster) ListAlerts() []*protocol.Alert {
 	status := &protocol.ClusterStatus{}
-	c.ReadState(func(reader state.Reader) { c.Leader.Collector.ReportStatus(reader, status) })
+	for _, server := range c.Servers {
+		status.Nodes = append(status.Nodes, &protocol.NodeStatus{Name: server.Address, Address: server.Address})
+	}
+	c.ReadState(func(reader state.Reader) {
+		status.Alerts = gc.ListAdminAlerts(reader)
+		c.Leader.Collector.ReportStatus(reader, status)
+	})
 	return status.Alerts
 }
 

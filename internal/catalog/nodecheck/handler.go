@@ -1,0 +1,53 @@
+package nodecheck
+
+import (
+	"context"
+	"crypto/tls"
+
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// RegisterHandler adds a node's side of the check to mux. getCertificate returns nil without TLS.
+func RegisterHandler(
+	mux *rpc.Mux, scheduler sched.Scheduler, caller rpc.Caller, getCertificate func() *tls.Certificate,
+) {
+	rpc.HandleWithPayload(mux, protocol.CheckNode, func(
+		ctx context.Context, request *protocol.CheckNodeRequest, _ []byte,
+	) (*protocol.CheckNodeResponse, *buffer.Buffer, error) {
+		response := &protocol.CheckNodeResponse{
+			PeerErrors: pingPeers(ctx, scheduler, caller, request.PeerAddresses), WallTime: scheduler.WallTime().Unix(),
+		}
+		if certificate := getCertificate(); certificate != nil {
+			response.CertificateExpiry = certificate.Leaf.NotAfter.Unix()
+		}
+		payload := buffer.Get(len(padding))
+		clear(payload.Bytes)
+		return response, payload, nil
+	})
+}
+
+func pingPeers(
+	ctx context.Context, scheduler sched.Scheduler, caller rpc.Caller, addresses []string,
+) map[string]string {
+	ctx, cancel := scheduler.WithTimeout(ctx, checkTimeout/2)
+	defer cancel()
+	results, group := make([]error, min(len(addresses), peerCount)), sched.NewGroup(scheduler, 0)
+	for index := range results {
+		group.Go(func() error {
+			_, results[index] = protocol.Ping.Call(ctx, caller, addresses[index], &protocol.Empty{})
+			return nil
+		})
+	}
+	_ = group.Wait() // results has the errors.
+	peerErrors := map[string]string{}
+	for index, err := range results {
+		if err != nil && errcode.Classify(err) != errcode.Overloaded {
+			peerErrors[addresses[index]] = err.Error()
+		}
+	}
+	return peerErrors
+}

@@ -1,0 +1,110 @@
+package nodecheck
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
+)
+
+const faultyAddress = "server-2"
+
+// nodeFault is that of the node at faultyAddress.
+type nodeFault struct {
+	isIsolated, losesPayloads bool
+	clockSkew, certificateAge time.Duration
+}
+
+// testNode is the scheduler and the caller of one node.
+type testNode struct {
+	sched.Scheduler
+	address string
+	fault   *atomic.Pointer[nodeFault]
+}
+
+func (n testNode) getFault() nodeFault {
+	if n.address != faultyAddress {
+		return nodeFault{}
+	}
+	return *n.fault.Load()
+}
+
+func (n testNode) WallTime() time.Time { return time.Now().Add(n.getFault().clockSkew) }
+
+func (n testNode) getCertificate() *tls.Certificate {
+	expiry := time.Now().Add(minCertificateValidity + time.Hour - n.getFault().certificateAge)
+	return &tls.Certificate{Leaf: &x509.Certificate{NotAfter: expiry}}
+}
+
+func (n testNode) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, _ [][]byte,
+) (rpc.Message, error) {
+	destination := testNode{n.Scheduler, address, n.fault}
+	switch {
+	case n.getFault().isIsolated:
+		return rpc.Message{}, errcode.Unreachable
+	case method == protocol.Ping.Descriptor:
+		return rpc.Message{}, nil
+	case destination.getFault().losesPayloads:
+		<-ctx.Done()
+		return rpc.Message{}, errcode.NoResponse
+	}
+	var mux rpc.Mux
+	RegisterHandler(&mux, destination, destination, destination.getCertificate)
+	return mux.Dispatch(rpc.WithPeer(ctx, rpc.Peer{Role: rpc.RoleServer}), method.ID, body, nil)
+}
+
+func TestAlertNamesTheNodeWithin30SecondsAndEndsWithItsFault(t *testing.T) {
+	for alertName, fault := range map[string]nodeFault{
+		"node_isolated":        {isIsolated: true},
+		"node_link_failed":     {losesPayloads: true},
+		"clock_skew":           {clockSkew: -time.Hour},
+		"certificate_expiring": {certificateAge: 2 * time.Hour},
+	} {
+		t.Run(alertName, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				leader := testNode{sched.System, "leader", new(atomic.Pointer[nodeFault])}
+				leader.fault.Store(&fault)
+				service := NewService(Options{Scheduler: leader, Caller: leader, ListNodes: listTestNodes})
+				go service.RunLeader(t.Context())
+				alert := waitForAlerts(t, service, 1)[0]
+				require.Equal(t, alertName, alert.Name)
+				require.Contains(t, alert.Message, `node "name-2"`)
+				leader.fault.Store(&nodeFault{})
+				waitForAlerts(t, service, 0)
+			})
+		})
+	}
+}
+
+func listTestNodes() (nodes []*protocol.NodeStatus) {
+	for index := range 8 {
+		nodes = append(nodes, &protocol.NodeStatus{
+			Name: fmt.Sprint("name-", index), Address: fmt.Sprint("server-", index),
+			Role: "block-server", Up: true, Current: true,
+		})
+	}
+	return nodes
+}
+
+func waitForAlerts(t *testing.T, service *Service, alertCount int) []*protocol.Alert {
+	var status *protocol.ClusterStatus
+	testwait.Until(t, 30*time.Second, time.Second, func() bool {
+		status = &protocol.ClusterStatus{Nodes: listTestNodes()}
+		service.ReportStatus(status)
+		return len(status.Alerts) == alertCount
+	}, func() any { return status.Alerts })
+	return status.Alerts
+}
