@@ -29,6 +29,8 @@ const serverCount = 6
 type cluster struct {
 	*memorycluster.Cluster
 	t *testing.T
+	// duration is that of the load.
+	duration time.Duration
 }
 
 // runCluster calls test with a cluster that reclaims garbage within 30 seconds.
@@ -39,7 +41,7 @@ func runCluster(t *testing.T, assignments []string, test func(*testing.T, *clust
 	require.NoError(t, err)
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, Cluster: memorycluster.New(memorycluster.Options{
+		c := &cluster{t: t, duration: *duration, Cluster: memorycluster.New(memorycluster.Options{
 			Settings: initial, UsesPlacement: true,
 			Blocks: blocklayer.Options{
 				HasHardDisks: true, Directory: directory,
@@ -50,7 +52,7 @@ func runCluster(t *testing.T, assignments []string, test func(*testing.T, *clust
 		for range serverCount {
 			c.AddServer(nil, 1<<40).Start()
 		}
-		time.Sleep(time.Minute) // Placement creates the partitions.
+		time.Sleep(15 * time.Second) // Placement creates the partitions.
 		test(t, c)
 	})
 }
@@ -61,7 +63,7 @@ func (c *cluster) runStudio(user string, rate float64, startTime time.Time, opti
 	assert.NoError(c.t, err)
 	options = append(options, cowstore.WithRuntime(c.Scheduler, c.NewCaller(peer)), cowstore.WithCacheSize(0))
 	report, err := bench.Run(c.t.Context(), bench.Options{
-		Options:  load.Options{Duration: *duration, Rate: rate, Concurrency: 1, Seed: *seed},
+		Options:  load.Options{Duration: c.duration, Rate: rate, Concurrency: 1, Seed: *seed},
 		Workload: "studio", FileSize: *fileMiB << 20, ClientCount: 32, StartTime: startTime, OnLoadStarted: func() {},
 		Dial: func(ctx context.Context) (*cowstore.Client, error) {
 			return cowstore.Dial(ctx, cowstore.Config{Catalogs: []string{blocklayer.CatalogAddress}}, options...)
@@ -96,10 +98,10 @@ func (c *cluster) sumDiskSeconds() map[string]float64 {
 func (c *cluster) logUtilization(startTime time.Time) {
 	time.Sleep(time.Until(startTime))
 	before := c.sumDiskSeconds()
-	time.Sleep(*duration)
+	time.Sleep(c.duration)
 	percentages := map[string]int{}
 	for activity, seconds := range c.sumDiskSeconds() {
-		percentages[activity] = int(math.Round(100 * (seconds - before[activity]) / duration.Seconds() / serverCount))
+		percentages[activity] = int(math.Round(100 * (seconds - before[activity]) / c.duration.Seconds() / serverCount))
 	}
 	c.t.Log("percent of disk time:", percentages)
 }

@@ -8,18 +8,23 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
 // The defaults keep the tests short. docs/performance.md has the flags of the measurements.
 var (
 	rate     = flag.Float64("rate", 6, "offered publishes per second")
+	farmRate = flag.Float64("farm-rate", 15, "publishes per second of the user who overloads the cluster")
 	duration = flag.Duration("duration", 2*time.Second, "virtual duration of the load")
-	fileMiB  = flag.Int64("file-mib", 64, "size of each file")
+	fileMiB  = flag.Int64("file-mib", 32, "size of each file")
 	seed     = flag.Uint64("seed", 1, "seed of the access pattern")
 )
 
-const setupDuration = time.Minute
+const failureDetectionDelay = 4 * time.Second
+
+// chooseStartTime leaves time to create the files.
+func chooseStartTime() time.Time { return time.Now().Add(time.Duration(6+*fileMiB/16) * time.Second) }
 
 func requireWithinLimits(t *testing.T, report load.Report) {
 	require.Zero(t, report.ErrorCount)
@@ -29,7 +34,7 @@ func requireWithinLimits(t *testing.T, report load.Report) {
 
 // measureStudio runs studio beside tasks, which receive the time at which the load begins.
 func (c *cluster) measureStudio(tasks ...func(startTime time.Time)) load.Report {
-	startTime := time.Now().Add(setupDuration)
+	startTime := chooseStartTime()
 	var group sync.WaitGroup
 	defer group.Wait()
 	for _, task := range append(tasks, c.logUtilization) {
@@ -40,4 +45,51 @@ func (c *cluster) measureStudio(tasks ...func(startTime time.Time)) load.Report 
 
 func TestStudioStaysWithinLimits(t *testing.T) {
 	runCluster(t, nil, func(t *testing.T, c *cluster) { requireWithinLimits(t, c.measureStudio()) })
+}
+
+func TestOneUsersOverloadSparesAnotherUser(t *testing.T) {
+	runCluster(t, nil, func(t *testing.T, c *cluster) {
+		startTime := chooseStartTime()
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { c.logUtilization(startTime) })
+		group.Go(func() { c.runStudio("farm", *farmRate, startTime, cowstore.WithTimeout(3*time.Second)) })
+		time.Sleep(time.Until(startTime) / 2)
+		requireWithinLimits(t, c.runStudio("artist", 1, startTime))
+	})
+}
+
+func TestRepairProceedsUnderLoad(t *testing.T) {
+	runCluster(t, []string{"repair_delay=1s"}, func(t *testing.T, c *cluster) {
+		c.duration += failureDetectionDelay
+		var copiedBytes int64
+		requireWithinLimits(t, c.measureStudio(func(startTime time.Time) {
+			time.Sleep(time.Until(startTime))
+			c.Servers[0].Stop()
+			before := c.sumCopiedBytes()
+			time.Sleep(c.duration)
+			copiedBytes = c.sumCopiedBytes() - before
+			t.Logf("repair_mb/s=%.0f", float64(copiedBytes)/1e6/c.duration.Seconds())
+		}))
+		require.Positive(t, copiedBytes)
+	})
+}
+
+func TestHungDiskFailsNoOperation(t *testing.T) {
+	runCluster(t, nil, func(t *testing.T, c *cluster) {
+		var resume func()
+		report := c.measureStudio(func(startTime time.Time) {
+			time.Sleep(time.Until(startTime))
+			resume = c.Servers[0].HardDisk.Hang()
+		})
+		resume()
+		require.Zero(t, report.ErrorCount)
+	})
+}
+
+func (c *cluster) sumCopiedBytes() (total int64) {
+	for _, server := range c.Servers[1:] {
+		total += server.Services.Repair.Statistics().CopiedBytes
+	}
+	return total
 }

@@ -100,7 +100,7 @@ func (q *Queue) chargeTicket(t *Ticket, cost Cost) {
 	t.user.waiting = removeElement(t.user.waiting, t)
 	class.startTag += time.Duration(float64(duration) / policies[t.request.Class].share)
 	// The increment keeps a stream of new users, who all start at virtualTime, from starving a user with a backlog.
-	class.virtualTime = max(class.virtualTime+duration/time.Duration(len(class.users)), t.user.startTag)
+	class.virtualTime = max(class.virtualTime+duration/time.Duration(len(class.users)+1), t.user.startTag)
 	t.user.startTag += duration
 }
 
