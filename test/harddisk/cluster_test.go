@@ -34,10 +34,10 @@ type cluster struct {
 }
 
 // runCluster calls test with a cluster that reclaims garbage within 30 seconds.
-func runCluster(t *testing.T, assignments []string, test func(*testing.T, *cluster)) {
-	initial, err := settings.New(append([]string{
+func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
+	initial, err := settings.New([]string{
 		"epoch_interval=500ms", "lease_ttl=5s", "retention=2s", "grace_period=2s", "cycle_interval=2s",
-	}, assignments...))
+	})
 	require.NoError(t, err)
 	directory := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {

@@ -4,8 +4,8 @@
 // unless it continues the previous one. A sync loses the head's position, and costs a seek to the file system's journal
 // if the file has grown. So do a directory's sync and each hole. Files are contiguous, and their metadata is cached.
 //
-// Every operation occupies the disk, but only those on segments block their callers: the others may run under a
-// sync.Mutex, where sleeping would stop a bubble's clock.
+// Every operation occupies the disk, but only those on segments and the writing of index tables block their callers.
+// The others may run under a sync.Mutex, where sleeping would stop a bubble's clock.
 package diskmodel
 
 import (
@@ -51,7 +51,7 @@ func (d *Disk) GetStatistics() Statistics {
 	return d.statistics
 }
 
-// Hang blocks the operations on segments until resume is called.
+// Hang stops the operations that block their callers until resume is called.
 func (d *Disk) Hang() (resume func()) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

@@ -2,6 +2,7 @@ package diskmodel
 
 import (
 	"errors"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -55,7 +56,7 @@ func (f *file) wrapFile(opened vfs.File, err error) (vfs.File, error) {
 
 // waitUntil is deferred, so that the time of the underlying operation overlaps the modelled time.
 func (f *file) waitUntil(completionTime time.Time) {
-	if segment.IsSegmentPath(f.path) {
+	if segment.IsSegmentPath(f.path) || f.isWritable && strings.HasSuffix(f.path, ".sst") {
 		f.disk.waitUntil(completionTime)
 	}
 }

@@ -148,7 +148,7 @@ func (s *Store) AddMissing(
 			return err
 		}
 		addedCount = len(keys)
-		return s.flushIndex()
+		return s.flushForRepair()
 	})
 	return addedCount, err
 }

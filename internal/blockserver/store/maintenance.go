@@ -1,6 +1,7 @@
 package store
 
 import (
+	"context"
 	"errors"
 	"slices"
 
@@ -46,8 +47,8 @@ func (p *partitionScan) removeInsertedKeys(keys []block.Key) []block.Key {
 // relies on neither changing.
 func (s *Store) runMaintenance(operation func() error) error {
 	return s.runOperation(func() error {
-		s.maintenanceMutex.Lock()
-		defer s.maintenanceMutex.Unlock()
+		_ = s.maintenanceLock.Acquire(context.Background()) // It fails only if the context ends.
+		defer s.maintenanceLock.Release()
 		return operation()
 	})
 }

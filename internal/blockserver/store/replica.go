@@ -131,7 +131,7 @@ func (s *Store) createReplicas(states map[block.PartitionID]frontier.SweepState,
 		if err != nil {
 			return err
 		}
-		return s.flushIndex()
+		return s.flushForRepair()
 	})
 }
 
@@ -144,7 +144,7 @@ func (s *Store) MarkAudited(partition block.PartitionID) error {
 		return errors.Join(s.applyEdit(func(e *edit) {
 			r := s.replicas[partition]
 			r.IsUnaudited, e.changedReplicas[r] = false, struct{}{}
-		}), s.flushIndex())
+		}), s.flushForRepair())
 	})
 }
 
@@ -176,7 +176,7 @@ func (s *Store) DropReplica(partition block.PartitionID) error {
 	return s.runMaintenance(func() error {
 		if _, exists := s.GetReplica(partition); !exists {
 			// An earlier call may have failed to flush.
-			return s.flushIndex()
+			return s.flushForRepair()
 		}
 		var rows []keyedRow
 		err := s.scanThenEdit(partition, func(cursor *index.Cursor) error {
@@ -194,6 +194,6 @@ func (s *Store) DropReplica(partition block.PartitionID) error {
 		if err != nil {
 			return err
 		}
-		return s.flushIndex()
+		return s.flushForRepair()
 	})
 }

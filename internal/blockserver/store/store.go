@@ -97,8 +97,8 @@ type Store struct {
 	isClosed bool
 
 	reclaimer reclaimer
-	// maintenanceMutex serializes the operations that create, sweep, extend or drop a whole replica.
-	maintenanceMutex sync.Mutex
+	// maintenanceLock serializes the operations that create, sweep, extend or drop a whole replica.
+	maintenanceLock *sched.Semaphore
 
 	log writeLog
 
@@ -136,19 +136,21 @@ func Open(options Options) (*Store, error) {
 		options.Logger = slog.New(slog.DiscardHandler)
 	}
 	options.Logger = options.Logger.With("directory", options.Directory)
+	options.Scheduler = cmp.Or(options.Scheduler, sched.System)
 	options.CacheSize = cmp.Or(options.CacheSize, defaultCacheSize)
 	nodeCacheSize := GetHeapCacheSize(options.CacheSize) / nodeCacheDivisor
 	s := &Store{
-		options:     options,
-		bootID:      drawNonZero(options.Random),
-		files:       segment.NewDirectory(options.FS, options.getPath(segmentDirectoryName)),
-		nodes:       nodeCache{entries: lru.New[index.Row, []byte](nodeCacheSize, nil)},
-		queue:       diskqueue.New(cmp.Or(options.Scheduler, sched.System)),
-		rowCaches:   map[*rowCache]struct{}{},
-		roles:       map[block.PartitionID]role{},
-		replicas:    map[block.PartitionID]*replica{},
-		sweepStates: map[block.Digest]*sharedSweepState{},
-		segments:    map[segment.ID]*segmentState{},
+		options:         options,
+		bootID:          drawNonZero(options.Random),
+		files:           segment.NewDirectory(options.FS, options.getPath(segmentDirectoryName)),
+		nodes:           nodeCache{entries: lru.New[index.Row, []byte](nodeCacheSize, nil)},
+		queue:           diskqueue.New(options.Scheduler),
+		maintenanceLock: sched.NewSemaphore(options.Scheduler, 1),
+		rowCaches:       map[*rowCache]struct{}{},
+		roles:           map[block.PartitionID]role{},
+		replicas:        map[block.PartitionID]*replica{},
+		sweepStates:     map[block.Digest]*sharedSweepState{},
+		segments:        map[segment.ID]*segmentState{},
 	}
 	s.lastIncarnation, s.log.store, s.reclaimer.store = s.bootID, s, s
 	if err := s.open(); err != nil {
@@ -236,28 +238,4 @@ func (s *Store) runOperation(operation func() error) error {
 		}
 	}
 	return errcode.Unavailable.Errorf("store %s is offline: %s", s.options.Directory, s.index.Err().Error())
-}
-
-// Flush makes all earlier sweeps durable.
-func (s *Store) Flush() error { return s.runOperation(s.flushIndex) }
-
-func (s *Store) flushIndex() error {
-	s.mutex.Lock()
-	editCount, durableEditCount := s.editCount, s.durableEditCount
-	s.mutex.Unlock()
-	if editCount == durableEditCount {
-		return nil
-	}
-	s.flushes.recordStart()
-	defer s.flushes.recordFinish()
-	waitForFlush := s.index.StartFlush()
-	err := waitForFlush()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if err != nil {
-		s.maintenanceEdit = s.editCount
-		return err
-	}
-	s.durableEditCount = max(s.durableEditCount, editCount)
-	return nil
 }
