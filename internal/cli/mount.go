@@ -13,8 +13,12 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/mount"
+	"github.com/timbrel-animation/cowstore/internal/node"
 	"github.com/timbrel-animation/cowstore/internal/node/asynclog"
 )
+
+// mountMemoryBudget keeps a mount with hundreds of writers under 512 MiB.
+const mountMemoryBudget = 400 << 20
 
 func newMountCommand(app *application) *cobra.Command {
 	var options mount.Options
@@ -57,6 +61,7 @@ func (a *application) serveMount(
 		return slog.NewTextHandler(output, nil)
 	})
 	defer stopLogging()
+	go node.LimitMemory(ctx, mountMemoryBudget)
 	client, err := a.dialClient(ctx,
 		cowstore.WithCacheSize(cacheSize), cowstore.WithLogger(logger), cowstore.WithResumableWrites())
 	if err != nil {

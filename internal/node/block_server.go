@@ -80,7 +80,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		transport.ServerOptions{GetLevel: server.GetLevel, QueuedBytes: int64(len(stores.opened)) * diskqueue.MaxPutBytes},
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
 		newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) }),
-		newInfallibleTask(func(ctx context.Context) { limitMemory(ctx, baseMemoryBudget+cacheSize) }),
+		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, baseMemoryBudget+cacheSize) }),
 		newInfallibleTask(func(ctx context.Context) { followCatalog(ctx, options.Catalog, stores.opened) }),
 		newInfallibleTask(releaseIdleMemory),
 		newInfallibleTask(server.Run),

@@ -39,9 +39,9 @@ func computeMemoryLimit(budget, liveBytes int64) int64 {
 	return budget + max(shortfall+memoryLimitStep-1, 0)/memoryLimitStep*memoryLimitStep
 }
 
-// limitMemory keeps the runtime's soft memory limit at computeMemoryLimit until ctx ends, unless GOMEMLIMIT is set.
+// LimitMemory keeps the runtime's soft memory limit at computeMemoryLimit until ctx ends, unless GOMEMLIMIT is set.
 // Without a limit, the heap grows to twice its live size.
-func limitMemory(ctx context.Context, budget int64) {
+func LimitMemory(ctx context.Context, budget int64) {
 	limit := debug.SetMemoryLimit(-1)
 	if limit != math.MaxInt64 {
 		return
