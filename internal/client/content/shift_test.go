@@ -152,3 +152,20 @@ func TestShiftedSaveReplacesEachLostBlock(t *testing.T) {
 		}
 	}
 }
+
+func TestSignaturesRequireTheCapabilityToRead(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
+	content := h.generateBytes(testBlockSize)
+	root, visible := h.openReader(h.createFile(content)).tree.Root, block.Span{Offset: 100, Length: 600}
+	selection := block.SelectSpan(root.Family, root.Pointer.DeriveRange(visible), visible)
+	checksums, err := h.blocks.ComputeSignatures(ctx, selection, 512)
+	require.NoError(t, err)
+	require.Len(t, checksums[visible], 2)
+	require.Equal(t, block.ComputeDigest(content[612:700]), checksums[visible][1].Digest)
+
+	_, err = h.blocks.ComputeSignatures(ctx, selection, 0)
+	require.ErrorContains(t, err, "chunk_size")
+	selection.Spans = []block.Span{{Offset: 99, Length: 600}}
+	_, err = h.blocks.ComputeSignatures(ctx, selection, 512)
+	require.ErrorContains(t, err, "no capability")
+}
