@@ -41,12 +41,13 @@ type Cluster struct {
 	options  Options
 	machine  *state.Machine
 	log      leaderLog
+	handlers *handlerGroup
 	stopTerm func()
 }
 
 // New returns a Cluster with a running catalog and no block server. The caller closes it.
 func New(options Options) *Cluster {
-	c := &Cluster{Cluster: blocklayer.New(options.Blocks), options: options}
+	c := &Cluster{handlers: newHandlerGroup(), Cluster: blocklayer.New(options.Blocks), options: options}
 	var err error
 	c.machine, err = state.Open(state.Options{FS: vfs.NewMem(), Directory: "state", CacheSize: 16 << 20, Logger: c.Logger})
 	blocklayer.PanicOnError(err)
@@ -62,6 +63,7 @@ func New(options Options) *Cluster {
 func (c *Cluster) Close() {
 	c.stopTerm()
 	c.Cluster.Close()
+	c.handlers.stopHandlers()
 	blocklayer.PanicOnError(c.machine.Close())
 }
 
@@ -81,6 +83,7 @@ func (c *Cluster) StartLeader() {
 	if !c.options.UsesPlacement {
 		mux.Wrap(c.serveFixedMap)
 	}
+	mux.Wrap(c.handlers.wrapHandler)
 	c.Network.Attach(blocklayer.CatalogAddress, mux)
 	c.stopTerm = blocklayer.StartTask(c.Leader.Run)
 }

@@ -1,0 +1,23 @@
+# Downloads that resume, and usage that can be attributed
+
+## Resuming
+
+A `get` killed at 90%, or repeated after a patch of one byte, downloaded the whole file again.
+
+| option | verdict |
+| --- | --- |
+| A sidecar file with the version and the finished ranges | Rejected on paper. It must be synced in order with the data, and helps neither after a new commit nor with an existing copy |
+| Patch the destination in place | Rejected: a reader or a crash would see a mix of two versions |
+| Compare each local block with the digest in the tree | Chosen. One mechanism covers both cases, and nothing local is trusted |
+
+The temporary file's name is a hash of the user, the mode and the destination, so a later run finds it without listing the directory.
+It is reused in place, because a second copy of 270 GB may not fit. The cleanup of abandoned files ran before each download, and would
+have deleted the files of other killed downloads in the same directory. It now keeps large ones for a day.
+
+SIGINT and errors still remove the temporary file, as documented. `put` does not resume: its blocks are garbage once its lease ends.
+
+## `du --exclusive`
+
+Blocks are shared only within a family, so only the families below the path are walked: versions elsewhere first, then current
+ones, then retained ones. A root is a read capability, so the catalog cannot give a user the roots of clones that they may not read.
+Walking them on the leader would load its link, and leaving them out would overstate what a deletion frees. Such a request is refused.

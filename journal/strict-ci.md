@@ -1,0 +1,11 @@
+# A CI that cannot pass without testing
+
+The fsync-order tests had always been skipped for lack of `strace`. A helper that fails in CI and skips elsewhere would miss the next
+plain `t.Skip`, so the runner collects every skip from the output of `go test` and pytest instead.
+
+The first run under the race detector crashed in the Go runtime (1.26), in `timer.maybeRunChan`. All timers of a synctest bubble
+share one race context, and a timer that has already expired when a `select` looks at it runs on that goroutine's thread, so two
+can use the context at once. `sched.System.Wait` made such timers for a timeout of 0. It now returns without one.
+
+Removing the consensus layer's own asynchronous logger hung the test of a leader with a blocked log, which had relied on it. The test
+now uses the logger of a node.
