@@ -15,15 +15,24 @@ import (
 func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
 	loadLease(reader, block.TransactionID(command.Request.GetAttempt().GetTransaction()).Lease())
 	for _, operation := range command.Request.Operations {
+		var targetVersion uint64
 		if target := prefetchPath(reader, operation.Path); target != nil && target.file != nil {
-			versions.Has(reader, state.NewKey(target.file.Version))
+			targetVersion = target.file.Version
+			versions.Has(reader, state.NewKey(targetVersion))
 		}
 		if sourcePath := operation.GetSourcePath(); sourcePath != "" {
 			prefetchPath(reader, sourcePath)
 		}
-		if baseVersion := operation.GetWrite().GetBaseVersion(); baseVersion != 0 {
-			versions.Has(reader, state.NewKey(baseVersion))
+		if baseVersion := operation.GetWrite().GetBaseVersion(); baseVersion != 0 && baseVersion != targetVersion {
+			prefetchBase(reader, baseVersion)
 		}
+	}
+}
+
+func prefetchBase(reader state.Reader, version uint64) {
+	if row := versions.Get(reader, state.NewKey(version)); row != nil {
+		versionRoots.Has(reader, state.NewKey(row.Family, version))
+		locations.Has(reader, state.NewKey(row.Inode))
 	}
 }
 

@@ -31,6 +31,9 @@ func appendMessage(buffer []byte, message any) []byte {
 var unmarshalOptions = proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}
 
 func unmarshalRow(encoded []byte, message any) error {
+	if partial, ok := message.(interface{ TrimRow(encoded []byte) []byte }); ok {
+		encoded = partial.TrimRow(encoded)
+	}
 	if codec, ok := message.(generatedCodec); ok {
 		return codec.UnmarshalVT(encoded)
 	}

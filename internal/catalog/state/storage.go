@@ -108,7 +108,8 @@ func (s *storage) drainBuffers() <-chan struct{} {
 // storeBuffer writes the oldest frozen buffer as one atomic batch.
 func (s *storage) storeBuffer(buffer *writeBuffer, cache *rowCache) {
 	// The order saves time: the memtable searches for each key from the position of the previous one.
-	batch, writes := s.db.NewBatch(pebble.WithMaxRetainedSizeBytes(s.bufferSize)), buffer.listFinalWrites()
+	writes := buffer.listFinalWrites()
+	batch := s.db.NewBatchWithSize(buffer.size - buffer.writeCount*writeOverhead)
 	for _, next := range writes {
 		if next.exists {
 			checkStorage(batch.Set(next.getKey(), next.getRow().value, nil))
