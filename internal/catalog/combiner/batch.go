@@ -10,7 +10,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
-	"github.com/timbrel-animation/cowstore/internal/client/content"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -25,9 +24,8 @@ type batch struct {
 	folded, refused []*patch
 	// isContended means that a patch raced with another commit. Writers on the new version then skip their strict attempt.
 	isContended bool
-	// transaction owns the blocks that fold uploads.
+	// transaction owns the blocks of root.
 	transaction *session.Transaction
-	fold        *content.Fold
 	root        *protocol.Root
 }
 
@@ -54,96 +52,69 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 	if err != nil && !isPathFailure(err) {
 		return err
 	}
-	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
+	if err := b.foldPatches(b.readCatalog(patches)); err != nil {
 		return err
-	}
-	b.foldPatches(b.readCatalog(patches))
-	if len(b.folded) > 0 {
-		if err := b.uploadNodes(); err != nil {
-			return err
-		}
 	}
 	// A refusal that the end of the term caused must not be logged.
 	return b.ctx.Err()
 }
 
 // readCatalog answers the patches that already have an outcome, or whose sender does not own their transaction. It
-// refuses those that lack a grant, and returns the others with the roots of their base versions,
-// which are nil if purged.
-func (b *batch) readCatalog(patches []*patch) (undecided []*patch, bases []*protocol.Root) {
+// refuses those that lack a grant, and returns the others that are not refused yet, with their input to the fold.
+func (b *batch) readCatalog(patches []*patch) (undecided []*patch, inputs []*protocol.FoldRequest_Patch) {
 	_ = b.options.Database.ReadLocal(func(reader state.Reader) error {
 		for _, next := range patches {
 			next.setOutcome(namespace.GetOutcome(reader, next.sender.GetPrincipal(), next.request.Attempt))
 			if next.isAnswered() {
 				continue
 			}
-			if err := namespace.AuthorizeMerge(reader, next.sender, next.request); err != nil {
+			switch err := namespace.AuthorizeMerge(reader, next.sender, next.request); {
+			case err != nil:
 				b.refusePatches(err, next)
-			} else {
+			case next.refusal != nil:
+				b.refused = append(b.refused, next)
+			default:
 				undecided = append(undecided, next)
-				bases = append(bases, namespace.GetVersionRoot(reader, next.request.BaseVersion))
+				inputs = append(inputs, &protocol.FoldRequest_Patch{
+					Request: next.request, IsIsolated: next.isIsolated,
+					Base: namespace.GetVersionRoot(reader, next.request.BaseVersion),
+				})
 			}
 		}
 		return nil
 	})
-	return undecided, bases
+	return undecided, inputs
 }
 
-// foldPatches tests each patch against the tree folded so far.
-func (b *batch) foldPatches(patches []*patch, bases []*protocol.Root) {
-	if err := b.startFold(patches); err != nil {
-		b.refusePatches(err, patches...)
-		return
+func (b *batch) foldPatches(patches []*patch, inputs []*protocol.FoldRequest_Patch) error {
+	if len(patches) == 0 {
+		return nil
 	}
-	for index, next := range patches {
-		if next.refusal != nil {
-			b.refused = append(b.refused, next)
-			continue
-		}
-		if len(b.folded) > 0 && (next.isIsolated || b.folded[0].isIsolated) {
-			continue
-		}
-		switch err := b.applyPatch(next, bases[index]); {
-		case err == nil:
-			b.folded = append(b.folded, next)
-		case content.IsMismatch(err) && len(b.folded) > 0:
-			// The cause may be a folded patch that never commits. This one leads the next batch, where it is tested
-			// against committed content only.
-		default:
-			b.refusePatches(err, next)
-		}
+	request := &protocol.FoldRequest{
+		Path: b.path, Patches: inputs, FeatureLevel: b.options.Database.GetLocalLevel().Encode(),
 	}
-}
-
-func (b *batch) startFold(patches []*patch) (err error) {
-	if b.current == nil || b.current.File.Root == nil {
-		return errcode.Conflict.Errorf("%q is no longer a file", b.path)
+	if b.current != nil {
+		request.Current = b.current.File.Root
+		b.isContended = len(patches) > 1 || patches[0].request.BaseVersion != b.current.File.Version
 	}
-	upload := b.blocks.NewUpload(b.transaction.ID, b.transaction.LeaseToken)
-	b.fold, err = b.content.NewFold(upload, b.current.File.Root, b.options.Database.GetLocalLevel())
+	response, err := b.runFold(request)
 	if err != nil {
 		return err
 	}
-	requests := make([]*protocol.MergeRequest, len(patches))
-	for index, next := range patches {
-		requests[index] = next.request
+	for index, outcome := range response.Outcomes {
+		patches[index].appendShift = outcome.AppendShift
+		if outcome.IsFolded {
+			b.folded = append(b.folded, patches[index])
+		} else if outcome.Refusal != nil {
+			b.refusePatches(outcome.Refusal.Decode(), patches[index])
+		}
 	}
-	b.fold.Prefetch(b.ctx, requests)
-	return nil
-}
-
-func (b *batch) applyPatch(applied *patch, base *protocol.Root) (err error) {
-	request := applied.request
-	b.isContended = b.isContended || request.BaseVersion != b.current.File.Version || len(b.folded) > 0
-	if base == nil {
-		return errcode.Conflict.Errorf("base version %d of the patch for %q no longer exists", request.BaseVersion, b.path)
-	}
-	if err := base.VerifyChecksum(request.BaseVersion, request.BaseChecksum); err != nil {
+	b.root = response.Root
+	if err = response.UploadError.Decode(); err == nil || isCombinerFailure(err) {
 		return err
 	}
-	if applied.appendShift, err = b.fold.Apply(b.ctx, base, request); err != nil {
-		return fmt.Errorf("merge into %q: %w", b.path, err)
-	}
+	b.failFolded(fmt.Errorf("upload tree nodes of %q: %w", b.path, err))
+	b.folded = nil
 	return nil
 }
 
@@ -159,16 +130,6 @@ func (b *batch) refusePatches(cause error, patches ...*patch) {
 		refused.refusal = refusal
 	}
 	b.refused = append(b.refused, patches...)
-}
-
-func (b *batch) uploadNodes() (err error) {
-	b.root, err = b.fold.Flush(b.ctx)
-	if err == nil || isCombinerFailure(err) {
-		return err
-	}
-	b.failFolded(fmt.Errorf("upload tree nodes of %q: %w", b.path, err))
-	b.folded = nil
-	return nil
 }
 
 // failFolded refuses the folded patches, unless cause may be due to just one of them: it exceeds a quota, or has an
@@ -242,9 +203,6 @@ func (b *batch) commitPatches(
 }
 
 func (b *batch) releaseResources() {
-	if b.fold != nil {
-		b.fold.Close()
-	}
 	b.current.Release()
 	if b.transaction != nil {
 		b.transaction.Abandon()

@@ -3,7 +3,7 @@
 // Compare-and-swap admits one commit per round trip on a file, however many writers it has. The combiner queues the
 // patches of each file, folds all that are waiting into one tree update, and commits that with one compare-and-swap. It
 // is an ordinary client with its own lease: the catalog's state machine decides every outcome, so a combiner that is
-// stale, duplicated or killed costs only time.
+// stale, duplicated or killed costs only time. A follower reads and writes the tree nodes.
 package combiner
 
 import (
@@ -18,17 +18,18 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
-	"github.com/timbrel-animation/cowstore/internal/client/blockio"
-	"github.com/timbrel-animation/cowstore/internal/client/content"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // requestTimeout bounds a tree node's download or upload. It is well below a client's default timeout, so that
 // unreachable block servers cause a refusal and not an unknown outcome.
 const requestTimeout = 10 * time.Second
+
+var errNotStarted = errcode.Unavailable.Errorf("the combiner has not started yet")
 
 // Options are the dependencies of a Service.
 type Options struct {
@@ -40,8 +41,10 @@ type Options struct {
 	// CatalogClient maintains the combiner's lease and fetches routes. It calls as Identity.
 	CatalogClient *catalogclient.Client
 	Identity      rpc.Peer
-	// Caller reaches the block servers.
-	Caller rpc.Caller
+	TokenKey      auth.LeaseTokenKey
+	// Caller reaches the block servers and the other replicas, which ReportReplicas lists.
+	Caller         rpc.Caller
+	ReportReplicas func(*protocol.ClusterStatus)
 	// GateCommit waits for a turn among the strict writers that compete for the request's path, as it does for
 	// namespace.Options. Without turns, back-to-back batches would starve those writers.
 	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
@@ -57,8 +60,9 @@ type Statistics struct {
 // Service answers the Merge RPC.
 type Service struct {
 	options Options
-	// leader is nil unless RunLeader is running.
+	// leader is nil unless RunLeader is running, and follower unless RunFollower is.
 	leader     atomic.Pointer[leader]
+	follower   atomic.Pointer[follower]
 	batchCount atomic.Uint64
 	patchCount atomic.Uint64
 }
@@ -67,11 +71,11 @@ type Service struct {
 type leader struct {
 	*Service
 	// ctx ends with the term, and carries the combiner's identity.
-	ctx     context.Context
-	blocks  *blockio.Client
-	content *content.Client
-	session *session.Session
-	queues  fileQueues
+	ctx       context.Context
+	worker    *treeWorker
+	delegator *delegator
+	session   *session.Session
+	queues    fileQueues
 }
 
 // NewService returns a Service that refuses patches until RunLeader is called.
@@ -79,8 +83,12 @@ func NewService(options Options) *Service {
 	return &Service{options: options}
 }
 
-// RegisterHandlers adds Merge to mux.
-func (s *Service) RegisterHandlers(mux *rpc.Mux) { rpc.Handle(mux, protocol.Merge, s.mergePatch) }
+// RegisterHandlers adds the service's methods to mux.
+func (s *Service) RegisterHandlers(mux *rpc.Mux) {
+	rpc.Handle(mux, protocol.Merge, s.mergePatch)
+	rpc.Handle(mux, protocol.FoldPatches, s.serveFold)
+	rpc.Handle(mux, protocol.VerifyTree, s.serveVerification)
+}
 
 // Statistics returns the counters.
 func (s *Service) Statistics() Statistics {
@@ -90,19 +98,16 @@ func (s *Service) Statistics() Statistics {
 // RunLeader accepts patches until ctx ends. The combiner opens its lease with the first patch.
 func (s *Service) RunLeader(ctx context.Context) {
 	options := s.options
-	blocks := blockio.New(blockio.Options{
-		Scheduler: options.Scheduler, Caller: options.Caller, Catalog: options.CatalogClient, Timeout: requestTimeout,
-		CacheSize: content.FoldCacheSize, ReadsWrittenNodes: true,
-	})
-	defer blocks.Close()
+	worker := newTreeWorker(&s.options)
+	defer worker.blocks.Close()
 	term := &leader{
-		Service: s,
-		ctx:     rpc.WithPeer(ctx, options.Identity),
-		blocks:  blocks,
-		content: content.NewClient(options.Scheduler, blocks),
+		Service:   s,
+		ctx:       rpc.WithPeer(ctx, options.Identity),
+		worker:    worker,
+		delegator: &delegator{options: &s.options, suspensionEnds: map[string]time.Duration{}},
 		session: session.New(session.Options{
 			Scheduler: options.Scheduler, Catalog: options.CatalogClient, Logger: options.Logger, Timeout: requestTimeout,
-			SetWritable: blocks.SetWritable,
+			SetWritable: worker.blocks.SetWritable,
 		}),
 	}
 	defer term.session.Close()
@@ -116,9 +121,7 @@ func (s *Service) getLeader(ctx context.Context) (*leader, error) {
 		return term, nil
 	}
 	// On a follower the read fails, with the leader's address.
-	return nil, s.options.Database.Read(ctx, func(state.Reader) error {
-		return errcode.Unavailable.Errorf("the combiner has not started yet")
-	})
+	return nil, s.options.Database.Read(ctx, func(state.Reader) error { return errNotStarted })
 }
 
 func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest) (*protocol.CommitResult, error) {

@@ -171,14 +171,16 @@ func New(options Options) *Server {
 		PollInterval:     options.PollInterval,
 	})
 	server.Combiner = combiner.NewService(combiner.Options{
-		Scheduler:     scheduler,
-		Logger:        logger,
-		Catalog:       server.Catalog,
-		CatalogClient: options.Catalog,
-		Database:      database,
-		Identity:      options.Identity,
-		GateCommit:    server.turns.GateCommit,
-		Caller:        options.Caller,
+		Scheduler:      scheduler,
+		Logger:         logger,
+		Catalog:        server.Catalog,
+		CatalogClient:  options.Catalog,
+		Database:       database,
+		Identity:       options.Identity,
+		TokenKey:       options.TokenKey,
+		ReportReplicas: options.Log.ReportStatus,
+		GateCommit:     server.turns.GateCommit,
+		Caller:         options.Caller,
 	})
 	server.tasks = []*leaderTask{
 		newLeaderTask("epoch", server.Catalog.RunLeader),

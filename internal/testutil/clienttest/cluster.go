@@ -28,8 +28,8 @@ type Cluster struct {
 	CombinerLink *Link
 }
 
-// NewCluster starts a Cluster. The caller closes it.
-func NewCluster() *Cluster {
+// NewCluster starts a Cluster with the given changes to its catalog. The caller closes it.
+func NewCluster(changes ...func(*catalogserver.Options)) *Cluster {
 	initial := settings.Default()
 	initial.BlockSize = BlockSize
 	initial.EpochInterval = EpochInterval
@@ -41,6 +41,9 @@ func NewCluster() *Cluster {
 		ConfigureCatalog: func(options *catalogserver.Options) {
 			c.CombinerLink = newLink(options.Caller)
 			options.Caller, options.PollInterval = c.CombinerLink, EpochInterval
+			for _, change := range changes {
+				change(options)
+			}
 		},
 	})
 	c.AddServersWithPartitions(4)

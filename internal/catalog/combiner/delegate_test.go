@@ -1,0 +1,115 @@
+package combiner_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/combiner"
+	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
+)
+
+const followerName = "follower"
+
+type logWithFollower struct{ catalogserver.Log }
+
+func (logWithFollower) ReportStatus(status *protocol.ClusterStatus) {
+	status.Nodes = append(status.Nodes, &protocol.NodeStatus{Name: followerName, Address: followerName, Up: true})
+}
+
+// runWithFollower is runCombiner for a leader with one follower, whose requests pass through followerLink.
+func runWithFollower(
+	t *testing.T, test func(t *testing.T, _ *clienttest.Cluster, _ *clienttest.Client, followerLink *clienttest.Link),
+) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := clienttest.NewCluster(func(options *catalogserver.Options) { options.Log = logWithFollower{options.Log} })
+		t.Cleanup(cluster.Close)
+		link, mux := cluster.NewLink(followerName), new(rpc.Mux)
+		follower := combiner.NewService(combiner.Options{
+			Scheduler: cluster.Scheduler, Identity: rpc.Peer{Name: followerName}, TokenKey: blocklayer.TokenKey,
+			Caller: link, CatalogClient: cluster.NewCatalogClient(link, time.Minute),
+		})
+		follower.RegisterHandlers(mux)
+		cluster.Network.Attach(followerName, mux)
+		t.Cleanup(blocklayer.StartTask(follower.RunFollower))
+		client := cluster.Dial(t)
+		client.PutFile("/a", original)
+		synctest.Wait()
+		test(t, cluster, client, link)
+	})
+}
+
+func countBlockRequests(link *clienttest.Link) int {
+	counts := link.TakeCallCounts()
+	return counts["PutBlocks"] + counts["GetBlock"]
+}
+
+func mergeBlock(t *testing.T, client *clienttest.Client, blockIndex int, content []byte) {
+	_, err := beginMerge(t, client, "/a", blockIndex, content).Commit(t.Context())
+	require.NoError(t, err)
+}
+
+func TestLeaderFoldsOnlyWhileItsFollowerFails(t *testing.T) {
+	failPut := func(clienttest.Deliver) (rpc.Message, error) { return rpc.Message{}, errcode.PermissionDenied }
+	for name, injectFault := range map[string]func(leader, follower *clienttest.Link){
+		"lost response": func(leader, _ *clienttest.Link) {
+			leader.InterceptNext(protocol.FoldPatches.Descriptor, clienttest.DropResponse)
+		},
+		"stalled upload": func(_, follower *clienttest.Link) {
+			follower.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+				time.Sleep(time.Second)
+				return clienttest.DropRequest(deliver)
+			})
+		},
+		"refused upload": func(_, follower *clienttest.Link) {
+			follower.SetInterceptor(protocol.PutBlocks.Descriptor, failPut)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithFollower(t, func(t *testing.T, c *clienttest.Cluster, client *clienttest.Client, follower *clienttest.Link) {
+				injectFault(c.CombinerLink, follower)
+				start := time.Now()
+				mergeBlock(t, client, 0, patchA)
+				require.Less(t, time.Since(start), 2*time.Second, "virtual time")
+				require.NotZero(t, countBlockRequests(c.CombinerLink))
+				follower.SetInterceptor(protocol.PutBlocks.Descriptor, nil)
+				time.Sleep(20 * time.Second)
+				mergeBlock(t, client, 1, patchB)
+				require.Zero(t, countBlockRequests(c.CombinerLink))
+				client.RequireContent("/a", patchA, patchB, original[2*blockSize:])
+			})
+		})
+	}
+}
+
+func TestFollowerVerifiesTreesAndLeaderConfirmsAFailure(t *testing.T) {
+	runWithFollower(t, func(t *testing.T, c *clienttest.Cluster, client *clienttest.Client, follower *clienttest.Link) {
+		lookupRoot := func() *protocol.Root {
+			ctx := rpc.WithPeer(t.Context(), rpc.Peer{Role: rpc.RoleAdmin})
+			response, err := c.Leader.Catalog.Lookup(ctx, &protocol.LookupRequest{Path: "/a"})
+			require.NoError(t, err)
+			return response.File.Root
+		}
+		base := lookupRoot()
+		client.CommitEdit("/a", 1, patchB)
+		root := lookupRoot()
+		require.NoError(t, c.Leader.Combiner.VerifyTree(t.Context(), base, root))
+		require.NotZero(t, countBlockRequests(follower))
+		require.Zero(t, countBlockRequests(c.CombinerLink))
+
+		missing, err := block.DecodePointer(root.Pointer)
+		require.NoError(t, err)
+		missing.ID.Sequence += 100
+		root.Pointer = missing.Encode()
+		require.ErrorIs(t, c.Leader.Combiner.VerifyTree(t.Context(), base, root), errcode.Corrupt)
+		require.NotZero(t, countBlockRequests(c.CombinerLink))
+	})
+}

@@ -1,0 +1,109 @@
+package combiner
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/client/content"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
+)
+
+// treeWorker does all of the combiner's work that involves block servers. It reads no catalog state.
+type treeWorker struct {
+	options *Options
+	blocks  *blockio.Client
+	content *content.Client
+}
+
+// newTreeWorker returns a treeWorker whose blocks the caller closes.
+func newTreeWorker(options *Options) *treeWorker {
+	blocks := blockio.New(blockio.Options{
+		Scheduler: options.Scheduler, Caller: options.Caller, Catalog: options.CatalogClient, Timeout: requestTimeout,
+		CacheSize: content.FoldCacheSize, ReadsWrittenNodes: true,
+	})
+	return &treeWorker{options, blocks, content.NewClient(options.Scheduler, blocks)}
+}
+
+// foldPatches tests each patch against the tree folded so far, and uploads the new tree nodes.
+func (w *treeWorker) foldPatches(ctx context.Context, request *protocol.FoldRequest) *protocol.FoldResponse {
+	response := &protocol.FoldResponse{}
+	fold, err := w.startFold(ctx, request)
+	for range request.Patches {
+		response.Outcomes = append(response.Outcomes, &protocol.FoldResponse_Outcome{Refusal: protocol.EncodeError(err)})
+	}
+	if err != nil {
+		return response
+	}
+	defer fold.Close()
+	var firstFolded *protocol.FoldRequest_Patch
+	for index, next := range request.Patches {
+		if firstFolded != nil && (next.IsIsolated || firstFolded.IsIsolated) {
+			continue
+		}
+		outcome := response.Outcomes[index]
+		switch outcome.AppendShift, err = applyPatch(ctx, fold, request.Path, next); {
+		case err == nil:
+			outcome.IsFolded, firstFolded = true, cmp.Or(firstFolded, next)
+		case content.IsMismatch(err) && firstFolded != nil:
+			// The cause may be a folded patch that never commits. This one leads the next batch, where it is tested
+			// against committed content only.
+		default:
+			outcome.Refusal = protocol.EncodeError(err)
+		}
+	}
+	if firstFolded != nil {
+		response.Root, err = fold.Flush(ctx)
+		response.UploadError = protocol.EncodeError(err)
+	}
+	return response
+}
+
+func (w *treeWorker) startFold(ctx context.Context, request *protocol.FoldRequest) (*content.Fold, error) {
+	if request.Current == nil {
+		return nil, errcode.Conflict.Errorf("%q is no longer a file", request.Path)
+	}
+	transaction := block.TransactionID(request.Transaction)
+	token := w.options.TokenKey.Sign(w.options.Identity.GetPrincipal(), transaction.Lease())
+	fold, err := w.content.NewFold(
+		w.blocks.NewUpload(transaction, token), request.Current, feature.Decode(request.FeatureLevel))
+	if err != nil {
+		return nil, err
+	}
+	patches := make([]*protocol.MergeRequest, len(request.Patches))
+	for index, next := range request.Patches {
+		patches[index] = next.Request
+	}
+	fold.Prefetch(ctx, patches)
+	return fold, nil
+}
+
+func applyPatch(
+	ctx context.Context, fold *content.Fold, path string, applied *protocol.FoldRequest_Patch,
+) (appendShift int64, err error) {
+	request, base := applied.Request, applied.Base
+	if base == nil {
+		return 0, errcode.Conflict.Errorf("base version %d of the patch for %q no longer exists", request.BaseVersion, path)
+	}
+	if err := base.VerifyChecksum(request.BaseVersion, request.BaseChecksum); err != nil {
+		return 0, err
+	}
+	if appendShift, err = fold.Apply(ctx, base, request); err != nil {
+		return 0, fmt.Errorf("merge into %q: %w", path, err)
+	}
+	return appendShift, nil
+}
+
+func (w *treeWorker) verifyTree(ctx context.Context, request *protocol.VerifyTreeRequest) error {
+	oldRoot, oldError := tree.DecodeRoot(request.Base)
+	newRoot, newError := tree.DecodeRoot(request.Root)
+	if err := cmp.Or(oldError, newError); err != nil {
+		return errcode.Corrupt.Errorf("%s", err.Error())
+	}
+	return tree.Tree{Root: newRoot, Loader: w.blocks}.VerifyNodes(ctx, tree.Tree{Root: oldRoot, Loader: w.blocks})
+}

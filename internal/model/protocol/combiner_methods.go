@@ -1,0 +1,10 @@
+package protocol
+
+import "github.com/timbrel-animation/cowstore/internal/base/rpc"
+
+// Methods by which the catalog leader has a follower read and write tree nodes. Neither uses the follower's state.
+var (
+	FoldPatches = rpc.NewMethod[FoldRequest, FoldResponse](225, "FoldPatches", rpc.RoleServer, rpc.KindCatalog)
+	// VerifyTree fails with errcode.Corrupt if a node that the root adds to the base is missing or malformed.
+	VerifyTree = rpc.NewMethod[VerifyTreeRequest, Empty](226, "VerifyTree", rpc.RoleServer, rpc.KindCatalog)
+)
