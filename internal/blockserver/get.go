@@ -22,6 +22,7 @@ const maxInlineLength = 256 << 10
 type requestedBlock struct {
 	store *store.Store
 	store.ReadRequest
+	encoded *protocol.GetBlockRequest
 }
 
 func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedBlock, error) {
@@ -31,7 +32,7 @@ func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedB
 	}
 	selection, err := request.DecodeSelection()
 	maxDelay := time.Duration(request.MaxDelayMicroseconds) * time.Microsecond
-	return requestedBlock{source, store.ReadRequest{Selection: selection, MaxDelay: maxDelay}}, err
+	return requestedBlock{source, store.ReadRequest{Selection: selection, MaxDelay: maxDelay}, request}, err
 }
 
 func (s *Server) getBlock(
@@ -41,15 +42,25 @@ func (s *Server) getBlock(
 	if err != nil {
 		return nil, nil, err
 	}
+	if s.acceptsRelay(request) && !rpc.IsInline(ctx) {
+		ticket, finish := s.Relay.AdmitReader(requested.GetKey())
+		if ticket != nil {
+			return &protocol.GetBlockResponse{Relay: ticket}, nil, nil
+		}
+		defer rpc.RunAfterResponse(ctx, finish)
+	}
 	content, err := s.findContent(ctx, requested, request.IsNode && requested.IsWhole())
 	if refusal, ok := errors.AsType[*diskqueue.Refusal](err); ok && requested.MaxDelay > 0 {
 		return &protocol.GetBlockResponse{DelayMicroseconds: uint32(min(refusal.Delay, time.Hour).Microseconds())}, nil, nil
 	}
-	if err != nil || requested.IsWhole() {
-		return nil, content, err
+	if err != nil {
+		return nil, nil, err
 	}
-	crc := block.ComputeCRC(content.Bytes)
-	return &protocol.GetBlockResponse{SpanCrc: &crc}, content, nil
+	return protocol.NewGetBlockResponse(requested.Selection, content), content, nil
+}
+
+func (s *Server) acceptsRelay(request *protocol.GetBlockRequest) bool {
+	return request.AcceptsRelay && s.Relay.IsEnabled()
 }
 
 // findContent takes the requested bytes from the cheapest source. It returns nil if it has attached them as a file.
@@ -71,7 +82,7 @@ func (s *Server) findContent(ctx context.Context, requested requestedBlock, isNo
 	if isLong && requested.IsWhole() && attachCachedBlock(ctx, requested) {
 		return nil, nil
 	}
-	content, err := s.readBlock(ctx, requested)
+	content, err := s.readOrShareBlock(ctx, requested)
 	if err == nil && isNode {
 		requested.store.CacheBlock(
 			store.Block{Family: requested.Family, Pointer: requested.getPointer(), Data: content.Bytes})
@@ -94,18 +105,47 @@ func attachCachedBlock(ctx context.Context, requested requestedBlock) bool {
 	return content != nil
 }
 
+func (s *Server) readOrShareBlock(ctx context.Context, requested requestedBlock) (*buffer.Buffer, error) {
+	if !requested.IsWhole() || !s.acceptsRelay(requested.encoded) {
+		return s.readBlock(ctx, requested)
+	}
+	// The reservation precedes the shared read, so that no other reader waits for this one's connection.
+	if err := rpc.ReserveResponse(ctx, requested.GetLength()); err != nil {
+		return nil, err
+	}
+	return s.Relay.ReadShared(ctx, requested.encoded, requested.Selection)
+}
+
+// readWholeBlock implements relay.Options.ReadStored.
+func (s *Server) readWholeBlock(
+	ctx context.Context, request *protocol.GetBlockRequest,
+) (block.Pointer, *buffer.Buffer, error) {
+	requested, err := s.decodeGetRequest(request)
+	if err != nil {
+		return block.Pointer{}, nil, err
+	}
+	requested.User = rpc.GetPeer(ctx).GetPrincipal()
+	pointer, content, err := requested.store.ReadWhole(ctx, requested.ReadRequest)
+	return pointer, content, s.handleReadError(requested, err)
+}
+
 func (s *Server) readBlock(ctx context.Context, requested requestedBlock) (*buffer.Buffer, error) {
 	requested.ReserveMemory = func(size int) error { return rpc.ReserveResponse(ctx, size) }
 	requested.User = rpc.GetPeer(ctx).GetPrincipal()
 	content, err := requested.store.Read(ctx, requested.ReadRequest)
+	return content, s.handleReadError(requested, err)
+}
+
+// handleReadError requests the repair of a damaged block, and returns the error for the client. err may be nil.
+func (s *Server) handleReadError(requested requestedBlock, err error) error {
 	if errors.Is(err, errcode.Corrupt) {
 		s.Repair.RequestRepair(requested.store.ID(), requested.GetKey().Partition)
 	}
 	if errors.Is(err, errcode.Unavailable) && requested.store.Err() == nil &&
 		s.Repair.IsLossConfirmed(requested.GetKey().Partition) {
-		return nil, errcode.NotFound.Errorf("block %s is lost: no store of the cluster has a copy", requested.GetKey().ID)
+		return errcode.NotFound.Errorf("block %s is lost: no store of the cluster has a copy", requested.GetKey().ID)
 	}
-	return content, err
+	return err
 }
 
 func (s *Server) checkBlock(ctx context.Context, request *protocol.GetBlockRequest) (*protocol.Empty, error) {

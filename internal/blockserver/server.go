@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/worker"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/relay"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/repair"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -33,6 +34,10 @@ type Options struct {
 
 	Name, Address, Machine, Rack string
 
+	// RelayCacheSize is relay.Options.CacheSize.
+	RelayCacheSize int64
+	// ListRelays, if not nil, replaces the peers that heartbeats report.
+	ListRelays func() []string
 	// MaxBufferedKeys and MaxChunkSize override the defaults of marking if nonzero.
 	MaxBufferedKeys, MaxChunkSize int
 }
@@ -41,6 +46,7 @@ type Options struct {
 type Server struct {
 	Repair    *repair.Service
 	Collector *worker.Worker
+	Relay     *relay.Service
 
 	scheduler sched.Scheduler
 	tokenKey  auth.LeaseTokenKey
@@ -77,6 +83,18 @@ func New(options Options) *Server {
 		MaxBufferedKeys: options.MaxBufferedKeys,
 		MaxChunkSize:    options.MaxChunkSize,
 	})
+	if options.ListRelays == nil {
+		options.ListRelays = server.Repair.ListPeerAddresses
+	}
+	server.Relay = relay.NewService(relay.Options{
+		Scheduler:  options.Scheduler,
+		Caller:     options.Caller,
+		Address:    options.Address,
+		TicketKey:  options.TokenKey,
+		CacheSize:  options.RelayCacheSize,
+		ListRelays: options.ListRelays,
+		ReadStored: server.readWholeBlock,
+	})
 	return server
 }
 
@@ -91,6 +109,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetSeenRevision, s.getSeenRevision)
 	s.Repair.RegisterHandlers(mux)
 	s.Collector.RegisterHandlers(mux)
+	s.Relay.RegisterHandlers(mux)
 }
 
 // GetLevel returns the highest feature level that a store has recorded.
@@ -111,5 +130,5 @@ func (s *Server) getSeenRevision(context.Context, *protocol.Empty) (*protocol.Re
 
 // Run sends heartbeats, repairs, marks and sweeps until ctx ends.
 func (s *Server) Run(ctx context.Context) {
-	sched.RunAll(ctx, s.scheduler, s.Repair.Run, s.Collector.Run)
+	sched.RunAll(ctx, s.scheduler, s.Repair.Run, s.Collector.Run, s.Relay.Run)
 }

@@ -49,7 +49,8 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.IntVar(&options.Concurrency, "concurrency", 64, "closed loop: operations in flight")
 	flags.IntVar(&options.ClientCount, "clients", 16, "independent clients that share the operations")
 	flags.IntVar(&options.FileCount, "files", 0,
-		"number of files (default: 1000 for studio, 280000 for catalog, commit and lookup, 1 for hot-file, otherwise 16)")
+		"number of files (default: 1000 for studio, 280000 for catalog, commit and lookup, "+
+			"1 for farm and hot-file, otherwise 16)")
 	flags.Var((*sizeFlag)(&options.FileSize), "file-size", "size of each file (default: 2GiB for studio, otherwise 64MiB)")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the access pattern")
 	flags.BoolVar(&options.Strict, "strict", false, "hot-file: compare-and-swap with retries instead of merge mode")

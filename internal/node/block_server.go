@@ -13,6 +13,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/relay"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/uploads"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
@@ -56,6 +57,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	_, lastDirectory := stores.opened[len(stores.opened)-1].GetDirectory()
 	revocations := revocationFile(filepath.Join(lastDirectory, "REVOCATIONS"))
 
+	options.RelayCacheSize = getRelayCacheSize(node)
 	server := blockserver.New(options)
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
@@ -76,17 +78,30 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	metricSource := metrics.NewBlockServerSource(server, stores.byDirectory)
 	storeCount := int64(len(node.Stores))
 	cacheSize := storeCount * store.GetHeapCacheSize(int64(node.CacheSize)/storeCount)
+	// Relayed responses displace others, so baseMemoryBudget covers the default of one store.
+	relayMemory := 2 * max(0, options.RelayCacheSize-relay.DefaultCacheSizePerStore)
 	return serveNode(ctx, node.Node, &mux,
 		transport.ServerOptions{GetLevel: server.GetLevel, QueuedBytes: int64(len(stores.opened)) * diskqueue.MaxPutBytes},
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
 		newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) }),
-		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, baseMemoryBudget+cacheSize) }),
+		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, baseMemoryBudget+cacheSize+relayMemory) }),
 		newInfallibleTask(func(ctx context.Context) { followCatalog(ctx, options.Catalog, stores.opened) }),
 		newInfallibleTask(releaseIdleMemory),
 		newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run),
 		newInfallibleTask(limiter.Run),
 	)
+}
+
+// getRelayCacheSize disables relays by default on simulated hard disks, which measure a server without a data cache.
+func getRelayCacheSize(node config.BlockServer) int64 {
+	switch {
+	case node.RelayCacheSize != nil:
+		return int64(*node.RelayCacheSize)
+	case node.Stores[0].SimulateHardDisk:
+		return 0
+	}
+	return int64(len(node.Stores)) * relay.DefaultCacheSizePerStore
 }
 
 func openWitness(name string, stores []*store.Store) *witness.Witness {

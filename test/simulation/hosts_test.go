@@ -149,7 +149,7 @@ func (b *blockServer) startServices() {
 	caller, catalogClient := b.connectProcess(process, rpc.RoleServer)
 	server := blockserver.New(blockserver.Options{
 		Scheduler: process, Logger: logger, Caller: caller, Catalog: catalogClient, TokenKey: auth.LeaseTokenKey(tokenKey),
-		Stores: stores, Name: b.name, Address: b.name, Rack: b.rack,
+		Stores: stores, Name: b.name, Address: b.name, Rack: b.rack, RelayCacheSize: 1 << 20,
 		MaxBufferedKeys: b.maxBufferedKeys, MaxChunkSize: 8 * b.maxBufferedKeys,
 	})
 	b.witness = witness.Open(witness.Options{

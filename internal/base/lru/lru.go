@@ -53,3 +53,6 @@ func (c *Cache[Key, Value]) Add(key Key, value Value, size int) {
 
 // Remove deletes key if it is present.
 func (c *Cache[Key, Value]) Remove(key Key) { c.entries.Remove(key) }
+
+// Clear deletes every entry.
+func (c *Cache[Key, Value]) Clear() { c.entries.Purge() }

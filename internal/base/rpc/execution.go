@@ -41,6 +41,8 @@ type Responder interface {
 	AttachFile(payload *buffer.FileRange)
 	// TakePayload passes ownership of the request's payload to the handler.
 	TakePayload() *buffer.Buffer
+	// SetCompletion sets a function to call once the response has been sent or dropped. A handler calls it at most once.
+	SetCompletion(complete func())
 }
 
 type responderKey struct{}
@@ -70,4 +72,13 @@ func RetainPayload(ctx context.Context, payload []byte) *buffer.Buffer {
 		return responder.TakePayload()
 	}
 	return buffer.Wrap(bytes.Clone(payload))
+}
+
+// RunAfterResponse calls SetCompletion if ctx has a Responder, and otherwise complete.
+func RunAfterResponse(ctx context.Context, complete func()) {
+	if responder, ok := GetResponder(ctx); ok {
+		responder.SetCompletion(complete)
+	} else {
+		complete()
+	}
 }

@@ -220,6 +220,7 @@ func (h *heartbeatLoop) applyMap(ctx context.Context, response *protocol.ServerH
 			h.assignments[h.startReplica(ctx, localStore, block.PartitionID(assignment.Partition))] = assignment
 		}
 	}
+	h.updatePeerAddresses()
 	for _, replica := range h.replicas {
 		replica.setTarget(newTarget(h.assignments[replica], h.downServers))
 	}

@@ -77,6 +77,8 @@ type Service struct {
 	// lossQueries has the time of the latest IsLossConfirmed of each partition, and lostBlockPartitions the answer.
 	lossQueries         map[uint32]time.Duration
 	lostBlockPartitions []uint32
+	// peerAddresses is replaced and never modified.
+	peerAddresses []string
 }
 
 // managedStore is a store and the state of its maintenance.

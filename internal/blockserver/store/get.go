@@ -53,6 +53,12 @@ func (s *Store) Read(ctx context.Context, request ReadRequest) (*buffer.Buffer, 
 	return content, err
 }
 
+// ReadWhole is Read with IsCheck, and also returns the block's pointer.
+func (s *Store) ReadWhole(ctx context.Context, request ReadRequest) (block.Pointer, *buffer.Buffer, error) {
+	request.IsCheck = true
+	return s.serveBlock(ctx, request.GetKey(), &request)
+}
+
 // DeriveRanges returns a Range for each selected span. It fails as Read does, but reads only the index.
 func (s *Store) DeriveRanges(selection block.Selection) (ranges []block.Range, err error) {
 	err = s.runOperation(func() error {

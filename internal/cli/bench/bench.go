@@ -58,6 +58,7 @@ var definitions = map[string]definition{
 	"lookup":   {prepareLookup, 280_000, 0},
 	"save":     {prepareSave, 16, 64 << 20},
 	"render":   {prepareRender, 16, 64 << 20},
+	"farm":     {prepareFarm, 1, 64 << 20},
 	"get":      {prepareGet, 16, 64 << 20},
 }
 

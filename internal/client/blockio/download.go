@@ -47,6 +47,8 @@ type download struct {
 	sources     []*source
 	round       int
 	workerCount int
+	// relayRequestCount counts the requests in flight to relays. They are not hedged: the members are known to be busy.
+	relayRequestCount int
 	// firstSentAt and lastSentAt are valid once isSent.
 	firstSentAt, lastSentAt time.Duration
 	isSent                  bool
@@ -149,29 +151,56 @@ func (d *download) checkExhausted() error {
 func (d *download) requestBlock(
 	replica *protocol.Replica, maxDelay time.Duration,
 ) (content *buffer.Buffer, reportedDelay time.Duration, err error) {
-	sentAt, timeout := d.client.scheduler.Now(), d.client.computeRequestTimeout(d.getDeadline())
-	ctx, cancel := rpc.WithProgressTimeout(d.ctx, d.client.scheduler, d.client.caller, replica.Address, timeout)
-	defer cancel()
-	// Progress that has extended the request's timeout also extends that of the download.
-	defer func() { d.deadline.Add(int64(max(0, d.client.scheduler.Now()-sentAt-timeout).Truncate(time.Second))) }()
 	request := protocol.NewGetBlockRequest(replica.Store, d.selection)
 	if d.query != nil {
-		return nil, 0, d.query(ctx, replica.Address, request)
+		return nil, 0, d.runRequest(replica.Address, d.client.timeout, func(ctx context.Context) error {
+			return d.query(ctx, replica.Address, request)
+		})
 	}
 	request.IsNode, request.MaxDelayMicroseconds = d.isNode, uint32(maxDelay.Microseconds())
-	response, content, err := protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
+	var response *protocol.GetBlockResponse
+	for redirectCount := 0; ; redirectCount++ {
+		request.AcceptsRelay = d.acceptsRelay(redirectCount)
+		err = d.runRequest(replica.Address, d.client.timeout, func(ctx context.Context) (err error) {
+			response, content, err = protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
+			return err
+		})
+		if !request.AcceptsRelay || len(response.GetRelay().GetPath()) == 0 {
+			break
+		}
+		if content = d.requestFromRelay(replica.Store, response.Relay); content != nil {
+			return content, 0, nil
+		}
+	}
 	if err != nil || maxDelay > 0 && response.DelayMicroseconds > 0 {
 		return nil, time.Duration(response.GetDelayMicroseconds()) * time.Microsecond, err
 	}
-	if content == nil {
-		content = buffer.Wrap(nil)
-	}
-	if err := verifyResponse(d.selection, response, content); err != nil {
-		content.Release()
+	if content, err = d.acceptPayload(response, content); err != nil {
 		d.client.reportDamage(replica.Address, request)
-		return nil, 0, err
 	}
-	return content, 0, nil
+	return content, 0, err
+}
+
+// runRequest calls send with a timeout of at most maxTimeout.
+func (d *download) runRequest(address string, maxTimeout time.Duration, send func(context.Context) error) error {
+	sentAt, timeout := d.client.scheduler.Now(), min(maxTimeout, d.client.computeRequestTimeout(d.getDeadline()))
+	ctx, cancel := rpc.WithProgressTimeout(d.ctx, d.client.scheduler, d.client.caller, address, timeout)
+	defer cancel()
+	// Progress that has extended the request's timeout also extends that of the download.
+	defer func() { d.deadline.Add(int64(max(0, d.client.scheduler.Now()-sentAt-timeout).Truncate(time.Second))) }()
+	return send(ctx)
+}
+
+// acceptPayload takes ownership of payload, which may be nil, and returns its verified, selected bytes.
+func (d *download) acceptPayload(response *protocol.GetBlockResponse, payload *buffer.Buffer) (*buffer.Buffer, error) {
+	if payload == nil {
+		payload = buffer.Wrap(nil)
+	}
+	if err := verifyResponse(d.selection, response, payload); err != nil {
+		payload.Release()
+		return nil, err
+	}
+	return payload, nil
 }
 
 // verifyResponse checks content, and reduces it to the selected bytes if the server has sent the whole block.
@@ -180,7 +209,7 @@ func verifyResponse(selection block.Selection, response *protocol.GetBlockRespon
 		expected := block.Pointer{ID: selection.GetKey().ID, Length: uint32(selection.GetLength()), CRC: *response.SpanCrc}
 		return expected.Verify(content.Bytes)
 	}
-	if err := selection.Ranges[0].GetPointer().Verify(content.Bytes); err != nil {
+	if err := selection.Ranges[0].GetPointer().Verify(content.Bytes); err != nil || selection.IsWhole() {
 		return err
 	}
 	content.Bytes = block.ExtractSpans(content.Bytes, 0, selection.Spans)

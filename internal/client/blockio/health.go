@@ -129,6 +129,13 @@ func (h *healthTable) recordSlowGet(replica *protocol.Replica, sentAt time.Durat
 	h.suspectServer(replica.Address, now-sentAt)
 }
 
+// recordSilence avoids the server at address until it has answered a ping.
+func (h *healthTable) recordSilence(address string) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.suspectServer(address, defaultProbeTimeout)
+}
+
 // raisePenalty ignores a failure from before the end of the last penalty, so that concurrent requests count once. It
 // requires the mutex.
 func (h *healthTable) raisePenalty(key penaltyKey, failedAt time.Duration) {

@@ -40,7 +40,7 @@ func (d *download) hedgeIfDue() time.Duration {
 	if !d.isSent || d.workerCount >= len(d.sources) {
 		return max(delay, (now-d.startedAt)/2)
 	}
-	if d.isWaitingForLink(now, delay) {
+	if d.relayRequestCount > 0 || d.isWaitingForLink(now, delay) {
 		return delay
 	}
 	if remaining := d.lastSentAt + exhaustedBudgetFactor*delay - now; remaining > 0 && !d.client.hedges.takeToken() {

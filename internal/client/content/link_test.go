@@ -91,10 +91,16 @@ func (l *downlink) StartTransferTimer(address string) func() time.Duration {
 	return func() time.Duration { return getTotal() - initial }
 }
 
-// runOnHardDisks runs test on partitions with random members, 32 for each disk.
 func runOnHardDisks(t *testing.T, diskCount int, level feature.Level, test func(*testing.T, *harness)) {
+	runOnRandomPartitions(t, blocklayer.Options{HasHardDisks: true}, diskCount, level, test)
+}
+
+// runOnRandomPartitions runs test on partitions with random members, 32 for each disk.
+func runOnRandomPartitions(
+	t *testing.T, options blocklayer.Options, diskCount int, level feature.Level, test func(*testing.T, *harness),
+) {
 	synctest.Test(t, func(t *testing.T) {
-		cluster := blocklayer.New(blocklayer.Options{HasHardDisks: true})
+		cluster := blocklayer.New(options)
 		defer cluster.Close()
 		h := &harness{t: t, cluster: cluster, random: rand.NewChaCha8([32]byte{})}
 		for range diskCount {

@@ -14,6 +14,11 @@ var (
 	// GetBlock returns errcode.NotFound only from a replica that has synced the partition. The caller verifies the
 	// content, and reports a mismatch with CheckBlock.
 	GetBlock = rpc.NewMethod[GetBlockRequest, GetBlockResponse](2, "GetBlock", rpc.RoleUser, rpc.KindCatalog)
+	// GetRelayedBlock is GetBlock for the relay that a member has named.
+	GetRelayedBlock = rpc.NewMethod[RelayRequest, GetBlockResponse](235, "GetRelayedBlock", rpc.RoleUser, rpc.KindCatalog)
+	// CopyRelayedBlock gives a relay the whole block of which its reader may read a part.
+	CopyRelayedBlock = rpc.NewMethod[RelayRequest, CopyRelayedBlockResponse](
+		236, "CopyRelayedBlock", rpc.RoleServer, rpc.KindBlockServer)
 	// CheckBlock verifies the stored content against its CRC without returning it. A damaged copy is queued for repair.
 	CheckBlock = rpc.NewMethod[GetBlockRequest, Empty](3, "CheckBlock", rpc.RoleUser, rpc.KindCatalog)
 	// DeriveRanges narrows and joins capabilities without reading the block. It fails if the copy is known to be damaged.

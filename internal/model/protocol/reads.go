@@ -2,7 +2,9 @@ package protocol
 
 import (
 	"slices"
+	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
@@ -25,6 +27,19 @@ func NewGetBlockRequest(store uint64, selection block.Selection) *GetBlockReques
 	}
 	return request
 }
+
+// NewGetBlockResponse returns the message that accompanies the selected content. It is nil for a whole block.
+func NewGetBlockResponse(selection block.Selection, content *buffer.Buffer) *GetBlockResponse {
+	if selection.IsWhole() {
+		return nil
+	}
+	crc := block.ComputeCRC(content.Bytes)
+	return &GetBlockResponse{SpanCrc: &crc}
+}
+
+// GetTimeout returns how long the receiver may be silent. It grows with the depth, so that the child of a silent relay
+// has time to bypass it.
+func (r *RelayRequest) GetTimeout() time.Duration { return time.Duration(4+2*r.Depth) * time.Second }
 
 // DecodeSelection is the inverse of NewGetBlockRequest, for untrusted input. It does not check the capability.
 func (r *GetBlockRequest) DecodeSelection() (selection block.Selection, err error) {

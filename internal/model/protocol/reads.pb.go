@@ -36,8 +36,10 @@ type GetBlockRequest struct {
 	IsNode bool `protobuf:"varint,6,opt,name=is_node,json=isNode,proto3" json:"is_node,omitempty"`
 	// If not 0, the server declines a read that would wait longer than this for its disk.
 	MaxDelayMicroseconds uint32 `protobuf:"varint,7,opt,name=max_delay_microseconds,json=maxDelayMicroseconds,proto3" json:"max_delay_microseconds,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Lets the server answer with a relay ticket, or from its cache of hot blocks.
+	AcceptsRelay  bool `protobuf:"varint,8,opt,name=accepts_relay,json=acceptsRelay,proto3" json:"accepts_relay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBlockRequest) Reset() {
@@ -119,6 +121,13 @@ func (x *GetBlockRequest) GetMaxDelayMicroseconds() uint32 {
 	return 0
 }
 
+func (x *GetBlockRequest) GetAcceptsRelay() bool {
+	if x != nil {
+		return x.AcceptsRelay
+	}
+	return false
+}
+
 // The response payload is the requested spans, concatenated, or the whole block if span_crc is absent. A server of
 // v0.1.0 always sends the whole block.
 type GetBlockResponse struct {
@@ -127,8 +136,10 @@ type GetBlockResponse struct {
 	SpanCrc *uint32 `protobuf:"fixed32,1,opt,name=span_crc,json=spanCrc,proto3,oneof" json:"span_crc,omitempty"`
 	// If not 0, the server has declined the read, which would have waited this long. There is no payload.
 	DelayMicroseconds uint32 `protobuf:"varint,2,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// If set, the client should ask the last server of its path. There is no payload.
+	Relay         *RelayTicket `protobuf:"bytes,3,opt,name=relay,proto3" json:"relay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBlockResponse) Reset() {
@@ -175,6 +186,182 @@ func (x *GetBlockResponse) GetDelayMicroseconds() uint32 {
 	return 0
 }
 
+func (x *GetBlockResponse) GetRelay() *RelayTicket {
+	if x != nil {
+		return x.Relay
+	}
+	return nil
+}
+
+type RelayTicket struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The addresses of a member and of relays, each of which fetches the block from the one before it.
+	Path          []string `protobuf:"bytes,1,rep,name=path,proto3" json:"path,omitempty"`
+	Signature     []byte   `protobuf:"bytes,2,opt,name=signature,proto3" json:"signature,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayTicket) Reset() {
+	*x = RelayTicket{}
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayTicket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayTicket) ProtoMessage() {}
+
+func (x *RelayTicket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayTicket.ProtoReflect.Descriptor instead.
+func (*RelayTicket) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *RelayTicket) GetPath() []string {
+	if x != nil {
+		return x.Path
+	}
+	return nil
+}
+
+func (x *RelayTicket) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+type RelayRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Block  *GetBlockRequest       `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
+	Ticket *RelayTicket           `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The index of the receiver in the ticket's path.
+	Depth         uint32 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RelayRequest) Reset() {
+	*x = RelayRequest{}
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RelayRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RelayRequest) ProtoMessage() {}
+
+func (x *RelayRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RelayRequest.ProtoReflect.Descriptor instead.
+func (*RelayRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *RelayRequest) GetBlock() *GetBlockRequest {
+	if x != nil {
+		return x.Block
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetTicket() *RelayTicket {
+	if x != nil {
+		return x.Ticket
+	}
+	return nil
+}
+
+func (x *RelayRequest) GetDepth() uint32 {
+	if x != nil {
+		return x.Depth
+	}
+	return 0
+}
+
+// The response payload is the whole block.
+type CopyRelayedBlockResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An encoded block.Pointer.
+	Pointer []byte `protobuf:"bytes,1,opt,name=pointer,proto3" json:"pointer,omitempty"`
+	// How long the block may be cached, in nanoseconds.
+	Lifetime      int64 `protobuf:"varint,2,opt,name=lifetime,proto3" json:"lifetime,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CopyRelayedBlockResponse) Reset() {
+	*x = CopyRelayedBlockResponse{}
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CopyRelayedBlockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CopyRelayedBlockResponse) ProtoMessage() {}
+
+func (x *CopyRelayedBlockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CopyRelayedBlockResponse.ProtoReflect.Descriptor instead.
+func (*CopyRelayedBlockResponse) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *CopyRelayedBlockResponse) GetPointer() []byte {
+	if x != nil {
+		return x.Pointer
+	}
+	return nil
+}
+
+func (x *CopyRelayedBlockResponse) GetLifetime() int64 {
+	if x != nil {
+		return x.Lifetime
+	}
+	return 0
+}
+
 type DeriveRangesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded block.Range for each requested span.
@@ -185,7 +372,7 @@ type DeriveRangesResponse struct {
 
 func (x *DeriveRangesResponse) Reset() {
 	*x = DeriveRangesResponse{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -197,7 +384,7 @@ func (x *DeriveRangesResponse) String() string {
 func (*DeriveRangesResponse) ProtoMessage() {}
 
 func (x *DeriveRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -210,7 +397,7 @@ func (x *DeriveRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeriveRangesResponse.ProtoReflect.Descriptor instead.
 func (*DeriveRangesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{2}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeriveRangesResponse) GetRanges() [][]byte {
@@ -231,7 +418,7 @@ type ComputeSignaturesRequest struct {
 
 func (x *ComputeSignaturesRequest) Reset() {
 	*x = ComputeSignaturesRequest{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +430,7 @@ func (x *ComputeSignaturesRequest) String() string {
 func (*ComputeSignaturesRequest) ProtoMessage() {}
 
 func (x *ComputeSignaturesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +443,7 @@ func (x *ComputeSignaturesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeSignaturesRequest.ProtoReflect.Descriptor instead.
 func (*ComputeSignaturesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ComputeSignaturesRequest) GetBlock() *GetBlockRequest {
@@ -283,7 +470,7 @@ type ComputeSignaturesResponse struct {
 
 func (x *ComputeSignaturesResponse) Reset() {
 	*x = ComputeSignaturesResponse{}
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -295,7 +482,7 @@ func (x *ComputeSignaturesResponse) String() string {
 func (*ComputeSignaturesResponse) ProtoMessage() {}
 
 func (x *ComputeSignaturesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_reads_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_reads_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -308,7 +495,7 @@ func (x *ComputeSignaturesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComputeSignaturesResponse.ProtoReflect.Descriptor instead.
 func (*ComputeSignaturesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_reads_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ComputeSignaturesResponse) GetSignatures() []byte {
@@ -322,7 +509,7 @@ var File_internal_model_protocol_reads_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/reads.proto\x12\bcowstore\"\xd6\x01\n" +
+	"#internal/model/protocol/reads.proto\x12\bcowstore\"\xfb\x01\n" +
 	"\x0fGetBlockRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x04R\x06family\x12\x18\n" +
@@ -330,11 +517,23 @@ const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\fR\x06ranges\x12\x14\n" +
 	"\x05spans\x18\x05 \x03(\rR\x05spans\x12\x17\n" +
 	"\ais_node\x18\x06 \x01(\bR\x06isNode\x124\n" +
-	"\x16max_delay_microseconds\x18\a \x01(\rR\x14maxDelayMicroseconds\"n\n" +
+	"\x16max_delay_microseconds\x18\a \x01(\rR\x14maxDelayMicroseconds\x12#\n" +
+	"\raccepts_relay\x18\b \x01(\bR\facceptsRelay\"\x9b\x01\n" +
 	"\x10GetBlockResponse\x12\x1e\n" +
 	"\bspan_crc\x18\x01 \x01(\aH\x00R\aspanCrc\x88\x01\x01\x12-\n" +
-	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicrosecondsB\v\n" +
-	"\t_span_crc\".\n" +
+	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicroseconds\x12+\n" +
+	"\x05relay\x18\x03 \x01(\v2\x15.cowstore.RelayTicketR\x05relayB\v\n" +
+	"\t_span_crc\"?\n" +
+	"\vRelayTicket\x12\x12\n" +
+	"\x04path\x18\x01 \x03(\tR\x04path\x12\x1c\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x84\x01\n" +
+	"\fRelayRequest\x12/\n" +
+	"\x05block\x18\x01 \x01(\v2\x19.cowstore.GetBlockRequestR\x05block\x12-\n" +
+	"\x06ticket\x18\x02 \x01(\v2\x15.cowstore.RelayTicketR\x06ticket\x12\x14\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\"P\n" +
+	"\x18CopyRelayedBlockResponse\x12\x18\n" +
+	"\apointer\x18\x01 \x01(\fR\apointer\x12\x1a\n" +
+	"\blifetime\x18\x02 \x01(\x03R\blifetime\".\n" +
 	"\x14DeriveRangesResponse\x12\x16\n" +
 	"\x06ranges\x18\x01 \x03(\fR\x06ranges\"j\n" +
 	"\x18ComputeSignaturesRequest\x12/\n" +
@@ -358,21 +557,27 @@ func file_internal_model_protocol_reads_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_reads_proto_rawDescData
 }
 
-var file_internal_model_protocol_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_model_protocol_reads_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_model_protocol_reads_proto_goTypes = []any{
 	(*GetBlockRequest)(nil),           // 0: cowstore.GetBlockRequest
 	(*GetBlockResponse)(nil),          // 1: cowstore.GetBlockResponse
-	(*DeriveRangesResponse)(nil),      // 2: cowstore.DeriveRangesResponse
-	(*ComputeSignaturesRequest)(nil),  // 3: cowstore.ComputeSignaturesRequest
-	(*ComputeSignaturesResponse)(nil), // 4: cowstore.ComputeSignaturesResponse
+	(*RelayTicket)(nil),               // 2: cowstore.RelayTicket
+	(*RelayRequest)(nil),              // 3: cowstore.RelayRequest
+	(*CopyRelayedBlockResponse)(nil),  // 4: cowstore.CopyRelayedBlockResponse
+	(*DeriveRangesResponse)(nil),      // 5: cowstore.DeriveRangesResponse
+	(*ComputeSignaturesRequest)(nil),  // 6: cowstore.ComputeSignaturesRequest
+	(*ComputeSignaturesResponse)(nil), // 7: cowstore.ComputeSignaturesResponse
 }
 var file_internal_model_protocol_reads_proto_depIdxs = []int32{
-	0, // 0: cowstore.ComputeSignaturesRequest.block:type_name -> cowstore.GetBlockRequest
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 0: cowstore.GetBlockResponse.relay:type_name -> cowstore.RelayTicket
+	0, // 1: cowstore.RelayRequest.block:type_name -> cowstore.GetBlockRequest
+	2, // 2: cowstore.RelayRequest.ticket:type_name -> cowstore.RelayTicket
+	0, // 3: cowstore.ComputeSignaturesRequest.block:type_name -> cowstore.GetBlockRequest
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_reads_proto_init() }
@@ -387,7 +592,7 @@ func file_internal_model_protocol_reads_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_reads_proto_rawDesc), len(file_internal_model_protocol_reads_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

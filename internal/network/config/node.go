@@ -124,6 +124,8 @@ type BlockServer struct {
 	Rack    string `toml:"rack,omitempty"`
 	// CacheSize of 0 selects the default.
 	CacheSize Size `toml:"cache_size,omitzero"`
+	// RelayCacheSize of nil selects the default, and 0 disables relays.
+	RelayCacheSize *Size `toml:"relay_cache_size,omitempty"`
 	Node
 	Stores []Store `toml:"stores"`
 }

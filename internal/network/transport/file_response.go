@@ -20,6 +20,16 @@ type responder struct {
 	responseReservation
 	file           *buffer.FileRange
 	requestPayload *buffer.Buffer
+	complete       func()
+}
+
+func (r *responder) SetCompletion(complete func()) { r.complete = complete }
+
+func (r *responder) finishResponse() {
+	r.release()
+	if r.complete != nil {
+		r.complete()
+	}
 }
 
 func (r *responder) TakePayload() (payload *buffer.Buffer) {

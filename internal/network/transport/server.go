@@ -188,7 +188,7 @@ func (s *Server) receiveRequest(
 			responseReservation: responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory},
 			requestPayload:      request.Payload,
 		}
-		defer responder.release()
+		defer responder.finishResponse()
 		message, failure := s.dispatch(rpc.WithResponder(requestContext, responder), header, request)
 		finish()
 		responder.requestPayload.Release()

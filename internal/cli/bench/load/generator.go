@@ -42,7 +42,11 @@ type Worker struct {
 type Operation func(ctx context.Context, worker *Worker) (byteCount int64, err error)
 
 // Workload has one or both kinds of operation.
-type Workload struct{ Publish, Read Operation }
+type Workload struct {
+	Publish, Read Operation
+	// BurstSize, if not 0, replaces the loop with one read by each of that many workers.
+	BurstSize int
+}
 
 // Options select the intensity of a run.
 type Options struct {
@@ -82,7 +86,12 @@ func Run(ctx context.Context, workload Workload, options Options) Report {
 		recorder:   newRecorder(options.LatencyLog),
 	}
 	g.end = g.recorder.start.Add(options.Duration)
-	if options.Rate > 0 {
+	switch {
+	case workload.BurstSize > 0:
+		for index := range workload.BurstSize {
+			g.tasks.Go(func() { g.runOperation(ctx, kindRead, newWorker(options.Seed, index), g.recorder.start) })
+		}
+	case options.Rate > 0:
 		readRate := options.Rate
 		if workload.Publish != nil {
 			g.tasks.Go(func() { g.runOpenLoop(ctx, kindPublish, options.Rate) })
@@ -91,7 +100,7 @@ func Run(ctx context.Context, workload Workload, options Options) Report {
 		if workload.Read != nil {
 			g.tasks.Go(func() { g.runOpenLoop(ctx, kindRead, readRate) })
 		}
-	} else {
+	default:
 		for index := range options.Concurrency {
 			g.tasks.Go(func() { g.runClosedLoop(ctx, newWorker(options.Seed, index)) })
 		}

@@ -168,7 +168,9 @@ func (s *Server) injectFaults(method *rpc.Descriptor, next rpc.Handler) rpc.Hand
 		if method == protocol.PutBlocks.Descriptor && errors.Is(err, errcode.Conflict) {
 			panic(err)
 		}
-		if method == protocol.GetBlock.Descriptor && response.Payload != nil {
+		// A copy for each response on a modelled link would take too much memory.
+		_, isOnLink := rpc.GetResponder(ctx)
+		if method == protocol.GetBlock.Descriptor && response.Payload != nil && !isOnLink {
 			// As over a socket, the client does not get the store's buffer, which is larger than the block.
 			content := bytes.Clone(response.Payload.Bytes)
 			response.Payload.Release()
