@@ -94,7 +94,7 @@ func (c recovery) loadMetadata(metadata index.Metadata) {
 	s.isRebuilding = metadata.Header == nil
 	if !s.isRebuilding {
 		s.header = *metadata.Header
-		s.durableEra.Store(uint64(block.GetEra(s.header.Revision)))
+		s.durableEra.Store(block.GetEra(s.header.Revision))
 	}
 	for digest, state := range metadata.SweepStates {
 		s.sweepStates[digest] = &sharedSweepState{SweepState: state}

@@ -79,6 +79,7 @@ func TestDamagedIndexIsRebuiltWithSweepStateReset(t *testing.T) {
 
 func TestIndexDamageFoundInUseTakesStoreOfflineUntilRebuild(t *testing.T) {
 	f := newFixture(t)
+	f.options.CacheSize = 32 << 20 // It leaves no memory for whole tables, so lookups read the disk.
 	blocks := newBlocks(1, 1000, 10)
 	f.putBlocks(blocks, 100)
 	f.sweepPartition(newFullPass(1, 2), blocks)

@@ -24,7 +24,7 @@ func (s *Store) RecordRevision(revision uint64) {
 func (s *Store) SyncRevision() error { return s.runMaintenance(s.storeRevision) }
 
 func (s *Store) storeRevision() error {
-	era := uint64(block.GetEra(s.GetRevision()))
+	era := block.GetEra(s.GetRevision())
 	// Every edit, also an empty one, stores the newest revision.
 	err := errors.Join(s.applyEdit(func(*edit) {}), s.flushIndex())
 	if err == nil {
@@ -34,7 +34,7 @@ func (s *Store) storeRevision() error {
 }
 
 // HasNewEra reports whether the recorded revision follows a restore of the catalog and is not yet durable.
-func (s *Store) HasNewEra() bool { return uint64(block.GetEra(s.GetRevision())) > s.durableEra.Load() }
+func (s *Store) HasNewEra() bool { return block.GetEra(s.GetRevision()) > s.durableEra.Load() }
 
 // syncNewEra precedes each write. The next restore must learn of this era even after a power loss, or it would issue
 // the same block IDs again.

@@ -33,7 +33,7 @@ func newHardDiskFixture(t *testing.T) hardDiskFixture {
 }
 
 func (f hardDiskFixture) countSeeks(operation func()) int {
-	synctest.Wait()
+	time.Sleep(time.Minute) // The index finishes its compactions.
 	before := f.disk.GetStatistics()
 	operation()
 	return int(f.disk.GetStatistics().SeekCount - before.SeekCount)

@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// residentFS keeps the open table files in memory, so that a lookup or a scan costs no seek. Pebble's block cache cannot
-// do that: it fills by one seek for each block, and loses every table that a compaction rewrites.
+// residentFS keeps the open table files in memory, so that a lookup or a scan costs no seek. Pebble's block cache
+// cannot do that: it fills by one seek for each block, and loses every table that a compaction rewrites.
 type residentFS struct {
 	vfs.FS
 	availableBytes atomic.Int64
