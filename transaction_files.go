@@ -46,8 +46,8 @@ func (t *Transaction) Edit(ctx context.Context, path string, options ...Operatio
 	return t.addDerivedFile(parsed, base)
 }
 
-// Replace starts an empty file that becomes the next version of path. Bytes that the current version has, at the same or
-// any other offset, are not uploaded. If path does not exist, Replace creates it. By default the commit fails with
+// Replace starts an empty file that becomes the next version of path. Bytes that the current version has, at any
+// offset, are not uploaded. If path does not exist, Replace creates it. By default the commit fails with
 // ErrConflict if another commit changes path first.
 func (t *Transaction) Replace(ctx context.Context, path string, options ...OperationOption) (*File, error) {
 	parsed, err := parseOperationOptions("Replace", path, fileKinds, options)

@@ -90,7 +90,8 @@ func (f *baseFinder) chooseBase(candidates []*candidate, name string, isReplacem
 		return nil
 	}
 	best := slices.MaxFunc(candidates, func(a, b *candidate) int { return cmp.Compare(a.matchCount, b.matchCount) })
-	if isReplacement && (best.matchCount == 0 || best.matchCount < countMatches(f.draft.inode.reader, f.computeDigests())) {
+	replaced := f.draft.inode.reader
+	if isReplacement && (best.matchCount == 0 || best.matchCount < countMatches(replaced, f.computeDigests())) {
 		return nil
 	}
 	if best.matchCount > 0 {

@@ -20,8 +20,8 @@ func TestWaitingWriterAdmitsReaders(t *testing.T) {
 		}()
 		synctest.Wait()
 		lock.RLock()
-		lock.RUnlock()
 		require.False(t, isLocked.Load())
+		lock.RUnlock()
 
 		lock.RUnlock()
 		time.Sleep(time.Second)

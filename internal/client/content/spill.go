@@ -9,8 +9,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 )
 
-// A write that waits for memory uploads finished blocks at once. After spillIdleTimeout it swaps out those of sequential
-// writers, and uploads the others that have had no write in that time. After spillForceTimeout it uploads any.
+// A write that waits for memory uploads finished blocks at once. After spillIdleTimeout it swaps out those of
+// sequential writers, and uploads others that had no write in that time. After spillForceTimeout it uploads any.
 const (
 	spillIdleTimeout  = 50 * time.Millisecond
 	spillForceTimeout = 2 * time.Second

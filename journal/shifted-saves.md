@@ -1,0 +1,56 @@
+# Saves that shift content
+
+**Problem.** A save reused a block only at the same offset, so one inserted byte uploaded the rest of the file. Half of the
+real saves that were tried shift.
+
+## Design
+
+A writer that truncates its base compares what it writes afterwards (`content/shift*.go`). A patch is never compared.
+
+1. **Whole slots,** by the checksums in the base's leaves: at the expected shift, and otherwise by a rolling CRC32C among the
+   16,384 nearest slots. Each match is confirmed by digest. No server reads anything.
+2. **The rest,** by signatures of 4 KiB chunks that a server computes for the few slots to which the adjacent matches lead.
+3. The new slot stores the checksum of its content, so the next save is as cheap.
+
+| choice | taken | alternative, not built |
+| --- | --- | --- |
+| inside a changed block | signatures: 20 KiB downloaded per slot, up to 8 KiB uploaded per change | the base's bytes: exact, but 4 MiB per slot, which on a slow link costs what it saves |
+| order | one goroutine per file, because each shift predicts the next. It takes 0.95 s of CPU per 2 GB, so its limit is about 2 GB/s | independent blocks, each of which would need a rolling search |
+| a slot spans two dirty blocks | the first is unsealed until the second arrives | keeping it sealed deadlocks a read of it, or a wait for memory |
+| unrelated content | searches back off by 2 for slots, and by 4 for chunks, which cost a disk read | a sample first: one more seek and one more pass |
+
+## Lost blocks
+
+Reading every reused block costs a 300 GB save 3,000 disk-seconds. A server's index already knows the damage that `verify`, a
+read or a scrub has found, and a user who uploads a file to repair it has seen one of those. So above 64 MiB the index answers.
+Below, a read costs under a disk-second, and stays. The price: in a large file, a save keeps a block whose three copies have
+all rotted unnoticed, as a clone or a patch does.
+
+## Results
+
+4 MiB blocks, real processes on an 8-core VM at a load average of 25 to 130. The rate is therefore a lower bound.
+
+| save | uploaded | target |
+| --- | --- | --- |
+| 2 GB, 2 insertions and 2 deletions: first; twentieth; worst | 90; 146; 191 kB. At most 237 kB downloaded; median 2.1 s, range 1.8 to 4.4 | 2 MB; 40 MB; 2 s |
+| SQLite; HDF5; `.usdc` in place (slices alone) | 17; 130; 68 KiB | 617; 678; 596 KiB |
+| `.usdc` exported with a grown mesh: first; mean of the next 5 | 54; 161 KiB | 719 KiB |
+| EXR with a longer header | 21 KiB | 146 KiB |
+| Blender: move; keyframe | 1.4; 1.5 MiB | 1.9; 10.3 MiB |
+
+`put` of 512 MiB of new data took 2.00, 1.92 and 1.85 s of client CPU to a new path, where nothing is compared, and 2.19, 2.01 and
+2.02 s over an unrelated file: 8% more, for about 13 failed searches. Their number grows with the logarithm of the size up to there.
+
+## What failed
+
+- After an insertion of more than a block, most of another block was uploaded. The first guess, that the back-off skipped it, was
+  wrong. The next whole slot ends two blocks later, so its shift is not known yet. The search now also tries the base
+  from the end of the last match. After a deletion of several blocks, up to one block can still be missed.
+- With 40% of each block unchanged, the slices exceeded the leaf's bound on dead bytes, and the flush downloaded 10 blocks to upload
+  them again. The finder now estimates that overhead for each leaf, and stops reusing at the bound.
+
+## The mount's choice of a base
+
+`exrstdattr a.exr b.exr` shares neither a name nor a block with its source, and a copy may go to another directory. The mount
+now remembers the last 64 files read. If no digest matches, it reads 256 bytes at two offsets of the two likeliest, and looks
+for them in the staged bytes. `shutil.copy2`, rsync and `dd` of 256 MiB into another directory upload 0 bytes instead of all.

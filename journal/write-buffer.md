@@ -1,0 +1,41 @@
+# The write buffer under many writers
+
+**Problem.** A dirty block took 4 MiB of an 80 MiB budget however little was written. Fifty sequential writers evicted each other's
+partial blocks, and uploaded 2.2 GiB for 400 MiB.
+
+| option | 200 writers |
+| --- | --- |
+| a larger budget | 800 MiB |
+| upload partial blocks as slices | a slot has at most 4 blocks, so parts under 1 MiB are downloaded and coalesced. Every reader pays 4 seeks, and the slot has no checksum for the next save |
+| **move partial blocks to an unlinked temporary file** | whole blocks, at up to one more local write of each byte |
+
+Only the last was built; the second is what happens when the temporary directory is unusable or holds 512 blocks. Separately, a
+dirty block now has storage only around its written bytes, so 200 patches of 100 bytes take 800 KiB and one put.
+
+| through the mount, 4 MiB blocks | written | uploaded | downloaded | peak memory |
+| --- | --- | --- | --- | --- |
+| HDF5, 24 datasets | 192 MiB | 192 MiB | 0 | 117 MiB |
+| 50 writers | 400 MiB | 400 MiB | 168 KiB | 338 MiB |
+| 200 writers | 1.6 GiB | 1.6 GiB | 556 KiB | 580 MiB |
+| 200 writers, with a soft heap limit of 400 MiB | 1.6 GiB | 1.6 GiB | 56 KiB | 381 MiB |
+
+The property test found that a flush which failed while swapping in left uploads running, whose timeouts failed a later call.
+
+## Overwritten uploads
+
+An open transaction protects all its blocks (R10). When a file has uploaded 2.75 times the blocks that it has written, the mount
+adopts it into a new transaction. That costs one download and upload per 1.75 rewrites: 24 rewrites of 64 MiB uploaded 2.3 GiB and
+downloaded 904 MiB, where they used to fill a 3 GiB cluster. A commit over several transactions would avoid the copy, but not
+bound a file with one unchanged block in each.
+
+## Holes
+
+Zeroing clears slots without touching data. Punching 64 GiB with 16,384 stored blocks took 120 ms with its commit, on a loaded
+machine; 70 ms were CPU. It loads the 64 leaves in turn, so on hard disks it costs as many seeks. Dropping whole subtrees would avoid that.
+
+The whole mount stalled because a directory rename, waiting for a `sync.RWMutex`, excludes new readers. It now excludes them for about
+50 ms at a time.
+
+`cp` 9.1 clones a file only if `st_blocks` shows no holes, and keeps holes only if it does. The mount cannot know the destination. It
+shows holes for an open file with under 256 blocks of data: a `cp` within the mount then reads at most 1 GiB and shares the blocks,
+and counting needs only the first leaf of a dense file. `du` opens nothing, and still counts holes.
