@@ -7,71 +7,92 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// requestedPut is a decoded and authorized PutBlocksRequest.
+type requestedPut struct {
+	*protocol.PutBlocksRequest
+	putDemand
+	pointers []block.Pointer
+}
+
+// putDemand is what a disk admits.
+type putDemand struct {
+	store *store.Store
+	user  string
+	size  int
+}
+
+func (s *Server) decodePutRequest(ctx context.Context, request *protocol.PutBlocksRequest) (requestedPut, error) {
+	target, err := s.findStore(request.Store)
+	if err != nil {
+		return requestedPut{}, err
+	}
+	pointers, size, err := request.DecodePointers()
+	if err != nil {
+		return requestedPut{}, err
+	}
+	put := requestedPut{request, putDemand{target, rpc.GetPeer(ctx).GetPrincipal(), size}, pointers}
+	return put, s.checkOwnership(put)
+}
+
 func (s *Server) putBlocks(
 	ctx context.Context, request *protocol.PutBlocksRequest, payload []byte,
 ) (*protocol.Empty, *buffer.Buffer, error) {
-	target, err := s.findStore(request.Store)
+	s.reservations.expireReservations()
+	put, err := s.decodePutRequest(ctx, request)
 	if err != nil {
 		return nil, nil, err
 	}
-	blocks, err := splitPayload(request, payload)
-	if err != nil {
-		return nil, nil, err
+	if request.Reservation != 0 {
+		return nil, nil, s.putReserved(ctx, put, payload)
 	}
-	if err := s.checkOwnership(rpc.GetPeer(ctx), blocks, request.LeaseToken); err != nil {
-		return nil, nil, err
-	}
-	ticket, err := target.ReservePut(rpc.GetPeer(ctx).GetPrincipal(), int64(len(payload)))
+	ticket, err := put.store.ReservePut(put.user, int64(put.size))
 	if err != nil {
 		return nil, nil, err
 	}
 	defer ticket.Release()
+	return nil, nil, s.storePayload(ctx, put, ticket, payload)
+}
+
+func (s *Server) storePayload(ctx context.Context, put requestedPut, ticket *diskqueue.Ticket, payload []byte) error {
+	if err := put.checkPayloadSize(payload); err != nil {
+		return err
+	}
+	blocks := make([]store.Block, len(put.pointers))
+	for index, pointer := range put.pointers {
+		blocks[index] = store.Block{
+			Family: block.FamilyID(put.Blocks[index].Family), Pointer: pointer,
+			Data: payload[:pointer.Length], ExpectsReads: put.ExpectsReads,
+		}
+		payload = payload[pointer.Length:]
+	}
 	start := s.scheduler.Now()
-	err = target.PutReserved(ctx, ticket, block.PartitionID(request.Partition), request.Generation, blocks)
-	s.Repair.RecordPutLatency(target.ID(), s.scheduler.Now()-start)
+	err := put.store.PutReserved(ctx, ticket, block.PartitionID(put.Partition), put.Generation, blocks)
+	s.Repair.RecordPutLatency(put.store.ID(), s.scheduler.Now()-start)
 	if errors.Is(err, errcode.StaleRoute) || errors.Is(err, errcode.Unavailable) {
 		s.Repair.RequestMapUpdate()
 	}
-	return nil, nil, err
+	return err
 }
 
-func splitPayload(request *protocol.PutBlocksRequest, payload []byte) ([]store.Block, error) {
-	blocks := make([]store.Block, len(request.Blocks))
-	end := 0
-	for index, header := range request.Blocks {
-		pointer, err := decodeBlockPointer(header.Pointer)
-		if err != nil {
-			return nil, err
-		}
-		start := end
-		end += int(pointer.Length)
-		if end <= len(payload) {
-			blocks[index] = store.Block{
-				Family:       block.FamilyID(header.Family),
-				Pointer:      pointer,
-				Data:         payload[start:end],
-				ExpectsReads: request.ExpectsReads,
-			}
-		}
+func (d putDemand) checkPayloadSize(payload []byte) error {
+	if len(payload) != d.size {
+		return errcode.InvalidArgument.Errorf("payload has %d bytes, and its block headers describe %d", len(payload), d.size)
 	}
-	if end != len(payload) {
-		return nil, errcode.InvalidArgument.Errorf("payload has %d bytes, and its block headers describe %d",
-			len(payload), end)
-	}
-	return blocks, nil
+	return nil
 }
 
 // checkOwnership verifies that every block belongs to a transaction of the caller.
-func (s *Server) checkOwnership(caller rpc.Peer, blocks []store.Block, token []byte) error {
+func (s *Server) checkOwnership(put requestedPut) error {
 	var verified block.LeaseID
-	for index, uploaded := range blocks {
-		if lease := uploaded.Pointer.ID.Transaction.Lease(); index == 0 || lease != verified {
-			if err := s.tokenKey.Verify(caller.GetPrincipal(), lease, token); err != nil {
+	for index, pointer := range put.pointers {
+		if lease := pointer.ID.Transaction.Lease(); index == 0 || lease != verified {
+			if err := s.tokenKey.Verify(put.user, lease, put.LeaseToken); err != nil {
 				return err
 			}
 			verified = lease
@@ -86,11 +107,4 @@ func (s *Server) findStore(id uint64) (*store.Store, error) {
 		return nil, errcode.StaleRoute.Errorf("this server has no store with id=%016x", id)
 	}
 	return found, nil
-}
-
-func decodeBlockPointer(field []byte) (block.Pointer, error) {
-	if len(field) == 0 {
-		return block.Pointer{}, errcode.InvalidArgument.Errorf("the request has an empty block pointer")
-	}
-	return block.DecodePointer(field)
 }

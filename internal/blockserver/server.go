@@ -51,11 +51,19 @@ type Server struct {
 	scheduler sched.Scheduler
 	tokenKey  auth.LeaseTokenKey
 	stores    map[block.StoreID]*store.Store
+
+	caller       rpc.Caller
+	address      string
+	reservations *reservationTable
 }
 
 // New creates the services.
 func New(options Options) *Server {
 	server := &Server{scheduler: options.Scheduler, tokenKey: options.TokenKey, stores: map[block.StoreID]*store.Store{}}
+	server.caller, server.address = options.Caller, options.Address
+	server.reservations = &reservationTable{
+		scheduler: options.Scheduler, entries: map[uint64]*reservation{}, lastExpiryTime: options.Scheduler.Now(),
+	}
 	for _, localStore := range options.Stores {
 		server.stores[localStore.ID()] = localStore
 	}
@@ -101,6 +109,9 @@ func New(options Options) *Server {
 // RegisterHandlers adds every method of a block server.
 func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, protocol.PutBlocks, s.putBlocks)
+	rpc.Handle(mux, protocol.ReservePut, s.reservePut)
+	rpc.Handle(mux, protocol.ReleasePut, s.releasePut)
+	rpc.HandleWithPayload(mux, protocol.ForwardPayload, s.acceptForwardedPayload)
 	rpc.HandleWithPayload(mux, protocol.GetBlock, s.getBlock)
 	mux.AllowInline(protocol.GetBlock.Descriptor)
 	rpc.Handle(mux, protocol.CheckBlock, s.checkBlock)

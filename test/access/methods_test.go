@@ -24,7 +24,7 @@ var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
-		GetRouteTable DeriveRanges GetRelayedBlock`,
+		GetRouteTable DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog block-server":                  `RenewCertificate`,
 	"user admin catalog block-server removed unlisted": `Ping GetSettings GetReplicaStatus ListCatalogReplicas`,
 	"user admin catalog unlisted":                      `GetWritablePartitions`,
@@ -37,7 +37,7 @@ var methodsByCallers = map[string]string{
 	"catalog":                `CheckNode FoldPatches VerifyTree`,
 	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
-		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk`,
+		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk ForwardPayload`,
 	"block-server removed":          `ListClosedTransactions AuthorizeUpload`,
 	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,
 }

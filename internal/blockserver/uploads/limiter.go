@@ -14,7 +14,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -40,61 +39,63 @@ type Limiter struct {
 	ledger  ledger
 }
 
-// InstallLimiter puts a Limiter in front of mux's PutBlocks, and adds GetUncommittedBytes.
+// InstallLimiter puts a Limiter in front of mux's PutBlocks and ReservePut, and adds GetUncommittedBytes.
 func InstallLimiter(mux *rpc.Mux, options Options) *Limiter {
 	limiter := &Limiter{
 		options: options, ledger: ledger{bytesByCharge: map[charge]int64{}, bytesByAccount: map[account]int64{}},
 	}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
-		if method != protocol.PutBlocks.Descriptor {
+		if method != protocol.PutBlocks.Descriptor && method != protocol.ReservePut.Descriptor {
 			return next
 		}
 		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
-			return limiter.handlePut(ctx, body, payload, next)
+			return limiter.handlePut(ctx, method, body, payload, next)
 		}
 	})
 	rpc.Handle(mux, protocol.GetUncommittedBytes, limiter.getUncommittedBytes)
 	return limiter
 }
 
-func (l *Limiter) handlePut(ctx context.Context, body, payload []byte, next rpc.Handler) (rpc.Message, error) {
+func (l *Limiter) handlePut(
+	ctx context.Context, method *rpc.Descriptor, body, payload []byte, next rpc.Handler,
+) (rpc.Message, error) {
 	peer := rpc.GetPeer(ctx)
-	target, err := decodeCharge(peer, body)
+	target, size, err := decodeCharge(peer, body)
 	if err == nil && peer.Role == rpc.RoleUser {
 		err = l.admitUser(ctx, peer, target.account)
 	}
 	if err != nil {
 		return rpc.Message{}, err
 	}
-	l.ledger.addBytes(target, int64(len(payload)))
+	if method == protocol.ReservePut.Descriptor {
+		return next(ctx, body, payload)
+	}
+	l.ledger.addBytes(target, int64(size))
 	response, err := next(ctx, body, payload)
 	if err != nil {
-		l.ledger.addBytes(target, -int64(len(payload)))
+		l.ledger.addBytes(target, -int64(size))
 	}
 	return response, err
 }
 
 // decodeCharge requires that all blocks of a put belong to one transaction.
-func decodeCharge(peer rpc.Peer, body []byte) (charge, error) {
+func decodeCharge(peer rpc.Peer, body []byte) (target charge, size int, err error) {
 	decoded, err := protocol.PutBlocks.DecodeRequest(body)
 	if err != nil {
-		return charge{}, err
+		return charge{}, 0, err
 	}
 	request := decoded.(*protocol.PutBlocksRequest)
-	target := charge{account: account{peer.GetPrincipal(), request.Store}}
-	for index, header := range request.Blocks {
-		pointer, err := block.DecodePointer(header.Pointer)
-		if err != nil {
-			return charge{}, err
-		}
+	target.account = account{peer.GetPrincipal(), request.Store}
+	pointers, size, err := request.DecodePointers()
+	for index, pointer := range pointers {
 		transaction := uint64(pointer.ID.Transaction)
 		if index > 0 && transaction != target.transaction {
-			return charge{}, errcode.InvalidArgument.Errorf("one put has blocks of transactions %d and %d",
+			return charge{}, 0, errcode.InvalidArgument.Errorf("one put has blocks of transactions %d and %d",
 				target.transaction, transaction)
 		}
 		target.transaction = transaction
 	}
-	return target, nil
+	return target, size, err
 }
 
 func (l *Limiter) admitUser(ctx context.Context, peer rpc.Peer, target account) error {

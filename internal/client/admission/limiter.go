@@ -95,10 +95,14 @@ func (l *Limiter) ForceAcquire() *Permit {
 func (p *Permit) Finish(targetLatency time.Duration, err error) {
 	l := p.limiter
 	l.updateState(func(now time.Duration) {
-		// A timeout indicates an outage, which the waiting operations should report by their own errors.
-		if latency := now - p.startedAt; latency > targetLatency && !errcode.IsTransient(err) {
+		switch latency := now - p.startedAt; {
+		case errcode.Classify(err) == errcode.Overloaded:
+			l.lowerLimit(true)
+		case errcode.IsTransient(err):
+			// A timeout indicates an outage, which the waiting operations should report by their own errors.
+		case latency > targetLatency:
 			l.lowerLimit(latency > severeFactor*targetLatency)
-		} else {
+		case errcode.Classify(err) != errcode.NoResponse:
 			l.recordFastOperation()
 		}
 		l.progressedAt = now

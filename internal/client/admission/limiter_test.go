@@ -156,3 +156,17 @@ func TestMinorityOfSlowOperationsLowersTheLimit(t *testing.T) {
 		require.Equal(t, severeMinLimit, s.limit)
 	})
 }
+
+func TestTimeoutsAndRefusalsDoNotRaiseTheLimit(t *testing.T) {
+	for failure, expectedLimit := range map[error]int{
+		errcode.Unavailable: minLimit, context.DeadlineExceeded: minLimit, errcode.Overloaded: severeMinLimit,
+	} {
+		runServer(t, time.Minute, func(t *testing.T, s *server) {
+			s.fillMinimumLimit(t, s.Acquire)
+			for range 100 {
+				s.ForceAcquire().Finish(targetLatency, failure)
+			}
+			require.Equal(t, expectedLimit, s.limit, failure)
+		})
+	}
+}

@@ -19,11 +19,17 @@ type Upload struct {
 	// issuedCount only grows, also when a put fails, so no ID is ever given to a second content (R1).
 	issuedCount atomic.Uint64
 	spreader    storeSpreader
+	// reservedBytes counts the large batches that their members have admitted.
+	reservedBytes atomic.Int64
+	// successTime is the time.Duration at which a put last succeeded.
+	successTime atomic.Int64
 }
 
 // NewUpload returns the Upload of a transaction. A second one for the same transaction would reuse its IDs.
 func (c *Client) NewUpload(transaction block.TransactionID, leaseToken []byte) *Upload {
-	return &Upload{client: c, transaction: transaction, leaseToken: leaseToken}
+	upload := &Upload{client: c, transaction: transaction, leaseToken: leaseToken}
+	upload.successTime.Store(math.MinInt64)
+	return upload
 }
 
 // Transaction returns the transaction that owns the uploaded blocks.

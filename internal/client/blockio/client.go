@@ -5,10 +5,14 @@ package blockio
 import (
 	"cmp"
 	"context"
+	"errors"
+	"math"
 	"sync/atomic"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -33,7 +37,8 @@ type Options struct {
 	NodeCacheSize int64
 	// ReadsWrittenNodes lets written nodes fill the whole node cache, for a client that keeps editing its own trees.
 	ReadsWrittenNodes bool
-	// Timeout bounds one get or put with its retries. 0 means 30 seconds.
+	// Timeout bounds one get or put with its retries, not counting the time in which it makes progress.
+	// 0 means 30 seconds.
 	Timeout time.Duration
 	// Outage, which may be nil, extends Timeout.
 	Outage *outage.Waiter
@@ -67,8 +72,12 @@ type Client struct {
 	nodes    *nodeCache
 	affinity partitionAffinity
 
-	getLatency, putLatency latencyTracker
-	hedges, rewrites       retryBudget
+	window  *putWindow
+	retries *retry.Budget
+	// forwardsFrom is the time.Duration from which large puts are forwarded.
+	forwardsFrom atomic.Int64
+
+	getLatency, putLatency, reserveLatency latencyTracker
 
 	getCount, hedgeCount, downloadedBytes, putCount, rewriteCount, uploadedBytes atomic.Uint64
 }
@@ -87,9 +96,10 @@ func New(options Options) *Client {
 		writable:  &writableSet{lifetime: lifetime, scheduler: options.Scheduler, catalog: options.Catalog},
 		health:    newHealthTable(lifetime, options.Scheduler, options.Caller),
 		nodes:     newNodeCache(cmp.Or(options.NodeCacheSize, defaultNodeCacheSize), options.ReadsWrittenNodes),
-		hedges:    retryBudget{successesPerToken: getsPerHedge},
-		rewrites:  retryBudget{successesPerToken: putsPerRewrite},
+		window:    newPutWindow(options.Scheduler.Now()),
+		retries:   options.Catalog.GetRetryBudget(),
 	}
+	client.forwardsFrom.Store(math.MinInt64)
 	client.loads = newLoadTable(client, options.CacheSize)
 	return client
 }
@@ -121,4 +131,12 @@ func (c *Client) computeBackoff(round int, deadline time.Duration) time.Duration
 // extendDeadline returns the end of another timeout period, a whole number of seconds after startedAt.
 func (c *Client) extendDeadline(startedAt time.Duration) time.Duration {
 	return startedAt + (c.scheduler.Now() + c.timeout - startedAt).Round(time.Second)
+}
+
+// classifyTimeout returns the class of a get or put whose last try before the timeout failed with lastError.
+func classifyTimeout(lastError error) errcode.Code {
+	if errors.Is(lastError, errcode.Overloaded) {
+		return errcode.Overloaded
+	}
+	return errcode.Unavailable
 }

@@ -2,6 +2,7 @@ package blockio
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -105,7 +106,11 @@ func (d *download) startRound(round int) error {
 		if err := d.checkExhausted(); err != nil {
 			return err
 		}
-		d.client.routes.startRefresh(partition)
+		if d.isOverloaded() {
+			d.client.retries.WaitForRetry(d.ctx, d.getDeadline())
+		} else {
+			d.client.routes.startRefresh(partition)
+		}
 		if err := sched.Sleep(d.ctx, d.client.scheduler, d.client.computeBackoff(round-1, d.getDeadline())); err != nil {
 			return err
 		}
@@ -121,6 +126,12 @@ func (d *download) startRound(round int) error {
 		d.route, d.sources = route, d.listSources(route.route)
 	}
 	return nil
+}
+
+func (d *download) isOverloaded() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return errors.Is(d.lastError, errcode.Overloaded)
 }
 
 // checkExhausted returns the download's error if another round is pointless.
@@ -141,7 +152,7 @@ func (d *download) checkExhausted() error {
 	case d.isOptional && d.round >= maxCheckRoundCount && !slices.ContainsFunc(d.sources, isBusy):
 		return errcode.Unavailable.Errorf("no replica verified block %s; last error: %s", d.selection.GetKey().ID, reason)
 	case d.client.scheduler.Now() >= d.getDeadline():
-		return errcode.Unavailable.Errorf("no replica served block %s within %s; last error: %s",
+		return classifyTimeout(d.lastError).Errorf("no replica served block %s within %s; last error: %s",
 			d.selection.GetKey().ID, d.getDeadline()-d.startedAt, reason)
 	}
 	return nil
@@ -232,7 +243,7 @@ func (d *download) recordSuccess(winner *source) {
 		client.getCount.Add(1)
 		client.downloadedBytes.Add(uint64(d.selection.GetLength()))
 	}
-	client.hedges.recordSuccess()
+	client.retries.RecordSuccess()
 	client.health.recordSuccess(winner.replica, getOperation)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -253,8 +264,14 @@ func (d *download) recordFailure(failed *source, err error) {
 	failed.isBusy = false
 	d.lastError = fmt.Errorf("server %s: %w", failed.replica.Address, err)
 	switch errcode.Classify(err) {
+	case errcode.Overloaded:
+		d.client.health.recordRefusal(failed.replica, getOperation)
+		return
 	case errcode.NotFound, errcode.Corrupt, errcode.PermissionDenied, errcode.InvalidArgument:
 		failed.denialCount++
+		if errors.Is(err, rpc.ErrHandshakeRefused) {
+			d.client.health.recordFailure(failed.replica, getOperation, defaultProbeTimeout)
+		}
 	case errcode.StaleRoute:
 	default:
 		d.client.health.recordFailure(failed.replica, getOperation, defaultProbeTimeout)

@@ -2,6 +2,7 @@ package blockio
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 
@@ -115,6 +116,17 @@ func (h *healthTable) recordFailure(replica *protocol.Replica, operation operati
 	h.suspectServer(replica.Address, probeTimeout)
 }
 
+// recordRefusal briefly avoids an overloaded store. Load is not failure: the penalty does not grow, and the server's
+// other stores stay in use.
+func (h *healthTable) recordRefusal(replica *protocol.Replica, operation operation) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	key, endsAt := penaltyKey{replica.Store, operation}, h.scheduler.Now()+penaltyBackoff.Initial
+	if current, ok := h.penalties[key]; !ok || current.endsAt < endsAt {
+		h.penalties[key] = penalty{requiredSuccesses: current.requiredSuccesses, endsAt: endsAt}
+	}
+}
+
 // recordSlowGet is recordFailure for a get, sent at sentAt, that a hedge has overtaken. An isolated one earns no
 // penalty: healthy servers have them too, and the other replicas do not have this one's blocks cached.
 func (h *healthTable) recordSlowGet(replica *protocol.Replica, sentAt time.Duration) {
@@ -168,7 +180,8 @@ func (h *healthTable) probeIfDue(address string, server *suspect) {
 		_, err := protocol.Ping.Call(ctx, h.caller, address, &protocol.Empty{})
 		h.mutex.Lock()
 		defer h.mutex.Unlock()
-		if code := errcode.Classify(err); code == errcode.Unreachable || code == errcode.NoResponse {
+		code := errcode.Classify(err)
+		if code == errcode.Unreachable || code == errcode.NoResponse || errors.Is(err, rpc.ErrHandshakeRefused) {
 			server.hasFailedProbe = true
 		} else {
 			delete(h.suspects, address)

@@ -4,6 +4,8 @@ import (
 	"context"
 	"slices"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 )
 
 const (
@@ -43,7 +45,8 @@ func (d *download) hedgeIfDue() time.Duration {
 	if d.relayRequestCount > 0 || d.isWaitingForLink(now, delay) {
 		return delay
 	}
-	if remaining := d.lastSentAt + exhaustedBudgetFactor*delay - now; remaining > 0 && !d.client.hedges.takeToken() {
+	remaining := d.lastSentAt + exhaustedBudgetFactor*delay - now
+	if remaining > 0 && !d.client.retries.TakeTokens(retry.HedgeCost) {
 		return remaining
 	}
 	d.lastSentAt = now

@@ -2,159 +2,146 @@ package blockio
 
 import (
 	"context"
+	"errors"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// A member is a straggler once it has taken longer than all of: minStragglerDelay, peerFactor times the slowest member
-// that has answered, and historyFactor times the 95th percentile of recent puts. On a saturated cluster the last two
-// grow with the queues. journal/put-failover.md has the measurements.
 const (
-	minStragglerDelay = 20 * time.Millisecond
-	peerFactor        = 3
-	historyFactor     = 2
+	// largeBatchSize is the size from which a put is reserved first and forwarded by a member. Below it, the extra round
+	// trips would cost more than the two extra copies (journal/put-protocol.md).
+	largeBatchSize = 512 << 10
+	// A transaction's puts after the first have priority up to this many bytes, so that an overloaded cluster completes the
+	// publishes that it has begun.
+	maxPriorityBytes = 64 << 20
+	// forwardingPause is how long a client sends each copy itself after servers have failed to forward one.
+	forwardingPause = 10 * time.Second
+	// maxForwardedRewriteCount rewrites of one put suggest that the network between the servers is slow.
+	maxForwardedRewriteCount = 2
 )
 
-// routePollInterval paces the requests for other partitions while every known one has a straggler.
-const routePollInterval = time.Second
-
-type memberResult struct {
-	index int
-	err   error
-}
-
-// replication sends one batch to the members of its partition in parallel.
+// replication sends one batch to the members of its partition.
 type replication struct {
-	batch     *Batch
-	failover  *failover
-	scheduler sched.Scheduler
-	startedAt time.Duration
-	// Each request sends its result, then one element to arrived.
-	results chan memberResult
-	arrived chan struct{}
-
-	hasAnswered [block.ReplicaCount]bool
-	answerCount int
+	batch *Batch
+	route *protocol.Route
+	*failover
+	headers []*protocol.BlockHeader
+	// reservations has nil for a small batch and for a member that runs v0.1.0.
+	reservations [block.ReplicaCount]*protocol.PutReservation
 }
 
-// replicateBatch returns no failures only if every member has made the batch durable. All of its requests have ended
-// when it returns.
-func replicateBatch(ctx context.Context, batch *Batch, state *failover) []putFailure {
-	client := state.client
-	r := &replication{
-		batch: batch, failover: state, scheduler: client.scheduler, startedAt: client.scheduler.Now(),
-		results: make(chan memberResult, block.ReplicaCount), arrived: make(chan struct{}, block.ReplicaCount),
-	}
-	ctx, cancel := client.scheduler.WithTimeout(ctx, client.computeRequestTimeout(state.deadline))
-	r.sendRequests(ctx)
-	failures := r.collectResults()
-	cancel()
-	for r.answerCount < block.ReplicaCount {
-		r.receiveResult(sched.NoTimeout)
+// replicateBatch returns no failures only if every member has made the batch durable. It does not use the payload after
+// it returns.
+func replicateBatch(ctx context.Context, batch *Batch, state *failover) (failures []putFailure) {
+	r := &replication{batch: batch, route: batch.route, failover: state, headers: batch.encodeHeaders()}
+	forwarder := noForwarder
+	if batch.size >= largeBatchSize {
+		forwarder, failures = r.reserveMembers(ctx)
 	}
 	if len(failures) == 0 {
-		client.putLatency.addSample(batch.size, r.getElapsed())
+		failures = r.sendPayload(ctx, forwarder)
+	}
+	if len(failures) > 0 {
+		r.releaseReservations()
 	}
 	return failures
 }
 
-func (r *replication) sendRequests(ctx context.Context) {
-	route := r.batch.route
-	upload := r.batch.upload
-	headers := r.batch.encodeHeaders()
-	preferred := route.FindPreferredMember(upload.transaction)
-	for index, member := range route.Members {
-		r.scheduler.Go(func() {
-			request := &protocol.PutBlocksRequest{
-				Store: member.Store, Partition: route.Partition, Generation: route.Generation,
-				LeaseToken: upload.leaseToken, Blocks: headers, ExpectsReads: index == preferred,
-			}
-			_, _, err := protocol.PutBlocks.CallWithPayload(ctx, upload.client.caller, member.Address, request, r.batch.payload)
-			r.results <- memberResult{index, err}
-			r.arrived <- struct{}{}
+func (r *replication) newRequest(index int) *protocol.PutBlocksRequest {
+	return &protocol.PutBlocksRequest{
+		Store: r.route.Members[index].Store, Partition: r.route.Partition, Generation: r.route.Generation,
+		LeaseToken: r.upload.leaseToken, Blocks: r.headers, Reservation: r.reservations[index].GetId(),
+		ExpectsReads: index == r.route.FindPreferredMember(r.upload.transaction),
+	}
+}
+
+// reserveMembers chooses the member that answers first as the forwarder, because its connection is the least busy.
+func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failures []putFailure) {
+	client, reservedBytes := r.client, r.upload.reservedBytes.Load()
+	calls := &memberCalls{
+		failover: r.failover, route: r.route, forwarder: noForwarder, usualLatency: client.reserveLatency.estimateP95(0),
+	}
+	// A refusal does not cancel the other requests, whose reservations could then not be released.
+	var refusals [block.ReplicaCount]error
+	failures = calls.callMembers(ctx, func(ctx context.Context, index int) (err error) {
+		request := r.newRequest(index)
+		request.IsDeferrable = reservedBytes == 0 || reservedBytes > maxPriorityBytes
+		r.reservations[index], err = protocol.ReservePut.Call(ctx, client.caller, r.route.Members[index].Address, request)
+		if errors.Is(err, errcode.Overloaded) {
+			refusals[index] = err
+		} else if !errors.Is(err, errcode.UnsupportedVersion) {
+			return err
+		}
+		return nil
+	})
+	for index, err := range refusals {
+		if err != nil {
+			failures = append(failures, putFailure{route: r.route, member: r.route.Members[index], err: err})
+		}
+	}
+	if len(failures) > 0 {
+		return noForwarder, failures
+	}
+	client.reserveLatency.addSample(0, calls.getElapsed())
+	r.upload.reservedBytes.Add(int64(r.batch.size))
+	if slices.Contains(r.reservations[:], nil) || client.scheduler.Now() < time.Duration(client.forwardsFrom.Load()) {
+		return noForwarder, nil
+	}
+	return calls.answered[0], nil
+}
+
+func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailure {
+	client := r.client
+	calls := &memberCalls{
+		failover: r.failover, route: r.route, forwarder: forwarder,
+		usualLatency: client.putLatency.estimateP95(r.batch.size),
+	}
+	for index, reservation := range r.reservations {
+		calls.diskDelays[index] = time.Duration(reservation.GetDelayMicroseconds()) * time.Microsecond
+	}
+	failures := calls.callMembers(ctx, func(ctx context.Context, index int) error {
+		request, payload := r.newRequest(index), r.batch.payload
+		if index == forwarder {
+			request.ForwardTo = slices.Concat(r.reservations[:index], r.reservations[index+1:])
+		} else if forwarder != noForwarder {
+			payload = nil
+		}
+		_, _, err := protocol.PutBlocks.CallWithPayload(ctx, client.caller, r.route.Members[index].Address, request, payload)
+		return err
+	})
+	switch {
+	case len(failures) == 0:
+		client.putLatency.addSample(r.batch.size, calls.getElapsed())
+		r.transferTime = calls.transferTimers[max(forwarder, 0)]()
+	case forwarder != noForwarder && ctx.Err() == nil:
+		r.recordForwardedFailure(failures[0].err)
+	}
+	return failures
+}
+
+func (r *replication) recordForwardedFailure(err error) {
+	if !errors.Is(err, errcode.Unavailable) && !errors.Is(err, errcode.NoResponse) {
+		return
+	}
+	if r.forwardedRewriteCount++; r.forwardedRewriteCount >= maxForwardedRewriteCount {
+		r.client.forwardsFrom.Store(int64(r.client.scheduler.Now() + forwardingPause))
+	}
+}
+
+func (r *replication) releaseReservations() {
+	for index, reservation := range r.reservations {
+		if reservation == nil {
+			continue
+		}
+		r.client.scheduler.Go(func() {
+			ctx, cancel := r.client.scheduler.WithTimeout(r.client.lifetime, defaultProbeTimeout)
+			defer cancel()
+			// If the request is lost, the reservation expires.
+			_, _ = protocol.ReleasePut.Call(ctx, r.client.caller, r.route.Members[index].Address, reservation)
 		})
 	}
 }
-
-func (r *replication) collectResults() []putFailure {
-	for r.answerCount < block.ReplicaCount {
-		result, stragglers := r.waitForMember()
-		if stragglers != nil {
-			r.failover.stragglerCount++
-			return stragglers
-		}
-		if result.err != nil {
-			return []putFailure{{r.batch.route, r.batch.route.Members[result.index], result.err, defaultProbeTimeout}}
-		}
-	}
-	return nil
-}
-
-// waitForMember returns the next result, or the remaining members if another partition is likely to be faster.
-func (r *replication) waitForMember() (memberResult, []putFailure) {
-	if r.answerCount == 0 {
-		// Before the first answer, the client's own link may be what is slow.
-		result, _ := r.receiveResult(sched.NoTimeout)
-		return result, nil
-	}
-	client, delay := r.failover.client, r.computeStragglerDelay()
-	for _, limit := range []time.Duration{delay, exhaustedBudgetFactor * delay} {
-		if result, ok := r.receiveResult(max(0, limit-r.getElapsed())); ok {
-			return result, nil
-		}
-		stragglers := r.listStragglers(delay)
-		if r.failover.hasRouteWithout(stragglers) &&
-			(limit > delay || client.health.isUnresponsive(stragglers[0].member) || client.rewrites.takeToken()) {
-			return memberResult{}, stragglers
-		}
-	}
-	return r.waitForMemberOrNewRoute(delay)
-}
-
-// computeStragglerDelay doubles with each rewrite, so a put completes even if every partition has a slow member.
-func (r *replication) computeStragglerDelay() time.Duration {
-	client := r.failover.client
-	delay := max(minStragglerDelay, peerFactor*r.getElapsed(), historyFactor*client.putLatency.estimateP95(r.batch.size))
-	return sched.Backoff{Initial: delay, Limit: client.timeout}.ComputeDelay(r.failover.stragglerCount)
-}
-
-// waitForMemberOrNewRoute polls the catalog, which offers standby partitions only once it sees that a rack is down.
-func (r *replication) waitForMemberOrNewRoute(delay time.Duration) (memberResult, []putFailure) {
-	for {
-		if result, ok := r.receiveResult(routePollInterval); ok {
-			return result, nil
-		}
-		if stragglers := r.listStragglers(delay); r.failover.hasRouteWithout(stragglers) {
-			return memberResult{}, stragglers
-		}
-		r.failover.client.writable.startRefresh()
-	}
-}
-
-// receiveResult ignores cancellation, which reaches it as the requests' results.
-func (r *replication) receiveResult(timeout time.Duration) (memberResult, bool) {
-	if !r.scheduler.Wait(context.Background(), r.arrived, timeout) {
-		return memberResult{}, false
-	}
-	result := <-r.results
-	r.hasAnswered[result.index] = true
-	r.answerCount++
-	return result, true
-}
-
-func (r *replication) listStragglers(delay time.Duration) []putFailure {
-	var stragglers []putFailure
-	for index, member := range r.batch.route.Members {
-		if !r.hasAnswered[index] {
-			err := errcode.NoResponse.Errorf("no response after %s", r.getElapsed())
-			stragglers = append(stragglers, putFailure{r.batch.route, member, err, min(delay/2, defaultProbeTimeout)})
-		}
-	}
-	return stragglers
-}
-
-func (r *replication) getElapsed() time.Duration { return r.scheduler.Now() - r.startedAt }

@@ -84,7 +84,13 @@ type PutBlocksRequest struct {
 	LeaseToken []byte         `protobuf:"bytes,4,opt,name=lease_token,json=leaseToken,proto3" json:"lease_token,omitempty"`
 	Blocks     []*BlockHeader `protobuf:"bytes,5,rep,name=blocks,proto3" json:"blocks,omitempty"`
 	// Set for the member that readers of these blocks ask first, which keeps them in its page cache.
-	ExpectsReads  bool `protobuf:"varint,6,opt,name=expects_reads,json=expectsReads,proto3" json:"expects_reads,omitempty"`
+	ExpectsReads bool `protobuf:"varint,6,opt,name=expects_reads,json=expectsReads,proto3" json:"expects_reads,omitempty"`
+	// The ID of a PutReservation, or 0. If the request has no payload, another member forwards it.
+	Reservation uint64 `protobuf:"fixed64,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
+	// The reservations of the members to which this one forwards the payload.
+	ForwardTo []*PutReservation `protobuf:"bytes,8,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	// Makes ReservePut leave half of the disk's queue to the transactions that have begun.
+	IsDeferrable  bool `protobuf:"varint,9,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,6 +167,98 @@ func (x *PutBlocksRequest) GetExpectsReads() bool {
 	return false
 }
 
+func (x *PutBlocksRequest) GetReservation() uint64 {
+	if x != nil {
+		return x.Reservation
+	}
+	return 0
+}
+
+func (x *PutBlocksRequest) GetForwardTo() []*PutReservation {
+	if x != nil {
+		return x.ForwardTo
+	}
+	return nil
+}
+
+func (x *PutBlocksRequest) GetIsDeferrable() bool {
+	if x != nil {
+		return x.IsDeferrable
+	}
+	return false
+}
+
+// PutReservation is a store's promise to accept a payload.
+type PutReservation struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
+	// The issuer's MAC of id and address. A server forwards only to an address that another has signed.
+	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
+	// The expected wait for the disk.
+	DelayMicroseconds uint32 `protobuf:"varint,4,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PutReservation) Reset() {
+	*x = PutReservation{}
+	mi := &file_internal_model_protocol_blocks_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutReservation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutReservation) ProtoMessage() {}
+
+func (x *PutReservation) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_blocks_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutReservation.ProtoReflect.Descriptor instead.
+func (*PutReservation) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_blocks_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PutReservation) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *PutReservation) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *PutReservation) GetSignature() []byte {
+	if x != nil {
+		return x.Signature
+	}
+	return nil
+}
+
+func (x *PutReservation) GetDelayMicroseconds() uint32 {
+	if x != nil {
+		return x.DelayMicroseconds
+	}
+	return 0
+}
+
 var File_internal_model_protocol_blocks_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_blocks_proto_rawDesc = "" +
@@ -168,7 +266,7 @@ const file_internal_model_protocol_blocks_proto_rawDesc = "" +
 	"$internal/model/protocol/blocks.proto\x12\bcowstore\"?\n" +
 	"\vBlockHeader\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x18\n" +
-	"\apointer\x18\x02 \x01(\fR\apointer\"\xdb\x01\n" +
+	"\apointer\x18\x02 \x01(\fR\apointer\"\xdb\x02\n" +
 	"\x10PutBlocksRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +
@@ -178,7 +276,16 @@ const file_internal_model_protocol_blocks_proto_rawDesc = "" +
 	"\vlease_token\x18\x04 \x01(\fR\n" +
 	"leaseToken\x12-\n" +
 	"\x06blocks\x18\x05 \x03(\v2\x15.cowstore.BlockHeaderR\x06blocks\x12#\n" +
-	"\rexpects_reads\x18\x06 \x01(\bR\fexpectsReadsB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\rexpects_reads\x18\x06 \x01(\bR\fexpectsReads\x12 \n" +
+	"\vreservation\x18\a \x01(\x06R\vreservation\x127\n" +
+	"\n" +
+	"forward_to\x18\b \x03(\v2\x18.cowstore.PutReservationR\tforwardTo\x12#\n" +
+	"\ris_deferrable\x18\t \x01(\bR\fisDeferrable\"\x87\x01\n" +
+	"\x0ePutReservation\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
+	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
+	"\tsignature\x18\x03 \x01(\fR\tsignature\x12-\n" +
+	"\x12delay_microseconds\x18\x04 \x01(\rR\x11delayMicrosecondsB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_blocks_proto_rawDescOnce sync.Once
@@ -192,18 +299,20 @@ func file_internal_model_protocol_blocks_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_blocks_proto_rawDescData
 }
 
-var file_internal_model_protocol_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_model_protocol_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_model_protocol_blocks_proto_goTypes = []any{
 	(*BlockHeader)(nil),      // 0: cowstore.BlockHeader
 	(*PutBlocksRequest)(nil), // 1: cowstore.PutBlocksRequest
+	(*PutReservation)(nil),   // 2: cowstore.PutReservation
 }
 var file_internal_model_protocol_blocks_proto_depIdxs = []int32{
 	0, // 0: cowstore.PutBlocksRequest.blocks:type_name -> cowstore.BlockHeader
-	1, // [1:1] is the sub-list for method output_type
-	1, // [1:1] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: cowstore.PutBlocksRequest.forward_to:type_name -> cowstore.PutReservation
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_blocks_proto_init() }
@@ -217,7 +326,7 @@ func file_internal_model_protocol_blocks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_blocks_proto_rawDesc), len(file_internal_model_protocol_blocks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

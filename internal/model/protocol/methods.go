@@ -11,6 +11,12 @@ import "github.com/timbrel-animation/cowstore/internal/base/rpc"
 var (
 	// PutBlocks returns once the blocks are durable in the store.
 	PutBlocks = rpc.NewMethod[PutBlocksRequest, Empty](1, "PutBlocks", rpc.RoleUser, rpc.KindCatalog)
+	// ReservePut admits a PutBlocks before its payload is sent. ID 215 is the transport's cancellation.
+	ReservePut = rpc.NewMethod[PutBlocksRequest, PutReservation](216, "ReservePut", rpc.RoleUser, rpc.KindCatalog)
+	// ReleasePut ends a reservation that will not be used.
+	ReleasePut = rpc.NewMethod[PutReservation, Empty](217, "ReleasePut", rpc.RoleUser, rpc.KindCatalog)
+	// ForwardPayload delivers the payload of a reservation. Only the client's own PutBlocks stores it.
+	ForwardPayload = rpc.NewMethod[PutReservation, Empty](218, "ForwardPayload", rpc.RoleServer, rpc.KindBlockServer)
 	// GetBlock returns errcode.NotFound only from a replica that has synced the partition. The caller verifies the
 	// content, and reports a mismatch with CheckBlock.
 	GetBlock = rpc.NewMethod[GetBlockRequest, GetBlockResponse](2, "GetBlock", rpc.RoleUser, rpc.KindCatalog)

@@ -15,8 +15,17 @@ type LeaseTokenKey []byte
 
 // Sign returns the token that permits user to upload blocks under the transactions of lease.
 func (k LeaseTokenKey) Sign(user string, lease block.LeaseID) []byte {
+	return k.computeMAC("cowstore lease 1", uint64(lease), user)
+}
+
+// SignReservation returns the proof that the server at address has issued the put reservation id.
+func (k LeaseTokenKey) SignReservation(address string, id uint64) []byte {
+	return k.computeMAC("cowstore reservation 1", id, address)
+}
+
+func (k LeaseTokenKey) computeMAC(domain string, id uint64, name string) []byte {
 	mac := hmac.New(sha256.New, k)
-	mac.Write(append(binary.BigEndian.AppendUint64([]byte("cowstore lease 1"), uint64(lease)), user...))
+	mac.Write(append(binary.BigEndian.AppendUint64([]byte(domain), id), name...))
 	return mac.Sum(nil)
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -38,7 +39,8 @@ type Client struct {
 	replicas    *addressList
 	leader      *leaderTracker
 	followers   *followerSelector
-	overload    *overloadBudget
+	retries     *retry.Budget
+	search      leaderSearch
 	clientCount atomic.Uint64
 }
 
@@ -50,12 +52,15 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 	leader := &leaderTracker{scheduler: scheduler, caller: caller, replicas: replicas, address: addresses[0]}
 	leader.lastResponse = scheduler.Now()
 	followers := &followerSelector{scheduler: scheduler, replicas: replicas, diversionEnd: scheduler.Now()}
-	overload := &overloadBudget{endTime: scheduler.Now()}
 	return &Client{
 		scheduler: scheduler, caller: caller, timeout: timeout,
-		replicas: replicas, leader: leader, followers: followers, overload: overload,
+		replicas: replicas, leader: leader, followers: followers,
+		retries: retry.NewBudget(scheduler),
 	}
 }
+
+// GetRetryBudget returns the budget that all requests of the client share, including those to block servers.
+func (c *Client) GetRetryBudget() *retry.Budget { return c.retries }
 
 // ObserveClientCount records an estimate of how many clients share the catalog. A lower estimate takes effect
 // gradually, because a new leader's is too low.
@@ -91,27 +96,26 @@ func CallMutation[Request, Response any](
 func callWithRetries[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
 ) (response *Response, ambiguous bool, err error) {
+	var refusals handshakeRefusals
 	send := func(ctx context.Context, address string) (err error) {
 		response, err = method.Call(ctx, client.caller, address, request)
-		return err
+		return refusals.classifyResult(client, address, err)
 	}
 	start, isRead := client.scheduler.Now(), protocol.IsServedByFollowers(method.Descriptor)
 	for tryCount, firstStart := 1, start; ; tryCount++ {
-		if isRead {
-			err = client.tryRead(ctx, start, send)
-		} else {
-			err = client.tryLeader(ctx, start+client.timeout, send)
-		}
+		err = client.search.runTry(ctx, client, start+client.timeout, func() error {
+			if isRead {
+				return client.tryRead(ctx, start, send)
+			}
+			return client.tryLeader(ctx, start+client.timeout, send)
+		})
 		code := errcode.Classify(err)
 		ambiguous = ambiguous || code == errcode.NoResponse || code == errcode.OutcomeUnknown || code == errcode.Internal
 		if isAnswer(err) {
-			client.overload.recordAnswer()
+			client.retries.RecordSuccess()
 			return response, ambiguous, err
 		}
-		// Giving up on a mutation that may have taken effect would only make its caller resolve it.
-		isOverBudget := code == errcode.Overloaded && (isRead || !ambiguous) &&
-			!client.overload.allowRetry(client.scheduler.Now())
-		if isOverBudget || !client.waitForRetry(ctx, start, tryCount, err) {
+		if !client.waitForRetry(ctx, start, tryCount, err) {
 			err = client.describeFailure(ctx, method.Name, err)
 			if !outage.FromContext(ctx).WaitForRetry(ctx, firstStart, err) {
 				return nil, ambiguous, err
@@ -192,6 +196,9 @@ func (c *Client) waitForRetry(ctx context.Context, start time.Duration, tryCount
 		if sched.Sleep(ctx, c.scheduler, min(delay, start+c.timeout-c.scheduler.Now())) != nil {
 			return false
 		}
+	}
+	if errors.Is(lastError, errcode.Overloaded) {
+		c.retries.WaitForRetry(ctx, start+c.timeout)
 	}
 	return ctx.Err() == nil && c.scheduler.Now()-start < c.timeout
 }

@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -121,16 +122,52 @@ func TestReadsSpareTheLeaderWhileFollowersRefuseThem(t *testing.T) {
 	})
 }
 
-func TestLastingOverloadEndsRetries(t *testing.T) {
-	runWithGroup(t, func(t *testing.T, group *testGroup) {
-		client, start := group.newClient(1), time.Now()
-		group.failures["a"] = errcode.Overloaded
-		for range 100 {
+// sendFailingCommits starts 10 commits a second for a minute, and returns the number of requests for each.
+func (g *testGroup) sendFailingCommits(t *testing.T, expected errcode.Code) (requestsPerCommit float64) {
+	const commitCount = 600
+	client := g.newClient(1)
+	var commits sync.WaitGroup
+	for range commitCount {
+		time.Sleep(100 * time.Millisecond)
+		commits.Go(func() {
+			start := time.Now()
 			_, err := CallMutation(t.Context(), client, protocol.Commit, &protocol.CommitRequest{})
-			require.ErrorIs(t, err, errcode.Overloaded)
+			assert.ErrorIs(t, err, expected)
+			assert.Equal(t, client.timeout, time.Since(start))
+		})
+	}
+	commits.Wait()
+	for _, callCount := range g.callCounts {
+		requestsPerCommit += float64(callCount) / commitCount
+	}
+	return requestsPerCommit
+}
+
+func TestRefusalsAreRetriedWithinTheBudgetUntilTheTimeout(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		group.failures["a"] = errcode.Overloaded
+		require.InDelta(t, 1.75, group.sendFailingCommits(t, errcode.Overloaded), 0.25)
+	})
+}
+
+func TestOneRequestAtATimeProbesForALeader(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		for _, address := range group.newClient(1).ListAddresses() {
+			group.failures[address] = errcode.NotLeader
 		}
-		require.InDelta(t, 107, group.callCounts["a"], 3)
-		require.WithinRange(t, time.Now(), start.Add(transientOverload), start.Add(2*transientOverload))
+		require.Less(t, group.sendFailingCommits(t, errcode.NoQuorum), 0.5)
+	})
+}
+
+func TestRefusedHandshakeIsTheAnswerOnlyIfNoReplicaCanServe(t *testing.T) {
+	runWithGroup(t, func(t *testing.T, group *testGroup) {
+		refusal := errcode.PermissionDenied.Errorf("%w", rpc.ErrHandshakeRefused)
+		group.failures = map[string]error{"a": refusal, "b": refusal, "c": refusal, "d": errcode.Unreachable}
+		require.Zero(t, sendLookups(t, group.newClient(1), 1))
+
+		group.failures["e"] = refusal
+		_, err := Call(t.Context(), group.newClient(1), protocol.Lookup, &protocol.LookupRequest{})
+		require.ErrorIs(t, err, errcode.PermissionDenied)
 	})
 }
 

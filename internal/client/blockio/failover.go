@@ -1,0 +1,209 @@
+package blockio
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// failover chooses the partitions of one Put. It works in rounds: a round ends when its failures exclude every
+// writable partition, and the next starts after a backoff, with new routes from the catalog.
+type failover struct {
+	client              *Client
+	upload              *Upload
+	startedAt, deadline time.Duration
+	initialRefreshCount int
+
+	round     int
+	failures  []putFailure
+	lastError error
+	// stragglerCount is the number of tries that were abandoned because a member was slow.
+	stragglerCount        int
+	forwardedRewriteCount int
+	// refusedAddress is the last server that refused the handshake.
+	refusedAddress string
+	// failedRefreshCount is the refreshCount of the routes on which the last round failed.
+	failedRefreshCount int
+
+	// hasPermit refers to the client's putWindow. transferTime is that of the try that succeeded.
+	hasPermit, hasSucceeded bool
+	transferTime            time.Duration
+}
+
+// acquirePermit reports whether a large put may be sent. Its wait counts only from the last success of another.
+func (f *failover) acquirePermit(ctx context.Context) bool {
+	client := f.client
+	if !f.hasPermit {
+		f.hasPermit = client.scheduler.Wait(ctx, client.window.permits, sched.NoTimeout)
+		f.restartTimeout(client.window.getSuccessTime())
+	}
+	return f.hasPermit && client.scheduler.Now() < f.deadline
+}
+
+func (f *failover) releasePermit() {
+	if f.hasPermit && f.hasSucceeded {
+		f.client.window.finishPut(f.client.scheduler.Now(), f.transferTime)
+	} else if f.hasPermit {
+		f.client.window.releasePermit()
+	}
+}
+
+func (f *failover) restartTimeout(progressTime time.Duration) {
+	if progressTime > f.startedAt {
+		f.startedAt, f.deadline = progressTime, progressTime+f.client.timeout
+	}
+}
+
+func (f *failover) isOverloaded() bool { return errors.Is(f.lastError, errcode.Overloaded) }
+
+// chooseRoute returns a random usable route with the fewest avoided members, or nil.
+func (f *failover) chooseRoute() *protocol.Route {
+	routes := f.client.writable.getSnapshot().routes
+	var best *protocol.Route
+	bestCount := block.ReplicaCount + 1
+	first := f.upload.spreader.chooseIndex(routes, func() int {
+		return f.client.affinity.drawIndex(f.client.scheduler, len(routes))
+	})
+	for i := 0; i < len(routes) && bestCount > 0; i++ {
+		route := routes[(first+i)%len(routes)]
+		if !isUsable(route, f.failures) {
+			continue
+		}
+		avoidedCount := 0
+		for _, member := range route.Members {
+			if f.client.health.isAvoided(member, putOperation) {
+				avoidedCount++
+			}
+		}
+		if avoidedCount < bestCount {
+			best, bestCount = route, avoidedCount
+		}
+	}
+	return best
+}
+
+// hasRouteWithout reports whether a route would remain usable if stragglers counted as failures.
+func (f *failover) hasRouteWithout(stragglers []putFailure) bool {
+	return hasUsableRoute(f.client.writable.getSnapshot().routes, slices.Concat(f.failures, stragglers))
+}
+
+// recordFailures returns an error if no other partition would accept the batch either.
+func (f *failover) recordFailures(failures []putFailure) error {
+	for _, failure := range failures {
+		f.lastError = fmt.Errorf("put blocks on server %s: %w", failure.member.Address, failure.err)
+		if f.isFinal(failure) {
+			return f.lastError
+		}
+		if errors.Is(failure.err, errcode.StaleRoute) {
+			f.client.writable.startRefresh()
+		}
+		if f.isOverloaded() {
+			f.client.health.recordRefusal(failure.member, putOperation)
+		} else {
+			f.client.health.recordFailure(failure.member, putOperation, failure.probeTimeout)
+		}
+	}
+	if len(f.failures) > 0 && !f.isOverloaded() {
+		// A second failed try suggests that many of the known partitions are down.
+		f.client.writable.startRefresh()
+	}
+	f.failures = append(f.failures, failures...)
+	f.client.rewriteCount.Add(1)
+	return nil
+}
+
+// isFinal attributes a refused handshake to the server, until a second one has refused too.
+func (f *failover) isFinal(failure putFailure) bool {
+	if errors.Is(failure.err, rpc.ErrHandshakeRefused) {
+		previous := cmp.Or(f.refusedAddress, failure.member.Address)
+		f.refusedAddress = failure.member.Address
+		return previous != f.refusedAddress && !f.hasRouteWithout([]putFailure{failure})
+	}
+	switch errcode.Classify(failure.err) {
+	case errcode.Aborted, errcode.LeaseExpired, errcode.PermissionDenied, errcode.InvalidArgument, errcode.LimitExceeded:
+		return true
+	default:
+		return false
+	}
+}
+
+// waitForRoute returns nil once a route is usable.
+func (f *failover) waitForRoute(ctx context.Context) error {
+	if f.isOverloaded() {
+		f.client.retries.WaitForRetry(ctx, f.deadline)
+	}
+	for ctx.Err() == nil {
+		f.restartTimeout(time.Duration(f.upload.successTime.Load()))
+		snapshot := f.client.writable.getSnapshot()
+		if cause := f.findSpaceError(snapshot); cause != nil {
+			return errcode.NoSpace.Errorf("the cluster is full: delete files or add block servers (%s)", cause.Error())
+		}
+		if f.client.scheduler.Now() >= f.deadline {
+			err := classifyTimeout(f.lastError).Errorf("no partition stored %d replicas within %s; last error: %s",
+				block.ReplicaCount, f.deadline-f.startedAt, fmt.Sprint(cmp.Or(snapshot.err, f.lastError)))
+			if !f.client.outage.WaitForRetry(ctx, f.startedAt, err) {
+				return err
+			}
+			f.deadline = f.client.extendDeadline(f.startedAt)
+		}
+		// In a long outage, each try on an outdated route would leave another copy on the members that are up.
+		isOutdated := (snapshot.err != nil || snapshot.refreshCount == f.failedRefreshCount) && !f.isOverloaded() &&
+			f.client.scheduler.Now()-f.startedAt >= min(f.client.timeout, defaultTimeout)
+		if !isOutdated && hasUsableRoute(snapshot.routes, f.failures) {
+			return nil
+		}
+		if err := f.startRound(ctx, snapshot); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// overloadedRoundsPerRefresh keeps refusals from loading the catalog.
+const overloadedRoundsPerRefresh = 8
+
+func (f *failover) startRound(ctx context.Context, snapshot writableSnapshot) error {
+	scheduler := f.client.scheduler
+	var refreshed <-chan struct{}
+	if !f.isOverloaded() || (f.round+1)%overloadedRoundsPerRefresh == 0 {
+		refreshed = f.client.writable.startRefresh()
+	}
+	if len(f.failures) > 0 {
+		f.failedRefreshCount = snapshot.refreshCount
+	}
+	backoff := f.client.computeBackoff(f.round, f.deadline)
+	if snapshot.routes != nil || snapshot.err != nil || snapshot.refreshCount > 0 {
+		// Only the catalog's first answer ends the backoff early.
+		refreshed = nil
+	}
+	scheduler.Wait(ctx, refreshed, backoff)
+	f.round++
+	f.failures = nil
+	return cmp.Or(ctx.Err(), f.client.lifetime.Err())
+}
+
+// findSpaceError returns non-nil if, by an answer of the catalog during this put, every partition has a full member.
+func (f *failover) findSpaceError(snapshot writableSnapshot) error {
+	if snapshot.refreshCount == f.initialRefreshCount {
+		return nil
+	}
+	if errors.Is(snapshot.err, errcode.NoSpace) {
+		return snapshot.err
+	}
+	full := slices.DeleteFunc(slices.Clone(f.failures), func(failure putFailure) bool {
+		return !errors.Is(failure.err, errcode.NoSpace)
+	})
+	if len(full) == 0 || hasUsableRoute(snapshot.routes, full) {
+		return nil
+	}
+	return full[0].err
+}
