@@ -36,7 +36,7 @@ func (s *Server) putReserved(ctx context.Context, put requestedPut, payload []by
 			return err
 		}
 		return s.storeAndForward(ctx, put, reserved.ticket, payload)
-	case s.scheduler.Wait(ctx, reserved.forwarded, payloadTimeout):
+	case s.scheduler.Wait(ctx, reserved.forwarded, reservationLifetime):
 		return s.storePayload(ctx, put, reserved.ticket, reserved.payload.Bytes)
 	}
 	return cmp.Or(ctx.Err(), newExpiryError(put.Reservation))

@@ -19,12 +19,10 @@ const (
 	// ticketLifetime is how long a reservation without its payload occupies the disk's queue, which slow and dead clients
 	// would otherwise fill. A later payload waits as long again for admission.
 	ticketLifetime = time.Second
-	// reservationLifetime bounds the wait for the client's PutBlocks, and payloadTimeout that call's wait for its payload.
-	reservationLifetime = time.Minute
-	payloadTimeout      = 5 * time.Minute
+	// reservationLifetime bounds the wait for the payload, and claimTimeout that of a forwarded one for its PutBlocks.
+	reservationLifetime = 5 * time.Minute
+	claimTimeout        = time.Minute
 	expiryInterval      = 100 * time.Millisecond
-	// maxDeferrableDelay is the longest wait for the disk with which a deferrable put is admitted.
-	maxDeferrableDelay = time.Second
 )
 
 var admissionBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: 100 * time.Millisecond}
@@ -57,11 +55,10 @@ func (s *Server) reservePut(ctx context.Context, request *protocol.PutBlocksRequ
 	if err != nil {
 		return nil, err
 	}
-	admission := diskqueue.Request{Class: diskqueue.Put, User: put.user, Cost: store.GetWriteCost(int64(put.size))}
-	if request.IsDeferrable {
-		admission.MaxDelay = maxDeferrableDelay
-	}
-	ticket, err := put.store.GetQueue().Admit(admission)
+	ticket, err := put.store.GetQueue().Admit(diskqueue.Request{
+		Class: diskqueue.Put, User: put.user, Cost: store.GetWriteCost(int64(put.size)),
+		MaxDelay: time.Duration(request.MaxDelayMicroseconds) * time.Microsecond,
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +97,7 @@ func (t *reservationTable) expireReservations() {
 	t.lastExpiryTime = now
 	for id, r := range t.entries {
 		switch age := now - r.startTime; {
-		case age >= reservationLifetime && !r.isClaimed:
+		case !r.isClaimed && (age >= reservationLifetime || r.hasPayload && age >= claimTimeout):
 			t.removeReservation(id)
 		case age >= ticketLifetime && !r.hasPayload:
 			r.releaseTicket()

@@ -98,6 +98,10 @@ func (f *failover) hasRouteWithout(stragglers []putFailure) bool {
 
 // recordFailures returns an error if no other partition would accept the batch either.
 func (f *failover) recordFailures(failures []putFailure) error {
+	if f.isOverloaded() && f.client.scheduler.Now() >= f.deadline {
+		// Refusals have left the last try too little time to judge a server by.
+		return nil
+	}
 	for _, failure := range failures {
 		f.lastError = fmt.Errorf("put blocks on server %s: %w", failure.member.Address, failure.err)
 		if f.isFinal(failure) {

@@ -15,8 +15,10 @@ const (
 	// largeBatchSize is the size from which a put is reserved first and forwarded by a member. Below it, the extra round
 	// trips would cost more than the two extra copies (journal/put-protocol.md).
 	largeBatchSize = 512 << 10
-	// A transaction's puts after the first have priority up to this many bytes, so that an overloaded cluster completes the
-	// publishes that it has begun.
+	// A put accepts maxDiskDelay, or proportionally less with under fullDelayTimeout left. A transaction's puts after the
+	// first, up to maxPriorityBytes, accept twice that, so an overloaded cluster completes the publishes that it has begun.
+	maxDiskDelay     = time.Second
+	fullDelayTimeout = 4 * time.Second
 	maxPriorityBytes = 64 << 20
 	// forwardingPause is how long a client sends each copy itself after servers have failed to forward one.
 	forwardingPause = 10 * time.Second
@@ -59,9 +61,21 @@ func (r *replication) newRequest(index int) *protocol.PutBlocksRequest {
 	}
 }
 
+// computeMaxDiskDelay keeps a put that is about to time out from displacing one that can finish.
+func (r *replication) computeMaxDiskDelay(ctx context.Context) time.Duration {
+	limit, remaining := maxDiskDelay, r.deadline-r.client.scheduler.Now()
+	if reservedBytes := r.upload.reservedBytes.Load(); reservedBytes > 0 && reservedBytes <= maxPriorityBytes {
+		limit *= 2
+	}
+	if deadline, ok := ctx.Deadline(); ok {
+		remaining = min(remaining, time.Until(deadline))
+	}
+	return max(time.Millisecond, time.Duration(float64(limit)*min(1, float64(remaining)/float64(fullDelayTimeout))))
+}
+
 // reserveMembers chooses the member that answers first as the forwarder, because its connection is the least busy.
 func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failures []putFailure) {
-	client, reservedBytes := r.client, r.upload.reservedBytes.Load()
+	client, maxDelay := r.client, r.computeMaxDiskDelay(ctx)
 	calls := &memberCalls{
 		failover: r.failover, route: r.route, forwarder: noForwarder, usualLatency: client.reserveLatency.estimateP95(0),
 	}
@@ -69,7 +83,7 @@ func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failur
 	var refusals [block.ReplicaCount]error
 	failures = calls.callMembers(ctx, func(ctx context.Context, index int) (err error) {
 		request := r.newRequest(index)
-		request.IsDeferrable = reservedBytes == 0 || reservedBytes > maxPriorityBytes
+		request.MaxDelayMicroseconds = uint32(maxDelay.Microseconds())
 		r.reservations[index], err = protocol.ReservePut.Call(ctx, client.caller, r.route.Members[index].Address, request)
 		if errors.Is(err, errcode.Overloaded) {
 			refusals[index] = err
@@ -113,10 +127,11 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 		_, _, err := protocol.PutBlocks.CallWithPayload(ctx, client.caller, r.route.Members[index].Address, request, payload)
 		return err
 	})
+	r.transferTime = calls.transferTimers[max(forwarder, 0)]()
+	r.deadline += r.transferTime.Truncate(time.Second)
 	switch {
 	case len(failures) == 0:
 		client.putLatency.addSample(r.batch.size, calls.getElapsed())
-		r.transferTime = calls.transferTimers[max(forwarder, 0)]()
 	case forwarder != noForwarder && ctx.Err() == nil:
 		r.recordForwardedFailure(failures[0].err)
 	}

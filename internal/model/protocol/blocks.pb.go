@@ -89,10 +89,10 @@ type PutBlocksRequest struct {
 	Reservation uint64 `protobuf:"fixed64,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The reservations of the members to which this one forwards the payload.
 	ForwardTo []*PutReservation `protobuf:"bytes,8,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
-	// Makes ReservePut leave half of the disk's queue to the transactions that have begun.
-	IsDeferrable  bool `protobuf:"varint,9,opt,name=is_deferrable,json=isDeferrable,proto3" json:"is_deferrable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// If not 0, ReservePut refuses a put that would wait longer for the disk.
+	MaxDelayMicroseconds uint32 `protobuf:"varint,9,opt,name=max_delay_microseconds,json=maxDelayMicroseconds,proto3" json:"max_delay_microseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *PutBlocksRequest) Reset() {
@@ -181,11 +181,11 @@ func (x *PutBlocksRequest) GetForwardTo() []*PutReservation {
 	return nil
 }
 
-func (x *PutBlocksRequest) GetIsDeferrable() bool {
+func (x *PutBlocksRequest) GetMaxDelayMicroseconds() uint32 {
 	if x != nil {
-		return x.IsDeferrable
+		return x.MaxDelayMicroseconds
 	}
-	return false
+	return 0
 }
 
 // PutReservation is a store's promise to accept a payload.
@@ -266,7 +266,7 @@ const file_internal_model_protocol_blocks_proto_rawDesc = "" +
 	"$internal/model/protocol/blocks.proto\x12\bcowstore\"?\n" +
 	"\vBlockHeader\x12\x16\n" +
 	"\x06family\x18\x01 \x01(\x04R\x06family\x12\x18\n" +
-	"\apointer\x18\x02 \x01(\fR\apointer\"\xdb\x02\n" +
+	"\apointer\x18\x02 \x01(\fR\apointer\"\xec\x02\n" +
 	"\x10PutBlocksRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x1c\n" +
 	"\tpartition\x18\x02 \x01(\rR\tpartition\x12\x1e\n" +
@@ -279,8 +279,8 @@ const file_internal_model_protocol_blocks_proto_rawDesc = "" +
 	"\rexpects_reads\x18\x06 \x01(\bR\fexpectsReads\x12 \n" +
 	"\vreservation\x18\a \x01(\x06R\vreservation\x127\n" +
 	"\n" +
-	"forward_to\x18\b \x03(\v2\x18.cowstore.PutReservationR\tforwardTo\x12#\n" +
-	"\ris_deferrable\x18\t \x01(\bR\fisDeferrable\"\x87\x01\n" +
+	"forward_to\x18\b \x03(\v2\x18.cowstore.PutReservationR\tforwardTo\x124\n" +
+	"\x16max_delay_microseconds\x18\t \x01(\rR\x14maxDelayMicroseconds\"\x87\x01\n" +
 	"\x0ePutReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +

@@ -10,6 +10,7 @@ import (
 	"github.com/HdrHistogram/hdrhistogram-go"
 
 	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
+	"github.com/timbrel-animation/cowstore/internal/network/transport"
 )
 
 const (
@@ -22,7 +23,10 @@ type Report struct {
 	PublishesPerSecond float64 `json:"publishes_per_s"`
 	ReadsPerSecond     float64 `json:"reads_per_s"`
 	// BytesPerSecond counts the bytes that the workload wrote or read, before replication.
-	BytesPerSecond         float64 `json:"bytes_per_s"`
+	BytesPerSecond float64 `json:"bytes_per_s"`
+	// UploadedBytes and DownloadedBytes are counted at the sockets of the process's cowstore clients.
+	UploadedBytes          uint64  `json:"uploaded_bytes"`
+	DownloadedBytes        uint64  `json:"downloaded_bytes"`
 	PublishP50Milliseconds float64 `json:"publish_p50_ms"`
 	PublishP99Milliseconds float64 `json:"publish_p99_ms"`
 	PublishMaxMilliseconds float64 `json:"publish_max_ms"`
@@ -53,7 +57,8 @@ func (r *Report) AddFailure(err error) {
 }
 
 type recorder struct {
-	start time.Time
+	start                                  time.Time
+	initialSentBytes, initialReceivedBytes uint64
 
 	mutex      sync.Mutex
 	latencyLog io.Writer
@@ -69,6 +74,8 @@ type recorder struct {
 func newRecorder(latencyLog io.Writer) *recorder {
 	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, maximumLatency.Microseconds(), 3) }
 	r := &recorder{start: time.Now(), latencyLog: latencyLog, errorLatencies: newHistogram()}
+	r.initialSentBytes = transport.ClientTraffic.SentBytes.Load()
+	r.initialReceivedBytes = transport.ClientTraffic.ReceivedBytes.Load()
 	for kind := range r.latencies {
 		r.latencies[kind] = newHistogram()
 	}
@@ -112,6 +119,8 @@ func (r *recorder) buildReport(hasPublishes bool) Report {
 	report.PublishesPerSecond = float64(r.latencies[kindPublish].TotalCount()) / elapsed.Seconds()
 	report.ReadsPerSecond = float64(r.latencies[kindRead].TotalCount()) / elapsed.Seconds()
 	report.BytesPerSecond = float64(r.byteCount) / elapsed.Seconds()
+	report.UploadedBytes = transport.ClientTraffic.SentBytes.Load() - r.initialSentBytes
+	report.DownloadedBytes = transport.ClientTraffic.ReceivedBytes.Load() - r.initialReceivedBytes
 	report.PublishP50Milliseconds = getMilliseconds(r.latencies[kindPublish], 50)
 	report.PublishP99Milliseconds = getMilliseconds(r.latencies[kindPublish], 99)
 	report.PublishMaxMilliseconds = getMilliseconds(r.latencies[kindPublish], 100)
