@@ -60,7 +60,7 @@ func (l *Limiter) handlePut(
 	ctx context.Context, method *rpc.Descriptor, body, payload []byte, next rpc.Handler,
 ) (rpc.Message, error) {
 	peer := rpc.GetPeer(ctx)
-	target, size, err := decodeCharge(peer, body)
+	target, size, err := decodeCharge(peer, method, body)
 	if err == nil && peer.Role == rpc.RoleUser {
 		err = l.admitUser(ctx, peer, target.account)
 	}
@@ -79,8 +79,8 @@ func (l *Limiter) handlePut(
 }
 
 // decodeCharge requires that all blocks of a put belong to one transaction.
-func decodeCharge(peer rpc.Peer, body []byte) (target charge, size int, err error) {
-	decoded, err := protocol.PutBlocks.DecodeRequest(body)
+func decodeCharge(peer rpc.Peer, method *rpc.Descriptor, body []byte) (target charge, size int, err error) {
+	decoded, err := method.DecodeRequest(body)
 	if err != nil {
 		return charge{}, 0, err
 	}

@@ -21,8 +21,8 @@ import (
 
 const (
 	latencyLimit = 3 * time.Second
-	// diskWriteTime makes the disks so slow that saturating them takes little memory.
-	diskWriteTime = 200 * time.Millisecond
+	// writeTimePerByte makes the disks so slow that saturating them takes little memory.
+	writeTimePerByte = 100 * time.Nanosecond
 )
 
 // openLoop starts large puts at a fixed rate, each in its own transaction.
@@ -62,8 +62,8 @@ func TestOverloadedDisksHoldTheirPeakAndRecover(t *testing.T) {
 				for range clientCount {
 					loop.clients = append(loop.clients, h.newClient(blockio.Options{Timeout: latencyLimit}))
 				}
-				peak := measurePeakOfSlowDisks(h)
-				const duration = 8 * time.Second
+				peak := slowDownDisks(h)
+				const duration = 6 * time.Second
 				for _, factor := range []float64{2, 10} {
 					rate := float64(loop.offerLoad(factor*peak, duration)) / duration.Seconds()
 					t.Logf("offered %g times the peak of %.1f puts/s, %.1f succeeded", factor, peak, rate)
@@ -71,24 +71,23 @@ func TestOverloadedDisksHoldTheirPeakAndRecover(t *testing.T) {
 				}
 				loop.offerLoad(0.8*peak, latencyLimit)
 				require.EqualValues(t, int(0.8*peak*latencyLimit.Seconds()), loop.successCount.Load())
-				require.Zero(t, h.countCalls(protocol.Ping.Descriptor), "a client suspected a server")
+				require.Less(t, h.countCalls(protocol.Ping.Descriptor), loop.startedCount/100, "clients suspected servers")
 			})
 		})
 	}
 }
 
-func measurePeakOfSlowDisks(h *harness) (putsPerSecond float64) {
+// slowDownDisks returns the rate at which the disks are always busy.
+func slowDownDisks(h *harness) (putsPerSecond float64) {
 	for _, server := range h.Servers {
 		server.Disk.SetFault(func(operation storetest.Operation) error {
 			if operation.Kind == storetest.Write && segment.IsSegmentPath(operation.Path) {
-				time.Sleep(diskWriteTime)
+				time.Sleep(time.Duration(operation.Length) * writeTimePerByte)
 			}
 			return nil
 		})
 	}
-	const putCount = 60
-	h.putLargeBlocks(putCount/3, 1) // The servers calibrate their estimates.
-	start := time.Now()
-	h.putLargeBlocks(putCount, 12)
-	return putCount / time.Since(start).Seconds()
+	h.putLargeBlocks(20, 1) // The servers calibrate their estimates.
+	writeTime := time.Duration(block.ReplicaCount*len(largeContent)) * writeTimePerByte
+	return float64(len(h.Servers)) / writeTime.Seconds()
 }

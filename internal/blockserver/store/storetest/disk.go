@@ -43,6 +43,8 @@ const (
 type Operation struct {
 	Kind OperationKind
 	Path string
+	// Length is the number of bytes of a Write.
+	Length int
 }
 
 // Disk is a vfs.FS in memory that tracks what has been synced.
@@ -72,21 +74,21 @@ func wrapMemFS(memory *vfs.MemFS) *Disk {
 func (d *Disk) SetFault(fault func(Operation) error) { d.fault.Store(&fault) }
 
 // runOperation runs operation unless the fault function fails it.
-func (d *Disk) runOperation(kind OperationKind, path string, operation func() error) error {
+func (d *Disk) runOperation(operation Operation, run func() error) error {
 	if fault := d.fault.Load(); fault != nil && *fault != nil {
-		if err := (*fault)(Operation{Kind: kind, Path: path}); err != nil {
-			return &os.PathError{Op: string(kind), Path: path, Err: err}
+		if err := (*fault)(operation); err != nil {
+			return &os.PathError{Op: string(operation.Kind), Path: operation.Path, Err: err}
 		}
 	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	switch path = d.PathJoin("/", path); kind {
+	switch path := d.PathJoin("/", operation.Path); operation.Kind {
 	case Create, Rename, Remove:
 		d.unsyncedEntries[path] = true
 	case Sync:
 		maps.DeleteFunc(d.unsyncedEntries, func(entry string, _ bool) bool { return d.PathDir(entry) == path })
 	}
-	return operation()
+	return run()
 }
 
 func (d *Disk) wrapFile(path string, opened vfs.File, err error) (vfs.File, error) {
@@ -98,7 +100,7 @@ func (d *Disk) wrapFile(path string, opened vfs.File, err error) (vfs.File, erro
 
 // Create implements vfs.FS.
 func (d *Disk) Create(path string, category vfs.DiskWriteCategory) (created vfs.File, err error) {
-	err = d.runOperation(Create, path, func() error {
+	err = d.runOperation(Operation{Kind: Create, Path: path}, func() error {
 		created, err = d.MemFS.Create(path, category)
 		return err
 	})
@@ -127,17 +129,17 @@ func (d *Disk) ReuseForWrite(oldPath, newPath string, category vfs.DiskWriteCate
 
 // Rename implements vfs.FS.
 func (d *Disk) Rename(oldPath, newPath string) error {
-	return d.runOperation(Rename, newPath, func() error { return d.MemFS.Rename(oldPath, newPath) })
+	return d.runOperation(Operation{Kind: Rename, Path: newPath}, func() error { return d.MemFS.Rename(oldPath, newPath) })
 }
 
 // Remove implements vfs.FS.
 func (d *Disk) Remove(path string) error {
-	return d.runOperation(Remove, path, func() error { return d.MemFS.Remove(path) })
+	return d.runOperation(Operation{Kind: Remove, Path: path}, func() error { return d.MemFS.Remove(path) })
 }
 
 // RemoveAll implements vfs.FS.
 func (d *Disk) RemoveAll(path string) error {
-	return d.runOperation(Remove, path, func() error { return d.MemFS.RemoveAll(path) })
+	return d.runOperation(Operation{Kind: Remove, Path: path}, func() error { return d.MemFS.RemoveAll(path) })
 }
 
 type file struct {
@@ -147,7 +149,7 @@ type file struct {
 }
 
 func (f *file) runWrite(data []byte, write func([]byte) (int, error)) (int, error) {
-	if err := f.disk.runOperation(Write, f.path, func() error { return nil }); err != nil {
+	if err := f.disk.runOperation(Operation{Write, f.path, len(data)}, func() error { return nil }); err != nil {
 		count, _ := write(data[:len(data)/2])
 		return count, err
 	}
@@ -160,13 +162,15 @@ func (f *file) WriteAt(data []byte, offset int64) (int, error) {
 	return f.runWrite(data, func(data []byte) (int, error) { return f.File.WriteAt(data, offset) })
 }
 
-func (f *file) Sync() error { return f.disk.runOperation(Sync, f.path, f.File.Sync) }
+func (f *file) Sync() error {
+	return f.disk.runOperation(Operation{Kind: Sync, Path: f.path}, f.File.Sync)
+}
 
 func (f *file) SyncData() error { return f.Sync() }
 
 // PunchHole implements segment.HolePuncher.
 func (f *file) PunchHole(offset, length int64) error {
-	return f.disk.runOperation(Punch, f.path, func() error {
+	return f.disk.runOperation(Operation{Kind: Punch, Path: f.path}, func() error {
 		info, err := f.Stat()
 		if err == nil && offset < info.Size() {
 			_, err = f.File.WriteAt(make([]byte, min(length, info.Size()-offset)), offset)
