@@ -1,0 +1,41 @@
+# One put protocol: reserve, forward, cancel
+
+**Problem.** A client sent three copies over its own link, learned of a refusal only after the payload, and could not cancel.
+Timeouts were constants, so a `put` on 100 Mbit/s failed. Every refusal counted as a failure of the server.
+
+## Design
+
+| question | chosen | rejected, by reasoning |
+| --- | --- | --- |
+| Who answers a forwarded put | Each member, to the client's own `PutBlocks`. Only bytes travel between servers, so R5, lease tokens, revocation, upload limits and straggler detection are unchanged | One answer from the forwarder ([replication-topology.md](replication-topology.md)), which hides the slow member |
+| Push or pull | Push, into memory that the receiver's disk has admitted | Pull: the forwarder would copy the payload, or hold it for a peer |
+| Where a server may connect | To an address that its owner signed with the lease token key | The cluster map, which needs a lookup and can lag |
+| When to forward | From 512 KiB, always. Fan-out takes 3S/client; forwarding S/client + 2S/server, which is no more unless the server's link is slower | Estimating the link |
+| Cancellation | A one-way frame with an unused method ID, which v0.1.0 refuses harmlessly | A new frame kind, at which v0.1.0 closes the connection |
+| Timeouts | They exclude the time in which payloads move on the connection | "No byte for N seconds": a server's healthy disks would keep a request to a hung one alive |
+| Unused reservations | They leave the disk's queue after 1 s | Holding them: 32 slow clients would fill a disk's queue while it idles |
+
+## Measurements
+
+Virtual time, production clients and servers. Four disks of 10 MB/s allow 25.4 puts/s of 512 KiB. The timeout is 3 s.
+
+| admission | offered | succeeded within 3 s |
+| --- | --- | --- |
+| a fixed limit of 1 s on the expected delay (on disks that charged per write, peak 30/s) | 2 and 10 times, 32 clients | 69% and 37% |
+| a limit that falls with the time left | 2 and 10 times, 32 and 2,000 clients | 24.8/s, 98% |
+
+The wrong guess was that retrying until the timeout is harmless: puts were admitted with too little time left, and their copies
+were written for nothing. The rows differ in the disk too. On disks that charge 200 ms for each write of any length, the second rule
+reached only 68% and 58% of a closed loop of 12, probably because a short queue makes smaller groups.
+
+Real processes with TLS, six servers, 4 MiB blocks, one run each on an 8-core VM at a load average near 100:
+
+| client's link (tbf) | file | sent | time |
+| --- | --- | --- | --- |
+| 10 Mbit/s, a queue of 50 ms | 48 MiB | 1.010 times | 41.1 s, 98% of the link |
+| 1 Gbit/s | 400 MiB | 1.003 times | 11.6 s, 29% of the link; the machine had no idle CPU |
+
+In virtual time, puts fill 1 Gbit/s, 10 Mbit/s and 320 kbit/s to within 5%.
+
+**Still weak.** A small put that one member refuses may be written by the other two. Cancelling a payload in mid-frame closes its
+connection. A forwarder that pauses after its reservation costs 1 s, against 20 ms for another member.
