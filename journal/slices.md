@@ -51,7 +51,10 @@ An aged slot shows 1.66 blocks. With 10 ms for a seek and 40 ms for 4 MiB, that 
 hard disks, `get` of two aged 128 MiB files took 0.54 to 0.66 s, and of two fresh ones 0.51 to 0.63 s: 95% over six alternating pairs,
 and 77% in the worst pair. The machine was heavily loaded.
 
-The first decoder made marking about 10% slower, in noisy runs. Validating a pointer without decoding it won that back.
+The first decoder made marking about 10% slower, in noisy runs. With pointers validated in place, the CPU time of the benchmarks, setup
+included, is 2.5 to 2.8 s against 3.0 to 3.6 s before for patched clones, and 3.1 to 3.6 s against 3.1 to 3.4 s for distinct files.
+`BenchmarkPublish`, the client's part of a whole-block publish, went from 123 to 183 allocations and from 2.3-2.7 to 2.5-3.1 s of CPU for 10,000,
+together with concurrent changes to the read and put paths.
 
 A profile of the `studio` client gives building and hashing the new blocks and nodes about 4% of its time at 4 MiB, and about 8% at 64 KiB. At
 4 MiB the rest is mostly the 28 MB that it reads for each publish: TLS 20%, copies 18%, the workload's own generator and comparison 14%, and CRC 11%.
@@ -72,4 +75,6 @@ Each of the model's 23 mutants, and one more, was made in the product's code, on
 | a slice keeps the digest or a wider MAC; a join spans a gap | `TestSmallPatchesAndAppendsMoveFewBytes`; `TestOverwrittenBytesCannotBeReadOrJoined` |
 
 The simulation caught a mark that skips a slice in its first seed, and a slice of another family in its second. It missed a rebase that keeps
-the old base's slices for four seeds, because retention still protected those blocks. Its oracle now checks each commit against its declared base.
+the old base's slices for four seeds. The oracle now checks each commit against its declared base, since retention can hide that mistake. That alone
+did not catch it: the workload must also rewrite blocks with equal content, so that a patch is stale without a conflict. With both, seed 4 fails,
+and the correct code passes seeds 1 to 20. A `faults run` of 10 s caught the mark that skips a slice; one of 60 s with 10 faults passed on the correct code.

@@ -235,6 +235,14 @@ func (c *commit) patchWithMerge() error {
 		offset, data := c.Random.Int64N(min(size, 3*blockSize)), drawData(c.Random)
 		edits[index] = edit{offset, data[:min(int64(len(data)), size-offset, blockSize/2)]}
 	}
+	if c.DrawBool(0.4) {
+		// The same content in other blocks makes concurrent patches stale, without a conflict.
+		edits = nil
+		for index := int64(0); index < 3 && index*blockSize < size; index++ {
+			data := base.content.readBlock(index)
+			edits = append(edits, edit{index * blockSize, data[:max(1, len(data)-c.Random.IntN(2))]})
+		}
+	}
 	c.expectEffect(func(files fileTable) error {
 		current, exists := files[path]
 		grownBase := fileContent{max(size, current.content.size), base.content.blocks}
