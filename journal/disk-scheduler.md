@@ -42,8 +42,27 @@ would take a third of the memory, but a ranged read also needs the row's digest.
 
 Scrubbing in segment order would check a new segment up to two intervals late. Each segment has a fixed phase instead, from its ID.
 
+## Results
+
+`studio` with 32 clients and files of 256 MiB, in virtual time, before clients reserved their puts. One run each, without errors.
+The command is `go test ./test/harddisk -v -run StudioStays -file-mib 256 -rate R -duration D -seed S`.
+
+| offered; duration; seed | publishes/s | publish p99, ms | read p99, ms | disks busy | transferring requested bytes |
+| --- | --- | --- | --- | --- | --- |
+| 9.3; 60 s; 1 | 8.6 | 2,148 | 410 | 86% | 58% |
+| 8.8; 65 s; 3 | 9.0 | 2,154 | 450 | 87% | 58% |
+| 9.3; 30 s; 2 | 9.4 | 1,571 | 277 | 90% | 60% |
+| 10; 40 s; 1 | 9.1 | 2,753 | **604** | 92% | 63% |
+| 9.3; 65 s; 3 | 9.6 | 2,841 | **617** | 92% | 61% |
+
+So 9 is the limit, with no margin. Seeks take 30% of the time, against 19% in the roofline.
+
 ## Misses
 
+- One early run with real processes at 9 publishes/s, on an overloaded 8-core VM, collapsed: each disk refused 126 puts a second and wrote twice
+  the useful bytes, and the client was killed, apparently for lack of memory. The scheduler alone does not stop a client from resending three copies.
+- Beside a farm that offered 40 publishes/s for 8 s, another user had no failure, but a publish p99 of 2,314 ms against 389 alone, and a read p99
+  of 269 against 89. The target is three times, at ten times the peak. Each of the user's requests can wait for two running ones.
 - A group with a block of 256 KiB or more still takes two seeks. Preallocated extents are unwritten, so their first write also goes through
   the journal, and writing zeros first costs 42 ms to save 10.
 - After the loss of one of six servers at 6.5 publishes/s, the five disks are 84% busy. Publish p99 rose from 1,042 to 2,626 ms and read p99
