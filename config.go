@@ -29,6 +29,9 @@ type Config struct {
 	Insecure     bool
 	Name, Role   string
 	CredentialID uint64
+
+	// source supplies the renewals of Certificate.
+	source *config.CertificateFile
 }
 
 // LoadConfig reads a user's TOML configuration file. An empty path selects the file that COWSTORE_CONFIG names.
@@ -43,14 +46,14 @@ func LoadConfig(path string) (Config, error) {
 	}
 	return Config{
 		Catalogs: file.Catalogs, ClusterID: file.ClusterID, CA: file.CA, Certificate: file.Certificate, Key: file.Key,
-		Insecure: file.Insecure, Name: file.Name, Role: file.Role, CredentialID: file.CredentialID,
+		Insecure: file.Insecure, Name: file.Name, Role: file.Role, CredentialID: file.CredentialID, source: file.Source,
 	}, nil
 }
 
 func (c Config) encode() config.Client {
 	return config.Client{Catalogs: c.Catalogs, Credentials: config.Credentials{
 		ClusterID: c.ClusterID, CA: c.CA, Certificate: c.Certificate, Key: c.Key,
-		Insecure: c.Insecure, Name: c.Name, Role: c.Role, CredentialID: c.CredentialID,
+		Insecure: c.Insecure, Name: c.Name, Role: c.Role, CredentialID: c.CredentialID, Source: c.source,
 	}}
 }
 

@@ -14,9 +14,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
-// certificateFile caches the certificate in a node's configuration file.
-type certificateFile struct {
-	path string
+// CertificateFile caches the certificate in a configuration file.
+type CertificateFile struct {
+	path, name, initialCertificate string
 
 	mutex        sync.Mutex
 	modifiedTime time.Time
@@ -24,7 +24,7 @@ type certificateFile struct {
 }
 
 // getCertificate rereads the file if it has changed. An invalid file leaves the previous certificate in use.
-func (f *certificateFile) getCertificate() *tls.Certificate {
+func (f *CertificateFile) getCertificate() *tls.Certificate {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	if info, err := os.Stat(f.path); err == nil && !info.ModTime().Equal(f.modifiedTime) {
@@ -36,11 +36,14 @@ func (f *certificateFile) getCertificate() *tls.Certificate {
 	return f.certificate
 }
 
-func (f *certificateFile) loadCertificate() error {
+func (f *CertificateFile) loadCertificate() error {
 	var credentials Credentials
 	if _, err := toml.DecodeFile(f.path, &credentials); err != nil {
 		// A syntax error can quote the private key.
 		return errors.New("the file is unreadable or is not valid TOML")
+	}
+	if credentials.Name != f.name {
+		return fmt.Errorf("the file has name=%q, expected %q", credentials.Name, f.name)
 	}
 	certificate, err := tls.X509KeyPair([]byte(credentials.Certificate), []byte(credentials.Key))
 	if err == nil {
@@ -49,30 +52,30 @@ func (f *certificateFile) loadCertificate() error {
 	return err
 }
 
-// GetCertificate returns the last valid certificate in the file that n was loaded from, or nil if there is none.
-func (n Node) GetCertificate() *tls.Certificate {
-	if n.certificateFile == nil {
-		return nil
+func (c *Credentials) watchFile(path string) {
+	if !c.Insecure {
+		c.Source = &CertificateFile{path: path, name: c.Name, initialCertificate: c.Certificate}
 	}
-	return n.certificateFile.getCertificate()
 }
 
-// ClientTLS is Credentials.ClientTLS, except that each handshake presents the result of GetCertificate.
-func (n Node) ClientTLS() (*tls.Config, error) { return n.enableReload(n.Credentials.ClientTLS()) }
+// GetCertificate returns the last valid certificate in the file that c.Certificate is from, or nil if there is none.
+func (c Credentials) GetCertificate() *tls.Certificate {
+	if c.Source == nil || c.Source.initialCertificate != c.Certificate {
+		return nil
+	}
+	return c.Source.getCertificate()
+}
 
-// ServerTLS is Credentials.ServerTLS, except that each handshake presents the result of GetCertificate.
-func (n Node) ServerTLS() (*tls.Config, error) { return n.enableReload(n.Credentials.ServerTLS()) }
-
-func (n Node) enableReload(configuration *tls.Config, err error) (*tls.Config, error) {
-	if err != nil || n.GetCertificate() == nil {
-		return configuration, err
+// enableReload makes each handshake present the result of GetCertificate.
+func (c Credentials) enableReload(configuration *tls.Config) {
+	if c.GetCertificate() == nil {
+		return
 	}
 	configuration.Certificates = nil
-	configuration.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return n.GetCertificate(), nil }
+	configuration.GetCertificate = func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return c.GetCertificate(), nil }
 	configuration.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return n.GetCertificate(), nil
+		return c.GetCertificate(), nil
 	}
-	return configuration, nil
 }
 
 // ReplaceCertificate rewrites a user's or a node's configuration file with the key pair that issue obtains.

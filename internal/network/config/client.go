@@ -22,6 +22,7 @@ type Client struct {
 func LoadClient(path string) (Client, error) {
 	var client Client
 	err := Load(path, &client)
+	client.watchFile(path)
 	return client, err
 }
 
@@ -60,6 +61,9 @@ type Credentials struct {
 	CA          string `toml:"ca,omitempty"`
 	Certificate string `toml:"certificate,omitempty"`
 	Key         string `toml:"key,omitempty" json:"-"`
+
+	// Source is nil unless the credentials were loaded from a file.
+	Source *CertificateFile `toml:"-" json:"-"`
 }
 
 // String omits Key, so that formatting a configuration leaks no secret.
@@ -87,5 +91,6 @@ func (c Credentials) buildTLS(build func(string, auth.KeyPair) (*tls.Config, err
 	if err != nil {
 		return nil, errcode.PermissionDenied.Errorf("credentials of %q: %w", c.Name, err)
 	}
+	c.enableReload(configuration)
 	return configuration, nil
 }

@@ -22,8 +22,6 @@ type Node struct {
 	// TokenKey signs lease tokens. All nodes of a cluster hold the same key, and no user does.
 	TokenKey Secret `toml:"token_key" json:"-"`
 	Client
-
-	certificateFile *certificateFile
 }
 
 // Validate implements Document.
@@ -45,9 +43,7 @@ func (n *Node) load(path string, document Document) (string, error) {
 	if err := Load(path, document); err != nil {
 		return "", err
 	}
-	if !n.Insecure {
-		n.certificateFile = &certificateFile{path: path}
-	}
+	n.watchFile(path)
 	n.ListenAddress = cmp.Or(n.ListenAddress, n.Address)
 	return filepath.Abs(filepath.Dir(path))
 }

@@ -15,13 +15,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 const (
 	// MaxServerConnections bounds the connections that one node accepts.
-	MaxServerConnections = 50_000
+	MaxServerConnections   = 50_000
+	maxReservedDescriptors = 8192
 	// requestMemoryLimit bounds the requests in progress, each counted as its size plus requestOverhead. Those with a
 	// payload have a separate limit, so that they delay no others.
 	requestMemoryLimit = 96 << 20
@@ -67,13 +69,18 @@ type Server struct {
 	refusalLog  rate.Sometimes
 }
 
+// computeConnectionLimit leaves descriptors to the node's files, because a store that cannot open one goes offline.
+func computeConnectionLimit(descriptorLimit int) int64 {
+	return int64(min(MaxServerConnections, descriptorLimit-min(descriptorLimit/2, maxReservedDescriptors)))
+}
+
 // NewServer returns a Server for the handlers in mux.
 func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 	options.TLS = prepareTLS(options.TLS)
 	return &Server{
 		mux:            mux,
 		options:        options,
-		connections:    semaphore.NewWeighted(MaxServerConnections),
+		connections:    semaphore.NewWeighted(computeConnectionLimit(rlimit.GetDescriptorLimit())),
 		requestMemory:  semaphore.NewWeighted(requestMemoryLimit),
 		payloadMemory:  semaphore.NewWeighted(requestMemoryLimit + options.QueuedBytes),
 		responseMemory: semaphore.NewWeighted(responseMemoryLimit + options.QueuedBytes),
