@@ -120,11 +120,12 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		TokenKey:  auth.LeaseTokenKey(node.TokenKey),
 		Authority: auth.KeyPair{Certificate: node.CA, Key: node.CAKey},
 
+		SetUnfitReplicas:     replica.SetUnfitReplicas,
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
 		HasQuarantinedState:  getQuarantine(node).hasState,
 	})
 	var mux rpc.Mux
-	nodecheck.RegisterHandler(&mux, sched.System, caller, node.GetCertificate)
+	nodecheck.RegisterHandler(&mux, sched.System, caller, node.GetCertificate, &server.NodeCheck.Clients)
 	registerProgramHandler(&mux, server.Database.GetLocalLevel)
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)

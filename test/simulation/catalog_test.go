@@ -148,9 +148,12 @@ func (c *catalogHost) startServices() {
 		Identity: rpc.Peer{Name: c.name, Role: rpc.RoleServer}, Caller: caller, TokenKey: auth.LeaseTokenKey(tokenKey),
 		Catalog:      catalogclient.New(process, caller, []string{c.name}, catalogTimeout),
 		PollInterval: c.pollInterval, MaxShardVersions: c.maxShardVersions, ReplicasPerStore: c.replicasPerStore,
+		SetUnfitReplicas: func(addresses []string) {
+			started.submitInput(func() { started.engine.SetUnfitReplicas(addresses) })
+		},
 		StateCheckInterval: stateCheckInterval,
 	})
-	c.startServer(process, server.Run, server.RegisterHandlers, started.registerHandlers)
+	c.startServer(process, server.Run, &server.NodeCheck.Clients, server.RegisterHandlers, started.registerHandlers)
 	process.Go(func() { panicOnError(server.StateCheck.WaitForDivergence(context.Background())) })
 }
 

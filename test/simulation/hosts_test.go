@@ -83,13 +83,16 @@ func (s *simulation) connectProcess(process *virtual.Process, role rpc.Role) (rp
 	return caller, catalogclient.New(process, caller, catalogAddresses, catalogTimeout)
 }
 
-func (s *simulation) startServer(process *virtual.Process, run func(context.Context), registrations ...func(*rpc.Mux)) {
+func (s *simulation) startServer(
+	process *virtual.Process, run func(context.Context), clients *nodecheck.ClientCounters,
+	registrations ...func(*rpc.Mux),
+) {
 	var mux rpc.Mux
 	rpc.Handle(&mux, protocol.GetNodeProgram, func(context.Context, *protocol.Empty) (*protocol.ProgramStatus, error) {
 		return &protocol.ProgramStatus{SupportedLevel: uint32(feature.SupportedLevel)}, nil
 	})
 	caller, _ := s.connectProcess(process, rpc.RoleServer)
-	nodecheck.RegisterHandler(&mux, process, caller, func() *tls.Certificate { return nil })
+	nodecheck.RegisterHandler(&mux, process, caller, func() *tls.Certificate { return nil }, clients)
 	for _, registerHandlers := range registrations {
 		registerHandlers(&mux)
 	}
@@ -155,7 +158,7 @@ func (b *blockServer) startServices() {
 	b.witness = witness.Open(witness.Options{
 		FS: b.disks[0], Directories: []string{storeDirectory}, Name: b.name, Random: process, Logger: logger,
 	})
-	b.startServer(process, server.Run, server.RegisterHandlers, b.registerWitnessHandlers)
+	b.startServer(process, server.Run, new(nodecheck.ClientCounters), server.RegisterHandlers, b.registerWitnessHandlers)
 	b.watchStores(server)
 }
 

@@ -27,6 +27,11 @@ func (r *Replica) ReadBarrier(ctx context.Context) error {
 	return r.awaitNode(ctx, errcode.NoQuorum, r.node.ReadAsLeader)
 }
 
+// SetUnfitReplicas is core.Engine.SetUnfitReplicas.
+func (r *Replica) SetUnfitReplicas(addresses []string) {
+	r.inputs.push(func() { r.node.SetUnfitReplicas(addresses) })
+}
+
 // RegisterHandlers registers the replicas' own methods and those that manage the membership.
 func (r *Replica) RegisterHandlers(mux *rpc.Mux) {
 	rpc.HandleWithPayload(mux, deliverEnvelope, r.handleEnvelope)

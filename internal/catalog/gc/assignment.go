@@ -30,7 +30,9 @@ func (r *registry) assignShards(unfinished []*protocol.ShardID, now, speculation
 	startTimes, attemptCount := map[uint32]time.Duration{}, 0
 	for _, worker := range r.workers {
 		if index := worker.shard.GetIndex(); worker.shard != nil && proto.Equal(worker.shard, shards[index]) {
-			startTimes[index] = max(startTimes[index], worker.startTime)
+			if latest, ok := startTimes[index]; !ok || worker.startTime > latest {
+				startTimes[index] = worker.startTime
+			}
 			attemptCount++
 		} else {
 			worker.shard = nil

@@ -17,7 +17,7 @@ const (
 
 // ReportStatus appends alerts about the nodes that status lists as up.
 func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
-	peers := listPeerAddresses(status.Nodes)
+	peers := s.listPeerAddresses(status.Nodes)
 	for _, node := range status.Nodes {
 		if !node.Up {
 			continue
@@ -36,6 +36,12 @@ func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 }
 
 func (r result) buildNetworkAlert(subject, leader string, peers []string) *protocol.Alert {
+	if r.failureCount < minFailureCount && r.response.GetIsUnreachableByClients() {
+		return &protocol.Alert{
+			Name: "node_link_failed", Message: subject + " resigned as the leader, because clients did not reach it",
+			Remedy: "check the routes and firewalls between it and the clients",
+		}
+	}
 	if r.failureCount < minFailureCount {
 		return nil
 	}

@@ -3,6 +3,7 @@ package nodecheck
 import (
 	"context"
 	"crypto/tls"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -14,12 +15,16 @@ import (
 // RegisterHandler adds a node's side of the check to mux. getCertificate returns nil without TLS.
 func RegisterHandler(
 	mux *rpc.Mux, scheduler sched.Scheduler, caller rpc.Caller, getCertificate func() *tls.Certificate,
+	clients *ClientCounters,
 ) {
 	rpc.HandleWithPayload(mux, protocol.CheckNode, func(
 		ctx context.Context, request *protocol.CheckNodeRequest, _ []byte,
 	) (*protocol.CheckNodeResponse, *buffer.Buffer, error) {
+		deadline := time.Duration(clients.faultDeadline.Load())
 		response := &protocol.CheckNodeResponse{
 			PeerErrors: pingPeers(ctx, scheduler, caller, request.PeerAddresses), WallTime: scheduler.WallTime().Unix(),
+			RequestCount: clients.requestCount.Load(), RedirectCount: clients.redirectCount.Load(),
+			IsUnreachableByClients: deadline != 0 && scheduler.Now() < deadline,
 		}
 		if certificate := getCertificate(); certificate != nil {
 			response.CertificateExpiry = certificate.Leaf.NotAfter.Unix()
@@ -38,7 +43,8 @@ func pingPeers(
 	results, group := make([]error, min(len(addresses), peerCount)), sched.NewGroup(scheduler, 0)
 	for index := range results {
 		group.Go(func() error {
-			_, results[index] = protocol.Ping.Call(ctx, caller, addresses[index], &protocol.Empty{})
+			_, _, results[index] = protocol.Ping.CallWithPayload(ctx, caller, addresses[index],
+				&protocol.Empty{}, [][]byte{padding})
 			return nil
 		})
 	}

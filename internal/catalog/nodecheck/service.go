@@ -3,6 +3,7 @@
 package nodecheck
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// A node is checked once in roundsPerPass rounds, and in every round while it fails.
+	// A block server that passes is checked once in roundsPerPass rounds, and any other node in every round.
 	defaultRoundInterval = 2 * time.Second
 	roundsPerPass        = 4
 	checkTimeout         = 4 * time.Second
@@ -24,6 +25,8 @@ const (
 	minFailureCount = 3
 	// A node pings peerCount block servers. Fewer than minPeerErrorCount errors may be a peer's fault.
 	peerCount, minPeerErrorCount = 3, 2
+
+	catalogRole = "catalog"
 )
 
 // padding exceeds a jumbo frame.
@@ -33,13 +36,18 @@ var padding = make([]byte, 10_000)
 type Options struct {
 	Scheduler sched.Scheduler
 	Caller    rpc.Caller
+	// Name is that of this catalog replica.
+	Name      string
 	ListNodes func() []*protocol.NodeStatus
+	// SetUnfitReplicas receives, after each round, the addresses of the catalog replicas that should not lead.
+	SetUnfitReplicas func(addresses []string)
 	// RoundInterval overrides the default of 2 s if it is longer.
 	RoundInterval time.Duration
 }
 
 // Service runs the checks on the catalog leader.
 type Service struct {
+	Clients ClientCounters
 	options Options
 
 	mutex sync.Mutex
@@ -53,47 +61,81 @@ type result struct {
 	err          error
 	clockSkew    time.Duration
 	failureCount int
+	// The counts are those since the previous check, if hasCounts.
+	newRequestCount, newRedirectCount uint64
+	hasCounts                         bool
+	// successTime is when the node last passed a check, or was first checked.
+	successTime time.Duration
 }
+
+// isSilent reports whether the check did not reach the node, or its response was lost.
+func (r result) isSilent() bool { return r.err != nil && r.failureCount > 0 }
 
 // NewService returns a Service, which checks nothing until RunLeader.
 func NewService(options Options) *Service {
 	options.RoundInterval = max(options.RoundInterval, defaultRoundInterval)
+	if options.SetUnfitReplicas == nil {
+		options.SetUnfitReplicas = func([]string) {}
+	}
 	return &Service{options: options, results: map[string]result{}}
 }
 
 // RunLeader checks the nodes that are up until ctx ends.
 func (s *Service) RunLeader(ctx context.Context) {
 	defer s.retainResults(nil)
+	defer s.options.SetUnfitReplicas(nil)
 	scheduler := s.options.Scheduler
+	var evidence linkEvidence
 	var nodes []*protocol.NodeStatus
 	nextTime := scheduler.Now() + s.options.RoundInterval
 	for round := 0; sched.Sleep(ctx, scheduler, max(nextTime-scheduler.Now(), 1)) == nil; round++ {
 		nextTime = scheduler.Now() + s.options.RoundInterval
 		if round%roundsPerPass == 0 {
-			nodes = slices.DeleteFunc(s.options.ListNodes(), func(node *protocol.NodeStatus) bool { return !node.Up })
+			nodes = s.options.ListNodes()
 			s.retainResults(nodes)
 		}
 		s.runRound(ctx, nodes, round)
+		if ctx.Err() == nil {
+			s.options.SetUnfitReplicas(s.listUnfitReplicas(nodes, &evidence))
+		}
 	}
 }
 
 func (s *Service) runRound(ctx context.Context, nodes []*protocol.NodeStatus, round int) {
-	peers, group := listPeerAddresses(nodes), sched.NewGroup(s.options.Scheduler, 0)
+	var servers []string
+	for _, node := range nodes {
+		if node.Role != catalogRole {
+			servers = append(servers, node.Address)
+		}
+	}
+	// The catalog replicas all ping the same servers. If most seem down, the leader's link may be the cause.
+	candidates := s.listPeerAddresses(nodes)
+	if len(candidates) > len(servers)/2 {
+		servers = candidates
+	}
+	group := sched.NewGroup(s.options.Scheduler, 0)
 	for index, node := range nodes {
-		if (index+round)%roundsPerPass == 0 || s.getResult(node.Address).failureCount > 0 {
-			group.Go(func() error {
-				s.checkNode(ctx, node.Address, choosePeers(peers, node.Address, index))
-				return nil
-			})
+		isDue := (index+round)%roundsPerPass == 0 || s.getResult(node.Address).failureCount > 0
+		if node.Up && node.Role == catalogRole {
+			s.startCheck(ctx, group, node.Address, choosePeers(servers, node.Address, 0))
+		} else if node.Up && isDue {
+			s.startCheck(ctx, group, node.Address, choosePeers(candidates, node.Address, index))
 		}
 	}
 	_ = group.Wait() // No check returns an error.
 }
 
+func (s *Service) startCheck(ctx context.Context, group *sched.Group, address string, peers []string) {
+	group.Go(func() error {
+		s.checkNode(ctx, address, peers)
+		return nil
+	})
+}
+
 // listPeerAddresses returns the block servers that every node should be able to call.
-func listPeerAddresses(nodes []*protocol.NodeStatus) (addresses []string) {
+func (s *Service) listPeerAddresses(nodes []*protocol.NodeStatus) (addresses []string) {
 	for _, node := range nodes {
-		if node.Role == "block-server" && node.Up && node.Current {
+		if node.Role != catalogRole && node.Up && !s.getResult(node.Address).isSilent() {
 			addresses = append(addresses, node.Address)
 		}
 	}
@@ -116,17 +158,22 @@ func (s *Service) checkNode(ctx context.Context, address string, peers []string)
 	defer cancel()
 	response, payload, err := protocol.CheckNode.CallWithPayload(ctx, s.options.Caller, address,
 		&protocol.CheckNodeRequest{PeerAddresses: peers}, [][]byte{padding})
-	latest := result{response: response, err: err}
+	latest := result{response: response, err: err, successTime: s.options.Scheduler.Now()}
 	if err == nil {
 		payload.Release()
 		latest.clockSkew = time.Unix(response.WallTime, 0).Sub(s.options.Scheduler.WallTime()).Round(time.Second)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	previous := s.results[address]
+	if latest.hasCounts = err == nil && previous.response != nil; latest.hasCounts {
+		latest.newRequestCount = response.RequestCount - min(response.RequestCount, previous.response.RequestCount)
+		latest.newRedirectCount = response.RedirectCount - min(response.RedirectCount, previous.response.RedirectCount)
+	}
 	// Any other error is an answer, such as that of a release without this method.
 	if errors.Is(err, errcode.NoResponse) || errors.Is(err, errcode.Unreachable) ||
 		errors.Is(err, rpc.ErrHandshakeRefused) || len(response.GetPeerErrors()) >= minPeerErrorCount {
-		latest.failureCount = s.results[address].failureCount + 1
+		latest.failureCount, latest.successTime = previous.failureCount+1, cmp.Or(previous.successTime, latest.successTime)
 	}
 	s.results[address] = latest
 }
@@ -136,7 +183,9 @@ func (s *Service) retainResults(nodes []*protocol.NodeStatus) {
 	defer s.mutex.Unlock()
 	retained := make(map[string]result, len(nodes))
 	for _, node := range nodes {
-		retained[node.Address] = s.results[node.Address]
+		if node.Up {
+			retained[node.Address] = s.results[node.Address]
+		}
 	}
 	s.results = retained
 }
@@ -147,7 +196,19 @@ func (s *Service) getResult(address string) result {
 	return s.results[address]
 }
 
-// IsFaulty reports whether the node at address keeps failing its checks.
-func (s *Service) IsFaulty(address string) bool {
-	return s.getResult(address).failureCount >= minFailureCount
+// ListFaultDurations returns, by address, how long each faulty node has failed its checks. It is empty if over a
+// quarter of the nodes are faulty, which suggests another cause, such as overload.
+func (s *Service) ListFaultDurations() map[string]time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	durations := map[string]time.Duration{}
+	for address, latest := range s.results {
+		if latest.failureCount >= minFailureCount {
+			durations[address] = s.options.Scheduler.Now() - latest.successTime
+		}
+	}
+	if len(durations) > len(s.results)/4 {
+		return nil
+	}
+	return durations
 }

@@ -62,7 +62,7 @@ func (n testNode) Call(
 		return rpc.Message{}, errcode.NoResponse
 	}
 	var mux rpc.Mux
-	RegisterHandler(&mux, destination, destination, destination.getCertificate)
+	RegisterHandler(&mux, destination, destination, destination.getCertificate, new(ClientCounters))
 	return mux.Dispatch(rpc.WithPeer(ctx, rpc.Peer{Role: rpc.RoleServer}), method.ID, body, nil)
 }
 
@@ -77,7 +77,9 @@ func TestAlertNamesTheNodeWithin30SecondsAndEndsWithItsFault(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				leader := testNode{sched.System, "leader", new(atomic.Pointer[nodeFault])}
 				leader.fault.Store(&fault)
-				service := NewService(Options{Scheduler: leader, Caller: leader, ListNodes: listTestNodes})
+				service := NewService(Options{
+					Scheduler: leader, Caller: leader, ListNodes: listTestNodes, SetUnfitReplicas: func([]string) {},
+				})
 				go service.RunLeader(t.Context())
 				alert := waitForAlerts(t, service, 1)[0]
 				require.Equal(t, alertName, alert.Name)

@@ -37,7 +37,8 @@ func newHarness(t testing.TB, serverCount, storesPerServer int) *harness {
 	RegisterCommands(machine)
 	h := &harness{t: t, Scheduler: sched.System}
 	h.Service = NewService(Options{
-		Scheduler: h, Database: state.NewDatabase(machine, state.NewLocalLog(machine)), Logger: logger,
+		ListFaultDurations: func() map[string]time.Duration { return nil },
+		Scheduler:          h, Database: state.NewDatabase(machine, state.NewLocalLog(machine)), Logger: logger,
 		GetSettings:           func(state.Reader) settings.Settings { return settings.Default() },
 		GetReleasedSweepState: func(state.Reader) frontier.SweepState { return frontier.SweepState{} },
 	})

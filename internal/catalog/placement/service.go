@@ -37,6 +37,8 @@ type Options struct {
 	GetSettings func(state.Reader) settings.Settings
 	// GetReleasedSweepState returns the sweep state of the newest released GC cycle.
 	GetReleasedSweepState func(state.Reader) frontier.SweepState
+	// ListFaultDurations returns, by address, how long a server that is up has been unable to work with the others.
+	ListFaultDurations func() map[string]time.Duration
 	// PollInterval is the period of the controller and of every block server's heartbeats. 0 derives it from the settings.
 	PollInterval time.Duration
 	// ReplicasPerStore is the mean number of partition replicas on a store. 0 selects policy.ReplicasPerStore.

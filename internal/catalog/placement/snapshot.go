@@ -16,8 +16,14 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 		Partitions: make([]policy.Partition, len(s.clusterMap.partitions)), ReplicasPerStore: s.options.ReplicasPerStore,
 		RepairDelay: s.settings.RepairDelay, MinFreeBytes: int64(s.settings.BlockSize), IsGrowing: now < s.growthDeadline,
 	}
+	faultDurations := s.options.ListFaultDurations()
 	for _, server := range s.clusterMap.servers {
 		liveness, downtime := s.detector.getLiveness(server, now)
+		faultDuration, isFaulty := faultDurations[server.row.Registration.Address]
+		if liveness == policy.Up && isFaulty && faultDuration >= cluster.RepairDelay {
+			liveness, downtime = policy.Down, faultDuration
+		}
+		isFaulty = isFaulty || s.detector.isUnreachable(server)
 		for _, store := range server.stores {
 			store.index = len(cluster.Stores)
 			cluster.Stores = append(cluster.Stores, &policy.Store{
@@ -25,7 +31,7 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 				Machine: server.row.Registration.Machine, Rack: server.row.Registration.Rack,
 				Liveness: liveness, Downtime: downtime, IsDraining: !isActive(server.row),
 				EarlierDowntime: server.outages.getDowntime(now - downtime),
-				IsUnreliable:    server.outages.isFlapping(now, cluster.RepairDelay) || s.detector.isUnreachable(server),
+				IsUnreliable:    server.outages.isFlapping(now, cluster.RepairDelay) || isFaulty,
 				UsedBytes:       store.usage.GetUsedBytes(), FreeBytes: store.usage.GetFreeBytes(),
 				PutLatency: time.Duration(store.usage.GetPutLatency()),
 			})

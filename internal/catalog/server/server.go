@@ -55,6 +55,8 @@ type Options struct {
 	LocalBackupDirectory string
 	// HasQuarantinedState is that of statecheck.Options.
 	HasQuarantinedState func() bool
+	// SetUnfitReplicas is that of nodecheck.Options. It is nil without replication.
+	SetUnfitReplicas func(addresses []string)
 	// The following options override the defaults of placement, garbage collection and state checks if nonzero.
 	StateCheckInterval    time.Duration
 	PollInterval          time.Duration
@@ -117,6 +119,7 @@ func New(options Options) *Server {
 	}
 	server.NodeCheck = nodecheck.NewService(nodecheck.Options{
 		Scheduler: scheduler, Caller: options.Caller, ListNodes: server.listNodes, RoundInterval: options.PollInterval,
+		Name: options.Identity.Name, SetUnfitReplicas: options.SetUnfitReplicas,
 	})
 	server.Placement = placement.NewService(placement.Options{
 		Caller:                options.Caller,
@@ -125,6 +128,7 @@ func New(options Options) *Server {
 		Logger:                logger,
 		GetSettings:           namespace.GetSettings,
 		GetReleasedSweepState: options.GetReleasedSweepState,
+		ListFaultDurations:    server.NodeCheck.ListFaultDurations,
 		ReplicasPerStore:      options.ReplicasPerStore,
 		PollInterval:          options.PollInterval,
 	})
@@ -211,6 +215,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
 	mux.Wrap(s.wrapHandler)
+	mux.Wrap(s.NodeCheck.Clients.WrapHandler)
 	// Last, because it wraps the administrative handlers.
 	s.Audit.RegisterHandlers(mux)
 }

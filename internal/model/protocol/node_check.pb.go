@@ -73,8 +73,13 @@ type CheckNodeResponse struct {
 	// Unix times in seconds. certificate_expiry is 0 without TLS.
 	WallTime          int64 `protobuf:"varint,2,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
 	CertificateExpiry int64 `protobuf:"varint,3,opt,name=certificate_expiry,json=certificateExpiry,proto3" json:"certificate_expiry,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Totals of a catalog replica's process: the requests of users, and those that it answered with "not leader".
+	RequestCount  uint64 `protobuf:"varint,4,opt,name=request_count,json=requestCount,proto3" json:"request_count,omitempty"`
+	RedirectCount uint64 `protobuf:"varint,5,opt,name=redirect_count,json=redirectCount,proto3" json:"redirect_count,omitempty"`
+	// The replica resigned because clients did not reach it, and none has since.
+	IsUnreachableByClients bool `protobuf:"varint,6,opt,name=is_unreachable_by_clients,json=isUnreachableByClients,proto3" json:"is_unreachable_by_clients,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CheckNodeResponse) Reset() {
@@ -128,18 +133,42 @@ func (x *CheckNodeResponse) GetCertificateExpiry() int64 {
 	return 0
 }
 
+func (x *CheckNodeResponse) GetRequestCount() uint64 {
+	if x != nil {
+		return x.RequestCount
+	}
+	return 0
+}
+
+func (x *CheckNodeResponse) GetRedirectCount() uint64 {
+	if x != nil {
+		return x.RedirectCount
+	}
+	return 0
+}
+
+func (x *CheckNodeResponse) GetIsUnreachableByClients() bool {
+	if x != nil {
+		return x.IsUnreachableByClients
+	}
+	return false
+}
+
 var File_internal_model_protocol_node_check_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\n" +
 	"(internal/model/protocol/node_check.proto\x12\bcowstore\"9\n" +
 	"\x10CheckNodeRequest\x12%\n" +
-	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\xec\x01\n" +
+	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\xf3\x02\n" +
 	"\x11CheckNodeResponse\x12L\n" +
 	"\vpeer_errors\x18\x01 \x03(\v2+.cowstore.CheckNodeResponse.PeerErrorsEntryR\n" +
 	"peerErrors\x12\x1b\n" +
 	"\twall_time\x18\x02 \x01(\x03R\bwallTime\x12-\n" +
-	"\x12certificate_expiry\x18\x03 \x01(\x03R\x11certificateExpiry\x1a=\n" +
+	"\x12certificate_expiry\x18\x03 \x01(\x03R\x11certificateExpiry\x12#\n" +
+	"\rrequest_count\x18\x04 \x01(\x04R\frequestCount\x12%\n" +
+	"\x0eredirect_count\x18\x05 \x01(\x04R\rredirectCount\x129\n" +
+	"\x19is_unreachable_by_clients\x18\x06 \x01(\bR\x16isUnreachableByClients\x1a=\n" +
 	"\x0fPeerErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"

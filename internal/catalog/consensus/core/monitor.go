@@ -39,6 +39,7 @@ type monitor struct {
 	transferDeadline time.Duration
 	nextTransferTime time.Duration
 	backoff          roundTripBackoff
+	unfitAddresses   []string
 }
 
 type peerHealth struct {

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
@@ -67,6 +68,14 @@ func (n *Engine) TransferLeadership() bool {
 	return n.transferToFastest(0)
 }
 
+// SetUnfitReplicas replaces the addresses to which leadership is not transferred. A leader among them transfers it.
+func (n *Engine) SetUnfitReplicas(addresses []string) {
+	n.monitor.unfitAddresses = addresses
+	if slices.Contains(addresses, n.config.Address) {
+		n.TransferLeadership()
+	}
+}
+
 func (n *Engine) transferToFastest(minFasterPeriodCount int) bool {
 	if !n.isLeader() {
 		return false
@@ -74,7 +83,7 @@ func (n *Engine) transferToFastest(minFasterPeriodCount int) bool {
 	var target *consensuspb.Member
 	var targetReport *consensuspb.Health
 	for _, member := range n.storage.membership.Members {
-		if n.isSelf(member) {
+		if n.isSelf(member) || slices.Contains(n.monitor.unfitAddresses, member.Address) {
 			continue
 		}
 		health := n.getPeer(member.Address).health

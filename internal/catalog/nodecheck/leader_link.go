@@ -1,0 +1,100 @@
+package nodecheck
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// The leader resigns after minSuspectRoundCount rounds with evidence against its link.
+	minSuspectRoundCount = 2
+	// Each redirect leads to a request to the leader, so maxRedirectsPerRequest means that clients do not reach it.
+	maxRedirectsPerRequest = 10
+	// clientFaultTimeout bounds the effect of that evidence, because no client may call a follower to refute it.
+	clientFaultTimeout = 10 * time.Minute
+)
+
+// ClientCounters count the requests of users to one node.
+type ClientCounters struct {
+	requestCount, redirectCount atomic.Uint64
+	// faultDeadline is the scheduler time until which clients are presumed not to reach the node, or 0.
+	faultDeadline atomic.Int64
+}
+
+// WrapHandler is an argument of rpc.Mux.Wrap.
+func (c *ClientCounters) WrapHandler(_ *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+		if rpc.GetPeer(ctx).Role == rpc.RoleServer {
+			return next(ctx, body, payload)
+		}
+		c.requestCount.Add(1)
+		c.faultDeadline.Store(0)
+		response, err := next(ctx, body, payload)
+		if errors.Is(err, errcode.NotLeader) {
+			c.redirectCount.Add(1)
+		}
+		return response, err
+	}
+}
+
+// linkEvidence counts the rounds of one term in which block servers, and clients, seemed cut off from the leader.
+type linkEvidence struct{ serverRoundCount, clientRoundCount int }
+
+// listUnfitReplicas returns the addresses of the catalog replicas that should not lead, after one more round.
+func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *linkEvidence) (addresses []string) {
+	var ownAddress string
+	var followers []result
+	for _, node := range nodes {
+		if latest := s.getResult(node.Address); node.Role == catalogRole && node.Name == s.options.Name {
+			ownAddress = node.Address
+		} else if node.Role == catalogRole && node.Up {
+			if followers = append(followers, latest); len(latest.response.GetPeerErrors()) >= minPeerErrorCount ||
+				latest.response.GetIsUnreachableByClients() {
+				addresses = append(addresses, node.Address)
+			}
+		}
+	}
+	evidence.addRound(s.getResult(ownAddress), followers)
+	if evidence.clientRoundCount >= minSuspectRoundCount {
+		evidence.clientRoundCount = 0
+		s.Clients.faultDeadline.Store(int64(s.options.Scheduler.Now() + clientFaultTimeout))
+		return append(addresses, ownAddress)
+	}
+	if evidence.serverRoundCount >= minSuspectRoundCount {
+		return append(addresses, ownAddress)
+	}
+	// The leader's link works, so a lost check is the follower's fault.
+	for _, node := range nodes {
+		if node.Role == catalogRole && node.Address != ownAddress && s.getResult(node.Address).failureCount > 0 {
+			addresses = append(addresses, node.Address)
+		}
+	}
+	return addresses
+}
+
+// addRound compares replicas that have pinged the same block servers.
+func (e *linkEvidence) addRound(own result, followers []result) {
+	var redirectCount uint64
+	isRefuted := true
+	for _, follower := range followers {
+		redirectCount += follower.newRedirectCount
+		reachesServers := follower.err == nil && follower.failureCount == 0
+		// The follower is up, so small messages reach it.
+		losesLargeMessages := follower.isSilent()
+		isRefuted = isRefuted && !reachesServers && !losesLargeMessages
+	}
+	if e.serverRoundCount++; isRefuted || len(own.response.GetPeerErrors()) < minPeerErrorCount {
+		e.serverRoundCount = 0
+	}
+	if own.hasCounts && redirectCount > maxRedirectsPerRequest*own.newRequestCount {
+		e.clientRoundCount++
+	} else if !own.hasCounts || own.newRequestCount > 0 {
+		e.clientRoundCount = 0
+	}
+}

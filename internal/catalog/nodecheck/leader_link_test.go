@@ -1,0 +1,43 @@
+package nodecheck
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func TestLeaderResignsOnlyIfAFollowerHasABetterLink(t *testing.T) {
+	isolated := result{
+		failureCount: 1, response: &protocol.CheckNodeResponse{PeerErrors: map[string]string{"a": "lost", "b": "lost"}},
+	}
+	silent, idle := result{failureCount: 1, err: errcode.NoResponse}, result{hasCounts: true}
+	redirecting := result{newRedirectCount: 5}
+	for name, test := range map[string]struct {
+		leader, follower result
+		expected         string
+	}{
+		"leader cut off from servers":   {isolated, idle, "leader"},
+		"leader loses large messages":   {isolated, silent, "leader"},
+		"leader cut off from clients":   {idle, redirecting, "leader"},
+		"servers are down":              {isolated, isolated, "follower"},
+		"follower loses large messages": {idle, silent, "follower"},
+		"follower lacks the method":     {isolated, result{err: errcode.UnsupportedVersion}, ""},
+		"clients follow redirects":      {result{hasCounts: true, newRequestCount: 4}, redirecting, ""},
+	} {
+		service := NewService(Options{Scheduler: sched.System, Name: "leader"})
+		service.results = map[string]result{"leader": test.leader, "follower": test.follower}
+		var nodes []*protocol.NodeStatus
+		for address := range service.results {
+			nodes = append(nodes, &protocol.NodeStatus{Name: address, Address: address, Role: catalogRole, Up: true})
+		}
+		var evidence linkEvidence
+		require.NotContains(t, service.listUnfitReplicas(nodes, &evidence), "leader", name)
+		require.Equal(t, test.expected, strings.Join(slices.Compact(service.listUnfitReplicas(nodes, &evidence)), ","), name)
+	}
+}
