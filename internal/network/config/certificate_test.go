@@ -2,12 +2,14 @@ package config
 
 import (
 	"cmp"
+	"crypto/tls"
 	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -46,4 +48,36 @@ func TestRenewalKeepsAWorkingConfiguration(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, 0o640, info.Mode())
 	require.EqualValues(t, ownerID, info.Sys().(*syscall.Stat_t).Uid)
+}
+
+func TestClientPresentsTheRenewedCertificateOfItsOwnNameOnly(t *testing.T) {
+	authority, err := auth.NewAuthority("test")
+	require.NoError(t, err)
+	path, modifiedTime := filepath.Join(t.TempDir(), "alice.toml"), time.Now()
+	saveCertificate := func(name string) [][]byte {
+		issued, err := auth.IssueCertificate(authority, rpc.Peer{Name: name})
+		require.NoError(t, err)
+		require.NoError(t, Update(path, Client{FormatVersion, []string{"127.0.0.1:1"}, Credentials{
+			ClusterID: "test", Name: name, Role: "user", CA: authority.Certificate,
+			Certificate: issued.Certificate, Key: issued.Key,
+		}}))
+		modifiedTime = modifiedTime.Add(time.Minute)
+		require.NoError(t, os.Chtimes(path, modifiedTime, modifiedTime))
+		parsed, err := tls.X509KeyPair([]byte(issued.Certificate), []byte(issued.Key))
+		require.NoError(t, err)
+		return parsed.Certificate
+	}
+	require.NoError(t, os.WriteFile(path, nil, 0o600))
+	saveCertificate("alice")
+	client, err := LoadClient(path)
+	require.NoError(t, err)
+	configuration, err := client.ClientTLS()
+	require.NoError(t, err)
+	expected := saveCertificate("alice")
+	for range 2 {
+		presented, err := configuration.GetClientCertificate(nil)
+		require.NoError(t, err)
+		require.Equal(t, expected, presented.Certificate)
+		saveCertificate("bob")
+	}
 }
