@@ -49,7 +49,8 @@ func prefetchRenewal(reader state.Reader, command *catalogpb.RenewLease) {
 	loadLease(reader, block.LeaseID(request.Lease))
 	heldPins := pins.Get(reader, state.NewKey(request.Lease)).GetVersions()
 	requestedPins := sortPins(request)
-	for _, version := range slices.Concat(subtractSorted(heldPins, requestedPins), subtractSorted(requestedPins, heldPins)) {
+	releasedPins := subtractSorted(heldPins, requestedPins)
+	for _, version := range slices.Concat(releasedPins, subtractSorted(requestedPins, heldPins)) {
 		versions.Has(reader, state.NewKey(version))
 	}
 }

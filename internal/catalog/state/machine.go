@@ -140,7 +140,8 @@ func (m *Machine) Close() error {
 // each. An empty command does nothing. A nil metadata keeps the stored one.
 func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
 	var results []any
-	m.applyBatch(firstIndex+uint64(len(commands))-1, metadata, func() { results = m.executeCommands(firstIndex, commands) })
+	lastIndex := firstIndex + uint64(len(commands)) - 1
+	m.applyBatch(lastIndex, metadata, func() { results = m.executeCommands(firstIndex, commands) })
 	return results
 }
 
