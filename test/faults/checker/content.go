@@ -33,6 +33,9 @@ func (b *blockContent) getWrites() synthetic.Content {
 
 // applyChange returns the content after change, and the indexes of the blocks that it wrote or truncated.
 func (c *content) applyChange(change *history.Change) (result *content, changedBlocks []int64) {
+	if change.Splice != nil {
+		return c.applySplice(change.Splice)
+	}
 	result = &content{blockSize: c.blockSize, size: c.size, blocks: map[int64]*blockContent{}}
 	maps.Copy(result.blocks, c.blocks)
 	if change.TruncatedSize > 0 {
@@ -50,6 +53,15 @@ func (c *content) applyChange(change *history.Change) (result *content, changedB
 		}
 	}
 	return result, changedBlocks
+}
+
+func (c *content) applySplice(splice *history.Splice) (result *content, changedBlocks []int64) {
+	var writes synthetic.Content
+	for _, block := range c.blocks {
+		writes = append(writes, block.writes...)
+	}
+	empty := &content{blockSize: c.blockSize, size: c.size + splice.Inserted.Length - splice.RemovedLength}
+	return empty.applyChange(&history.Change{Writes: writes.Splice(splice.Inserted, splice.RemovedLength)})
 }
 
 func (c *content) truncateBlocks(size int64) (changedBlocks []int64) {

@@ -114,9 +114,17 @@ type Change struct {
 	AllowsGrowth bool
 	// Base is the version, of any file, from which the writer started. It is 0 for a file created from nothing.
 	Base Version
+	// Splice, if not nil, means that the writer saved the whole file again, with that edit.
+	Splice *Splice `json:",omitempty"`
 	// TruncatedSize, if positive, is the size that is set before Writes apply.
 	TruncatedSize int64
 	Writes        synthetic.Content
 	// Version is the version that a successful commit wrote or removed.
 	Version Version
+}
+
+// Splice replaces RemovedLength bytes at Inserted.Offset with Inserted. The bytes after them move.
+type Splice struct {
+	Inserted      synthetic.Write
+	RemovedLength int64
 }

@@ -60,7 +60,11 @@ func dialLibraryClient(t *testing.T, configPath string) libraryClient {
 
 func (c libraryClient) writeFile(path string, content []byte) result {
 	_, err := c.client.Update(c.ctx, func(transaction *cowstore.Transaction) error {
-		file, err := transaction.Create(c.ctx, path, cowstore.Force())
+		openFile := transaction.Create
+		if len(content)%2 == 0 {
+			openFile = transaction.Replace
+		}
+		file, err := openFile(c.ctx, path, cowstore.Force())
 		if err == nil {
 			_, err = file.WriteAt(content, 0)
 		}

@@ -42,13 +42,17 @@ type call struct {
 }
 
 // generateContent returns writeID followed by 2 to 24 blocks that depend on it.
-// The largest files are uploaded in several batches.
+// The largest files are uploaded in several batches. The contents of two writes in three end with the same bytes at
+// different offsets, so a save shares them with the version that it replaces.
 func generateContent(writeID uint64) []byte {
 	var seed [32]byte
 	binary.BigEndian.PutUint64(seed[:], writeID)
 	source := rand.NewChaCha8(seed)
 	content := make([]byte, 2*clustertest.BlockSize+source.Uint64()%(22*clustertest.BlockSize))
 	_, _ = source.Read(content) // It never fails.
+	if writeID%3 > 0 {
+		_, _ = rand.NewChaCha8([32]byte{}).Read(content[source.Uint64()%(2*clustertest.BlockSize):])
+	}
 	binary.BigEndian.PutUint64(content, writeID)
 	return content
 }

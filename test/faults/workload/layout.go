@@ -3,6 +3,7 @@ package workload
 import (
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/internal/cli/synthetic"
@@ -16,6 +17,10 @@ const (
 	maxPatchRanges  = 6
 	// One patch in 8 also writes up to maxTinyRanges single bytes.
 	maxTinyRanges = 64
+	// One in splicePeriod edits that may move bytes does, if the file has at most maxSplicedBlocks.
+	splicePeriod     = 4
+	maxSplicedBlocks = 2 * regionCount * blocksPerRegion
+	maxReadsPerBlock = 4
 )
 
 // regionStrides are the distances in blocks between the regions of a new file. They give trees of 1, 2 and 3 levels.
@@ -67,8 +72,35 @@ func (l layout) drawPatch(random *rand.Rand, size int64) synthetic.Content {
 	return patch
 }
 
-// drawEdit fills in a patch or, rarely, an append or a truncation. With AllowsGrowth, half are appends.
+// drawSplice fills in a splice, and reports whether it has.
+func (l layout) drawSplice(random *rand.Rand, change *history.Change, size int64) bool {
+	if change.Mode == history.ModeMerge || size > maxSplicedBlocks*l.blockSize || random.IntN(splicePeriod) > 0 {
+		return false
+	}
+	offset := l.drawOffset(random, size)
+	change.Splice = &history.Splice{
+		Inserted:      newWrite(random, offset, 1+random.Int64N(l.blockSize/4)),
+		RemovedLength: min(random.Int64N(l.blockSize/4), size-offset),
+	}
+	return true
+}
+
+// drawReadBounds returns the ascending offsets, from 0 to blockSize, that divide a block among ranged reads. Half of
+// the blocks are read whole.
+func (l layout) drawReadBounds(random *rand.Rand) []int64 {
+	bounds := []int64{0, l.blockSize}
+	for range random.IntN(2*(maxReadsPerBlock-1)) - (maxReadsPerBlock - 2) {
+		bounds = append(bounds, random.Int64N(l.blockSize))
+	}
+	slices.Sort(bounds)
+	return bounds
+}
+
+// drawEdit fills in a patch or, rarely, a splice, an append or a truncation. With AllowsGrowth, half are appends.
 func (l layout) drawEdit(random *rand.Rand, change *history.Change, size int64) {
+	if l.drawSplice(random, change, size) {
+		return
+	}
 	length := 1 + random.Int64N(blocksPerRegion*l.blockSize)
 	switch choice := random.IntN(20); {
 	case choice == 0:

@@ -157,7 +157,7 @@ func (t *transaction) cloneFile(source, file history.File, isPatched bool) error
 		return err
 	}
 	change := history.Change{File: file, Mode: history.ModeCreate, Base: history.Version(base.Version)}
-	if isPatched {
+	if isPatched && !t.client.layout.drawSplice(t.random, &change, base.Size) {
 		change.Writes = t.client.layout.drawPatch(t.random, base.Size)
 	}
 	return t.applyChange(output, change)

@@ -41,23 +41,27 @@ func (r *reader) beginEvent(kind history.Kind) history.Event {
 	return event
 }
 
-func (r *reader) readBlock(blockIndex int64) (int64, error) {
+// readBlock reads the ranges between bounds in descending order, so that no read-ahead joins them.
+func (r *reader) readBlock(blockIndex int64, bounds []int64) (_ int64, err error) {
 	blockSize := r.client.layout.blockSize
 	data := buffer.Get(int(blockSize))
 	defer data.Release()
 	event := r.beginEvent(history.KindRead)
-	count, err := r.ReadAt(data.Bytes, blockIndex*blockSize)
-	if errors.Is(err, io.EOF) {
-		err = nil
+	for index := len(bounds) - 2; index >= 0 && err == nil; index-- {
+		var count int
+		count, err = r.ReadAt(data.Bytes[bounds[index]:bounds[index+1]], blockIndex*blockSize+bounds[index])
+		if event.Size += int64(count); errors.Is(err, io.EOF) {
+			err = nil
+		}
 	}
-	event.BlockIndex, event.Size, event.Checksum = blockIndex, int64(count), history.ComputeChecksum(data.Bytes[:count])
+	event.BlockIndex, event.Checksum = blockIndex, history.ComputeChecksum(data.Bytes[:event.Size])
 	r.client.finishEvent(event, err)
 	return event.Size, err
 }
 
 func (r *reader) readRandomBlock(worker *load.Worker) (int64, error) {
 	layout := r.client.layout
-	return r.readBlock(layout.drawOffset(worker.Random, r.Size()) / layout.blockSize)
+	return r.readBlock(layout.drawOffset(worker.Random, r.Size())/layout.blockSize, layout.drawReadBounds(worker.Random))
 }
 
 // readPopularBlock is one read of a render.
@@ -168,7 +172,7 @@ func (r *reader) readDataBlocks() (blockIndexes []int64, err error) {
 	blockSize := r.client.layout.blockSize
 	for _, extent := range extents {
 		for index := extent.Offset / blockSize; index*blockSize < extent.Offset+extent.Length; index++ {
-			if _, err := r.readBlock(index); err != nil {
+			if _, err := r.readBlock(index, []int64{0, blockSize}); err != nil {
 				return nil, err
 			}
 			blockIndexes = append(blockIndexes, index)

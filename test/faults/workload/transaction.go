@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -111,6 +112,9 @@ func (t *transaction) deriveFile(
 
 func (t *transaction) applyChange(output *cowstore.File, change history.Change) error {
 	t.changes, t.outputs = append(t.changes, change), append(t.outputs, output)
+	if change.Splice != nil {
+		return saveWithSplice(output, change.Splice)
+	}
 	if change.TruncatedSize > 0 {
 		if err := output.Truncate(change.TruncatedSize); err != nil {
 			return err
@@ -123,4 +127,18 @@ func (t *transaction) applyChange(output *cowstore.File, change history.Change) 
 		}
 	}
 	return nil
+}
+
+// saveWithSplice reads output, truncates it and writes it whole, as an application does.
+func saveWithSplice(output *cowstore.File, splice *history.Splice) error {
+	base, inserted, offset := make([]byte, output.Size()), make([]byte, splice.Inserted.Length), splice.Inserted.Offset
+	splice.Inserted.Fill(inserted, offset)
+	if _, err := output.ReadAt(base, 0); err != nil {
+		return err
+	}
+	if err := output.Truncate(0); err != nil {
+		return err
+	}
+	_, err := output.WriteAt(slices.Concat(base[:offset], inserted, base[offset+splice.RemovedLength:]), 0)
+	return err
 }
