@@ -2,6 +2,7 @@ package cowstore
 
 import (
 	"context"
+	"os"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
@@ -48,8 +49,9 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 		queueTimeout = sched.NoTimeout
 	}
 	c := &Client{options: parsed, limiter: admission.NewLimiter(parsed.scheduler, queueTimeout)}
-	caller := parsed.caller
+	caller, host := parsed.caller, "simulated"
 	if caller == nil {
+		host, _ = os.Hostname() // It is only displayed.
 		if c.connection, err = connection.Open(config.encode(), parsed.timeout); err != nil {
 			return nil, err
 		}
@@ -68,7 +70,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	c.content.IsResumable = parsed.isResumable
 	c.session = session.New(session.Options{
 		Scheduler: parsed.scheduler, Catalog: c.catalog, Logger: parsed.logger, Timeout: parsed.timeout,
-		SetWritable: c.blocks.SetWritable,
+		SetWritable: c.blocks.SetWritable, Host: host,
 	})
 	return c, nil
 }

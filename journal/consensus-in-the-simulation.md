@@ -71,5 +71,11 @@ On a 32-core VM, 468 of seeds 101 to 580 passed at about 14 core-seconds each. E
   that entry, so the directory was in the trash again with its first deletion time. The oracle kept the retention that the lost
   restore had begun. It now undoes that with the entry.
 - **Seeds 195 and 248 ran for over 120 s.** In 195, clients repeated a put 18,000 times.
-- **Seed 305 had no leader an hour after the last fault was due to end,** and passed three times with the same binary on another machine. Two of
-  those logs differ in the order of a sweep's events, so the simulation is not fully deterministic.
+- **Seed 305 had no leader an hour after the last fault was due to end,** and passed with the same binary on another machine.
+  - Wrong guesses: map order (it only reorders the oracle's event lines; the traces were equal), `GOMAXPROCS`, and FMA in `math.Pow`.
+    Of 9 seeds with catalog faults, 3 differed between the machines, and 9 runs of one seed on one machine were equal.
+  - The cause was `os.Hostname` in `OpenLease`. The name's length changes the size of the Raft log. With the other machine's name in a
+    UTS namespace, the seed failed in the same way. Sessions now take the name as an option.
+  - The failure was the simulated operator's. A machine was replaced while it was no member, and the spare then became one of two
+    voters. When the original returned, half of the voters had an old disk, so the catalog rightly waited for `trust-disk`. The fault had
+    judged only at its start whether that might be needed. It now judges again when the original returns.

@@ -185,6 +185,7 @@ func (f *fault) replaceCatalogMachine() bool {
 		target.killProcess()
 		target.startProcess()
 	}
-	f.isDamagingCatalog, target.isReserved = false, false
+	// A target that was no member may have become one of two voters.
+	f.isDamagingCatalog, f.mayNeedOverride, target.isReserved = false, !f.isMinority(victims), false
 	return true
 }

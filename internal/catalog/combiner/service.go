@@ -107,6 +107,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 		delegator: &delegator{options: &s.options, suspensionEnds: map[string]time.Duration{}},
 		session: session.New(session.Options{
 			Scheduler: options.Scheduler, Catalog: options.CatalogClient, Logger: options.Logger, Timeout: requestTimeout,
+			Host:        options.Identity.Name,
 			SetWritable: worker.blocks.SetWritable,
 		}),
 	}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -98,8 +97,7 @@ func (s *Session) refreshLeases(ctx context.Context, hasNewWork bool) error {
 
 func (s *Session) openLease(ctx context.Context) (*lease, error) {
 	sentAt := readClocks(s.options.Scheduler)
-	host, _ := os.Hostname() // It is only displayed.
-	grant, err := catalogclient.Call(ctx, s.options.Catalog, protocol.OpenLease, &protocol.ClientInfo{Host: host})
+	grant, err := catalogclient.Call(ctx, s.options.Catalog, protocol.OpenLease, &protocol.ClientInfo{Host: s.options.Host})
 	if err != nil {
 		return nil, fmt.Errorf("open lease: %w", err)
 	}

@@ -35,6 +35,8 @@ type Options struct {
 	Scheduler sched.Scheduler
 	Catalog   *catalogclient.Client
 	Logger    *slog.Logger
+	// Host is displayed in the lists of leases and locks.
+	Host string
 	// Timeout bounds the wait for a lease that another goroutine is opening or renewing.
 	Timeout time.Duration
 	// SetWritable receives the writable partitions of every lease grant.
