@@ -47,18 +47,29 @@ func (s *Server) evictStalledClients(ctx context.Context) {
 type responseReservation struct {
 	connectionMemory, serverMemory *semaphore.Weighted
 	connectionBytes, serverBytes   int64
+	stopEarlyRelease               func() bool
 }
 
 func (r *responseReservation) ReserveMemory(ctx context.Context, size int) (err error) {
 	r.connectionBytes, err = acquireBytes(ctx, r.connectionMemory, min(size, connectionResponseLimit))
 	if err == nil {
+		// A cancelled read from a disk that hangs must not block the connection's reads from other disks.
+		heldBytes := r.connectionBytes
+		r.stopEarlyRelease = context.AfterFunc(ctx, func() { r.connectionMemory.Release(heldBytes) })
 		r.serverBytes, err = acquireBytes(ctx, r.serverMemory, size)
 	}
 	return err
 }
 
+// holdUntilSent is called when the handler returns, before its context ends.
+func (r *responseReservation) holdUntilSent() {
+	if r.stopEarlyRelease != nil && !r.stopEarlyRelease() {
+		r.connectionBytes = 0
+	}
+}
+
 func (r *responseReservation) release() {
-	if r.connectionBytes > 0 {
+	if r.connectionBytes+r.serverBytes > 0 {
 		r.connectionMemory.Release(r.connectionBytes)
 		r.serverMemory.Release(r.serverBytes)
 	}

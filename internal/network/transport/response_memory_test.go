@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -81,4 +82,17 @@ func TestStalledClientStaysConnectedWhileMemoryIsFree(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, result.failure)
 	}
+}
+
+func TestCancelledHandlerFreesConnectionMemoryOnce(t *testing.T) {
+	connectionMemory, serverMemory := semaphore.NewWeighted(10), semaphore.NewWeighted(10)
+	reservation := responseReservation{connectionMemory: connectionMemory, serverMemory: serverMemory}
+	ctx, cancel := context.WithCancel(t.Context())
+	require.NoError(t, reservation.ReserveMemory(ctx, 10))
+	cancel()
+	require.NoError(t, connectionMemory.Acquire(t.Context(), 10))
+	reservation.holdUntilSent()
+	reservation.release()
+	require.False(t, connectionMemory.TryAcquire(1))
+	require.True(t, serverMemory.TryAcquire(10))
 }

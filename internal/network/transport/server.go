@@ -197,6 +197,7 @@ func (s *Server) receiveRequest(
 		}
 		defer responder.finishResponse()
 		message, failure := s.dispatch(rpc.WithResponder(requestContext, responder), header, request)
+		responder.holdUntilSent()
 		finish()
 		responder.requestPayload.Release()
 		if responder.file == nil {
