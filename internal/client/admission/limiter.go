@@ -47,6 +47,8 @@ type Limiter struct {
 	fastCount   int
 	// progressedAt is when an operation was last admitted or ended.
 	progressedAt time.Duration
+	// newestFirstUntil reverses the queue while operations time out from overload. In FIFO order all would be late.
+	newestFirstUntil time.Duration
 	// waiting and reserved list *Permit values, oldest first.
 	waiting, reserved list.List
 }
@@ -68,7 +70,7 @@ type Permit struct {
 
 // NewLimiter returns an idle Limiter. timeout bounds the wait in its queue. With sched.NoTimeout it refuses nothing.
 func NewLimiter(scheduler sched.Scheduler, timeout time.Duration) *Limiter {
-	return &Limiter{scheduler: scheduler, timeout: timeout, limit: math.MaxInt32}
+	return &Limiter{scheduler: scheduler, timeout: timeout, limit: math.MaxInt32, newestFirstUntil: math.MinInt64}
 }
 
 // Acquire waits for a Permit. It fails with ctx's error or with errcode.Overloaded.
@@ -98,6 +100,7 @@ func (p *Permit) Finish(targetLatency time.Duration, err error) {
 		switch latency := now - p.startedAt; {
 		case errcode.Classify(err) == errcode.Overloaded:
 			l.lowerLimit(true)
+			l.newestFirstUntil = now + l.timeout
 		case errcode.IsTransient(err):
 			// A timeout indicates an outage, which the waiting operations should report by their own errors.
 		case latency > targetLatency:
@@ -151,6 +154,7 @@ func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, e
 // checkWaiter returns the error that ends a wait which has lasted queueDelay, or nil.
 func (l *Limiter) checkWaiter(ctx context.Context, queueDelay time.Duration) error {
 	if ctx.Err() == nil && l.timeout != sched.NoTimeout && queueDelay >= l.timeout {
+		l.newestFirstUntil = l.scheduler.Now() + l.timeout
 		return l.newOverloadError(l.timeout)
 	}
 	return ctx.Err()
@@ -170,6 +174,9 @@ func (l *Limiter) updateState(change func(now time.Duration)) {
 	}
 	for l.waiting.Len() > 0 && l.activeCount < l.limit {
 		next := getOldest(&l.waiting)
+		if now < l.newestFirstUntil {
+			next = l.waiting.Back().Value.(*Permit)
+		}
 		l.removePermit(next)
 		l.activatePermit(next, now)
 		close(next.granted)

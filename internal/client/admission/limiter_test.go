@@ -170,3 +170,20 @@ func TestTimeoutsAndRefusalsDoNotRaiseTheLimit(t *testing.T) {
 		})
 	}
 }
+
+func TestNewestOperationsStartFirstWhileOthersTimeOut(t *testing.T) {
+	runServer(t, stallTimeout/2, func(t *testing.T, s *server) {
+		var operations sync.WaitGroup
+		var promptCount atomic.Int64
+		for range 1000 {
+			time.Sleep(serviceTime / 2)
+			operations.Go(func() {
+				if startedAt := time.Now(); s.runOperation(t.Context()) == nil && time.Since(startedAt) < s.timeout/2 {
+					promptCount.Add(1)
+				}
+			})
+		}
+		operations.Wait()
+		require.Greater(t, promptCount.Load(), int64(350))
+	})
+}

@@ -16,7 +16,7 @@ const (
 	// trips would cost more than the two extra copies (journal/put-protocol.md).
 	largeBatchSize = 512 << 10
 	// A put accepts maxDiskDelay, or proportionally less with under fullDelayTimeout left. A transaction's puts after the
-	// first, up to maxPriorityBytes, accept twice that, so an overloaded cluster completes the publishes that it has begun.
+	// first, up to maxPriorityBytes, accept twice that, so an overloaded cluster completes the publishes in progress.
 	maxDiskDelay     = time.Second
 	fullDelayTimeout = 4 * time.Second
 	maxPriorityBytes = 64 << 20
