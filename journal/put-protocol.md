@@ -35,7 +35,31 @@ Real processes with TLS, six servers, 4 MiB blocks, one run each on an 8-core VM
 | 10 Mbit/s, a queue of 50 ms | 48 MiB | 1.010 times | 41.1 s, 98% of the link |
 | 1 Gbit/s | 400 MiB | 1.003 times | 11.6 s, 29% of the link; the machine had no idle CPU |
 
-In virtual time, puts fill 1 Gbit/s, 10 Mbit/s and 320 kbit/s to within 5%.
+In virtual time with instant disks, puts fill 1 Gbit/s, 10 Mbit/s and 320 kbit/s to within 5%. On modelled hard disks, calling
+`Upload.Put` directly, one run each:
+
+| disks, link | in flight | MB/s |
+| --- | --- | --- |
+| 6, 1 Gbit/s; 384 and 896 MiB | 4 batches of 16 MiB, as a writer has | 103; 108 |
+| 36, 10 Gbit/s | the same | 316 |
+| | 8 of 16 MiB | 443 |
+| | 16 and 24 of 4 MiB | 407; 459 |
+
+The target of 500 MB/s is missed. Four batches occupy four partitions, which write at most 89 MB/s each. Eight need 64 MiB more
+of a command's 256 MiB. Batches of one block would let a lost partition damage four times as many files.
+
+## The client's queue
+
+`studio` on six modelled hard disks for 8 s, with 32 clients and a timeout of 3 s for each request. The disks were always busy, and
+a second user's 0.8 publishes/s all succeeded.
+
+| offered publishes/s | order of the limiter's queue | publishes/s | p50, p99 |
+| --- | --- | --- | --- |
+| 20 | FIFO | 8.5 | 1.2 s, 4.6 s |
+| 100 | FIFO | 7.0 | 3.3 s, 10.1 s |
+| 100 | newest first while operations time out (chosen) | 7.4 | 1.5 s, 7.2 s |
+
+Throughput holds, but many successes are late, because an operation makes several requests, each with its own timeout.
 
 **Still weak.** A small put that one member refuses may be written by the other two. Cancelling a payload in mid-frame closes its
 connection. A forwarder that pauses after its reservation costs 1 s, against 20 ms for another member.
