@@ -69,10 +69,12 @@ func getSettings() settings.Settings {
 
 // runSeed runs one simulation. logOutput may be nil.
 func runSeed(seed uint64, logOutput io.Writer) (*recorder, error) {
-	return runScenario(seed, logOutput, (*simulation).runPhases)
+	s := newSimulation(seed, logOutput)
+	return s.runScenario(s.runPhases)
 }
 
-func runScenario(seed uint64, logOutput io.Writer, scenario func(*simulation)) (*recorder, error) {
+// newSimulation draws the options of a seed.
+func newSimulation(seed uint64, logOutput io.Writer) *simulation {
 	s := &simulation{recorder: newRecorder(seed, logOutput)}
 	s.pollInterval = s.DrawDuration(90*time.Second, 4*time.Minute)
 	s.maxShardVersions = pickRandom(s.Random, 3, 20, 1000)
@@ -85,13 +87,17 @@ func runScenario(seed uint64, logOutput io.Writer, scenario func(*simulation)) (
 	s.foundingCatalogCount = pickRandom(s.Random, 1, 3, 3, 3)
 	s.maxLogSize = pickRandom(s.Random, 32<<10, 128<<10)
 	s.rejoinTimeout = pickRandom(s.Random, 300*time.Millisecond, 3*time.Second)
+	return s
+}
+
+func (s *simulation) runScenario(scenario func()) (*recorder, error) {
 	s.network = virtual.NewNetwork(s.World, s.DrawDuration(time.Millisecond, 50*time.Millisecond), s.observeExchange)
 	s.control = s.StartProcess("control")
 	_, s.operator = s.connectProcess(s.control, rpc.RoleAdmin)
 	s.oracle = newOracle(s.recorder, s.initialLevel)
 	defer s.oracle.reference.machine.Close()
 	s.clock = s.startConsensusClock()
-	return s.recorder, s.Run(s.control, func() { scenario(s) })
+	return s.recorder, s.Run(s.control, scenario)
 }
 
 func (s *simulation) runPhases() {
