@@ -47,3 +47,12 @@ during a power failure. Clients cannot be pinged, so the leader compares its req
 required ratio is 10, because thousands of clients are redirected at once after every election.
 
 Not covered: packet loss that small checks survive, and a leader that a few busy clients still reach.
+
+## Results
+
+With the fixes disabled, `TestPermanentFault` failed for the worker without peers in 1 of 2 seeds, and for the leader without
+block servers or clients in 4 of 4. Before clients failed over, it also failed for refused handshakes.
+
+On real processes, on an overloaded 8-core VM, no request failed. Cutting the leader off from the workstations delayed one
+by up to 4.5 s, from the block servers by 0.45 s, and dropping its large frames by 9 s. With 10% loss it kept leading,
+and the median publish rose from 43 to 205 ms.
