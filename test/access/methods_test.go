@@ -24,8 +24,8 @@ var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
-		GetRouteTable DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
-	"user admin catalog block-server":                  `RenewCertificate`,
+		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
+	"user admin catalog block-server":                  `GetRouteTable RenewCertificate`,
 	"user admin catalog block-server removed unlisted": `Ping GetSettings GetReplicaStatus ListCatalogReplicas`,
 	"user admin catalog unlisted":                      `GetWritablePartitions`,
 	"user admin unlisted":                              `GetStatus`,

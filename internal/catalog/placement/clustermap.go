@@ -21,8 +21,9 @@ type clusterMap struct {
 	serversByName map[string]*serverEntry
 	// storesByID also has the stores that were lost since this process started.
 	storesByID map[uint64]*storeEntry
-	// partitions is indexed by partition ID minus 1.
+	// partitions and routes are indexed by partition ID minus 1.
 	partitions []*partitionEntry
+	routes     []*protocol.Route
 	// unknownCopies has the replicas that report a partition beyond the end of partitions.
 	unknownCopies map[uint32][]*replicaEntry
 }
@@ -63,7 +64,6 @@ type partitionEntry struct {
 	members, formerMembers []*replicaEntry
 	// unlisted are the other replicas that may have a copy.
 	unlisted []*replicaEntry
-	route    *protocol.Route
 	summary  memberSummary
 }
 
@@ -100,6 +100,7 @@ func (m *clusterMap) refresh(reader state.Reader) {
 	for count := int(partitionCounter.Get(reader)); len(m.partitions) < count; {
 		id := uint32(len(m.partitions) + 1)
 		m.partitions = append(m.partitions, &partitionEntry{unlisted: m.unknownCopies[id]})
+		m.routes = append(m.routes, nil)
 		delete(m.unknownCopies, id)
 	}
 	for _, id := range changedPartitions {
@@ -140,7 +141,7 @@ func (m *clusterMap) setPartition(row *placementpb.Partition) {
 	}
 	partition.row, partition.members, partition.formerMembers = row, replicas[:len(row.Members)], replicas[len(
 		row.Members):]
-	partition.route, partition.summary.isValid = partition.buildRoute(), false
+	m.routes[row.Id-1], partition.summary.isValid = partition.buildRoute(), false
 	for _, replica := range slices.Concat(oldReplicas, replicas) {
 		replica.version = row.Version
 		replica.store.assignmentVersion = max(replica.store.assignmentVersion, row.Version)
@@ -201,13 +202,7 @@ func (m *clusterMap) clearReports(server *serverEntry) {
 }
 
 // listRoutes returns every route, indexed by partition ID minus 1.
-func (m *clusterMap) listRoutes() []*protocol.Route {
-	routes := make([]*protocol.Route, len(m.partitions))
-	for index, partition := range m.partitions {
-		routes[index] = partition.route
-	}
-	return routes
-}
+func (m *clusterMap) listRoutes() []*protocol.Route { return slices.Clone(m.routes) }
 
 func (p *partitionEntry) buildRoute() *protocol.Route {
 	locateReplica := func(replica *replicaEntry) *protocol.Replica {

@@ -20,8 +20,9 @@ import (
 type harness struct {
 	*Service
 	sched.Scheduler
-	t   testing.TB
-	now time.Duration
+	t       testing.TB
+	now     time.Duration
+	machine *state.Machine
 	// requests has each server's next heartbeat.
 	requests []*protocol.ServerHeartbeatRequest
 }
@@ -35,7 +36,7 @@ func newHarness(t testing.TB, serverCount, storesPerServer int) *harness {
 	require.NoError(t, err)
 	t.Cleanup(func() { require.NoError(t, machine.Close()) })
 	RegisterCommands(machine)
-	h := &harness{t: t, Scheduler: sched.System}
+	h := &harness{t: t, Scheduler: sched.System, machine: machine}
 	h.Service = NewService(Options{
 		ListFaultDurations: func() map[string]time.Duration { return nil },
 		Scheduler:          h, Database: state.NewDatabase(machine, state.NewLocalLog(machine)), Logger: logger,

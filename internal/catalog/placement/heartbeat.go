@@ -44,7 +44,10 @@ func (s *Service) handleHeartbeat(
 	}
 	var response *protocol.ServerHeartbeatResponse
 	var command *placementpb.RegisterServer
+	isProcessed, finishArrival := false, s.recordArrival(request)
+	defer func() { finishArrival(isProcessed) }()
 	processHeartbeat := func(reader state.Reader) (err error) {
+		isProcessed = true
 		name := request.Registration.GetName()
 		server := s.clusterMap.serversByName[name]
 		switch {
@@ -111,7 +114,7 @@ func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerH
 	if request.MapVersion == 0 {
 		s.clusterMap.clearReports(server)
 	}
-	server.contact = &contact{time: now, storeErrors: request.StoreErrors, registration: request.Registration}
+	s.recordContact(server, request, now)
 	server.isSilentSinceRemoval = false
 	for _, usage := range request.Usage {
 		if store := s.clusterMap.storesByID[usage.Store]; store != nil {

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
@@ -19,6 +20,44 @@ type contact struct {
 	time         time.Duration
 	storeErrors  []string
 	registration *protocol.ServerRegistration
+	session      uint64
+	timeout      time.Duration
+	// pendingCount counts the session's later heartbeats that are waiting for this leader, and seenAt holds time,
+	// or the later time at which one of those ended unprocessed.
+	pendingCount, seenAt atomic.Int64
+}
+
+// recordArrival keeps a sender that is up so until finish, because the leader's own delay is not a server's failure.
+func (s *Service) recordArrival(request *protocol.ServerHeartbeatRequest) (finish func(isProcessed bool)) {
+	value, _ := s.contacts.Load(request.Registration.GetName())
+	latest, ok := value.(*contact)
+	if !ok || latest.session != request.Session || latest.measureSilence(s.options.Scheduler.Now()) > latest.timeout {
+		return func(bool) {}
+	}
+	latest.pendingCount.Add(1)
+	return func(isProcessed bool) {
+		if !isProcessed {
+			latest.seenAt.Store(int64(s.options.Scheduler.Now()))
+		}
+		latest.pendingCount.Add(-1)
+	}
+}
+
+func (s *Service) recordContact(server *serverEntry, request *protocol.ServerHeartbeatRequest, now time.Duration) {
+	server.contact = &contact{
+		time: now, storeErrors: request.StoreErrors, registration: request.Registration, session: request.Session,
+		timeout: s.detector.getTimeout(),
+	}
+	server.contact.seenAt.Store(int64(now))
+	s.contacts.Store(request.Registration.Name, server.contact)
+}
+
+// measureSilence returns the time since the server was last known to be running.
+func (c *contact) measureSilence(now time.Duration) time.Duration {
+	if c.pendingCount.Load() > 0 {
+		return 0
+	}
+	return now - time.Duration(c.seenAt.Load())
 }
 
 // failureDetector derives each server's liveness from the time of its latest heartbeat.
@@ -60,7 +99,7 @@ func (d *failureDetector) getLiveness(server *serverEntry, now time.Duration) (p
 	case d.isUp(server, now):
 		return policy.Up, 0
 	case server.contact != nil && server.contact.time >= d.listeningSince:
-		return policy.Down, now - server.contact.time
+		return policy.Down, server.contact.measureSilence(now)
 	case !d.isLeading || d.isAwaitingServers(now) && server.row.Downtime == 0:
 		return policy.Unknown, 0
 	default:
@@ -84,7 +123,7 @@ func (d *failureDetector) isAwaitingServers(now time.Duration) bool {
 }
 
 func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {
-	return server.contact != nil && now-server.contact.time <= d.getTimeout()
+	return server.contact != nil && server.contact.measureSilence(now) <= d.getTimeout()
 }
 
 func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Duration) {

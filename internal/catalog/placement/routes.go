@@ -2,7 +2,6 @@ package placement
 
 import (
 	"context"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
@@ -11,12 +10,12 @@ import (
 )
 
 const (
-	// maxRouteCount bounds the routes of one request or page.
+	// maxRouteCount bounds the routes of one request.
 	maxRouteCount = 16384
 	// smallMapSize is the partition count up to which GetRoutes returns the whole map, saving a client further calls.
 	smallMapSize = 256
-	// routeTableLifetime is how long one encoding of the map answers GetRouteTable.
-	routeTableLifetime = 10 * time.Second
+	// routePageSize bounds the routes of one ListRoutes response.
+	routePageSize = 2048
 )
 
 // writableRoutes is an immutable result of policy.FindWritable.
@@ -82,27 +81,22 @@ func (s *Service) handleGetRoutes(
 			len(request.Partitions), maxRouteCount)
 	}
 	response := &protocol.GetRoutesResponse{}
-	return response, s.readMap(ctx, func(state.Reader) error {
-		if len(s.clusterMap.partitions) <= smallMapSize {
-			response.Routes = s.clusterMap.listRoutes()
+	return response, s.readRoutes(ctx, func(_ state.Reader, view *routeView) error {
+		if len(view.routes) <= smallMapSize {
+			response.Routes = view.routes
 			return nil
 		}
 		for _, id := range request.Partitions {
-			if partition := s.clusterMap.getPartition(id); partition != nil {
-				response.Routes = append(response.Routes, partition.route)
-			}
+			response.Routes = view.appendRoute(response.Routes, id)
 		}
 		return nil
 	})
 }
 
 func (s *Service) handleGetRouteTable(ctx context.Context, _ *protocol.Empty) (table *protocol.RouteTable, err error) {
-	err = s.readMap(ctx, func(state.Reader) error {
-		if now := s.options.Scheduler.Now(); s.routeTable == nil || now >= s.routeTableExpiry {
-			s.routeTable, s.routeTableExpiry = protocol.EncodeRouteTable(s.clusterMap.listRoutes()), now+routeTableLifetime
-		}
-		table = s.routeTable
-		return nil
+	err = s.readRoutes(ctx, func(_ state.Reader, view *routeView) (err error) {
+		table, err = s.routeTable.getTable(view, s.options.Scheduler.Now())
+		return err
 	})
 	return table, err
 }
@@ -111,18 +105,17 @@ func (s *Service) handleGetRouteTable(ctx context.Context, _ *protocol.Empty) (t
 func (s *Service) handleListRoutes(
 	ctx context.Context, request *protocol.ListRoutesRequest,
 ) (*protocol.ListRoutesResponse, error) {
-	response := &protocol.ListRoutesResponse{Version: request.SinceVersion}
-	return response, s.readMap(ctx, func(reader state.Reader) error {
-		response.DownAddresses = s.detector.downAddresses
+	s.mutex.Lock()
+	response := &protocol.ListRoutesResponse{Version: request.SinceVersion, DownAddresses: s.detector.downAddresses}
+	s.mutex.Unlock()
+	return response, s.readRoutes(ctx, func(reader state.Reader, view *routeView) error {
 		for key, change := range changeTable.Scan(reader, state.NewKey(request.SinceVersion+1), nil) {
-			if len(response.Routes) == maxRouteCount {
+			if len(response.Routes) == routePageSize {
 				response.HasMore = true
 				break
 			}
 			response.Version = key.Uint64(0)
-			if partition := s.clusterMap.getPartition(change.GetPartition()); partition != nil {
-				response.Routes = append(response.Routes, partition.route)
-			}
+			response.Routes = view.appendRoute(response.Routes, change.GetPartition())
 		}
 		return nil
 	})

@@ -57,6 +57,10 @@ type Service struct {
 	changed sched.Signal
 	// writable is read without the mutex, because every lease renewal samples it.
 	writable atomic.Pointer[writableRoutes]
+	// contacts maps a server's name to its latest *contact, for heartbeats that do not have the mutex yet.
+	contacts   sync.Map
+	routeView  atomic.Pointer[routeView]
+	routeTable routeTableCache
 
 	mutex      sync.Mutex
 	clusterMap *clusterMap
@@ -70,17 +74,16 @@ type Service struct {
 	// summary is nil or the latest result of computeSummary.
 	summary    *summary
 	statistics Statistics
-	// routeTable is immutable, and is replaced on the first request after routeTableExpiry.
-	routeTable       *protocol.RouteTable
-	routeTableExpiry time.Duration
 }
 
 // NewService returns a Service. It reads nothing until it is first used.
 func NewService(options Options) *Service {
-	return &Service{
+	service := &Service{
 		options: options, changed: sched.NewSignal(), clusterMap: newClusterMap(), sessions: map[string]*session{},
 		growthDeadline: options.Scheduler.Now(), moves: moveHistory{},
 	}
+	service.routeView.Store(&routeView{})
+	return service
 }
 
 // RegisterHandlers adds the service's methods to mux.

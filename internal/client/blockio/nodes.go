@@ -75,5 +75,6 @@ func (c *Client) LoadNode(ctx context.Context, family block.FamilyID, pointer bl
 		return tree.Node{}, fmt.Errorf("decode block %s: %w", pointer.ID, err)
 	}
 	c.nodes.addNode(c.nodes.read, key, node)
+	c.routes.setLatestNode(node)
 	return node, nil
 }

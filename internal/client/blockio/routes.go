@@ -6,20 +6,27 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/lru"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 const (
 	// routeCacheSize is in bytes, and holds about 32,000 routes.
 	routeCacheSize = 16 << 20
-	// requestsPerTable GetRoutes calls show that a client reads widely enough to repay the download of the
-	// whole route table.
-	requestsPerTable = 8
+	// A client downloads the whole route table once its GetRoutes calls have cost as much, and at least minTableCost.
+	// Costs are in bytes, and a call counts as its response plus requestCost.
+	requestCost           = 2 << 10
+	tableCostPerPartition = 8
+	minTableCost          = 8 * requestCost
+	// maxRequestLength bounds the partitions that a leaf adds to a request.
+	maxRequestLength = 512
 	// tableRefreshInterval is the minimum time between two such downloads.
 	tableRefreshInterval = 10 * time.Minute
 )
@@ -51,8 +58,11 @@ type routeCache struct {
 	isFetching bool
 	// table supplies the partitions that routes lacks. If its members fail, the partition's exact route is requested.
 	table *protocol.RouteTable
-	// requestCount counts the GetRoutes calls since table was last requested.
-	requestCount  int
+	// spentCost is the cost of the GetRoutes calls since table was last requested. tableCost is estimated from the
+	// highest partition ID in those.
+	spentCost, tableCost int
+	// latestNode was loaded after the last miss.
+	latestNode    tree.Node
 	nextTableTime time.Duration
 }
 
@@ -86,7 +96,7 @@ func (r *routeCache) getRoute(ctx context.Context, partition block.PartitionID) 
 	if cached, ok := r.findRoute(partition); ok {
 		return cached, nil
 	}
-	request := r.startRefresh(partition)
+	request := r.startRequest(partition)
 	if !r.scheduler.Wait(ctx, request.done, sched.NoTimeout) {
 		return cachedRoute{}, ctx.Err()
 	}
@@ -109,10 +119,39 @@ func (r *routeCache) findRoute(partition block.PartitionID) (cachedRoute, bool) 
 	return cachedRoute{route, r.staleTime}, route != nil
 }
 
+// setLatestNode makes the next miss also request the routes of node's children.
+func (r *routeCache) setLatestNode(node tree.Node) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.latestNode = node
+}
+
+// startRequest is startRefresh for a miss.
+func (r *routeCache) startRequest(partition block.PartitionID) *routeRequest {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	request := r.enqueuePartition(partition)
+	for slot := range r.latestNode.Len() {
+		r.latestNode.VisitBlocks(slot, func(_ int, child block.Pointer) {
+			_, isCached := r.routes.Get(child.ID.Partition)
+			if !child.IsHole() && !isCached && r.table == nil && len(r.pending) < maxRequestLength {
+				r.enqueuePartition(child.ID.Partition)
+			}
+		})
+	}
+	r.latestNode = tree.Node{}
+	return request
+}
+
 // startRefresh returns the request that will update the partition's route.
 func (r *routeCache) startRefresh(partition block.PartitionID) *routeRequest {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	return r.enqueuePartition(partition)
+}
+
+// enqueuePartition requires the mutex.
+func (r *routeCache) enqueuePartition(partition block.PartitionID) *routeRequest {
 	if request, ok := r.pending[partition]; ok {
 		return request
 	}
@@ -136,13 +175,14 @@ func (r *routeCache) fetchRoutes() {
 		r.mutex.Lock()
 		for _, route := range response.GetRoutes() {
 			r.routes.Add(block.PartitionID(route.Partition), cachedRoute{route, sentAt}, 1)
+			r.tableCost = max(r.tableCost, tableCostPerPartition*int(route.Partition))
 		}
 		for _, partition := range request.partitions {
 			delete(r.pending, block.PartitionID(partition))
 		}
-		r.requestCount++
-		if r.requestCount >= requestsPerTable && sentAt >= r.nextTableTime {
-			r.requestCount, r.nextTableTime = 0, sentAt+tableRefreshInterval
+		r.spentCost += requestCost + proto.Size(response)
+		if r.spentCost >= max(minTableCost, r.tableCost) && sentAt >= r.nextTableTime {
+			r.spentCost, r.nextTableTime = 0, sentAt+tableRefreshInterval
 			r.scheduler.Go(r.fetchTable)
 		}
 		r.mutex.Unlock()

@@ -2,11 +2,13 @@ package content
 
 import (
 	"bytes"
+	"context"
 	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -116,4 +118,22 @@ func TestFarmRates(t *testing.T) {
 	result := f.measure(t)
 	t.Logf("alone %s; in the farm: median %s, slowest %s, %d failed; the disks read the file %.2f times",
 		result.aloneTime, result.medianTime, result.maxTime, result.failureCount, result.diskReadFactor)
+}
+
+func TestNewReaderRequestsTheRoutesOfALeafTogether(t *testing.T) {
+	runOnHardDisks(t, 12, feature.Level2, func(t *testing.T, h *harness) {
+		file := h.storeFile(studioBlockSize, 24)
+		var requestCount atomic.Int64
+		h.cluster.SetInterceptor(func(
+			_ context.Context, request blocklayer.Request, deliver func() (rpc.Message, error),
+		) (rpc.Message, error) {
+			if request.Destination == blocklayer.CatalogAddress {
+				requestCount.Add(1)
+			}
+			return deliver()
+		})
+		_, err := h.measureNewReader("reader", file)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, requestCount.Load(), "one request for the leaf, and one for its blocks")
+	})
 }

@@ -115,7 +115,11 @@ type RouteTable struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Stores []*Replica             `protobuf:"bytes,1,rep,name=stores,proto3" json:"stores,omitempty"`
 	// Three values for each partition, from partition 1 on: an index into stores plus 1, or 0 for no member.
-	Members       []uint32 `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	Members []uint32 `protobuf:"varint,2,rep,packed,name=members,proto3" json:"members,omitempty"`
+	// Pairs of a partition and a value like those of members.
+	FormerMembers []uint32 `protobuf:"varint,3,rep,packed,name=former_members,json=formerMembers,proto3" json:"former_members,omitempty"`
+	// The map version, or 0 from v0.1.0, which also omits former_members.
+	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +166,20 @@ func (x *RouteTable) GetMembers() []uint32 {
 		return x.Members
 	}
 	return nil
+}
+
+func (x *RouteTable) GetFormerMembers() []uint32 {
+	if x != nil {
+		return x.FormerMembers
+	}
+	return nil
+}
+
+func (x *RouteTable) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
 }
 
 type SetSettingsRequest struct {
@@ -469,11 +487,13 @@ const file_internal_model_protocol_cluster_proto_rawDesc = "" +
 	"partitions\x18\x01 \x03(\rR\n" +
 	"partitions\"<\n" +
 	"\x11GetRoutesResponse\x12'\n" +
-	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\"Q\n" +
+	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\"\x92\x01\n" +
 	"\n" +
 	"RouteTable\x12)\n" +
 	"\x06stores\x18\x01 \x03(\v2\x11.cowstore.ReplicaR\x06stores\x12\x18\n" +
-	"\amembers\x18\x02 \x03(\rR\amembers\"6\n" +
+	"\amembers\x18\x02 \x03(\rR\amembers\x12%\n" +
+	"\x0eformer_members\x18\x03 \x03(\rR\rformerMembers\x12\x18\n" +
+	"\aversion\x18\x04 \x01(\x04R\aversion\"6\n" +
 	"\x12SetSettingsRequest\x12 \n" +
 	"\vassignments\x18\x01 \x03(\tR\vassignments\"i\n" +
 	"\x05Alert\x12\x12\n" +

@@ -68,7 +68,8 @@ var (
 	GetSettings   = rpc.NewMethod[Empty, Settings](52, "GetSettings", rpc.RoleUser, rpc.AllKinds...)
 	SetSettings   = rpc.NewMethod[SetSettingsRequest, Settings](53, "SetSettings", rpc.RoleAdmin)
 	GetStatus     = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser, rpc.KindUnlisted)
-	GetRouteTable = rpc.NewMethod[Empty, RouteTable](56, "GetRouteTable", rpc.RoleUser, rpc.KindCatalog)
+	GetRouteTable = rpc.NewMethod[Empty, RouteTable](56,
+		"GetRouteTable", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer)
 )
 
 // IsServedByFollowers reports whether method is one of the leader's reads that a follower answers too,

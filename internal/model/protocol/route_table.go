@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/timbrel-animation/cowstore/internal/model/block"
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
 
 // routeTableWidth is the number of members that a RouteTable has for each partition.
 const routeTableWidth = block.ReplicaCount
@@ -9,16 +13,35 @@ const routeTableWidth = block.ReplicaCount
 func EncodeRouteTable(routes []*Route) *RouteTable {
 	table := &RouteTable{Members: make([]uint32, routeTableWidth*len(routes))}
 	numberByStore := map[uint64]uint32{}
+	addStore := func(replica *Replica) uint32 {
+		if numberByStore[replica.Store] == 0 {
+			table.Stores = append(table.Stores, replica)
+			numberByStore[replica.Store] = uint32(len(table.Stores))
+		}
+		return numberByStore[replica.Store]
+	}
 	for routeIndex, route := range routes {
 		for memberIndex, member := range route.Members[:min(len(route.Members), routeTableWidth)] {
-			if numberByStore[member.Store] == 0 {
-				table.Stores = append(table.Stores, member)
-				numberByStore[member.Store] = uint32(len(table.Stores))
-			}
-			table.Members[routeTableWidth*routeIndex+memberIndex] = numberByStore[member.Store]
+			table.Members[routeTableWidth*routeIndex+memberIndex] = addStore(member)
+		}
+		for _, former := range route.FormerMembers {
+			table.FormerMembers = append(table.FormerMembers, uint32(routeIndex+1), addStore(former))
 		}
 	}
 	return table
+}
+
+// DecodeRoutes is the inverse of EncodeRouteTable, except that the routes have no generation.
+func (t *RouteTable) DecodeRoutes() []*Route {
+	routes := make([]*Route, len(t.GetMembers())/routeTableWidth)
+	for index := range routes {
+		routes[index] = t.FindRoute(uint32(index + 1))
+	}
+	for pair := range slices.Chunk(t.GetFormerMembers(), 2) {
+		route := routes[pair[0]-1]
+		route.FormerMembers = append(route.FormerMembers, t.Stores[pair[1]-1])
+	}
+	return routes
 }
 
 // FindRoute returns a route without a generation or former members, or nil if the table lacks the partition.

@@ -9,6 +9,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/breaker"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // routeTable is the worker's copy of the cluster map. Only a worker that marks loads it, and then follows its deltas.
@@ -25,21 +26,19 @@ func (w *Worker) updateRoutes(ctx context.Context, servers *breaker.Breaker) err
 	if table.routes == nil {
 		table.routes = map[block.PartitionID]*protocol.Route{}
 	}
-	for {
-		page, err := callUntilAnswered(ctx, w, protocol.ListRoutes, &protocol.ListRoutesRequest{SinceVersion: table.version})
-		if err != nil {
-			return fmt.Errorf("list routes: %w", err)
-		}
-		for _, route := range page.Routes {
-			table.routes[block.PartitionID(route.Partition)] = route
-			table.partitions = nil
-		}
-		table.version = page.Version
-		if !page.HasMore {
-			servers.SetDownAddresses(page.DownAddresses)
-			return nil
-		}
+	update, err := retryUntilAnswered(ctx, w, func() (catalogclient.RouteUpdate, error) {
+		return catalogclient.FetchRouteUpdate(ctx, w.options.Catalog, table.version)
+	})
+	if err != nil {
+		return fmt.Errorf("list routes: %w", err)
 	}
+	for _, route := range append(update.Table.DecodeRoutes(), update.Changes...) {
+		table.routes[block.PartitionID(route.Partition)] = route
+		table.partitions = nil
+	}
+	table.version = update.Version
+	servers.SetDownAddresses(update.DownAddresses)
+	return nil
 }
 
 func listHolders(route *protocol.Route) []*protocol.Replica {

@@ -106,8 +106,14 @@ func appendFamilies(families []block.FamilyID, numbers ...uint64) []block.Family
 func callUntilAnswered[Request, Response any](
 	ctx context.Context, w *Worker, method rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
+	return retryUntilAnswered(ctx, w, func() (*Response, error) {
+		return catalogclient.Call(ctx, w.options.Catalog, method, request)
+	})
+}
+
+func retryUntilAnswered[Response any](ctx context.Context, w *Worker, call func() (Response, error)) (Response, error) {
 	for {
-		response, err := catalogclient.Call(ctx, w.options.Catalog, method, request)
+		response, err := call()
 		isTransient := errors.Is(err, errcode.NoQuorum) || errors.Is(err, errcode.Overloaded)
 		if !isTransient || sched.Sleep(ctx, w.options.Scheduler, w.getPollInterval()) != nil {
 			return response, err
