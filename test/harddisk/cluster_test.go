@@ -4,6 +4,7 @@ package harddisk_test
 
 import (
 	"context"
+	"flag"
 	"math"
 	"testing"
 	"testing/synctest"
@@ -24,7 +25,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
-const serverCount = 6
+var serverCount = flag.Int("servers", 6, "number of block servers")
 
 type cluster struct {
 	*memorycluster.Cluster
@@ -49,7 +50,7 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 			},
 		})}
 		defer c.Close()
-		for range serverCount {
+		for range *serverCount {
 			c.AddServer(nil, 1<<40).Start()
 		}
 		time.Sleep(15 * time.Second) // Placement creates the partitions.
@@ -101,7 +102,8 @@ func (c *cluster) logUtilization(startTime time.Time) {
 	time.Sleep(c.duration)
 	percentages := map[string]int{}
 	for activity, seconds := range c.sumDiskSeconds() {
-		percentages[activity] = int(math.Round(100 * (seconds - before[activity]) / c.duration.Seconds() / serverCount))
+		secondsPerDisk := (seconds - before[activity]) / float64(len(c.Servers))
+		percentages[activity] = int(math.Round(100 * secondsPerDisk / c.duration.Seconds()))
 	}
 	c.t.Log("percent of disk time:", percentages)
 }

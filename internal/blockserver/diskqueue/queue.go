@@ -123,7 +123,11 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	if isOverloaded {
 		class.RefusedCount++
 	}
-	if isOverloaded || delay > cmp.Or(request.MaxDelay, delay) {
+	// Reporting repair's backlog steers the clients that have a choice away from the disks that it uses. It declines only
+	// reads, which can come back without a MaxDelay.
+	isTooSlow := delay > cmp.Or(request.MaxDelay, delay)
+	delay += q.estimateBacklog(Repair)
+	if isOverloaded || isTooSlow || request.Class == Read && delay > cmp.Or(request.MaxDelay, delay) {
 		return nil, &Refusal{Delay: delay, error: errcode.Overloaded.Errorf(
 			"the disk is overloaded: class=%s expected_delay=%s queued_bytes=%d", request.Class, delay, ahead.Bytes)}
 	}
@@ -190,6 +194,13 @@ func (q *Queue) sumPrecedingWork(request Request) (ahead Cost) {
 	return ahead
 }
 
+func (q *Queue) estimateBacklog(class Class) (backlog time.Duration) {
+	for _, user := range q.classes[class].users {
+		backlog += q.speed.estimateTime(user.backlog)
+	}
+	return backlog
+}
+
 // ClassStatistics describes the work of one class since New.
 type ClassStatistics struct {
 	// QueuedCount is the number of tickets that are not released, and QueuedTime their estimated disk time.
@@ -208,9 +219,7 @@ func (q *Queue) GetStatistics() (statistics [ClassCount]ClassStatistics) {
 	defer q.mutex.Unlock()
 	for class := range q.classes {
 		statistics[class] = q.classes[class].ClassStatistics
-		for _, user := range q.classes[class].users {
-			statistics[class].QueuedTime += q.speed.estimateTime(user.backlog)
-		}
+		statistics[class].QueuedTime = q.estimateBacklog(Class(class))
 	}
 	return statistics
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 
@@ -12,9 +13,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
-
-// maxCopyRowCount bounds the blocks that one CopyBlocks request names.
-const maxCopyRowCount = 256
 
 // fetchPlan says where the missing blocks of a replica are.
 type fetchPlan struct {
@@ -91,30 +89,38 @@ func (r *replica) retrySuspects(ctx context.Context, plan *fetchPlan) {
 	}
 	for _, source := range plan.sources {
 		if !source.peer.IsMember {
-			_ = r.fetchFromPeer(ctx, source.peer, source.suspectKeys, verificationPriority, nil)
+			_, _ = r.copyStreams(ctx, splitIntoStreams(source.peer, source.suspectKeys, 1), verificationPriority)
 		}
 	}
 }
 
-// fetchBlocks is step 3 of a sync. It fetches the blocks with the fewest copies first, tries each block's holders in a
-// random order, and fails if any block remains.
+// fetchBlocks is step 3 of a sync. It fetches the blocks with the fewest copies first, from all of their holders at
+// once. It tries each block's holders in turn, and fails if any block remains.
 func (r *replica) fetchBlocks(ctx context.Context, plan *fetchPlan) error {
-	order := rand.New(r.service.options.Scheduler).Perm(len(plan.sources))
-	sourceErrors := make([]error, len(plan.sources))
+	var sourceErrors []error
+	failedPeers := map[*protocol.PartitionAssignment_Peer]bool{}
 	remainingCount := 0
 	for copyCount := 1; copyCount <= len(plan.sources); copyCount++ {
-		pending := map[block.Key]bool{}
-		for _, source := range plan.sources {
-			for _, key := range source.keysByCopyCount[copyCount] {
-				pending[key] = true
+		pending := plan.listHolders(copyCount)
+		for _, rotation := range rand.New(r.service.options.Scheduler).Perm(copyCount) {
+			streams := slices.DeleteFunc(plan.assignStreams(pending, rotation), func(stream *copyStream) bool {
+				return failedPeers[stream.peer]
+			})
+			if len(streams) == 0 {
+				continue
 			}
-		}
-		for _, index := range order {
-			source := plan.sources[index]
-			keys := slices.DeleteFunc(source.keysByCopyCount[copyCount], func(key block.Key) bool { return !pending[key] })
-			if len(keys) > 0 && sourceErrors[index] == nil {
-				sourceErrors[index] = r.fetchFromPeer(ctx, source.peer, keys, priority(copyCount), pending)
-				r.service.heartbeatRequested.Notify()
+			received, err := r.copyStreams(ctx, streams, priority(copyCount))
+			r.service.heartbeatRequested.Notify()
+			if err != nil {
+				return err
+			}
+			for _, key := range received {
+				delete(pending, key)
+			}
+			for _, stream := range streams {
+				if stream.err != nil && !failedPeers[stream.peer] {
+					failedPeers[stream.peer], sourceErrors = true, append(sourceErrors, stream.err)
+				}
 			}
 		}
 		remainingCount += len(pending)
@@ -125,88 +131,55 @@ func (r *replica) fetchBlocks(ctx context.Context, plan *fetchPlan) error {
 	return nil
 }
 
-// fetchFromPeer copies keys in batches, and deletes those that it received from pending.
-func (r *replica) fetchFromPeer(
-	ctx context.Context,
-	peer *protocol.PartitionAssignment_Peer,
-	keys []block.Key,
-	urgency priority,
-	pending map[block.Key]bool,
-) error {
-	for len(keys) > 0 {
-		var pointers []block.Pointer
-		err := r.store.throttle.run(ctx, urgency, func() (byteCount int64, err error) {
-			pointers, byteCount, err = r.copyBatch(ctx, peer, keys[:min(len(keys), maxCopyRowCount)])
-			return byteCount, err
-		})
-		if err != nil {
-			return fmt.Errorf("copy from block server %q: %w", peer.Server, err)
+// holderTable has the peers that hold each block.
+type holderTable map[block.Key][]*protocol.PartitionAssignment_Peer
+
+// listHolders returns the blocks that have copyCount holders.
+func (p *fetchPlan) listHolders(copyCount int) holderTable {
+	holders := holderTable{}
+	for _, source := range p.sources {
+		for _, key := range source.keysByCopyCount[copyCount] {
+			holders[key] = append(holders[key], source.peer)
 		}
-		for index, pointer := range pointers {
-			if !pointer.IsHole() {
-				delete(pending, keys[index])
-			}
-		}
-		keys = keys[len(pointers):]
 	}
-	return nil
+	return holders
 }
 
-// copyBatch copies a nonempty prefix of keys, and returns its pointers, with a hole for each block that the peer could
-// not read. The store drops a block whose missing row a sweep has deleted in the meantime (R12).
-func (r *replica) copyBatch(
-	ctx context.Context, peer *protocol.PartitionAssignment_Peer, keys []block.Key,
-) (pointers []block.Pointer, byteCount int64, err error) {
-	request := &protocol.CopyBlocksRequest{Store: peer.Store, Partition: uint32(r.partition)}
-	for _, key := range keys {
-		request.Rows = append(request.Rows, encodeRow(store.Row{Key: key}))
+// assignStreams divides pending among the holders. Each rotation gives a block to another one.
+func (p *fetchPlan) assignStreams(pending holderTable, rotation int) (streams []*copyStream) {
+	keysByPeer := map[*protocol.PartitionAssignment_Peer][]block.Key{}
+	for _, key := range slices.SortedFunc(maps.Keys(pending), block.Key.Compare) {
+		holders := pending[key]
+		peer := holders[(int(uint16(key.Transaction))+int(key.Sequence)+rotation)%len(holders)]
+		keysByPeer[peer] = append(keysByPeer[peer], key)
 	}
-	ctx, cancel := r.service.options.Scheduler.WithTimeout(ctx, peerTimeout)
-	defer cancel()
-	response, payload, err := protocol.CopyBlocks.CallWithPayload(ctx, r.service.options.Caller,
-		peer.Address, request, nil)
-	if err != nil {
-		return nil, 0, err
+	for _, source := range p.sources {
+		if keys := keysByPeer[source.peer]; len(keys) > 0 {
+			streams = append(streams, splitIntoStreams(source.peer, keys, max(1, streamCount/len(keysByPeer)))...)
+		}
 	}
-	defer payload.Release()
-	var content []byte
-	if payload != nil {
-		content = payload.Bytes
-	}
-	pointers, blocks, err := decodeBlocks(keys, response.Pointers, content)
-	if err != nil || len(blocks) == 0 {
-		return pointers, 0, err
-	}
-	r.service.updateStatistics(func(statistics *Statistics) {
-		statistics.CopiedBlocks += int64(len(blocks))
-		statistics.CopiedBytes += int64(len(content))
-	})
-	filledCount, err := r.store.Fill(blocks)
-	r.store.filledBlockCount.Add(int64(filledCount))
-	return pointers, int64(len(content)), err
+	return streams
 }
 
-func decodeBlocks(
-	keys []block.Key, encodedPointers [][]byte, content []byte,
-) (pointers []block.Pointer, blocks []store.Block, err error) {
+func decodeBlocks(keys []block.Key, encodedPointers [][]byte, content []byte) (blocks []store.Block, err error) {
 	if len(encodedPointers) == 0 || len(encodedPointers) > len(keys) {
-		return nil, nil, errcode.Corrupt.Errorf("the response has %d pointers for %d blocks", len(encodedPointers), len(keys))
+		return nil, errcode.Corrupt.Errorf("the response has %d pointers for %d blocks", len(encodedPointers), len(keys))
 	}
 	for index, encoded := range encodedPointers {
 		pointer, err := block.DecodePointer(encoded)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
-		if pointers = append(pointers, pointer); pointer.IsHole() {
+		if pointer.IsHole() {
 			continue
 		}
 		if pointer.ID != keys[index].ID || int(pointer.Length) > len(content) {
-			return nil, nil, errcode.Corrupt.Errorf(
+			return nil, errcode.Corrupt.Errorf(
 				"the response has block %s with length=%d, expected block %s within %d bytes",
 				pointer.ID, pointer.Length, keys[index].ID, len(content))
 		}
 		blocks = append(blocks, store.Block{Family: keys[index].Family, Pointer: pointer, Data: content[:pointer.Length]})
 		content = content[pointer.Length:]
 	}
-	return pointers, blocks, nil
+	return blocks, nil
 }

@@ -85,6 +85,7 @@ type Service struct {
 type managedStore struct {
 	*store.Store
 	throttle        *throttle
+	fillPermits     *sched.Semaphore
 	settingsChanged sched.Signal
 	// replicas is written only by the heartbeat loop, under Service.mutex.
 	replicas map[block.PartitionID]*replica
@@ -97,13 +98,11 @@ type managedStore struct {
 
 func newManagedStore(blockStore *store.Store, options Options) *managedStore {
 	d := &managedStore{Store: blockStore, settingsChanged: sched.NewSignal(), replicas: map[block.PartitionID]*replica{}}
+	d.fillPermits = sched.NewSemaphore(options.Scheduler, maxConcurrentFills)
 	d.throttle = &throttle{
 		scheduler: options.Scheduler, bytesPerSecond: cmp.Or(options.BytesPerSecond, defaultBytesPerSecond),
 		nextStart: options.Scheduler.Now(), lastEnd: options.Scheduler.Now(),
-		countForegroundBlocks: func() (putCount, readCount int64) {
-			statistics := d.Statistics()
-			return statistics.PutBlocks - d.filledBlockCount.Load(), statistics.ReadBlocks
-		},
+		countPutBlocks: func() int64 { return d.Statistics().PutBlocks - d.filledBlockCount.Load() },
 	}
 	return d
 }

@@ -21,19 +21,19 @@ const (
 	fairTurnPeriod = 16
 	// A step delays every put that overlaps it. The pause after it is its own duration for each busyPutRate blocks per
 	// second that clients put, and at most maxPauseFactor times that duration.
-	// A hard disk never reaches busyPutRate with 4 MiB blocks.
+	// A hard disk never reaches busyPutRate with 4 MiB blocks, so only its queue divides its time.
 	busyPutRate    = 100
 	maxPauseFactor = 7
-	// maxExtendedPause keeps a step that waited for a slow peer from being multiplied.
-	maxExtendedPause = 500 * time.Millisecond
+	// maxPause keeps a step that waited for a slow peer from being multiplied.
+	maxPause = 500 * time.Millisecond
 )
 
 // throttle runs the background steps of one store one at a time, by priority, within a rate limit.
 type throttle struct {
 	scheduler      sched.Scheduler
 	bytesPerSecond int64
-	// countForegroundBlocks returns counters that grow while clients use the store.
-	countForegroundBlocks func() (putCount, readCount int64)
+	// countPutBlocks returns the number of blocks that clients have put.
+	countPutBlocks func() int64
 
 	mutex     sync.Mutex
 	isBusy    bool
@@ -52,8 +52,8 @@ type waiter struct {
 	granted sched.Signal
 }
 
-// run waits for its turn and calls step, which returns the number of bytes that it moved. While clients use the store,
-// the turn is followed by a pause at least as long as the step, unless the step saved a last copy.
+// run waits for its turn and calls step, which returns the number of bytes that it moved. While clients put many blocks,
+// the turn is followed by a pause, unless the step saved a last copy.
 func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64, error)) error {
 	if !t.acquireTurn(ctx, urgency) {
 		return ctx.Err()
@@ -63,13 +63,12 @@ func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64
 		return err
 	}
 	start := t.scheduler.Now()
-	_, startReadCount := t.countForegroundBlocks()
 	byteCount, err := step()
 	end := t.scheduler.Now()
-	putCount, readCount := t.countForegroundBlocks()
+	putCount := t.countPutBlocks()
 	putRate := float64(putCount-t.lastPutCount) / max(end-t.lastEnd, 1).Seconds()
 	period := time.Duration(byteCount * int64(time.Second) / t.bytesPerSecond)
-	if err == nil && urgency > lastCopyPriority && (putRate > 0 || readCount > startReadCount) {
+	if err == nil && urgency > lastCopyPriority {
 		period = max(period, end-start+computePause(end-start, putRate))
 	}
 	t.nextStart = start + period
@@ -80,8 +79,7 @@ func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64
 
 // computePause returns the pause after a step of stepDuration while clients put putRate blocks per second.
 func computePause(stepDuration time.Duration, putRate float64) time.Duration {
-	extended := time.Duration(min(putRate/busyPutRate, maxPauseFactor) * float64(stepDuration))
-	return max(stepDuration, min(extended, maxExtendedPause))
+	return min(time.Duration(min(putRate/busyPutRate, maxPauseFactor))*stepDuration, maxPause)
 }
 
 // acquireTurn returns false if ctx ended first.

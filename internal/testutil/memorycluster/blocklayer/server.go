@@ -101,6 +101,13 @@ func (s *Server) Stop() {
 	s.Services = nil
 }
 
+// Restart reopens the store, which gives it a new boot ID.
+func (s *Server) Restart() {
+	s.Stop()
+	s.closeStore()
+	s.Start()
+}
+
 // Crash simulates a power loss: the disk keeps only what was synced.
 func (s *Server) Crash() {
 	s.Stop()
