@@ -33,9 +33,16 @@ func (b *cachedBlock) extractSpans(spans []block.Span) *buffer.Buffer {
 	return extracted
 }
 
+// loadKey includes the server's depth in the request's tree. A load then waits only for loads at a lower depth, so two
+// members that relay in each other's trees cannot wait for each other.
+type loadKey struct {
+	block.Key
+	depth uint32
+}
+
 // load is one request's read of a block, for which concurrent requests wait.
 type load struct {
-	key        block.Key
+	key        loadKey
 	hasWaiters bool
 	// result is set before done is closed, unless the read has failed.
 	result *cachedBlock
@@ -46,7 +53,7 @@ type load struct {
 func (s *Service) ReadShared(
 	ctx context.Context, request *protocol.GetBlockRequest, selection block.Selection,
 ) (*buffer.Buffer, error) {
-	cached, started, err := s.findOrStartLoad(ctx, selection)
+	cached, started, err := s.findOrStartLoad(ctx, selection, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -74,9 +81,11 @@ func (s *Service) readStoredBlock(
 // findOrStartLoad returns the block if it is cached or another request loads it, after checking the capability of
 // selection. Otherwise it returns a load, which the caller must finish. Errors are not shared, because the capability
 // or the cancellation of one request may have caused them.
-func (s *Service) findOrStartLoad(ctx context.Context, selection block.Selection) (*cachedBlock, *load, error) {
+func (s *Service) findOrStartLoad(
+	ctx context.Context, selection block.Selection, depth uint32,
+) (*cachedBlock, *load, error) {
 	for {
-		cached, current, isNew := s.findOrJoinLoad(selection.GetKey())
+		cached, current, isNew := s.findOrJoinLoad(loadKey{selection.GetKey(), depth})
 		if isNew {
 			return nil, current, nil
 		}
@@ -92,10 +101,10 @@ func (s *Service) findOrStartLoad(ctx context.Context, selection block.Selection
 	}
 }
 
-func (s *Service) findOrJoinLoad(key block.Key) (cached *cachedBlock, current *load, isNew bool) {
+func (s *Service) findOrJoinLoad(key loadKey) (cached *cachedBlock, current *load, isNew bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if cached, ok := s.cache.Get(key); ok && s.options.Scheduler.Now() < cached.expiresAt {
+	if cached, ok := s.cache.Get(key.Key); ok && s.options.Scheduler.Now() < cached.expiresAt {
 		return cached, nil, false
 	}
 	if current = s.loads[key]; current != nil {
@@ -116,7 +125,7 @@ func (s *Service) finishLoad(finished *load, result *cachedBlock, isHot bool) bo
 		return false
 	}
 	finished.result, s.latestExpiry = result, s.options.Scheduler.Now()+blockLifetime
-	s.cache.Add(finished.key, result, cap(result.content))
+	s.cache.Add(finished.key.Key, result, cap(result.content))
 	return true
 }
 

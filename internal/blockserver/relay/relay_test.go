@@ -5,10 +5,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -20,10 +22,11 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
+const family block.FamilyID = 7
+
 const (
-	family      block.FamilyID = 7
-	serverCount                = 8
-	blockLength                = 100_000
+	serverCount = 8
+	blockLength = 100_000
 	// readerCount readers reach every relay.
 	readerCount = 4 * serverCount
 )
@@ -79,7 +82,10 @@ func (f *fixture) requireContent(spans ...block.Span) {
 }
 
 func (f *fixture) newRelayRequest(selection block.Selection) *protocol.RelayRequest {
-	member := f.Servers[0]
+	return redirectReader(f.Servers[0], selection)
+}
+
+func redirectReader(member *blocklayer.Server, selection block.Selection) *protocol.RelayRequest {
 	ticket, _ := member.Services.Relay.AdmitReader(selection.GetKey())
 	return &protocol.RelayRequest{
 		Block: protocol.NewGetBlockRequest(member.Replica.Store, selection), Ticket: ticket,
@@ -199,5 +205,20 @@ func TestFreedBlockExpiresOneMinuteAfterTheDiskRead(t *testing.T) {
 		for range readerCount {
 			require.ErrorIs(t, f.callRelay(f.newRelayRequest(f.selectBlock())), errcode.NotFound)
 		}
+	})
+}
+
+func TestMembersRelayForEachOtherWithoutDeadlock(t *testing.T) {
+	runWithHotBlock(t, 1<<20, func(t *testing.T, f *fixture) {
+		for _, server := range f.Servers {
+			server.SetFault(blocklayer.Fault{Delay: time.Millisecond})
+		}
+		start := time.Now()
+		var group sync.WaitGroup
+		for _, member := range slices.Repeat(f.ListMembers(1), readerCount) {
+			group.Go(func() { assert.NoError(t, f.callRelay(redirectReader(member, f.selectBlock()))) })
+		}
+		group.Wait()
+		require.Less(t, time.Since(start), new(protocol.RelayRequest).GetTimeout())
 	})
 }

@@ -48,7 +48,7 @@ type Service struct {
 	demands map[block.Key]*demand
 	// pinnedBytes is the sum of that field in demands.
 	pinnedBytes int64
-	loads       map[block.Key]*load
+	loads       map[loadKey]*load
 	cache       *lru.Cache[block.Key, *cachedBlock]
 	// latestExpiry is the time from which every entry of cache has expired.
 	latestExpiry time.Duration
@@ -58,7 +58,7 @@ type Service struct {
 // NewService returns a Service with an empty cache.
 func NewService(options Options) *Service {
 	return &Service{
-		options: options, demands: map[block.Key]*demand{}, loads: map[block.Key]*load{},
+		options: options, demands: map[block.Key]*demand{}, loads: map[loadKey]*load{},
 		cache: lru.New[block.Key, *cachedBlock](options.CacheSize, nil),
 	}
 }
@@ -140,7 +140,7 @@ func (s *Service) admitRequest(request *protocol.RelayRequest) (selection block.
 func (s *Service) loadRelayedBlock(
 	ctx context.Context, request *protocol.RelayRequest, selection block.Selection,
 ) (*cachedBlock, error) {
-	cached, started, err := s.findOrStartLoad(ctx, selection)
+	cached, started, err := s.findOrStartLoad(ctx, selection, request.Depth)
 	if started == nil {
 		return cached, err
 	}
