@@ -27,14 +27,14 @@ func (c *Cluster) computeLastCopyDelay() time.Duration {
 }
 
 // computeUploadReserve returns the fraction of each store that third copies for servers that are down leave to uploads.
-// It is half of what would be free with all stores up, so those copies do not change it.
+// It is two thirds of what would be free with all stores up, so those copies do not change it.
 func (c *Cluster) computeUploadReserve() float64 {
 	var usedBytes float64
 	for index := range c.Partitions {
 		usedBytes += block.ReplicaCount * float64(c.Partitions[index].Bytes)
 	}
 	fill := usedBytes / max(c.computeMeanCapacity()*float64(len(c.Stores)), 1)
-	return min(max(1-fill, 0)/2, maxUploadReserve)
+	return min(max(1-fill, 0)*2/3, maxUploadReserve)
 }
 
 // planRepairs gives the free space to the partitions that have one copy left, largest first, and then to the others.
