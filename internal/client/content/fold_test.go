@@ -14,6 +14,10 @@ import (
 )
 
 func (h *harness) createPatch(base *protocol.Root, mutations ...mutation) *protocol.MergeRequest {
+	return h.closeWithPatch(h.openMutatedWriter(base, mutations))
+}
+
+func (h *harness) openMutatedWriter(base *protocol.Root, mutations []mutation) *Writer {
 	writer := h.openWriter(base)
 	for _, m := range mutations {
 		if m.content == nil {
@@ -21,7 +25,7 @@ func (h *harness) createPatch(base *protocol.Root, mutations ...mutation) *proto
 		}
 		h.writeAt(writer, m.content, int64(m.offset))
 	}
-	return h.closeWithPatch(writer)
+	return writer
 }
 
 func (h *harness) openFold(current *protocol.Root) *Fold {
@@ -98,6 +102,13 @@ func testFoldDetectsConflicts(t *testing.T, h *harness) {
 			root, err := fold.Flush(ctx)
 			require.NoError(t, err)
 			h.requireContent(expected, root)
+			if test.expected != nil {
+				writer := h.openMutatedWriter(base, test.second)
+				conflicts, err := writer.ConflictsWith(ctx, root, false)
+				require.NoError(t, err)
+				require.True(t, conflicts, "the client would rebase the stale patch: %s", test.name)
+				writer.Close()
+			}
 		}
 	}
 }
