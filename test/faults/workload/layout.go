@@ -32,6 +32,7 @@ const (
 	streamLongReader
 	streamSlowWriter
 	streamProbe
+	streamBurst
 )
 
 func (w *workload) newWorker(stream uint64, index int) *load.Worker {

@@ -156,6 +156,8 @@ func (w *workload) runLoad(ctx, callContext context.Context, cluster *connection
 		repeatTask(pollInterval, func() { w.getClient(reader).readSlowly(ctx, callContext, reader) })
 		repeatTask(pollInterval, func() { w.getClient(writer).publishSlowly(ctx, callContext, writer) })
 	}
+	burstWorker := w.newWorker(streamBurst, 0)
+	repeatTask(burstInterval, func() { w.readInBurst(callContext, burstWorker) })
 	w.OnLoadStart()
 	return load.Run(ctx, load.Workload{
 		Publish: func(_ context.Context, worker *load.Worker) (int64, error) {
