@@ -37,7 +37,8 @@ A fixed reserve for uploads would leave a 90% full cluster without repair. Third
 free with every store up, which the copies themselves do not change. A partition above 1.4 times the mean size of a full
 cluster yields its uploads. In a model of 120 full servers and 3 new ones, the largest partition fell from 3.55 to 1.09 TB.
 The cost: on the first day the busiest store was offered 90 times the mean, instead of 53.
-With a reserve of one half, an 8 MiB upload to six stores of 64 MiB failed after the repair in one of two runs.
+An 8 MiB upload to six stores of 64 MiB still failed on one full store in 3 of 6 tries, once before any repair. Raising the
+reserve from one half to two thirds did not cure it, and the cause is not known.
 
 ## Checks and leadership
 
