@@ -15,7 +15,8 @@ inline are never redirected.
 **Measured.** In virtual time, 1,000 clients within 1 s (the target's arrival rate) on 100 servers: no failure, the slowest 1.47 times
 a lone reader, 1.98 disk reads of the file. That took 40 s of CPU, so the full sizes were not run.
 On real processes the ceiling is 300 MB/s, and three copies allow 75. Two runs gave 146 and 102 MB/s, below the target of 180, at load
-averages above 60 on 8 cores. The second downloaded 14% more than it read, probably in hedges. The tree's store-and-forward start
+averages above 60 on 8 cores. The second downloaded 14% more than it read, probably in hedges. With a server killed it was 65 MB/s, and no read failed.
+The tree's store-and-forward start
 should cost about 5 s, for a bound near 77%. The cause of the rest has not been isolated.
 
 **A wrong guess.** Loads were keyed by block. A review found that two members which relay in each other's trees then wait for each

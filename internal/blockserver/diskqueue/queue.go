@@ -120,14 +120,14 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	delay, ahead := q.estimateDelay(request)
 	limit := policies[request.Class].maxDelay
 	isOverloaded := limit > 0 && delay > limit || request.Class == Put && ahead.Bytes >= MaxPutBytes
+	isOverloaded = isOverloaded || request.Class != Read && delay > cmp.Or(request.MaxDelay, delay)
 	if isOverloaded {
 		class.RefusedCount++
 	}
 	// Reporting repair's backlog steers the clients that have a choice away from the disks that it uses. It declines only
 	// reads, which can come back without a MaxDelay.
-	isTooSlow := delay > cmp.Or(request.MaxDelay, delay)
 	delay += q.estimateBacklog(Repair)
-	if isOverloaded || isTooSlow || request.Class == Read && delay > cmp.Or(request.MaxDelay, delay) {
+	if isOverloaded || request.Class == Read && delay > cmp.Or(request.MaxDelay, delay) {
 		return nil, &Refusal{Delay: delay, error: errcode.Overloaded.Errorf(
 			"the disk is overloaded: class=%s expected_delay=%s queued_bytes=%d", request.Class, delay, ahead.Bytes)}
 	}
