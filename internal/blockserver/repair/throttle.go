@@ -52,8 +52,8 @@ type waiter struct {
 	granted sched.Signal
 }
 
-// run waits for its turn and calls step, which returns the number of bytes that it moved. While clients put many blocks,
-// the turn is followed by a pause, unless the step saved a last copy.
+// run waits for its turn and calls step, which returns the number of bytes that it moved. While clients put many
+// blocks, the turn is followed by a pause, unless the step saved a last copy.
 func (t *throttle) run(ctx context.Context, urgency priority, step func() (int64, error)) error {
 	if !t.acquireTurn(ctx, urgency) {
 		return ctx.Err()
