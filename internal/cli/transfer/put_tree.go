@@ -94,7 +94,9 @@ func (c *Copier) stageBatch(
 	return c.stageEntries(ctx, plan, transaction, batch[index:])
 }
 
-func (c *Copier) stageEntries(ctx context.Context, plan *listing, transaction *cowstore.Transaction, batch []*entry) error {
+func (c *Copier) stageEntries(
+	ctx context.Context, plan *listing, transaction *cowstore.Transaction, batch []*entry,
+) error {
 	for ; len(batch) > 0 && batch[0].Info.Type == cowstore.TypeDirectory; batch = batch[1:] {
 		if err := stageDirectory(transaction, batch[0]); err != nil {
 			return err

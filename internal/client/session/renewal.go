@@ -97,7 +97,8 @@ func (s *Session) refreshLeases(ctx context.Context, hasNewWork bool) error {
 
 func (s *Session) openLease(ctx context.Context) (*lease, error) {
 	sentAt := readClocks(s.options.Scheduler)
-	grant, err := catalogclient.Call(ctx, s.options.Catalog, protocol.OpenLease, &protocol.ClientInfo{Host: s.options.Host})
+	request := &protocol.ClientInfo{Host: s.options.Host}
+	grant, err := catalogclient.Call(ctx, s.options.Catalog, protocol.OpenLease, request)
 	if err != nil {
 		return nil, fmt.Errorf("open lease: %w", err)
 	}

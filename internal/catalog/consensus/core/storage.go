@@ -115,7 +115,7 @@ func loadStorage(contents raftlog.Contents, machine StateMachine) (s *storage, i
 	return s, contents.FirstIndex <= appliedIndex+1, nil
 }
 
-// isNewlyRestored reports whether the log is as a restore wrote it. Its machine may still have the marker of the catalog
+// isNewlyRestored reports whether the log is as a restore wrote it. Its machine may have the marker of the catalog
 // that was lost, so the witnesses decide whether it is current.
 func (s *storage) isNewlyRestored() bool {
 	index := s.membership.GetIndex()
