@@ -63,3 +63,7 @@ Throughput holds, but many successes are late, because an operation makes severa
 
 **Still weak.** A small put that one member refuses may be written by the other two. Cancelling a payload in mid-frame closes its
 connection. A forwarder that pauses after its reservation costs 1 s, against 20 ms for another member.
+
+**Abandoned copies.** In one simulated seed, a client reached only one member of its partitions while the catalog kept offering them. Its retries
+left 3,811 copies there in an hour, and the store filled. After a failed round, a small put is now reserved too, so its payload goes out only once
+all three members answer. In a 2-minute outage, one put left 88 abandoned blocks before, and at most 1 now.

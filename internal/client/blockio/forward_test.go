@@ -214,3 +214,14 @@ func TestPutStopsRepeatingOutdatedRoutesWhileTheCatalogIsSilent(t *testing.T) {
 		require.Less(t, client.Statistics().RewriteCount, uint64(50))
 	})
 }
+
+func TestPutLeavesFewCopiesWhileOnlyItsClientCannotReachAMember(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		client := h.newClient(blockio.Options{Timeout: 2 * time.Minute})
+		h.Servers[0].SetFault(blocklayer.Fault{Delay: 10 * time.Millisecond, Err: errcode.Unreachable})
+		_, err := putBlock(blocklayer.NewUpload(client, 2), "content")
+		require.ErrorIs(t, err, errcode.Unavailable)
+		require.Greater(t, client.Statistics().RewriteCount, uint64(50), "the catalog keeps offering the partitions")
+		require.LessOrEqual(t, len(h.ListBlocks()), 1)
+	})
+}

@@ -32,7 +32,7 @@ type replication struct {
 	route *protocol.Route
 	*failover
 	headers []*protocol.BlockHeader
-	// reservations has nil for a small batch and for a member that runs v0.1.0.
+	// reservations has nil for the first tries of a small batch, and for a member that runs v0.1.0.
 	reservations [block.ReplicaCount]*protocol.PutReservation
 }
 
@@ -43,6 +43,9 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) (failure
 	forwarder := noForwarder
 	if batch.size >= largeBatchSize {
 		forwarder, failures = r.reserveMembers(ctx)
+	} else if hasFailedRound := state.failedRefreshCount >= 0; hasFailedRound {
+		// Otherwise each try of a long outage would leave a copy on the members that it reaches.
+		_, failures = r.reserveMembers(ctx)
 	}
 	if len(failures) == 0 {
 		failures = r.sendPayload(ctx, forwarder)
