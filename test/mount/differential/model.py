@@ -79,7 +79,8 @@ class Handle:
     def can_lock(self):
         """A lock fails with ESTALE if it would move a read-only handle that has taken none."""
         return not any(
-            other is not self and other.mount_index == self.mount_index
+            other is not self
+            and other.mount_index == self.mount_index
             and not (other.is_writer or other.uses_locks or other.is_current)
             for other in self.file.handles
         )
