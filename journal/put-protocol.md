@@ -67,3 +67,12 @@ connection. A forwarder that pauses after its reservation costs 1 s, against 20 
 **Abandoned copies.** In one simulated seed, a client reached only one member of its partitions while the catalog kept offering them. Its retries
 left 3,811 copies there in an hour, and the store filled. After a failed round, a small put is now reserved too, so its payload goes out only once
 all three members answer. In a 2-minute outage, one put left 88 abandoned blocks before, and at most 1 now.
+
+## A rewrite on slow links
+
+`TestLargePutsSendOneCopyAndFillTheLink` sent up to four blocks twice in 5 of 12 runs. The members that get the payload from the forwarder
+were timed by their own idle connections. Once a payload took longer than the cap on the straggler delay, they counted as stragglers at the
+moment of the forwarder's answer. They are now timed by the forwarder's connection: 0 of 30 runs fail.
+
+On a 32-core VM, the p99 of `put` at 4 MiB with 8 workers rose from 1.0 to 1.9 s in v0.1.0 to 2.3 to 2.9 s, in runs of 2 s. The cause is not
+known. A transaction's first put accepts half the disk delay of its later ones, so it may starve.

@@ -63,10 +63,10 @@ func (m *memberCalls) callMembers(ctx context.Context, send func(ctx context.Con
 	m.results, m.arrived = make(chan memberResult, block.ReplicaCount), make(chan struct{}, block.ReplicaCount)
 	var cancels [block.ReplicaCount]context.CancelFunc
 	for index, member := range m.route.Members {
-		m.transferTimers[index] = rpc.StartTransferTimer(client.caller, member.Address)
 		if m.forwarder != noForwarder {
 			member = m.route.Members[m.forwarder]
 		}
+		m.transferTimers[index] = rpc.StartTransferTimer(client.caller, member.Address)
 		requestContext, cancel := rpc.WithProgressTimeout(ctx, client.scheduler, client.caller, member.Address,
 			client.computeRequestTimeout(m.deadline))
 		cancels[index] = cancel
