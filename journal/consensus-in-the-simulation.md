@@ -79,3 +79,5 @@ On a 32-core VM, 468 of seeds 101 to 580 passed at about 14 core-seconds each. E
   - The failure was the simulated operator's. A machine was replaced while it was no member, and the spare then became one of two
     voters. When the original returned, half of the voters had an old disk, so the catalog rightly waited for `trust-disk`. The fault had
     judged only at its start whether that might be needed. It now judges again when the original returns.
+- **Seed 202303 of a later campaign had a `Resolve` that did not return.** The catalog had dropped the result and said so, but with the code of any unknown
+  outcome. The client repeated the request for its whole timeout of 15 minutes, about three log entries a second. That answer is now final.

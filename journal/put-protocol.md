@@ -76,3 +76,4 @@ moment of the forwarder's answer. They are now timed by the forwarder's connecti
 
 On a 32-core VM, the p99 of `put` at 4 MiB with 8 workers rose from 1.0 to 1.9 s in v0.1.0 to 2.3 to 2.9 s, in runs of 2 s. The cause is not
 known. A transaction's first put accepts half the disk delay of its later ones, so it may starve.
+A later seed sent 39,000 puts in ten minutes, because two members could not learn a new generation. A reservation now checks the route too.

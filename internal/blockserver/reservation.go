@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -53,6 +54,10 @@ func (s *Server) reservePut(ctx context.Context, request *protocol.PutBlocksRequ
 	s.reservations.expireReservations()
 	put, err := s.decodePutRequest(ctx, request)
 	if err != nil {
+		return nil, err
+	}
+	if err := put.store.CheckRoute(block.PartitionID(put.Partition), put.Generation); err != nil {
+		s.Repair.RequestMapUpdate()
 		return nil, err
 	}
 	ticket, err := put.store.GetQueue().Admit(diskqueue.Request{

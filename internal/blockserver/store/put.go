@@ -159,6 +159,13 @@ func (s *Store) needsFill(key block.Key, row index.Row) bool {
 	return row.Status == index.Missing || s.replicas[key.Partition].suspects[key]
 }
 
+// CheckRoute returns the errcode.StaleRoute with which a put would now fail, or nil.
+func (s *Store) CheckRoute(partition block.PartitionID, generation uint64) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.checkMembership(&writeRequest{kind: writePut, generation: generation}, partition)
+}
+
 func (s *Store) checkMembership(request *writeRequest, partition block.PartitionID) error {
 	if r := s.replicas[partition]; r == nil || r.creatingEdit > s.durableEditCount {
 		return s.newNoReplicaError(errcode.StaleRoute, partition)

@@ -43,7 +43,7 @@ func checkAttempt(reader state.Reader, user string, attempt *protocol.Attempt) (
 				"attempt %d of transaction %d did not commit: the transaction was retried or resolved",
 				attempt.Number, transaction))}
 		case isClosed:
-			return nil, Outcome{Err: newResultDroppedError(transaction)}
+			return nil, Outcome{Err: protocol.NewResultDroppedError(transaction)}
 		}
 	}
 	if err := owner.checkLive(); err != nil {
@@ -102,7 +102,7 @@ func applyResolveTransaction(tx *state.Tx, command *catalogpb.ResolveTransaction
 	}
 	owner := loadLease(tx, leaseID)
 	if owner == nil {
-		return nil, newResultDroppedError(transaction)
+		return nil, protocol.NewResultDroppedError(transaction)
 	}
 	if err := owner.checkUser(command.Caller.User); err != nil && !command.Caller.Admin {
 		return nil, err
@@ -111,7 +111,7 @@ func applyResolveTransaction(tx *state.Tx, command *catalogpb.ResolveTransaction
 		if cached := results.Get(tx, state.NewKey(transaction)); cached != nil {
 			return cached.Result, nil
 		}
-		return nil, newResultDroppedError(transaction)
+		return nil, protocol.NewResultDroppedError(transaction)
 	}
 	refusal := newRefusal(errcode.Aborted.Errorf("transaction %d did not commit and is closed", transaction))
 	if owner.isLive() {
@@ -124,10 +124,4 @@ func applyResolveTransaction(tx *state.Tx, command *catalogpb.ResolveTransaction
 
 func newRefusal(err error) *protocol.CommitResult {
 	return &protocol.CommitResult{Refusal: protocol.EncodeError(err)}
-}
-
-func newResultDroppedError(transaction uint64) error {
-	return errcode.OutcomeUnknown.Errorf(
-		"transaction %d is closed and its result is no longer stored: the history of its files shows whether it committed",
-		transaction)
 }

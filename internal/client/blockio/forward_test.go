@@ -3,12 +3,15 @@ package blockio_test
 import (
 	"bytes"
 	"context"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -223,5 +226,23 @@ func TestPutLeavesFewCopiesWhileOnlyItsClientCannotReachAMember(t *testing.T) {
 		require.ErrorIs(t, err, errcode.Unavailable)
 		require.Greater(t, client.Statistics().RewriteCount, uint64(50), "the catalog keeps offering the partitions")
 		require.LessOrEqual(t, len(h.ListBlocks()), 1)
+	})
+}
+
+func TestStaleRouteIsRefusedBeforeThePayloadIsSent(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		client, writable := h.newClient(blockio.Options{}), proto.CloneOf(h.GetWritablePartitions())
+		for _, route := range writable.Routes {
+			route.Generation++
+		}
+		client.SetWritable(writable)
+		h.Network.Detach(blocklayer.CatalogAddress)
+		h.interceptCalls(func(_ context.Context, request blocklayer.Request) error {
+			assert.NotSame(t, protocol.PutBlocks.Descriptor, request.Method)
+			return nil
+		})
+		_, err := putBlock(blocklayer.NewUpload(client, 2), strings.Repeat("x", 1<<20))
+		require.ErrorIs(t, err, errcode.Unavailable)
+		require.Positive(t, client.Statistics().RewriteCount)
 	})
 }

@@ -137,7 +137,8 @@ func (t *Transaction) resolveOutcome() {
 	s := t.session
 	request := &protocol.ResolveTransactionRequest{Transaction: uint64(t.ID)}
 	for s.ctx.Err() == nil && !t.hasLeaseEnded() {
-		if _, err := catalogclient.Call(s.ctx, s.options.Catalog, protocol.ResolveTransaction, request); err == nil {
+		_, err := catalogclient.Call(s.ctx, s.options.Catalog, protocol.ResolveTransaction, request)
+		if err == nil || protocol.IsResultDropped(err) {
 			return
 		}
 		s.waitBeforeRetry()

@@ -130,7 +130,7 @@ func isAnswer(err error) bool {
 	switch errcode.Classify(err) {
 	case errcode.NotLeader, errcode.NoQuorum, errcode.Unreachable, errcode.Unavailable, errcode.Overloaded,
 		errcode.NoResponse, errcode.OutcomeUnknown:
-		return false
+		return protocol.IsResultDropped(err)
 	default:
 		return true
 	}
