@@ -1,0 +1,87 @@
+# Timings after slices, forwarding, reservations and relays
+
+**Question.** What did these changes gain over v0.1.0 (92efd84), and did any workload regress?
+
+Each series had its own otherwise idle VM of 32 AMD EPYC cores and one disk. Runs alternated, v0.1.0 first, with TLS and no warm-up.
+Each commit ran its own `cowstore bench` and `scripts/benchmark.sh`. Cells list the runs in order. No run had an error or a mismatch.
+
+## Bursts, on bdd4607
+
+```sh
+BLOCK_SIZE=4MiB scripts/benchmark.sh "publish --concurrency 16 --duration 2s" {put,get}" --concurrency 8 --duration 2s"
+scripts/benchmark.sh "studio --file-size 256MiB --concurrency 64 --duration 5s" \
+	{publish,read,clone}" --concurrency 64 --duration 2s" "hot-file --concurrency 200 --duration 2s"
+```
+
+| blocks | measure | v0.1.0 | bdd4607 |
+| --- | --- | --- | --- |
+| 4 MiB | `publish`, per s | 33.7; 52.4; 37.8 | 48.6; 44.0; 45.2 |
+| | p99, ms | 631; 491; 634 | 771; 612; 505 |
+| | `put`, MB/s | 619; 523; 874 | 580; 653; 629 |
+| | p50, ms | 897; 715; 586 | 650; 607; 657 |
+| | p99, ms | 1,056; 1,911; 1,011 | **2,337; 2,374; 2,890** |
+| | `get`, MB/s | 7,127; 9,354; 9,359 | 8,556; 7,854; 9,726 |
+| | p99, ms | 111; 82; 83 | 95; 130; 92 |
+| | largest block server, MiB | 288; 277; 310 | 301; 305; 340 |
+| 64 KiB | `studio`, publishes/s | 1,548; 1,474; 1,555 | 2,142; 2,327; 2,362 |
+| | publish p99, ms | 66; 103; 76 | 67; 66; 52 |
+| | read p99, ms | 9.5; 7.5; 6.3 | 9.2; 7.6; 6.9 |
+| | `publish`, per s | 1,528; 2,002; 1,485 | 2,013; 2,104; 1,723 |
+| | p99, ms | 142; 49; 143 | 46; 44; 53 |
+| | `read`, per s | 58,311; 66,027; 71,332 | 52,795; 64,431; 63,868 |
+| | p99, ms | 4.8; 4.2; 3.7 | 5.4; 4.1; 4.3 |
+| | `clone`, per s | 9,321; 13,285; 10,349 | 10,370; 16,611; 14,942 |
+| | p99, ms | 41; 10; 45 | 22; 9; 17 |
+| | `hot-file`, per s | 5,161; 5,428; 3,048 | 5,399; 4,500; 4,857 |
+| | p99, ms | 86; 80; 818 | 95; 154; 102 |
+| | largest block server, MiB | 179; 192; 194 | **247; 251; 246** |
+
+- The p99 of `put` regressed. A run has only 20 to 30 puts, so that is the slowest one, and it lasted about the whole run.
+  These runs do not show the cause.
+- A block server's peak memory rose by 55 MiB at 64 KiB.
+- The medians of `get`, `hot-file` and `read` fell by 9%, 6% and 3%, all within the range of v0.1.0. `read` was lower in each pair.
+
+## Sustained `studio` at 4 MiB, on 2362a8e
+
+```sh
+BLOCK_SIZE=4MiB DURING_LOAD=scripts/watch-garbage.sh scripts/benchmark.sh "studio --concurrency 16 --duration 60s"
+```
+
+| measure | v0.1.0 | 2362a8e |
+| --- | --- | --- |
+| publishes/s | 14.6; 14.7; 18.1 | 70.7; 92.5; 88.3 |
+| publish p50, ms | 686; 710; 484 | 77; 60; 68 |
+| publish p99, ms; the limit is 3,000 | 2,929; 2,984; **3,158** | 618; 609; 596 |
+| reads/s | 98; 100; 119 | 468; 609; 585 |
+| read p99, ms; the limit is 500 | 314; 318; 197 | 43; 24; 23 |
+| GB uploaded by the clients, before forwarding makes three copies | not counted | 15.1; 19.8; 19.0 |
+| GC cycles swept | 25; 25; 26 | 28; 29; 28 |
+| maximum age of garbage, s | 17.5; 17.5; 17 | 17; 17.5; 17 |
+| from deletion until all space is reclaimed, s | 12; 11; 12 | 10; 11; 10 |
+| largest block server, MiB | 293; 295; 296 | 267; 269; 276 |
+| the process of the 16 clients, MiB | 1,688; 1,629; 1,899 | **3,027; 3,347; 3,250** |
+
+The host was contended in this series. The virtual CPUs waited 222, 58 and 23 s in all during the 85 s rounds of v0.1.0, and 620, 201
+and 174 s during the 141 s rounds of 2362a8e, which include the workloads below. In a round of bursts they waited at most 14 s.
+The round with the longest wait was the slowest.
+
+## Hard disks and the catalog, on 2362a8e
+
+v0.1.0 has neither the disk model nor these catalog workloads.
+
+```sh
+BLOCK_SIZE=4MiB CLUSTER_FLAGS=--hard-disks scripts/benchmark.sh "studio --file-size 256MiB --clients 32 --rate 8 --duration 20s"
+scripts/benchmark.sh {commit,lookup}" --clients 1024 --concurrency 1024 --duration 5s"
+```
+
+| operation | per s | p50, ms | p99, ms | cores of the three catalog replicas |
+| --- | --- | --- | --- | --- |
+| publish on hard disks | 7.5; 7.5; 7.5 | 261; 285; 277 | 1,164; 1,143; 1,250 | 0.3 |
+| read on hard disks | 53.8; 53.7; 53.8 | 71; 72; 71 | 265; 250; 276 | |
+| `commit` | 14,935; 16,438; 15,783 | 59; 56; 56 | 248; 185; 212 | 9.9; 10.9; 11.1 |
+| `lookup` | 45,492; 63,830; 64,066 | 16; 13; 12 | 101; 56; 70 | 13.1; 12.1; 13.1 |
+
+`--rate 8` offers 61.3 operations/s, and the hard disks completed that many, so 7.5 is not their limit.
+
+**Not measured:** `studio` at 64 KiB for 60 s, an open loop on flash, hard disks at 9 publishes/s or for 60 s, 10,000 clients,
+the peers, faults, and many machines.
