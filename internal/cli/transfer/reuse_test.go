@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -34,11 +35,8 @@ func getFile(t *testing.T, cluster *clienttest.Cluster, path, localPath string) 
 
 func TestGetDownloadsOnlyTheBlocksThatAreNotLocal(t *testing.T) {
 	const blockSize = clienttest.BlockSize
-	cluster := clienttest.NewCluster()
-	t.Cleanup(cluster.Close)
 	content, unrelated := clienttest.GenerateBlocks(1, 20), clienttest.GenerateBlocks(100, 30)
 	clear(content[5*blockSize : 6*blockSize])
-	stored := cluster.Dial(t).PutFile("/cache", content)
 	patched := slices.Clone(content)
 	patched[7*blockSize]++
 
@@ -53,7 +51,11 @@ func TestGetDownloadsOnlyTheBlocksThatAreNotLocal(t *testing.T) {
 		"both have some blocks":       {patched, content[:10*blockSize], 0},
 		"download of another version": {unrelated, unrelated, 19},
 	} {
-		t.Run(name, func(t *testing.T) {
+		// In real time, a hedged get could download a block twice.
+		synctest.Test(t, func(t *testing.T) {
+			cluster := clienttest.NewCluster()
+			t.Cleanup(cluster.Close)
+			stored := cluster.Dial(t).PutFile("/cache", content)
 			localPath := filepath.Join(t.TempDir(), "cache")
 			if test.replaced != nil {
 				require.NoError(t, cmp.Or(os.WriteFile(localPath, test.replaced, 0), os.Chmod(localPath, stored.Mode)))
@@ -61,7 +63,7 @@ func TestGetDownloadsOnlyTheBlocksThatAreNotLocal(t *testing.T) {
 			if test.partial != nil {
 				require.NoError(t, os.WriteFile(computeResumablePath(localPath, stored.Mode), test.partial, stored.Mode))
 			}
-			require.Equal(t, test.expectedBlockCount, getFile(t, cluster, "/cache", localPath))
+			require.Equal(t, test.expectedBlockCount, getFile(t, cluster, "/cache", localPath), name)
 		})
 	}
 }
