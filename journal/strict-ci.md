@@ -9,3 +9,6 @@ can use the context at once. `sched.System.Wait` made such timers for a timeout 
 
 Removing the consensus layer's own asynchronous logger hung the test of a leader with a blocked log, which had relied on it. The test
 now uses the logger of a node.
+
+Once the in-memory cluster had real stores, six packages each took over 200 s under the detector on a loaded machine, because Pebble turns on its
+invariant checks in race builds. The run now leaves out the tests that exist for their volume. It reported no data race in what it reached.
