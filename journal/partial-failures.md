@@ -38,7 +38,18 @@ free with every store up, which the copies themselves do not change. A partition
 cluster yields its uploads. In a model of 120 full servers and 3 new ones, the largest partition fell from 3.55 to 1.09 TB.
 The cost: on the first day the busiest store was offered 90 times the mean, instead of 53.
 An 8 MiB upload to six stores of 64 MiB still failed on one full store in 3 of 6 tries, once before any repair. Raising the
-reserve from one half to two thirds did not cure it, and the cause is not known.
+reserve from one half to two thirds did not cure it. The upload needs 25 of about 37 free MiB, and met five faults:
+
+- Only about four partitions are writable without a rack. All were placed on the emptiest stores, so one store took all 8 MiB.
+  Their expected growth now counts as load.
+- The client reported a full cluster as soon as each offered partition had a full member. It now polls for 3 s while the
+  catalog can create another.
+- A store with 58,336 free bytes refused batches of 65,800, and the catalog, which required one block, created no partition.
+- Each refused try left two copies. A reservation now checks the space, and an upload that has met a full store reserves first.
+- Standby partitions, which lie in one rack, counted as writable and prevented creation, although clients were not offered them.
+
+The first fix kept excluding full stores during the wait. It failed 4 of 5 runs; in one trace, a move had freed 2 MB on such a store.
+With the first four fixed, 11 of 12 uploads succeeded.
 
 ## Checks and leadership
 

@@ -60,6 +60,9 @@ func (s *Server) reservePut(ctx context.Context, request *protocol.PutBlocksRequ
 		s.Repair.RequestMapUpdate()
 		return nil, err
 	}
+	if err := put.store.CheckPutSpace(int64(put.size)); err != nil {
+		return nil, err
+	}
 	ticket, err := put.store.GetQueue().Admit(diskqueue.Request{
 		Class: diskqueue.Put, User: put.user, Cost: store.GetWriteCost(int64(put.size)),
 		MaxDelay: time.Duration(request.MaxDelayMicroseconds) * time.Microsecond,

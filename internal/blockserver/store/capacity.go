@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 )
 
@@ -95,6 +96,22 @@ func (s *Store) Usage() Usage {
 		usage.MissingCount += replica.MissingCount
 	}
 	return usage
+}
+
+// CheckPutSpace returns errcode.NoSpace if size exceeds the free space of puts. It allocates nothing.
+func (s *Store) CheckPutSpace(size int64) error {
+	availableBytes := s.measureAvailableBytes()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if freeBytes := s.countFreeBytes(writePut, availableBytes); size > freeBytes {
+		return s.newFullError(size, freeBytes)
+	}
+	return nil
+}
+
+func (s *Store) newFullError(size, freeBytes int64) error {
+	return errcode.NoSpace.Errorf("store %016x is full: the write needs %d bytes, free_bytes=%d capacity=%d",
+		uint64(s.ID()), size, freeBytes, s.limits.capacity)
 }
 
 // measureAvailableBytes returns the file system's free space. If that is unknown, a write finds the limit.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -113,8 +112,7 @@ func (l *writeLog) admitGroup(rows *rowCache, group []*writeRequest) (records []
 		admitted, err := l.admitRequest(rows, request)
 		size := countRecordBytes(admitted)
 		if free := max(s.countFreeBytes(request.kind, availableBytes)-admittedBytes, 0); size > free {
-			err = errcode.NoSpace.Errorf("store %016x is full: the write needs %d bytes, free_bytes=%d capacity=%d",
-				uint64(s.ID()), size, free, s.limits.capacity)
+			err = s.newFullError(size, free)
 		}
 		if request.err = err; err != nil {
 			continue

@@ -22,13 +22,14 @@ const (
 type writableRoutes struct {
 	policy.Writable
 	// routes is the result of clusterMap.listRoutes.
-	routes []*protocol.Route
-	err    error
+	routes             []*protocol.Route
+	err                error
+	canCreatePartition bool
 }
 
 func findWritableRoutes(cluster *policy.Cluster, routes []*protocol.Route) *writableRoutes {
 	writable, err := policy.FindWritable(cluster)
-	return &writableRoutes{Writable: writable, routes: routes, err: err}
+	return &writableRoutes{Writable: writable, routes: routes, err: err, canCreatePartition: cluster.CanCreatePartition()}
 }
 
 // loadWritableRoutes computes the routes if the controller has not yet, because a new leader renews leases at once.
@@ -54,14 +55,16 @@ func (s *Service) loadWritableRoutes() *writableRoutes {
 func (s *Service) GetWritablePartitions() *protocol.WritablePartitions {
 	writable := s.loadWritableRoutes()
 	if writable.err != nil {
-		return &protocol.WritablePartitions{Error: protocol.EncodeError(writable.err)}
+		return &protocol.WritablePartitions{
+			Error: protocol.EncodeError(writable.err), CanCreatePartition: writable.canCreatePartition,
+		}
 	}
 	partitions := writable.Sample(s.options.Scheduler)
 	routes := make([]*protocol.Route, len(partitions))
 	for index, id := range partitions {
 		routes[index] = writable.routes[id-1]
 	}
-	return &protocol.WritablePartitions{Routes: routes}
+	return &protocol.WritablePartitions{Routes: routes, CanCreatePartition: writable.canCreatePartition}
 }
 
 func (s *Service) handleGetWritablePartitions(

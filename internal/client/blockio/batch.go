@@ -23,6 +23,8 @@ type Upload struct {
 	reservedBytes atomic.Int64
 	// successTime is the time.Duration at which a put last succeeded.
 	successTime atomic.Int64
+	// hasFoundFullStore means that a member has refused a put with errcode.NoSpace.
+	hasFoundFullStore atomic.Bool
 }
 
 // NewUpload returns the Upload of a transaction. A second one for the same transaction would reuse its IDs.

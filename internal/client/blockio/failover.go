@@ -33,6 +33,8 @@ type failover struct {
 	refusedAddress string
 	// failedRefreshCount is the refreshCount of the routes on which the last round failed.
 	failedRefreshCount int
+	// creationDeadline ends the wait for a partition without a full member. It is 0 before that wait.
+	creationDeadline time.Duration
 
 	// hasPermit refers to the client's putWindow. transferTime is that of the try that succeeded.
 	hasPermit, hasSucceeded bool
@@ -107,6 +109,9 @@ func (f *failover) recordFailures(failures []putFailure) error {
 		if f.isFinal(failure) {
 			return f.lastError
 		}
+		if errors.Is(failure.err, errcode.NoSpace) {
+			f.upload.hasFoundFullStore.Store(true)
+		}
 		if errors.Is(failure.err, errcode.StaleRoute) {
 			f.client.writable.startRefresh()
 		}
@@ -149,6 +154,9 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 		f.restartTimeout(time.Duration(f.upload.successTime.Load()))
 		snapshot := f.client.writable.getSnapshot()
 		if cause := f.findSpaceError(snapshot); cause != nil {
+			if f.waitForCreation(ctx, snapshot) {
+				continue
+			}
 			return errcode.NoSpace.Errorf("the cluster is full: delete files or add block servers (%s)", cause.Error())
 		}
 		if f.client.scheduler.Now() >= f.deadline {
@@ -210,4 +218,24 @@ func (f *failover) findSpaceError(snapshot writableSnapshot) error {
 		return nil
 	}
 	return full[0].err
+}
+
+// The catalog needs one heartbeat to learn that a store is full, and two more until a new partition accepts puts.
+const (
+	creationTimeout      = 3 * time.Second
+	creationPollInterval = 250 * time.Millisecond
+)
+
+// waitForCreation polls the catalog once for a partition without a full member. It returns false if none is expected.
+// It clears the failures, because rebalancing may free space on a full store.
+func (f *failover) waitForCreation(ctx context.Context, snapshot writableSnapshot) bool {
+	scheduler := f.client.scheduler
+	f.creationDeadline = cmp.Or(f.creationDeadline, scheduler.Now()+creationTimeout)
+	if !snapshot.canCreatePartition || scheduler.Now()+creationPollInterval >= min(f.deadline, f.creationDeadline) {
+		return false
+	}
+	f.client.writable.startRefresh()
+	scheduler.Wait(ctx, nil, creationPollInterval)
+	f.failures = nil
+	return true
 }

@@ -135,3 +135,50 @@ func TestPutConfirmsNoSpaceWithTheCatalog(t *testing.T) {
 		require.ErrorIs(t, err, errcode.NoSpace)
 	})
 }
+
+func TestPutWaitsForAPartitionWithoutTheFullStore(t *testing.T) {
+	for creationDelay, expected := range map[time.Duration]error{time.Second: nil, time.Hour: errcode.NoSpace} {
+		runOnCluster(t, 6, func(t *testing.T, h *harness) {
+			full := h.GetRoute(1).Members[0]
+			routesByHasFullStore := map[bool][]*protocol.Route{}
+			for partition := range block.PartitionID(6) {
+				route := h.GetRoute(partition + 1)
+				hasFullStore := slices.ContainsFunc(route.Members, func(member *protocol.Replica) bool {
+					return member.Store == full.Store
+				})
+				routesByHasFullStore[hasFullStore] = append(routesByHasFullStore[hasFullStore], route)
+			}
+			h.listMembers(block.Pointer{ID: block.ID{Partition: 1}})[0].SetFault(blocklayer.Fault{Err: errcode.NoSpace})
+			start, catalog := time.Now(), new(rpc.Mux)
+			rpc.Handle(catalog, protocol.GetWritablePartitions,
+				func(context.Context, *protocol.Empty) (*protocol.WritablePartitions, error) {
+					routes := routesByHasFullStore[time.Since(start) < creationDelay]
+					return &protocol.WritablePartitions{Routes: routes, CanCreatePartition: true}, nil
+				})
+			h.Network.Attach(blocklayer.CatalogAddress, catalog)
+			h.client.SetWritable(&protocol.WritablePartitions{Routes: routesByHasFullStore[true]})
+			_, err := putBlock(h.upload, "content")
+			require.ErrorIs(t, err, expected)
+			require.Less(t, time.Since(start), 5*time.Second)
+		})
+	}
+}
+
+func TestPutsAfterAFullStoreWasFoundLeaveNoCopies(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		h.Servers[0].Capacity = 1 << 20
+		h.Servers[0].Restart()
+		for partition := block.PartitionID(1); h.GetRoute(partition) != nil; partition++ {
+			h.SetRoute(h.GetRoute(partition))
+		}
+		content := string(make([]byte, 256<<10))
+		var err error
+		for err == nil {
+			_, err = putBlock(h.upload, content)
+		}
+		putCount := h.countCalls(protocol.PutBlocks.Descriptor)
+		_, err = putBlock(h.upload, content)
+		require.ErrorIs(t, err, errcode.NoSpace)
+		require.Equal(t, putCount, h.countCalls(protocol.PutBlocks.Descriptor))
+	})
+}

@@ -43,8 +43,8 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) (failure
 	forwarder := noForwarder
 	if batch.size >= largeBatchSize {
 		forwarder, failures = r.reserveMembers(ctx)
-	} else if hasFailedRound := state.failedRefreshCount >= 0; hasFailedRound {
-		// Otherwise each try of a long outage would leave a copy on the members that it reaches.
+	} else if hasFailedRound := state.failedRefreshCount >= 0; hasFailedRound || state.upload.hasFoundFullStore.Load() {
+		// Otherwise each failed try would leave a copy on the members that accept it.
 		_, failures = r.reserveMembers(ctx)
 	}
 	if len(failures) == 0 {

@@ -16,6 +16,8 @@ type writableSnapshot struct {
 	routes []*protocol.Route
 	// err is why the latest answer had no routes.
 	err error
+	// canCreatePartition means that the catalog would replace routes that have a full member.
+	canCreatePartition bool
 	// refreshCount is the number of successful GetWritablePartitions calls so far.
 	refreshCount int
 }
@@ -47,6 +49,7 @@ func (w *writableSet) update(partitions *protocol.WritablePartitions) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.snapshot.err = partitions.Error.Decode()
+	w.snapshot.canCreatePartition = partitions.CanCreatePartition
 	if len(partitions.Routes) > 0 || errors.Is(w.snapshot.err, errcode.NoSpace) {
 		w.snapshot.routes = partitions.Routes
 	}

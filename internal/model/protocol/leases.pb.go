@@ -130,9 +130,11 @@ type WritablePartitions struct {
 	// Up to 256 healthy partitions, sampled by free bytes. The client picks uniformly.
 	Routes []*Route `protobuf:"bytes,1,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Why routes is empty.
-	Error         *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
+	// Whether the catalog can create a partition on other stores when these become full.
+	CanCreatePartition bool `protobuf:"varint,3,opt,name=can_create_partition,json=canCreatePartition,proto3" json:"can_create_partition,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WritablePartitions) Reset() {
@@ -177,6 +179,13 @@ func (x *WritablePartitions) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *WritablePartitions) GetCanCreatePartition() bool {
+	if x != nil {
+		return x.CanCreatePartition
+	}
+	return false
 }
 
 type RenewLeaseRequest struct {
@@ -670,10 +679,11 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x16observed_epoch_too_old\x18\x06 \x01(\bR\x13observedEpochTooOld\x12\x1f\n" +
 	"\vlease_count\x18\a \x01(\x04R\n" +
 	"leaseCount\x12#\n" +
-	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"d\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"\x96\x01\n" +
 	"\x12WritablePartitions\x12'\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\x12%\n" +
-	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\"\x81\x02\n" +
+	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\x120\n" +
+	"\x14can_create_partition\x18\x03 \x01(\bR\x12canCreatePartition\"\x81\x02\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +

@@ -24,6 +24,10 @@ const maxSizeFactor = 1.4
 // minWritableReplicasPerStore is what must be writable now, and also after the loss of any one rack.
 const minWritableReplicasPerStore = 2
 
+// batchSpaceFactor times MinFreeBytes holds a client's batch of four blocks with their headers. A store with less free
+// space refuses large uploads, and so may never become full.
+const batchSpaceFactor = 5
+
 func (c *Cluster) scaleReplicasPerStore(percent int) int {
 	return cmp.Or(c.ReplicasPerStore, ReplicasPerStore) * percent / 100
 }
@@ -48,41 +52,73 @@ func (p *planner) planCreations() {
 	existingCount, storeCount := len(p.Partitions), len(p.destinations)
 	switch {
 	case p.IsGrowing:
-		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(growingPercent))-existingCount, "")
+		targetCount := countPartitions(storeCount, p.scaleReplicasPerStore(growingPercent))
+		p.createPartitions(targetCount-existingCount, &Partition{}, 0)
 	case existingCount < countPartitions(storeCount, p.scaleReplicasPerStore(minPercent)):
-		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(100))-existingCount, "")
+		p.createPartitions(countPartitions(storeCount, p.scaleReplicasPerStore(100))-existingCount, &Partition{}, 0)
 	case len(p.plan.Replacements) == 0:
-		p.keepWritableWithout("")
+		p.keepWritableWithout("", 0)
 		if len(p.racks) > 1 && len(p.racks) <= block.ReplicaCount {
 			for _, rack := range p.racks {
-				p.keepWritableWithout(rack)
+				p.keepWritableWithout(rack, 0)
 			}
+		}
+		if len(p.plan.Creations) == 0 {
+			p.keepWritableWithout("", batchSpaceFactor*p.MinFreeBytes)
 		}
 	}
 }
 
 // keepWritableWithout creates partitions if too few would be writable without excludedRack, which may be empty.
-func (p *planner) keepWritableWithout(excludedRack string) {
+// It counts only partitions whose members have requiredBytes free.
+func (p *planner) keepWritableWithout(excludedRack string, requiredBytes int64) {
 	isUsable := func(store *Store) bool {
-		return store.Liveness == Up && store.FreeBytes >= p.MinFreeBytes && (excludedRack == "" || store.Rack != excludedRack)
+		return store.Liveness == Up && store.FreeBytes >= max(p.MinFreeBytes, requiredBytes) &&
+			(excludedRack == "" || store.Rack != excludedRack)
 	}
 	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
 	maxBytes := p.computeMaxPartitionBytes()
+	defer clear(p.growthBytes)
 	for index := 0; index < len(p.Partitions) && deficit > 0; index++ {
 		partition := &p.Partitions[index]
+		if excludedRack == "" && len(p.racks) > 1 && partition.isStandby() {
+			continue // FindWritable omits it while any other partition is writable.
+		}
 		if partition.Bytes <= maxBytes && partition.findColocatedStore() == nil && countFunc(partition.Members,
 			func(member Member) bool { return isUsable(member.Store) }) == block.ReplicaCount {
 			deficit--
+			for _, member := range partition.Members {
+				p.growthBytes[member.Store.Index] += maxBytes
+			}
 		}
 	}
-	allowance := countPartitions(len(p.Stores), p.scaleReplicasPerStore(maxPercent)) - len(
-		p.Partitions) - len(p.plan.Creations)
-	p.createPartitions(min(deficit, allowance), excludedRack)
+	allowance := p.countCreatablePartitions() - len(p.plan.Creations)
+	p.createPartitions(min(deficit, allowance), &Partition{ExcludedRack: excludedRack, Bytes: requiredBytes}, maxBytes)
 }
 
-// createPartitions plans up to count partitions. It stops if there are not three suitable machines.
-func (p *planner) createPartitions(count int, excludedRack string) {
-	partition := &Partition{ExcludedRack: excludedRack}
+// CanCreatePartition reports whether three machines have space, and the partition count is below its limit.
+func (c *Cluster) CanCreatePartition() bool {
+	machines := map[string]bool{}
+	for _, store := range c.Stores {
+		if c.isDestination(store) {
+			machines[store.Machine] = true
+		}
+	}
+	return len(machines) >= block.ReplicaCount && c.countCreatablePartitions() > 0
+}
+
+func (c *Cluster) isDestination(store *Store) bool {
+	return store.Liveness == Up && !store.IsDraining && store.FreeBytes >= c.MinFreeBytes
+}
+
+func (c *Cluster) countCreatablePartitions() int {
+	return countPartitions(len(c.Stores), c.scaleReplicasPerStore(maxPercent)) - len(c.Partitions)
+}
+
+// createPartitions plans up to count partitions, placed like partition. It stops without three suitable machines.
+// Each is expected to receive growthBytes of uploads.
+func (p *planner) createPartitions(count int, partition *Partition, growthBytes int64) {
+	excludedRack := partition.ExcludedRack
 	for range count {
 		members := make([]*Store, 0, block.ReplicaCount)
 		for range block.ReplicaCount {
@@ -96,6 +132,7 @@ func (p *planner) createPartitions(count int, excludedRack string) {
 		for index, store := range members {
 			creation.Members[index] = store.ID
 			p.allocate(partition, store, true)
+			p.growthBytes[store.Index] += growthBytes
 		}
 		p.plan.Creations = append(p.plan.Creations, creation)
 	}

@@ -97,6 +97,9 @@ type planner struct {
 	plan   Plan
 	// allocations is indexed by Store.Index.
 	allocations []allocation
+	// growthBytes, indexed likewise, is nonzero only in keepWritableWithout. It spreads the few writable partitions over
+	// all stores, which would otherwise all be on the three emptiest.
+	growthBytes []int64
 	// destinations are the stores that may receive a replica, in arbitrary order.
 	destinations []*Store
 	// racks are the racks of destinations, sorted.
@@ -110,13 +113,13 @@ type planner struct {
 
 func newPlanner(cluster *Cluster, source rand.Source) *planner {
 	p := &planner{
-		Cluster: cluster, random: rand.New(source),
+		Cluster: cluster, random: rand.New(source), growthBytes: make([]int64, len(cluster.Stores)),
 		allocations: make([]allocation, len(cluster.Stores)), isReplaced: map[block.PartitionID]bool{},
 		lastCopyDelay: cluster.computeLastCopyDelay(), uploadReserve: cluster.computeUploadReserve(),
 	}
 	var capacity float64
 	for _, store := range cluster.Stores {
-		if store.Liveness == Up && !store.IsDraining && store.FreeBytes >= cluster.MinFreeBytes {
+		if cluster.isDestination(store) {
 			p.destinations = append(p.destinations, store)
 			capacity += store.getCapacity()
 			if index, found := slices.BinarySearch(p.racks, store.Rack); !found {
@@ -179,7 +182,7 @@ func (p *planner) getWeight(partition *Partition) float64 {
 // getLoad returns the fraction of the store that its partitions take. It uses the partitions' sizes and not UsedBytes,
 // which lags behind moves and would make rebalancing overshoot.
 func (p *planner) getLoad(store *Store) float64 {
-	return p.allocations[store.Index].weight / store.getCapacity()
+	return (p.allocations[store.Index].weight + float64(p.growthBytes[store.Index])) / store.getCapacity()
 }
 
 func (p *planner) getExcludedRack(partition *Partition) (rack string, isExcluded bool) {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
@@ -113,4 +114,49 @@ func TestExpansionOfFullClusterKeepsPartitionsSmall(t *testing.T) {
 	for _, partition := range m.Partitions {
 		require.Less(t, partition.Bytes, int64(2*diskCapacity/ReplicasPerStore))
 	}
+}
+
+func TestFullStoreInEveryPartitionDoesNotFillTheCluster(t *testing.T) {
+	for name, freeBlockCount := range map[string]int64{"no space": 0, "less space than a batch needs": 4} {
+		t.Run(name, func(t *testing.T) {
+			m := newBalancedModel(t, 6, 1, 1)
+			for index := range m.Partitions {
+				m.Partitions[index].Members = []Member{m.newMember(1), m.newMember(2), m.newMember(3)}
+			}
+			full := m.Stores[0]
+			addBytes(full, diskCapacity-freeBlockCount*m.MinFreeBytes)
+			_, err := FindWritable(&m.Cluster)
+			require.NotErrorIs(t, err, errcode.NoSpace)
+			creations := ComputePlan(&m.Cluster, m.random).Creations
+			require.NotEmpty(t, creations)
+			for _, creation := range creations {
+				require.NotContains(t, creation.Members, full.ID)
+			}
+		})
+	}
+}
+
+func TestPartitionsCreatedDuringAnOutageUseEveryStore(t *testing.T) {
+	m := newBalancedModel(t, 7, 1, 1)
+	for index := range m.Partitions {
+		m.Partitions[index].Members = []Member{m.newMember(1), m.newMember(block.StoreID(2 + index%3)),
+			m.newMember(block.StoreID(5 + index%3))}
+	}
+	m.Partitions[0].Bytes = diskCapacity / 50
+	m.stopStores(time.Second, func(store *Store) bool { return store.Index == 0 })
+	var members []block.StoreID
+	for _, creation := range ComputePlan(&m.Cluster, m.random).Creations {
+		members = append(members, creation.Members[:]...)
+	}
+	require.Subset(t, members, []block.StoreID{2, 3, 4, 5, 6, 7})
+}
+
+func TestStandbyPartitionsDoNotPreventCreation(t *testing.T) {
+	m := newBalancedModel(t, 6, 1, 2)
+	for index := range m.Partitions {
+		if partition := &m.Partitions[index]; !partition.isStandby() {
+			partition.Bytes = m.computeMaxPartitionBytes() + 1
+		}
+	}
+	require.NotEmpty(t, ComputePlan(&m.Cluster, m.random).Creations)
 }

@@ -149,7 +149,7 @@ func explainUnwritable(cluster *Cluster) error {
 		return errcode.Unavailable.Errorf(
 			"uploads need block servers on %d machines, and %d are up: start or add block servers",
 			block.ReplicaCount, len(upMachines))
-	case fullCount > 0:
+	case fullCount > 0 && !cluster.CanCreatePartition():
 		return errcode.NoSpace.Errorf("no space: %d of %d stores are full: delete files or add block servers",
 			fullCount, len(cluster.Stores))
 	}
