@@ -7,5 +7,7 @@ linters:
   exclusions:
     generated: strict
     presets: [std-error-handling]
+issues:
+  max-same-issues: 0
 formatters:
   enable: [gofmt]

@@ -20,7 +20,8 @@ import (
 // newBenchmarkClient runs the service and the state machine on disk, without consensus.
 func newBenchmarkClient(b *testing.B) *client {
 	b.ReportAllocs()
-	return openFixture(b, feature.SupportedLevel, state.Options{FS: vfs.Default, Directory: b.TempDir()}).newClient("alice")
+	options := state.Options{FS: vfs.Default, Directory: b.TempDir()}
+	return openFixture(b, feature.SupportedLevel, options).newClient("alice")
 }
 
 // BenchmarkCommit patches 10,000 files in strict mode, in random order, and purges the superseded versions with an

@@ -90,7 +90,8 @@ func (e *editor) createParents(target *resolvedPath) error {
 	}
 	for index := range target.ancestors {
 		createdCount := min(missingCount, len(target.ancestors)-1-index)
-		updateUsage(e.tx, target.ancestors[index:index+1], usage{}, usage{metadataBytes: uint64(createdCount) * entryOverhead})
+		added := usage{metadataBytes: uint64(createdCount) * entryOverhead}
+		updateUsage(e.tx, target.ancestors[index:index+1], usage{}, added)
 	}
 	return nil
 }

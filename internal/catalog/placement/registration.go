@@ -84,7 +84,8 @@ func (s *Service) explainDuplicate(
 // getRefusal returns why a server that is running and not up was refused, or "".
 func (s *Service) getRefusal(name string) string {
 	current := s.sessions[name]
-	if current == nil || current.refusal == nil || s.options.Scheduler.Now()-current.refusalTime > s.detector.getTimeout() {
+	if current == nil || current.refusal == nil ||
+		s.options.Scheduler.Now()-current.refusalTime > s.detector.getTimeout() {
 		return ""
 	}
 	return current.refusal.Error()
