@@ -52,7 +52,8 @@ func TestUploadNeedsAWriteGrant(t *testing.T) {
 	id := block.ID{Transaction: block.TransactionID(attempt.Transaction), Partition: block.PartitionID(route.Partition)}
 	putBlock := func() error {
 		member := route.Members[0]
-		_, _, err := protocol.PutBlocks.CallWithPayload(t.Context(), reader.Caller, member.Address, &protocol.PutBlocksRequest{
+		ctx := t.Context()
+		_, _, err := protocol.PutBlocks.CallWithPayload(ctx, reader.Caller, member.Address, &protocol.PutBlocksRequest{
 			Store: member.Store, Partition: route.Partition, Generation: route.Generation, LeaseToken: lease.Token,
 			Blocks: []*protocol.BlockHeader{{Family: attempt.Transaction, Pointer: block.NewPointer(id, content).Encode()}},
 		}, [][]byte{content})

@@ -44,8 +44,8 @@ func (c *Copier) reuseLocalBlocks(reader *cowstore.Reader, partial partialFile) 
 	return missing, nil
 }
 
-// reuseBlock makes the len(content) bytes at offset have digest, or else be zeros. It overwrites content. The bytes that
-// it copies are those that it hashed, so replaced may change meanwhile. replaced may be nil.
+// reuseBlock makes the len(content) bytes at offset have digest, or else be zeros. It overwrites content. The bytes
+// that it copies are those that it hashed, so replaced may change meanwhile. replaced may be nil.
 func (p partialFile) reuseBlock(replaced *os.File, content []byte, offset int64, digest cowstore.Digest) (bool, error) {
 	if p.isResumed {
 		if _, err := p.ReadAt(content, offset); err != nil {
