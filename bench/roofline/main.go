@@ -104,7 +104,7 @@ func measureReads(ctx context.Context) error {
 		if err := connectReaders(ctx, server, workers); err != nil {
 			return err
 		}
-		defer server.Process.Kill()
+		defer func() { _ = server.Process.Kill() }()
 	}
 	read := func(_ context.Context, worker *load.Worker) (int64, error) {
 		return *blockSize, workers[worker.Index].readBlock(worker.Random.Int64N(fileSize / *blockSize))
