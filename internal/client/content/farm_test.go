@@ -3,7 +3,6 @@ package content
 import (
 	"bytes"
 	"context"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -21,9 +20,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
-
-var farmArguments = flag.String("farm", "",
-	"run TestFarmRates with `\"SERVERS CLIENTS BLOCKS START_SECONDS RELAY_CACHE_MIB\"`")
 
 // farm is a set of new clients that each read one file from hard disks.
 type farm struct {
@@ -103,21 +99,6 @@ func TestFarmSharesDiskReads(t *testing.T) {
 	result := small.measure(t)
 	require.Zero(t, result.failureCount)
 	require.LessOrEqual(t, result.diskReadFactor, 3.0)
-}
-
-// TestFarmRates is a benchmark in virtual time.
-func TestFarmRates(t *testing.T) {
-	if *farmArguments == "" {
-		t.Skip("needs -farm")
-	}
-	var f farm
-	_, err := fmt.Sscan(*farmArguments, &f.serverCount, &f.clientCount, &f.blockCount, &f.startPeriod, &f.relayCacheSize)
-	require.NoError(t, err)
-	f.startPeriod *= time.Second
-	f.relayCacheSize <<= 20
-	result := f.measure(t)
-	t.Logf("alone %s; in the farm: median %s, slowest %s, %d failed; the disks read the file %.2f times",
-		result.aloneTime, result.medianTime, result.maxTime, result.failureCount, result.diskReadFactor)
 }
 
 func TestNewReaderRequestsTheRoutesOfALeafTogether(t *testing.T) {

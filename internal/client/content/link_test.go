@@ -2,7 +2,6 @@ package content
 
 import (
 	"context"
-	"flag"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,8 +22,6 @@ import (
 )
 
 const studioBlockSize = 4 << 20
-
-var printsReadRates = flag.Bool("read-rates", false, "run TestReadRates, which needs 3 GB of memory")
 
 // downlink is an rpc.Caller whose responses share one link. Those of one server arrive in order.
 type downlink struct {
@@ -164,43 +161,6 @@ func TestConcurrentReadsUseEveryReplica(t *testing.T) {
 			require.Equal(t, expected[i], server.Store.Statistics().ReadBytes)
 		}
 	})
-}
-
-// TestReadRates is a benchmark in virtual time, which package synctest offers only to tests.
-func TestReadRates(t *testing.T) {
-	if !*printsReadRates {
-		t.Skip("needs -read-rates")
-	}
-	const roundTrip = 200 * time.Microsecond
-	runOnHardDisks(t, 36, feature.Level2, func(t *testing.T, h *harness) {
-		file := h.storeFile(studioBlockSize, 80)
-		for _, slotCount := range []int{256, 1024} {
-			client, _ := h.connectOverLink(10e9, roundTrip)
-			rate := h.measureScan(client, file.Root, file.repeatBlocks(slotCount))
-			t.Logf("36 disks, 10 Gbit/s, %d MiB: %.0f MB/s", 4*slotCount, rate)
-		}
-	})
-	runOnHardDisks(t, 6, feature.Level2, func(t *testing.T, h *harness) {
-		file := h.storeFile(studioBlockSize, 64)
-		for _, link := range []struct {
-			bitsPerSecond float64
-			roundTrip     time.Duration
-		}{{1e9, roundTrip}, {1e9, 50 * time.Millisecond}, {100e6, 20 * time.Millisecond}, {10e6, 50 * time.Millisecond}} {
-			client, _ := h.connectOverLink(link.bitsPerSecond, link.roundTrip)
-			rate := h.measureScan(client, file.Root, file.repeatBlocks(64))
-			t.Logf("6 disks, %.0f Mbit/s, %s: %.0f%%", link.bitsPerSecond/1e6, link.roundTrip, rate*8e8/link.bitsPerSecond)
-		}
-		for patchCount := range 4 {
-			client, _ := h.connectOverLink(10e9, roundTrip)
-			rate := h.measureScan(client, file.Root, h.patchSlots(file, 512, patchCount))
-			t.Logf("6 disks, 10 Gbit/s, %d blocks in each slot: %.0f MB/s", patchCount+1, rate)
-		}
-	})
-	for _, level := range []feature.Level{feature.Level1, feature.Level2} {
-		runOnHardDisks(t, 6, level, func(t *testing.T, h *harness) {
-			t.Logf("6 disks, level %d: %.0f scattered reads/s", level, h.measureScatteredReads(h.storeFile(studioBlockSize, 64)))
-		})
-	}
 }
 
 // patchSlots is repeatBlocks with patchCount slices of other blocks in each slot.
