@@ -81,3 +81,18 @@ On a 32-core VM, 468 of seeds 101 to 580 passed at about 14 core-seconds each. E
     judged only at its start whether that might be needed. It now judges again when the original returns.
 - **Seed 202303 of a later campaign had a `Resolve` that did not return.** The catalog had dropped the result and said so, but with the code of any unknown
   outcome. The client repeated the request for its whole timeout of 15 minutes, about three log entries a second. That answer is now final.
+
+## Campaigns after slices, forwarding and relays
+
+Both ran on one 32-core VM, at about 300 seeds a minute, and were stopped before 10,000. More machines would only have been faster.
+
+| commit | first seed | passed | not passed |
+| --- | --- | --- | --- |
+| 2362a8e | 200001 | 5,412 | 200608 and 204129 (over 200 s); 202303 and 204448 (a call that did not return); 202032 (a removed server blocks finalizing) |
+| 626d8f8 | 300001 | 6,674 | 302652 (over 200 s), and the five below |
+
+- **300037, 302350, 304218 and 305032:** half of the block servers were silent, so `trust-disk` asked for `--force`, and the simulated
+  operator repeated the command without it.
+- **305908 is open.** A read reported a block as corrupt after asking the only replica in its route, whose copy was damaged. One server had
+  been destroyed, and stores had failed an fsync. The unconfirmed guess is that a route omits an offline store that still has the block,
+  so that "unavailable" reads as "corrupt".
