@@ -78,6 +78,9 @@ way. This costs one round trip per batch, and the patches' slots cross the leade
 folds in a new transaction, and avoids that follower for 10 s. `hot-file` with 32 writers gave 502 commits/s before and 484 after
 at 64 KiB, and 59 and 48 at 4 MiB, where the clients used most of the CPU time. These runs cannot show that it is no slower.
 
+A follower refuses a duplicated fold, which would reuse block IDs (R1), but forgot the used transactions at a restart. Storing them
+would cost an fsync per batch. Instead its record has a random number, which each request must repeat.
+
 ## Room for namespace history
 
 No key changes. A start revision is a new field of an entry, location or version, whose absence means 0, and past rows get new

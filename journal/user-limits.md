@@ -27,6 +27,12 @@ changes a size writes anyway. Creating an empty entry or changing an attribute n
 from before the upgrade, and their directory clones, are not counted. The property test found that the first version missed
 implicitly created parents.
 
+That bounded nothing in a cluster without quotas. A default quota on `/` would let one user exhaust it for all, and sums per user in
+each directory would grow with the users. So one row per user counts owned inodes from creation to purge, and live leases. Removing a
+tree stays constant-time, and a loop that creates and deletes is bounded too; the price is that a deletion makes room only after
+`retention`. An inode from before the upgrade is charged at its first change. Superseded versions and ended leases are still bounded
+only by rate times retention.
+
 ## Unreadable trees
 
 - Letting the mark ignore a node that no replica has would free the children of one whose disk returns later (R9).

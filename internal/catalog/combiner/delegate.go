@@ -26,9 +26,13 @@ const (
 	suspensionDuration = 10 * time.Second
 )
 
+var errNewIncarnation = errors.New("the follower has a new incarnation")
+
 // delegator chooses who works on a tree.
 type delegator struct {
 	options *Options
+	// incarnations maps an address to its last FoldResponse.Incarnation.
+	incarnations sync.Map
 
 	mutex sync.Mutex // guards the fields below
 	// suspensionEnds is keyed by address.
@@ -83,34 +87,53 @@ func (d *delegator) selectFollower(family uint64) (address string, timeout time.
 
 // runFold begins the batch's transaction, and uploads the folded tree in it.
 func (b *batch) runFold(request *protocol.FoldRequest) (response *protocol.FoldResponse, err error) {
-	if err := b.beginTransaction(request); err != nil {
+	if b.transaction, err = b.session.Begin(b.ctx); err != nil {
 		return nil, err
 	}
-	wasSent := false
 	err = b.delegator.delegateWork(b.ctx, request.Current.GetFamily(),
 		func(ctx context.Context, address string) (err error) {
-			wasSent = true
-			response, err = protocol.FoldPatches.Call(ctx, b.options.Caller, address, request)
-			return cmp.Or(err, findWorkerFailure(response))
-		}, func() error {
-			// The follower may have used block IDs of the transaction.
-			if wasSent {
-				b.transaction.Abandon()
-				if err := b.beginTransaction(request); err != nil {
-					return err
-				}
+			if response, err = b.foldRemotely(ctx, address, request); errors.Is(err, errNewIncarnation) {
+				response, err = b.foldRemotely(ctx, address, request)
 			}
-			response = b.worker.foldPatches(b.ctx, request)
-			return nil
+			return err
+		}, func() (err error) {
+			if err = b.assignTransaction(request); err == nil {
+				response = b.worker.foldPatches(b.ctx, request)
+			}
+			return err
 		})
 	return response, err
 }
 
-func (b *batch) beginTransaction(request *protocol.FoldRequest) (err error) {
-	if b.transaction, err = b.session.Begin(b.ctx); err == nil {
-		request.Transaction = uint64(b.transaction.ID)
+func (b *batch) foldRemotely(
+	ctx context.Context, address string, request *protocol.FoldRequest,
+) (*protocol.FoldResponse, error) {
+	if err := b.assignTransaction(request); err != nil {
+		return nil, err
 	}
-	return err
+	incarnation, _ := b.delegator.incarnations.Load(address)
+	request.Incarnation, _ = incarnation.(uint64)
+	response, err := protocol.FoldPatches.Call(ctx, b.options.Caller, address, request)
+	if err == nil && response.Incarnation != request.Incarnation {
+		b.delegator.incarnations.Store(address, response.Incarnation)
+		return nil, errNewIncarnation
+	}
+	return response, cmp.Or(err, findWorkerFailure(response))
+}
+
+// assignTransaction gives request a transaction that no follower has seen. Whatever the answer to an earlier send, a
+// duplicate of it may have used block IDs.
+func (b *batch) assignTransaction(request *protocol.FoldRequest) error {
+	if request.Transaction != 0 {
+		next, err := b.session.Begin(b.ctx)
+		if err != nil {
+			return err
+		}
+		b.transaction.Abandon()
+		b.transaction = next
+	}
+	request.Transaction = uint64(b.transaction.ID)
+	return nil
 }
 
 // findWorkerFailure returns an error in response that another replica might not have had.

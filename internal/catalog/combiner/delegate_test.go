@@ -5,6 +5,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -32,19 +33,25 @@ func runWithFollower(
 	synctest.Test(t, func(t *testing.T) {
 		cluster := clienttest.NewCluster(func(options *catalogserver.Options) { options.Log = logWithFollower{options.Log} })
 		t.Cleanup(cluster.Close)
-		link, mux := cluster.NewLink(followerName), new(rpc.Mux)
-		follower := combiner.NewService(combiner.Options{
-			Scheduler: cluster.Scheduler, Identity: rpc.Peer{Name: followerName}, TokenKey: blocklayer.TokenKey,
-			Caller: link, CatalogClient: cluster.NewCatalogClient(link, time.Minute),
-		})
-		follower.RegisterHandlers(mux)
-		cluster.Network.Attach(followerName, mux)
-		t.Cleanup(blocklayer.StartTask(follower.RunFollower))
+		link := cluster.NewLink(followerName)
+		startFollower(t, cluster, link)
 		client := cluster.Dial(t)
 		client.PutFile("/a", original)
 		synctest.Wait()
 		test(t, cluster, client, link)
 	})
+}
+
+// startFollower replaces any earlier follower, as a restart does.
+func startFollower(t *testing.T, cluster *clienttest.Cluster, link *clienttest.Link) {
+	follower := combiner.NewService(combiner.Options{
+		Scheduler: cluster.Scheduler, Identity: rpc.Peer{Name: followerName}, TokenKey: blocklayer.TokenKey,
+		Caller: link, CatalogClient: cluster.NewCatalogClient(link, time.Minute),
+	})
+	mux := new(rpc.Mux)
+	follower.RegisterHandlers(mux)
+	cluster.Network.Attach(followerName, mux)
+	t.Cleanup(blocklayer.StartTask(follower.RunFollower))
 }
 
 func countBlockRequests(link *clienttest.Link) int {
@@ -111,5 +118,27 @@ func TestFollowerVerifiesTreesAndLeaderConfirmsAFailure(t *testing.T) {
 		root.Pointer = missing.Encode()
 		require.ErrorIs(t, c.Leader.Combiner.VerifyTree(t.Context(), base, root), errcode.Corrupt)
 		require.NotZero(t, countBlockRequests(c.CombinerLink))
+	})
+}
+
+func TestDuplicatedFoldRequestUploadsNothingEvenAfterARestart(t *testing.T) {
+	runWithFollower(t, func(t *testing.T, c *clienttest.Cluster, client *clienttest.Client, follower *clienttest.Link) {
+		mergeBlock(t, client, 0, patchB)
+		c.CombinerLink.InterceptNext(protocol.FoldPatches.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			_, err := deliver()
+			assert.NoError(t, err)
+			follower.TakeCallCounts()
+			_, err = deliver()
+			assert.ErrorIs(t, err, errcode.Aborted)
+			startFollower(t, c, follower)
+			synctest.Wait()
+			response, err := deliver()
+			assert.Zero(t, countBlockRequests(follower))
+			return response, err
+		})
+		mergeBlock(t, client, 0, patchA)
+		mergeBlock(t, client, 1, patchB)
+		require.Zero(t, countBlockRequests(c.CombinerLink))
+		client.RequireContent("/a", patchA, patchB, original[2*blockSize:])
 	})
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/lru"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -15,9 +14,8 @@ import (
 
 const (
 	// sampleLifetime is how long a follower uploads to one sample of the writable partitions.
-	sampleLifetime = 10 * time.Second
-	// transactionCacheSize is in bytes.
-	transactionCacheSize = 4 << 20
+	sampleLifetime      = 10 * time.Second
+	maxUsedTransactions = 1 << 16
 )
 
 // follower serves the leader's requests for work on trees.
@@ -26,26 +24,32 @@ type follower struct {
 	// sampleExpiry is a time on the scheduler's clock.
 	sampleExpiry atomic.Int64
 
-	mutex            sync.Mutex // guards usedTransactions
-	usedTransactions *lru.Cache[uint64, struct{}]
+	mutex sync.Mutex // guards the fields below
+	// incarnation is a random number that is replaced whenever usedTransactions is emptied, as by a restart.
+	incarnation      uint64
+	usedTransactions map[uint64]bool
 }
 
-// claimTransaction refuses a duplicated request, which would use the same block IDs for other content (R1).
-func (f *follower) claimTransaction(transaction uint64) error {
+// claimTransaction returns the current incarnation, and admits request only if it has that one. So no duplicate of a
+// request is executed, which would use the same block IDs for other content (R1).
+func (f *follower) claimTransaction(request *protocol.FoldRequest) (incarnation uint64, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if _, isUsed := f.usedTransactions.Get(transaction); isUsed {
-		return errcode.Aborted.Errorf("transaction %d has already been used for a fold", transaction)
+	if f.incarnation == 0 || len(f.usedTransactions) >= maxUsedTransactions {
+		f.incarnation, f.usedTransactions = f.options.Scheduler.Uint64()|1, map[uint64]bool{}
 	}
-	f.usedTransactions.Add(transaction, struct{}{}, 0)
-	return nil
+	if request.Incarnation == f.incarnation {
+		if f.usedTransactions[request.Transaction] {
+			return 0, errcode.Aborted.Errorf("transaction %d has already been used for a fold", request.Transaction)
+		}
+		f.usedTransactions[request.Transaction] = true
+	}
+	return f.incarnation, nil
 }
 
 // RunFollower serves FoldPatches and VerifyTree until ctx ends.
 func (s *Service) RunFollower(ctx context.Context) {
-	running := &follower{
-		treeWorker: newTreeWorker(&s.options), usedTransactions: lru.New[uint64, struct{}](transactionCacheSize, nil),
-	}
+	running := &follower{treeWorker: newTreeWorker(&s.options)}
 	defer running.blocks.Close()
 	running.sampleExpiry.Store(int64(s.options.Scheduler.Now()))
 	s.follower.Store(running)
@@ -58,8 +62,9 @@ func (s *Service) serveFold(ctx context.Context, request *protocol.FoldRequest) 
 	if running == nil {
 		return nil, errNotStarted
 	}
-	if err := running.claimTransaction(request.Transaction); err != nil {
-		return nil, err
+	incarnation, err := running.claimTransaction(request)
+	if err != nil || incarnation != request.Incarnation {
+		return &protocol.FoldResponse{Incarnation: incarnation}, err
 	}
 	if now := s.options.Scheduler.Now(); int64(now) >= running.sampleExpiry.Load() {
 		sample, err := catalogclient.Call(ctx, s.options.CatalogClient, protocol.GetWritablePartitions, &protocol.Empty{})
@@ -69,7 +74,9 @@ func (s *Service) serveFold(ctx context.Context, request *protocol.FoldRequest) 
 		running.blocks.SetWritable(sample)
 		running.sampleExpiry.Store(int64(now + sampleLifetime))
 	}
-	return running.foldPatches(ctx, request), nil
+	response := running.foldPatches(ctx, request)
+	response.Incarnation = incarnation
+	return response, nil
 }
 
 func (s *Service) serveVerification(ctx context.Context, request *protocol.VerifyTreeRequest) (*protocol.Empty, error) {

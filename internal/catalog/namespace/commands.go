@@ -85,6 +85,11 @@ func GetSettings(reader state.Reader) settings.Settings {
 }
 
 func applySetSettings(tx *state.Tx, request *protocol.SetSettingsRequest) (*protocol.Settings, error) {
+	if name := settings.FindUserLimit(request.Assignments); name != "" {
+		if err := state.GetLevel(tx).Require(feature.Level2, "the setting "+name); err != nil {
+			return nil, err
+		}
+	}
 	updated, err := GetSettings(tx).Update(request.Assignments)
 	if err != nil {
 		return nil, err

@@ -43,7 +43,7 @@ func executeCommit(
 			}
 			files = append(files, file)
 		}
-		return editor.quotas.checkUsage(tx)
+		return editor.settleUsage()
 	})
 	if errors.Is(err, errcode.QuotaExceeded) {
 		return newRefusal(err)

@@ -45,7 +45,7 @@ func applyExtendDirectoryClone(
 		linkEntry(tx, &catalogpb.Location{Parent: entry.Parent, Name: entry.Name}, file)
 		response.Inodes[index] = file.Inode
 	}
-	return response, nil
+	return response, editor.settleUsage()
 }
 
 func applyFinishDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (*protocol.CommitResult, error) {
@@ -95,7 +95,7 @@ func linkDirectoryClone(tx *state.Tx, command *catalogpb.FinishDirectoryClone) (
 	if err := editor.recordLink(target, pathExtent{}, usage{}, getUsage(tx, directory)); err != nil {
 		return nil, err
 	}
-	return summarizeFile(target.String(), directory), editor.quotas.checkUsage(tx)
+	return summarizeFile(target.String(), directory), editor.settleUsage()
 }
 
 // copyUsage gives the clone of a directory the usage row of its source.

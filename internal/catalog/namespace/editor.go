@@ -27,6 +27,7 @@ type editor struct {
 	lastTouchedKey     state.Key
 	level              feature.Level
 	quotas             affectedQuotas
+	charges            []metadataCharge
 }
 
 func newEditor(tx *state.Tx, caller *catalogpb.Caller) *editor {
@@ -50,7 +51,12 @@ func (e *editor) newInode(template *protocol.FileInfo) *protocol.FileInfo {
 		Type: template.Type, Root: template.Root, SymlinkTarget: template.SymlinkTarget,
 		Mode: template.Mode, ExtendedAttributes: template.ExtendedAttributes,
 	}
-	e.stampVersion(file)
+	e.lastStampedVersion = inode
+	if e.level >= feature.Level2 {
+		file.ChangedTime = max(e.caller.Time, 1)
+		file.CommitTime = file.ChangedTime
+		e.findCharge(file.Owner).addedBytes += int64(measureMetadata(file))
+	}
 	if file.Type == fileType {
 		insertVersion(e.tx, file, 0)
 	}
@@ -136,7 +142,7 @@ func (e *editor) countImplicitEntry() error {
 }
 
 // changeAttributes applies changes, which may be nil, to file.
-func changeAttributes(file *protocol.FileInfo, changes *protocol.AttributeChanges) error {
+func (e *editor) changeAttributes(file *protocol.FileInfo, changes *protocol.AttributeChanges) error {
 	if changes == nil {
 		return nil
 	}
@@ -156,14 +162,13 @@ func changeAttributes(file *protocol.FileInfo, changes *protocol.AttributeChange
 	for _, attribute := range changes.SetExtendedAttributes {
 		values[attribute.Name] = attribute.Value
 	}
-	file.ExtendedAttributes = nil
+	var attributes []*protocol.ExtendedAttribute
 	totalSize := 0
 	for name, value := range values {
-		file.ExtendedAttributes = append(file.ExtendedAttributes, &protocol.ExtendedAttribute{Name: name, Value: value})
+		attributes = append(attributes, &protocol.ExtendedAttribute{Name: name, Value: value})
 		totalSize += len(name) + len(value)
 	}
-	slices.SortFunc(file.ExtendedAttributes, func(a, b *protocol.ExtendedAttribute) int {
-		return cmp.Compare(a.Name, b.Name)
-	})
+	slices.SortFunc(attributes, func(a, b *protocol.ExtendedAttribute) int { return cmp.Compare(a.Name, b.Name) })
+	e.setExtendedAttributes(file, attributes)
 	return limits.Check("size of a file's extended attributes in bytes", totalSize, limits.MaxExtendedAttributesSize)
 }

@@ -107,7 +107,10 @@ func (l *lease) save(tx *state.Tx) {
 		return
 	}
 	liveLeases.Delete(tx, l.getKey())
-	leaseClients.Delete(tx, l.getKey())
+	if leaseClients.Has(tx, l.getKey()) {
+		leaseClients.Delete(tx, l.getKey())
+		refundLease(tx, l.User)
+	}
 	endedLeases.Put(tx, l.getKey(), l.Lease)
 	epoch := GetEpoch(tx)
 	if pins.Has(tx, l.getKey()) {
@@ -144,6 +147,9 @@ func applyOpenLease(tx *state.Tx, caller *catalogpb.Caller) (*protocol.LeaseGran
 	opened.extend(tx)
 	if state.GetLevel(tx) >= feature.Level2 {
 		leaseClients.Put(tx, opened.getKey(), caller.Client)
+		if err := chargeLease(tx, caller.User); err != nil {
+			return nil, err
+		}
 	}
 	return opened.newGrant(tx), nil
 }

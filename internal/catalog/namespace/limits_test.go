@@ -27,6 +27,7 @@ func (c *client) tryCloneDirectory(source, target string) error {
 
 // requireInvariants checks the limits, parent pointers, roots, usage and recorded extents of all current entries.
 func (f *fixture) requireInvariants() {
+	f.requireExactUserUsage()
 	f.readLocal(func(reader state.Reader) {
 		extent, _ := f.checkSubtree(reader, entries.Get(reader, newEntryKey(0, "")))
 		require.NoError(f.t, extent.checkLimits())

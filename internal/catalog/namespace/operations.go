@@ -53,7 +53,7 @@ func splitSourcePath(operation *protocol.Operation) (names []string) {
 }
 
 func (e *editor) storeTarget(target *resolvedPath, changes *protocol.AttributeChanges) error {
-	if err := changeAttributes(target.file, changes); err != nil {
+	if err := e.changeAttributes(target.file, changes); err != nil {
 		return err
 	}
 	if target.file.Version != e.lastStampedVersion {
@@ -202,7 +202,7 @@ func (e *editor) renameEntry(target *resolvedPath, precondition *protocol.Precon
 		e.addVersion(target.file, target.String(), moved.Root)
 		target.file.Mode = moved.Mode
 		target.file.ModifiedTime = moved.ModifiedTime
-		target.file.ExtendedAttributes = moved.ExtendedAttributes
+		e.setExtendedAttributes(target.file, moved.ExtendedAttributes)
 		e.setIdentity(target.file, moved.ResolveIdentity())
 		e.touchParent(target)
 		e.moveToTrash(source, nil)

@@ -40,7 +40,10 @@ func TestNamespaceMatchesModel(t *testing.T) {
 			"restore version":         machine.restoreVersion,
 			"clone directory":         machine.cloneDirectory,
 			"advance epoch":           machine.advanceEpoch,
-			"":                        func(t *rapid.T) { machine.comparePath(t, "/") },
+			"": func(t *rapid.T) {
+				machine.comparePath(t, "/")
+				machine.client.requireExactUserUsage()
+			},
 		})
 		for range purgeEpochs {
 			machine.advanceEpoch(t)

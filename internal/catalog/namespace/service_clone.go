@@ -80,7 +80,8 @@ func (s *Service) runDirectoryClone(
 		copier := &treeCopier{database: database, batch: &catalogpb.ExtendDirectoryClone{Caller: caller, Inode: begun.Inode}}
 		return copier.copyTree(ctx, reader, source.Inode, measurePath(target.names))
 	})
-	if code := errcode.Classify(err); code == errcode.Aborted || code == errcode.LimitExceeded {
+	code := errcode.Classify(err)
+	if code == errcode.Aborted || code == errcode.LimitExceeded || code == errcode.QuotaExceeded {
 		finish.Refusal = newRefusal(err)
 	} else if err != nil {
 		return nil, err
@@ -104,8 +105,9 @@ func findCloneSource(
 	if err != nil {
 		return nil, nil, err
 	}
-	return source.file, target,
-		cmp.Or(target.checkPrecondition(nil), checkAddition(reader, target.names, getUsage(reader, source.file)))
+	added := getUsage(reader, source.file)
+	return source.file, target, cmp.Or(target.checkPrecondition(nil), checkAddition(reader, target.names, added),
+		checkUserMetadata(reader, caller.User, getUserUsage(reader, caller.User).MetadataBytes+added.metadataBytes))
 }
 
 // treeCopier fills a detached directory breadth first, so that one batch spans many small directories.

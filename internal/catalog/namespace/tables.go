@@ -29,9 +29,9 @@ var (
 	settingsRows    = state.NewTable[protocol.Settings](12)        // 0
 	queueCursors    = state.NewTable[catalogpb.Cursor](13)         // queue's prefix
 
-	directoryUsage = state.NewTable[catalogpb.Usage](14) // directory inode
-	quotas         = state.NewTable[protocol.Quota](15)  // path
-	keptUploads    = state.NewTable[catalogpb.Usage](16) // user
+	directoryUsage = state.NewTable[catalogpb.Usage](14)     // directory inode
+	quotas         = state.NewTable[protocol.Quota](15)      // path
+	userUsage      = state.NewTable[catalogpb.UserUsage](16) // user
 )
 
 // The queues. Each comment gives the key.

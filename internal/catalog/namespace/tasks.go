@@ -114,6 +114,7 @@ func deleteRange[Row any](
 // its children in the trash have tasks of their own.
 func purgeInode(tx *state.Tx, deletedEpoch uint64, file *protocol.FileInfo) {
 	locations.Delete(tx, state.NewKey(file.Inode))
+	refundMetadata(tx, file)
 	switch file.Type {
 	case fileType:
 		purgeVersion(tx, file.Version)

@@ -10,9 +10,13 @@ import (
 
 // stampChange advances file's change time, even if the leader's clock has not advanced.
 func (e *editor) stampChange(file *protocol.FileInfo) {
-	if e.level >= feature.Level2 {
-		file.ChangedTime = max(e.caller.Time, file.ChangedTime+1)
+	if e.level < feature.Level2 {
+		return
 	}
+	if file.ChangedTime == 0 {
+		e.findCharge(file.Owner).adoptedBytes += measureMetadata(file)
+	}
+	file.ChangedTime = max(e.caller.Time, file.ChangedTime+1)
 }
 
 // stampVersion records the time of file's new version.

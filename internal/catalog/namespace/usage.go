@@ -38,9 +38,15 @@ func getUsage(reader state.Reader, file *protocol.FileInfo) usage {
 	if file.Type == directoryType {
 		total = decodeUsage(directoryUsage.Get(reader, state.NewKey(file.Inode)))
 	}
-	total.metadataBytes += entryOverhead + uint64(len(file.SymlinkTarget))
+	total.metadataBytes += measureMetadata(file)
+	return total
+}
+
+// measureMetadata returns the metadataBytes of file alone.
+func measureMetadata(file *protocol.FileInfo) uint64 {
+	total := entryOverhead + uint64(len(file.SymlinkTarget))
 	for _, attribute := range file.ExtendedAttributes {
-		total.metadataBytes += uint64(len(attribute.Name) + len(attribute.Value))
+		total += uint64(len(attribute.Name) + len(attribute.Value))
 	}
 	return total
 }

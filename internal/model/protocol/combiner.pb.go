@@ -29,8 +29,10 @@ type FoldRequest struct {
 	FeatureLevel uint32 `protobuf:"varint,2,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	Path         string `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`
 	// The root that the patches are folded onto. Absent if the path is no file.
-	Current       *Root                `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
-	Patches       []*FoldRequest_Patch `protobuf:"bytes,5,rep,name=patches,proto3" json:"patches,omitempty"`
+	Current *Root                `protobuf:"bytes,4,opt,name=current,proto3" json:"current,omitempty"`
+	Patches []*FoldRequest_Patch `protobuf:"bytes,5,rep,name=patches,proto3" json:"patches,omitempty"`
+	// From the follower's last response.
+	Incarnation   uint64 `protobuf:"fixed64,6,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -100,13 +102,22 @@ func (x *FoldRequest) GetPatches() []*FoldRequest_Patch {
 	return nil
 }
 
+func (x *FoldRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
 type FoldResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// One for each patch.
 	Outcomes []*FoldResponse_Outcome `protobuf:"bytes,1,rep,name=outcomes,proto3" json:"outcomes,omitempty"`
 	// If any patch is folded, one of these is present.
-	Root          *Root  `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
-	UploadError   *Error `protobuf:"bytes,3,opt,name=upload_error,json=uploadError,proto3" json:"upload_error,omitempty"`
+	Root        *Root  `protobuf:"bytes,2,opt,name=root,proto3" json:"root,omitempty"`
+	UploadError *Error `protobuf:"bytes,3,opt,name=upload_error,json=uploadError,proto3" json:"upload_error,omitempty"`
+	// Identifies the follower's record of used transactions. If it differs from the request's, no other field is set.
+	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -160,6 +171,13 @@ func (x *FoldResponse) GetUploadError() *Error {
 		return x.UploadError
 	}
 	return nil
+}
+
+func (x *FoldResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
 }
 
 type VerifyTreeRequest struct {
@@ -341,22 +359,24 @@ var File_internal_model_protocol_combiner_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_combiner_proto_rawDesc = "" +
 	"\n" +
-	"&internal/model/protocol/combiner.proto\x12\bcowstore\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\"\xc9\x02\n" +
+	"&internal/model/protocol/combiner.proto\x12\bcowstore\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\"\xeb\x02\n" +
 	"\vFoldRequest\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x06R\vtransaction\x12#\n" +
 	"\rfeature_level\x18\x02 \x01(\rR\ffeatureLevel\x12\x12\n" +
 	"\x04path\x18\x03 \x01(\tR\x04path\x12(\n" +
 	"\acurrent\x18\x04 \x01(\v2\x0e.cowstore.RootR\acurrent\x125\n" +
-	"\apatches\x18\x05 \x03(\v2\x1b.cowstore.FoldRequest.PatchR\apatches\x1a~\n" +
+	"\apatches\x18\x05 \x03(\v2\x1b.cowstore.FoldRequest.PatchR\apatches\x12 \n" +
+	"\vincarnation\x18\x06 \x01(\x06R\vincarnation\x1a~\n" +
 	"\x05Patch\x120\n" +
 	"\arequest\x18\x01 \x01(\v2\x16.cowstore.MergeRequestR\arequest\x12\"\n" +
 	"\x04base\x18\x02 \x01(\v2\x0e.cowstore.RootR\x04base\x12\x1f\n" +
 	"\vis_isolated\x18\x03 \x01(\bR\n" +
-	"isIsolated\"\x98\x02\n" +
+	"isIsolated\"\xba\x02\n" +
 	"\fFoldResponse\x12:\n" +
 	"\boutcomes\x18\x01 \x03(\v2\x1e.cowstore.FoldResponse.OutcomeR\boutcomes\x12\"\n" +
 	"\x04root\x18\x02 \x01(\v2\x0e.cowstore.RootR\x04root\x122\n" +
-	"\fupload_error\x18\x03 \x01(\v2\x0f.cowstore.ErrorR\vuploadError\x1at\n" +
+	"\fupload_error\x18\x03 \x01(\v2\x0f.cowstore.ErrorR\vuploadError\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x1at\n" +
 	"\aOutcome\x12\x1b\n" +
 	"\tis_folded\x18\x01 \x01(\bR\bisFolded\x12)\n" +
 	"\arefusal\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\arefusal\x12!\n" +

@@ -217,8 +217,11 @@ type Settings struct {
 	CycleInterval int64                  `protobuf:"varint,6,opt,name=cycle_interval,json=cycleInterval,proto3" json:"cycle_interval,omitempty"`
 	RepairDelay   int64                  `protobuf:"varint,7,opt,name=repair_delay,json=repairDelay,proto3" json:"repair_delay,omitempty"`
 	ScrubInterval int64                  `protobuf:"varint,8,opt,name=scrub_interval,json=scrubInterval,proto3" json:"scrub_interval,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These are absent at their defaults, which are therefore part of the stored format.
+	UserMetadataLimit uint64 `protobuf:"varint,9,opt,name=user_metadata_limit,json=userMetadataLimit,proto3" json:"user_metadata_limit,omitempty"`
+	UserLeaseLimit    uint64 `protobuf:"varint,10,opt,name=user_lease_limit,json=userLeaseLimit,proto3" json:"user_lease_limit,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Settings) Reset() {
@@ -303,6 +306,20 @@ func (x *Settings) GetRepairDelay() int64 {
 func (x *Settings) GetScrubInterval() int64 {
 	if x != nil {
 		return x.ScrubInterval
+	}
+	return 0
+}
+
+func (x *Settings) GetUserMetadataLimit() uint64 {
+	if x != nil {
+		return x.UserMetadataLimit
+	}
+	return 0
+}
+
+func (x *Settings) GetUserLeaseLimit() uint64 {
+	if x != nil {
+		return x.UserLeaseLimit
 	}
 	return 0
 }
@@ -446,7 +463,7 @@ const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"block_size\x18\x03 \x01(\rR\tblockSize\x12\x16\n" +
 	"\x06height\x18\x04 \x01(\rR\x06height\x12\x16\n" +
 	"\x06fanout\x18\x05 \x01(\rR\x06fanout\x12\x16\n" +
-	"\x06family\x18\x06 \x01(\x04R\x06family\"\x9f\x02\n" +
+	"\x06family\x18\x06 \x01(\x04R\x06family\"\xf9\x02\n" +
 	"\bSettings\x12\x1d\n" +
 	"\n" +
 	"block_size\x18\x01 \x01(\rR\tblockSize\x12%\n" +
@@ -456,7 +473,10 @@ const file_internal_model_protocol_common_proto_rawDesc = "" +
 	"\fgrace_period\x18\x05 \x01(\x03R\vgracePeriod\x12%\n" +
 	"\x0ecycle_interval\x18\x06 \x01(\x03R\rcycleInterval\x12!\n" +
 	"\frepair_delay\x18\a \x01(\x03R\vrepairDelay\x12%\n" +
-	"\x0escrub_interval\x18\b \x01(\x03R\rscrubInterval\"9\n" +
+	"\x0escrub_interval\x18\b \x01(\x03R\rscrubInterval\x12.\n" +
+	"\x13user_metadata_limit\x18\t \x01(\x04R\x11userMetadataLimit\x12(\n" +
+	"\x10user_lease_limit\x18\n" +
+	" \x01(\x04R\x0euserLeaseLimit\"9\n" +
 	"\aReplica\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"\xac\x01\n" +

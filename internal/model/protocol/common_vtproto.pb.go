@@ -199,6 +199,16 @@ func (m *Settings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UserLeaseLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UserLeaseLimit))
+		i--
+		dAtA[i] = 0x50
+	}
+	if m.UserMetadataLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UserMetadataLimit))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.ScrubInterval != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScrubInterval))
 		i--
@@ -444,6 +454,12 @@ func (m *Settings) SizeVT() (n int) {
 	}
 	if m.ScrubInterval != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ScrubInterval))
+	}
+	if m.UserMetadataLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UserMetadataLimit))
+	}
+	if m.UserLeaseLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UserLeaseLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1036,6 +1052,44 @@ func (m *Settings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ScrubInterval |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UserMetadataLimit", wireType)
+			}
+			m.UserMetadataLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UserMetadataLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UserLeaseLimit", wireType)
+			}
+			m.UserLeaseLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UserLeaseLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

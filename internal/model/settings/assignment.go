@@ -2,7 +2,9 @@ package settings
 
 import (
 	"fmt"
+	"math/bits"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -13,7 +15,11 @@ import (
 // Assignment is one setting as users read and type it.
 type Assignment = struct{ Name, Value string }
 
-const blockSizeName = "block_size"
+const (
+	blockSizeName         = "block_size"
+	userMetadataLimitName = "user_metadata_limit"
+	userLeaseLimitName    = "user_lease_limit"
+)
 
 type durationField struct {
 	name  string
@@ -34,18 +40,18 @@ func (s *Settings) listDurations() []durationField {
 
 // List returns every setting, with values that New accepts.
 func (s Settings) List() []Assignment {
-	assignments := []Assignment{{blockSizeName, formatBlockSize(s.BlockSize)}}
+	assignments := []Assignment{{blockSizeName, formatExactSize(uint64(s.BlockSize))}}
 	for _, field := range s.listDurations() {
 		assignments = append(assignments, Assignment{field.name, units.FormatDuration(*field.value)})
 	}
-	return assignments
+	return append(assignments, Assignment{userMetadataLimitName, formatExactSize(s.UserMetadataLimit)},
+		Assignment{userLeaseLimitName, strconv.FormatUint(s.UserLeaseLimit, 10)})
 }
 
-func formatBlockSize(size int) string {
-	if size >= 1<<20 {
-		return fmt.Sprintf("%dMiB", size>>20)
-	}
-	return fmt.Sprintf("%dKiB", size>>10)
+func formatExactSize(size uint64) string {
+	unitNames := []string{"B", "KiB", "MiB", "GiB"}
+	index := min(bits.TrailingZeros64(size)/10, len(unitNames)-1)
+	return fmt.Sprint(size>>(10*index), unitNames[index])
 }
 
 // New returns the settings of a new cluster: the defaults with the NAME=VALUE assignments applied.
@@ -69,6 +75,17 @@ func CheckUnits(assignments []string) error {
 		}
 	}
 	return nil
+}
+
+// FindUserLimit returns the name of a limit per user that assignments set, or "". Feature level 1 has none.
+func FindUserLimit(assignments []string) string {
+	for _, assignment := range assignments {
+		name, _, _ := strings.Cut(assignment, "=")
+		if name = normalizeName(name); name == userMetadataLimitName || name == userLeaseLimitName {
+			return name
+		}
+	}
+	return ""
 }
 
 func normalizeName(name string) string { return strings.ToLower(strings.TrimSpace(name)) }
@@ -97,10 +114,22 @@ func (s Settings) applyAssignments(assignments []string) (Settings, error) {
 }
 
 func (s *Settings) setValue(name, value string) error {
-	if name == blockSizeName {
+	switch name {
+	case blockSizeName:
 		size, err := units.ParseSize(value)
 		s.BlockSize = int(size)
 		return err
+	case userMetadataLimitName:
+		size, err := units.ParseSize(value)
+		s.UserMetadataLimit = uint64(size)
+		return err
+	case userLeaseLimitName:
+		count, err := strconv.ParseUint(strings.TrimSpace(value), 10, 32)
+		if err != nil {
+			return errcode.InvalidArgument.Errorf("%q is not a count, such as 100000", value)
+		}
+		s.UserLeaseLimit = count
+		return nil
 	}
 	names := []string{blockSizeName}
 	for _, field := range s.listDurations() {
@@ -114,5 +143,6 @@ func (s *Settings) setValue(name, value string) error {
 		}
 		names = append(names, field.name)
 	}
+	names = append(names, userMetadataLimitName, userLeaseLimitName)
 	return errcode.InvalidArgument.Errorf("unknown name, expected one of %s", strings.Join(names, ", "))
 }

@@ -2,6 +2,7 @@
 package settings
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -17,6 +18,9 @@ const (
 	sweepAllowance      = time.Hour
 	// maximumDuration keeps sums of settings far from overflow.
 	maximumDuration = 20 * 365 * 24 * time.Hour
+
+	defaultUserMetadataLimit = 64 << 30
+	defaultUserLeaseLimit    = 100_000
 )
 
 // Settings are stored in the catalog. docs/configuration.md describes each one.
@@ -29,6 +33,9 @@ type Settings struct {
 	CycleInterval time.Duration
 	RepairDelay   time.Duration
 	ScrubInterval time.Duration
+
+	UserMetadataLimit uint64
+	UserLeaseLimit    uint64
 }
 
 // Default returns the settings of a production cluster.
@@ -42,6 +49,9 @@ func Default() Settings {
 		CycleInterval: 2 * time.Hour,
 		RepairDelay:   3 * time.Hour,
 		ScrubInterval: 14 * 24 * time.Hour,
+
+		UserMetadataLimit: defaultUserMetadataLimit,
+		UserLeaseLimit:    defaultUserLeaseLimit,
 	}
 }
 
@@ -56,6 +66,9 @@ func Decode(message *protocol.Settings) Settings {
 		CycleInterval: time.Duration(message.GetCycleInterval()),
 		RepairDelay:   time.Duration(message.GetRepairDelay()),
 		ScrubInterval: time.Duration(message.GetScrubInterval()),
+
+		UserMetadataLimit: cmp.Or(message.GetUserMetadataLimit(), defaultUserMetadataLimit),
+		UserLeaseLimit:    cmp.Or(message.GetUserLeaseLimit(), defaultUserLeaseLimit),
 	}
 }
 
@@ -70,7 +83,17 @@ func (s Settings) Encode() *protocol.Settings {
 		CycleInterval: int64(s.CycleInterval),
 		RepairDelay:   int64(s.RepairDelay),
 		ScrubInterval: int64(s.ScrubInterval),
+
+		UserMetadataLimit: omitDefault(s.UserMetadataLimit, defaultUserMetadataLimit),
+		UserLeaseLimit:    omitDefault(s.UserLeaseLimit, defaultUserLeaseLimit),
 	}
+}
+
+func omitDefault(value, defaultValue uint64) uint64 {
+	if value == defaultValue {
+		return 0
+	}
+	return value
 }
 
 // CountEpochs converts duration to whole epochs, rounding up.
@@ -99,6 +122,9 @@ func (s Settings) validate() error {
 	case s.LeaseTTL == 0 || s.CycleInterval == 0 || s.ScrubInterval == 0:
 		return invalid("lease_ttl=%s, cycle_interval=%s and scrub_interval=%s must all be above 0",
 			s.LeaseTTL, s.CycleInterval, s.ScrubInterval)
+	case s.UserMetadataLimit == 0 || s.UserLeaseLimit == 0:
+		return invalid("user_metadata_limit=%d and user_lease_limit=%d must both be above 0",
+			s.UserMetadataLimit, s.UserLeaseLimit)
 	}
 	var delay time.Duration
 	for _, step := range []time.Duration{0, s.LeaseTTL, s.LeaseTTL, s.CycleInterval, s.GracePeriod} {

@@ -953,6 +953,70 @@ func (x *Usage) GetMetadataBytes() uint64 {
 	return 0
 }
 
+// UserUsage is what counts against one user's limits.
+type UserUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Uploads that a quota refused, and that are kept as deleted entries.
+	KeptBytes uint64 `protobuf:"varint,1,opt,name=kept_bytes,json=keptBytes,proto3" json:"kept_bytes,omitempty"`
+	// The catalog space of the inodes that the user owns, including deleted ones.
+	MetadataBytes uint64 `protobuf:"varint,2,opt,name=metadata_bytes,json=metadataBytes,proto3" json:"metadata_bytes,omitempty"`
+	// The live leases that were opened at feature level 2.
+	LeaseCount    uint64 `protobuf:"varint,3,opt,name=lease_count,json=leaseCount,proto3" json:"lease_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UserUsage) Reset() {
+	*x = UserUsage{}
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UserUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UserUsage) ProtoMessage() {}
+
+func (x *UserUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UserUsage.ProtoReflect.Descriptor instead.
+func (*UserUsage) Descriptor() ([]byte, []int) {
+	return file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *UserUsage) GetKeptBytes() uint64 {
+	if x != nil {
+		return x.KeptBytes
+	}
+	return 0
+}
+
+func (x *UserUsage) GetMetadataBytes() uint64 {
+	if x != nil {
+		return x.MetadataBytes
+	}
+	return 0
+}
+
+func (x *UserUsage) GetLeaseCount() uint64 {
+	if x != nil {
+		return x.LeaseCount
+	}
+	return 0
+}
+
 var File_internal_catalog_namespace_catalogpb_rows_proto protoreflect.FileDescriptor
 
 const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
@@ -1030,7 +1094,13 @@ const file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc = "" +
 	"\x12logical_bytes_high\x18\x02 \x01(\x04R\x10logicalBytesHigh\x12#\n" +
 	"\rmaximum_depth\x18\x03 \x01(\x04R\fmaximumDepth\x12%\n" +
 	"\x0emaximum_length\x18\x04 \x01(\x04R\rmaximumLength\x12%\n" +
-	"\x0emetadata_bytes\x18\x05 \x01(\x04R\rmetadataBytesBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
+	"\x0emetadata_bytes\x18\x05 \x01(\x04R\rmetadataBytes\"r\n" +
+	"\tUserUsage\x12\x1d\n" +
+	"\n" +
+	"kept_bytes\x18\x01 \x01(\x04R\tkeptBytes\x12%\n" +
+	"\x0emetadata_bytes\x18\x02 \x01(\x04R\rmetadataBytes\x12\x1f\n" +
+	"\vlease_count\x18\x03 \x01(\x04R\n" +
+	"leaseCountBLZJgithub.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpbb\x06proto3"
 
 var (
 	file_internal_catalog_namespace_catalogpb_rows_proto_rawDescOnce sync.Once
@@ -1045,7 +1115,7 @@ func file_internal_catalog_namespace_catalogpb_rows_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_catalog_namespace_catalogpb_rows_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_catalog_namespace_catalogpb_rows_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_catalog_namespace_catalogpb_rows_proto_goTypes = []any{
 	(Task_Kind)(0),                // 0: cowstore.catalog.Task.Kind
 	(*EntryHeader)(nil),           // 1: cowstore.catalog.EntryHeader
@@ -1061,18 +1131,19 @@ var file_internal_catalog_namespace_catalogpb_rows_proto_goTypes = []any{
 	(*Task)(nil),                  // 11: cowstore.catalog.Task
 	(*Cursor)(nil),                // 12: cowstore.catalog.Cursor
 	(*Usage)(nil),                 // 13: cowstore.catalog.Usage
-	(protocol.FileType)(0),        // 14: cowstore.FileType
-	(*protocol.FileInfo)(nil),     // 15: cowstore.FileInfo
-	(*protocol.Root)(nil),         // 16: cowstore.Root
-	(*protocol.CommitResult)(nil), // 17: cowstore.CommitResult
-	(*protocol.Attempt)(nil),      // 18: cowstore.Attempt
+	(*UserUsage)(nil),             // 14: cowstore.catalog.UserUsage
+	(protocol.FileType)(0),        // 15: cowstore.FileType
+	(*protocol.FileInfo)(nil),     // 16: cowstore.FileInfo
+	(*protocol.Root)(nil),         // 17: cowstore.Root
+	(*protocol.CommitResult)(nil), // 18: cowstore.CommitResult
+	(*protocol.Attempt)(nil),      // 19: cowstore.Attempt
 }
 var file_internal_catalog_namespace_catalogpb_rows_proto_depIdxs = []int32{
-	14, // 0: cowstore.catalog.EntryHeader.type:type_name -> cowstore.FileType
-	15, // 1: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
-	16, // 2: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
-	17, // 3: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
-	18, // 4: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
+	15, // 0: cowstore.catalog.EntryHeader.type:type_name -> cowstore.FileType
+	16, // 1: cowstore.catalog.TrashEntry.file:type_name -> cowstore.FileInfo
+	17, // 2: cowstore.catalog.VersionRoot.root:type_name -> cowstore.Root
+	18, // 3: cowstore.catalog.Result.result:type_name -> cowstore.CommitResult
+	19, // 4: cowstore.catalog.DirectoryClone.attempt:type_name -> cowstore.Attempt
 	0,  // 5: cowstore.catalog.Task.kind:type_name -> cowstore.catalog.Task.Kind
 	6,  // [6:6] is the sub-list for method output_type
 	6,  // [6:6] is the sub-list for method input_type
@@ -1092,7 +1163,7 @@ func file_internal_catalog_namespace_catalogpb_rows_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_rows_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,109 @@
+package namespace
+
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// An inode's metadata is charged to its owner from its first change at feature level 2, which sets its ChangedTime,
+// until it is purged.
+
+func getUserUsage(reader state.Reader, user string) *catalogpb.UserUsage {
+	if row := userUsage.Get(reader, state.Key(user)); row != nil {
+		return row
+	}
+	return &catalogpb.UserUsage{}
+}
+
+// updateUserUsage returns the updated row.
+func updateUserUsage(tx *state.Tx, user string, update func(*catalogpb.UserUsage)) *catalogpb.UserUsage {
+	row := getUserUsage(tx, user)
+	if update(row); row.SizeVT() > 0 {
+		userUsage.Put(tx, state.Key(user), row)
+	} else {
+		userUsage.Delete(tx, state.Key(user))
+	}
+	return row
+}
+
+// GetKeptBytes returns the bytes of user's uploads that a quota refused, and that are kept as deleted entries.
+func GetKeptBytes(reader state.Reader, user string) uint64 {
+	return getUserUsage(reader, user).KeptBytes
+}
+
+func updateKeptBytes(tx *state.Tx, user string, oldBytes, newBytes uint64) {
+	if oldBytes != newBytes {
+		updateUserUsage(tx, user, func(row *catalogpb.UserUsage) { row.KeptBytes += newBytes - oldBytes })
+	}
+}
+
+func chargeLease(tx *state.Tx, user string) error {
+	row := updateUserUsage(tx, user, func(row *catalogpb.UserUsage) { row.LeaseCount++ })
+	if limit := GetSettings(tx).UserLeaseLimit; row.LeaseCount > limit {
+		return errcode.LimitExceeded.Errorf("user %q already has user_lease_limit=%d leases: close some clients, or ask "+
+			"an administrator to run `cowstore lease end` or to raise that setting", user, limit)
+	}
+	return nil
+}
+
+func refundLease(tx *state.Tx, user string) {
+	updateUserUsage(tx, user, func(row *catalogpb.UserUsage) { row.LeaseCount-- })
+}
+
+// metadataCharge is one command's change to the metadata of one owner.
+type metadataCharge struct {
+	owner      string
+	addedBytes int64
+	// adoptedBytes are those of inodes from feature level 1. They cause no refusal, because a removal can add some.
+	adoptedBytes uint64
+}
+
+func (e *editor) findCharge(owner string) *metadataCharge {
+	index := slices.IndexFunc(e.charges, func(charge metadataCharge) bool { return charge.owner == owner })
+	if index < 0 {
+		index, e.charges = len(e.charges), append(e.charges, metadataCharge{owner: owner})
+	}
+	return &e.charges[index]
+}
+
+func (e *editor) setExtendedAttributes(file *protocol.FileInfo, attributes []*protocol.ExtendedAttribute) {
+	previousBytes := measureMetadata(file)
+	file.ExtendedAttributes = attributes
+	if file.ChangedTime != 0 {
+		e.findCharge(file.Owner).addedBytes += int64(measureMetadata(file) - previousBytes)
+	}
+}
+
+// settleUsage stores the charges, and checks them and the quotas. It ends each successful use of an editor.
+func (e *editor) settleUsage() error {
+	for _, charge := range e.charges {
+		row := updateUserUsage(e.tx, charge.owner, func(row *catalogpb.UserUsage) {
+			row.MetadataBytes += uint64(charge.addedBytes) + charge.adoptedBytes
+		})
+		if err := checkUserMetadata(e.tx, charge.owner, row.MetadataBytes); err != nil && charge.addedBytes > 0 {
+			return err
+		}
+	}
+	return e.quotas.checkUsage(e.tx)
+}
+
+func checkUserMetadata(reader state.Reader, user string, metadataBytes uint64) error {
+	if limit := GetSettings(reader).UserMetadataLimit; metadataBytes > limit {
+		return errcode.QuotaExceeded.Errorf("user %q would own %d bytes of metadata, and the setting user_metadata_limit "+
+			"is %d: each entry counts %d bytes plus its extended attributes, until its retention ends",
+			user, metadataBytes, limit, entryOverhead)
+	}
+	return nil
+}
+
+func refundMetadata(tx *state.Tx, purged *protocol.FileInfo) {
+	if purged.ChangedTime != 0 {
+		updateUserUsage(tx, purged.Owner, func(row *catalogpb.UserUsage) {
+			row.MetadataBytes -= min(row.MetadataBytes, measureMetadata(purged))
+		})
+	}
+}
