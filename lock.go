@@ -33,6 +33,7 @@ type LockOptions struct {
 	Kind LockKind
 	// ProcessID appears in LockInfo.
 	ProcessID int
+	name      string
 }
 
 // MinPrivateIdentity is above every Identity of the catalog. A FileInfo with such an Identity and the Inode of a
@@ -82,21 +83,26 @@ func (l *Lock) TryAcquire(ctx context.Context, mode LockMode, bytes Range) (File
 }
 
 func (l *Lock) acquireRange(ctx context.Context, mode LockMode, bytes Range, waits bool) (FileInfo, error) {
-	requested, err := encodeLockRange(mode, bytes, l.options)
-	if err != nil {
+	response, err := l.requestRange(ctx, mode, bytes, waits)
+	if err != nil || response.File == nil {
 		return FileInfo{}, err
-	}
-	response, err := l.owner.AcquireRange(ctx, requested, waits)
-	switch {
-	case err != nil:
-		return FileInfo{}, err
-	case response.Conflict != nil:
-		return FileInfo{}, errcode.Locked.Errorf("%q is locked by user %q on host %q, with lease %d",
-			response.Conflict.Path, response.Conflict.User, response.Conflict.Host, response.Conflict.Lease)
-	case response.File == nil:
-		return FileInfo{}, nil
 	}
 	return decodeFileInfo(response.File), nil
+}
+
+func (l *Lock) requestRange(
+	ctx context.Context, mode LockMode, bytes Range, waits bool,
+) (*protocol.SetLocksResponse, error) {
+	requested, err := encodeLockRange(mode, bytes, l.options)
+	if err != nil {
+		return nil, err
+	}
+	response, err := l.owner.AcquireRange(ctx, requested, waits)
+	if err == nil && response.Conflict != nil {
+		err = errcode.Locked.Errorf("%q is locked by user %q on host %q, with lease %d",
+			response.Conflict.Path, response.Conflict.User, response.Conflict.Host, response.Conflict.Lease)
+	}
+	return response, err
 }
 
 // FindConflict returns a lock that would make TryAcquire fail, if there is one.

@@ -30,7 +30,7 @@ const (
 	LockKindLibrary LockKind = "library"
 	LockKindFlock   LockKind = "flock"
 	LockKindPOSIX   LockKind = "posix"
-	// LockKindName reserves the name of a file that a mount is creating with O_EXCL in the directory at LockInfo.Path.
+	// LockKindName is that of a NameLock.
 	LockKindName LockKind = "name"
 )
 
@@ -83,7 +83,7 @@ func encodeLockRange(mode LockMode, bytes Range, options LockOptions) (*lockrang
 	}
 	return &lockrange.Range{
 		Start: start, End: end, IsExclusive: mode == LockExclusive, Kind: protocol.LockRange_Kind(kind),
-		ProcessId: uint32(options.ProcessID),
+		ProcessId: uint32(options.ProcessID), Name: options.name,
 	}, nil
 }
 

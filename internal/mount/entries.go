@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"syscall"
 	"unicode/utf8"
 
@@ -61,9 +62,10 @@ func (h *entryHandler) createEntry(
 		return fuse.EROFS
 	}
 	entry, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-		return create(transaction, h.inodes.getChildPath(parent, name))
+		return cmp.Or(transaction.RequireUnlockedName(parent.identity.Load(), name),
+			create(transaction, h.inodes.getChildPath(parent, name)))
 	})
-	if err != nil {
+	if err = replaceError(err, cowstore.ErrLocked, syscall.EEXIST); err != nil {
 		return h.convertError(replaceError(err, cowstore.ErrConflict, syscall.EEXIST))
 	}
 	child, err := h.resolver.resolveChild(parent, name, func() (cowstore.FileInfo, error) { return entry, nil })
@@ -105,9 +107,10 @@ func (h *entryHandler) removeEntry(parent *kernelInode, name string, isDirectory
 	defer n.mutex.Unlock()
 	if version := n.info.Version; version != 0 {
 		_, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-			return transaction.Remove(h.inodes.getChildPath(parent, name), cowstore.IfVersion(version))
+			return cmp.Or(requireNoNewFiles(transaction, n),
+				transaction.Remove(h.inodes.getChildPath(parent, name), cowstore.IfVersion(version)))
 		})
-		if err != nil {
+		if err = replaceError(err, cowstore.ErrLocked, syscall.ENOTEMPTY); err != nil {
 			return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
 		}
 	}

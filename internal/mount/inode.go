@@ -73,8 +73,8 @@ type kernelInode struct {
 	isRemoved bool
 	// usesLocks means that a lock has been requested through the inode, and usesPOSIXLocks that one was not by flock.
 	usesLocks, usesPOSIXLocks bool
-	// nameLock reserves the name of a file that was created with O_EXCL, until its first commit.
-	nameLock *cowstore.Lock
+	// nameLock is held by a new file until its first commit.
+	nameLock *cowstore.NameLock
 	// entriesChangedAt is when an uncommitted file entered or left this directory, unless its entry has changed since.
 	entriesChangedAt time.Time
 	// diversion is set once the inode's writes can no longer be published under its name.

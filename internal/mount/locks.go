@@ -37,7 +37,6 @@ const (
 	identityRangeSize   = 1 << 61
 	versionIdentityBase = cowstore.MinPrivateIdentity
 	localIdentityBase   = versionIdentityBase + identityRangeSize
-	nameIdentityBase    = localIdentityBase + identityRangeSize
 )
 
 // lockHandler serves flock, POSIX and open file description locks.
@@ -125,13 +124,21 @@ func (h *lockHandler) refreshHandles(locked *fileHandle, processID int, newest c
 func (v *volume) tryLock(
 	ctx context.Context, lock *cowstore.Lock, kind cowstore.LockKind, mode cowstore.LockMode, bytes cowstore.Range,
 ) (newest cowstore.FileInfo, err error) {
+	err = v.retryWhileClosing(ctx, kind, func() error {
+		newest, err = lock.TryAcquire(ctx, mode, bytes)
+		return err
+	})
+	return newest, err
+}
+
+func (v *volume) retryWhileClosing(ctx context.Context, kind cowstore.LockKind, acquire func() error) (err error) {
 	start := time.Now()
 	closeBackoff.Retry(ctx, sched.System, maxCloseTimeout, func() bool {
 		isLast := time.Since(start) > closeTimeouts[kind] && v.locks.closingCount.Load() == 0
-		newest, err = lock.TryAcquire(ctx, mode, bytes)
+		err = acquire()
 		return isLast || !errors.Is(err, cowstore.ErrLocked)
 	})
-	return newest, err
+	return err
 }
 
 // serveRequest calls serve with the request's holder, and a context that ends if the caller is interrupted.

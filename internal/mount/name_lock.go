@@ -1,38 +1,64 @@
 package mount
 
 import (
-	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"errors"
-	"os"
 	"syscall"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
-// lockName makes O_EXCL exclusive until the new file's first commit, by locking a hash of its directory and
-// name. Committing an empty file instead would show it to other machines, and leave it behind if the writer dies.
-// The result is nil if the cluster has no locks yet.
-func (v *volume) lockName(parent *kernelInode, name string) (*cowstore.Lock, error) {
-	directory := parent.identity.Load()
-	hash := sha256.Sum256([]byte(cowstore.JoinInodePath(directory, name)))
-	identity := nameIdentityBase + binary.BigEndian.Uint64(hash[:])%identityRangeSize
-	lock := v.client.NewLock(cowstore.FileInfo{Inode: directory, Identity: identity},
-		cowstore.LockOptions{Kind: cowstore.LockKindName})
-	_, err := v.tryLock(v.ctx, lock, cowstore.LockKindName, cowstore.LockExclusive, cowstore.Range{})
-	if errors.Is(err, errcode.UnsupportedVersion) {
-		return nil, nil
+// A new file is only on this mount until its first commit: an empty one would mislead other machines, and stay if the
+// writer dies. Meanwhile a lock on its name makes their O_EXCL, mkdir, symlink, rename and rmdir respect it.
+
+// getNameLockMode returns the mode for a call that does or does not require the name to be absent.
+func getNameLockMode(requiresAbsence bool) cowstore.LockMode {
+	if requiresAbsence {
+		return cowstore.LockExclusive
 	}
-	if err != nil {
-		return nil, replaceError(err, cowstore.ErrLocked, syscall.EEXIST)
+	return cowstore.LockShared
+}
+
+// claimName learns what a new file needs to know of its name, and locks that if the cluster has locks.
+func (v *volume) claimName(created, parent *kernelInode, name string, mode cowstore.LockMode) error {
+	if !v.inodes.supportsInodePaths() {
+		directory, latestVersion, err := v.client.StatWithLatestVersion(v.ctx, v.inodes.getCatalogPath(parent))
+		created.provenance.startVersion, created.info.WriteAccess = latestVersion, directory.WriteAccess
+		return err
 	}
-	// The previous holder may have committed since the kernel's lookup.
-	if _, err = v.client.Stat(v.ctx, v.inodes.getChildPath(parent, name)); errors.Is(err, os.ErrNotExist) {
-		return lock, nil
+	if err := v.moveNameLock(created, parent, name, mode); err != nil {
+		return err
 	}
-	return nil, cmp.Or(err, lock.Close(), error(syscall.EEXIST))
+	lock := created.nameLock
+	created.provenance.startVersion, created.info.WriteAccess = lock.LatestVersion, lock.Entry.WriteAccess
+	return nil
+}
+
+// moveNameLock locks name for n, and releases its previous name. It requires n's mutex.
+func (v *volume) moveNameLock(n, parent *kernelInode, name string, mode cowstore.LockMode) error {
+	var lock *cowstore.NameLock
+	err := v.retryWhileClosing(v.ctx, cowstore.LockKindName, func() (err error) {
+		lock, err = v.client.TryLockName(v.ctx, parent.identity.Load(), name, mode)
+		return err
+	})
+	// Another machine may have committed the name since the kernel's lookup.
+	switch {
+	case err != nil:
+		return replaceError(err, cowstore.ErrLocked, syscall.EEXIST)
+	case lock.Entry.Version != 0 && mode == cowstore.LockExclusive:
+		err = syscall.EEXIST
+	case lock.Entry.Type == cowstore.TypeDirectory:
+		err = syscall.EISDIR
+	default:
+		n.releaseName()
+		n.nameLock = lock
+		return nil
+	}
+	go lock.Close()
+	return err
+}
+
+// hasExclusiveName requires the mutex.
+func (n *kernelInode) hasExclusiveName() bool {
+	return n.nameLock != nil && n.nameLock.Mode == cowstore.LockExclusive
 }
 
 // releaseName requires the mutex. The client repeats a release that fails.
@@ -41,4 +67,12 @@ func (n *kernelInode) releaseName() {
 		go n.nameLock.Close()
 		n.nameLock = nil
 	}
+}
+
+// requireNoNewFiles keeps transaction from removing n, if that is a directory with a new file of another mount.
+func requireNoNewFiles(transaction *cowstore.Transaction, n *kernelInode) error {
+	if !n.isDirectory() {
+		return nil
+	}
+	return transaction.RequireUnlockedName(n.identity.Load(), "")
 }

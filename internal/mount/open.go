@@ -87,21 +87,15 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	created := newInode(kindEntry, cowstore.FileInfo{
 		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),
 	})
-	directory, latestVersion, err := h.client.StatWithLatestVersion(h.ctx, h.inodes.getCatalogPath(parent))
+	if err := h.claimName(created, parent, name, getNameLockMode(in.Flags&syscall.O_EXCL != 0)); err != nil {
+		return nil, err
+	}
+	if err = h.checkGrant(h.inodes.getChildPath(parent, name), &created.info.WriteAccess); err == nil {
+		created.draft, err = h.publisher.newDraft(created)
+	}
 	if err != nil {
+		created.releaseName()
 		return nil, err
-	}
-	created.provenance.startVersion, created.info.WriteAccess = latestVersion, directory.WriteAccess
-	if err := h.checkGrant(h.inodes.getChildPath(parent, name), &created.info.WriteAccess); err != nil {
-		return nil, err
-	}
-	if created.draft, err = h.publisher.newDraft(created); err != nil {
-		return nil, err
-	}
-	if in.Flags&syscall.O_EXCL != 0 {
-		if created.nameLock, err = h.lockName(parent, name); err != nil {
-			return nil, err
-		}
 	}
 	parent.touchDirectory()
 	created.mutex.Lock()

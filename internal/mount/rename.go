@@ -20,6 +20,8 @@ type operand struct {
 	name, path string
 	// inode is nil if the name is absent.
 	inode *kernelInode
+	// mustBeAbsent marks the target of RENAME_NOREPLACE.
+	mustBeAbsent bool
 }
 
 // getInfo returns zero for an absent name. It requires the inode's mutex.
@@ -42,7 +44,7 @@ type renameHandler struct {
 // Rename implements fuse.RawFileSystem.
 func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, newName string) fuse.Status {
 	source := operand{parent: h.inodes.getInode(in.NodeId), name: oldName}
-	target := operand{parent: h.inodes.getInode(in.Newdir), name: newName}
+	target := operand{parent: h.inodes.getInode(in.Newdir), name: newName, mustBeAbsent: in.Flags == unix.RENAME_NOREPLACE}
 	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
@@ -81,7 +83,7 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 		return syscall.ENOENT
 	case isExchange:
 		return h.exchangeEntries(source, target)
-	case target.inode != nil && flags&unix.RENAME_NOREPLACE != 0:
+	case target.inode != nil && target.mustBeAbsent:
 		return syscall.EEXIST
 	case target.inode != nil:
 		if err := h.resolver.checkRemovable(target.inode, source.inode.isDirectory()); err != nil {
@@ -100,7 +102,7 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 		return errTemporaryReplaced
 	}
 	// The rename frees a locked name, whose next holder must see the result.
-	if source.getVersion() == 0 && source.inode.nameLock == nil && target.getInfo().Type != cowstore.TypeSymlink {
+	if source.getVersion() == 0 && !source.inode.hasExclusiveName() && target.getInfo().Type != cowstore.TypeSymlink {
 		err = h.renameNewFile(source, target)
 	} else {
 		err = h.renameCommittedEntry(source, target, isBackup)
@@ -126,6 +128,11 @@ func (h *renameHandler) renameNewFile(source, target operand) error {
 	if isSaveConflict(source.inode, target.inode) {
 		return h.divertSave(source, target)
 	}
+	if source.inode.nameLock != nil {
+		if err := h.moveNameLock(source.inode, target.parent, target.name, getNameLockMode(target.mustBeAbsent)); err != nil {
+			return err
+		}
+	}
 	if n := source.inode; target.inode != nil {
 		n.info.Version, n.info.Inode = target.getVersion(), target.getInfo().Inode
 		n.draft.attributeChanges = listAttributeChanges(target.inode.info, n.info)
@@ -142,6 +149,9 @@ func (h *renameHandler) renameCommittedEntry(source, target operand, isBackup bo
 	}
 	moved, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
 		from, onto := cowstore.SourceVersion(source.getVersion()), cowstore.IfVersion(target.getVersion())
+		if err := protectNewFiles(transaction, source, target); err != nil {
+			return err
+		}
 		if isBackup {
 			// The history of a removed file stays at its path, where the new file continues it.
 			info := source.getInfo()
@@ -152,12 +162,25 @@ func (h *renameHandler) renameCommittedEntry(source, target operand, isBackup bo
 		}
 		return transaction.Rename(source.path, target.path, from, onto)
 	})
-	if err != nil {
+	if target.inode != nil {
+		err = replaceError(err, cowstore.ErrLocked, syscall.ENOTEMPTY)
+	} else if !target.mustBeAbsent {
+		err = replaceError(err, cowstore.ErrLocked, syscall.ENOTDIR)
+	}
+	if err = replaceError(err, cowstore.ErrLocked, syscall.EEXIST); err != nil {
 		return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
 	}
 	source.inode.recordCommit(moved)
 	h.inodes.registerIdentity(source.inode, moved.Identity)
 	return nil
+}
+
+// protectNewFiles makes a rename fail if another mount's new file would make it fail once committed.
+func protectNewFiles(transaction *cowstore.Transaction, source, target operand) error {
+	if target.inode == nil && (target.mustBeAbsent || source.inode.isDirectory()) {
+		return transaction.RequireUnlockedName(target.parent.identity.Load(), target.name)
+	}
+	return requireNoNewFiles(transaction, target.inode)
 }
 
 // publishBeforeRename commits n's draft, because the rename would otherwise publish older content under the new name.

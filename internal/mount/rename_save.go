@@ -110,7 +110,8 @@ func (h *renameHandler) checkBackup(source, target operand) (isBackup bool, err 
 		}
 		defer lockInodes(sibling, source.inode)()
 		if isSaveConflict(sibling, source.inode) {
-			err = h.divertSave(operand{source.parent, name, h.inodes.getChildPath(source.parent, name), sibling}, source)
+			path := h.inodes.getChildPath(source.parent, name)
+			err = h.divertSave(operand{parent: source.parent, name: name, path: path, inode: sibling}, source)
 		}
 		return true, err
 	}

@@ -39,6 +39,9 @@ func (s *Service) SetLocks(ctx context.Context, request *protocol.SetLocksReques
 	if hasEvicted, err := t.evictHolders(found.leases, true); hasEvicted || err != nil {
 		return &protocol.SetLocksResponse{Status: protocol.SetLocksResponse_STALE}, err
 	}
+	if status == protocol.SetLocksResponse_APPLIED && lockrange.GetName(set) != "" {
+		return t.lookUpLockedName(ctx, set)
+	}
 	response := &protocol.SetLocksResponse{Status: status}
 	// This replica has applied the commits of the previous holder, because it has acknowledged them.
 	describeFile := func(reader state.Reader) error {
@@ -47,11 +50,18 @@ func (s *Service) SetLocks(ctx context.Context, request *protocol.SetLocksReques
 		}
 		return nil
 	}
-	if status == protocol.SetLocksResponse_APPLIED && len(lockrange.FilterExclusive(set.Ranges)) == len(set.Ranges) {
-		// The lease now holds only logged ranges, so the leadership needs no confirmation.
-		return response, s.database.ReadLocal(describeFile)
+	if status == protocol.SetLocksResponse_APPLIED {
+		return response, t.readAfterGrant(ctx, set, describeFile)
 	}
 	return response, s.database.Read(ctx, describeFile)
+}
+
+// readAfterGrant confirms the leadership, unless set has only logged ranges.
+func (t *term) readAfterGrant(ctx context.Context, set *protocol.LockSet, read func(state.Reader) error) error {
+	if len(lockrange.FilterExclusive(set.Ranges)) == len(set.Ranges) {
+		return t.database.ReadLocal(read)
+	}
+	return t.database.Read(ctx, read)
 }
 
 // TestLock returns a lock that conflicts with the request's.
@@ -110,13 +120,22 @@ type blockers struct {
 
 // findBlockers requires the mutex.
 func (t *term) findBlockers(requested *protocol.LockSet) (found blockers) {
-	conflicts := t.files.findConflicts(requested)
+	isName := lockrange.GetName(requested) != ""
+	if isName && !hasExclusiveRange(requested.Ranges) {
+		return found
+	}
+	conflicts := slices.DeleteFunc(t.files.findConflicts(requested), func(held *protocol.LockInfo) bool {
+		return isName && !held.Range.IsExclusive && !t.isResponsive(held.Lease)
+	})
 	for _, conflict := range conflicts {
 		found.leases = append(found.leases, conflict.Lease)
 	}
-	if len(conflicts) > 0 {
+	switch {
+	case len(conflicts) > 0:
 		found.conflict, found.changed = conflicts[0], t.files[requested.Identity].changed
-	} else if t.isRecovering(requested) {
+	case isName:
+		found.leases = t.listAwaitedNameHolders()
+	case t.isRecovering(requested):
 		found.leases = slices.Sorted(maps.Keys(t.unreported))
 	}
 	return found

@@ -54,9 +54,12 @@ func (s *Service) ReportLocks(
 	if err != nil {
 		return nil, err
 	}
-	view, holderCount := t.applyReport(request)
-	interval := max(minimumReportInterval, min(time.Duration(holderCount)*reportIntervalPerHolder, epochInterval))
-	return &protocol.ReportLocksResponse{View: view, Interval: int64(interval)}, nil
+	return t.applyReport(request, epochInterval), nil
+}
+
+// getReportInterval requires the mutex.
+func (t *term) getReportInterval(epochInterval time.Duration) time.Duration {
+	return max(minimumReportInterval, min(time.Duration(len(t.holders))*reportIntervalPerHolder, epochInterval))
 }
 
 // registerHolder records a contact in epoch. It logs that lease uses locks, unless the lease is registered.
@@ -80,11 +83,14 @@ func (t *term) registerHolder(lease, epoch uint64) error {
 }
 
 // applyReport returns the lease's current view.
-func (t *term) applyReport(request *protocol.ReportLocksRequest) (view *protocol.LockView, holderCount int) {
+func (t *term) applyReport(
+	request *protocol.ReportLocksRequest, epochInterval time.Duration,
+) *protocol.ReportLocksResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	h := t.ensureHolder(request.Lease)
-	view = t.getView(h)
+	view, interval := t.getView(h), t.getReportInterval(epochInterval)
+	t.markResponsive(h, interval)
 	if !h.hasReported && h.registration != 0 && proto.Equal(view, request.View) {
 		for _, set := range request.Sets {
 			shared := lockrange.Filter(set.Ranges, func(r *lockrange.Range) bool { return !r.IsExclusive })
@@ -97,7 +103,7 @@ func (t *term) applyReport(request *protocol.ReportLocksRequest) (view *protocol
 	maps.DeleteFunc(h.entries, func(_ uint64, e *entry) bool {
 		return len(e.set.Ranges) == 0 && e.sequence < h.oldestSequence
 	})
-	return view, len(t.holders)
+	return &protocol.ReportLocksResponse{View: view, Interval: int64(interval)}
 }
 
 // getView requires the mutex.

@@ -84,8 +84,14 @@ func (s *Service) evictEndedLeases(ctx context.Context) error {
 	}
 	t.mutex.Lock()
 	leases := slices.Sorted(maps.Keys(t.holders))
+	// A silent lease without locks loses nothing, and would delay the next term's exclusive locks.
+	idleLeases := slices.DeleteFunc(slices.Clone(leases), func(lease uint64) bool {
+		return t.holders[lease].rangeCount > 0
+	})
 	t.mutex.Unlock()
-	_, err = t.evictHolders(leases, false)
+	if _, err = t.evictHolders(leases, false); err == nil {
+		_, err = t.evictHolders(idleLeases, true)
+	}
 	return err
 }
 
@@ -130,6 +136,22 @@ func findFile(ctx context.Context, reader state.Reader, set *protocol.LockSet) (
 	return namespace.FindLockedFile(reader, access.LoadPermissions(reader, rpc.GetPeer(ctx)), set)
 }
 
+func lookUpName(ctx context.Context, reader state.Reader, set *protocol.LockSet) (*protocol.LookupResponse, error) {
+	return namespace.LookUpLockedName(reader, access.LoadPermissions(reader, rpc.GetPeer(ctx)), set)
+}
+
+func validateRange(set *protocol.LockSet, r *lockrange.Range) error {
+	isName := set.Identity >= lockrange.MinNameIdentity
+	switch {
+	case r.Start >= r.End || r.End > lockrange.MaxEnd:
+		return errcode.InvalidArgument.Errorf("lock range start=%d end=%d is empty or too large", r.Start, r.End)
+	case isName != (r.Name != "") || isName != (r.Kind == protocol.LockRange_NAME) ||
+		isName && set.Identity != lockrange.ComputeNameIdentity(set.Inode, r.Name):
+		return errcode.InvalidArgument.Errorf("lock identity=%d does not match kind=%s and its name", set.Identity, r.Kind)
+	}
+	return nil
+}
+
 func validateSets(sets ...*protocol.LockSet) error {
 	rangeCount := 0
 	for _, set := range sets {
@@ -137,8 +159,8 @@ func validateSets(sets ...*protocol.LockSet) error {
 			return errcode.InvalidArgument.Errorf("a lock requires a committed file, but its identity or inode is 0")
 		}
 		for _, r := range set.Ranges {
-			if r.Start >= r.End || r.End > lockrange.MaxEnd {
-				return errcode.InvalidArgument.Errorf("lock range start=%d end=%d is empty or too large", r.Start, r.End)
+			if err := validateRange(set, r); err != nil {
+				return err
 			}
 		}
 		rangeCount += max(len(set.Ranges), 1)

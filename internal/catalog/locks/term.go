@@ -3,8 +3,8 @@ package locks
 import (
 	"context"
 	"errors"
-	"slices"
 	"sync"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -18,10 +18,11 @@ import (
 // term is one leader's memory of all locks. It starts from the rows, and no other term can change them until it ends.
 type term struct {
 	// ctx ends with the term.
-	ctx      context.Context
-	cancel   context.CancelFunc
-	database *state.Database
-	id       uint64
+	ctx       context.Context
+	cancel    context.CancelFunc
+	scheduler sched.Scheduler
+	database  *state.Database
+	id        uint64
 	// Files with an identity above lastOldIdentity were created in this term, so they have no unreported locks.
 	lastOldIdentity uint64
 	// evicting serializes the evictions.
@@ -29,6 +30,8 @@ type term struct {
 
 	mutex sync.Mutex
 	files lockTable
+	// directories is indexed by inode.
+	directories map[uint64]lockedDirectory
 	// holders is indexed by lease. unreported has the registered holders whose shared locks are not known yet.
 	holders, unreported map[uint64]*holder
 }
@@ -40,7 +43,9 @@ type holder struct {
 	isRegistering bool
 	hasReported   bool
 	contactEpoch  uint64
-	rangeCount    int
+	// responsiveUntil is when the shared name locks stop counting, unless the holder reports.
+	responsiveUntil time.Duration
+	rangeCount      int
 	// Requests below oldestSequence are delayed duplicates.
 	oldestSequence uint64
 	// entries is indexed by the file's identity. An entry without ranges stays until oldestSequence passes it.
@@ -62,8 +67,9 @@ func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.D
 		return nil, err
 	}
 	t := &term{
-		database: database, id: *id, evicting: sched.NewSemaphore(scheduler, 1),
+		scheduler: scheduler, database: database, id: *id, evicting: sched.NewSemaphore(scheduler, 1),
 		files: lockTable{}, holders: map[uint64]*holder{}, unreported: map[uint64]*holder{},
+		directories: map[uint64]lockedDirectory{},
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	return t, database.ReadLocal(func(reader state.Reader) error {
@@ -75,6 +81,10 @@ func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.D
 			if row.Registration != 0 {
 				t.unreported[key.Uint64(0)] = loaded
 			}
+		}
+		interval := t.getReportInterval(namespace.GetSettings(reader).EpochInterval)
+		for _, loaded := range t.holders {
+			t.markResponsive(loaded, interval)
 		}
 		for _, set := range namespace.ExclusiveLocks.Scan(reader, nil, nil) {
 			t.storeSet(set)
@@ -119,14 +129,15 @@ func (t *term) ensureEntry(set *protocol.LockSet) *entry {
 func (t *term) storeSet(set *protocol.LockSet) {
 	stored := t.ensureEntry(set)
 	t.holders[set.Lease].rangeCount += len(set.Ranges) - len(stored.set.Ranges)
+	previous := stored.set
 	stored.set = set
 	t.files.storeSet(set)
+	t.indexName(previous)
+	t.indexName(set)
 }
 
 // isRecovering reports whether an unreported shared lock may conflict with requested.
 func (t *term) isRecovering(requested *protocol.LockSet) bool {
 	isNew := requested.Identity > t.lastOldIdentity && requested.Identity < lockrange.MinPrivateIdentity
-	return len(t.unreported) > 0 && !isNew && slices.ContainsFunc(requested.Ranges, func(r *lockrange.Range) bool {
-		return r.IsExclusive && r.Kind != protocol.LockRange_NAME
-	})
+	return len(t.unreported) > 0 && !isNew && hasExclusiveRange(requested.Ranges)
 }

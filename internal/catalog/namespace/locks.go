@@ -1,7 +1,10 @@
 package namespace
 
 import (
+	"cmp"
 	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
@@ -35,6 +38,10 @@ func GetLastID(reader state.Reader) uint64 { return lastID.Get(reader) }
 func FindLockedFile(
 	reader state.Reader, permissions access.Permissions, set *protocol.LockSet,
 ) (path string, file *protocol.FileInfo, err error) {
+	if lockrange.GetName(set) != "" {
+		response, err := LookUpLockedName(reader, permissions, set)
+		return response.GetFile().GetPath(), nil, err
+	}
 	path, _ = findInodePath(reader, findSuccessor(reader, set.Inode))
 	if resolved, err := resolvePath(reader, path); err == nil && resolved.file.ResolveIdentity() == set.Identity {
 		resolved.file.Path = path
@@ -49,6 +56,22 @@ func FindLockedFile(
 		return "", nil, permissions.CheckTree(readLevel, "/")
 	}
 	return path, nil, checkLockGrant(permissions, path, set)
+}
+
+// LookUpLockedName describes the name that set locks, which must be writable and need not exist.
+func LookUpLockedName(
+	reader state.Reader, permissions access.Permissions, set *protocol.LockSet,
+) (*protocol.LookupResponse, error) {
+	path, err := resolveCallerPath(reader, permissions, limits.JoinInodePath(set.Inode, lockrange.GetName(set)))
+	if err == nil {
+		err = permissions.CheckPath(writeLevel, path.String())
+	}
+	if err != nil {
+		return nil, err
+	}
+	file := summarizeFile(path.String(), cmp.Or(proto.CloneOf(path.file), &protocol.FileInfo{}))
+	file.WriteAccess = findWriteAccess(reader, permissions, path)
+	return &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}, nil
 }
 
 // checkLockGrant keeps path out of its error, because the caller has supplied only a number.

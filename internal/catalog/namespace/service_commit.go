@@ -7,6 +7,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -41,6 +42,18 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 	refusal, err := s.verifyForeignTrees(ctx, command)
 	if err != nil {
 		return nil, err
+	}
+	if request := command.Request; refusal == nil && len(request.UnlockedNames) > 0 {
+		lease := block.TransactionID(request.Attempt.Transaction).Lease()
+		done, cause, err := s.options.GateNames(ctx, uint64(lease), request.UnlockedNames)
+		switch request.UnlockedNames = nil; {
+		case err != nil:
+			return nil, err
+		case cause != nil:
+			refusal = &protocol.CommitResult{Refusal: protocol.EncodeError(cause)}
+		default:
+			defer done()
+		}
 	}
 	if refusal := cmp.Or(refusal, s.screenCommit(command)); refusal != nil {
 		// The refusal depends on the state, so it is final only once it is logged (R7).

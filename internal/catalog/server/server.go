@@ -143,6 +143,7 @@ func New(options Options) *Server {
 		TokenKey:              options.TokenKey,
 		GetWritablePartitions: server.Placement.GetWritablePartitions,
 		GateCommit:            server.turns.GateCommit,
+		GateNames:             server.Locks.GateNames,
 		VerifyTree: func(ctx context.Context, base, root *protocol.Root) error {
 			return server.Combiner.VerifyTree(ctx, base, root)
 		},

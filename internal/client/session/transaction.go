@@ -23,6 +23,8 @@ type Transaction struct {
 	Level feature.Level
 	// RequiredLocks must be held when an attempt is applied.
 	RequiredLocks []*protocol.LockSet
+	// UnlockedNames must not be locked by another lease.
+	UnlockedNames []*protocol.DirectoryName
 
 	session       *Session
 	lease         *lease
@@ -81,6 +83,7 @@ func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, erro
 	result, err := send(&protocol.CommitRequest{
 		Attempt:                &protocol.Attempt{Transaction: uint64(t.ID), Number: t.attemptCount, Locks: t.RequiredLocks},
 		AdditionalTransactions: t.additionalIDs,
+		UnlockedNames:          t.UnlockedNames,
 	})
 
 	t.session.mutex.Lock()

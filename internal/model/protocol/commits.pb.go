@@ -747,8 +747,10 @@ type CommitRequest struct {
 	// Further transactions of the same lease that the commit closes: one for each additional new family.
 	AdditionalTransactions []uint64     `protobuf:"varint,2,rep,packed,name=additional_transactions,json=additionalTransactions,proto3" json:"additional_transactions,omitempty"`
 	Operations             []*Operation `protobuf:"bytes,3,rep,name=operations,proto3" json:"operations,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The leader refuses the commit if another lease locks one of these. They are not logged.
+	UnlockedNames []*DirectoryName `protobuf:"bytes,8,rep,name=unlocked_names,json=unlockedNames,proto3" json:"unlocked_names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CommitRequest) Reset() {
@@ -798,6 +800,13 @@ func (x *CommitRequest) GetAdditionalTransactions() []uint64 {
 func (x *CommitRequest) GetOperations() []*Operation {
 	if x != nil {
 		return x.Operations
+	}
+	return nil
+}
+
+func (x *CommitRequest) GetUnlockedNames() []*DirectoryName {
+	if x != nil {
+		return x.UnlockedNames
 	}
 	return nil
 }
@@ -1223,13 +1232,14 @@ const file_internal_model_protocol_commits_proto_rawDesc = "" +
 	"\aAttempt\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\rR\x06number\x12'\n" +
-	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\xaa\x01\n" +
+	"\x05locks\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x05locks\"\xea\x01\n" +
 	"\rCommitRequest\x12+\n" +
 	"\aattempt\x18\x01 \x01(\v2\x11.cowstore.AttemptR\aattempt\x127\n" +
 	"\x17additional_transactions\x18\x02 \x03(\x04R\x16additionalTransactions\x123\n" +
 	"\n" +
 	"operations\x18\x03 \x03(\v2\x13.cowstore.OperationR\n" +
-	"operations\"\x95\x02\n" +
+	"operations\x12>\n" +
+	"\x0eunlocked_names\x18\b \x03(\v2\x17.cowstore.DirectoryNameR\runlockedNames\"\x95\x02\n" +
 	"\fCommitResult\x12)\n" +
 	"\arefusal\x18\x01 \x01(\v2\x0f.cowstore.ErrorR\arefusal\x12(\n" +
 	"\x05files\x18\x02 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12)\n" +
@@ -1292,8 +1302,9 @@ var file_internal_model_protocol_commits_proto_goTypes = []any{
 	(*Empty)(nil),                     // 17: cowstore.Empty
 	(*Root)(nil),                      // 18: cowstore.Root
 	(*LockSet)(nil),                   // 19: cowstore.LockSet
-	(*Error)(nil),                     // 20: cowstore.Error
-	(*FileInfo)(nil),                  // 21: cowstore.FileInfo
+	(*DirectoryName)(nil),             // 20: cowstore.DirectoryName
+	(*Error)(nil),                     // 21: cowstore.Error
+	(*FileInfo)(nil),                  // 22: cowstore.FileInfo
 }
 var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	16, // 0: cowstore.AttributeChanges.set_extended_attributes:type_name -> cowstore.ExtendedAttribute
@@ -1311,17 +1322,18 @@ var file_internal_model_protocol_commits_proto_depIdxs = []int32{
 	19, // 12: cowstore.Attempt.locks:type_name -> cowstore.LockSet
 	9,  // 13: cowstore.CommitRequest.attempt:type_name -> cowstore.Attempt
 	2,  // 14: cowstore.CommitRequest.operations:type_name -> cowstore.Operation
-	20, // 15: cowstore.CommitResult.refusal:type_name -> cowstore.Error
-	21, // 16: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
-	21, // 17: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
-	9,  // 18: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
-	12, // 19: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
-	9,  // 20: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	20, // 15: cowstore.CommitRequest.unlocked_names:type_name -> cowstore.DirectoryName
+	21, // 16: cowstore.CommitResult.refusal:type_name -> cowstore.Error
+	22, // 17: cowstore.CommitResult.files:type_name -> cowstore.FileInfo
+	22, // 18: cowstore.CommitResult.current:type_name -> cowstore.FileInfo
+	9,  // 19: cowstore.MergeRequest.attempt:type_name -> cowstore.Attempt
+	12, // 20: cowstore.MergeRequest.changes:type_name -> cowstore.BlockChange
+	9,  // 21: cowstore.CloneDirectoryRequest.attempt:type_name -> cowstore.Attempt
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_commits_proto_init() }

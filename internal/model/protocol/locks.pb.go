@@ -28,7 +28,7 @@ const (
 	LockRange_LIBRARY LockRange_Kind = 0
 	LockRange_FLOCK   LockRange_Kind = 1
 	LockRange_POSIX   LockRange_Kind = 2
-	// Always exclusive, so it waits for no report.
+	// A file that is being created in the directory LockSet.inode. A shared request conflicts with nothing.
 	LockRange_NAME LockRange_Kind = 3
 )
 
@@ -123,7 +123,7 @@ func (x SetLocksResponse_Status) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetLocksResponse_Status.Descriptor instead.
 func (SetLocksResponse_Status) EnumDescriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{7, 0}
 }
 
 // LockRange is an advisory lock on the bytes from start up to, but excluding, end.
@@ -136,7 +136,9 @@ type LockRange struct {
 	IsExclusive bool           `protobuf:"varint,4,opt,name=is_exclusive,json=isExclusive,proto3" json:"is_exclusive,omitempty"`
 	Kind        LockRange_Kind `protobuf:"varint,5,opt,name=kind,proto3,enum=cowstore.LockRange_Kind" json:"kind,omitempty"`
 	// Informational.
-	ProcessId     uint32 `protobuf:"varint,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	ProcessId uint32 `protobuf:"varint,6,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Set for the kind NAME only.
+	Name          string `protobuf:"bytes,7,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -213,6 +215,66 @@ func (x *LockRange) GetProcessId() uint32 {
 	return 0
 }
 
+func (x *LockRange) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type DirectoryName struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Directory uint64                 `protobuf:"varint,1,opt,name=directory,proto3" json:"directory,omitempty"`
+	// Empty for every name in the directory.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DirectoryName) Reset() {
+	*x = DirectoryName{}
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DirectoryName) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DirectoryName) ProtoMessage() {}
+
+func (x *DirectoryName) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DirectoryName.ProtoReflect.Descriptor instead.
+func (*DirectoryName) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *DirectoryName) GetDirectory() uint64 {
+	if x != nil {
+		return x.Directory
+	}
+	return 0
+}
+
+func (x *DirectoryName) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // LockSet lists one lease's locks on one file.
 type LockSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -227,7 +289,7 @@ type LockSet struct {
 
 func (x *LockSet) Reset() {
 	*x = LockSet{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -239,7 +301,7 @@ func (x *LockSet) String() string {
 func (*LockSet) ProtoMessage() {}
 
 func (x *LockSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -252,7 +314,7 @@ func (x *LockSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockSet.ProtoReflect.Descriptor instead.
 func (*LockSet) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{1}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *LockSet) GetLease() uint64 {
@@ -296,7 +358,7 @@ type LockView struct {
 
 func (x *LockView) Reset() {
 	*x = LockView{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -308,7 +370,7 @@ func (x *LockView) String() string {
 func (*LockView) ProtoMessage() {}
 
 func (x *LockView) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -321,7 +383,7 @@ func (x *LockView) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockView.ProtoReflect.Descriptor instead.
 func (*LockView) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{2}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *LockView) GetTerm() uint64 {
@@ -353,7 +415,7 @@ type ReportLocksRequest struct {
 
 func (x *ReportLocksRequest) Reset() {
 	*x = ReportLocksRequest{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -365,7 +427,7 @@ func (x *ReportLocksRequest) String() string {
 func (*ReportLocksRequest) ProtoMessage() {}
 
 func (x *ReportLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -378,7 +440,7 @@ func (x *ReportLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocksRequest.ProtoReflect.Descriptor instead.
 func (*ReportLocksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReportLocksRequest) GetLease() uint64 {
@@ -421,7 +483,7 @@ type ReportLocksResponse struct {
 
 func (x *ReportLocksResponse) Reset() {
 	*x = ReportLocksResponse{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +495,7 @@ func (x *ReportLocksResponse) String() string {
 func (*ReportLocksResponse) ProtoMessage() {}
 
 func (x *ReportLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +508,7 @@ func (x *ReportLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportLocksResponse.ProtoReflect.Descriptor instead.
 func (*ReportLocksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReportLocksResponse) GetView() *LockView {
@@ -476,7 +538,7 @@ type SetLocksRequest struct {
 
 func (x *SetLocksRequest) Reset() {
 	*x = SetLocksRequest{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -488,7 +550,7 @@ func (x *SetLocksRequest) String() string {
 func (*SetLocksRequest) ProtoMessage() {}
 
 func (x *SetLocksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -501,7 +563,7 @@ func (x *SetLocksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocksRequest.ProtoReflect.Descriptor instead.
 func (*SetLocksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SetLocksRequest) GetView() *LockView {
@@ -530,14 +592,16 @@ type SetLocksResponse struct {
 	Status   SetLocksResponse_Status `protobuf:"varint,1,opt,name=status,proto3,enum=cowstore.SetLocksResponse_Status" json:"status,omitempty"`
 	Conflict *LockInfo               `protobuf:"bytes,2,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// The file's current version, unless the file has been removed or replaced.
-	File          *FileInfo `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	File *FileInfo `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
+	// The entry at a locked name, whose version is 0 if it is absent.
+	Name          *LookupResponse `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetLocksResponse) Reset() {
 	*x = SetLocksResponse{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -549,7 +613,7 @@ func (x *SetLocksResponse) String() string {
 func (*SetLocksResponse) ProtoMessage() {}
 
 func (x *SetLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -562,7 +626,7 @@ func (x *SetLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetLocksResponse.ProtoReflect.Descriptor instead.
 func (*SetLocksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SetLocksResponse) GetStatus() SetLocksResponse_Status {
@@ -586,6 +650,13 @@ func (x *SetLocksResponse) GetFile() *FileInfo {
 	return nil
 }
 
+func (x *SetLocksResponse) GetName() *LookupResponse {
+	if x != nil {
+		return x.Name
+	}
+	return nil
+}
+
 // TestLockRequest asks for a lock that conflicts with a range of set.
 type TestLockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -598,7 +669,7 @@ type TestLockRequest struct {
 
 func (x *TestLockRequest) Reset() {
 	*x = TestLockRequest{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -610,7 +681,7 @@ func (x *TestLockRequest) String() string {
 func (*TestLockRequest) ProtoMessage() {}
 
 func (x *TestLockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -623,7 +694,7 @@ func (x *TestLockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLockRequest.ProtoReflect.Descriptor instead.
 func (*TestLockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TestLockRequest) GetSet() *LockSet {
@@ -651,7 +722,7 @@ type TestLockResponse struct {
 
 func (x *TestLockResponse) Reset() {
 	*x = TestLockResponse{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +734,7 @@ func (x *TestLockResponse) String() string {
 func (*TestLockResponse) ProtoMessage() {}
 
 func (x *TestLockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +747,7 @@ func (x *TestLockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TestLockResponse.ProtoReflect.Descriptor instead.
 func (*TestLockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *TestLockResponse) GetConflict() *LockInfo {
@@ -706,7 +777,7 @@ type LockInfo struct {
 
 func (x *LockInfo) Reset() {
 	*x = LockInfo{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -718,7 +789,7 @@ func (x *LockInfo) String() string {
 func (*LockInfo) ProtoMessage() {}
 
 func (x *LockInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -731,7 +802,7 @@ func (x *LockInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LockInfo.ProtoReflect.Descriptor instead.
 func (*LockInfo) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LockInfo) GetPath() string {
@@ -780,7 +851,7 @@ type ListLocksResponse struct {
 
 func (x *ListLocksResponse) Reset() {
 	*x = ListLocksResponse{}
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -792,7 +863,7 @@ func (x *ListLocksResponse) String() string {
 func (*ListLocksResponse) ProtoMessage() {}
 
 func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_locks_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -805,7 +876,7 @@ func (x *ListLocksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListLocksResponse.ProtoReflect.Descriptor instead.
 func (*ListLocksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{10}
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListLocksResponse) GetLocks() []*LockInfo {
@@ -826,7 +897,7 @@ var File_internal_model_protocol_locks_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/locks.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"\xee\x01\n" +
+	"#internal/model/protocol/locks.proto\x12\bcowstore\x1a#internal/model/protocol/files.proto\"\x82\x02\n" +
 	"\tLockRange\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\x04R\x05owner\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\x04R\x05start\x12\x10\n" +
@@ -834,12 +905,16 @@ const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\fis_exclusive\x18\x04 \x01(\bR\visExclusive\x12,\n" +
 	"\x04kind\x18\x05 \x01(\x0e2\x18.cowstore.LockRange.KindR\x04kind\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x06 \x01(\rR\tprocessId\"3\n" +
+	"process_id\x18\x06 \x01(\rR\tprocessId\x12\x12\n" +
+	"\x04name\x18\a \x01(\tR\x04name\"3\n" +
 	"\x04Kind\x12\v\n" +
 	"\aLIBRARY\x10\x00\x12\t\n" +
 	"\x05FLOCK\x10\x01\x12\t\n" +
 	"\x05POSIX\x10\x02\x12\b\n" +
-	"\x04NAME\x10\x03\"~\n" +
+	"\x04NAME\x10\x03\"A\n" +
+	"\rDirectoryName\x12\x1c\n" +
+	"\tdirectory\x18\x01 \x01(\x04R\tdirectory\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"~\n" +
 	"\aLockSet\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bidentity\x18\x02 \x01(\x04R\bidentity\x12\x14\n" +
@@ -859,11 +934,12 @@ const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\x0fSetLocksRequest\x12&\n" +
 	"\x04view\x18\x01 \x01(\v2\x12.cowstore.LockViewR\x04view\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
-	"\x03set\x18\x03 \x01(\v2\x11.cowstore.LockSetR\x03set\"\xd4\x01\n" +
+	"\x03set\x18\x03 \x01(\v2\x11.cowstore.LockSetR\x03set\"\x82\x02\n" +
 	"\x10SetLocksResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.cowstore.SetLocksResponse.StatusR\x06status\x12.\n" +
 	"\bconflict\x18\x02 \x01(\v2\x12.cowstore.LockInfoR\bconflict\x12&\n" +
-	"\x04file\x18\x03 \x01(\v2\x12.cowstore.FileInfoR\x04file\"-\n" +
+	"\x04file\x18\x03 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12,\n" +
+	"\x04name\x18\x04 \x01(\v2\x18.cowstore.LookupResponseR\x04name\"-\n" +
 	"\x06Status\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aBLOCKED\x10\x01\x12\t\n" +
@@ -897,43 +973,46 @@ func file_internal_model_protocol_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_model_protocol_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_model_protocol_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_internal_model_protocol_locks_proto_goTypes = []any{
 	(LockRange_Kind)(0),          // 0: cowstore.LockRange.Kind
 	(SetLocksResponse_Status)(0), // 1: cowstore.SetLocksResponse.Status
 	(*LockRange)(nil),            // 2: cowstore.LockRange
-	(*LockSet)(nil),              // 3: cowstore.LockSet
-	(*LockView)(nil),             // 4: cowstore.LockView
-	(*ReportLocksRequest)(nil),   // 5: cowstore.ReportLocksRequest
-	(*ReportLocksResponse)(nil),  // 6: cowstore.ReportLocksResponse
-	(*SetLocksRequest)(nil),      // 7: cowstore.SetLocksRequest
-	(*SetLocksResponse)(nil),     // 8: cowstore.SetLocksResponse
-	(*TestLockRequest)(nil),      // 9: cowstore.TestLockRequest
-	(*TestLockResponse)(nil),     // 10: cowstore.TestLockResponse
-	(*LockInfo)(nil),             // 11: cowstore.LockInfo
-	(*ListLocksResponse)(nil),    // 12: cowstore.ListLocksResponse
-	(*FileInfo)(nil),             // 13: cowstore.FileInfo
+	(*DirectoryName)(nil),        // 3: cowstore.DirectoryName
+	(*LockSet)(nil),              // 4: cowstore.LockSet
+	(*LockView)(nil),             // 5: cowstore.LockView
+	(*ReportLocksRequest)(nil),   // 6: cowstore.ReportLocksRequest
+	(*ReportLocksResponse)(nil),  // 7: cowstore.ReportLocksResponse
+	(*SetLocksRequest)(nil),      // 8: cowstore.SetLocksRequest
+	(*SetLocksResponse)(nil),     // 9: cowstore.SetLocksResponse
+	(*TestLockRequest)(nil),      // 10: cowstore.TestLockRequest
+	(*TestLockResponse)(nil),     // 11: cowstore.TestLockResponse
+	(*LockInfo)(nil),             // 12: cowstore.LockInfo
+	(*ListLocksResponse)(nil),    // 13: cowstore.ListLocksResponse
+	(*FileInfo)(nil),             // 14: cowstore.FileInfo
+	(*LookupResponse)(nil),       // 15: cowstore.LookupResponse
 }
 var file_internal_model_protocol_locks_proto_depIdxs = []int32{
 	0,  // 0: cowstore.LockRange.kind:type_name -> cowstore.LockRange.Kind
 	2,  // 1: cowstore.LockSet.ranges:type_name -> cowstore.LockRange
-	4,  // 2: cowstore.ReportLocksRequest.view:type_name -> cowstore.LockView
-	3,  // 3: cowstore.ReportLocksRequest.sets:type_name -> cowstore.LockSet
-	4,  // 4: cowstore.ReportLocksResponse.view:type_name -> cowstore.LockView
-	4,  // 5: cowstore.SetLocksRequest.view:type_name -> cowstore.LockView
-	3,  // 6: cowstore.SetLocksRequest.set:type_name -> cowstore.LockSet
+	5,  // 2: cowstore.ReportLocksRequest.view:type_name -> cowstore.LockView
+	4,  // 3: cowstore.ReportLocksRequest.sets:type_name -> cowstore.LockSet
+	5,  // 4: cowstore.ReportLocksResponse.view:type_name -> cowstore.LockView
+	5,  // 5: cowstore.SetLocksRequest.view:type_name -> cowstore.LockView
+	4,  // 6: cowstore.SetLocksRequest.set:type_name -> cowstore.LockSet
 	1,  // 7: cowstore.SetLocksResponse.status:type_name -> cowstore.SetLocksResponse.Status
-	11, // 8: cowstore.SetLocksResponse.conflict:type_name -> cowstore.LockInfo
-	13, // 9: cowstore.SetLocksResponse.file:type_name -> cowstore.FileInfo
-	3,  // 10: cowstore.TestLockRequest.set:type_name -> cowstore.LockSet
-	11, // 11: cowstore.TestLockResponse.conflict:type_name -> cowstore.LockInfo
-	2,  // 12: cowstore.LockInfo.range:type_name -> cowstore.LockRange
-	11, // 13: cowstore.ListLocksResponse.locks:type_name -> cowstore.LockInfo
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	12, // 8: cowstore.SetLocksResponse.conflict:type_name -> cowstore.LockInfo
+	14, // 9: cowstore.SetLocksResponse.file:type_name -> cowstore.FileInfo
+	15, // 10: cowstore.SetLocksResponse.name:type_name -> cowstore.LookupResponse
+	4,  // 11: cowstore.TestLockRequest.set:type_name -> cowstore.LockSet
+	12, // 12: cowstore.TestLockResponse.conflict:type_name -> cowstore.LockInfo
+	2,  // 13: cowstore.LockInfo.range:type_name -> cowstore.LockRange
+	12, // 14: cowstore.ListLocksResponse.locks:type_name -> cowstore.LockInfo
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_locks_proto_init() }
@@ -948,7 +1027,7 @@ func file_internal_model_protocol_locks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_locks_proto_rawDesc), len(file_internal_model_protocol_locks_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

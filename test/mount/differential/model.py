@@ -23,9 +23,8 @@ class File:
     handles: list = field(default_factory=list)
     # "Other machines see a file only as it was at a commit": the index of the mount that may have uncommitted changes.
     dirty_mount: int | None = None
-    # "A new file reaches other machines with the commit", and O_EXCL "reserves the name until the first commit".
+    # "A new file reaches other machines with the commit".
     is_new: bool = False
-    is_name_reserved: bool = False
     # Writes to a file that another machine has removed go to a conflict name.
     removing_mount: int | None = None
     # A rename is a conflict "if this mount created the source and another machine has committed the target since".
@@ -51,7 +50,7 @@ class File:
 
     def record_commit(self, mount_index):
         if self.dirty_mount == mount_index and self.removing_mount is None:
-            self.dirty_mount, self.is_new, self.is_name_reserved = None, False, False
+            self.dirty_mount, self.is_new = None, False
 
 
 class Handle:

@@ -124,7 +124,7 @@ class SequentialProgram:
         if flags != os.O_RDONLY:
             flags |= sum(flag for flag in (os.O_APPEND, os.O_TRUNC, os.O_DSYNC) if self.random.random() < 0.25)
         flags |= self.random.choice([0, os.O_CREAT, os.O_CREAT, os.O_CREAT | os.O_EXCL])
-        if file and not (flags & os.O_EXCL and file.is_name_reserved):
+        if file and not flags & os.O_EXCL:
             if file.is_dirty_elsewhere(actor.mount_index) and (file.is_new or flags & os.O_TRUNC):
                 return
         descriptor = self.compare_call(actor, os.open, name, flags, 0o644, dir_fd=directory)
@@ -136,7 +136,7 @@ class SequentialProgram:
         handle = Handle(self.files.find_file(actor.get_local_path(directory, name)), actor, flags)
         actor.handles[descriptor] = handle
         if not file:
-            handle.file.is_new, handle.file.is_name_reserved = True, bool(flags & os.O_EXCL)
+            handle.file.is_new = True
             handle.file.creating_mount = actor.mount_index
             handle.is_writer, handle.kept_content = True, None
         if not file or flags & os.O_TRUNC:
@@ -235,15 +235,13 @@ class SequentialProgram:
         if not (file and file.is_dirty_elsewhere(actor.mount_index)):
             self.compare_call(actor, calls.describe_entry, directory, name)
 
-    def can_remove(self, actor, directory, name, file):
-        if file:
-            return not file.is_dirty_elsewhere(actor.mount_index)
-        return not self.files.list_hidden_names(actor.get_local_path(directory, name), actor.mount_index)
+    def can_remove(self, actor, file):
+        return not (file and file.is_dirty_elsewhere(actor.mount_index))
 
     def rename_entry(self, actor):
         names = self.random.choice([FILE_NAMES, FILE_NAMES, DIRECTORY_NAMES])
         (*source, moved), (*target, replaced) = self.draw_entry(actor, names), self.draw_entry(actor, names)
-        if moved and moved.is_hidden_from(actor.mount_index) or not self.can_remove(actor, *target, replaced):
+        if moved and moved.is_hidden_from(actor.mount_index) or not self.can_remove(actor, replaced):
             return
         flags = self.random.choice([0, 0, 0, calls.RENAME_NOREPLACE, calls.RENAME_EXCHANGE])
         if moved and replaced and not flags and moved.may_conflict_with(replaced, actor.mount_index):
@@ -258,7 +256,7 @@ class SequentialProgram:
 
     def remove_entry(self, actor):
         directory, name, file = self.draw_entry(actor, FILE_NAMES + DIRECTORY_NAMES)
-        if not self.can_remove(actor, directory, name, file):
+        if not self.can_remove(actor, file):
             return
         error = self.compare_call(actor, os.unlink if name in FILE_NAMES else os.rmdir, name, dir_fd=directory)
         if file:
@@ -267,8 +265,9 @@ class SequentialProgram:
             wait_for_name_expiry()
 
     def make_directory(self, actor):
-        directory, name, _ = self.draw_entry(actor, DIRECTORY_NAMES)
-        self.compare_call(actor, os.mkdir, name, dir_fd=directory)
+        directory, name, file = self.draw_entry(actor, DIRECTORY_NAMES + self.file_names[:1])
+        if file or name in DIRECTORY_NAMES:
+            self.compare_call(actor, os.mkdir, name, dir_fd=directory)
 
     def open_directory(self, actor):
         if len(actor.directories) == MAX_DESCRIPTOR_COUNT:

@@ -1,0 +1,45 @@
+package cowstore
+
+import (
+	"context"
+
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// NameLock tells other clients that a file is being created, as a mount does until the file's first commit.
+type NameLock struct {
+	lock *Lock
+	Mode LockMode
+	// Entry is what had the name after the lock was granted. If nothing did, only Path and WriteAccess are set.
+	Entry FileInfo
+	// LatestVersion is the result of GetLatestVersion at that time.
+	LatestVersion Version
+}
+
+// TryLockName locks name in the directory with that inode. LockShared is always granted, and costs no log entry.
+// LockExclusive fails with ErrLocked if the name has a holder. It requires SupportsInodePaths.
+func (c *Client) TryLockName(ctx context.Context, directory uint64, name string, mode LockMode) (*NameLock, error) {
+	file := FileInfo{Inode: directory, Identity: lockrange.ComputeNameIdentity(directory, name)}
+	lock := c.NewLock(file, LockOptions{Kind: LockKindName, name: name})
+	response, err := lock.requestRange(ctx, mode, Range{}, false)
+	if err != nil {
+		return nil, err
+	}
+	return &NameLock{lock, mode, decodeFileInfo(response.Name.GetFile()), Version(response.Name.GetLatestVersion())}, nil
+}
+
+// Close releases the name. It is idempotent.
+func (l *NameLock) Close() error { return l.lock.Close() }
+
+// RequireUnlockedName makes Commit fail with ErrLocked if another client has a NameLock on name in the directory with
+// that inode or, if name is empty, on any name in it. It has no effect until an upgrade from v0.1.0 is finalized.
+func (t *Transaction) RequireUnlockedName(directory uint64, name string) error {
+	return t.modify(func() error {
+		if t.lease.Level >= feature.Level2 {
+			t.lease.UnlockedNames = append(t.lease.UnlockedNames, &protocol.DirectoryName{Directory: directory, Name: name})
+		}
+		return nil
+	})
+}
