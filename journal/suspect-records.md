@@ -18,11 +18,29 @@ A search for everything that frees bytes after a failed read found four more pat
   The cost: such a drain ends only when the block is read or deleted, or the server is stopped and removed.
 - **Replay and rebuild** made a record with a checksum mismatch dead space. Gaps are now read twice, and a durable record with
   an intact header becomes a suspect. Making every such record a suspect was rejected: a torn write would raise
-  `blocks_unavailable` after each power loss. So two failed reads still discard a record of the last unflushed group, one with an
-  unreadable header, and in a rebuild one that contains a page of zeros, which looks punched.
+  `blocks_unavailable` after each power loss. The rest is [quarantined](#quarantine).
 - **The page cache** would return the same wrong bytes to each retry, so a failed read evicts its range.
 
 A damaged index and the spool are still deleted, because both are derived.
+
+## Quarantine
+
+At first, two failed reads still discarded a record of the last unflushed group, one with an unreadable header, and in a rebuild
+one with a page of zeros. All three may have been acknowledged.
+
+| option | result |
+| --- | --- |
+| Tell a torn write by its sectors of zeros | Rejected. Blocks contain zeros, and a faulty controller can return them |
+| A suspect that does not count as missing until its transaction closes | Rejected. Without a header there is no key |
+| Keep every gap of a replay allocated, and scan it again after each sweep | Chosen. It needs no guess about the cause |
+
+A sweep adds a missing row for each committed block that has none. So the gaps are freed when no replica has a missing row or a
+skipped family, two cycles after the first sweep, and no readable header in them belongs to an open transaction. The cost is at
+most one group and 1 MiB of zeros for each crash, and two segments that are not compacted meanwhile. A clean stop now seals the
+segments, so it costs nothing.
+
+Two cases remain. A record is freed if its header stays unreadable, and its transaction open, for three cycles; a sync has by then copied it
+from any peer that has it. And a rebuild takes a gap for a hole if all its whole pages read as zeros, on a third read.
 
 ## Simulation
 

@@ -127,7 +127,7 @@ func (s *Store) measureAvailableBytes() int64 {
 func (s *Store) countFreeBytes(kind writeKind, availableBytes int64) int64 {
 	reserve, fileSystemReserve := s.limits.reserve, min(s.limits.reserve, baseReserve)
 	switch kind {
-	case writeFill:
+	case writeFill, writeReplay:
 		// With the same limit as puts, repair would starve while clients keep the store full.
 		reserve, fileSystemReserve = reserve/2, fileSystemReserve/2
 	case writeMove:

@@ -21,11 +21,19 @@ func isCompactionDeferred(err error) bool {
 	return errors.Is(err, errcode.NoSpace) || errors.Is(err, errHasSuspects)
 }
 
+// hasUnreadableExtents reports whether compaction would lose a suspect or a quarantined extent. It requires s.mutex.
+func (s *Store) hasUnreadableExtents(state *segmentState) bool {
+	return state.suspectCount.Load() > 0 || len(s.quarantined[state.id]) > 0
+}
+
 // compactSegment appends a segment's live records to the log, and unlinks the segment once their new rows are durable.
 // Each batch is an ordinary write, so after an error or a crash every row references one intact copy or the other.
 func (r *reclaimer) compactSegment(state *segmentState) error {
 	s := r.store
-	if state.suspectCount.Load() > 0 {
+	s.mutex.Lock()
+	isPinned := s.hasUnreadableExtents(state)
+	s.mutex.Unlock()
+	if isPinned {
 		return errHasSuspects
 	}
 	mover := blockMover{store: s, source: state.id}

@@ -1,6 +1,8 @@
 package store
 
 import (
+	"maps"
+	"slices"
 	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
@@ -154,8 +156,18 @@ func (e *edit) indexRecord(key block.Key, oldRow, newRow index.Row) {
 	e.replaceRow(key, oldRow, newRow)
 }
 
-// skipTo accounts for the bytes between a segment's Length and offset as dead.
+// skipTo accounts for the bytes between a segment's Length and offset as dead, unless they are quarantined.
 func (e *edit) skipTo(state *segmentState, offset int64) {
+	for _, extent := range e.store.quarantined[state.id] {
+		if extent.Start >= state.Length && extent.End <= offset {
+			e.markDeadUpTo(state, extent.Start)
+			state.Length = extent.End
+		}
+	}
+	e.markDeadUpTo(state, offset)
+}
+
+func (e *edit) markDeadUpTo(state *segmentState, offset int64) {
 	if offset > state.Length {
 		e.markDead(state, segment.Extent{Start: state.Length, End: offset})
 		state.Length = offset
@@ -201,6 +213,11 @@ func (e *edit) deleteReplica(r *replica) {
 	delete(e.store.replicas, r.partition)
 	delete(e.changedReplicas, r)
 	e.batch.DeleteReplica(r.partition)
+	if len(e.store.replicas) == 0 {
+		for _, id := range slices.Sorted(maps.Keys(e.store.quarantined)) {
+			e.releaseQuarantine(id)
+		}
+	}
 }
 
 func (e *edit) setSweepState(r *replica, state frontier.SweepState) {

@@ -52,6 +52,16 @@ func (l *writeLog) selectHead(request *writeRequest) *logHead {
 	return &l.small
 }
 
+// sealSegments spares the next Open from replaying the active segments, and from quarantining their unused space.
+func (l *writeLog) sealSegments() (err error) {
+	for _, head := range l.listHeads() {
+		if head.active != nil {
+			err = errors.Join(err, l.sealSegment(head))
+		}
+	}
+	return err
+}
+
 func (l *writeLog) close() (err error) {
 	for _, head := range l.listHeads() {
 		if head.writer != nil {

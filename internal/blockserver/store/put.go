@@ -42,7 +42,8 @@ const (
 )
 
 var writeClasses = [...]diskqueue.Class{
-	writePut: diskqueue.Put, writeFill: diskqueue.Repair, writeMove: diskqueue.Background,
+	writePut: diskqueue.Put, writeFill: diskqueue.Repair,
+	writeMove: diskqueue.Background, writeReplay: diskqueue.Background,
 }
 
 // GetWriteCost returns the cost of a durable write of size bytes. The second seek is to the file system's journal.
@@ -133,6 +134,10 @@ func (s *Store) admitBlock(request *writeRequest, b Block, row index.Row) (bool,
 	switch request.kind {
 	case writeMove:
 		return row.Segment == request.source && row.Pointer == b.Pointer, nil
+	case writeReplay:
+		if s.replicas[key.Partition] == nil {
+			return false, nil
+		}
 	case writePut, writeFill:
 		if err := s.checkMembership(request, key.Partition); err != nil {
 			return false, err

@@ -34,13 +34,17 @@ func (s *Store) Reclaim() (hasMore bool, err error) {
 type reclaimer struct {
 	store *Store
 	// mutex serializes the steps.
-	mutex sync.Mutex
+	mutex    sync.Mutex
+	salvager salvager
 }
 
 func (r *reclaimer) runStep() (hasMore bool, err error) {
 	s := r.store
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if err := r.salvager.runStep(); err != nil {
+		return false, err
+	}
 	if state := r.dequeueForReclaim(); state != nil {
 		if err = r.reclaimSegment(state); err != nil {
 			s.mutex.Lock()
@@ -163,7 +167,7 @@ func (r *reclaimer) findWastefulSegment() *segmentState {
 	var best *segmentState
 	bestRatio := 1.0 / (2 * wasteDivisor)
 	for _, state := range s.segments {
-		if state.suspectCount.Load() > 0 {
+		if s.hasUnreadableExtents(state) {
 			continue
 		}
 		// The copy is padded too. Without that page, a small segment would be compacted forever.

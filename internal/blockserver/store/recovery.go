@@ -40,7 +40,7 @@ func (c recovery) recoverIndex() error {
 		return err
 	}
 	c.loadMetadata(metadata)
-	if err := c.loadSuspects(); err != nil {
+	if err := errors.Join(c.loadSuspects(), c.loadQuarantine()); err != nil {
 		return err
 	}
 	if err := c.replaySegments(ids); err != nil {
@@ -149,17 +149,22 @@ func (c recovery) replaySegment(id segment.ID) error {
 		}
 	}
 	state := s.segments[id]
-	records, hasLostRecord, err := c.scanTail(state, fileLength)
+	tail, err := c.scanTail(state, fileLength)
 	if err != nil {
 		return err
 	}
-	if hasLostRecord && !s.isRebuilding {
+	if tail.hasLostRecord {
 		s.options.Logger.Warn("a durable record is damaged and had no durable row; resetting the sweep states", "segment", id)
 		if err := s.applyEdit((*edit).resetSweepStates); err != nil {
 			return err
 		}
 	}
-	for batch := range slices.Chunk(records, replayBatchLength) {
+	if s.isRebuilding || len(s.replicas) > 0 {
+		if err := s.applyEdit(func(e *edit) { e.quarantineExtents(state, tail.gaps) }); err != nil {
+			return err
+		}
+	}
+	for batch := range slices.Chunk(tail.records, replayBatchLength) {
 		if err := c.replayBatch(id, batch); err != nil {
 			return err
 		}

@@ -109,6 +109,8 @@ type Store struct {
 	replicas    map[block.PartitionID]*replica
 	sweepStates map[block.Digest]*sharedSweepState
 	segments    map[segment.ID]*segmentState
+	// quarantined holds sorted extents that are neither used nor dead. See salvager.
+	quarantined map[segment.ID][]segment.Extent
 	// isRebuilding keeps the header out of an index that is still incomplete.
 	isRebuilding    bool
 	lastIncarnation uint64
@@ -152,7 +154,7 @@ func Open(options Options) (*Store, error) {
 		sweepStates:     map[block.Digest]*sharedSweepState{},
 		segments:        map[segment.ID]*segmentState{},
 	}
-	s.lastIncarnation, s.log.store, s.reclaimer.store = s.bootID, s, s
+	s.lastIncarnation, s.log.store, s.reclaimer.store, s.reclaimer.salvager.store = s.bootID, s, s, s
 	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open store %s: %w", options.Directory, errors.Join(err, s.releaseResources()))
 	}
@@ -196,7 +198,7 @@ func (s *Store) Close() error {
 	s.isClosed = true
 	var err error
 	if s.index.Err() == nil {
-		err = s.storeRevision()
+		err = errors.Join(s.log.sealSegments(), s.storeRevision())
 	}
 	return errors.Join(err, s.releaseResources())
 }

@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"errors"
 	"io"
 	"slices"
 
@@ -11,52 +13,82 @@ import (
 
 var zeroPage [segment.PageSize]byte
 
-// scanTail returns the records after a segment's Length, without their content.
-//
-// Holes are punched only below the durable Length, so except in a rebuild, a gap between these records is not a hole.
-// A gap or a damaged record is a torn write, unless a later record was written when it was already durable.
-func (c recovery) scanTail(
-	state *segmentState, fileLength int64,
-) (records []record.Record, hasLostRecord bool, err error) {
-	records, err = c.scanWithRetry(state.id, segment.Extent{Start: state.Length, End: fileLength})
-	if err != nil || len(records) == 0 {
-		return nil, false, err
+// segmentTail is the part of a segment after its Length.
+type segmentTail struct {
+	// records have no content. The damaged ones are known to have been durable.
+	records []record.Record
+	// gaps are the extents between the records, other than holes.
+	gaps []segment.Extent
+	// hasLostRecord means that a later record was written when a gap or a damaged record was already durable.
+	hasLostRecord bool
+}
+
+// scanTail reads a segment's tail. Holes are punched only below the durable Length, so only a rebuild finds any.
+func (c recovery) scanTail(state *segmentState, fileLength int64) (tail segmentTail, err error) {
+	extent := segment.Extent{Start: state.Length, End: fileLength}
+	if tail.records, err = c.scanWithRetry(state.id, extent); err != nil {
+		return tail, err
 	}
-	firstGap, durableLength := state.Length, records[len(records)-1].DurableLength
-	records = slices.DeleteFunc(records, func(found record.Record) bool {
+	var durableLength int64
+	if len(tail.records) > 0 {
+		durableLength = tail.records[len(tail.records)-1].DurableLength
+	}
+	tail.records = slices.DeleteFunc(tail.records, func(found record.Record) bool {
 		return found.IsDamaged && !c.store.isRebuilding && found.Offset >= durableLength
 	})
-	for _, found := range records {
-		if found.Offset == firstGap && !found.IsDamaged {
-			firstGap += found.Size()
-		}
+	tail.gaps = listGaps(extent, tail.records)
+	if c.store.isRebuilding {
+		tail.gaps = slices.DeleteFunc(tail.gaps, func(gap segment.Extent) bool { return c.isHole(state.id, gap) })
+		return tail, nil
 	}
-	return records, firstGap < durableLength, nil
+	tail.hasLostRecord = slices.ContainsFunc(tail.records, isDamaged) ||
+		len(tail.gaps) > 0 && tail.gaps[0].Start < durableLength
+	return tail, nil
+}
+
+func isDamaged(found record.Record) bool { return found.IsDamaged }
+
+// listGaps returns the parts of extent outside of the sorted records.
+func listGaps(extent segment.Extent, records []record.Record) (gaps []segment.Extent) {
+	for _, found := range records {
+		gaps = append(gaps, segment.Extent{Start: extent.Start, End: found.Offset})
+		extent.Start = found.Offset + found.Size()
+	}
+	return slices.DeleteFunc(append(gaps, extent), func(gap segment.Extent) bool { return gap.Length() <= 0 })
+}
+
+// isHole reports whether gap has whole pages, and all of them read as zeros.
+func (c recovery) isHole(id segment.ID, gap segment.Extent) bool {
+	pages := gap.TrimToPages()
+	return pages.Length() > 0 && c.store.files.Read(id, func(file io.ReaderAt) error {
+		window := make([]byte, min(pages.Length(), scanWindowSize))
+		for ; pages.Length() > 0; pages.Start += int64(len(window)) {
+			window = window[:min(pages.Length(), scanWindowSize)]
+			if _, err := file.ReadAt(window, pages.Start); err != nil || bytes.Count(window, zeroPage[:1]) < len(window) {
+				return errors.New("not a hole")
+			}
+		}
+		return nil
+	}) == nil
 }
 
 // scanWithRetry reads the gaps between the intact records a second time, because a mismatch may be transient.
-func (c recovery) scanWithRetry(id segment.ID, extent segment.Extent) (records []record.Record, err error) {
-	firstPass, err := c.scanExtent(id, extent)
+func (c recovery) scanWithRetry(id segment.ID, extent segment.Extent) ([]record.Record, error) {
+	records, err := c.scanExtent(id, extent)
 	if err != nil {
 		return nil, err
 	}
-	gapStart := extent.Start
-	// The appended sentinel ends the last gap.
-	for _, found := range append(firstPass, record.Record{Offset: extent.End}) {
-		if found.IsDamaged {
-			continue
+	records = slices.DeleteFunc(records, isDamaged)
+	for _, gap := range listGaps(extent, records) {
+		c.store.files.EvictCached(id, gap)
+		secondPass, err := c.scanExtent(id, gap)
+		if err != nil {
+			return nil, err
 		}
-		if gap := (segment.Extent{Start: gapStart, End: found.Offset}); gap.Length() > 0 {
-			c.store.files.EvictCached(id, gap)
-			secondPass, err := c.scanExtent(id, gap)
-			if err != nil {
-				return nil, err
-			}
-			records = append(records, secondPass...)
-		}
-		records, gapStart = append(records, found), found.Offset+found.Size()
+		records = append(records, secondPass...)
 	}
-	return records[:len(records)-1], nil
+	slices.SortFunc(records, func(a, b record.Record) int { return cmp.Compare(a.Offset, b.Offset) })
+	return records, nil
 }
 
 // scanExtent returns the records with an intact header, other than those that a rebuild finds partly deallocated.

@@ -126,12 +126,15 @@ func (d *decoder) readDigest() (digest block.Digest) {
 	return digest
 }
 
+func (d *decoder) readExtent() segment.Extent {
+	start := d.readNumber()
+	return segment.Extent{Start: start, End: start + d.readNumber()}
+}
+
 func (d *decoder) readSpace() segment.Space {
 	space := segment.Space{Length: d.readNumber(), UsedBytes: d.readNumber(), IsSealed: d.readNumber() != 0}
 	for d.input.Len() > 0 {
-		start := d.readNumber()
-		extent := segment.Extent{Start: start, End: start + d.readNumber()}
-		space.Dead = append(space.Dead, segment.DeadExtent{Extent: extent, PunchedBytes: d.readNumber()})
+		space.Dead = append(space.Dead, segment.DeadExtent{Extent: d.readExtent(), PunchedBytes: d.readNumber()})
 	}
 	return space
 }

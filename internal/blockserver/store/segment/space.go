@@ -21,8 +21,8 @@ func (e Extent) Length() int64 { return e.End - e.Start }
 // RoundUp returns the first multiple of PageSize at or after offset.
 func RoundUp(offset int64) int64 { return (offset + PageSize - 1) &^ (PageSize - 1) }
 
-// trimToPages returns the whole pages inside e. Its length is not positive if there are none.
-func (e Extent) trimToPages() Extent { return Extent{RoundUp(e.Start), e.End &^ (PageSize - 1)} }
+// TrimToPages returns the whole pages inside e. Its length is not positive if there are none.
+func (e Extent) TrimToPages() Extent { return Extent{RoundUp(e.Start), e.End &^ (PageSize - 1)} }
 
 // DeadExtent is an extent that no index row references.
 type DeadExtent struct {
@@ -83,7 +83,7 @@ func (s *Space) MarkDead(extents ...Extent) {
 func (s *Space) ListHolesToPunch(minLength int64) []Extent {
 	var holes []Extent
 	for _, dead := range s.Dead {
-		if hole := dead.trimToPages(); hole.Length() > dead.PunchedBytes && hole.Length() >= minLength {
+		if hole := dead.TrimToPages(); hole.Length() > dead.PunchedBytes && hole.Length() >= minLength {
 			holes = append(holes, hole)
 		}
 	}
@@ -94,7 +94,7 @@ func (s *Space) ListHolesToPunch(minLength int64) []Extent {
 // other holes were punched since.
 func (s *Space) MarkPunched(previous Space, minLength int64) {
 	for _, dead := range previous.Dead {
-		if length := dead.trimToPages().Length(); length >= minLength {
+		if length := dead.TrimToPages().Length(); length >= minLength {
 			s.Dead[s.findDead(dead.End)].PunchedBytes += max(length-dead.PunchedBytes, 0)
 		}
 	}

@@ -1,0 +1,148 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"io"
+	"io/fs"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
+)
+
+// quarantineCycleCount is the number of cycles after the first one that is swept. That cycle and the next may have
+// begun before the store's last put was committed.
+const quarantineCycleCount = 2
+
+// salvager reads the quarantined extents again: those in which recovery found no record to index. Most are torn writes
+// or unused space, but a transient fault makes an acknowledged record look the same. So they stay allocated until
+// sweeps have shown that the store lacks no live block.
+type salvager struct {
+	store *Store
+	// releaseCycle is 0 until every replica has been swept since Open.
+	releaseCycle uint64
+	// nextScanCycle limits the scans to one for each cycle.
+	nextScanCycle uint64
+}
+
+// runStep appends the quarantined records that have become readable to the log, and ends the quarantine once it is due.
+func (v *salvager) runStep() error {
+	s := v.store
+	s.mutex.Lock()
+	quarantined := maps.Clone(s.quarantined)
+	s.mutex.Unlock()
+	if len(quarantined) == 0 {
+		return nil
+	}
+	sweptCycle, isComplete := v.inspectReplicas()
+	if sweptCycle < v.nextScanCycle {
+		return nil
+	}
+	v.nextScanCycle = sweptCycle + 1
+	for _, id := range slices.Sorted(maps.Keys(quarantined)) {
+		if isNeeded := v.salvageSegment(id, quarantined[id]); isNeeded || !isComplete {
+			continue
+		}
+		if err := s.applyEdit(func(e *edit) { e.releaseQuarantine(id) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// inspectReplicas returns the lowest swept cycle, and whether every committed block is known to have a record.
+func (v *salvager) inspectReplicas() (lowestCycle uint64, isComplete bool) {
+	v.store.mutex.Lock()
+	defer v.store.mutex.Unlock()
+	lowestCycle, isComplete = math.MaxUint64-1, true
+	highestCycle, areAllSwept := uint64(0), len(v.store.replicas) > 0
+	for _, r := range v.store.replicas {
+		lowestCycle, highestCycle = min(lowestCycle, r.state.Cycle), max(highestCycle, r.state.Cycle)
+		areAllSwept = areAllSwept && r.recentFamilies != nil
+		isComplete = isComplete && r.MissingCount == 0 && len(r.state.Skipped) == 0
+	}
+	if areAllSwept && v.releaseCycle == 0 {
+		v.releaseCycle = highestCycle + quarantineCycleCount
+	}
+	return min(lowestCycle, highestCycle), isComplete && areAllSwept && lowestCycle >= v.releaseCycle
+}
+
+// salvageSegment reports whether extents may still hold a block that the store needs.
+func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNeeded bool) {
+	s := v.store
+	err := s.files.Read(id, func(file io.ReaderAt) error {
+		reader := &extentReader{ctx: context.Background(), store: s, file: file, extents: extents}
+		for _, extent := range extents {
+			s.files.EvictCached(id, extent)
+			for found, err := range record.ScanWithDamaged(reader, s.getPosition(id, extent.Start), extent.End) {
+				if err != nil {
+					return err
+				}
+				b := Block{Family: found.Family, Pointer: found.Pointer, Data: found.Data}
+				if v.needsBlock(b) && (found.IsDamaged || v.appendBlock(b) != nil) {
+					isNeeded = true
+				}
+			}
+		}
+		return nil
+	})
+	return isNeeded || err != nil && !errors.Is(err, fs.ErrNotExist)
+}
+
+func (v *salvager) needsBlock(b Block) bool {
+	s := v.store
+	row, err := s.index.GetRow(b.Key())
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isAdmitted, _ := s.admitBlock(&writeRequest{kind: writeReplay}, b, row)
+	return err != nil || isAdmitted && (row.Status == index.Absent || s.needsFill(b.Key(), row))
+}
+
+func (v *salvager) appendBlock(b Block) (err error) {
+	if b.trailers, err = record.ComputeTrailers(b.Pointer, b.Data); err != nil {
+		return err
+	}
+	if err = v.store.submitWrite(context.Background(), &writeRequest{kind: writeReplay, blocks: []Block{b}}); err == nil {
+		v.store.counters.recoveredBlocks.Add(1)
+	}
+	return err
+}
+
+// quarantineExtents replaces the quarantined extents after a segment's Length, which an interrupted replay may have
+// left, with extents.
+func (e *edit) quarantineExtents(state *segmentState, extents []segment.Extent) {
+	isReplaced := func(extent segment.Extent) bool { return extent.Start >= state.Length }
+	e.setQuarantine(state.id, append(slices.DeleteFunc(e.store.quarantined[state.id], isReplaced), extents...))
+}
+
+func (e *edit) releaseQuarantine(id segment.ID) {
+	for _, extent := range e.store.quarantined[id] {
+		e.markDead(e.store.segments[id], extent)
+	}
+	e.setQuarantine(id, nil)
+}
+
+func (e *edit) setQuarantine(id segment.ID, extents []segment.Extent) {
+	e.batch.SetQuarantine(id, extents)
+	if e.store.quarantined[id] = extents; len(extents) == 0 {
+		delete(e.store.quarantined, id)
+	}
+}
+
+func (c recovery) loadQuarantine() (err error) {
+	s := c.store
+	if s.quarantined, err = s.index.LoadQuarantine(); err != nil {
+		return err
+	}
+	return s.applyEdit(func(e *edit) {
+		for id := range s.quarantined {
+			if s.segments[id] == nil {
+				e.setQuarantine(id, nil)
+			}
+		}
+	})
+}
