@@ -8,6 +8,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
@@ -19,8 +20,6 @@ const (
 	checksumHeaderSize = len(checksumTag) + crc32.Size
 )
 
-var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
-
 // damagedRowError is the panic of a read that has found a checksum mismatch.
 type damagedRowError struct{ tablePrefix byte }
 
@@ -29,12 +28,7 @@ func (e damagedRowError) Error() string {
 }
 
 func computeRowChecksum(key Key, message []byte) uint32 {
-	// Passing key to package crc32 would move every key to the heap.
-	checksum := ^uint32(0)
-	for _, value := range key {
-		checksum = castagnoliTable[byte(checksum)^value] ^ checksum>>8
-	}
-	return crc32.Update(^checksum, castagnoliTable, message)
+	return block.ExtendCRC(block.ComputeShortCRC(key), message)
 }
 
 // encodeRow returns the stored form of message. It reuses the memory of buffer.

@@ -2,8 +2,6 @@ package transfer
 
 import (
 	"fmt"
-	"hash"
-	"hash/crc32"
 	"io"
 	"os"
 	"syscall"
@@ -11,6 +9,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
 // sourceSnapshot detects that a regular file changes while it is uploaded.
@@ -21,13 +20,19 @@ type sourceSnapshot struct {
 	// mayHaveWriter is the result of mayBeOpenForWriting before the upload.
 	mayHaveWriter bool
 	// checksum covers the bytes that the upload has read.
-	checksum hash.Hash32
+	checksum crcWriter
+}
+
+// crcWriter is the CRC32C of the bytes that were written to it.
+type crcWriter uint32
+
+func (w *crcWriter) Write(content []byte) (int, error) {
+	*w = crcWriter(block.ExtendCRC(uint32(*w), content))
+	return len(content), nil
 }
 
 func takeSnapshot(file *os.File) (snapshot *sourceSnapshot, err error) {
-	snapshot = &sourceSnapshot{
-		file: file, mayHaveWriter: mayBeOpenForWriting(file), checksum: crc32.New(crc32.MakeTable(crc32.Castagnoli)),
-	}
+	snapshot = &sourceSnapshot{file: file, mayHaveWriter: mayBeOpenForWriting(file)}
 	if snapshot.info, err = file.Stat(); err != nil {
 		return nil, err
 	}
@@ -47,7 +52,7 @@ func mayBeOpenForWriting(file *os.File) bool {
 
 // openExtent returns a reader of one of s.extents, which must be read in order.
 func (s *sourceSnapshot) openExtent(extent cowstore.Range) io.Reader {
-	return io.TeeReader(io.NewSectionReader(s.file, extent.Offset, extent.Length), s.checksum)
+	return io.TeeReader(io.NewSectionReader(s.file, extent.Offset, extent.Length), &s.checksum)
 }
 
 // checkUnchanged reads the file again if it may have a writer, because a store to a mapped page changes no time.
@@ -68,7 +73,7 @@ func (s *sourceSnapshot) checkUnchanged() error {
 			return err
 		}
 	}
-	if current.checksum.Sum32() != s.checksum.Sum32() {
+	if current.checksum != s.checksum {
 		return s.newChangeError()
 	}
 	return nil
