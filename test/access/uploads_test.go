@@ -97,6 +97,18 @@ func TestUncommittedBytesAreLimitedListedAndFreed(t *testing.T) {
 	require.Equal(t, []string{"mira", host}, []string{leases[0].User, leases[0].Host})
 	require.InEpsilon(t, options.Capacity/2, leases[0].UncommittedBytes, 0.3)
 
+	nodes, err := cluster.ListNodes()
+	require.NoError(t, err)
+	for _, node := range nodes {
+		if node.Role == "block-server" {
+			require.NoError(t, errors.Join(cluster.KillNode(t.Context(), node.Name), cluster.StartNode(t.Context(), node.Name)))
+		}
+	}
+	cluster.WaitUntilHealthy(t)
+	_, err = uploadWithoutCommit(t, client, 20)
+	require.ErrorContains(t, err, "limit on uncommitted bytes")
+	require.InEpsilon(t, leases[0].UncommittedBytes, listLeases(t, cluster)[0].UncommittedBytes, 0.1, "after a restart")
+
 	transaction, err := client.Begin(t.Context())
 	require.NoError(t, err)
 	require.NoError(t, transaction.Mkdir("/own/directory"))

@@ -1,12 +1,14 @@
 package uploads
 
 import (
-	"maps"
 	"slices"
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
+
+// unknownUser has the bytes from before the server's start, until the catalog has named their users.
+const unknownUser = ""
 
 // account is one user's share of one store.
 type account struct {
@@ -18,6 +20,8 @@ type charge struct {
 	account
 	transaction uint64
 }
+
+func (c charge) getLease() uint64 { return uint64(block.TransactionID(c.transaction).Lease()) }
 
 // ledger counts the uploaded bytes of the transactions that are not known to be closed.
 type ledger struct {
@@ -31,7 +35,11 @@ func (l *ledger) addBytes(target charge, byteCount int64) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	// The transaction may have closed since the earlier call.
-	byteCount = max(byteCount, -l.bytesByCharge[target])
+	l.updateCounts(target, max(byteCount, -l.bytesByCharge[target]))
+}
+
+// updateCounts requires the mutex.
+func (l *ledger) updateCounts(target charge, byteCount int64) {
 	addCount(l.bytesByCharge, target, byteCount)
 	addCount(l.bytesByAccount, target.account, byteCount)
 }
@@ -42,10 +50,11 @@ func addCount[Key comparable](counts map[Key]int64, key Key, count int64) {
 	}
 }
 
+// getBytes includes the bytes of unknownUser.
 func (l *ledger) getBytes(target account) int64 {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return l.bytesByAccount[target]
+	return l.bytesByAccount[target] + l.bytesByAccount[account{unknownUser, target.store}]
 }
 
 // listTransactions returns the sorted transactions of the selected accounts.
@@ -61,16 +70,19 @@ func (l *ledger) listTransactions(isSelected func(account) bool) (transactions [
 	return slices.Compact(transactions)
 }
 
-func (l *ledger) dropTransactions(sortedTransactions []uint64) {
+// applyAnswer drops the sorted closedTransactions, and moves the bytes of unknownUser to the users of their leases.
+func (l *ledger) applyAnswer(closedTransactions []uint64, usersByLease map[uint64]string) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	maps.DeleteFunc(l.bytesByCharge, func(entry charge, byteCount int64) bool {
-		_, isClosed := slices.BinarySearch(sortedTransactions, entry.transaction)
-		if isClosed {
-			addCount(l.bytesByAccount, entry.account, -byteCount)
+	for entry, byteCount := range l.bytesByCharge {
+		if _, isClosed := slices.BinarySearch(closedTransactions, entry.transaction); isClosed {
+			l.updateCounts(entry, -byteCount)
+		} else if user := usersByLease[entry.getLease()]; entry.user == unknownUser && user != unknownUser {
+			l.updateCounts(entry, -byteCount)
+			entry.user = user
+			l.updateCounts(entry, byteCount)
 		}
-		return isClosed
-	})
+	}
 }
 
 func (l *ledger) sumByLease() map[uint64]int64 {
@@ -78,7 +90,7 @@ func (l *ledger) sumByLease() map[uint64]int64 {
 	defer l.mutex.Unlock()
 	sums := map[uint64]int64{}
 	for entry, byteCount := range l.bytesByCharge {
-		sums[uint64(block.TransactionID(entry.transaction).Lease())] += byteCount
+		sums[entry.getLease()] += byteCount
 	}
 	return sums
 }

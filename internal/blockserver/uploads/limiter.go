@@ -1,6 +1,7 @@
 // Package uploads decides who may upload to a block server, and how much before a commit.
 //
-// Each server counts for itself, in memory, so a commit costs the catalog nothing and a client cannot misreport.
+// Each server counts for itself, in memory, so a commit costs the catalog nothing and a client cannot misreport. After
+// a restart it recovers the counts from the indexes of its stores.
 package uploads
 
 import (
@@ -14,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -27,6 +29,7 @@ const (
 type Options struct {
 	Scheduler sched.Scheduler
 	Catalog   *catalogclient.Client
+	Stores    []*store.Store
 	// GetIdentities returns nil or a recent list. The catalog is asked about a user who is no writer in it.
 	GetIdentities func() *protocol.IdentityList
 	GetFreeBytes  func(store uint64) (int64, error)
@@ -110,7 +113,8 @@ func (l *Limiter) admitUser(ctx context.Context, peer rpc.Peer, target account) 
 	if err := l.checkLimit(target, keptBytes); !errors.Is(err, errcode.NoSpace) {
 		return err
 	}
-	if err := l.pruneLedger(ctx, func(other account) bool { return other == target }); err != nil {
+	isCounted := func(other account) bool { return other == target || other == account{unknownUser, target.store} }
+	if err := l.pruneLedger(ctx, isCounted); err != nil {
 		return err
 	}
 	return l.checkLimit(target, keptBytes)
@@ -135,7 +139,7 @@ func (l *Limiter) pruneLedger(ctx context.Context, isSelected func(account) bool
 		if err := convertCatalogError(err); err != nil {
 			return err
 		}
-		l.ledger.dropTransactions(cmp.Or(closed, request).Transactions)
+		l.ledger.applyAnswer(cmp.Or(closed, request).Transactions, closed.GetUsersByLease())
 	}
 	return nil
 }
@@ -158,8 +162,19 @@ func (l *Limiter) getUncommittedBytes(ctx context.Context, _ *protocol.Empty) (*
 	return &protocol.UncommittedBytes{BytesByLease: l.ledger.sumByLease()}, err
 }
 
-// Run bounds the memory of the counts until ctx ends.
+// recoverLedger may count a concurrent put twice, until its transaction closes.
+func (l *Limiter) recoverLedger(source *store.Store) {
+	sums, _ := source.SumUnsweptBytes() // A store whose index has failed accepts no put.
+	for transaction, byteCount := range sums {
+		l.ledger.addBytes(charge{account{unknownUser, uint64(source.ID())}, uint64(transaction)}, byteCount)
+	}
+}
+
+// Run recovers the counts, and then bounds their memory until ctx ends.
 func (l *Limiter) Run(ctx context.Context) {
+	for index := 0; index < len(l.options.Stores) && ctx.Err() == nil; index++ {
+		l.recoverLedger(l.options.Stores[index])
+	}
 	for sched.Sleep(ctx, l.options.Scheduler, pruneInterval) == nil {
 		_ = l.pruneLedger(ctx, selectAllAccounts) // The next interval repeats it.
 	}

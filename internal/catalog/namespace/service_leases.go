@@ -52,7 +52,7 @@ func (s *Service) listClosedTransactions(
 	ctx context.Context, request *protocol.TransactionList,
 ) (*protocol.TransactionList, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.TransactionList, error) {
-		response := &protocol.TransactionList{}
+		response := &protocol.TransactionList{UsersByLease: map[uint64]string{}}
 		var owner block.LeaseID
 		var closed frontier.Set
 		for _, id := range request.Transactions {
@@ -63,6 +63,8 @@ func (s *Service) listClosedTransactions(
 			}
 			if closed.Contains(transaction) {
 				response.Transactions = append(response.Transactions, id)
+			} else if _, isListed := response.UsersByLease[uint64(owner)]; !isListed {
+				response.UsersByLease[uint64(owner)] = liveLeases.Get(reader, state.NewKey(uint64(owner))).GetUser()
 			}
 		}
 		return response, nil

@@ -577,7 +577,9 @@ func (x *LeasePage) GetLeases() []*LeaseInfo {
 type TransactionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted.
-	Transactions  []uint64 `protobuf:"varint,1,rep,packed,name=transactions,proto3" json:"transactions,omitempty"`
+	Transactions []uint64 `protobuf:"varint,1,rep,packed,name=transactions,proto3" json:"transactions,omitempty"`
+	// In a response, the user of each lease that has one of the request's open transactions.
+	UsersByLease  map[uint64]string `protobuf:"bytes,2,rep,name=users_by_lease,json=usersByLease,proto3" json:"users_by_lease,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -615,6 +617,13 @@ func (*TransactionList) Descriptor() ([]byte, []int) {
 func (x *TransactionList) GetTransactions() []uint64 {
 	if x != nil {
 		return x.Transactions
+	}
+	return nil
+}
+
+func (x *TransactionList) GetUsersByLease() map[uint64]string {
+	if x != nil {
+		return x.UsersByLease
 	}
 	return nil
 }
@@ -708,9 +717,13 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x06client\x18\x03 \x01(\v2\x14.cowstore.ClientInfoR\x06client\x120\n" +
 	"\x14pinned_version_count\x18\x04 \x01(\x04R\x12pinnedVersionCount\"8\n" +
 	"\tLeasePage\x12+\n" +
-	"\x06leases\x18\x01 \x03(\v2\x13.cowstore.LeaseInfoR\x06leases\"5\n" +
+	"\x06leases\x18\x01 \x03(\v2\x13.cowstore.LeaseInfoR\x06leases\"\xc9\x01\n" +
 	"\x0fTransactionList\x12\"\n" +
-	"\ftransactions\x18\x01 \x03(\x04R\ftransactions\"\xa7\x01\n" +
+	"\ftransactions\x18\x01 \x03(\x04R\ftransactions\x12Q\n" +
+	"\x0eusers_by_lease\x18\x02 \x03(\v2+.cowstore.TransactionList.UsersByLeaseEntryR\fusersByLease\x1a?\n" +
+	"\x11UsersByLeaseEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x01\n" +
 	"\x10UncommittedBytes\x12R\n" +
 	"\x0ebytes_by_lease\x18\x01 \x03(\v2,.cowstore.UncommittedBytes.BytesByLeaseEntryR\fbytesByLease\x1a?\n" +
 	"\x11BytesByLeaseEntry\x12\x10\n" +
@@ -729,7 +742,7 @@ func file_internal_model_protocol_leases_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_leases_proto_rawDescData
 }
 
-var file_internal_model_protocol_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_model_protocol_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_model_protocol_leases_proto_goTypes = []any{
 	(*LeaseGrant)(nil),          // 0: cowstore.LeaseGrant
 	(*WritablePartitions)(nil),  // 1: cowstore.WritablePartitions
@@ -742,25 +755,27 @@ var file_internal_model_protocol_leases_proto_goTypes = []any{
 	(*LeasePage)(nil),           // 8: cowstore.LeasePage
 	(*TransactionList)(nil),     // 9: cowstore.TransactionList
 	(*UncommittedBytes)(nil),    // 10: cowstore.UncommittedBytes
-	nil,                         // 11: cowstore.UncommittedBytes.BytesByLeaseEntry
-	(*Settings)(nil),            // 12: cowstore.Settings
-	(*Route)(nil),               // 13: cowstore.Route
-	(*Error)(nil),               // 14: cowstore.Error
+	nil,                         // 11: cowstore.TransactionList.UsersByLeaseEntry
+	nil,                         // 12: cowstore.UncommittedBytes.BytesByLeaseEntry
+	(*Settings)(nil),            // 13: cowstore.Settings
+	(*Route)(nil),               // 14: cowstore.Route
+	(*Error)(nil),               // 15: cowstore.Error
 }
 var file_internal_model_protocol_leases_proto_depIdxs = []int32{
-	12, // 0: cowstore.LeaseGrant.settings:type_name -> cowstore.Settings
+	13, // 0: cowstore.LeaseGrant.settings:type_name -> cowstore.Settings
 	1,  // 1: cowstore.LeaseGrant.writable:type_name -> cowstore.WritablePartitions
-	13, // 2: cowstore.WritablePartitions.routes:type_name -> cowstore.Route
-	14, // 3: cowstore.WritablePartitions.error:type_name -> cowstore.Error
+	14, // 2: cowstore.WritablePartitions.routes:type_name -> cowstore.Route
+	15, // 3: cowstore.WritablePartitions.error:type_name -> cowstore.Error
 	0,  // 4: cowstore.RenewLeaseResponse.grant:type_name -> cowstore.LeaseGrant
 	5,  // 5: cowstore.LeaseInfo.client:type_name -> cowstore.ClientInfo
 	7,  // 6: cowstore.LeasePage.leases:type_name -> cowstore.LeaseInfo
-	11, // 7: cowstore.UncommittedBytes.bytes_by_lease:type_name -> cowstore.UncommittedBytes.BytesByLeaseEntry
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	11, // 7: cowstore.TransactionList.users_by_lease:type_name -> cowstore.TransactionList.UsersByLeaseEntry
+	12, // 8: cowstore.UncommittedBytes.bytes_by_lease:type_name -> cowstore.UncommittedBytes.BytesByLeaseEntry
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_leases_proto_init() }
@@ -775,7 +790,7 @@ func file_internal_model_protocol_leases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_leases_proto_rawDesc), len(file_internal_model_protocol_leases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
