@@ -147,6 +147,12 @@ func (r *Reader) IsIntact() (bool, error) {
 	return readVersion(r, func() (bool, error) { return r.content.IsIntact(r.ctx) })
 }
 
+// IsAvailable is IsIntact for the damage that a read or a scrub has already found. The servers read no file data. For a
+// file of over 256 blocks it normally takes one round trip, and may miss what was found in the last few seconds.
+func (r *Reader) IsAvailable() (bool, error) {
+	return readVersion(r, func() (bool, error) { return r.content.IsAvailable(r.ctx) })
+}
+
 // Diff returns the ranges in which two versions differ, in order and rounded to whole blocks. It returns none if their
 // content is identical. The versions may belong to unrelated files.
 func (r *Reader) Diff(other *Reader) ([]Range, error) {

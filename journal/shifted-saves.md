@@ -21,10 +21,15 @@ A writer that truncates its base compares what it writes afterwards (`content/sh
 
 ## Lost blocks
 
-Reading every reused block costs a 300 GB save 3,000 disk-seconds. A server's index already knows the damage that `verify`, a
-read or a scrub has found, and a user who uploads a file to repair it has seen one of those. So above 64 MiB the index answers.
-Below, a read costs under a disk-second, and stays. The price: in a large file, a save keeps a block whose three copies have
-all rotted unnoticed, as a clone or a patch does.
+Reading every reused block costs a 300 GB save 3,700 disk-seconds, a third of what writing it would. So at first, above 64 MiB,
+a server's index answered, which knows the damage that a read or a scrub has found. The wrong guess was that a user who uploads a
+file to repair it has seen its damage. A `get` stops at the first lost block, so the upload repaired that one, kept the others
+and exited 0. Now a server reads every reused block, at any size. Verifying only for `--force` would leave `cp` onto the mount wrong.
+
+`cp` within the mount is a clone, and exited 0 with an unreadable copy. It destroys no good copy, so known damage suffices. Asking
+each block's server would take 75,000 requests for 300 GB. Above 256 blocks the mount therefore asks the leader for the partitions
+in which no running member is complete, and checks only their blocks: one request in a healthy cluster. That list lags by a heartbeat.
+`cowstore clone` checks nothing, like a reflink: cloning a damaged version and patching it is one way to repair it.
 
 ## Results
 

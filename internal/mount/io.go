@@ -112,6 +112,12 @@ func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 		offset > 0 && (target.draft == nil || target.draft.clonedVersion != source.reader.Info().Version) {
 		return 0, fuse.ENOTSUP
 	}
+	if offset == 0 {
+		// A clone would hide a lost block. The kernel's reads report it, and any error of this check that persists.
+		if isAvailable, _ := source.reader.IsAvailable(); !isAvailable {
+			return 0, fuse.ENOTSUP
+		}
+	}
 	return uint32(length), h.convertError(h.publisher.modifyDraft(handle, func(d *draft) error {
 		handle.recordWriter(int(in.Pid))
 		return d.clonePrefix(source.reader, offset+int64(length))

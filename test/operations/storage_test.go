@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -17,29 +16,28 @@ import (
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
-// corruptCopies changes the first byte of each stored copy of content, and returns their number.
-func (f *fixture) corruptCopies(content []byte) (copyCount int) {
-	for _, server := range f.listNodes(blockServerRole) {
-		require.NoError(f.t, filepath.WalkDir(server.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
-			stored, _ := os.ReadFile(path)
-			offset := bytes.Index(stored, content)
-			if offset < 0 {
-				return nil
-			}
-			copyCount++
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			require.NoError(f.t, err)
-			_, err = file.WriteAt([]byte{^content[0]}, int64(offset))
-			return errors.Join(err, file.Close())
-		}))
+func TestPutRepairsUndetectedDamageInALargeFile(t *testing.T) {
+	f := startFixture(t, 3)
+	localPath, content := filepath.Join(t.TempDir(), "file"), clustertest.GenerateContent(4*clustertest.BlockSize)
+	require.NoError(t, errors.Join(os.WriteFile(localPath, content, 0o600), os.Truncate(localPath, 1<<30)))
+	f.MustRun(t, "put", localPath, "/file")
+	for _, index := range []int{1, 3} {
+		require.Equal(t, 3, f.CorruptCopies(t, content[index*clustertest.BlockSize:][:clustertest.BlockSize]))
 	}
-	return copyCount
+	f.MustRun(t, "put", "--force", localPath, "/file")
+	reader, err := f.Dial(t).Open(t.Context(), "/file")
+	require.NoError(t, err)
+	defer reader.Close()
+	stored := make([]byte, len(content))
+	_, err = reader.ReadAt(stored, 0)
+	require.NoError(t, err)
+	require.True(t, bytes.Equal(content, stored))
 }
 
 func TestLostBlockIsCorruptOnlyWhileAllReplicasAnswer(t *testing.T) {
 	f := startFixture(t, 3)
 	f.putFile("/file", 2)
-	require.Equal(t, 3, f.corruptCopies(f.contents["/file"][:clustertest.BlockSize]))
+	require.Equal(t, 3, f.CorruptCopies(t, f.contents["/file"][:clustertest.BlockSize]))
 	reader, err := f.Dial(t).Open(t.Context(), "/file")
 	require.NoError(t, err)
 	defer reader.Close()

@@ -94,6 +94,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetRouteTable, s.handleGetRouteTable)
 	rpc.Handle(mux, protocol.ListRoutes, s.handleListRoutes)
 	rpc.Handle(mux, protocol.GetWritablePartitions, s.handleGetWritablePartitions)
+	rpc.Handle(mux, protocol.ListDamagedPartitions, s.handleListDamagedPartitions)
 	rpc.Handle(mux, protocol.ListServers, s.handleListServers)
 	rpc.Handle(mux, protocol.SetServerState, s.handleSetServerState)
 }

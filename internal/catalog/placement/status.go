@@ -22,7 +22,8 @@ type summary struct {
 	// servers omits the removed servers that hold nothing.
 	servers []*protocol.ServerInfo
 	// writeError is why no partition is writable.
-	writeError error
+	writeError        error
+	damagedPartitions []uint32
 
 	underReplicatedBlockCount, unavailableBlockCount int64
 	// Partitions that lack a member, that have an unaudited one, and in which a member has not listed every peer.
@@ -129,6 +130,9 @@ func (s *summary) addPartition(
 	}
 	s.underReplicatedBlockCount += snapshot.CountUnderReplicatedBlocks()
 	s.unavailableBlockCount += summary.unavailableCount
+	if mayHaveLostBlocks(snapshot) {
+		s.damagedPartitions = append(s.damagedPartitions, partition.row.Id)
+	}
 	incrementIf(&s.vacantPartitionCount, len(partition.members) < block.ReplicaCount)
 	incrementIf(&s.unauditedPartitionCount, summary.isUnaudited)
 	incrementIf(&s.unsyncedPartitionCount, summary.hasSkippedPeers)

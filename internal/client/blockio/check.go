@@ -2,12 +2,15 @@ package blockio
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 // maxCheckRoundCount gives a check a second round, on a refreshed route.
@@ -29,12 +32,28 @@ func (c *Client) HasIntactRange(ctx context.Context, family block.FamilyID, visi
 	return check.runQuery(ctx) == nil
 }
 
-// HasIndexedRange is HasIntactRange from a server's index, so it misses damage that no read or scrub has found. It
-// requires feature.Level2.
+// HasIndexedRange is HasIntactRange from a server's index, so it misses damage that no read or scrub has found. A
+// server that runs v0.1.0 is assumed to have the block.
 func (c *Client) HasIndexedRange(ctx context.Context, family block.FamilyID, visible block.Range) bool {
 	check := &download{client: c, selection: block.SelectSpan(family, visible, visible.Span), isOptional: true}
-	_, err := c.runDerivation(ctx, check)
-	return err == nil
+	check.query = func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
+		_, err := protocol.DeriveRanges.Call(ctx, c.caller, address, request)
+		return ignoreUnsupported(err)
+	}
+	return check.runQuery(ctx) == nil
+}
+
+// ListDamagedPartitions returns the sorted partitions that may have lost a block, by the servers' last heartbeats.
+func (c *Client) ListDamagedPartitions(ctx context.Context) ([]uint32, error) {
+	response, err := catalogclient.Call(ctx, c.writable.catalog, protocol.ListDamagedPartitions, &protocol.Empty{})
+	return response.GetPartitions(), ignoreUnsupported(err)
+}
+
+func ignoreUnsupported(err error) error {
+	if errors.Is(err, errcode.UnsupportedVersion) {
+		return nil
+	}
+	return err
 }
 
 // DeriveRanges has a server narrow and join selection.Ranges into one Range for each of selection.Spans. The server

@@ -1,15 +1,12 @@
 package content
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"io"
 	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
@@ -102,25 +99,6 @@ func (r *Reader) GetDigest(ctx context.Context, blockIndex uint64) (block.Digest
 		return block.Digest{}, err
 	}
 	return ComputeDigest(content.Bytes), nil
-}
-
-// IsIntact reports whether the servers have an intact copy of each data block and tree node.
-func (r *Reader) IsIntact(ctx context.Context) (bool, error) {
-	client := r.stream.client
-	checks := sched.NewGroup(client.scheduler, maxParallelTasks)
-	err := r.tree.Walk(ctx, func(visible block.Range, _ int) (descend bool, err error) {
-		checks.Go(func() error {
-			if !client.blocks.HasIntactRange(ctx, r.tree.Family, visible) {
-				return errcode.Corrupt
-			}
-			return nil
-		})
-		return true, checks.Err()
-	})
-	if err = cmp.Or(checks.Wait(), err); errors.Is(err, errcode.Corrupt) {
-		return false, ctx.Err()
-	}
-	return err == nil, err
 }
 
 // Close releases the blocks that were read ahead.

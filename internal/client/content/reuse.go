@@ -6,20 +6,29 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
-// maxVerifiedBaseSize is the size of the largest base whose blocks a server reads before they are reused. For a larger
-// one it answers from its index, which knows the damage that a read or a scrub has found.
-const maxVerifiedBaseSize = 64 << 20
+// blockCheck is a server's verification of a block. isIntact is valid once done is closed.
+type blockCheck struct {
+	done     chan struct{}
+	isIntact bool
+}
 
+// canReuseRange reports whether a server has just read the block of visible. After a shift two slots show each block,
+// so concurrent calls share one read.
 func (b *writeBuffer) canReuseRange(ctx context.Context, visible block.Range) bool {
-	if b.base.Size > maxVerifiedBaseSize && b.draft.allowsSlices() {
-		return b.client.blocks.HasIndexedRange(ctx, b.base.Family, visible)
+	entry, isShared := b.checks.LoadOrStore(visible.ID, &blockCheck{done: make(chan struct{})})
+	check := entry.(*blockCheck)
+	if !isShared {
+		check.isIntact = b.client.blocks.HasIntactRange(ctx, b.base.Family, visible)
+		b.checks.Delete(visible.ID)
+		close(check.done)
 	}
-	return b.client.blocks.HasIntactRange(ctx, b.base.Family, visible)
+	return b.client.scheduler.Wait(ctx, check.done, sched.NoTimeout) && check.isIntact
 }
 
 // canReuseSlot reports whether slot has content, and the servers have just confirmed its blocks.

@@ -135,8 +135,8 @@ func TestSaveOfMostlyNewContentUploadsItOnce(t *testing.T) {
 }
 
 func TestShiftedSaveReplacesEachLostBlock(t *testing.T) {
-	// 6 data blocks, 2 leaves and at least one node above them. The larger size makes the servers answer from the index.
-	for _, size := range []int64{6 * testBlockSize, maxVerifiedBaseSize + 1} {
+	// 6 data blocks, 2 leaves and at least one node above them.
+	for _, size := range []int64{6 * testBlockSize, 64<<20 + 1} {
 		for lostIndex := range 9 {
 			h := newHarness(t, defaultMemoryLimits)
 			content := h.generateBytes(6 * testBlockSize)

@@ -43,6 +43,8 @@ type writeBuffer struct {
 	// progress is notified when sealed blocks leave or err is set.
 	progress      sched.Signal
 	isBaseDamaged atomic.Bool
+	// checks maps a block.ID to its *blockCheck in progress.
+	checks sync.Map
 
 	mutex sync.Mutex
 	// blocks are in memory, and swapped in the client's swap file.

@@ -65,6 +65,51 @@ func (x *GetRoutesRequest) GetPartitions() []uint32 {
 	return nil
 }
 
+type PartitionList struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Sorted.
+	Partitions    []uint32 `protobuf:"varint,1,rep,packed,name=partitions,proto3" json:"partitions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PartitionList) Reset() {
+	*x = PartitionList{}
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PartitionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PartitionList) ProtoMessage() {}
+
+func (x *PartitionList) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PartitionList.ProtoReflect.Descriptor instead.
+func (*PartitionList) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *PartitionList) GetPartitions() []uint32 {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
 type GetRoutesResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The requested partitions that exist, and possibly others.
@@ -75,7 +120,7 @@ type GetRoutesResponse struct {
 
 func (x *GetRoutesResponse) Reset() {
 	*x = GetRoutesResponse{}
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -87,7 +132,7 @@ func (x *GetRoutesResponse) String() string {
 func (*GetRoutesResponse) ProtoMessage() {}
 
 func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[1]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -100,7 +145,7 @@ func (x *GetRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRoutesResponse.ProtoReflect.Descriptor instead.
 func (*GetRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{1}
+	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *GetRoutesResponse) GetRoutes() []*Route {
@@ -126,7 +171,7 @@ type RouteTable struct {
 
 func (x *RouteTable) Reset() {
 	*x = RouteTable{}
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -138,7 +183,7 @@ func (x *RouteTable) String() string {
 func (*RouteTable) ProtoMessage() {}
 
 func (x *RouteTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -151,7 +196,7 @@ func (x *RouteTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RouteTable.ProtoReflect.Descriptor instead.
 func (*RouteTable) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{2}
+	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *RouteTable) GetStores() []*Replica {
@@ -192,7 +237,7 @@ type SetSettingsRequest struct {
 
 func (x *SetSettingsRequest) Reset() {
 	*x = SetSettingsRequest{}
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -204,7 +249,7 @@ func (x *SetSettingsRequest) String() string {
 func (*SetSettingsRequest) ProtoMessage() {}
 
 func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -217,7 +262,7 @@ func (x *SetSettingsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetSettingsRequest.ProtoReflect.Descriptor instead.
 func (*SetSettingsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SetSettingsRequest) GetAssignments() []string {
@@ -242,7 +287,7 @@ type Alert struct {
 
 func (x *Alert) Reset() {
 	*x = Alert{}
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -254,7 +299,7 @@ func (x *Alert) String() string {
 func (*Alert) ProtoMessage() {}
 
 func (x *Alert) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -267,7 +312,7 @@ func (x *Alert) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Alert.ProtoReflect.Descriptor instead.
 func (*Alert) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Alert) GetName() string {
@@ -315,7 +360,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +372,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +385,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *NodeStatus) GetName() string {
@@ -400,7 +445,7 @@ type ClusterStatus struct {
 
 func (x *ClusterStatus) Reset() {
 	*x = ClusterStatus{}
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -412,7 +457,7 @@ func (x *ClusterStatus) String() string {
 func (*ClusterStatus) ProtoMessage() {}
 
 func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_cluster_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -425,7 +470,7 @@ func (x *ClusterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterStatus.ProtoReflect.Descriptor instead.
 func (*ClusterStatus) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ClusterStatus) GetHealthy() bool {
@@ -485,6 +530,10 @@ const file_internal_model_protocol_cluster_proto_rawDesc = "" +
 	"\x10GetRoutesRequest\x12\x1e\n" +
 	"\n" +
 	"partitions\x18\x01 \x03(\rR\n" +
+	"partitions\"/\n" +
+	"\rPartitionList\x12\x1e\n" +
+	"\n" +
+	"partitions\x18\x01 \x03(\rR\n" +
 	"partitions\"<\n" +
 	"\x11GetRoutesResponse\x12'\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\"\x92\x01\n" +
@@ -532,23 +581,24 @@ func file_internal_model_protocol_cluster_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_cluster_proto_rawDescData
 }
 
-var file_internal_model_protocol_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_model_protocol_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_model_protocol_cluster_proto_goTypes = []any{
 	(*GetRoutesRequest)(nil),   // 0: cowstore.GetRoutesRequest
-	(*GetRoutesResponse)(nil),  // 1: cowstore.GetRoutesResponse
-	(*RouteTable)(nil),         // 2: cowstore.RouteTable
-	(*SetSettingsRequest)(nil), // 3: cowstore.SetSettingsRequest
-	(*Alert)(nil),              // 4: cowstore.Alert
-	(*NodeStatus)(nil),         // 5: cowstore.NodeStatus
-	(*ClusterStatus)(nil),      // 6: cowstore.ClusterStatus
-	(*Route)(nil),              // 7: cowstore.Route
-	(*Replica)(nil),            // 8: cowstore.Replica
+	(*PartitionList)(nil),      // 1: cowstore.PartitionList
+	(*GetRoutesResponse)(nil),  // 2: cowstore.GetRoutesResponse
+	(*RouteTable)(nil),         // 3: cowstore.RouteTable
+	(*SetSettingsRequest)(nil), // 4: cowstore.SetSettingsRequest
+	(*Alert)(nil),              // 5: cowstore.Alert
+	(*NodeStatus)(nil),         // 6: cowstore.NodeStatus
+	(*ClusterStatus)(nil),      // 7: cowstore.ClusterStatus
+	(*Route)(nil),              // 8: cowstore.Route
+	(*Replica)(nil),            // 9: cowstore.Replica
 }
 var file_internal_model_protocol_cluster_proto_depIdxs = []int32{
-	7, // 0: cowstore.GetRoutesResponse.routes:type_name -> cowstore.Route
-	8, // 1: cowstore.RouteTable.stores:type_name -> cowstore.Replica
-	4, // 2: cowstore.ClusterStatus.alerts:type_name -> cowstore.Alert
-	5, // 3: cowstore.ClusterStatus.nodes:type_name -> cowstore.NodeStatus
+	8, // 0: cowstore.GetRoutesResponse.routes:type_name -> cowstore.Route
+	9, // 1: cowstore.RouteTable.stores:type_name -> cowstore.Replica
+	5, // 2: cowstore.ClusterStatus.alerts:type_name -> cowstore.Alert
+	6, // 3: cowstore.ClusterStatus.nodes:type_name -> cowstore.NodeStatus
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -568,7 +618,7 @@ func file_internal_model_protocol_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_cluster_proto_rawDesc), len(file_internal_model_protocol_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -34,7 +34,7 @@ var (
 		230, "ComputeSignatures", rpc.RoleUser)
 	// Ping does nothing. Clients use it to learn that a server is responsive again.
 	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser, rpc.AllKinds...)
-	// GetUncommittedBytes counts the uploads since the server started.
+	// GetUncommittedBytes returns what the server holds for open transactions.
 	GetUncommittedBytes = rpc.NewMethod[Empty, UncommittedBytes](16, "GetUncommittedBytes", rpc.RoleAdmin)
 )
 
@@ -46,7 +46,7 @@ var (
 	ListLeases   = rpc.NewMethod[ListLeasesRequest, LeasePage](13, "ListLeases", rpc.RoleAdmin)
 	// EndLease is ReleaseLease for the lease of any user.
 	EndLease = rpc.NewMethod[ReleaseLeaseRequest, Empty](14, "EndLease", rpc.RoleAdmin)
-	// ListClosedTransactions returns those of the request's transactions that are closed.
+	// ListClosedTransactions returns those of the request's transactions that are closed, and the users of the others.
 	ListClosedTransactions = rpc.NewMethod[TransactionList, TransactionList](15,
 		"ListClosedTransactions", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved)
 
@@ -70,6 +70,8 @@ var (
 	GetStatus     = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser, rpc.KindUnlisted)
 	GetRouteTable = rpc.NewMethod[Empty, RouteTable](56,
 		"GetRouteTable", rpc.RoleUser, rpc.KindCatalog, rpc.KindBlockServer)
+	// ListDamagedPartitions returns the partitions in which blocks are missing and no running member has them all.
+	ListDamagedPartitions = rpc.NewMethod[Empty, PartitionList](219, "ListDamagedPartitions", rpc.RoleUser)
 )
 
 // IsServedByFollowers reports whether method is one of the leader's reads that a follower answers too,

@@ -1,0 +1,56 @@
+package content
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+// maxQueriedBlockCount is the length of the longest file of which IsAvailable asks about every block.
+const maxQueriedBlockCount = 256
+
+// IsIntact reports whether the servers have an intact copy of each data block and tree node.
+func (r *Reader) IsIntact(ctx context.Context) (bool, error) {
+	return r.checkEachBlock(ctx, func(visible block.Range) bool {
+		return r.stream.client.blocks.HasIntactRange(ctx, r.tree.Family, visible)
+	})
+}
+
+// IsAvailable is IsIntact from the servers' indexes. For a long file it asks only about the partitions that the catalog
+// reports as damaged, which are normally none.
+func (r *Reader) IsAvailable(ctx context.Context) (_ bool, err error) {
+	blocks, isLong := r.stream.client.blocks, r.tree.CountBlocks(r.Size()) > maxQueriedBlockCount
+	var damaged []uint32
+	if isLong {
+		if damaged, err = blocks.ListDamagedPartitions(ctx); len(damaged) == 0 {
+			return err == nil, err
+		}
+	}
+	return r.checkEachBlock(ctx, func(visible block.Range) bool {
+		_, isDamaged := slices.BinarySearch(damaged, uint32(visible.ID.Partition))
+		return isLong && !isDamaged || blocks.HasIndexedRange(ctx, r.tree.Family, visible)
+	})
+}
+
+// checkEachBlock reports whether isReadable holds for each data block and tree node.
+func (r *Reader) checkEachBlock(ctx context.Context, isReadable func(block.Range) bool) (bool, error) {
+	checks := sched.NewGroup(r.stream.client.scheduler, maxParallelTasks)
+	err := r.tree.Walk(ctx, func(visible block.Range, _ int) (descend bool, err error) {
+		checks.Go(func() error {
+			if !isReadable(visible) {
+				return errcode.Corrupt
+			}
+			return nil
+		})
+		return true, checks.Err()
+	})
+	if err = cmp.Or(checks.Wait(), err); errors.Is(err, errcode.Corrupt) {
+		return false, ctx.Err()
+	}
+	return err == nil, err
+}
