@@ -79,18 +79,18 @@ type Usage struct {
 }
 
 // Usage returns the store's current Usage.
-func (s *Store) Usage() Usage {
-	availableBytes := s.measureAvailableBytes()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+func (t *tables) Usage() Usage {
+	availableBytes := t.disk.measureAvailableBytes()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	usage := Usage{
-		CapacityBytes:  s.limits.capacity,
-		Device:         s.limits.device,
-		AllocatedBytes: s.totals.countAllocatedBytes(),
-		FreeBytes:      s.countFreeBytes(writePut, availableBytes),
+		CapacityBytes:  t.disk.limits.capacity,
+		Device:         t.disk.limits.device,
+		AllocatedBytes: t.totals.countAllocatedBytes(),
+		FreeBytes:      t.countFreeBytes(writePut, availableBytes),
 	}
-	for _, r := range s.replicas {
-		replica := s.describeReplica(r)
+	for _, r := range t.replicas {
+		replica := t.describeReplica(r)
 		usage.LiveBytes += replica.LiveBytes
 		usage.BlockCount += replica.BlockCount
 		usage.MissingCount += replica.MissingCount
@@ -99,41 +99,41 @@ func (s *Store) Usage() Usage {
 }
 
 // CheckPutSpace returns errcode.NoSpace if size exceeds the free space of puts. It allocates nothing.
-func (s *Store) CheckPutSpace(size int64) error {
-	availableBytes := s.measureAvailableBytes()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if freeBytes := s.countFreeBytes(writePut, availableBytes); size > freeBytes {
-		return s.newFullError(size, freeBytes)
+func (l *writeLog) CheckPutSpace(size int64) error {
+	availableBytes := l.disk.measureAvailableBytes()
+	l.tables.mutex.Lock()
+	defer l.tables.mutex.Unlock()
+	if freeBytes := l.tables.countFreeBytes(writePut, availableBytes); size > freeBytes {
+		return l.disk.newFullError(size, freeBytes)
 	}
 	return nil
 }
 
-func (s *Store) newFullError(size, freeBytes int64) error {
+func (d *disk) newFullError(size, freeBytes int64) error {
 	return errcode.NoSpace.Errorf("store %016x is full: the write needs %d bytes, free_bytes=%d capacity=%d",
-		uint64(s.ID()), size, freeBytes, s.limits.capacity)
+		uint64(d.ID()), size, freeBytes, d.limits.capacity)
 }
 
 // measureAvailableBytes returns the file system's free space. If that is unknown, a write finds the limit.
-func (s *Store) measureAvailableBytes() int64 {
-	usage, err := s.options.FS.GetDiskUsage(s.options.Directory)
+func (d *disk) measureAvailableBytes() int64 {
+	usage, err := d.options.FS.GetDiskUsage(d.options.Directory)
 	if err != nil {
 		return math.MaxInt64
 	}
 	return int64(usage.AvailBytes)
 }
 
-// countFreeBytes returns the space that writes of one kind may use. The caller holds s.mutex.
-func (s *Store) countFreeBytes(kind writeKind, availableBytes int64) int64 {
-	reserve, fileSystemReserve := s.limits.reserve, min(s.limits.reserve, baseReserve)
+// countFreeBytes returns the space that writes of one kind may use. The caller holds tables.mutex.
+func (t *tables) countFreeBytes(kind writeKind, availableBytes int64) int64 {
+	reserve, fileSystemReserve := t.disk.limits.reserve, min(t.disk.limits.reserve, baseReserve)
 	switch kind {
 	case writeFill, writeReplay:
 		// With the same limit as puts, repair would starve while clients keep the store full.
 		reserve, fileSystemReserve = reserve/2, fileSystemReserve/2
 	case writeMove:
-		reserve, fileSystemReserve = s.limits.slack, s.limits.slack
+		reserve, fileSystemReserve = t.disk.limits.slack, t.disk.limits.slack
 	}
-	return max(0, min(s.limits.capacity-reserve-s.totals.countAllocatedBytes(), availableBytes-fileSystemReserve))
+	return max(0, min(t.disk.limits.capacity-reserve-t.totals.countAllocatedBytes(), availableBytes-fileSystemReserve))
 }
 
 // ballast is a file that only occupies space. When something else fills the file system, deleting the ballast lets the
@@ -149,7 +149,7 @@ type ballast struct {
 
 // ReleaseBallast makes room on a full file system for a write that leads to more free space.
 // Reclaim restores the ballast.
-func (s *Store) ReleaseBallast() { s.ballast.release() }
+func (d *disk) ReleaseBallast() { d.ballast.release() }
 
 func (b *ballast) release() {
 	b.mutex.Lock()
@@ -160,11 +160,11 @@ func (b *ballast) release() {
 }
 
 // restoreBallast allocates the ballast if the file system has room for it. The store works without one.
-func (s *Store) restoreBallast() {
-	b := &s.ballast
+func (d *disk) restoreBallast() {
+	b := &d.ballast
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	if b.isAllocated || s.measureAvailableBytes() < 2*b.size {
+	if b.isAllocated || d.measureAvailableBytes() < 2*b.size {
 		return
 	}
 	if file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified); err == nil {

@@ -21,29 +21,23 @@ func isCompactionDeferred(err error) bool {
 	return errors.Is(err, errcode.NoSpace) || errors.Is(err, errHasSuspects)
 }
 
-// hasUnreadableExtents reports whether compaction would lose a suspect or a quarantined extent. It requires s.mutex.
-func (s *Store) hasUnreadableExtents(state *segmentState) bool {
-	return state.suspectCount.Load() > 0 || len(s.quarantined[state.id]) > 0
-}
-
 // compactSegment appends a segment's live records to the log, and unlinks the segment once their new rows are durable.
 // Each batch is an ordinary write, so after an error or a crash every row references one intact copy or the other.
 func (r *reclaimer) compactSegment(state *segmentState) error {
-	s := r.store
-	s.mutex.Lock()
-	isPinned := s.hasUnreadableExtents(state)
-	s.mutex.Unlock()
+	r.tables.mutex.Lock()
+	isPinned := r.tables.hasUnreadableExtents(state)
+	r.tables.mutex.Unlock()
 	if isPinned {
 		return errHasSuspects
 	}
-	mover := blockMover{store: s, source: state.id}
-	if space, _ := s.cloneSpace(state); !space.IsSealed {
+	mover := blockMover{reclaimer: r, source: state.id}
+	if space, _ := r.tables.cloneSpace(state); !space.IsSealed {
 		if err := mover.moveBlocks(nil); err != nil {
 			return err
 		}
 	}
 	for _, findBlocks := range []func(segment.Space) error{mover.addScannedBlocks, mover.addIndexedBlocks} {
-		space, _ := s.cloneSpace(state)
+		space, _ := r.tables.cloneSpace(state)
 		if space.UsedBytes == 0 {
 			break
 		}
@@ -59,7 +53,7 @@ func (r *reclaimer) compactSegment(state *segmentState) error {
 
 // blockMover copies blocks out of one segment in batches.
 type blockMover struct {
-	store     *Store
+	*reclaimer
 	source    segment.ID
 	batch     []Block
 	batchSize int
@@ -83,7 +77,7 @@ func (m *blockMover) addBlock(b Block) (err error) {
 func (m *blockMover) writeBatch() error {
 	bySize := map[bool][]Block{}
 	for _, b := range m.batch {
-		isSmall := int64(len(b.Data)) < m.store.smallBlockLength.Load()
+		isSmall := int64(len(b.Data)) < m.disk.smallBlockLength.Load()
 		bySize[isSmall] = append(bySize[isSmall], b)
 	}
 	m.batch, m.batchSize = nil, 0
@@ -100,12 +94,12 @@ func (m *blockMover) writeBatch() error {
 
 // moveBlocks first seals the source segment.
 func (m *blockMover) moveBlocks(blocks []Block) error {
-	return m.store.submitWrite(context.Background(), &writeRequest{kind: writeMove, blocks: blocks, source: m.source})
+	return m.log.submitWrite(context.Background(), &writeRequest{kind: writeMove, blocks: blocks, source: m.source})
 }
 
 // addScannedBlocks adds the intact records of the live extents. It leaves what it cannot read to addIndexedBlocks.
 func (m *blockMover) addScannedBlocks(space segment.Space) error {
-	for found := range m.store.scanRecords(context.Background(), m.source, space.ListLiveExtents()) {
+	for found := range m.disk.scanRecords(context.Background(), m.source, space.ListLiveExtents()) {
 		if err := m.addBlock(Block{Family: found.Family, Pointer: found.Pointer, Data: found.Data}); err != nil {
 			return err
 		}
@@ -115,17 +109,16 @@ func (m *blockMover) addScannedBlocks(space segment.Space) error {
 
 // addIndexedBlocks reads each block that still references the segment. It stops at an unreadable one.
 func (m *blockMover) addIndexedBlocks(segment.Space) error {
-	s := m.store
-	keys, err := s.findKeysInSegments(map[segment.ID]bool{m.source: true})
+	keys, err := m.tables.findKeysInSegments(map[segment.ID]bool{m.source: true})
 	if err != nil {
 		return err
 	}
 	for _, key := range keys {
-		pointer, content, err := s.readBlock(context.Background(), key, newInternalRead(diskqueue.Background))
+		pointer, content, err := m.reader.readBlock(context.Background(), key, newInternalRead(diskqueue.Background))
 		if errors.Is(err, errcode.Corrupt) {
 			return errHasSuspects
 		}
-		if s.isBlockAbsent(err) {
+		if m.reader.isBlockAbsent(err) {
 			continue
 		}
 		if err == nil {

@@ -3,7 +3,6 @@ package store
 import (
 	"maps"
 	"slices"
-	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
@@ -12,29 +11,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
-// segmentState is the store's view of one segment. Store.mutex guards it.
-type segmentState struct {
-	segment.Space
-	id segment.ID
-	// allocatedBytes is the segment's share of totals.segmentBytes.
-	allocatedBytes int64
-	// lastFreeingEdit numbers the edit that must be durable before the dead extents are deallocated.
-	lastFreeingEdit uint64
-	isQueued        bool
-	// suspectCount is also read without the mutex. A segment with suspects is not compacted.
-	suspectCount atomic.Int64
-}
-
-// sharedSweepState is the one copy of a sweep state that all replicas in that state reference.
-type sharedSweepState struct {
-	frontier.SweepState
-	referenceCount int
-}
-
 // edit is one atomic change of the index. Every change goes through an edit, which keeps the rows, the counters of
 // their replicas and the space of their segments consistent, in memory and on disk.
 type edit struct {
-	store           *Store
+	tables          *tables
 	batch           *index.Batch
 	changedReplicas map[*replica]struct{}
 	changedSegments map[*segmentState]struct{}
@@ -42,15 +22,15 @@ type edit struct {
 	deadExtents map[*segmentState][]segment.Extent
 }
 
-// applyEdit calls change with s.mutex held, and commits the edit. The edit is visible on return, and durable after the
-// next flush. An error means that the store is offline.
-func (s *Store) applyEdit(change func(*edit)) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.editCount++
+// applyEdit calls change with tables.mutex held, and commits the edit. The edit is visible on return, and durable
+// after the next flush. An error means that the store is offline.
+func (t *tables) applyEdit(change func(*edit)) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.editCount++
 	e := edit{
-		store:           s,
-		batch:           s.index.NewBatch(),
+		tables:          t,
+		batch:           t.disk.index.NewBatch(),
 		changedReplicas: map[*replica]struct{}{},
 		changedSegments: map[*segmentState]struct{}{},
 		deadExtents:     map[*segmentState][]segment.Extent{},
@@ -61,45 +41,38 @@ func (s *Store) applyEdit(change func(*edit)) error {
 	}
 	for state := range e.changedSegments {
 		state.MarkDead(e.deadExtents[state]...)
-		s.updateAllocatedBytes(state)
+		t.updateAllocatedBytes(state)
 		e.batch.SetSegment(state.id, state.Space)
 	}
-	if !s.isRebuilding {
-		e.batch.SetHeader(s.header)
+	if !t.isRebuilding {
+		e.batch.SetHeader(t.header)
 	}
 	return e.batch.Commit()
 }
 
-func (s *Store) updateAllocatedBytes(state *segmentState) {
-	allocatedBytes := state.CountAllocatedBytes()
-	s.totals.segmentBytes += allocatedBytes - state.allocatedBytes
-	state.allocatedBytes = allocatedBytes
-}
-
 // replaceRow replaces oldRow, which must be the current row of key, with newRow. Either may be absent.
 func (e *edit) replaceRow(key block.Key, oldRow, newRow index.Row) {
-	s := e.store
-	r := s.replicas[key.Partition]
+	r := e.tables.replicas[key.Partition]
 	e.batch.SetRow(key, newRow)
 	r.bounds.includeKey(key)
-	s.header.HighestTransaction = max(s.header.HighestTransaction, key.Transaction)
+	e.tables.header.HighestTransaction = max(e.tables.header.HighestTransaction, key.Transaction)
 	e.countRow(r, oldRow, -1)
 	e.countRow(r, newRow, +1)
 	if oldRow.Status == index.Present {
 		e.setSuspect(key, oldRow, false)
-		e.markDead(s.segments[oldRow.Segment], getExtent(oldRow))
+		e.markDead(e.tables.segments[oldRow.Segment], getExtent(oldRow))
 	}
 	if oldRow.Status == index.Absent && r.recentFamilies != nil {
 		r.recentFamilies[key.Family] = struct{}{}
 	}
 	if newRow.Status == index.Absent {
-		s.maintenanceEdit = s.editCount
+		e.tables.maintenanceEdit = e.tables.editCount
 	}
-	for rows := range s.rowCaches {
+	for rows := range e.tables.rowCaches {
 		rows.stored[key] = newRow
 	}
-	if s.scan != nil && s.scan.partition == key.Partition {
-		s.scan.recordChange(key, oldRow, newRow)
+	if e.tables.scan != nil && e.tables.scan.partition == key.Partition {
+		e.tables.scan.recordChange(key, oldRow, newRow)
 	}
 }
 
@@ -121,7 +94,6 @@ func getLayout(row index.Row) record.Header {
 
 // countRow adds a row to the counters if sign is +1, and subtracts it if sign is -1.
 func (e *edit) countRow(r *replica, row index.Row, sign int64) {
-	s := e.store
 	switch row.Status {
 	case index.Absent:
 		return
@@ -131,26 +103,26 @@ func (e *edit) countRow(r *replica, row index.Row, sign int64) {
 		r.BlockCount += sign
 		r.LiveBytes += sign * int64(row.Pointer.Length)
 		usedBytes := sign * getLayout(row).GetUsedSize()
-		state := s.segments[row.Segment]
+		state := e.tables.segments[row.Segment]
 		state.UsedBytes += usedBytes
-		s.totals.usedBytes += usedBytes
+		e.tables.totals.usedBytes += usedBytes
 		e.changedSegments[state] = struct{}{}
 	}
-	s.totals.rowCount += sign
+	e.tables.totals.rowCount += sign
 	e.changedReplicas[r] = struct{}{}
 }
 
 func (e *edit) addSegment(id segment.ID) *segmentState {
 	state := &segmentState{id: id}
-	e.store.segments[id] = state
-	e.store.header.LastSegment = max(e.store.header.LastSegment, id)
+	e.tables.segments[id] = state
+	e.tables.header.LastSegment = max(e.tables.header.LastSegment, id)
 	e.changedSegments[state] = struct{}{}
 	return state
 }
 
 // indexRecord accounts for the record of newRow, which lies at or after its segment's Length, and references it.
 func (e *edit) indexRecord(key block.Key, oldRow, newRow index.Row) {
-	state := e.store.segments[newRow.Segment]
+	state := e.tables.segments[newRow.Segment]
 	e.skipTo(state, newRow.Offset)
 	state.Length = getExtent(newRow).End
 	e.replaceRow(key, oldRow, newRow)
@@ -158,7 +130,7 @@ func (e *edit) indexRecord(key block.Key, oldRow, newRow index.Row) {
 
 // skipTo accounts for the bytes between a segment's Length and offset as dead, unless they are quarantined.
 func (e *edit) skipTo(state *segmentState, offset int64) {
-	for _, extent := range e.store.quarantined[state.id] {
+	for _, extent := range e.tables.quarantined[state.id] {
 		if extent.Start >= state.Length && extent.End <= offset {
 			e.markDeadUpTo(state, extent.Start)
 			state.Length = extent.End
@@ -191,42 +163,42 @@ func (e *edit) sealSegment(state *segmentState, fileLength int64) {
 
 // enqueueSegment hands a segment to Reclaim, which may act on it once this edit is durable.
 func (e *edit) enqueueSegment(state *segmentState) {
-	state.lastFreeingEdit = e.store.editCount
+	state.lastFreeingEdit = e.tables.editCount
 	e.changedSegments[state] = struct{}{}
-	e.store.enqueueForReclaim(state)
+	e.tables.enqueueForReclaim(state)
 }
 
 // deleteSegment forgets a segment that has no used bytes.
 func (e *edit) deleteSegment(state *segmentState) {
-	delete(e.store.segments, state.id)
-	e.store.totals.segmentBytes -= state.allocatedBytes
+	delete(e.tables.segments, state.id)
+	e.tables.totals.segmentBytes -= state.allocatedBytes
 	e.batch.DeleteSegment(state.id)
 }
 
 func (e *edit) addReplica(partition block.PartitionID, state frontier.SweepState) {
-	e.setSweepState(e.store.registerReplica(partition), state)
+	e.setSweepState(e.tables.registerReplica(partition), state)
 }
 
 // deleteReplica forgets a replica that has no rows.
 func (e *edit) deleteReplica(r *replica) {
 	e.releaseSweepState(r)
-	delete(e.store.replicas, r.partition)
+	delete(e.tables.replicas, r.partition)
 	delete(e.changedReplicas, r)
 	e.batch.DeleteReplica(r.partition)
-	if len(e.store.replicas) == 0 {
-		for _, id := range slices.Sorted(maps.Keys(e.store.quarantined)) {
+	if len(e.tables.replicas) == 0 {
+		for _, id := range slices.Sorted(maps.Keys(e.tables.quarantined)) {
 			e.releaseQuarantine(id)
 		}
 	}
 }
 
 func (e *edit) setSweepState(r *replica, state frontier.SweepState) {
-	encoded := state.Encode(e.store.GetLevel())
+	encoded := state.Encode(e.tables.disk.GetLevel())
 	digest := block.ComputeDigest(encoded)
-	shared := e.store.sweepStates[digest]
+	shared := e.tables.sweepStates[digest]
 	if shared == nil {
 		shared = &sharedSweepState{SweepState: state}
-		e.store.sweepStates[digest] = shared
+		e.tables.sweepStates[digest] = shared
 		e.batch.SetSweepState(digest, encoded)
 	}
 	shared.referenceCount++
@@ -241,7 +213,7 @@ func (e *edit) releaseSweepState(r *replica) {
 	}
 	r.state.referenceCount--
 	if r.state.referenceCount == 0 {
-		delete(e.store.sweepStates, r.StateDigest)
+		delete(e.tables.sweepStates, r.StateDigest)
 		e.batch.DeleteSweepState(r.StateDigest)
 	}
 }

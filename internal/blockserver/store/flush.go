@@ -10,35 +10,35 @@ import (
 var flushCost = diskqueue.Cost{Seeks: 5}
 
 // Flush makes all earlier sweeps durable.
-func (s *Store) Flush() error { return s.runOperation(s.flushIndex) }
+func (t *tables) Flush() error { return t.disk.runOperation(t.flushIndex) }
 
-func (s *Store) flushIndex() error {
-	s.mutex.Lock()
-	editCount, durableEditCount := s.editCount, s.durableEditCount
-	s.mutex.Unlock()
+func (t *tables) flushIndex() error {
+	t.mutex.Lock()
+	editCount, durableEditCount := t.editCount, t.durableEditCount
+	t.mutex.Unlock()
 	if editCount == durableEditCount {
 		return nil
 	}
-	s.flushes.recordStart()
-	defer s.flushes.recordFinish()
-	waitForFlush := s.index.StartFlush()
+	t.disk.flushes.recordStart()
+	defer t.disk.flushes.recordFinish()
+	waitForFlush := t.disk.index.StartFlush()
 	err := waitForFlush()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	if err != nil {
-		s.maintenanceEdit = s.editCount
+		t.maintenanceEdit = t.editCount
 		return err
 	}
-	s.durableEditCount = max(s.durableEditCount, editCount)
+	t.durableEditCount = max(t.durableEditCount, editCount)
 	return nil
 }
 
 // flushForRepair is flushIndex within the disk's share for repair. After a failure, every partition needs one at once.
-func (s *Store) flushForRepair() error {
-	ticket, err := s.queue.Acquire(context.Background(), diskqueue.Request{Class: diskqueue.Repair, Cost: flushCost})
+func (t *tables) flushForRepair() error {
+	ticket, err := t.disk.queue.Acquire(context.Background(), diskqueue.Request{Class: diskqueue.Repair, Cost: flushCost})
 	if err != nil {
 		return err
 	}
 	defer ticket.Release()
-	return s.flushIndex()
+	return t.flushIndex()
 }

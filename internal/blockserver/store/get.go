@@ -9,6 +9,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/lru"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
@@ -17,6 +18,18 @@ import (
 
 // maxCachedReadSize bounds the bytes that GetCached copies and verifies.
 const maxCachedReadSize = 384 << 10
+
+// blockReader reads and verifies records.
+type blockReader struct {
+	disk   *disk
+	tables *tables
+	nodes  nodeCache
+}
+
+func newBlockReader(d *disk, t *tables) *blockReader {
+	size := GetHeapCacheSize(d.options.CacheSize) / nodeCacheDivisor
+	return &blockReader{disk: d, tables: t, nodes: nodeCache{entries: lru.New[index.Row, []byte](size, nil)}}
+}
 
 // ReadRequest is a client's read.
 type ReadRequest struct {
@@ -39,8 +52,8 @@ func newInternalRead(class diskqueue.Class) *ReadRequest {
 }
 
 // Get is Read for a whole block.
-func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
-	return s.Read(context.Background(), ReadRequest{Selection: block.SelectBlock(family, pointer)})
+func (r *blockReader) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffer, error) {
+	return r.Read(context.Background(), ReadRequest{Selection: block.SelectBlock(family, pointer)})
 }
 
 // Read returns the selected bytes of a block, verified, in a Buffer that the caller owns.
@@ -48,27 +61,27 @@ func (s *Store) Get(family block.FamilyID, pointer block.Pointer) (*buffer.Buffe
 // It returns errcode.PermissionDenied without a capability for the bytes. An unreadable copy becomes a suspect and
 // returns errcode.Corrupt. Any other lack of the block is errcode.NotFound if it is conclusive, errcode.Unavailable if
 // not, and errcode.StaleRoute if the store has no replica of the partition.
-func (s *Store) Read(ctx context.Context, request ReadRequest) (*buffer.Buffer, error) {
-	_, content, err := s.serveBlock(ctx, request.GetKey(), &request)
+func (r *blockReader) Read(ctx context.Context, request ReadRequest) (*buffer.Buffer, error) {
+	_, content, err := r.serveBlock(ctx, request.GetKey(), &request)
 	return content, err
 }
 
 // ReadWhole is Read with IsCheck, and also returns the block's pointer.
-func (s *Store) ReadWhole(ctx context.Context, request ReadRequest) (block.Pointer, *buffer.Buffer, error) {
+func (r *blockReader) ReadWhole(ctx context.Context, request ReadRequest) (block.Pointer, *buffer.Buffer, error) {
 	request.IsCheck = true
-	return s.serveBlock(ctx, request.GetKey(), &request)
+	return r.serveBlock(ctx, request.GetKey(), &request)
 }
 
 // DeriveRanges returns a Range for each selected span. It fails as Read does, but reads only the index.
-func (s *Store) DeriveRanges(selection block.Selection) (ranges []block.Range, err error) {
-	err = s.runOperation(func() error {
+func (r *blockReader) DeriveRanges(selection block.Selection) (ranges []block.Range, err error) {
+	err = r.disk.runOperation(func() error {
 		key := selection.GetKey()
-		row, err := s.findPresentRow(key, &ReadRequest{Selection: selection})
+		row, err := r.findPresentRow(key, &ReadRequest{Selection: selection})
 		if err != nil {
 			return err
 		}
-		if s.isSuspect(key) {
-			return errcode.Corrupt.Errorf("block %s is damaged on store %016x", key, uint64(s.ID()))
+		if r.tables.isSuspect(key) {
+			return errcode.Corrupt.Errorf("block %s is damaged on store %016x", key, uint64(r.disk.ID()))
 		}
 		for _, span := range selection.Spans {
 			ranges = append(ranges, row.Pointer.DeriveRange(span))
@@ -80,19 +93,19 @@ func (s *Store) DeriveRanges(selection block.Selection) (ranges []block.Range, e
 
 // GetCached is Read for a caller that must not wait. It returns nil unless the read is short, and the block's row and
 // record are in memory and pass every check; Read then finds the reason.
-func (s *Store) GetCached(selection block.Selection) (content *buffer.Buffer) {
-	s.useCachedRow(selection, func(row index.Row) {
+func (r *blockReader) GetCached(selection block.Selection) (content *buffer.Buffer) {
+	r.useCachedRow(selection, func(row index.Row) {
 		if start, end := getLayout(row).LocateSpans(selection.Spans); end-start <= maxCachedReadSize {
-			content = s.readCachedRecord(row, selection.Spans)
+			content = r.readCachedRecord(row, selection.Spans)
 		}
 	})
 	return content
 }
 
 // useCachedRow calls use if the row of the selected block is in memory, and selection has the capability to read it.
-func (s *Store) useCachedRow(selection block.Selection, use func(index.Row)) {
-	_ = s.runOperation(func() error {
-		row := s.index.GetCachedRow(selection.GetKey())
+func (r *blockReader) useCachedRow(selection block.Selection, use func(index.Row)) {
+	_ = r.disk.runOperation(func() error {
+		row := r.disk.index.GetCachedRow(selection.GetKey())
 		if row.Status == index.Present && row.Pointer.Authorize(selection.Ranges, selection.Spans) == nil {
 			use(row)
 		}
@@ -104,50 +117,50 @@ func (s *Store) useCachedRow(selection block.Selection, use func(index.Row)) {
 // and Get would permit the read. It checks the record's header but not its content, which the receiver must verify. The
 // range never holds another block's bytes, because a segment is only appended to; it reads as zeros once it
 // is deallocated.
-func (s *Store) OpenCached(family block.FamilyID, pointer block.Pointer) (content *buffer.FileRange) {
-	_ = s.runOperation(func() error {
+func (r *blockReader) OpenCached(family block.FamilyID, pointer block.Pointer) (content *buffer.FileRange) {
+	_ = r.disk.runOperation(func() error {
 		key := block.Key{Family: family, ID: pointer.ID}
-		if s.isSuspect(key) {
+		if r.tables.isSuspect(key) {
 			return nil
 		}
 		selection := block.SelectBlock(family, pointer)
-		row, err := s.findPresentRow(key, &ReadRequest{Selection: selection})
+		row, err := r.findPresentRow(key, &ReadRequest{Selection: selection})
 		var header [record.HeaderSize]byte
-		if err != nil || !s.files.ReadCached(row.Segment, header[:], row.Offset) || !s.hasValidHeader(header[:], row) {
+		if err != nil || !r.disk.files.ReadCached(row.Segment, header[:], row.Offset) || !r.hasValidHeader(header[:], row) {
 			return err
 		}
 		storedLength := int(getLayout(row).GetUsedSize() - record.HeaderSize)
-		if content = s.files.OpenCached(row.Segment, row.Offset+record.HeaderSize, storedLength); content == nil {
+		if content = r.disk.files.OpenCached(row.Segment, row.Offset+record.HeaderSize, storedLength); content == nil {
 			return nil
 		}
 		if content.Length = int(row.Pointer.Length); row.IsChunked {
 			content.RunLength, content.GapLength = record.ChunkSize, record.TrailerSize
 		}
-		s.countRead(content.Length)
+		r.countRead(content.Length)
 		return nil
 	})
 	return content
 }
 
 // CheckBlock is Get without the content.
-func (s *Store) CheckBlock(family block.FamilyID, pointer block.Pointer) error {
-	content, err := s.Get(family, pointer)
+func (r *blockReader) CheckBlock(family block.FamilyID, pointer block.Pointer) error {
+	content, err := r.Get(family, pointer)
 	content.Release()
 	return err
 }
 
 // ReadBlock is Get for a peer, which knows only the key of a block that it is missing. It must not serve clients.
-func (s *Store) ReadBlock(ctx context.Context, key block.Key) (block.Pointer, *buffer.Buffer, error) {
-	return s.serveBlock(ctx, key, newInternalRead(diskqueue.Repair))
+func (r *blockReader) ReadBlock(ctx context.Context, key block.Key) (block.Pointer, *buffer.Buffer, error) {
+	return r.serveBlock(ctx, key, newInternalRead(diskqueue.Repair))
 }
 
 // serveBlock runs readBlock as an operation of its own.
-func (s *Store) serveBlock(
+func (r *blockReader) serveBlock(
 	ctx context.Context, key block.Key, request *ReadRequest,
 ) (pointer block.Pointer, content *buffer.Buffer, err error) {
-	err = s.runOperation(func() error {
-		if pointer, content, err = s.readBlock(ctx, key, request); errors.Is(err, errcode.Corrupt) {
-			s.flushSuspects()
+	err = r.disk.runOperation(func() error {
+		if pointer, content, err = r.readBlock(ctx, key, request); errors.Is(err, errcode.Corrupt) {
+			r.tables.flushSuspects()
 		}
 		return err
 	})
@@ -156,11 +169,11 @@ func (s *Store) serveBlock(
 
 // readBlock reads what request selects of the block with key. It holds no lock, so
 // the record may be deallocated during the read. The row has then changed, and the read starts again.
-func (s *Store) readBlock(
+func (r *blockReader) readBlock(
 	ctx context.Context, key block.Key, request *ReadRequest,
 ) (block.Pointer, *buffer.Buffer, error) {
 	for {
-		row, err := s.findPresentRow(key, request)
+		row, err := r.findPresentRow(key, request)
 		if err != nil {
 			return block.Pointer{}, nil, err
 		}
@@ -168,18 +181,18 @@ func (s *Store) readBlock(
 		if err != nil {
 			return block.Pointer{}, nil, err
 		}
-		content, readErr := s.readRecord(ctx, request, key, row, spans)
-		if readErr == nil && spans[0].Length == row.Pointer.Length && s.isSuspect(key) {
+		content, readErr := r.readRecord(ctx, request, key, row, spans)
+		if readErr == nil && spans[0].Length == row.Pointer.Length && r.tables.isSuspect(key) {
 			// A failure takes the store offline, and the content is intact regardless.
-			_, _ = s.recordRead(key, row, nil)
+			_, _ = r.tables.recordRead(key, row, nil)
 		}
 		if !errors.Is(readErr, errcode.Corrupt) {
 			return row.Pointer, content, readErr
 		}
-		if isCurrent, err := s.recordRead(key, row, readErr); err != nil {
+		if isCurrent, err := r.tables.recordRead(key, row, readErr); err != nil {
 			return block.Pointer{}, nil, err
 		} else if isCurrent {
-			s.files.EvictCached(row.Segment, getExtent(row))
+			r.disk.files.EvictCached(row.Segment, getExtent(row))
 			return block.Pointer{}, nil, readErr
 		}
 	}
@@ -199,19 +212,19 @@ func (r *ReadRequest) prepareRead(row index.Row) (spans []block.Span, err error)
 	return spans, err
 }
 
-func (s *Store) findPresentRow(key block.Key, request *ReadRequest) (index.Row, error) {
-	s.lookups.recordStart()
-	defer s.lookups.recordFinish()
-	getRow := s.index.LoadRow
+func (r *blockReader) findPresentRow(key block.Key, request *ReadRequest) (index.Row, error) {
+	r.disk.lookups.recordStart()
+	defer r.disk.lookups.recordFinish()
+	getRow := r.disk.index.LoadRow
 	if request.isInternal {
 		// Repair and scrubbing read each block once, and would only evict the rows that clients use.
-		getRow = s.index.GetRow
+		getRow = r.disk.index.GetRow
 	}
 	row, err := getRow(key)
 	switch {
 	case err != nil:
 	case row.Status != index.Present:
-		err = s.newAbsentBlockError(key, row)
+		err = r.newAbsentBlockError(key, row)
 	case !request.isInternal:
 		err = row.Pointer.Authorize(request.Ranges, request.Spans)
 	}
@@ -221,12 +234,12 @@ func (s *Store) findPresentRow(key block.Key, request *ReadRequest) (index.Row, 
 // newAbsentBlockError explains why a row is not present. Clients take errcode.NotFound from every replica as proof of
 // a loss, but a route omits failed stores, which may return. So once a member has been replaced, that answer requires
 // that this replica has swept the block or has found its own copy damaged.
-func (s *Store) newAbsentBlockError(key block.Key, row index.Row) error {
-	replica, exists := s.GetReplica(key.Partition)
+func (r *blockReader) newAbsentBlockError(key block.Key, row index.Row) error {
+	replica, exists := r.tables.GetReplica(key.Partition)
 	isSwept, isDamaged := row.Status == index.Absent && replica.SweepState.Covers(key), !row.Pointer.IsHole()
-	switch id := uint64(s.ID()); {
+	switch id := uint64(r.disk.ID()); {
 	case !exists:
-		return s.newNoReplicaError(errcode.StaleRoute, key.Partition)
+		return r.disk.newNoReplicaError(errcode.StaleRoute, key.Partition)
 	case !replica.IsSynced:
 		return errcode.Unavailable.Errorf("store %016x lacks block %s and has not synced its partition", id, key)
 	case replica.IsUnaudited, !isSwept && !isDamaged && !block.IsFirstGeneration(replica.Generation):
@@ -238,14 +251,14 @@ func (s *Store) newAbsentBlockError(key block.Key, row index.Row) error {
 
 // readRecord reads and verifies the record of a present row. It returns errcode.Corrupt if the record may be lost,
 // and another error if the failure is unrelated to it, for example for lack of file descriptors.
-func (s *Store) readRecord(
+func (r *blockReader) readRecord(
 	ctx context.Context, request *ReadRequest, key block.Key, row index.Row, spans []block.Span,
 ) (*buffer.Buffer, error) {
-	if content := s.readCachedRecord(row, spans); content != nil {
+	if content := r.readCachedRecord(row, spans); content != nil {
 		return content, nil
 	}
 	start, end := getLayout(row).LocateSpans(spans)
-	ticket, err := s.queue.Acquire(ctx, diskqueue.Request{
+	ticket, err := r.disk.queue.Acquire(ctx, diskqueue.Request{
 		Class: request.Class, User: request.User, MaxDelay: request.MaxDelay,
 		Cost: diskqueue.Cost{Seeks: 1, Bytes: end - start},
 	})
@@ -253,23 +266,23 @@ func (s *Store) readRecord(
 		return nil, err
 	}
 	defer ticket.Release()
-	s.reads.recordStart()
-	defer s.reads.recordFinish()
+	r.disk.reads.recordStart()
+	defer r.disk.reads.recordFinish()
 	content, offset := newRecordBuffer(row, spans)
 	isOpened := false
-	err = s.files.Read(row.Segment, func(file io.ReaderAt) error {
+	err = r.disk.files.Read(row.Segment, func(file io.ReaderAt) error {
 		isOpened = true
 		if _, err := file.ReadAt(content.Bytes, offset); err != nil {
 			return err
 		}
 		ticket.Release()
-		return s.extractContent(content, row, spans)
+		return r.extractContent(content, row, spans)
 	})
 	if err != nil {
 		content.Release()
 		if isOpened || errors.Is(err, fs.ErrNotExist) {
 			err = errcode.Corrupt.Errorf("block %s is damaged on store %016x at segment=%d offset=%d: %s",
-				key, uint64(s.ID()), row.Segment, row.Offset, err.Error())
+				key, uint64(r.disk.ID()), row.Segment, row.Offset, err.Error())
 		}
 		return nil, err
 	}
@@ -278,9 +291,9 @@ func (s *Store) readRecord(
 
 // readCachedRecord returns nil unless the record is in the page cache and intact. Unlike a read that may block, it
 // wakes no other thread.
-func (s *Store) readCachedRecord(row index.Row, spans []block.Span) *buffer.Buffer {
+func (r *blockReader) readCachedRecord(row index.Row, spans []block.Span) *buffer.Buffer {
 	content, offset := newRecordBuffer(row, spans)
-	if !s.files.ReadCached(row.Segment, content.Bytes, offset) || s.extractContent(content, row, spans) != nil {
+	if !r.disk.files.ReadCached(row.Segment, content.Bytes, offset) || r.extractContent(content, row, spans) != nil {
 		content.Release()
 		return nil
 	}
@@ -294,8 +307,8 @@ func newRecordBuffer(row index.Row, spans []block.Span) (*buffer.Buffer, int64) 
 }
 
 // extractContent verifies a filled buffer from newRecordBuffer, reduces it to spans and counts the read.
-func (s *Store) extractContent(content *buffer.Buffer, row index.Row, spans []block.Span) error {
-	if start, _ := getLayout(row).LocateSpans(spans); start == 0 && !s.hasValidHeader(content.Bytes, row) {
+func (r *blockReader) extractContent(content *buffer.Buffer, row index.Row, spans []block.Span) error {
+	if start, _ := getLayout(row).LocateSpans(spans); start == 0 && !r.hasValidHeader(content.Bytes, row) {
 		return errors.New("invalid record header")
 	}
 	extracted, err := getLayout(row).ExtractSpans(content.Bytes, spans)
@@ -303,26 +316,26 @@ func (s *Store) extractContent(content *buffer.Buffer, row index.Row, spans []bl
 		return err
 	}
 	content.Bytes = extracted
-	s.countRead(len(content.Bytes))
+	r.countRead(len(content.Bytes))
 	return nil
 }
 
 // hasValidHeader matters to a read because a rebuild of the index would lose a record with a damaged header.
-func (s *Store) hasValidHeader(encoded []byte, row index.Row) bool {
-	_, ok := record.DecodeHeader(encoded, s.getPosition(row.Segment, row.Offset))
+func (r *blockReader) hasValidHeader(encoded []byte, row index.Row) bool {
+	_, ok := record.DecodeHeader(encoded, r.disk.getPosition(row.Segment, row.Offset))
 	return ok
 }
 
-func (s *Store) countRead(length int) {
-	s.counters.readBlocks.Add(1)
-	s.counters.readBytes.Add(int64(length))
+func (r *blockReader) countRead(length int) {
+	r.disk.counters.readBlocks.Add(1)
+	r.disk.counters.readBytes.Add(int64(length))
 }
 
 // isBlockAbsent reports whether an error of readBlock only says that the store does not hold the block, or no longer.
-func (s *Store) isBlockAbsent(err error) bool {
+func (r *blockReader) isBlockAbsent(err error) bool {
 	switch errcode.Classify(err) {
 	case errcode.Corrupt, errcode.NotFound, errcode.Unavailable, errcode.StaleRoute:
-		return s.index.Err() == nil
+		return r.disk.index.Err() == nil
 	}
 	return false
 }

@@ -19,27 +19,27 @@ type pendingRecord struct {
 
 // submitWrite returns once request has been refused, or is durable and indexed. Requests that arrive during a write
 // form the next group, and one of their callers writes it.
-func (s *Store) submitWrite(ctx context.Context, request *writeRequest) (err error) {
+func (l *writeLog) submitWrite(ctx context.Context, request *writeRequest) (err error) {
 	ticket := request.ticket
 	if ticket == nil {
 		cost := GetWriteCost(countRecordBytes(request.blocks))
-		if ticket, err = s.queue.Admit(diskqueue.Request{Class: writeClasses[request.kind], Cost: cost}); err != nil {
+		if ticket, err = l.disk.queue.Admit(diskqueue.Request{Class: writeClasses[request.kind], Cost: cost}); err != nil {
 			return err
 		}
 	}
 	defer ticket.Release()
 	writes, err := ticket.WaitToWrite(ctx, request)
 	if len(writes) > 0 {
-		s.log.leadGroup(writes)
+		l.leadGroup(writes)
 	}
 	return cmp.Or(err, request.err)
 }
 
 // leadGroup performs writes and sets their results.
 func (l *writeLog) leadGroup(writes []any) {
-	l.store.writes.recordStart()
-	defer l.store.writes.recordFinish()
-	err := l.store.syncNewEra()
+	l.disk.writes.recordStart()
+	defer l.disk.writes.recordFinish()
+	err := l.revision.syncNewEra()
 	groups := map[*logHead][]*writeRequest{}
 	for _, write := range writes {
 		request := write.(*writeRequest)
@@ -65,14 +65,13 @@ func (l *writeLog) leadGroup(writes []any) {
 // writeGroup tests each block twice. The test before the write keeps refused blocks out of the segment, where a rebuild
 // would find them. The test after it decides, because a sweep or a new generation may have come in between.
 func (l *writeLog) writeGroup(head *logHead, group []*writeRequest) error {
-	s := l.store
 	var keys []block.Key
 	for _, request := range group {
 		for _, b := range request.blocks {
 			keys = append(keys, b.Key())
 		}
 	}
-	rows, err := s.watchRows(keys)
+	rows, err := l.tables.watchRows(keys)
 	if err != nil {
 		return err
 	}
@@ -85,7 +84,7 @@ func (l *writeLog) writeGroup(head *logHead, group []*writeRequest) error {
 	if err != nil {
 		return err
 	}
-	return s.applyEdit(func(e *edit) {
+	return l.tables.applyEdit(func(e *edit) {
 		clear(rows.staged)
 		for _, pending := range records {
 			request := pending.request
@@ -93,7 +92,7 @@ func (l *writeLog) writeGroup(head *logHead, group []*writeRequest) error {
 			request.err = cmp.Or(request.err, err)
 			if isIndexed {
 				request.indexedCount++
-				s.counters.countWrite(request.kind, int64(len(pending.Data)))
+				l.disk.counters.countWrite(request.kind, int64(len(pending.Data)))
 			}
 		}
 		e.skipTo(head.active, end)
@@ -103,16 +102,15 @@ func (l *writeLog) writeGroup(head *logHead, group []*writeRequest) error {
 // admitGroup returns the records to write. It sets the error of each refused request, and returns none of that
 // request's records.
 func (l *writeLog) admitGroup(rows *rowCache, group []*writeRequest) (records []pendingRecord) {
-	s := l.store
-	availableBytes := s.measureAvailableBytes()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	availableBytes := l.disk.measureAvailableBytes()
+	l.tables.mutex.Lock()
+	defer l.tables.mutex.Unlock()
 	var admittedBytes int64
 	for _, request := range group {
 		admitted, err := l.admitRequest(rows, request)
 		size := countRecordBytes(admitted)
-		if free := max(s.countFreeBytes(request.kind, availableBytes)-admittedBytes, 0); size > free {
-			err = s.newFullError(size, free)
+		if free := max(l.tables.countFreeBytes(request.kind, availableBytes)-admittedBytes, 0); size > free {
+			err = l.disk.newFullError(size, free)
 		}
 		if request.err = err; err != nil {
 			continue
@@ -129,7 +127,7 @@ func (l *writeLog) admitRequest(rows *rowCache, request *writeRequest) ([]Block,
 	admitted := make([]Block, 0, len(request.blocks))
 	for _, b := range request.blocks {
 		row := rows.getRow(b.Key())
-		isAdmitted, err := l.store.admitBlock(request, b, row)
+		isAdmitted, err := l.tables.admitBlock(request, b, row)
 		if err != nil {
 			return nil, err
 		}

@@ -50,8 +50,8 @@ func decodeIdentity(content string) (identity, error) {
 }
 
 // claimDirectory locks the store's directory and reads or creates its identity.
-func (s *Store) claimDirectory() error {
-	options := s.options
+func (d *disk) claimDirectory() error {
+	options := d.options
 	// Even the lock file is a change, so a foreign store is refused before it is locked.
 	_, err := readIdentity(options)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -60,7 +60,7 @@ func (s *Store) claimDirectory() error {
 	if err != nil {
 		return err
 	}
-	s.directoryLock, err = options.FS.Lock(options.getPath(lockFileName))
+	d.directoryLock, err = options.FS.Lock(options.getPath(lockFileName))
 	if errors.Is(err, syscall.EAGAIN) {
 		return errcode.Conflict.Errorf("the directory is in use by another process")
 	}
@@ -70,8 +70,8 @@ func (s *Store) claimDirectory() error {
 	if err := options.FS.MkdirAll(options.getPath(segmentDirectoryName), directoryMode); err != nil {
 		return err
 	}
-	if s.identity, err = readIdentity(options); errors.Is(err, fs.ErrNotExist) {
-		err = s.createIdentity()
+	if d.identity, err = readIdentity(options); errors.Is(err, fs.ErrNotExist) {
+		err = d.createIdentity()
 	}
 	if err != nil {
 		return err
@@ -104,9 +104,9 @@ func readIdentity(options Options) (identity, error) {
 	return decoded, err
 }
 
-func (s *Store) createIdentity() error {
-	options := s.options
-	ids, err := s.files.List()
+func (d *disk) createIdentity() error {
+	options := d.options
+	ids, err := d.files.List()
 	if err != nil {
 		return err
 	}
@@ -114,13 +114,13 @@ func (s *Store) createIdentity() error {
 		return errcode.Corrupt.Errorf("the directory has %d segments but no file %s",
 			len(ids), identityFileName)
 	}
-	s.identity = identity{
+	d.identity = identity{
 		level:     feature.Level1,
 		clusterID: options.ClusterID,
 		store:     block.StoreID(drawNonZero(options.Random)),
 		salt:      options.Random.Uint64(),
 	}
-	return writeIdentity(options, s.identity)
+	return writeIdentity(options, d.identity)
 }
 
 // writeIdentity replaces the identity file atomically. The caller syncs the directory.

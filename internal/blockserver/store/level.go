@@ -6,24 +6,24 @@ import (
 )
 
 // GetLevel returns the feature level that the store has durably recorded as its format version.
-func (s *Store) GetLevel() feature.Level {
-	return max(s.identity.level, feature.Level(s.raisedLevel.Load()))
+func (d *disk) GetLevel() feature.Level {
+	return max(d.identity.level, feature.Level(d.raisedLevel.Load()))
 }
 
 // RaiseLevel records level, unless the store has reached it. A release that does not support level then refuses to open
 // the store. Calls must not be concurrent.
-func (s *Store) RaiseLevel(level feature.Level) error {
-	if level <= s.GetLevel() {
+func (d *disk) RaiseLevel(level feature.Level) error {
+	if level <= d.GetLevel() {
 		return nil
 	}
-	raised := s.identity
+	raised := d.identity
 	raised.level = level
-	if err := writeIdentity(s.options, raised); err != nil {
+	if err := writeIdentity(d.options, raised); err != nil {
 		return err
 	}
-	if err := atomicfile.SyncDirectory(s.options.FS.OpenDir, s.options.Directory); err != nil {
+	if err := atomicfile.SyncDirectory(d.options.FS.OpenDir, d.options.Directory); err != nil {
 		return err
 	}
-	s.raisedLevel.Store(uint32(level))
+	d.raisedLevel.Store(uint32(level))
 	return nil
 }

@@ -39,16 +39,16 @@ type Page struct {
 }
 
 // readSnapshot calls read with a replica's description and its rows at one instant.
-func (s *Store) readSnapshot(partition block.PartitionID, read func(Replica, *index.Cursor)) error {
-	s.mutex.Lock()
-	r := s.replicas[partition]
+func (t *tables) readSnapshot(partition block.PartitionID, read func(Replica, *index.Cursor)) error {
+	t.mutex.Lock()
+	r := t.replicas[partition]
 	if r == nil {
-		s.mutex.Unlock()
-		return s.newNoReplicaError(errcode.NotFound, partition)
+		t.mutex.Unlock()
+		return t.disk.newNoReplicaError(errcode.NotFound, partition)
 	}
-	description := s.describeReplica(r)
-	cursor, err := s.index.NewCursor(partition)
-	s.mutex.Unlock()
+	description := t.describeReplica(r)
+	cursor, err := t.disk.index.NewCursor(partition)
+	t.mutex.Unlock()
 	if err != nil {
 		return err
 	}
@@ -60,19 +60,21 @@ func (s *Store) readSnapshot(partition block.PartitionID, read func(Replica, *in
 //
 // Within one Replica.Incarnation only dead rows disappear. The first page's sweep state and the rows of all pages are
 // therefore a valid input to R11, even if sweeps ran in between.
-func (s *Store) ListRows(partition block.PartitionID, filter RowFilter, after block.Key, limit int) (Page, error) {
+func (m *replicaMaintainer) ListRows(
+	partition block.PartitionID, filter RowFilter, after block.Key, limit int,
+) (Page, error) {
 	if limit <= 0 {
 		return Page{}, errcode.InvalidArgument.Errorf("limit=%d of a listing is not positive", limit)
 	}
 	var page Page
-	err := s.runOperation(func() error {
-		return s.readSnapshot(partition, func(replica Replica, cursor *index.Cursor) {
+	err := m.disk.runOperation(func() error {
+		return m.tables.readSnapshot(partition, func(replica Replica, cursor *index.Cursor) {
 			page.Replica = replica
 			if filter == MissingRows && replica.MissingCount == 0 {
 				return
 			}
 			for cursor.SeekAfter(after); cursor.IsValid; cursor.Next() {
-				isSuspect := replica.MissingCount > 0 && s.isSuspect(cursor.Key)
+				isSuspect := replica.MissingCount > 0 && m.tables.isSuspect(cursor.Key)
 				row := Row{Key: cursor.Key, IsMissing: isSuspect || cursor.Row.Status == index.Missing, IsSuspect: isSuspect}
 				if filter == MissingRows && !row.IsMissing || filter == UncoveredRows && replica.SweepState.Covers(row.Key) {
 					continue
@@ -90,10 +92,12 @@ func (s *Store) ListRows(partition block.PartitionID, filter RowFilter, after bl
 
 // ComputeDigest hashes the keys of the rows, missing or not, that the returned replica's sweep state covers. Puts do
 // not change it, so replicas that agree have equal digests at equal swept cycles.
-func (s *Store) ComputeDigest(partition block.PartitionID) (replica Replica, digest block.Digest, err error) {
+func (m *replicaMaintainer) ComputeDigest(
+	partition block.PartitionID,
+) (replica Replica, digest block.Digest, err error) {
 	hasher := blake3.New(32, nil)
-	err = s.runOperation(func() error {
-		return s.readSnapshot(partition, func(snapshot Replica, cursor *index.Cursor) {
+	err = m.disk.runOperation(func() error {
+		return m.tables.readSnapshot(partition, func(snapshot Replica, cursor *index.Cursor) {
 			replica = snapshot
 			var encoded []byte
 			for cursor.Seek(block.Key{}); cursor.IsValid; cursor.Next() {
@@ -114,7 +118,7 @@ func (s *Store) ComputeDigest(partition block.PartitionID) (replica Replica, dig
 //
 // If the store has no replica of partition, the same step creates one with joinState and a row for every key. Without
 // a joinState that case returns errcode.NotFound.
-func (s *Store) AddMissing(
+func (m *replicaMaintainer) AddMissing(
 	partition block.PartitionID, keys []block.Key, joinState *frontier.SweepState,
 ) (addedCount int, err error) {
 	for _, key := range keys {
@@ -123,12 +127,12 @@ func (s *Store) AddMissing(
 		}
 	}
 	keys = slices.Compact(slices.SortedFunc(slices.Values(keys), block.Key.Compare))
-	err = s.runMaintenance(func() error {
-		replica, exists := s.GetReplica(partition)
+	err = m.runMaintenance(func() error {
+		replica, exists := m.tables.GetReplica(partition)
 		if !exists && joinState == nil {
-			return s.newNoReplicaError(errcode.NotFound, partition)
+			return m.disk.newNoReplicaError(errcode.NotFound, partition)
 		}
-		err := s.scanThenEdit(partition, func(cursor *index.Cursor) error {
+		err := m.scanThenEdit(partition, func(cursor *index.Cursor) error {
 			keys = slices.DeleteFunc(keys, func(key block.Key) bool {
 				if replica.SweepState.Covers(key) {
 					return true
@@ -148,7 +152,7 @@ func (s *Store) AddMissing(
 			return err
 		}
 		addedCount = len(keys)
-		return s.flushForRepair()
+		return m.tables.flushForRepair()
 	})
 	return addedCount, err
 }

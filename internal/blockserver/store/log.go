@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
@@ -26,11 +25,16 @@ const (
 // SeparateSmallBlocks appends the writes whose blocks are all shorter than length to segments of their own, and leaves
 // dead extents shorter than length to compaction. Both keep the file system's free space in long extents. It changes no
 // format. With 0, the initial value, all blocks share one segment and every dead page is punched.
-func (s *Store) SeparateSmallBlocks(length int64) { s.smallBlockLength.Store(length) }
+func (d *disk) SeparateSmallBlocks(length int64) { d.smallBlockLength.Store(length) }
 
-// writeLog appends groups of writes to the segments. Only the leader of the running group uses it.
+// writeLog appends groups of writes to the segments.
 type writeLog struct {
-	store                *Store
+	disk     *disk
+	tables   *tables
+	revision *revisionTracker
+	reader   *blockReader
+
+	// Only the leader of the running group uses the remaining fields.
 	large, small         logHead
 	bytesSinceCheckpoint int64
 	waitForCheckpoint    func() error
@@ -45,7 +49,7 @@ type logHead struct {
 func (l *writeLog) listHeads() []*logHead { return []*logHead{&l.small, &l.large} }
 
 func (l *writeLog) selectHead(request *writeRequest) *logHead {
-	smallLength := l.store.smallBlockLength.Load()
+	smallLength := l.disk.smallBlockLength.Load()
 	if slices.ContainsFunc(request.blocks, func(b Block) bool { return int64(len(b.Data)) >= smallLength }) {
 		return &l.large
 	}
@@ -71,14 +75,9 @@ func (l *writeLog) close() (err error) {
 	return err
 }
 
-func (s *Store) getPosition(id segment.ID, offset int64) record.Position {
-	return record.Position{Salt: s.identity.salt, Segment: uint64(id), Offset: offset}
-}
-
 // appendRecords makes records durable in head's segment. It returns them in the order of their locations, and the
 // segment's new length.
 func (l *writeLog) appendRecords(head *logHead, records []pendingRecord) (written []pendingRecord, end int64, _ error) {
-	s := l.store
 	l.startCheckpointIfDue()
 	if err := l.prepareSegment(head); err != nil {
 		return nil, 0, err
@@ -86,13 +85,13 @@ func (l *writeLog) appendRecords(head *logHead, records []pendingRecord) (writte
 	written, end, err := l.writeRecords(head, records)
 	if err != nil {
 		// An unknown part was written, so nothing may be appended after it.
-		return nil, 0, errors.Join(s.classifyWriteError(err), l.sealSegment(head))
+		return nil, 0, errors.Join(l.disk.classifyWriteError(err), l.sealSegment(head))
 	}
 	if err := head.writer.Sync(); err != nil {
 		// After a failed fsync the kernel may have dropped the data, and a retry would report success.
-		return nil, 0, s.index.Fail(fmt.Errorf("sync segment %d: %w", head.active.id, err))
+		return nil, 0, l.disk.index.Fail(fmt.Errorf("sync segment %d: %w", head.active.id, err))
 	}
-	s.counters.groupSyncs.Add(1)
+	l.disk.counters.groupSyncs.Add(1)
 	l.bytesSinceCheckpoint += end - head.active.Length
 	return written, end, nil
 }
@@ -113,8 +112,8 @@ func (l *writeLog) writeRecords(head *logHead, records []pendingRecord) (written
 		}
 		written = append(written, selected...)
 	}
-	if smallLength := l.store.smallBlockLength.Load(); head == &l.small && end-head.active.Length <= smallLength {
-		return written, end, head.writer.FillAheadIfGrown(min(zeroFillFactor*smallLength, l.store.limits.segmentSize-end))
+	if smallLength := l.disk.smallBlockLength.Load(); head == &l.small && end-head.active.Length <= smallLength {
+		return written, end, head.writer.FillAheadIfGrown(min(zeroFillFactor*smallLength, l.disk.limits.segmentSize-end))
 	}
 	return written, end, nil
 }
@@ -128,43 +127,34 @@ func (l *writeLog) encodeRecords(active *segmentState, records []pendingRecord, 
 	for position := range records {
 		pending := &records[position]
 		header := record.Header{Family: pending.Family, Pointer: pending.Pointer, DurableLength: active.Length}
-		header.IsChunked = pending.trailers != nil && l.store.GetLevel() >= feature.Level2
+		header.IsChunked = pending.trailers != nil && l.disk.GetLevel() >= feature.Level2
 		if contentEnd := end + header.Size(); position == len(records)-1 {
 			header.Padding = uint16(segment.RoundUp(contentEnd) - contentEnd)
 		}
 		pending.location = index.Location{Segment: id, Offset: end, Padding: header.Padding, IsChunked: header.IsChunked}
-		headers = header.Append(headers, l.store.getPosition(id, end))
+		headers = header.Append(headers, l.disk.getPosition(id, end))
 		parts = header.AppendContent(append(parts, headers[position*record.HeaderSize:]), pending.Data, pending.trailers)
 		end += header.Size()
 	}
 	return parts, end
 }
 
-// classifyWriteError takes the store offline, unless err only says that the file system is full.
-func (s *Store) classifyWriteError(err error) error {
-	if index.IsNoSpace(err) {
-		return errcode.NoSpace.Errorf("the file system of store %016x is full: %w", uint64(s.ID()), err)
-	}
-	return s.index.Fail(err)
-}
-
 func (l *writeLog) prepareSegment(head *logHead) error {
-	s := l.store
 	if head.active != nil {
-		if head.active.Length < s.limits.segmentSize {
+		if head.active.Length < l.disk.limits.segmentSize {
 			return nil
 		}
 		if err := l.sealSegment(head); err != nil {
 			return err
 		}
 	}
-	// Only the leader changes LastSegment and an active segment's Length, so it may read them without s.mutex.
-	id := s.header.LastSegment + 1
-	writer, err := s.files.Create(id)
+	// Only the leader changes LastSegment and an active segment's Length, so it may read them without l.tables.mutex.
+	id := l.tables.header.LastSegment + 1
+	writer, err := l.disk.files.Create(id)
 	if err != nil {
-		return s.classifyWriteError(err)
+		return l.disk.classifyWriteError(err)
 	}
-	return s.applyEdit(func(e *edit) { *head = logHead{e.addSegment(id), writer} })
+	return l.tables.applyEdit(func(e *edit) { *head = logHead{e.addSegment(id), writer} })
 }
 
 func (l *writeLog) sealSegment(head *logHead) error {
@@ -172,7 +162,7 @@ func (l *writeLog) sealSegment(head *logHead) error {
 	*head = logHead{}
 	// Every acknowledged record has been synced, so an error on closing loses nothing.
 	sealed.writer.Close()
-	return l.store.applyEdit(func(e *edit) { e.sealSegment(sealed.active, sealed.writer.GetFileLength()) })
+	return l.tables.applyEdit(func(e *edit) { e.sealSegment(sealed.active, sealed.writer.GetFileLength()) })
 }
 
 func (l *writeLog) startCheckpointIfDue() {
@@ -183,5 +173,5 @@ func (l *writeLog) startCheckpointIfDue() {
 		// A failure has taken the store offline, and Pebble retries a flush that found the disk full.
 		_ = l.waitForCheckpoint()
 	}
-	l.bytesSinceCheckpoint, l.waitForCheckpoint = 0, l.store.index.StartFlush()
+	l.bytesSinceCheckpoint, l.waitForCheckpoint = 0, l.disk.index.StartFlush()
 }

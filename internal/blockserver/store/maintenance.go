@@ -5,9 +5,19 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
+
+// replicaMaintainer performs the operations on whole replicas.
+type replicaMaintainer struct {
+	disk     *disk
+	tables   *tables
+	revision *revisionTracker
+	// maintenanceLock serializes the operations that create, sweep, extend or drop a replica.
+	maintenanceLock *sched.Semaphore
+}
 
 type keyedRow struct {
 	key block.Key
@@ -45,10 +55,10 @@ func (p *partitionScan) removeInsertedKeys(keys []block.Key) []block.Key {
 
 // runMaintenance is runOperation for an operation that changes which replicas exist or their sweep states, or that
 // relies on neither changing.
-func (s *Store) runMaintenance(operation func() error) error {
-	return s.runOperation(func() error {
-		_ = s.maintenanceLock.Acquire(context.Background()) // It fails only if the context ends.
-		defer s.maintenanceLock.Release()
+func (m *replicaMaintainer) runMaintenance(operation func() error) error {
+	return m.disk.runOperation(func() error {
+		_ = m.maintenanceLock.Acquire(context.Background()) // It fails only if the context ends.
+		defer m.maintenanceLock.Release()
 		return operation()
 	})
 }
@@ -56,25 +66,28 @@ func (s *Store) runMaintenance(operation func() error) error {
 // scanThenEdit makes a change that depends on a whole partition atomic, without blocking puts while the partition is
 // read. It calls read with a snapshot and no lock. If that succeeds it calls change, which must correct the findings of
 // read for the rows that were written in between. The caller is in runMaintenance.
-func (s *Store) scanThenEdit(
+func (m *replicaMaintainer) scanThenEdit(
 	partition block.PartitionID, read func(*index.Cursor) error, change func(*edit, *partitionScan),
 ) error {
 	scan := &partitionScan{partition: partition, changedRows: map[block.Key]index.Row{}}
-	s.mutex.Lock()
-	s.scan = scan
-	cursor, err := s.index.NewCursor(partition)
-	s.mutex.Unlock()
+	m.tables.mutex.Lock()
+	m.tables.scan = scan
+	cursor, err := m.disk.index.NewCursor(partition)
+	m.tables.mutex.Unlock()
 	if err == nil {
 		err = errors.Join(read(cursor), cursor.Close())
 	}
 	if err != nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.scan = nil
+		m.tables.mutex.Lock()
+		defer m.tables.mutex.Unlock()
+		m.tables.scan = nil
 		return err
 	}
-	return s.applyEdit(func(e *edit) {
-		s.scan = nil
+	return m.tables.applyEdit(func(e *edit) {
+		m.tables.scan = nil
 		change(e, scan)
 	})
 }
+
+// SyncRevision makes the recorded revision durable.
+func (m *replicaMaintainer) SyncRevision() error { return m.runMaintenance(m.revision.storeRevision) }

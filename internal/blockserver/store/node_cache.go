@@ -22,27 +22,29 @@ type nodeCache struct {
 
 // GetCachedNode returns the read-only content of the selected block if it is a cached tree node, and otherwise nil. It
 // never blocks.
-func (s *Store) GetCachedNode(selection block.Selection) (content []byte) {
-	s.useCachedRow(selection, func(row index.Row) {
-		s.nodes.mutex.Lock()
-		defer s.nodes.mutex.Unlock()
-		if content, _ = s.nodes.entries.Get(row); content != nil {
-			s.countRead(len(content))
+func (r *blockReader) GetCachedNode(selection block.Selection) (content []byte) {
+	r.useCachedRow(selection, func(row index.Row) {
+		r.nodes.mutex.Lock()
+		defer r.nodes.mutex.Unlock()
+		if content, _ = r.nodes.entries.Get(row); content != nil {
+			r.countRead(len(content))
 		}
 	})
 	return content
 }
 
 // CacheBlock prepares for reads of b, which the store holds: it caches the row, and the content if it is a tree node.
-func (s *Store) CacheBlock(b Block) { _ = s.runOperation(func() error { return s.cacheBlock(b) }) }
+func (r *blockReader) CacheBlock(b Block) {
+	_ = r.disk.runOperation(func() error { return r.cacheBlock(b) })
+}
 
-func (s *Store) cacheBlock(b Block) error {
-	row, err := s.index.LoadRow(b.Key())
+func (r *blockReader) cacheBlock(b Block) error {
+	row, err := r.disk.index.LoadRow(b.Key())
 	if _, decodeErr := tree.DecodeNode(b.Data); decodeErr == nil && row.Pointer == b.Pointer {
 		content := bytes.Clone(b.Data)
-		s.nodes.mutex.Lock()
-		defer s.nodes.mutex.Unlock()
-		s.nodes.entries.Add(row, content, cap(content))
+		r.nodes.mutex.Lock()
+		defer r.nodes.mutex.Unlock()
+		r.nodes.entries.Add(row, content, cap(content))
 	}
 	return err
 }

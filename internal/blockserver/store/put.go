@@ -76,36 +76,36 @@ func countRecordBytes(blocks []Block) (size int64) {
 //
 // It returns errcode.StaleRoute unless the store is a member at generation (R5), errcode.Conflict for a second content
 // under one ID (R1), errcode.Aborted for a dead block (R11), errcode.Corrupt for a wrong CRC, and errcode.NoSpace.
-func (s *Store) Put(partition block.PartitionID, generation uint64, blocks []Block) error {
-	return s.PutReserved(context.Background(), nil, partition, generation, blocks)
+func (l *writeLog) Put(partition block.PartitionID, generation uint64, blocks []Block) error {
+	return l.PutReserved(context.Background(), nil, partition, generation, blocks)
 }
 
 // ReservePut admits a put of size bytes, or returns a *diskqueue.Refusal. It never blocks. The caller releases the
 // ticket, whether or not it passes it to PutReserved.
-func (s *Store) ReservePut(user string, size int64) (*diskqueue.Ticket, error) {
-	return s.queue.Admit(diskqueue.Request{Class: diskqueue.Put, User: user, Cost: GetWriteCost(size)})
+func (l *writeLog) ReservePut(user string, size int64) (*diskqueue.Ticket, error) {
+	return l.disk.queue.Admit(diskqueue.Request{Class: diskqueue.Put, User: user, Cost: GetWriteCost(size)})
 }
 
 // PutReserved is Put with a ticket from ReservePut. It writes nothing if ctx ends before the ticket's turn.
-func (s *Store) PutReserved(
+func (l *writeLog) PutReserved(
 	ctx context.Context, ticket *diskqueue.Ticket, partition block.PartitionID, generation uint64, blocks []Block,
 ) error {
 	request := &writeRequest{kind: writePut, blocks: blocks, generation: generation, ticket: ticket}
-	return s.writeBlocks(ctx, partition, request)
+	return l.writeBlocks(ctx, partition, request)
 }
 
 // Fill durably stores those of blocks that still have a missing row when they are indexed (R12), and returns their
 // number. The blocks belong to one partition, of which the store is a member.
-func (s *Store) Fill(blocks []Block) (filledCount int, err error) {
+func (l *writeLog) Fill(blocks []Block) (filledCount int, err error) {
 	if len(blocks) == 0 {
-		return 0, s.Err()
+		return 0, l.disk.Err()
 	}
 	request := &writeRequest{kind: writeFill, blocks: blocks}
-	err = s.writeBlocks(context.Background(), blocks[0].Pointer.ID.Partition, request)
+	err = l.writeBlocks(context.Background(), blocks[0].Pointer.ID.Partition, request)
 	return request.indexedCount, err
 }
 
-func (s *Store) writeBlocks(ctx context.Context, partition block.PartitionID, request *writeRequest) (err error) {
+func (l *writeLog) writeBlocks(ctx context.Context, partition block.PartitionID, request *writeRequest) (err error) {
 	request.blocks = slices.Clone(request.blocks)
 	for i, b := range request.blocks {
 		if b.Pointer.ID.Partition != partition || b.Pointer.IsHole() || len(b.Data) == 0 || len(b.Data) > block.MaxSize {
@@ -116,11 +116,11 @@ func (s *Store) writeBlocks(ctx context.Context, partition block.PartitionID, re
 			return err
 		}
 	}
-	return s.runOperation(func() error {
-		err := s.submitWrite(ctx, request)
+	return l.disk.runOperation(func() error {
+		err := l.submitWrite(ctx, request)
 		for _, b := range request.blocks {
 			if err == nil && b.ExpectsReads {
-				err = s.cacheBlock(b)
+				err = l.reader.cacheBlock(b)
 			}
 		}
 		return err
@@ -128,18 +128,18 @@ func (s *Store) writeBlocks(ctx context.Context, partition block.PartitionID, re
 }
 
 // admitBlock decides whether a record of b may replace row. A block that is not admitted and has no error is no longer
-// needed. The caller holds s.mutex.
-func (s *Store) admitBlock(request *writeRequest, b Block, row index.Row) (bool, error) {
+// needed. The caller holds tables.mutex.
+func (t *tables) admitBlock(request *writeRequest, b Block, row index.Row) (bool, error) {
 	key := b.Key()
 	switch request.kind {
 	case writeMove:
 		return row.Segment == request.source && row.Pointer == b.Pointer, nil
 	case writeReplay:
-		if s.replicas[key.Partition] == nil {
+		if t.replicas[key.Partition] == nil {
 			return false, nil
 		}
 	case writePut, writeFill:
-		if err := s.checkMembership(request, key.Partition); err != nil {
+		if err := t.checkMembership(request, key.Partition); err != nil {
 			return false, err
 		}
 	}
@@ -148,37 +148,37 @@ func (s *Store) admitBlock(request *writeRequest, b Block, row index.Row) (bool,
 	case isContentKnown && row.Pointer != b.Pointer:
 		return false, errcode.Conflict.Errorf("block %s already has another content", key)
 	case request.kind == writeFill:
-		return s.needsFill(key, row), nil
+		return t.needsFill(key, row), nil
 	case isContentKnown, request.kind == writeReplay && row.Status == index.Missing:
 		return true, nil
 	}
 	// This also keeps a client from choosing the content of a committed block that the store is missing.
-	if state := s.replicas[key.Partition].state; state.Covers(key) {
+	if state := t.replicas[key.Partition].state; state.Covers(key) {
 		return false, errcode.Aborted.Errorf("the transaction of block %s is closed in swept_cycle=%d", key, state.Cycle)
 	}
 	return true, nil
 }
 
-// needsFill reports whether row, the row of key, is missing or a suspect. The caller holds s.mutex.
-func (s *Store) needsFill(key block.Key, row index.Row) bool {
-	return row.Status == index.Missing || s.replicas[key.Partition].suspects[key]
+// needsFill reports whether row, the row of key, is missing or a suspect. The caller holds tables.mutex.
+func (t *tables) needsFill(key block.Key, row index.Row) bool {
+	return row.Status == index.Missing || t.replicas[key.Partition].suspects[key]
 }
 
 // CheckRoute returns the errcode.StaleRoute with which a put would now fail, or nil.
-func (s *Store) CheckRoute(partition block.PartitionID, generation uint64) error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.checkMembership(&writeRequest{kind: writePut, generation: generation}, partition)
+func (l *writeLog) CheckRoute(partition block.PartitionID, generation uint64) error {
+	l.tables.mutex.Lock()
+	defer l.tables.mutex.Unlock()
+	return l.tables.checkMembership(&writeRequest{kind: writePut, generation: generation}, partition)
 }
 
-func (s *Store) checkMembership(request *writeRequest, partition block.PartitionID) error {
-	if r := s.replicas[partition]; r == nil || r.creatingEdit > s.durableEditCount {
-		return s.newNoReplicaError(errcode.StaleRoute, partition)
+func (t *tables) checkMembership(request *writeRequest, partition block.PartitionID) error {
+	if r := t.replicas[partition]; r == nil || r.creatingEdit > t.durableEditCount {
+		return t.disk.newNoReplicaError(errcode.StaleRoute, partition)
 	}
-	role := s.roles[partition]
+	role := t.roles[partition]
 	if !role.isMember {
 		return errcode.StaleRoute.Errorf("store %016x is not a member of partition %d at generation=%d",
-			uint64(s.ID()), partition, role.generation)
+			uint64(t.disk.ID()), partition, role.generation)
 	}
 	if request.kind == writePut && request.generation != role.generation {
 		return errcode.StaleRoute.Errorf("partition %d has generation=%d, but the put names generation=%d",
@@ -190,9 +190,9 @@ func (s *Store) checkMembership(request *writeRequest, partition block.Partition
 // indexBlock references the durable record of b at location, if admitBlock admits it.
 func (e *edit) indexBlock(rows *rowCache, request *writeRequest, b Block, location index.Location) (bool, error) {
 	oldRow := rows.getRow(b.Key())
-	isAdmitted, err := e.store.admitBlock(request, b, oldRow)
+	isAdmitted, err := e.tables.admitBlock(request, b, oldRow)
 	if isAdmitted {
-		e.store.assertReplaceable(request.kind, b, oldRow)
+		e.tables.assertReplaceable(request.kind, b, oldRow)
 		newRow := index.Row{Status: index.Present, Pointer: b.Pointer, Location: location}
 		rows.staged[b.Key()] = newRow
 		e.indexRecord(b.Key(), oldRow, newRow)

@@ -22,7 +22,10 @@ const quarantineCycleCount = 2
 // or unused space, but a transient fault makes an acknowledged record look the same. So they stay allocated until
 // sweeps have shown that the store lacks no live block.
 type salvager struct {
-	store *Store
+	disk   *disk
+	tables *tables
+	log    *writeLog
+
 	// releaseCycle is 0 until every replica has been swept since Open.
 	releaseCycle uint64
 	// nextScanCycle limits the scans to one for each cycle.
@@ -31,10 +34,9 @@ type salvager struct {
 
 // runStep appends the quarantined records that have become readable to the log, and ends the quarantine once it is due.
 func (v *salvager) runStep() error {
-	s := v.store
-	s.mutex.Lock()
-	quarantined := maps.Clone(s.quarantined)
-	s.mutex.Unlock()
+	v.tables.mutex.Lock()
+	quarantined := maps.Clone(v.tables.quarantined)
+	v.tables.mutex.Unlock()
 	if len(quarantined) == 0 {
 		return nil
 	}
@@ -47,7 +49,7 @@ func (v *salvager) runStep() error {
 		if isNeeded := v.salvageSegment(id, quarantined[id]); isNeeded || !isComplete {
 			continue
 		}
-		if err := s.applyEdit(func(e *edit) { e.releaseQuarantine(id) }); err != nil {
+		if err := v.tables.applyEdit(func(e *edit) { e.releaseQuarantine(id) }); err != nil {
 			return err
 		}
 	}
@@ -56,11 +58,11 @@ func (v *salvager) runStep() error {
 
 // inspectReplicas returns the lowest swept cycle, and whether every committed block is known to have a record.
 func (v *salvager) inspectReplicas() (lowestCycle uint64, isComplete bool) {
-	v.store.mutex.Lock()
-	defer v.store.mutex.Unlock()
+	v.tables.mutex.Lock()
+	defer v.tables.mutex.Unlock()
 	lowestCycle, isComplete = math.MaxUint64-1, true
-	highestCycle, areAllSwept := uint64(0), len(v.store.replicas) > 0
-	for _, r := range v.store.replicas {
+	highestCycle, areAllSwept := uint64(0), len(v.tables.replicas) > 0
+	for _, r := range v.tables.replicas {
 		lowestCycle, highestCycle = min(lowestCycle, r.state.Cycle), max(highestCycle, r.state.Cycle)
 		areAllSwept = areAllSwept && r.recentFamilies != nil
 		isComplete = isComplete && r.MissingCount == 0 && len(r.state.Skipped) == 0
@@ -73,12 +75,11 @@ func (v *salvager) inspectReplicas() (lowestCycle uint64, isComplete bool) {
 
 // salvageSegment reports whether extents may still hold a block that the store needs.
 func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNeeded bool) {
-	s := v.store
-	err := s.files.Read(id, func(file io.ReaderAt) error {
-		reader := &extentReader{ctx: context.Background(), store: s, file: file, extents: extents}
+	err := v.disk.files.Read(id, func(file io.ReaderAt) error {
+		reader := &extentReader{ctx: context.Background(), disk: v.disk, file: file, extents: extents}
 		for _, extent := range extents {
-			s.files.EvictCached(id, extent)
-			for found, err := range record.ScanWithDamaged(reader, s.getPosition(id, extent.Start), extent.End) {
+			v.disk.files.EvictCached(id, extent)
+			for found, err := range record.ScanWithDamaged(reader, v.disk.getPosition(id, extent.Start), extent.End) {
 				if err != nil {
 					return err
 				}
@@ -94,20 +95,19 @@ func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNe
 }
 
 func (v *salvager) needsBlock(b Block) bool {
-	s := v.store
-	row, err := s.index.GetRow(b.Key())
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isAdmitted, _ := s.admitBlock(&writeRequest{kind: writeReplay}, b, row)
-	return err != nil || isAdmitted && (row.Status == index.Absent || s.needsFill(b.Key(), row))
+	row, err := v.disk.index.GetRow(b.Key())
+	v.tables.mutex.Lock()
+	defer v.tables.mutex.Unlock()
+	isAdmitted, _ := v.tables.admitBlock(&writeRequest{kind: writeReplay}, b, row)
+	return err != nil || isAdmitted && (row.Status == index.Absent || v.tables.needsFill(b.Key(), row))
 }
 
 func (v *salvager) appendBlock(b Block) (err error) {
 	if b.trailers, err = record.ComputeTrailers(b.Pointer, b.Data); err != nil {
 		return err
 	}
-	if err = v.store.submitWrite(context.Background(), &writeRequest{kind: writeReplay, blocks: []Block{b}}); err == nil {
-		v.store.counters.recoveredBlocks.Add(1)
+	if err = v.log.submitWrite(context.Background(), &writeRequest{kind: writeReplay, blocks: []Block{b}}); err == nil {
+		v.disk.counters.recoveredBlocks.Add(1)
 	}
 	return err
 }
@@ -116,20 +116,20 @@ func (v *salvager) appendBlock(b Block) (err error) {
 // left, with extents.
 func (e *edit) quarantineExtents(state *segmentState, extents []segment.Extent) {
 	isReplaced := func(extent segment.Extent) bool { return extent.Start >= state.Length }
-	e.setQuarantine(state.id, append(slices.DeleteFunc(e.store.quarantined[state.id], isReplaced), extents...))
+	e.setQuarantine(state.id, append(slices.DeleteFunc(e.tables.quarantined[state.id], isReplaced), extents...))
 }
 
 func (e *edit) releaseQuarantine(id segment.ID) {
-	for _, extent := range e.store.quarantined[id] {
-		e.markDead(e.store.segments[id], extent)
+	for _, extent := range e.tables.quarantined[id] {
+		e.markDead(e.tables.segments[id], extent)
 	}
 	e.setQuarantine(id, nil)
 }
 
 func (e *edit) setQuarantine(id segment.ID, extents []segment.Extent) {
 	e.batch.SetQuarantine(id, extents)
-	if e.store.quarantined[id] = extents; len(extents) == 0 {
-		delete(e.store.quarantined, id)
+	if e.tables.quarantined[id] = extents; len(extents) == 0 {
+		delete(e.tables.quarantined, id)
 	}
 }
 

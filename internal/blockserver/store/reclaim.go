@@ -22,9 +22,9 @@ const (
 
 // Reclaim returns the dead space of one segment to the file system, and reports whether to call it again. It unlinks
 // an empty segment, compacts a sparse one and punches holes in any other. It costs little when there is nothing to do.
-func (s *Store) Reclaim() (hasMore bool, err error) {
-	err = s.runOperation(func() error {
-		hasMore, err = s.reclaimer.runStep()
+func (r *reclaimer) Reclaim() (hasMore bool, err error) {
+	err = r.disk.runOperation(func() error {
+		hasMore, err = r.runStep()
 		return err
 	})
 	return hasMore && err == nil, err
@@ -32,14 +32,17 @@ func (s *Store) Reclaim() (hasMore bool, err error) {
 
 // reclaimer returns dead space to the file system.
 type reclaimer struct {
-	store *Store
+	disk   *disk
+	tables *tables
+	reader *blockReader
+	log    *writeLog
+
 	// mutex serializes the steps.
 	mutex    sync.Mutex
 	salvager salvager
 }
 
 func (r *reclaimer) runStep() (hasMore bool, err error) {
-	s := r.store
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if err := r.salvager.runStep(); err != nil {
@@ -47,9 +50,9 @@ func (r *reclaimer) runStep() (hasMore bool, err error) {
 	}
 	if state := r.dequeueForReclaim(); state != nil {
 		if err = r.reclaimSegment(state); err != nil {
-			s.mutex.Lock()
-			defer s.mutex.Unlock()
-			s.enqueueForReclaim(state)
+			r.tables.mutex.Lock()
+			defer r.tables.mutex.Unlock()
+			r.tables.enqueueForReclaim(state)
 		}
 		return true, err
 	}
@@ -59,46 +62,30 @@ func (r *reclaimer) runStep() (hasMore bool, err error) {
 			return true, err
 		}
 	}
-	s.restoreBallast()
+	r.disk.restoreBallast()
 	return false, r.maintainIndex()
 }
 
-// enqueueForReclaim requires s.mutex.
-func (s *Store) enqueueForReclaim(state *segmentState) {
-	if !state.isQueued {
-		state.isQueued = true
-		s.reclaimQueue = append(s.reclaimQueue, state)
-	}
-}
-
 func (r *reclaimer) dequeueForReclaim() *segmentState {
-	s := r.store
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	for len(s.reclaimQueue) > 0 {
-		state := s.reclaimQueue[0]
-		s.reclaimQueue, state.isQueued = s.reclaimQueue[1:], false
-		if s.segments[state.id] != nil {
+	r.tables.mutex.Lock()
+	defer r.tables.mutex.Unlock()
+	for len(r.tables.reclaimQueue) > 0 {
+		state := r.tables.reclaimQueue[0]
+		r.tables.reclaimQueue, state.isQueued = r.tables.reclaimQueue[1:], false
+		if r.tables.segments[state.id] != nil {
 			return state
 		}
 	}
 	return nil
 }
 
-// cloneSpace returns a segment's Space, and whether its dead extents would also be dead after a crash.
-func (s *Store) cloneSpace(state *segmentState) (space segment.Space, isDurable bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return state.Clone(), state.lastFreeingEdit <= s.durableEditCount
-}
-
 // cloneDurableSpace returns a Space of the segment whose dead extents may be deallocated.
 func (r *reclaimer) cloneDurableSpace(state *segmentState) (segment.Space, error) {
-	space, isDurable := r.store.cloneSpace(state)
+	space, isDurable := r.tables.cloneSpace(state)
 	if isDurable {
 		return space, nil
 	}
-	return space, r.store.flushIndex()
+	return space, r.tables.flushIndex()
 }
 
 func isSparse(space segment.Space) bool {
@@ -106,7 +93,7 @@ func isSparse(space segment.Space) bool {
 }
 
 func (r *reclaimer) reclaimSegment(state *segmentState) error {
-	if space, _ := r.store.cloneSpace(state); isSparse(space) {
+	if space, _ := r.tables.cloneSpace(state); isSparse(space) {
 		if err := r.compactSegment(state); !isCompactionDeferred(err) {
 			return err
 		}
@@ -115,14 +102,13 @@ func (r *reclaimer) reclaimSegment(state *segmentState) error {
 }
 
 func (r *reclaimer) punchSegment(state *segmentState) error {
-	s := r.store
 	space, err := r.cloneDurableSpace(state)
-	minLength := s.smallBlockLength.Load()
+	minLength := r.disk.smallBlockLength.Load()
 	holes := space.ListHolesToPunch(minLength)
 	if err != nil || len(holes) == 0 {
 		return err
 	}
-	if err := s.checkPunchable(state.id, space); err != nil {
+	if err := r.disk.checkPunchable(state.id, space); err != nil {
 		return err
 	}
 	err = r.punchHoles(state.id, holes)
@@ -131,23 +117,23 @@ func (r *reclaimer) punchSegment(state *segmentState) error {
 		return nil
 	}
 	if err != nil {
-		return s.classifyWriteError(err)
+		return r.disk.classifyWriteError(err)
 	}
-	return s.applyEdit(func(e *edit) {
+	return r.tables.applyEdit(func(e *edit) {
 		state.MarkPunched(space, minLength)
-		s.counters.punchedBytes.Add(state.allocatedBytes - state.CountAllocatedBytes())
+		r.disk.counters.punchedBytes.Add(state.allocatedBytes - state.CountAllocatedBytes())
 		e.changedSegments[state] = struct{}{}
 	})
 }
 
 func (r *reclaimer) punchHoles(id segment.ID, holes []segment.Extent) error {
 	for batch := range slices.Chunk(holes, punchBatchLength) {
-		ticket, err := r.store.queue.Acquire(context.Background(),
+		ticket, err := r.disk.queue.Acquire(context.Background(),
 			diskqueue.Request{Class: diskqueue.Background, Cost: diskqueue.Cost{Seeks: int64(len(batch))}})
 		if err != nil {
 			return err
 		}
-		err = r.store.files.PunchHoles(id, batch)
+		err = r.disk.files.PunchHoles(id, batch)
 		ticket.Release()
 		if err != nil {
 			return err
@@ -158,16 +144,16 @@ func (r *reclaimer) punchHoles(id segment.ID, holes []segment.Extent) error {
 
 // findWastefulSegment returns the segment that frees the most per byte copied, or nil if the total waste is tolerable.
 func (r *reclaimer) findWastefulSegment() *segmentState {
-	s := r.store
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.totals.segmentBytes-s.totals.usedBytes <= s.totals.usedBytes/wasteDivisor+s.limits.slack {
+	r.tables.mutex.Lock()
+	defer r.tables.mutex.Unlock()
+	totals := r.tables.totals
+	if totals.segmentBytes-totals.usedBytes <= totals.usedBytes/wasteDivisor+r.disk.limits.slack {
 		return nil
 	}
 	var best *segmentState
 	bestRatio := 1.0 / (2 * wasteDivisor)
-	for _, state := range s.segments {
-		if s.hasUnreadableExtents(state) {
+	for _, state := range r.tables.segments {
+		if r.tables.hasUnreadableExtents(state) {
 			continue
 		}
 		// The copy is padded too. Without that page, a small segment would be compacted forever.
@@ -181,38 +167,36 @@ func (r *reclaimer) findWastefulSegment() *segmentState {
 
 // removeSegment unlinks a sealed segment that no row references.
 func (r *reclaimer) removeSegment(state *segmentState) error {
-	s := r.store
 	space, err := r.cloneDurableSpace(state)
 	if err != nil {
 		return err
 	}
 	if space.UsedBytes != 0 || !space.IsSealed {
-		return s.failInvariant("removal of segment=%d with used_bytes=%d is_sealed=%t",
+		return r.disk.failInvariant("removal of segment=%d with used_bytes=%d is_sealed=%t",
 			state.id, space.UsedBytes, space.IsSealed)
 	}
-	if err := s.files.Remove(state.id); err != nil {
-		return s.classifyWriteError(err)
+	if err := r.disk.files.Remove(state.id); err != nil {
+		return r.disk.classifyWriteError(err)
 	}
-	s.counters.removedSegments.Add(1)
-	return s.applyEdit(func(e *edit) { e.deleteSegment(state) })
+	r.disk.counters.removedSegments.Add(1)
+	return r.tables.applyEdit(func(e *edit) { e.deleteSegment(state) })
 }
 
 // maintainIndex returns the space of deleted rows, and retries a flush that found the file system full.
 func (r *reclaimer) maintainIndex() error {
-	s := r.store
-	s.mutex.Lock()
-	isDue := s.maintenanceEdit != 0
-	isDurable := s.maintenanceEdit <= s.durableEditCount
-	rowCount := s.totals.rowCount
-	s.maintenanceEdit = 0
-	s.mutex.Unlock()
+	r.tables.mutex.Lock()
+	isDue := r.tables.maintenanceEdit != 0
+	isDurable := r.tables.maintenanceEdit <= r.tables.durableEditCount
+	rowCount := r.tables.totals.rowCount
+	r.tables.maintenanceEdit = 0
+	r.tables.mutex.Unlock()
 	if !isDue {
 		return nil
 	}
 	if !isDurable {
-		if err := s.flushIndex(); err != nil {
+		if err := r.tables.flushIndex(); err != nil {
 			return err
 		}
 	}
-	return s.index.Shrink(rowCount)
+	return r.disk.index.Shrink(rowCount)
 }

@@ -186,11 +186,10 @@ func (c recovery) replayBatch(id segment.ID, records []record.Record) error {
 }
 
 func (e *edit) replayRecords(rows *rowCache, id segment.ID, records []record.Record) {
-	s := e.store
 	request := &writeRequest{kind: writeReplay}
 	for _, found := range records {
-		if partition := found.Pointer.ID.Partition; s.replicas[partition] == nil {
-			if !s.isRebuilding {
+		if partition := found.Pointer.ID.Partition; e.tables.replicas[partition] == nil {
+			if !e.tables.isRebuilding {
 				// The replica was dropped while this record was being written.
 				continue
 			}
@@ -210,7 +209,7 @@ func (e *edit) replayRecords(rows *rowCache, id segment.ID, records []record.Rec
 
 // resetSweepStates returns every replica to cycle 0, in which a lost row does not count as dead (R11).
 func (e *edit) resetSweepStates() {
-	for _, r := range e.store.replicas {
+	for _, r := range e.tables.replicas {
 		e.setSweepState(r, frontier.SweepState{})
 	}
 }

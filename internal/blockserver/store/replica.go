@@ -33,7 +33,7 @@ type role struct {
 	isMember   bool
 }
 
-// replica is the store's view of one partition replica. Store.mutex guards it.
+// replica is the store's view of one partition replica. tables.mutex guards it.
 type replica struct {
 	index.Replica
 	bounds      transactionBounds
@@ -52,17 +52,17 @@ type replica struct {
 	recentSinceCycle uint64
 }
 
-func (s *Store) registerReplica(partition block.PartitionID) *replica {
-	s.lastIncarnation++
+func (t *tables) registerReplica(partition block.PartitionID) *replica {
+	t.lastIncarnation++
 	r := &replica{
-		partition: partition, incarnation: s.lastIncarnation, creatingEdit: s.editCount, suspects: map[block.Key]bool{},
+		partition: partition, incarnation: t.lastIncarnation, creatingEdit: t.editCount, suspects: map[block.Key]bool{},
 	}
-	s.replicas[partition] = r
+	t.replicas[partition] = r
 	return r
 }
 
-func (s *Store) describeReplica(r *replica) Replica {
-	role := s.roles[r.partition]
+func (t *tables) describeReplica(r *replica) Replica {
+	role := t.roles[r.partition]
 	return Replica{
 		Partition:    r.partition,
 		Generation:   role.generation,
@@ -77,123 +77,123 @@ func (s *Store) describeReplica(r *replica) Replica {
 	}
 }
 
-func (s *Store) newNoReplicaError(code errcode.Code, partition block.PartitionID) error {
-	return code.Errorf("store %016x has no replica of partition %d", uint64(s.ID()), partition)
+func (d *disk) newNoReplicaError(code errcode.Code, partition block.PartitionID) error {
+	return code.Errorf("store %016x has no replica of partition %d", uint64(d.ID()), partition)
 }
 
 // ListReplicas returns the store's replicas in order of partition.
-func (s *Store) ListReplicas() []Replica {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	replicas := make([]Replica, 0, len(s.replicas))
-	for _, partition := range slices.Sorted(maps.Keys(s.replicas)) {
-		replicas = append(replicas, s.describeReplica(s.replicas[partition]))
+func (t *tables) ListReplicas() []Replica {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	replicas := make([]Replica, 0, len(t.replicas))
+	for _, partition := range slices.Sorted(maps.Keys(t.replicas)) {
+		replicas = append(replicas, t.describeReplica(t.replicas[partition]))
 	}
 	return replicas
 }
 
 // GetReplica returns the store's replica of partition, if it has one.
-func (s *Store) GetReplica(partition block.PartitionID) (Replica, bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if r := s.replicas[partition]; r != nil {
-		return s.describeReplica(r), true
+func (t *tables) GetReplica(partition block.PartitionID) (Replica, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if r := t.replicas[partition]; r != nil {
+		return t.describeReplica(r), true
 	}
 	return Replica{}, false
 }
 
 // CreateReplicas durably creates empty replicas of new partitions, each with its first sweep state. It leaves existing
 // replicas unchanged. A store joins a partition that already has blocks with AddMissing.
-func (s *Store) CreateReplicas(states map[block.PartitionID]frontier.SweepState) error {
-	return s.createReplicas(states, false)
+func (m *replicaMaintainer) CreateReplicas(states map[block.PartitionID]frontier.SweepState) error {
+	return m.createReplicas(states, false)
 }
 
 // CreateUnauditedReplica durably creates an empty replica, at cycle 0, of a partition whose blocks no peer can list.
-func (s *Store) CreateUnauditedReplica(partition block.PartitionID) error {
-	return s.createReplicas(map[block.PartitionID]frontier.SweepState{partition: {}}, true)
+func (m *replicaMaintainer) CreateUnauditedReplica(partition block.PartitionID) error {
+	return m.createReplicas(map[block.PartitionID]frontier.SweepState{partition: {}}, true)
 }
 
-func (s *Store) createReplicas(states map[block.PartitionID]frontier.SweepState, isUnaudited bool) error {
-	return s.runMaintenance(func() error {
+func (m *replicaMaintainer) createReplicas(states map[block.PartitionID]frontier.SweepState, isUnaudited bool) error {
+	return m.runMaintenance(func() error {
 		partitions := slices.DeleteFunc(slices.Sorted(maps.Keys(states)), func(partition block.PartitionID) bool {
-			_, exists := s.GetReplica(partition)
+			_, exists := m.tables.GetReplica(partition)
 			return exists
 		})
 		if len(partitions) == 0 {
 			return nil
 		}
-		err := s.applyEdit(func(e *edit) {
+		err := m.tables.applyEdit(func(e *edit) {
 			for _, partition := range partitions {
 				e.addReplica(partition, states[partition])
-				s.replicas[partition].IsUnaudited = isUnaudited
+				m.tables.replicas[partition].IsUnaudited = isUnaudited
 			}
 		})
 		if err != nil {
 			return err
 		}
-		return s.flushForRepair()
+		return m.tables.flushForRepair()
 	})
 }
 
 // MarkAudited records that a replica has a row for each block in the listing of a replica that is not unaudited.
-func (s *Store) MarkAudited(partition block.PartitionID) error {
-	return s.runMaintenance(func() error {
-		if replica, _ := s.GetReplica(partition); !replica.IsUnaudited {
+func (m *replicaMaintainer) MarkAudited(partition block.PartitionID) error {
+	return m.runMaintenance(func() error {
+		if replica, _ := m.tables.GetReplica(partition); !replica.IsUnaudited {
 			return nil
 		}
-		return errors.Join(s.applyEdit(func(e *edit) {
-			r := s.replicas[partition]
+		return errors.Join(m.tables.applyEdit(func(e *edit) {
+			r := m.tables.replicas[partition]
 			r.IsUnaudited, e.changedReplicas[r] = false, struct{}{}
-		}), s.flushForRepair())
+		}), m.tables.flushForRepair())
 	})
 }
 
 // SetRole adopts a partition's generation from the cluster map, unless the store knows a higher one. When it returns,
 // every put of an earlier generation is either indexed or will be refused (R5).
-func (s *Store) SetRole(partition block.PartitionID, generation uint64, isMember bool) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if generation < s.roles[partition].generation {
+func (m *replicaMaintainer) SetRole(partition block.PartitionID, generation uint64, isMember bool) {
+	m.tables.mutex.Lock()
+	defer m.tables.mutex.Unlock()
+	if generation < m.tables.roles[partition].generation {
 		return
 	}
-	s.roles[partition] = role{generation: generation, isMember: isMember}
-	if r := s.replicas[partition]; r != nil && !isMember {
+	m.tables.roles[partition] = role{generation: generation, isMember: isMember}
+	if r := m.tables.replicas[partition]; r != nil && !isMember {
 		r.isSynced = false
 	}
 }
 
 // MarkSynced records that a member has compared its replica with its peers since Open, so it may answer "not found".
-func (s *Store) MarkSynced(partition block.PartitionID) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if r := s.replicas[partition]; r != nil {
-		r.isSynced = s.roles[partition].isMember
+func (m *replicaMaintainer) MarkSynced(partition block.PartitionID) {
+	m.tables.mutex.Lock()
+	defer m.tables.mutex.Unlock()
+	if r := m.tables.replicas[partition]; r != nil {
+		r.isSynced = m.tables.roles[partition].isMember
 	}
 }
 
 // DropReplica atomically and durably deletes the replica of partition, if there is one (R13). Reclaim frees its space.
-func (s *Store) DropReplica(partition block.PartitionID) error {
-	return s.runMaintenance(func() error {
-		if _, exists := s.GetReplica(partition); !exists {
+func (m *replicaMaintainer) DropReplica(partition block.PartitionID) error {
+	return m.runMaintenance(func() error {
+		if _, exists := m.tables.GetReplica(partition); !exists {
 			// An earlier call may have failed to flush.
-			return s.flushForRepair()
+			return m.tables.flushForRepair()
 		}
 		var rows []keyedRow
-		err := s.scanThenEdit(partition, func(cursor *index.Cursor) error {
+		err := m.scanThenEdit(partition, func(cursor *index.Cursor) error {
 			for cursor.Seek(block.Key{}); cursor.IsValid; cursor.Next() {
 				rows = append(rows, keyedRow{cursor.Key, cursor.Row})
 			}
 			return nil
 		}, func(e *edit, scan *partitionScan) {
-			s.assertDroppable(partition)
+			m.assertDroppable(partition)
 			for _, scanned := range append(rows, scan.insertedRows...) {
 				e.replaceRow(scanned.key, scan.getCurrentRow(scanned), index.Row{})
 			}
-			e.deleteReplica(s.replicas[partition])
+			e.deleteReplica(m.tables.replicas[partition])
 		})
 		if err != nil {
 			return err
 		}
-		return s.flushForRepair()
+		return m.tables.flushForRepair()
 	})
 }

@@ -2,45 +2,52 @@ package store
 
 import (
 	"errors"
+	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
+// revisionTracker keeps the highest catalog revision in the index's header.
+type revisionTracker struct {
+	tables *tables
+	// durableEra is the era of the highest revision that is known to be durable.
+	durableEra atomic.Uint64
+}
+
 // GetRevision returns the highest catalog revision that was recorded.
-func (s *Store) GetRevision() uint64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.header.Revision
+func (v *revisionTracker) GetRevision() uint64 {
+	v.tables.mutex.Lock()
+	defer v.tables.mutex.Unlock()
+	return v.tables.header.Revision
 }
 
 // RecordRevision raises the highest catalog revision seen. It becomes durable with the next sweep or drop.
-func (s *Store) RecordRevision(revision uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.header.Revision = max(s.header.Revision, revision)
+func (v *revisionTracker) RecordRevision(revision uint64) {
+	v.tables.mutex.Lock()
+	defer v.tables.mutex.Unlock()
+	v.tables.header.Revision = max(v.tables.header.Revision, revision)
 }
 
-// SyncRevision makes the recorded revision durable.
-func (s *Store) SyncRevision() error { return s.runMaintenance(s.storeRevision) }
-
-func (s *Store) storeRevision() error {
-	era := block.GetEra(s.GetRevision())
+func (v *revisionTracker) storeRevision() error {
+	era := block.GetEra(v.GetRevision())
 	// Every edit, also an empty one, stores the newest revision.
-	err := errors.Join(s.applyEdit(func(*edit) {}), s.flushIndex())
+	err := errors.Join(v.tables.applyEdit(func(*edit) {}), v.tables.flushIndex())
 	if err == nil {
-		s.durableEra.Store(era)
+		v.durableEra.Store(era)
 	}
 	return err
 }
 
 // HasNewEra reports whether the recorded revision follows a restore of the catalog and is not yet durable.
-func (s *Store) HasNewEra() bool { return block.GetEra(s.GetRevision()) > s.durableEra.Load() }
+func (v *revisionTracker) HasNewEra() bool {
+	return block.GetEra(v.GetRevision()) > v.durableEra.Load()
+}
 
 // syncNewEra precedes each write. The next restore must learn of this era even after a power loss, or it would issue
 // the same block IDs again.
-func (s *Store) syncNewEra() error {
-	if !s.HasNewEra() {
+func (v *revisionTracker) syncNewEra() error {
+	if !v.HasNewEra() {
 		return nil
 	}
-	return s.storeRevision()
+	return v.storeRevision()
 }

@@ -5,35 +5,35 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
-// rowCache reads rows for a sequence of writes, each of which must see the ones before it. It requires Store.mutex.
+// rowCache reads rows for a sequence of writes, each of which must see the ones before it. It requires tables.mutex.
 type rowCache struct {
-	store *Store
+	tables *tables
 	// stored caches the index, and staged overrides it with rows that are not committed.
 	stored, staged map[block.Key]index.Row
 }
 
 // watchRows returns a rowCache with the rows of keys, which edits keep current until stopWatching. It reads the index
-// without s.mutex, so that a slow disk delays no heartbeat. A failed lookup takes the store offline.
-func (s *Store) watchRows(keys []block.Key) (*rowCache, error) {
-	c := &rowCache{store: s, stored: map[block.Key]index.Row{}, staged: map[block.Key]index.Row{}}
+// without tables.mutex, so that a slow disk delays no heartbeat. A failed lookup takes the store offline.
+func (t *tables) watchRows(keys []block.Key) (*rowCache, error) {
+	c := &rowCache{tables: t, stored: map[block.Key]index.Row{}, staged: map[block.Key]index.Row{}}
 	var unknown []keyedRow
-	s.mutex.Lock()
-	s.rowCaches[c] = struct{}{}
+	t.mutex.Lock()
+	t.rowCaches[c] = struct{}{}
 	for _, key := range keys {
-		if r := s.replicas[key.Partition]; r == nil || !r.bounds.excludesKey(key) {
+		if r := t.replicas[key.Partition]; r == nil || !r.bounds.excludesKey(key) {
 			unknown = append(unknown, keyedRow{key: key})
 		}
 	}
-	s.mutex.Unlock()
+	t.mutex.Unlock()
 	for position := range unknown {
 		var err error
-		if unknown[position].row, err = s.index.GetRow(unknown[position].key); err != nil {
+		if unknown[position].row, err = t.disk.index.GetRow(unknown[position].key); err != nil {
 			c.stopWatching()
 			return nil, err
 		}
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
 	for _, loaded := range unknown {
 		if _, hasChanged := c.stored[loaded.key]; !hasChanged {
 			c.stored[loaded.key] = loaded.row
@@ -42,11 +42,11 @@ func (s *Store) watchRows(keys []block.Key) (*rowCache, error) {
 	return c, nil
 }
 
-// stopWatching takes Store.mutex.
+// stopWatching takes tables.mutex.
 func (c *rowCache) stopWatching() {
-	c.store.mutex.Lock()
-	defer c.store.mutex.Unlock()
-	delete(c.store.rowCaches, c)
+	c.tables.mutex.Lock()
+	defer c.tables.mutex.Unlock()
+	delete(c.tables.rowCaches, c)
 }
 
 // getRow returns the row of a watched key.

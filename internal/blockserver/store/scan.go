@@ -15,12 +15,12 @@ import (
 )
 
 // scanRecords yields the intact records in extents of a segment, as background work. A read error ends it.
-func (s *Store) scanRecords(ctx context.Context, id segment.ID, extents []segment.Extent) iter.Seq[record.Record] {
+func (d *disk) scanRecords(ctx context.Context, id segment.ID, extents []segment.Extent) iter.Seq[record.Record] {
 	return func(yield func(record.Record) bool) {
-		err := s.files.Read(id, func(file io.ReaderAt) error {
-			reader := &extentReader{ctx: ctx, store: s, file: file, extents: extents}
+		err := d.files.Read(id, func(file io.ReaderAt) error {
+			reader := &extentReader{ctx: ctx, disk: d, file: file, extents: extents}
 			for _, extent := range extents {
-				for found, err := range record.Scan(reader, s.getPosition(id, extent.Start), extent.End) {
+				for found, err := range record.Scan(reader, d.getPosition(id, extent.Start), extent.End) {
 					if err != nil || !yield(found) {
 						return err
 					}
@@ -29,7 +29,7 @@ func (s *Store) scanRecords(ctx context.Context, id segment.ID, extents []segmen
 			return nil
 		})
 		if err != nil && ctx.Err() == nil && !errors.Is(err, fs.ErrNotExist) {
-			s.options.Logger.Warn("cannot scan segment", "segment", id, "error", err)
+			d.options.Logger.Warn("cannot scan segment", "segment", id, "error", err)
 		}
 	}
 }
@@ -40,7 +40,7 @@ const scanWindowSize = 4 << 20
 // extentReader reads ahead, across the gaps between sorted extents.
 type extentReader struct {
 	ctx         context.Context
-	store       *Store
+	disk        *disk
 	file        io.ReaderAt
 	extents     []segment.Extent
 	window      []byte
@@ -69,14 +69,14 @@ func (r *extentReader) fillWindow(start int64) error {
 		}
 	}
 	r.window, r.windowStart = slices.Grow(r.window[:0], int(length)), start
-	ticket, err := r.store.queue.Acquire(r.ctx,
+	ticket, err := r.disk.queue.Acquire(r.ctx,
 		diskqueue.Request{Class: diskqueue.Background, Cost: diskqueue.Cost{Seeks: 1, Bytes: length}})
 	if err != nil {
 		return err
 	}
 	defer ticket.Release()
-	r.store.reads.recordStart()
-	defer r.store.reads.recordFinish()
+	r.disk.reads.recordStart()
+	defer r.disk.reads.recordFinish()
 	count, err := r.file.ReadAt(r.window[:length], start)
 	r.window = r.window[:count]
 	return err

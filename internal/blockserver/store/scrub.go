@@ -22,11 +22,11 @@ type ScrubResult struct {
 
 // Scrub verifies the blocks of a replica with keys above after, and turns the unreadable ones into suspects. It stops
 // at the first block that brings their total length to byteLimit.
-func (s *Store) Scrub(partition block.PartitionID, after block.Key, byteLimit int64) (ScrubResult, error) {
+func (r *blockReader) Scrub(partition block.PartitionID, after block.Key, byteLimit int64) (ScrubResult, error) {
 	result := ScrubResult{Last: after}
-	err := s.runOperation(func() error {
+	err := r.disk.runOperation(func() error {
 		var keys []block.Key
-		err := s.readSnapshot(partition, func(_ Replica, cursor *index.Cursor) {
+		err := r.tables.readSnapshot(partition, func(_ Replica, cursor *index.Cursor) {
 			for cursor.SeekAfter(after); cursor.IsValid && result.CheckedBytes < max(byteLimit, 1); cursor.Next() {
 				result.Last = cursor.Key
 				if cursor.Row.Status == index.Present {
@@ -39,31 +39,31 @@ func (s *Store) Scrub(partition block.PartitionID, after block.Key, byteLimit in
 		if err != nil {
 			return err
 		}
-		result.CorruptCount, err = s.verifyBlocks(keys)
-		s.flushSuspects()
+		result.CorruptCount, err = r.verifyBlocks(keys)
+		r.tables.flushSuspects()
 		return err
 	})
 	return result, err
 }
 
 // verifySegments is verifyBlocks for the rows that reference one of segments.
-func (s *Store) verifySegments(segments map[segment.ID]bool) (corruptCount int64, err error) {
+func (r *blockReader) verifySegments(segments map[segment.ID]bool) (corruptCount int64, err error) {
 	if len(segments) == 0 {
 		return 0, nil
 	}
-	keys, err := s.findKeysInSegments(segments)
+	keys, err := r.tables.findKeysInSegments(segments)
 	if err != nil {
 		return 0, err
 	}
-	return s.verifyBlocks(keys)
+	return r.verifyBlocks(keys)
 }
 
 // verifyBlocks reads the blocks with keys that the store still holds, and counts those that are unreadable.
-func (s *Store) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
+func (r *blockReader) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
 	for _, key := range keys {
-		_, content, err := s.readBlock(context.Background(), key, newInternalRead(diskqueue.Background))
+		_, content, err := r.readBlock(context.Background(), key, newInternalRead(diskqueue.Background))
 		content.Release()
-		if err != nil && !s.isBlockAbsent(err) {
+		if err != nil && !r.isBlockAbsent(err) {
 			return corruptCount, err
 		}
 		if errors.Is(err, errcode.Corrupt) {
@@ -75,10 +75,10 @@ func (s *Store) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
 
 // findKeysInSegments scans the whole index for the rows that reference one of segments. It is needed only after damage,
 // when the segments themselves cannot tell.
-func (s *Store) findKeysInSegments(segments map[segment.ID]bool) ([]block.Key, error) {
+func (t *tables) findKeysInSegments(segments map[segment.ID]bool) ([]block.Key, error) {
 	var keys []block.Key
-	for _, replica := range s.ListReplicas() {
-		cursor, err := s.index.NewCursor(replica.Partition)
+	for _, replica := range t.ListReplicas() {
+		cursor, err := t.disk.index.NewCursor(replica.Partition)
 		if err != nil {
 			return nil, err
 		}

@@ -20,22 +20,22 @@ func NewScrubber(s *Store) *Scrubber { return &Scrubber{store: s, doubtful: map[
 
 // GetPosition returns the number that RecordPosition last received.
 func (c *Scrubber) GetPosition() uint64 {
-	c.store.mutex.Lock()
-	defer c.store.mutex.Unlock()
+	c.store.tables.mutex.Lock()
+	defer c.store.tables.mutex.Unlock()
 	return uint64(c.store.header.ScrubPosition.Family)
 }
 
 // RecordPosition keeps a number across restarts. It becomes durable with the next sweep, or with Close.
 func (c *Scrubber) RecordPosition(position uint64) {
-	c.store.mutex.Lock()
-	defer c.store.mutex.Unlock()
+	c.store.tables.mutex.Lock()
+	defer c.store.tables.mutex.Unlock()
 	c.store.header.ScrubPosition = block.Key{Family: block.FamilyID(position)}
 }
 
 // ListSegments returns the IDs of the selected segments in ascending order.
 func (c *Scrubber) ListSegments(isSelected func(id uint64) bool) (ids []segment.ID) {
-	c.store.mutex.Lock()
-	defer c.store.mutex.Unlock()
+	c.store.tables.mutex.Lock()
+	defer c.store.tables.mutex.Unlock()
 	for id := range c.store.segments {
 		if isSelected(uint64(id)) {
 			ids = append(ids, id)
@@ -48,9 +48,9 @@ func (c *Scrubber) ListSegments(isSelected func(id uint64) bool) (ids []segment.
 // ScanSegment reads a segment's live records, and returns the total length of the intact blocks.
 func (c *Scrubber) ScanSegment(ctx context.Context, id segment.ID) (checkedBytes int64, err error) {
 	s := c.store
-	s.mutex.Lock()
+	s.tables.mutex.Lock()
 	state := s.segments[id]
-	s.mutex.Unlock()
+	s.tables.mutex.Unlock()
 	if state == nil {
 		return 0, nil
 	}

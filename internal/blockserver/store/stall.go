@@ -36,15 +36,15 @@ func (d *stallDetector) measureStall() time.Duration {
 
 // CheckForStall takes the store offline if its disk hangs without returning errors. It counts its calls instead of
 // reading a clock, so a pause of the process is not a stall. It never waits for the disk. Calls must not overlap.
-func (s *Store) CheckForStall() {
-	stall := max(s.lookups.measureStall(), s.reads.measureStall(), s.writes.measureStall(), s.flushes.measureStall())
+func (d *disk) CheckForStall() {
+	stall := max(d.lookups.measureStall(), d.reads.measureStall(), d.writes.measureStall(), d.flushes.measureStall())
 	if stall < stallTimeout {
 		return
 	}
-	s.TakeOffline(fmt.Errorf("the disk has not completed an operation for %s", stallTimeout))
+	d.TakeOffline(fmt.Errorf("the disk has not completed an operation for %s", stallTimeout))
 }
 
 // TakeOffline makes every later operation fail with cause. The store then changes nothing on its disk.
-func (s *Store) TakeOffline(cause error) {
-	s.queue.Fail(s.index.Fail(cause))
+func (d *disk) TakeOffline(cause error) {
+	d.queue.Fail(d.index.Fail(cause))
 }

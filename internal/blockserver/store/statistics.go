@@ -25,8 +25,8 @@ type counters struct {
 }
 
 // Statistics returns the current counters.
-func (s *Store) Statistics() Statistics {
-	c := &s.counters
+func (d *disk) Statistics() Statistics {
+	c := &d.counters
 	return Statistics{
 		PutBlocks:       c.putBlocks.Load(),
 		PutBytes:        c.putBytes.Load(),

@@ -9,47 +9,47 @@ import (
 // mismatch, so the record stays allocated until a replacement is durable or the block is dead. Outside of this package
 // a suspect counts as a missing row, which makes repair replace it.
 
-// isSuspect reports whether the row of key is a suspect. It takes s.mutex only if the store has any.
-func (s *Store) isSuspect(key block.Key) bool {
-	if s.suspectCount.Load() == 0 {
+// isSuspect reports whether the row of key is a suspect. It takes tables.mutex only if the store has any.
+func (t *tables) isSuspect(key block.Key) bool {
+	if t.suspectCount.Load() == 0 {
 		return false
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	r := s.replicas[key.Partition]
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	r := t.replicas[key.Partition]
 	return r != nil && r.suspects[key]
 }
 
 // recordRead records whether a read of row has failed. It reports whether row is still the row of key.
-func (s *Store) recordRead(key block.Key, row index.Row, readErr error) (isCurrent bool, err error) {
-	rows, err := s.watchRows([]block.Key{key})
+func (t *tables) recordRead(key block.Key, row index.Row, readErr error) (isCurrent bool, err error) {
+	rows, err := t.watchRows([]block.Key{key})
 	if err != nil {
 		return false, err
 	}
 	defer rows.stopWatching()
 	hasChanged := false
-	err = s.applyEdit(func(e *edit) {
+	err = t.applyEdit(func(e *edit) {
 		isCurrent = rows.getRow(key) == row
 		if hasChanged = isCurrent && e.setSuspect(key, row, readErr != nil); hasChanged {
-			s.lastSuspectEdit = s.editCount
+			t.lastSuspectEdit = t.editCount
 		}
 	})
 	if hasChanged && readErr != nil {
-		s.counters.corruptBlocks.Add(1)
-		s.options.Logger.Warn("block is unreadable; its record is kept until it is replaced", "error", readErr)
+		t.disk.counters.corruptBlocks.Add(1)
+		t.disk.options.Logger.Warn("block is unreadable; its record is kept until it is replaced", "error", readErr)
 	} else if hasChanged {
-		s.counters.recoveredBlocks.Add(1)
+		t.disk.counters.recoveredBlocks.Add(1)
 	}
 	return isCurrent, err
 }
 
 // setSuspect marks or unmarks row, the present row of key, and reports whether that changed anything.
 func (e *edit) setSuspect(key block.Key, row index.Row, isSuspect bool) bool {
-	r := e.store.replicas[key.Partition]
+	r := e.tables.replicas[key.Partition]
 	if r.suspects[key] == isSuspect {
 		return false
 	}
-	state, sign := e.store.segments[row.Segment], int64(1)
+	state, sign := e.tables.segments[row.Segment], int64(1)
 	if isSuspect {
 		r.suspects[key] = true
 		e.batch.SetSuspect(key, row)
@@ -57,11 +57,11 @@ func (e *edit) setSuspect(key block.Key, row index.Row, isSuspect bool) bool {
 		sign = -1
 		delete(r.suspects, key)
 		e.batch.DeleteSuspect(key)
-		e.store.enqueueForReclaim(state)
+		e.tables.enqueueForReclaim(state)
 	}
 	r.suspectBytes += sign * int64(row.Pointer.Length)
 	state.suspectCount.Add(sign)
-	e.store.suspectCount.Add(sign)
+	e.tables.suspectCount.Add(sign)
 	return true
 }
 
@@ -85,12 +85,12 @@ func (c recovery) loadSuspects() error {
 
 // flushSuspects makes the edits of recordRead durable. Recovery cannot replay them from the segments, so after a crash
 // a damaged copy would count as intact until its next read.
-func (s *Store) flushSuspects() {
-	s.mutex.Lock()
-	isDurable := s.lastSuspectEdit <= s.durableEditCount
-	s.mutex.Unlock()
+func (t *tables) flushSuspects() {
+	t.mutex.Lock()
+	isDurable := t.lastSuspectEdit <= t.durableEditCount
+	t.mutex.Unlock()
 	if !isDurable {
 		// A failure takes the store offline or, on a full file system, makes Reclaim repeat the flush.
-		_ = s.flushIndex()
+		_ = t.flushIndex()
 	}
 }

@@ -47,22 +47,22 @@ func (p *SweepPlan) isDeadUnlessLive(key block.Key) bool {
 //
 // live yields the partition's live keys in ascending order, possibly with duplicates. If it yields an error, nothing
 // changes. Sweep returns errcode.Conflict unless the swept cycle is at least plan.SinceCycle and below plan.Cycle.
-func (s *Store) Sweep(
+func (m *replicaMaintainer) Sweep(
 	partition block.PartitionID, plan SweepPlan, live iter.Seq2[block.Key, error],
 ) (result SweepResult, err error) {
-	err = s.runMaintenance(func() error {
-		sweep, err := s.prepareSweep(partition, plan)
+	err = m.runMaintenance(func() error {
+		sweep, err := m.prepareSweep(partition, plan)
 		if err != nil {
 			return err
 		}
-		return s.scanThenEdit(partition,
+		return m.scanThenEdit(partition,
 			func(cursor *index.Cursor) error { return sweep.mergeLiveKeys(cursor, live) },
 			func(e *edit, scan *partitionScan) {
 				result = sweep.includeConcurrentWrites(scan)
 				if !plan.DryRun {
 					sweep.apply(e)
-					s.counters.sweptBlocks.Add(result.FreedCount)
-					s.counters.sweptBytes.Add(result.FreedBytes)
+					m.disk.counters.sweptBlocks.Add(result.FreedCount)
+					m.disk.counters.sweptBytes.Add(result.FreedBytes)
 				}
 			})
 	})
@@ -71,7 +71,7 @@ func (s *Store) Sweep(
 
 // replicaSweep is the sweep of one replica in progress.
 type replicaSweep struct {
-	store   *Store
+	disk    *disk
 	plan    SweepPlan
 	replica *replica
 	// isIncremental means that only the families in plan.Marked and recentFamilies, both sorted, can have dead rows.
@@ -87,22 +87,22 @@ type replicaSweep struct {
 	nextSinceClosed    frontier.Set
 }
 
-func (s *Store) prepareSweep(partition block.PartitionID, plan SweepPlan) (*replicaSweep, error) {
+func (m *replicaMaintainer) prepareSweep(partition block.PartitionID, plan SweepPlan) (*replicaSweep, error) {
 	if !slices.IsSorted(plan.Marked) || !slices.IsSorted(plan.Skipped) {
 		return nil, errcode.InvalidArgument.Errorf("the marked or skipped families of cycle=%d are not sorted", plan.Cycle)
 	}
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	r := s.replicas[partition]
+	m.tables.mutex.Lock()
+	defer m.tables.mutex.Unlock()
+	r := m.tables.replicas[partition]
 	if r == nil {
-		return nil, s.newNoReplicaError(errcode.NotFound, partition)
+		return nil, m.disk.newNoReplicaError(errcode.NotFound, partition)
 	}
 	if swept := r.state.Cycle; swept < plan.SinceCycle || swept >= plan.Cycle {
 		return nil, errcode.Conflict.Errorf("partition %d has swept_cycle=%d and cannot sweep cycle=%d with since_cycle=%d",
 			partition, swept, plan.Cycle, plan.SinceCycle)
 	}
 	sweep := &replicaSweep{
-		store:              s,
+		disk:               m.disk,
 		plan:               plan,
 		replica:            r,
 		isIncremental:      r.recentFamilies != nil && plan.SinceCycle >= r.recentSinceCycle,
@@ -136,7 +136,7 @@ func (w *replicaSweep) mergeLiveKeys(cursor *index.Cursor, live iter.Seq2[block.
 		previous = key
 		w.testRowsBefore(cursor, &key)
 		if count := len(w.deadRows); count > 0 && w.deadRows[count-1].key.Compare(key) >= 0 {
-			return w.store.failInvariant("R10: cycle=%d frees a block at or after live block %s", w.plan.Cycle, key)
+			return w.disk.failInvariant("R10: cycle=%d frees a block at or after live block %s", w.plan.Cycle, key)
 		}
 		if cursor.IsValid && cursor.Key == key {
 			w.keepRow(key)
@@ -218,7 +218,7 @@ func (w *replicaSweep) apply(e *edit) {
 	r.recentFamilies, r.recentSinceCycle = w.nextRecentFamilies, w.nextSinceCycle
 	next := r.state.Advance(w.plan.Cycle, w.plan.Closed, w.plan.Skipped)
 	for _, dead := range w.deadRows {
-		e.store.assertSweepable(dead.key, &w.plan, next)
+		w.disk.assertSweepable(dead.key, &w.plan, next)
 		e.replaceRow(dead.key, dead.row, index.Row{})
 	}
 	e.addMissingRows(w.absentKeys)

@@ -3,26 +3,20 @@ package index
 import (
 	"sync"
 
-	"github.com/hashicorp/golang-lru/v2/simplelru"
-
+	"github.com/timbrel-animation/cowstore/internal/base/lru"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
-
-// cachedRowSize approximates the memory of one entry of a rowCache.
-const cachedRowSize = 256
 
 // rowCache holds recently read rows. Unlike Pebble's block cache, it can be consulted with no risk of a disk read.
 type rowCache struct {
 	mutex sync.Mutex
-	rows  *simplelru.LRU[block.Key, Row]
+	rows  *lru.Cache[block.Key, Row]
 	// invalidationCount lets a reader detect that the row it has looked up may have been replaced since.
 	invalidationCount uint64
 }
 
 func newRowCache(size int64) *rowCache {
-	// NewLRU fails only for a size below 1.
-	rows, _ := simplelru.NewLRU[block.Key, Row](int(max(1, size/cachedRowSize)), nil)
-	return &rowCache{rows: rows}
+	return &rowCache{rows: lru.New[block.Key, Row](size, nil)}
 }
 
 func (c *rowCache) findRow(key block.Key) (row Row, invalidationCount uint64) {
@@ -36,7 +30,7 @@ func (c *rowCache) addRow(key block.Key, row Row, invalidationCount uint64) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.invalidationCount == invalidationCount {
-		c.rows.Add(key, row)
+		c.rows.Add(key, row, 0)
 	}
 }
 
