@@ -22,3 +22,21 @@ the directory. Each is expanded when its operation runs, and its quotas are coll
 
 The turn queue and the combiner key their queues by the text of the path, so writers that name one file in both ways
 compete by compare-and-swap. That costs fairness and not correctness.
+
+## `..` and `getcwd` after another machine's move
+
+The kernel answers both from its dentries without a request, and moves a dentry only when a process looks up the new name. NFS
+leaves it at that. The mount now makes that lookup itself, through a child process: a server that is killed while it waits for its own
+reply never ends.
+
+| when it notices the move | result |
+| --- | --- |
+| `default_permissions`, which sends a GETATTR before each `..` | not built: the kernel would answer `access` without regard to grants |
+| in a request on an ancestor of the caller's working or open directories | kept: one more catalog lookup for such a request, then `ESTALE`, on which the kernel resolves the path again |
+| by polling those directories of all processes, every 0.25 to 3 s | kept, for `getcwd`. 10,000 mounts with one each cost 3,300 lookups/s |
+
+The last lookup of a call that changes the old parent holds that directory's lock, under which the kernel refuses the move. Queuing behind
+the lock does not help, because the repeated call resolves `..` before it waits. The request does not say whether the path had a `..`,
+so failing it would also fail absolute paths. Such a call waits 1 s and uses the old parent, if no poll or other call came first.
+
+A failed revalidation is followed by a second LOOKUP in the same directory, so `ESTALE` must be returned twice.

@@ -35,11 +35,29 @@ probably competition for the cores; it has not been measured with the clients on
   `/proc/self/fd` links as deleted. Switching the cache at each read races with the kernel's copy. So the lock fails with `ESTALE`.
 - **All inodes of a file share one `st_ino`,** because SQLite and lock-file libraries compare `stat` with `fstat`. The search
   for the last close can then see a writer of an older version, which only defers the commit to RELEASE.
-- **`O_EXCL` locks a hash of the name.** Committing an empty file is simpler, but `cp` and `mkstemp` use `O_EXCL`: every copy would
+- **`O_EXCL` locks a hash of the name** (since [extended](#names-of-uncommitted-files)). Committing an empty file is simpler, but `cp` and `mkstemp` use `O_EXCL`: every copy would
   appear empty first, and a killed one would stay so. Median saves of a new file against v0.1.0, alternated, two runs:
   64 KiB +0%, +0%; with `O_EXCL` +28% before the change above and +15% (1.3 ms) after it; 16 MiB +4%, -2%; with `O_EXCL` +2%, +16%
   (8 samples each).
 - **Before finalizing,** exclusive locks fail. HDF5's source ignores `ENOSYS` from `flock` in its default mode, and no other error.
+
+## Names of uncommitted files
+
+At first only `O_EXCL` locked a name. Beside another mount's plain new file, `O_EXCL` and `mkdir` succeeded and sent that file to a conflict
+name, and `rmdir` left it without a directory.
+
+| option | cost |
+| --- | --- |
+| commit an empty file | a second commit for each file, and an empty frame after a kill |
+| a logged lock for every new file | two more log entries for each |
+| unlogged locks, also for `O_EXCL` | a holder that is cut off with the old leader loses its lock file, unless every `O_EXCL` waits a minute for it |
+| `mkdir` and `rmdir` take a lock too | one more round trip, and a killed mount blocks the directory |
+| **a shared lock for a plain file, a logged one for `O_EXCL`, and a check by the leader before it proposes the commit** | chosen |
+
+The response to the lock has the entry, the write access and the latest version, so it replaces the lookup that each creation already made,
+and for `O_EXCL` two. A grant waits for the commits that passed the check before it, so one of two racing calls always fails.
+A new leader waits for a silent holder's names only for two report intervals and 2 s: among 10,000 mounts one is always dead,
+and the commit's precondition still keeps the work.
 
 ## A wrong guess
 

@@ -47,8 +47,6 @@ A writer that makes no commit during the whole retention after such a rename get
 
 ## Not fixed
 
-The kernel resolves `..` without a request, so it leads to the old parent after another machine's move. The guide says so.
-
 A process that has only a mapping, with no dirty page, sends no request when it is killed. A writeback just before that
 looks like the one of `munmap`, so the file is published if the process is reaped before RELEASE: 3 of 15 runs with a
 forced writeback. Refusing it would give a recovery name to every program that exits right after `munmap`.

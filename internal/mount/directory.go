@@ -21,6 +21,10 @@ type directoryEntry struct {
 // directoryHandle holds the listing that was taken when the directory was last read from its start. Offsets index it,
 // so concurrent changes make a reader neither skip nor repeat an entry.
 type directoryHandle struct {
+	inode *kernelInode
+	// openerID is that of a thread.
+	openerID uint32
+
 	mutex    sync.Mutex
 	entries  []directoryEntry
 	listedAt time.Time
@@ -41,7 +45,7 @@ func (h *directoryHandler) OpenDir(_ <-chan struct{}, in *fuse.OpenIn, out *fuse
 	if err := h.resolver.revalidateDirectory(directory, h.inodes.findCachedPath(directory)); err != nil {
 		return h.convertError(err)
 	}
-	out.Fh = h.directories.addHandle(&directoryHandle{})
+	out.Fh = h.directories.addHandle(&directoryHandle{inode: directory, openerID: in.Pid})
 	return fuse.OK
 }
 

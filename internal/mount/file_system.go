@@ -7,6 +7,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // fileSystem combines the handlers of the FUSE requests.
@@ -22,6 +23,7 @@ type fileSystem struct {
 	*usageHandler
 	defaultHandler
 	publisher *publisher
+	relocator *relocator
 }
 
 // defaultHandler answers ENOSYS. Its methods are embedded one level deeper, so those of the other handlers hide them.
@@ -39,10 +41,15 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	}
 	resolver := &resolver{volume: v, publisher: publisher}
 	opens := &openHandler{volume: v, publisher: publisher, resolver: resolver}
+	directories := &directoryHandler{volume: v, resolver: resolver}
+	relocator := &relocator{
+		volume: v, mountPoint: options.Directory, root: root.Path, directories: &directories.directories,
+		mayHaveOrigins: sched.NewSignal(),
+	}
 	return &fileSystem{
 		volume:           v,
 		attributeHandler: &attributeHandler{volume: v, opens: opens, publisher: publisher},
-		directoryHandler: &directoryHandler{volume: v, resolver: resolver},
+		directoryHandler: directories,
 		entryHandler:     &entryHandler{volume: v, opens: opens, resolver: resolver},
 		fileHandler:      &fileHandler{volume: v, publisher: publisher},
 		lockHandler:      &lockHandler{volume: v, publisher: publisher},
@@ -51,6 +58,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 		openHandler:      opens,
 		defaultHandler:   defaultHandler{fuse.NewDefaultRawFileSystem()},
 		publisher:        publisher,
+		relocator:        relocator,
 	}
 }
 

@@ -37,6 +37,8 @@ type kernelInode struct {
 	move atomic.Pointer[directoryMove]
 	// nameCachedAt is when the kernel last received the name of this directory.
 	nameCachedAt atomic.Pointer[time.Time]
+	// hasSubdirectories means that a directory has been attached to this one.
+	hasSubdirectories atomic.Bool
 
 	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
 	overwrites sync.Map

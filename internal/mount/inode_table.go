@@ -155,6 +155,9 @@ func addLink(n, parent *kernelInode, name string) {
 	if parent.link.children[name] != nil {
 		parent.link.removalCount++
 	}
+	if n.isDirectory() {
+		parent.hasSubdirectories.Store(true)
+	}
 	parent.link.children[name], n.link.parent, n.link.name = n, parent, name
 }
 

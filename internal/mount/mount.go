@@ -55,6 +55,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	unmounted, err := startServer(fs, options)
 	if err == nil {
 		options.Logger.Info("mounted", "root", root.Path, "directory", options.Directory)
+		go fs.relocator.pollOrigins(requestCtx)
 		select {
 		case <-unmounted:
 		case <-ctx.Done():
@@ -74,7 +75,8 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 		return nil, fmt.Errorf("cannot mount on %q: %s", options.Directory, err.Error())
 	}
 	defer reservation.Close()
-	handlers := newSupervisor(permissionFilter{fs}, fs.volume, options)
+	filtered := &parentFilter{RawFileSystem: permissionFilter{fs}, relocator: fs.relocator}
+	handlers := newSupervisor(filtered, fs.volume, options)
 	server, err := fuse.NewServer(handlers, options.Directory, newMountOptions(options.Logger))
 	if err != nil {
 		return nil, fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",

@@ -231,8 +231,9 @@ class SequentialProgram:
             self.compare_call(actor, os.fchmod, descriptor, self.random.choice([0o600, 0o640, 0o755]))
 
     def stat_entry(self, actor):
-        directory, name, file = self.draw_entry(actor, self.file_names)
-        if not (file and file.is_dirty_elsewhere(actor.mount_index)):
+        directory, name, file = self.draw_entry(actor, self.file_names + [f"../{name}" for name in self.file_names])
+        is_outside = directory == ROOT_DESCRIPTOR and name.startswith("..")
+        if not (is_outside or file and file.is_dirty_elsewhere(actor.mount_index)):
             self.compare_call(actor, calls.describe_entry, directory, name)
 
     def can_remove(self, actor, file):

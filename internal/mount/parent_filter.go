@@ -1,0 +1,144 @@
+package mount
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+const (
+	// maxSearchedDescriptorCount bounds the search for a thread's inherited directories in each request.
+	maxSearchedDescriptorCount = 32
+	staleStatus                = fuse.Status(syscall.ESTALE)
+)
+
+// parentFilter catches the requests that may have reached a directory through an outdated "..", before the relocator's
+// next poll. It relocates the thread's origins and returns ESTALE, which makes the kernel resolve the path again.
+type parentFilter struct {
+	fuse.RawFileSystem
+	relocator *relocator
+	// failedRevalidations holds each lookupKey for which the kernel sends a second LOOKUP before it heeds an error.
+	failedRevalidations sync.Map
+}
+
+type lookupKey struct {
+	threadID uint32
+	parent   *kernelInode
+	name     string
+}
+
+// Lookup implements fuse.RawFileSystem.
+func (f *parentFilter) Lookup(c cancellation, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
+	r := f.relocator
+	key := lookupKey{in.Pid, r.inodes.getInode(in.NodeId), name}
+	if _, isRepeated := f.failedRevalidations.LoadAndDelete(key); isRepeated {
+		// The kernel has dropped the name, which getcwd needs if it is that of another working directory.
+		go func() { _ = r.lookUpThroughKernel(path.Join(r.inodes.getPath(key.parent), key.name)) }()
+		return staleStatus
+	}
+	isRevalidation := r.inodes.getChild(key.parent, name) != nil
+	status := f.RawFileSystem.Lookup(c, in, name, out)
+	if !status.Ok() && status != fuse.ENOENT || !r.relocateOrigins(in) {
+		return status
+	}
+	if status.Ok() {
+		f.Forget(out.NodeId, 1)
+	}
+	if isRevalidation {
+		f.failedRevalidations.Store(key, nil)
+		time.AfterFunc(relocationTimeout, func() { f.failedRevalidations.Delete(key) })
+	}
+	return staleStatus
+}
+
+// Access implements fuse.RawFileSystem. The kernel also sends it for chdir.
+func (f *parentFilter) Access(c cancellation, in *fuse.AccessIn) fuse.Status {
+	defer f.relocator.mayHaveOrigins.Notify()
+	return f.serveIfCurrent(&in.InHeader, func() fuse.Status { return f.RawFileSystem.Access(c, in) })
+}
+
+// OpenDir implements fuse.RawFileSystem.
+func (f *parentFilter) OpenDir(c cancellation, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {
+	defer f.relocator.mayHaveOrigins.Notify()
+	return f.serveIfCurrent(&in.InHeader, func() fuse.Status { return f.RawFileSystem.OpenDir(c, in, out) })
+}
+
+// GetAttr implements fuse.RawFileSystem.
+func (f *parentFilter) GetAttr(c cancellation, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	return f.serveIfCurrent(&in.InHeader, func() fuse.Status { return f.RawFileSystem.GetAttr(c, in, out) })
+}
+
+// serveIfCurrent serves a thread that has the directory open in any case, because fstat and fchdir are not repeated.
+func (f *parentFilter) serveIfCurrent(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
+	r := f.relocator
+	if r.relocateOrigins(header) &&
+		!slices.Contains(r.listOpenDirectories(header.Pid, -1), r.inodes.getInode(header.NodeId)) {
+		return staleStatus
+	}
+	return handle()
+}
+
+// relocateOrigins reports whether it has relocated an origin of the request's thread, so that a series of ".." which
+// led to the request's directory now leads elsewhere. It reports false for the last lookup of a call that changes the
+// directory: the kernel's lock prevents the relocation, and mkdir does not repeat that lookup.
+func (r *relocator) relocateOrigins(header *fuse.InHeader) bool {
+	directory := r.inodes.getInode(header.NodeId)
+	newPaths := r.findMoves(r.listThreadOrigins(header.Pid, directory))
+	if len(newPaths) == 0 {
+		return false
+	}
+	oldBase := r.inodes.getPath(directory)
+	newBase := cmp.Or(r.findMoves([]*kernelInode{directory})[directory], oldBase)
+	for origin, newPath := range newPaths {
+		for oldPath := r.inodes.getPath(origin); len(oldPath) > len(oldBase); oldPath = path.Dir(oldPath) {
+			newPath = path.Dir(newPath)
+		}
+		if newPath != newBase {
+			return r.relocateDuringRequest(newBase, newPaths)
+		}
+	}
+	return false
+}
+
+// listThreadOrigins returns the thread's origins below directory.
+func (r *relocator) listThreadOrigins(threadID uint32, directory *kernelInode) []*kernelInode {
+	if !directory.hasSubdirectories.Load() {
+		return nil
+	}
+	origins, mayHaveInherited := []*kernelInode{r.findDirectory(getProcPath(int(threadID), "cwd"))}, false
+	for _, handle := range r.directories.listHandles() {
+		if len(r.inodes.filterDescendants([]*kernelInode{handle.inode}, directory)) == 0 {
+			continue
+		}
+		if _, err := os.Stat(getProcPath(int(threadID), fmt.Sprint("task/", handle.openerID))); err == nil {
+			origins = append(origins, handle.inode)
+		} else {
+			mayHaveInherited = true
+		}
+	}
+	if mayHaveInherited {
+		origins = append(origins, r.listOpenDirectories(threadID, maxSearchedDescriptorCount)...)
+	}
+	return r.inodes.filterDescendants(origins, directory)
+}
+
+// listOpenDirectories examines the thread's first descriptorCount descriptors, or all of them if that is -1.
+func (r *relocator) listOpenDirectories(threadID uint32, descriptorCount int) (directories []*kernelInode) {
+	table, err := os.Open(getProcPath(int(threadID), "fd"))
+	if err != nil {
+		return nil
+	}
+	defer table.Close()
+	descriptors, _ := table.Readdirnames(descriptorCount)
+	for _, descriptor := range descriptors {
+		directories = append(directories, r.findDirectory(path.Join(table.Name(), descriptor)))
+	}
+	return directories
+}

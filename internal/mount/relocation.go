@@ -1,0 +1,144 @@
+package mount
+
+import (
+	"context"
+	"crypto/rand"
+	"maps"
+	"os"
+	"os/exec"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
+)
+
+const (
+	// maxCheckedOriginCount bounds the catalog lookups of one check.
+	maxCheckedOriginCount = 16
+	// relocationTimeout bounds the wait for a relocation, which the lock of the waiting request may block.
+	relocationTimeout = time.Second
+)
+
+var (
+	// Most origins are short-lived, and each costs one catalog lookup per poll.
+	pollBackoff       = sched.Backoff{Initial: 250 * time.Millisecond, Limit: 3 * time.Second, Factor: 1.3}
+	relocationBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: time.Second}
+)
+
+// relocator makes ".." and getcwd follow another machine's move of an origin: a working directory or an open one. The
+// kernel answers both from its own tree without a request, and corrects that only when a process looks up the new name.
+type relocator struct {
+	*volume
+	// mountPoint is the local path of the store's directory root.
+	mountPoint, root string
+	directories      *handleTable[directoryHandle]
+	mayHaveOrigins   sched.Signal
+}
+
+// pollOrigins relocates the moved origins of all processes, until ctx ends.
+func (r *relocator) pollOrigins(ctx context.Context) {
+	for ctx.Err() == nil {
+		hasOrigins := sched.System.Wait(ctx, r.mayHaveOrigins, time.Hour)
+		for count := 0; hasOrigins && sched.Sleep(ctx, sched.System, pollBackoff.ComputeDelay(count)) == nil; count++ {
+			origins := r.listOrigins()
+			r.relocateDirectories(r.findMoves(origins))
+			hasOrigins = len(origins) > 0
+		}
+	}
+}
+
+// listOrigins returns the origins below the root, in a random order.
+func (r *relocator) listOrigins() []*kernelInode {
+	origins := map[*kernelInode]bool{}
+	for _, handle := range r.directories.listHandles() {
+		origins[handle.inode] = true
+	}
+	processes, _ := os.ReadDir(getProcRoot())
+	for _, process := range processes {
+		if processID, err := strconv.Atoi(process.Name()); err == nil {
+			origins[r.findDirectory(getProcPath(processID, "cwd"))] = true
+		}
+	}
+	return r.inodes.filterDescendants(slices.Collect(maps.Keys(origins)), r.inodes.getInode(fuse.FUSE_ROOT_ID))
+}
+
+// findDirectory returns the directory of this mount to which a link in /proc refers, or nil.
+func (r *relocator) findDirectory(link string) *kernelInode {
+	if file, err := identifyFile(link); err == nil && file.device == r.device {
+		if known := r.inodes.listFileInodes(file.inodeNumber); len(known) > 0 && known[0].isDirectory() {
+			return known[len(known)-1]
+		}
+	}
+	return nil
+}
+
+// findMoves returns the new paths of those directories that have moved within the mount.
+func (r *relocator) findMoves(directories []*kernelInode) map[*kernelInode]string {
+	if len(directories) == 0 || !r.inodes.supportsInodePaths() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+	defer cancel()
+	newPaths := map[*kernelInode]string{}
+	for _, n := range directories[:min(len(directories), maxCheckedOriginCount)] {
+		entry, err := r.client.Stat(ctx, r.inodes.getCatalogPath(n))
+		if err == nil && entry.Path != r.inodes.getPath(n) && limits.ContainsPath(r.root, entry.Path) {
+			newPaths[n] = entry.Path
+		}
+	}
+	return newPaths
+}
+
+// relocateDuringRequest reports whether the relocation has finished, and the request has no exclusive lock on
+// directory. The relocation otherwise follows the request.
+func (r *relocator) relocateDuringRequest(directory string, newPaths map[*kernelInode]string) bool {
+	finished := make(chan struct{})
+	go func() {
+		// The lookup of an absent name waits for that lock.
+		_ = r.lookUpThroughKernel(path.Join(directory, rand.Text()))
+		r.relocateDirectories(newPaths)
+		close(finished)
+	}()
+	return sched.System.Wait(r.ctx, finished, relocationTimeout)
+}
+
+// relocateDirectories retries, because the kernel refuses a move while the old parent is locked.
+func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) {
+	for _, newPath := range newPaths {
+		var err error
+		relocationBackoff.Retry(r.ctx, sched.System, relocationTimeout, func() bool {
+			err = r.lookUpThroughKernel(newPath)
+			return err == nil
+		})
+		if err != nil {
+			r.logger.Warn(`".." does not follow a moved directory`, "path", newPath, "error", err)
+		}
+	}
+}
+
+// lookUpThroughKernel uses another process: one that is killed while it waits for its own reply never ends.
+func (r *relocator) lookUpThroughKernel(storePath string) error {
+	command := exec.CommandContext(r.ctx, "test", "-e", path.Join(r.mountPoint, strings.TrimPrefix(storePath, r.root)))
+	command.Dir = "/"
+	return command.Run()
+}
+
+// filterDescendants returns those of directories, which may include nil, that this mount last saw below ancestor.
+func (t *inodeTable) filterDescendants(directories []*kernelInode, ancestor *kernelInode) (descendants []*kernelInode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, directory := range directories {
+		for n := directory; n != nil && n.kind == kindEntry; n = n.link.parent {
+			if n.link.parent == ancestor && !slices.Contains(descendants, directory) {
+				descendants = append(descendants, directory)
+			}
+		}
+	}
+	return descendants
+}
