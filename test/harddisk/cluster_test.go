@@ -60,12 +60,19 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 
 // runStudio offers rate publishes per second, and the proportional reads, from startTime.
 func (c *cluster) runStudio(user string, rate float64, startTime time.Time, options ...cowstore.Option) load.Report {
+	return c.runClients(user, 32, load.Options{Duration: c.duration, Rate: rate}, startTime, options...)
+}
+
+func (c *cluster) runClients(
+	user string, clientCount int, offered load.Options, startTime time.Time, options ...cowstore.Option,
+) load.Report {
+	offered.Concurrency, offered.Seed = 1, *seed
 	peer, err := accesstest.AddWriter(c.Leader.Database, user)
 	assert.NoError(c.t, err)
 	options = append(options, cowstore.WithRuntime(c.Scheduler, c.NewCaller(peer)), cowstore.WithCacheSize(0))
 	report, err := bench.Run(c.t.Context(), bench.Options{
-		Options:  load.Options{Duration: c.duration, Rate: rate, Concurrency: 1, Seed: *seed},
-		Workload: "studio", FileSize: *fileMiB << 20, ClientCount: 32, StartTime: startTime, OnLoadStarted: func() {},
+		Options: offered, Workload: "studio", FileSize: *fileMiB << 20, ClientCount: clientCount,
+		StartTime: startTime, OnLoadStarted: func() {},
 		Dial: func(ctx context.Context) (*cowstore.Client, error) {
 			return cowstore.Dial(ctx, cowstore.Config{Catalogs: []string{blocklayer.CatalogAddress}}, options...)
 		},

@@ -306,6 +306,7 @@ func TestFailedGetTreeLeavesNoTemporaryFile(t *testing.T) {
 	summary, err := copier.GetTree(t.Context(), "/show", destination)
 	require.NoError(t, err)
 	require.Len(t, summary.Failures, 1)
+	require.Equal(t, filepath.Join(destination, "b"), summary.Failures[0].LocalPath)
 	for name := range describeTree(t, destination) {
 		require.Contains(t, []string{"", "/a", "/b", "/c"}, name)
 	}
