@@ -4,7 +4,10 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-packages=(curl fio fuse3 gcc git hdf5-tools iproute2 libc6-dev prometheus rsync shellcheck sqlite3 strace systemd)
+packages=(
+	curl fio fuse3 gcc git hdf5-tools iproute2 libc6-dev prometheus rsync samba samba-vfs-modules shellcheck smbclient
+	sqlite3 strace systemd
+)
 
 output_directory=$(mktemp -d)
 trap 'rm -r "$output_directory"' EXIT

@@ -12,6 +12,8 @@ import (
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
+const relativeGuidePath = "../../docs/mount.md"
+
 // TestPrograms runs each script of testdata, which exits with an error if its programs fail or disagree with a local
 // file system. $PEER is a second mount, so that verification reads from the cluster and not from the page cache.
 func TestPrograms(t *testing.T) {
@@ -21,6 +23,7 @@ func TestPrograms(t *testing.T) {
 		"fio":     {"fio"},
 		"hdf5":    {"h5import", "h5copy", "h5repack", "h5diff"},
 		"rsync":   {"rsync", "tar"},
+		"samba":   {"/usr/sbin/smbd", "smbclient", "python3"},
 		"sqlite":  {"sqlite3"},
 	} {
 		if name == "blender" && !*runSlowTests {
@@ -30,6 +33,9 @@ func TestPrograms(t *testing.T) {
 			clustertest.RequirePrograms(t, programs...)
 			script, err := os.ReadFile(filepath.Join("testdata", name+".sh"))
 			require.NoError(t, err)
+			guidePath, err := filepath.Abs(relativeGuidePath)
+			require.NoError(t, err)
+			t.Setenv("GUIDE", guidePath)
 			t.Setenv("PEER", m.startPeer().directory)
 			m.runScript("set -x\n" + string(script))
 			require.Empty(t, m.runScript("find . -name '*.conflict-*'"))
@@ -40,7 +46,7 @@ func TestPrograms(t *testing.T) {
 
 // testGuide runs the console examples of docs/mount.md, and compares their output. A * there matches any text.
 func testGuide(t *testing.T, m *mount) {
-	guide, err := os.ReadFile("../../docs/mount.md")
+	guide, err := os.ReadFile(relativeGuidePath)
 	require.NoError(t, err)
 	examples := regexp.MustCompile("(?m)^\\$ (.*)((?:\n[^$`\n].*)*)").FindAllStringSubmatch(string(guide), -1)
 	require.NotEmpty(t, examples)
