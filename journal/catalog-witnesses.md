@@ -40,7 +40,21 @@ The final code passes 600 seeds of that test and 1,000 of `TestRandomFaults`.
   Five voters that lose two more disks during a rejoin still wait for an operator.
 - Restored directories waited forever on machines that still had the lost catalog's markers, because all counted as stale.
   The deployment guide's test found it. A log that is exactly as a restore wrote it is now only unverified.
-- Before `upgrade finalize` there are no witnesses. On real processes, a former single replica that rebooted on its old disk
+- Before `upgrade finalize` there were at first no witnesses. On real processes, a former single replica that rebooted on its old disk
   still acknowledged a `mkdir` alone. Such a recovery now waits 1 s for the pings of members that it does not know. That does not
   help if they are paused: two old disks and one that was behind, of five, formed their own group, and GC freed a committed file.
-  A replaced machine that returns also still loses a commit at that level.
+  A replaced machine that returns also lost a commit at that level.
+
+## Before finalizing
+
+v0.1.0 ignores unknown envelope fields and the files `REPLICA` and `WITNESS`, so only what is logged has to wait for level 2.
+On real processes at level 1, both losses above were reproduced, and no longer occur with these changes:
+
+- **Generations are always on.** An envelope without them is admitted, because its sender may have gone back to v0.1.0.
+- **Every block server is a witness,** and a recovery takes the list from its own cluster map. "Any block server" is too weak: the first
+  to answer may have been down while the catalog grew. An empty or stale disk has no usable map, and waits for a running majority.
+- **A candidate discards its votes when a generation rises.** A voter cannot be demoted before its removal at level 1, so a recovery
+  does not poll it. But a later vote for it carries the new generation of the replica that forgot an earlier one.
+
+A replica serves its state only to a name that its log lists. With that rule, seed 76 of the disasters at level 1 hung in `trust-disk`
+on a replica that the highest surviving log did not know yet. The command now names that log's replica.

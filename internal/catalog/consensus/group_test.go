@@ -21,7 +21,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 	"github.com/timbrel-animation/cowstore/internal/node/asynclog"
 )
@@ -35,7 +37,6 @@ var (
 	// putValue stores a value under its log index, and returns that index.
 	putValue   = state.NewCommand[wrapperspb.BytesValue, uint64](1, "PutValue")
 	valueTable = state.NewTable[wrapperspb.BytesValue](1)
-	serverPeer = rpc.Peer{Name: "catalog", Role: rpc.RoleServer}
 )
 
 // testGroup runs replicas with the production state machine on real files.
@@ -129,10 +130,21 @@ func (g *testGroup) openMachine(r *testReplica) {
 		valueTable.Put(tx, state.NewKey(tx.Revision()), value)
 		return new(tx.Revision()), nil
 	})
-	r.options.Machine, r.options.Cluster = r.machine, backup.Cluster{Machine: r.machine}
+	r.options.Machine, r.options.Cluster = r.machine, testCluster{backup.Cluster{Machine: r.machine}, r.options.Address}
 }
 
-func (g *testGroup) newCaller() rpc.Caller {
+// testCluster lists the replica itself as a block server, which answers a witness call as one of v0.1.0 does.
+type testCluster struct {
+	backup.Cluster
+	address string
+}
+
+func (c testCluster) ListBlockServers() (feature.Level, []core.BlockServer, error) {
+	return feature.Level1, []core.BlockServer{{Name: "block-server", Address: c.address}}, nil
+}
+
+func (g *testGroup) newCaller(name string) rpc.Caller {
+	serverPeer := rpc.Peer{Name: name, Role: rpc.RoleServer}
 	if g.network != nil {
 		return g.network.NewCaller(serverPeer)
 	}
@@ -143,7 +155,7 @@ func (g *testGroup) newCaller() rpc.Caller {
 
 func (g *testGroup) startReplica(r *testReplica) {
 	g.openMachine(r)
-	r.options.Caller, r.options.Peers = g.newCaller(), g.addresses
+	r.options.Caller, r.options.Peers = g.newCaller(r.options.Name), g.addresses
 	var err error
 	r.Replica, err = consensus.Open(r.options)
 	require.NoError(g.t, err)

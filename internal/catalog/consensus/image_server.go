@@ -62,6 +62,7 @@ func newImageServer() *imageServer {
 func (r *Replica) handleOpenImage(
 	ctx context.Context, request *consensuspb.ImageRequest,
 ) (*consensuspb.OpenImageResponse, error) {
+	request.FromName = rpc.GetPeer(ctx).Name
 	stream, err := callNode(ctx, r, errcode.Unavailable, func(complete func(*imageStream, error)) {
 		r.node.OpenImage(request, func(image *core.Image, err error) {
 			if err != nil {

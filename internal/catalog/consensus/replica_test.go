@@ -163,7 +163,7 @@ func TestOperatorReplacesTheLeaderWithANewReplica(t *testing.T) {
 	expected, added := g.commitValues(3, 10), g.createReplica()
 	g.startReplica(added)
 	require.NotNil(t, added.findAlert("catalog_not_member"))
-	client := catalogclient.New(sched.System, g.newCaller(), g.addresses, testTimeout)
+	client := catalogclient.New(sched.System, g.newCaller("operator"), g.addresses, testTimeout)
 	addReplica := func(name, address string) error {
 		_, err := catalogclient.Call(t.Context(), client, protocol.AddCatalogReplica, &protocol.CatalogReplicaRequest{
 			Name: name, Address: address,
@@ -175,7 +175,7 @@ func TestOperatorReplacesTheLeaderWithANewReplica(t *testing.T) {
 	require.ErrorIs(t, addReplica("a\nb", "other:1"), errcode.InvalidArgument)
 	require.NoError(t, addReplica(added.options.Name, added.options.Address))
 	hasCurrentReplicas := func(count int) bool {
-		list, err := protocol.ListCatalogReplicas.Call(t.Context(), g.newCaller(),
+		list, err := protocol.ListCatalogReplicas.Call(t.Context(), g.newCaller("operator"),
 			g.waitForLeader().options.Address, &protocol.Empty{})
 		return err == nil && len(list.Replicas) == count &&
 			!slices.ContainsFunc(list.Replicas, func(replica *protocol.CatalogReplica) bool { return !replica.Current })
@@ -208,7 +208,7 @@ func TestOperatorVouchesForDisksAfterRebootWithoutOneReplica(t *testing.T) {
 		return strings.HasSuffix(r.findAlert("catalog_disk_unverified").GetMessage(), "from catalog-3")
 	})
 	require.Contains(t, r.findAlert("catalog_disk_unverified").Remedy, "cowstore catalog trust-disk catalog-1")
-	_, err := protocol.TrustCatalogDisk.Call(t.Context(), g.newCaller(), r.options.Address,
+	_, err := protocol.TrustCatalogDisk.Call(t.Context(), g.newCaller("operator"), r.options.Address,
 		&protocol.CatalogReplicaRequest{Name: r.options.Name})
 	require.NoError(t, err)
 	g.requireValues(expected)

@@ -326,7 +326,7 @@ func (x *Generation) GetTieBreaker() uint64 {
 	return 0
 }
 
-// LocalState is what a replica stores beside its log from feature level 2 on.
+// LocalState is what a replica stores beside its log, in a file that v0.1.0 ignores.
 type LocalState struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	FeatureLevel uint32                 `protobuf:"varint,1,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
@@ -491,8 +491,8 @@ type Header struct {
 	//	*Header_Ping
 	//	*Header_PingReply
 	Content isHeader_Content `protobuf_oneof:"content"`
-	// The highest level, and the highest generation of each address, that the sender knows.
-	FeatureLevel  uint32        `protobuf:"varint,10,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
+	// The highest level, and the highest generation of each address, that the sender knows. v0.1.0 sends neither.
+	FeatureLevel  *uint32       `protobuf:"varint,10,opt,name=feature_level,json=featureLevel,proto3,oneof" json:"feature_level,omitempty"`
 	Generations   []*Generation `protobuf:"bytes,11,rep,name=generations,proto3" json:"generations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -607,8 +607,8 @@ func (x *Header) GetPingReply() *PingReply {
 }
 
 func (x *Header) GetFeatureLevel() uint32 {
-	if x != nil {
-		return x.FeatureLevel
+	if x != nil && x.FeatureLevel != nil {
+		return *x.FeatureLevel
 	}
 	return 0
 }
@@ -1083,9 +1083,11 @@ type ImageRequest struct {
 	FromAddress string                 `protobuf:"bytes,1,opt,name=from_address,json=fromAddress,proto3" json:"from_address,omitempty"`
 	// If true, the image includes the durable log, and omits the snapshot if that log continues from the requester's
 	// applied entry. If false, the image is only a snapshot.
-	IncludeLog    bool   `protobuf:"varint,2,opt,name=include_log,json=includeLog,proto3" json:"include_log,omitempty"`
-	AppliedTerm   uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
-	AppliedIndex  uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	IncludeLog   bool   `protobuf:"varint,2,opt,name=include_log,json=includeLog,proto3" json:"include_log,omitempty"`
+	AppliedTerm  uint64 `protobuf:"varint,3,opt,name=applied_term,json=appliedTerm,proto3" json:"applied_term,omitempty"`
+	AppliedIndex uint64 `protobuf:"varint,4,opt,name=applied_index,json=appliedIndex,proto3" json:"applied_index,omitempty"`
+	// The receiver overwrites it with the name in the caller's certificate.
+	FromName      string `protobuf:"bytes,5,opt,name=from_name,json=fromName,proto3" json:"from_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1146,6 +1148,13 @@ func (x *ImageRequest) GetAppliedIndex() uint64 {
 		return x.AppliedIndex
 	}
 	return 0
+}
+
+func (x *ImageRequest) GetFromName() string {
+	if x != nil {
+		return x.FromName
+	}
+	return ""
 }
 
 type ImageHeader struct {
@@ -1372,7 +1381,7 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\x0eassigned_index\x18\x04 \x01(\x04R\rassignedIndex\x12,\n" +
 	"\x04role\x18\x05 \x01(\x0e2\x18.cowstore.consensus.RoleR\x04role\x12\x1d\n" +
 	"\n" +
-	"is_leaving\x18\x06 \x01(\bR\tisLeaving\"\x8c\x04\n" +
+	"is_leaving\x18\x06 \x01(\bR\tisLeaving\"\xa3\x04\n" +
 	"\x06Header\x12!\n" +
 	"\ffrom_address\x18\x01 \x01(\tR\vfromAddress\x12!\n" +
 	"\ffrom_process\x18\x02 \x01(\x06R\vfromProcess\x12\x1d\n" +
@@ -1385,11 +1394,12 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"poll_reply\x18\a \x01(\v2\x1d.cowstore.consensus.PollReplyH\x00R\tpollReply\x12.\n" +
 	"\x04ping\x18\b \x01(\v2\x18.cowstore.consensus.PingH\x00R\x04ping\x12>\n" +
 	"\n" +
-	"ping_reply\x18\t \x01(\v2\x1d.cowstore.consensus.PingReplyH\x00R\tpingReply\x12#\n" +
+	"ping_reply\x18\t \x01(\v2\x1d.cowstore.consensus.PingReplyH\x00R\tpingReply\x12(\n" +
 	"\rfeature_level\x18\n" +
-	" \x01(\rR\ffeatureLevel\x12@\n" +
+	" \x01(\rH\x01R\ffeatureLevel\x88\x01\x01\x12@\n" +
 	"\vgenerations\x18\v \x03(\v2\x1e.cowstore.consensus.GenerationR\vgenerationsB\t\n" +
-	"\acontent\"\\\n" +
+	"\acontentB\x10\n" +
+	"\x0e_feature_level\"\\\n" +
 	"\x04Poll\x12\x14\n" +
 	"\x05nonce\x18\x01 \x01(\x06R\x05nonce\x12\x1e\n" +
 	"\vold_raft_id\x18\x02 \x01(\x06R\toldRaftId\x12\x1e\n" +
@@ -1424,13 +1434,14 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\bObstacle\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12)\n" +
-	"\x10override_command\x18\x03 \x01(\tR\x0foverrideCommand\"\x9a\x01\n" +
+	"\x10override_command\x18\x03 \x01(\tR\x0foverrideCommand\"\xb7\x01\n" +
 	"\fImageRequest\x12!\n" +
 	"\ffrom_address\x18\x01 \x01(\tR\vfromAddress\x12\x1f\n" +
 	"\vinclude_log\x18\x02 \x01(\bR\n" +
 	"includeLog\x12!\n" +
 	"\fapplied_term\x18\x03 \x01(\x04R\vappliedTerm\x12#\n" +
-	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\"\xae\x01\n" +
+	"\rapplied_index\x18\x04 \x01(\x04R\fappliedIndex\x12\x1b\n" +
+	"\tfrom_name\x18\x05 \x01(\tR\bfromName\"\xae\x01\n" +
 	"\vImageHeader\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12!\n" +
 	"\fcommit_index\x18\x02 \x01(\x04R\vcommitIndex\x12\x1d\n" +

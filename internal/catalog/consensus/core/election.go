@@ -80,6 +80,14 @@ func (e *election) tickElection() {
 	}
 }
 
+// discardVotes restarts a campaign, because a voter has recovered and may have forgotten its vote. Its recovery need
+// not have polled this replica, if this one has been removed.
+func (e *election) discardVotes() {
+	if node := e.engine.raft; node != nil && node.BasicStatus().RaftState == raft.StateCandidate {
+		assertNoError(node.Campaign())
+	}
+}
+
 // drawCampaignOffset returns a delay in ticks that grows with this replica's rank among the followers.
 func (e *election) drawCampaignOffset() int {
 	n := e.engine

@@ -126,7 +126,7 @@ func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 		n.beginRecovery(fmt.Sprintf("the log lacks entries %d to %d", storage.applied.index+1, contents.FirstIndex-1), true)
 	case n.state.RaftID == 0:
 		n.beginRecovery("the log is empty", true)
-	case !n.fence.isEnabled() && len(storage.getCommittedMembership().GetWitnesses()) > 0:
+	case !n.fence.isFinalized() && len(storage.getCommittedMembership().GetWitnesses()) > 0:
 		n.fence.level = feature.Level2
 		n.beginRecovery("the disk lacks its generations", true)
 	case contents.Freshness == raftlog.Stale && !local.IsStale && storage.isNewlyRestored():

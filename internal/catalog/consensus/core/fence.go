@@ -18,7 +18,7 @@ const (
 // draws a higher generation, every envelope carries all that its sender knows, and only the highest is admitted.
 type fence struct {
 	engine *Engine
-	// level is the highest that this replica has learned. At feature.Level1 there are no generations.
+	// level is the highest that this replica has learned.
 	level       feature.Level
 	generations consensuspb.Generations
 	// isStale is true from the discovery that the disk lacks writes until the end of the recovery.
@@ -35,11 +35,12 @@ type heldEnvelope struct {
 	envelope Envelope
 }
 
-func (f *fence) isEnabled() bool { return f.level >= feature.Level2 }
+// isFinalized reports whether a membership may list witnesses and leaving members, which v0.1.0 would drop.
+func (f *fence) isFinalized() bool { return f.level >= feature.Level2 }
 
 // sendEnvelope adds the generations, and sends the envelope once they are durable.
 func (f *fence) sendEnvelope(address string, envelope Envelope) {
-	envelope.Header.FeatureLevel, envelope.Header.Generations = f.level.Encode(), f.generations
+	envelope.Header.FeatureLevel, envelope.Header.Generations = new(f.level.Encode()), f.generations
 	if f.pendingSaveCount == 0 {
 		f.engine.env.Send(address, envelope)
 	} else if len(f.held) < maxHeldEnvelopes {
@@ -49,9 +50,6 @@ func (f *fence) sendEnvelope(address string, envelope Envelope) {
 
 // saveState queues a write of the consensuspb.LocalState.
 func (f *fence) saveState() {
-	if !f.isEnabled() {
-		return
-	}
 	f.pendingSaveCount++
 	state := &consensuspb.LocalState{FeatureLevel: f.level.Encode(), Generations: f.generations, IsStale: f.isStale}
 	f.engine.enqueueWrite(&write{localState: consensuspb.MustMarshal(state)})
@@ -79,9 +77,6 @@ func (f *fence) markStale() {
 
 // drawGeneration raises this replica's own generation, to at least minEra.
 func (f *fence) drawGeneration(minEra uint64) {
-	if !f.isEnabled() {
-		return
-	}
 	address := f.engine.config.Address
 	own := f.generations.Find(address)
 	f.generations, _ = f.generations.Merge(&consensuspb.Generation{
@@ -105,7 +100,11 @@ func (f *fence) raiseLevel(level feature.Level) {
 
 // admitHeader merges the sender's generations, and reports whether both the sender and this replica are current.
 func (f *fence) admitHeader(header *consensuspb.Header) bool {
-	level, received := feature.Decode(header.FeatureLevel), consensuspb.Generations(header.Generations)
+	if header.FeatureLevel == nil {
+		// A replaced machine that runs v0.1.0 cannot be told from a current one that has gone back to that release.
+		return !f.isFinalized()
+	}
+	level, received := feature.Decode(header.GetFeatureLevel()), consensuspb.Generations(header.Generations)
 	address := f.engine.config.Address
 	f.raiseLevel(level)
 	isOutdated := f.generations.Find(address).IsBelow(received.Find(address))
@@ -118,6 +117,7 @@ func (f *fence) admitHeader(header *consensuspb.Header) bool {
 		f.engine.beginRecovery("another machine or disk has run as this replica", true)
 	case isRaised:
 		f.saveState()
+		f.engine.election.discardVotes()
 		if recovery := f.engine.recovery; recovery != nil {
 			// Each member must have stored the same generations before it answers the two rounds.
 			recovery.restartRounds()

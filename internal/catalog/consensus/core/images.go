@@ -14,6 +14,11 @@ import (
 
 // OpenImage serves another replica's Environment.FetchImage. complete is called once, and must not block.
 func (n *Engine) OpenImage(request *consensuspb.ImageRequest, complete func(*Image, error)) {
+	if !n.storage.mayHaveMember(request.FromName) {
+		complete(nil, errcode.PermissionDenied.Errorf("%q may not copy the catalog, because it is not one of its replicas",
+			request.FromName))
+		return
+	}
 	if request.IncludeLog && n.storage.contains(position{request.AppliedTerm, request.AppliedIndex}) {
 		complete(n.buildImage(request, request.AppliedIndex, nil, io.NopCloser(bytes.NewReader(nil))), nil)
 		return
@@ -64,6 +69,7 @@ func (n *Engine) buildImage(
 func (n *Engine) fetchImage(address string, includeLog bool, complete func(*Image)) {
 	request := &consensuspb.ImageRequest{
 		FromAddress:  n.config.Address,
+		FromName:     n.config.Name,
 		IncludeLog:   includeLog,
 		AppliedTerm:  n.storage.applied.term,
 		AppliedIndex: n.storage.applied.index,

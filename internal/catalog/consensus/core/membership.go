@@ -54,7 +54,7 @@ func (n *Engine) RemoveMember(name string, complete func(error)) {
 		// A leader that removed itself could keep the longest log, and deny its vote to a replica that still needs it.
 		n.TransferLeadership()
 		complete(errcode.Unavailable.Errorf("catalog leader %s is transferring leadership before its removal", name))
-	case member.IsVoter() && n.fence.isEnabled():
+	case member.IsVoter() && n.fence.isFinalized():
 		n.demoteMember(member, complete)
 	default:
 		n.proposeMember(raftpb.ConfChangeRemoveNode, member, nil, complete)
@@ -143,7 +143,7 @@ func (n *Engine) advanceMembership() {
 			n.proposeRole(member, consensuspb.Role_ROLE_VOTER, func(error) {})
 		}
 	}
-	if n.checkMembershipChange() != nil {
+	if !n.fence.isFinalized() || n.checkMembershipChange() != nil {
 		return
 	}
 	if witnesses := n.witnesses.planChange(); witnesses != nil {

@@ -71,6 +71,7 @@ func (o *override) reportFailure(err error) {
 
 func (o *override) evaluateRound() {
 	n := o.engine
+	_, _, source := o.round.summarizeReplies(0, n.storage.getEnd())
 	switch obstacle := o.checkWitnessQuorum(); {
 	case n.env.Now()-o.round.startTime < overrideRoundDuration:
 	case o.round.findLeader(0) != "":
@@ -80,6 +81,10 @@ func (o *override) evaluateRound() {
 	case o.getHighestEnd().index == 0:
 		o.reportFailure(errcode.Conflict.Errorf(
 			"every catalog replica that answers has an empty disk: use `cowstore catalog restore`"))
+	case source != "" && o.round.replies[source].Membership.FindByAddress(n.config.Address) == nil:
+		o.reportFailure(errcode.Conflict.Errorf(
+			"the catalog replica at %s has the highest log, which does not list %s: trust that replica's disk, or stop it",
+			source, n.config.Name))
 	case obstacle != nil && !o.isForced:
 		o.reportFailure(errcode.Unreachable.Errorf(
 			"catalog replica %s cannot choose an unused era %s: %s, or pass --force if that is impossible",

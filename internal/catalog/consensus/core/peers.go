@@ -121,7 +121,7 @@ func (n *Engine) admitEnvelope(p *peer, header *consensuspb.Header) bool {
 	}
 	p.challengeResponse = header.Challenge
 	if !isKnown {
-		p.processID, p.challenge, p.contactDeadline = header.FromProcess, n.drawID(), 0
+		p.processID, p.challenge, p.contactDeadline, p.health.report = header.FromProcess, n.drawID(), 0, nil
 		n.monitor.sendPing(p) // It completes the handshake in the other direction.
 	}
 	return true

@@ -18,6 +18,8 @@ type pollRound struct {
 	replies       map[string]pollReply
 	witnesses     map[string]witnessReply
 	isCallPending map[string]bool
+	// hasAnswered has the names of witnesses, and those of the block servers of v0.1.0, which keep no record.
+	hasAnswered map[string]bool
 }
 
 type pollReply struct {
@@ -32,7 +34,7 @@ type witnessReply struct {
 
 func newPollRound(nonce uint64, now time.Duration) *pollRound {
 	return &pollRound{
-		nonce: nonce, startTime: now,
+		nonce: nonce, startTime: now, hasAnswered: map[string]bool{},
 		replies: map[string]pollReply{}, witnesses: map[string]witnessReply{}, isCallPending: map[string]bool{},
 	}
 }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -23,6 +24,9 @@ type recovery struct {
 	unusedRaftID uint64
 	// membership is the newest committed one that any replica or witness has reported.
 	membership *consensuspb.Membership
+	// mappedServers are those of this disk's cluster map, once isMapLoaded is true.
+	mappedServers []BlockServer
+	isMapLoaded   bool
 	// observedServers have sent a heartbeat to this replica.
 	observedServers      []BlockServer
 	round, previousRound *pollRound
@@ -49,6 +53,26 @@ func (n *Engine) enterRecovery(reason string) {
 		engine: n, reason: reason, startTime: n.env.Now(), unusedRaftID: n.drawID(),
 		membership: n.storage.getCommittedMembership(),
 	}
+	if n.recovery.usesClusterMap() {
+		n.recovery.loadClusterMap()
+	}
+}
+
+// usesClusterMap reports whether every block server is a witness, because no membership can list any yet.
+func (r *recovery) usesClusterMap() bool {
+	return !r.engine.fence.isFinalized() && len(r.membership.GetWitnesses()) == 0
+}
+
+func (r *recovery) loadClusterMap() {
+	var servers []BlockServer
+	r.engine.env.Submit(TransferQueue, Task{
+		Run: func() (err error) {
+			_, servers, err = r.engine.config.Cluster.ListBlockServers()
+			return err
+		},
+		// Without the map, the recovery waits for a running majority.
+		Complete: func(err error, _ time.Duration) { r.mappedServers, r.isMapLoaded = servers, err == nil },
+	})
 }
 
 // isActive is false once the recovery has ended or been replaced, after which its pending callbacks do nothing.
@@ -84,18 +108,20 @@ func (r *recovery) sendPolls() {
 		poll.OldRaftId, poll.NewRaftId = raftID, r.unusedRaftID
 	}
 	n.sendPolls(r.membership, poll)
-	if !n.fence.isEnabled() {
-		return
+	for _, server := range r.mappedServers {
+		if r.usesClusterMap() && !r.round.hasAnswered[server.Name] {
+			r.pollWitness(server.Name, server.Address)
+		}
 	}
 	for _, witness := range r.membership.GetWitnesses() {
-		r.pollWitness(witness.Address)
+		r.pollWitness(witness.Name, witness.Address)
 	}
 	for _, server := range r.observedServers {
-		r.pollWitness(server.Address)
+		r.pollWitness(server.Name, server.Address)
 	}
 }
 
-func (r *recovery) pollWitness(address string) {
+func (r *recovery) pollWitness(name, address string) {
 	round := r.round
 	if round.isCallPending[address] {
 		return
@@ -103,11 +129,14 @@ func (r *recovery) pollWitness(address string) {
 	round.isCallPending[address] = true
 	r.engine.env.CallWitness(address, &protocol.SyncWitnessRequest{}, func(state *protocol.WitnessState, err error) {
 		delete(round.isCallPending, address)
+		if errors.Is(err, errcode.UnsupportedVersion) {
+			round.hasAnswered[name] = true
+		}
 		if err != nil || round != r.round || !r.acceptsReplies() {
 			return
 		}
 		if r.membership, err = r.membership.SelectNewest(state.Record); err == nil {
-			round.witnesses[state.Name] = witnessReply{state, address}
+			round.witnesses[state.Name], round.hasAnswered[state.Name] = witnessReply{state, address}, true
 			r.evaluateRound()
 		}
 	})
@@ -179,6 +208,10 @@ func (r *recovery) copyHighestLog(complete func(term uint64, copied *write)) {
 	if source == "" {
 		complete(term, &write{})
 		return
+	}
+	address := n.config.Address
+	if r.membership.FindByAddress(address) == nil && r.round.replies[source].Membership.FindByAddress(address) == nil {
+		return // The source would refuse a replica that has been removed.
 	}
 	n.fetchImage(source, true, func(image *Image) {
 		if !r.isActive() {

@@ -67,10 +67,8 @@ func InitializeStorage(
 	if err := log.Maintain(0); err != nil {
 		return err
 	}
-	if level >= feature.Level2 {
-		if err := log.WriteLocalState(encodeFoundingState(membership, level)); err != nil {
-			return err
-		}
+	if err := log.WriteLocalState(encodeFoundingState(membership, level)); err != nil {
+		return err
 	}
 	return log.Write(raftlog.Batch{State: state, ResetIndex: membership.Index + 1})
 }
@@ -174,13 +172,14 @@ func (s *storage) getEntries(baseIndex, lastIndex uint64) []*raftpb.Entry {
 
 // getCommittedMembership includes the changes that are not applied yet, of which a crash can leave any number.
 func (s *storage) getCommittedMembership() *consensuspb.Membership {
-	membership := s.membership
-	for _, entry := range s.getEntries(s.applied.index, s.state.Commit) {
-		if entry.GetType() == raftpb.EntryConfChange {
-			_, membership = decodeMembershipChange(entry)
-		}
-	}
+	_, membership := splitEntries(s.getEntries(s.applied.index, s.state.Commit), s.membership)
 	return membership
+}
+
+// mayHaveMember reports whether the committed membership, or the last one in the log, lists name.
+func (s *storage) mayHaveMember(name string) bool {
+	_, last := splitEntries(s.getEntries(s.applied.index, s.getEnd().index), s.membership)
+	return last.FindByName(name) != nil || s.getCommittedMembership().FindByName(name) != nil
 }
 
 func (s *storage) measureAppliedEntries() int {

@@ -8,6 +8,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
@@ -139,34 +141,6 @@ func TestVoteForALeavingReplicaIsNotForgotten(t *testing.T) {
 	w.runUntil(livenessTimeout, "the next leader removes d", func() bool { return len(w.history.membership.Members) == 3 })
 }
 
-func TestNothingNewIsStoredOrSentUntilTheLevelRises(t *testing.T) {
-	w := newWorldAtLevel(t, 1, 4, 0, feature.Level1)
-	a, b, c, d := w.replicas[0], w.replicas[1], w.replicas[2], w.replicas[3]
-	w.network.observe = func(p packet) {
-		require.Zero(t, p.Header.GetFeatureLevel())
-		require.Empty(t, p.Header.GetGenerations())
-	}
-	w.restartAfterPowerLoss()
-	w.requireProgress(w.replicas...)
-	lastIndex := w.history.lastIndex
-	require.NoError(t, w.removeMember(d))
-	w.runFor(3 * time.Second)
-	require.Equal(t, lastIndex+1, w.history.lastIndex)
-	require.Zero(t, w.servers[0].getStoredIndex())
-	names, err := a.disk.List("")
-	require.NoError(t, err)
-	require.NotContains(t, names, "REPLICA")
-
-	// The recovery of c spans the change, and must end with a generation.
-	w.blockPackets(func(p packet) bool { return p.to == c })
-	c.restartErased()
-	w.level, w.network.observe = feature.Level2, nil
-	w.waitForWitnesses(w.servers...)
-	w.blockPackets(nil)
-	w.requireProgress(a, b, c)
-	require.NotNil(t, b.getKnownGeneration(c))
-}
-
 func TestOneOfThreeDisksMayBeLostWhileAnotherReplicaRecovers(t *testing.T) {
 	w, a, b, c := startThree(t)
 	w.blockPackets(func(p packet) bool { return p.isWithin(b, c) || p.to == c && p.Message != nil })
@@ -179,17 +153,19 @@ func TestOneOfThreeDisksMayBeLostWhileAnotherReplicaRecovers(t *testing.T) {
 	w.requireProgress(a, b, c)
 }
 
-func TestOldDiskWithoutWitnessesFindsTheRunningMembers(t *testing.T) {
-	w := newWorldAtLevel(t, 1, 1, 2, feature.Level1)
-	a, b, c := w.replicas[0], w.replicas[1], w.replicas[2]
-	w.startReplicas()
-	w.requireProgress(a)
-	oldImage := a.copyImage()
-	w.addVoters(b, c)
-	w.connectOnly(b, c)
-	a.rebootWithDisk(oldImage)
-	w.runFor(500 * time.Millisecond)
-	require.True(t, a.getStatistics().IsRecovering)
-	w.blockPackets(nil)
-	w.requireProgress(a, b, c)
+func TestRemovedReplicaCannotCopyTheState(t *testing.T) {
+	w := startWorld(t, 4)
+	a, d := w.replicas[0], w.replicas[3]
+	d.reboot()
+	require.NoError(t, w.removeMember(d))
+	w.network.observe = func(p packet) { require.False(t, p.isImageTransfer()) }
+	d.start()
+	w.runFor(3 * time.Second)
+	d.requireAlert("catalog_not_member")
+
+	// The address of a member does not help.
+	request := &consensuspb.ImageRequest{FromName: d.name, FromAddress: w.replicas[1].name}
+	require.ErrorIs(t, a.runCommand(func(node *core.Engine, complete func(error)) {
+		node.OpenImage(request, func(_ *core.Image, err error) { complete(err) })
+	}), errcode.PermissionDenied)
 }

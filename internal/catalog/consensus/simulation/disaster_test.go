@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
 const disasterEventCount = 30
@@ -29,7 +30,11 @@ type disasterInjector struct {
 }
 
 func runRandomDisasters(t *testing.T, seed uint64) *world {
-	w := newWorld(t, seed, []int{3, 1, 3, 4}[seed%4], 2)
+	return runDisastersAtLevel(t, seed, feature.SupportedLevel)
+}
+
+func runDisastersAtLevel(t *testing.T, seed uint64, level feature.Level) *world {
+	w := newWorldAtLevel(t, seed, []int{3, 1, 3, 4}[seed%4], 2, level)
 	d := &disasterInjector{faultInjector: newIdleInjector(w), erasesWitnesses: w.drawEvent(0.5)}
 	d.requestRate, w.network.delayRate = 0.1, pickValue(w, 0, 0.01)
 	w.template.MaxLogSize = pickValue(w, 1<<12, 1<<20)

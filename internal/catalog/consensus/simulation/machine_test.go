@@ -95,7 +95,7 @@ func (m *machine) InstallSnapshot() error {
 
 func (m *machine) ListBlockServers() (level feature.Level, servers []core.BlockServer, err error) {
 	for _, s := range m.replica.world.servers {
-		if !s.isRemoved {
+		if !s.isRemoved && m.getState().Index > 0 {
 			servers = append(servers, s.BlockServer)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog/logtest"
@@ -29,6 +30,8 @@ type server struct {
 	witness *witness.Witness
 	// isRemoved takes the server off the cluster map.
 	isRemoved bool
+	// isPreviousRelease makes the server refuse the method, as v0.1.0 does.
+	isPreviousRelease bool
 }
 
 func (w *world) addServer(rack string) *server {
@@ -52,6 +55,13 @@ func (s *server) stop() { s.witness, s.disk = nil, s.disk.Crash(s.world.random) 
 func (s *server) restartErased() {
 	s.disk = logtest.NewDisk()
 	s.start()
+}
+
+func (s *server) handleSync(request *protocol.SyncWitnessRequest) (*protocol.WitnessState, error) {
+	if s.isPreviousRelease {
+		return nil, errcode.UnsupportedVersion.Errorf("%s has no such method", s.Name)
+	}
+	return s.witness.Sync(s.world.t.Context(), request)
 }
 
 // getStoredIndex returns 0 if the server is stopped or empty.
@@ -93,7 +103,7 @@ func (p *process) CallWitness(
 	w.schedule(linkLatency+w.drawPacketDelay(w.network.delayRate), func() {
 		for _, s := range w.servers {
 			if s.Address == address && s.witness != nil {
-				state, err := s.witness.Sync(w.t.Context(), request)
+				state, err := s.handleSync(request)
 				p.post(linkLatency+w.drawPacketDelay(w.network.delayRate), func() { finish(state, err) })
 			}
 		}
