@@ -161,6 +161,20 @@ func (r *Reader) Diff(other *Reader) ([]Range, error) {
 	})
 }
 
+// ListWrites returns the ranges of r that were written after earlier, a previous version of its file: all of r if the
+// file was replaced with other content, and otherwise the bytes of its patches. It returns ErrConflict if only whole
+// blocks have changed, which either can do.
+func (r *Reader) ListWrites(earlier *Reader) ([]Range, error) {
+	extents, err := readVersion(earlier, func() ([]content.Extent, error) {
+		return readVersion(r, func() ([]content.Extent, error) { return r.content.ListWrites(r.ctx, earlier.content) })
+	})
+	ranges := make([]Range, len(extents))
+	for index, extent := range extents {
+		ranges[index] = Range(extent)
+	}
+	return ranges, err
+}
+
 // Close releases the version. It makes no round trip and is idempotent.
 func (r *Reader) Close() error {
 	if !r.isClosed.Swap(true) {

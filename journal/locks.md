@@ -59,6 +59,19 @@ and for `O_EXCL` two. A grant waits for the commits that passed the check before
 A new leader waits for a silent holder's names only for two report intervals and 2 s: among 10,000 mounts one is always dead,
 and the commit's precondition still keeps the work.
 
+## `O_TRUNC` before the lock
+
+The truncation was repeated on the newest version, which discarded what the holder had written after it.
+
+| option | verdict |
+| --- | --- |
+| commit the truncation at `open` or at the lock, as NFS does | HDF5 truncates and then locks, so each of its saves would publish an empty file, and a killed one would leave it |
+| keep the bytes that differ | rewriting `count=10` as `count=11` would keep one byte |
+| log the writes in an extended attribute | exact, but on every commit of every database |
+| **read the writes from the tree** | a patch's slices are exactly its writes, and only a replacement gives a sliced slot a checksum. Whole changed blocks are ambiguous, and a conflict |
+
+The modification time says whether the holder wrote at all after the truncation.
+
 ## A wrong guess
 
 We took FUSE's lock owner for unique. For `flock` it derives from the address of the kernel's `struct file`, which the next

@@ -44,9 +44,3 @@ The catalog continues the destination's inode, so the source's inode path was st
 | **the deleted source's location row names its successor** | one rewritten row, which the purge already deletes | lasts for the retention |
 
 A writer that makes no commit during the whole retention after such a rename gets a conflict name.
-
-## Not fixed
-
-A process that has only a mapping, with no dirty page, sends no request when it is killed. A writeback just before that
-looks like the one of `munmap`, so the file is published if the process is reaped before RELEASE: 3 of 15 runs with a
-forced writeback. Refusing it would give a recovery name to every program that exits right after `munmap`.

@@ -41,6 +41,21 @@ does a status from 129 to 159, because shells and crash handlers report signals 
   that spawns from other threads, but 150 saves beside three spawning threads did not show it. The race is possible by
   the code, so `close` waits up to a second for such a child anyway.
 
+## A mapping alone
+
+A process with clean pages sends no request when it dies, and is often reaped before RELEASE. A writeback within 2 s used to count
+as its `munmap`, which published a killed process's pages in 3 of 15 runs. The mount now holds a pidfd, which has the exit status after
+the reaping (Linux 6.15). It also searches for the mapping at a writeback, for at most a tenth of the time. That is the evidence on
+older kernels, and finds a child that has inherited the mapping.
+
+We assumed that an exiting process waits for its writeback. A short-lived Go program was reaped first, and its normal exit gave a
+recovery name. Now only a dying process that could be its child does, or an inconclusive search.
+
+## A killed step
+
+Only status 0 of the parent used to finish the save. Now any ordinary status of any ancestor does, but 124, with which `timeout` reports
+the kill. A program that closes stdout before it exits, and has written nothing, looks like `timeout`: its `close` gets `EIO`.
+
 ## What remains
 
 A program that catches SIGTERM and closes its half-written file cannot be told from one that has finished. Neither can

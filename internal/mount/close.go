@@ -69,6 +69,7 @@ func detectLastClose(flushed *fileHandle, closer closingThread, device uint64) b
 	n := flushed.inode
 	search := holderSearch{
 		file: fileIdentity{device, n.inodeNumber}, flushCount: &n.flushCount, waitsForExec: closer.isProducer,
+		timeout: searchTimeout,
 	}
 	handles, result := search.addHandles(flushed), searchResult{isHeld: true}
 	if handles != nil {
@@ -78,7 +79,7 @@ func detectLastClose(flushed *fileHandle, closer closingThread, device uint64) b
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if flushed.mapperID = result.mapperID; result.isHeld {
+	if flushed.setMapper(result); result.isHeld {
 		return false
 	}
 	for _, handle := range handles {
@@ -129,6 +130,7 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 	defer p.inodes.releaseInode(n, 1)
 	defer p.lockPathAndInode(n)()
 	handle.isClosed = true
+	handle.setMapper(searchResult{})
 	if handle.isDirty {
 		handle.recordRelease()
 	}

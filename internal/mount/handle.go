@@ -24,10 +24,11 @@ type fileHandle struct {
 	// The inode's mutex guards the remaining fields, which only writers use.
 	opener opener
 	contribution
-	// writtenBackAt is when the kernel last wrote pages of a shared mapping to the inode.
-	writtenBackAt time.Time
-	// mapperID is the process that still had the file mapped when the last descriptor was closed, or 0.
-	mapperID int
+	// hasWrittenBack means that the kernel has written pages of a shared mapping to the inode.
+	hasWrittenBack bool
+	// mapper is nil unless a mapping has outlived the descriptors.
+	mapper             *mapper
+	nextMapperSearchAt time.Time
 	// wasFlushed means that some descriptor has been closed, and isClosed that all of them have.
 	wasFlushed, wasFlushedByOpener, isClosed bool
 	// hasOpenerEnded means that the FLUSH of the opener's exit has been served.
@@ -40,8 +41,7 @@ type contribution struct {
 	isDirty bool
 	// writers maps the threads that wrote data to the draft through the handle to their processes.
 	writers map[int]int
-	// kills are the processes whose death has interrupted the draft.
-	kills []threadState
+	kills   []killedProcess
 	// uninspectedClosers are the threads that closed a descriptor, and of which it is unknown whether they were killed.
 	uninspectedClosers []int
 }

@@ -50,6 +50,7 @@ type holderSearch struct {
 	knownIDs     []int
 	flushCount   *atomic.Uint64
 	waitsForExec bool
+	timeout      time.Duration
 }
 
 // searchResult is zero if the file has no holder.
@@ -60,6 +61,8 @@ type searchResult struct {
 	isCloseOnExec bool
 	// mapperID is the process that holds the file by a mapping alone, or 0.
 	mapperID int
+	// isPresumed means that the process mapperID could not be scanned.
+	isPresumed bool
 }
 
 func (s *holderSearch) findHolder() searchResult {
@@ -68,7 +71,7 @@ func (s *holderSearch) findHolder() searchResult {
 	select {
 	case result := <-found:
 		return result
-	case <-time.After(searchTimeout):
+	case <-time.After(s.timeout):
 		return searchResult{isHeld: true}
 	}
 }
@@ -77,7 +80,7 @@ func (s *holderSearch) findHolder() searchResult {
 // that moves, by dup or fork and then close, to where it has already looked. That close waits for its FLUSH, so a
 // thread cannot move it again during the second scan without being counted.
 func (s *holderSearch) scanUntilStable() searchResult {
-	for start := time.Now(); time.Since(start) < searchTimeout; time.Sleep(rescanInterval) {
+	for start := time.Now(); time.Since(start) < s.timeout; time.Sleep(rescanInterval) {
 		flushCount := s.flushCount.Load()
 		result := s.scanProcesses()
 		if !result.isHeld {
@@ -98,23 +101,38 @@ func (s *holderSearch) scanProcesses() searchResult {
 		if err != nil {
 			state, err := inspectThread(processID)
 			result.isHeld = (err != nil || !state.isExiting) && !isReaped(processID)
+			if result.isHeld && s.canMap() {
+				result.mapperID, result.isPresumed = state.processID, true
+			}
 		}
 		if result.isHeld {
 			result.isCloseOnExec = false
 			return result
 		}
 	}
-	processes, err := listProcesses()
-	for processID, inodeNumber := range processes {
-		if !slices.ContainsFunc(s.openers, func(o opener) bool { return o.olderProcesses[processID] != inodeNumber }) {
-			continue
-		}
+	processIDs, err := s.listNewerProcesses()
+	for _, processID := range processIDs {
 		result, err := s.scanProcess(processID)
 		if result.isHeld = result.isHeld || err != nil && s.mayHaveInherited(processID); result.isHeld {
 			return result
 		}
 	}
 	return searchResult{isHeld: err != nil}
+}
+
+// listNewerProcesses returns the processes that have started since one of the opens.
+func (s *holderSearch) listNewerProcesses() (processIDs []int, err error) {
+	processes, err := listProcesses()
+	for processID, inodeNumber := range processes {
+		if slices.ContainsFunc(s.openers, func(o opener) bool { return o.olderProcesses[processID] != inodeNumber }) {
+			processIDs = append(processIDs, processID)
+		}
+	}
+	return processIDs, err
+}
+
+func (s *holderSearch) canMap() bool {
+	return slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap })
 }
 
 // mayHaveInherited rules out the unrelated processes of other users, which can never be scanned.
@@ -128,7 +146,7 @@ func (s *holderSearch) mayHaveInherited(processID int) bool {
 
 func (s *holderSearch) scanProcess(processID int) (searchResult, error) {
 	flags, err := findWritableDescriptor(processID, s.file)
-	if flags != 0 || err != nil || !slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap }) {
+	if flags != 0 || err != nil || !s.canMap() {
 		return searchResult{isHeld: flags != 0, isCloseOnExec: flags&syscall.O_CLOEXEC != 0}, err
 	}
 	if isMapped, err := hasWritableMapping(processID, s.file); !isMapped {

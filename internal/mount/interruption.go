@@ -1,10 +1,6 @@
 package mount
 
-import (
-	"cmp"
-	"slices"
-	"time"
-)
+import "slices"
 
 // interruption records that a process was killed while it was producing a draft, or may have been. A close does not
 // publish such a draft. The functions of this file require the inode's mutex.
@@ -20,12 +16,16 @@ const (
 	interruptedInWrite
 )
 
-const (
-	// unmapTimeout bounds the time from the writeback that an unmapping causes to its RELEASE.
-	unmapTimeout = 2 * time.Second
-	// unknownProcessID stands for a writer that could not be inspected, and so for any process.
-	unknownProcessID = -1
-)
+// unknownProcessID stands for a writer that could not be inspected, and so for any process.
+const unknownProcessID = -1
+
+// killedProcess is a process whose death has interrupted a draft.
+type killedProcess struct {
+	processID   int
+	ancestorIDs []int
+	// hasSuccessor means that another process has begun to write since, as the next step of a job does.
+	hasSuccessor bool
+}
 
 func (n *kernelInode) isInterrupted() bool {
 	return n.draft != nil && n.draft.interruption != notInterrupted
@@ -50,32 +50,18 @@ func (h *fileHandle) recordWriter(threadID int) {
 	if h.writers == nil {
 		h.writers = map[int]int{}
 	}
+	processID := unknownProcessID
 	if threadID == h.opener.processID {
-		h.writers[threadID] = threadID
+		processID = threadID
 	} else if state, err := inspectThread(threadID); err == nil {
-		h.writers[threadID] = state.processID
-	} else {
-		h.writers[threadID] = unknownProcessID
+		processID = state.processID
 	}
-}
-
-// recordWriteback notes a write of mapped pages. The request names no process and an arbitrary handle, so it counts for
-// every handle that can be mapped. A killed process waits for the writeback of its pages, and sends no FLUSH if it has
-// closed its descriptor before.
-func (n *kernelInode) recordWriteback() {
-	for _, handle := range n.handles {
-		if !handle.opener.canMap {
-			continue
-		}
-		handle.isDirty, handle.writtenBackAt = true, time.Now()
-		// The search cannot find the mapping of a non-dumpable process, which is then most likely the opener.
-		mapperID := cmp.Or(handle.mapperID, handle.opener.processID)
-		isKilled := handle.wasFlushed && !handle.isEndedOpener(mapperID) && inspectProcess(mapperID).isKilled
-		// A child, or a reader of /proc, can keep a mapping beyond the reaping of its process. Its end is then unknown.
-		if isKilled || handle.mapperID != 0 && isReaped(handle.mapperID) {
-			n.draft.interruption = interruptedInWrite
+	if processID != unknownProcessID && !slices.Contains(h.listWriters(), processID) {
+		for index := range h.kills {
+			h.kills[index].hasSuccessor = true
 		}
 	}
+	h.writers[threadID] = processID
 }
 
 // recordClose notes how the thread that closes one of the dirty handle's descriptors ends.
@@ -88,21 +74,21 @@ func (h *fileHandle) recordClose(closer threadState) {
 }
 
 // isFinishedBy reports whether closer supervises the killed processes and regards the file as complete, as a program
-// that has terminated its pool of workers does. A shell that only ends the redirection of `killed > file` does not, and
-// neither does timeout(1), which exits with an error.
+// does that has terminated its pool of workers, or a job that has survived a step. A shell that only ends the
+// redirection of `killed > file` does not, and neither does a process whose exit status reports the kill.
 func (h *fileHandle) isFinishedBy(closer threadState) bool {
 	isOpener := closer.processID == h.opener.processID
-	isSupervisor := slices.ContainsFunc(h.kills, func(k threadState) bool {
-		return isOpener || k.parentID == closer.processID
+	isSupervisor := slices.ContainsFunc(h.kills, func(k killedProcess) bool {
+		return isOpener || slices.Contains(k.ancestorIDs, closer.processID)
 	})
-	return isSupervisor &&
-		(closer.hasSucceeded || isOpener && !h.wasFlushedByOpener || slices.Contains(h.listWriters(), closer.processID))
+	return isSupervisor && (closer.hasOrdinaryStatus() || isOpener && !h.wasFlushedByOpener ||
+		h.kills[len(h.kills)-1].hasSuccessor || slices.Contains(h.listWriters(), closer.processID))
 }
 
 // recordKill notes that a process which held the handle was killed. One that merely inherited the descriptor of another
 // writer interrupts nothing.
 func (h *fileHandle) recordKill(killed threadState) {
-	if slices.ContainsFunc(h.kills, func(k threadState) bool { return k.processID == killed.processID }) {
+	if slices.ContainsFunc(h.kills, func(k killedProcess) bool { return k.processID == killed.processID }) {
 		return
 	}
 	var level interruption
@@ -116,12 +102,13 @@ func (h *fileHandle) recordKill(killed threadState) {
 	default:
 		return
 	}
-	h.kills = append(h.kills, killed)
+	h.kills = append(h.kills, killedProcess{processID: killed.processID, ancestorIDs: listAncestors(killed)})
 	h.inode.draft.interruption = max(h.inode.draft.interruption, level)
 }
 
 // detectKills finds the killed processes whose FLUSH has not been served yet. inspectedID needs no second inspection.
 func (h *fileHandle) detectKills(inspectedID int) {
+	h.detectKilledMapper()
 	for _, processID := range append(h.listWriters(), h.opener.processID) {
 		if processID == inspectedID {
 			continue
@@ -133,17 +120,10 @@ func (h *fileHandle) detectKills(inspectedID int) {
 }
 
 // recordRelease takes the last opportunity to show that the dirty handle was closed normally. A closer that could not
-// be inspected at its FLUSH must still exist. If a process that held only a mapping has been reaped, a recent writeback
-// has shown how it ended.
+// be inspected at its FLUSH must still exist.
 func (h *fileHandle) recordRelease() {
-	threadIDs := h.uninspectedClosers
-	if h.mapperID != 0 {
-		threadIDs = append(threadIDs, h.mapperID)
-	}
-	for index, threadID := range threadIDs {
-		state, err := inspectThread(threadID)
-		wasInspected := index == len(h.uninspectedClosers) && time.Since(h.writtenBackAt) < unmapTimeout
-		if state.isKilled || err != nil && (!wasInspected || !isReaped(threadID)) {
+	for _, threadID := range h.uninspectedClosers {
+		if state, err := inspectThread(threadID); state.isKilled || err != nil {
 			h.inode.draft.interruption = interruptedInWrite
 		}
 	}
@@ -157,11 +137,5 @@ func (h *fileHandle) canRepair(threadID int) bool {
 
 func (h *fileHandle) isWrittenBy(processID int) bool {
 	writers := h.listWriters()
-	return !h.writtenBackAt.IsZero() || slices.Contains(writers, processID) || slices.Contains(writers, unknownProcessID)
-}
-
-// isEndedOpener reports whether processID is the opener, and the FLUSH of its exit has been served. The kernel writes
-// back its mapped pages before that, so its death concerns no later write.
-func (h *fileHandle) isEndedOpener(processID int) bool {
-	return h.hasOpenerEnded && processID == h.opener.processID
+	return h.hasWrittenBack || slices.Contains(writers, processID) || slices.Contains(writers, unknownProcessID)
 }

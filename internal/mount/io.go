@@ -68,7 +68,9 @@ func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 // writeData returns the offset at which it wrote.
 func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byte) (int64, error) {
 	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0
-	if !isWriteback && in.Flags&syscall.O_APPEND != 0 {
+	if isWriteback {
+		handle.inode.followMappers(h.device)
+	} else if in.Flags&syscall.O_APPEND != 0 {
 		return h.publisher.appendData(handle, data)
 	}
 	return int64(in.Offset), h.publisher.modifyFile(handle, func(d *draft) error {

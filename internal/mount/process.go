@@ -21,6 +21,8 @@ const (
 	signaledFlag = 0x400
 	// A shell or a runtime that catches a fatal signal exits with signalExitBase plus the signal's number.
 	signalExitBase = 128
+	// timeoutExitStatus is how timeout(1) reports that it has killed its command.
+	timeoutExitStatus = 124
 	// terminatingSignals is a mask in the format of SigPnd. Any other fatal signal appears there as SIGKILL.
 	terminatingSignals = (1<<unix.SIGHUP | 1<<unix.SIGINT | 1<<unix.SIGQUIT | 1<<unix.SIGKILL | 1<<unix.SIGTERM) >> 1
 )
@@ -36,10 +38,16 @@ func getProcPath(threadID int, name string) string {
 type threadState struct {
 	processID, parentID, userID int
 	hasTerminatingSignal        bool
-	// isKilled and hasSucceeded imply isExiting. Neither is set for an ordinary error status.
-	isExiting, isKilled, hasSucceeded bool
+	// isKilled implies isExiting.
+	isExiting, isKilled bool
+	exitStatus          syscall.WaitStatus
 	// isZombie means that all threads have ended, so the FLUSH of each descriptor has been served.
 	isZombie bool
+}
+
+// hasOrdinaryStatus reports whether the thread exits with a status that reports neither its own kill nor a child's.
+func (s threadState) hasOrdinaryStatus() bool {
+	return s.isExiting && !s.isKilled && s.exitStatus.ExitStatus() != timeoutExitStatus
 }
 
 // inspectThread also accepts a process ID. An exiting thread records its exit code, drops its memory and then closes
@@ -62,27 +70,39 @@ func inspectThread(threadID int) (state threadState, err error) {
 	}
 	state.isExiting = true
 	state.isZombie = bytes.Contains(status, []byte("\nState:\tZ")) && parseField("Threads", 10) == 1
-	state.isKilled, state.hasSucceeded, err = inspectExit(threadID)
+	state.isKilled, state.exitStatus, err = inspectExit(threadID)
 	return state, err
 }
 
-func inspectExit(threadID int) (isKilled, hasSucceeded bool, err error) {
+func inspectExit(threadID int) (isKilled bool, status syscall.WaitStatus, err error) {
 	stat, err := os.ReadFile(getProcPath(threadID, "stat"))
 	if err != nil {
-		return false, false, err
+		return false, 0, err
 	}
 	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 	// Without ptrace access, as to a non-dumpable process, exit_code reads as 0. The cwd link has the same access check.
 	if _, err := os.Readlink(getProcPath(threadID, "cwd")); errors.Is(err, os.ErrPermission) {
 		flags, err := strconv.Atoi(string(fields[flagsIndex]))
-		return flags&signaledFlag != 0, false, err
+		return flags&signaledFlag != 0, 0, err
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {
-		return false, false, err
+		return false, 0, err
 	}
 	exitCode, err := strconv.Atoi(string(fields[exitCodeIndex]))
-	exit := syscall.WaitStatus(exitCode)
-	return exit.Signaled() || exit.ExitStatus() > signalExitBase && exit.ExitStatus() <= signalExitBase+int(unix.SIGSYS),
-		exitCode == 0, err
+	status = syscall.WaitStatus(exitCode)
+	return isKillStatus(status), status, err
+}
+
+func isKillStatus(status syscall.WaitStatus) bool {
+	signal := status.ExitStatus() - signalExitBase
+	return status.Signaled() || signal > 0 && signal <= int(unix.SIGSYS)
+}
+
+// listAncestors ends at the first process that cannot be inspected.
+func listAncestors(state threadState) (processIDs []int) {
+	for ; state.parentID != 0; state = inspectProcess(state.parentID) {
+		processIDs = append(processIDs, state.parentID)
+	}
+	return processIDs
 }
 
 // isReaped reports whether a thread no longer exists. It needs neither a descriptor nor a permission.

@@ -18,8 +18,8 @@ type changeSet struct {
 	baseSize int64
 	// ranges is incomplete if its length is maxChangedRangeCount.
 	ranges []cowstore.Range
-	// If isTruncated, the bytes of the base from keptSize on were removed.
-	isTruncated bool
+	// Unless truncatedAt is zero, the bytes of the base from keptSize on were removed then.
+	truncatedAt time.Time
 	keptSize    int64
 }
 
@@ -30,10 +30,12 @@ func (c *changeSet) addWrite(offset, length int64) {
 }
 
 func (c *changeSet) addTruncation(oldSize, size int64) {
-	if (size < oldSize || size == 0) && (!c.isTruncated || size < c.keptSize) {
-		c.isTruncated, c.keptSize = true, size
+	if (size < oldSize || size == 0) && (!c.isTruncated() || size <= c.keptSize) {
+		c.truncatedAt, c.keptSize = time.Now(), size
 	}
 }
+
+func (c *changeSet) isTruncated() bool { return !c.truncatedAt.IsZero() }
 
 // rebaseInode makes newest the version of n, and repeats the changes of n's draft on it. It takes ownership of newest.
 // A failure changes nothing. It requires n's mutex.
@@ -41,7 +43,7 @@ func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err er
 	oldInfo, oldReader, oldDraft := n.info, n.reader, n.draft
 	n.info, n.reader = newest.Info(), newest
 	if oldDraft != nil {
-		if n.draft, err = p.replayDraft(n, oldDraft); err != nil {
+		if n.draft, err = p.replayDraft(n, oldDraft, oldReader); err != nil {
 			n.info, n.reader, n.draft = oldInfo, oldReader, oldDraft
 			return errors.Join(err, newest.Close())
 		}
@@ -60,8 +62,8 @@ func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err er
 	return nil
 }
 
-// replayDraft returns a new draft of n with the changes of old.
-func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
+// replayDraft returns a new draft of n with the changes of old, whose base is oldBase.
+func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Reader) (*draft, error) {
 	if len(old.changes.ranges) == maxChangedRangeCount {
 		return nil, errcode.Conflict.Errorf("%d scattered writes cannot be moved to a newer version", maxChangedRangeCount)
 	}
@@ -75,8 +77,8 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 		// The draft consists of appends.
 		shift = d.size - old.changes.baseSize
 	}
-	if old.changes.isTruncated {
-		err = d.truncate(min(d.size, old.changes.keptSize))
+	if old.changes.isTruncated() {
+		err = d.replayTruncation(old.changes, oldBase)
 	}
 	for _, written := range old.changes.ranges {
 		end := min(written.Offset+written.Length, old.size)
@@ -87,7 +89,7 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 			}
 		}
 	}
-	if err == nil && old.size+shift > d.size && (old.changes.isTruncated || old.size > old.changes.baseSize) {
+	if err == nil && old.size+shift > d.size && (old.changes.isTruncated() || old.size > old.changes.baseSize) {
 		err = d.truncate(old.size)
 	}
 	if err != nil {
@@ -95,6 +97,29 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 		return nil, err
 	}
 	return d, nil
+}
+
+// replayTruncation applies the truncation in changes, whose base is oldBase, to the unmodified draft of a newer version.
+// What another machine has written after the truncation remains.
+func (d *draft) replayTruncation(changes changeSet, oldBase *cowstore.Reader) error {
+	newest, end := d.inode.reader, min(d.size, changes.keptSize)
+	if newest.Info().ModifiedTime.Before(changes.truncatedAt) {
+		return d.truncate(end)
+	}
+	if changes.baseSize <= changes.keptSize {
+		return nil
+	}
+	writes, err := newest.ListWrites(oldBase)
+	if err != nil {
+		return err
+	}
+	for _, written := range writes {
+		if err := d.zeroRange(end, written.Offset); err != nil {
+			return err
+		}
+		end = max(end, written.Offset+written.Length)
+	}
+	return d.truncate(end)
 }
 
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:

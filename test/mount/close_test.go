@@ -30,6 +30,8 @@ func TestCommitPoints(t *testing.T) {
 		"KilledWriter":              testKilledWriter,
 		"KilledChild":               testKilledChild,
 		"MappingOutlivesDescriptor": testMappingOutlivesDescriptor,
+		"MappingWithCleanPages":     testMappingWithCleanPages,
+		"KilledStep":                testKilledStep,
 		"SynchronousWrite":          testSynchronousWrite,
 		"TerminatedWorkers":         testTerminatedWorkers,
 		"KilledMount":               testKilledMount,
@@ -205,6 +207,28 @@ func testMappingOutlivesDescriptor(t *testing.T, m *mount) {
 	require.Equal(t, "12d", m.getContent("a"))
 }
 
+// After a writeback, the end of a process that has only a mapping causes no request but the RELEASE.
+func testMappingWithCleanPages(t *testing.T, m *mount) {
+	program, err := filepath.Abs("testdata/mapper.py")
+	require.NoError(t, err)
+	for steps, isPublished := range map[string]bool{
+		"write writeback kill": false, "write writeback": true, "write writeback unmap": true, "write unmap": true,
+		"fork write kill": false, "fork write writeback kill": false, "fork write writeback": true,
+	} {
+		for index := range 6 {
+			name := fmt.Sprint(strings.ReplaceAll(steps, " ", "-"), index)
+			m.putContent(name, "old")
+			m.runScript(fmt.Sprintf("python3 -S %s %s %s || [ $? = 137 ]", program, name, steps))
+			waitUntil(t, func() bool { return m.countVersions(name)+len(m.findNames(name+".recovered-*")) == 2 })
+			if !isPublished {
+				require.Equal(t, "old", m.getContent(name), steps)
+				name += ".recovered-*"
+			}
+			require.Equal(t, "new", m.getSingleMatch(name), steps)
+		}
+	}
+}
+
 // The next mount recovers the writes of a killed one, and leaves those of a running one alone.
 func testKilledMount(t *testing.T, m *mount) {
 	m.putContent("a", "old")
@@ -271,4 +295,22 @@ func testTerminatedWorkers(t *testing.T, m *mount) {
 		require.Equal(t, "output", m.getSingleMatch(shell+"-succeeded"))
 		require.Equal(t, "output", m.getSingleMatch(shell+"-failed.recovered-*"))
 	}
+}
+
+// A job that survives a killed step has saved its output, whatever its own exit status.
+func testKilledStep(t *testing.T, m *mount) {
+	for _, shell := range shells {
+		for index, command := range []string{
+			`sh -c "step; exit 3" > $0`,
+			`sh -c "timeout 600 sh -c \"step; exit\"; exit 3" > $0`,
+			`exec > $0; step; exit 3`,
+			`{ step; /bin/echo; } > $0`,
+		} {
+			name := fmt.Sprint(shell, index)
+			m.runScript(fmt.Sprintf(`printf '#!/bin/sh\nprintf output; kill -KILL $$' > $LOCAL/step; chmod +x $LOCAL/step
+				PATH=$LOCAL:$PATH %s -c '%s; exit 3' %s || [ $? = 3 ]`, shell, command, name))
+			require.Equal(t, "output", strings.TrimSpace(m.getContent(name)), command)
+		}
+	}
+	require.Empty(t, m.findNames("*recovered*"))
 }

@@ -1,0 +1,139 @@
+package mount
+
+import (
+	"slices"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A process that holds a file by a mapping alone sends no FLUSH when it ends, and no request at all if its pages are
+// clean. It may be reaped before the RELEASE is served, so the functions of this file record how it ends.
+
+const (
+	// mapperSearchTimeout breaks a deadlock: /proc/PID/maps can wait for a munmap, which waits for its writeback.
+	mapperSearchTimeout = 500 * time.Millisecond
+	// mapperSearchBackoff is the interval between searches, as a multiple of the duration of the last one.
+	mapperSearchBackoff = 9
+)
+
+// mapper is the process that still had a file mapped when a handle's last descriptor was closed. The inode's mutex
+// guards it.
+type mapper struct {
+	processID int
+	// pidfd has the exit status after the reaping, from Linux 6.15 on. It is negative if it could not be opened.
+	pidfd int
+	// isPresumed means that the process could not be scanned, and may have no mapping.
+	isPresumed bool
+	// hasUnmapped means that the process was seen without its mapping, and had not been killed.
+	hasUnmapped bool
+	// mayHaveOrphan means that a writeback has followed the reaping, and the search for its origin was inconclusive.
+	mayHaveOrphan bool
+}
+
+// mayBeKilled reports whether the process was killed before it had unmapped the file, or its end is unknown.
+func (m *mapper) mayBeKilled() bool {
+	if m.hasUnmapped || m.mayHaveOrphan {
+		return m.mayHaveOrphan
+	}
+	state, err := inspectThread(m.processID)
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	if unix.IoctlPidfdInfo(m.pidfd, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
+		return isKillStatus(syscall.WaitStatus(info.Exit_code))
+	}
+	return err != nil || state.isKilled
+}
+
+// setMapper replaces the handle's mapper with the one of result, if any. It requires the inode's mutex.
+func (h *fileHandle) setMapper(result searchResult) {
+	if h.detectKilledMapper(); h.mapper != nil {
+		_ = unix.Close(h.mapper.pidfd)
+	}
+	if h.mapper = nil; result.mapperID != 0 {
+		pidfd, _ := unix.PidfdOpen(result.mapperID, 0)
+		h.mapper = &mapper{processID: result.mapperID, pidfd: pidfd, isPresumed: result.isPresumed}
+	}
+}
+
+// detectKilledMapper requires the inode's mutex.
+func (h *fileHandle) detectKilledMapper() {
+	if m := h.mapper; m != nil && h.isDirty && h.inode.draft != nil && (h.hasWrittenBack || !m.isPresumed) &&
+		m.mayBeKilled() {
+		h.inode.draft.interruption = interruptedInWrite
+	}
+}
+
+// followMappers precedes a writeback. If a mapper has unmapped the file, it records that, or finds the child that has
+// inherited the mapping. The caller holds no mutex.
+func (n *kernelInode) followMappers(device uint64) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	for _, handle := range slices.Clone(n.handles) {
+		current, start := handle.mapper, time.Now()
+		if current == nil || start.Before(handle.nextMapperSearchAt) {
+			continue
+		}
+		search := holderSearch{
+			file: fileIdentity{device, n.inodeNumber}, flushCount: &n.flushCount, timeout: mapperSearchTimeout,
+			openers: []opener{handle.opener}, knownIDs: []int{current.processID},
+		}
+		handle.nextMapperSearchAt = start.Add(mapperSearchTimeout)
+		n.mutex.Unlock()
+		result := search.findHolder()
+		if !result.isHeld {
+			result = search.findDyingChild(current.processID)
+		}
+		n.mutex.Lock()
+		handle.nextMapperSearchAt = time.Now().Add(mapperSearchBackoff * time.Since(start))
+		switch {
+		case handle.mapper != current:
+		case !result.isHeld:
+			current.hasUnmapped = !current.mayBeKilled()
+		case result.mapperID != 0 && result.mapperID != current.processID:
+			handle.setMapper(result)
+		case result.mapperID == 0 && isReaped(current.processID):
+			current.mayHaveOrphan = true
+		}
+	}
+}
+
+// findDyingChild returns a killed child of parentID as the mapper. Its mappings vanish before their writeback. Once
+// parentID has exited, any process may be its child.
+func (s *holderSearch) findDyingChild(parentID int) searchResult {
+	processIDs, err := s.listNewerProcesses()
+	hasExited := inspectProcess(parentID).isExiting || isReaped(parentID)
+	for _, processID := range processIDs {
+		state := inspectProcess(processID)
+		if (hasExited || state.parentID == parentID) && state.isKilled && !state.isZombie {
+			return searchResult{isHeld: true, mapperID: processID}
+		}
+	}
+	return searchResult{isHeld: err != nil}
+}
+
+// recordWriteback notes a write of mapped pages. The request names no process and an arbitrary handle, so it counts for
+// every handle that can be mapped. An exiting process usually waits for it. It requires the mutex.
+func (n *kernelInode) recordWriteback() {
+	for _, handle := range n.handles {
+		if !handle.opener.canMap {
+			continue
+		}
+		handle.isDirty, handle.hasWrittenBack = true, true
+		if handle.inspectMapper() {
+			n.draft.interruption = interruptedInWrite
+		}
+	}
+}
+
+// inspectMapper reports whether the pages of a writeback may be those of a killed process.
+func (h *fileHandle) inspectMapper() (mayBeKilled bool) {
+	m := h.mapper
+	if m == nil {
+		// The kernel writes back the opener's pages before the FLUSH of its exit, so its death concerns no later write.
+		return h.wasFlushed && !h.hasOpenerEnded && inspectProcess(h.opener.processID).isKilled
+	}
+	state := inspectProcess(m.processID)
+	m.hasUnmapped = m.hasUnmapped || state.isExiting && !state.isKilled
+	return state.isKilled
+}
