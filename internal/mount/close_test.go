@@ -61,6 +61,7 @@ func (f heldFile) writeAndClose(threadID int) (handle *fileHandle, isLast bool) 
 	n := &kernelInode{inodeNumber: f.identity.inodeNumber, draft: &draft{}}
 	handle = &fileHandle{inode: n, isWriter: true, opener: f.opener, contribution: contribution{isDirty: true}}
 	n.handles = []*fileHandle{handle}
+	defer handle.setMapper(searchResult{})
 	handle.recordWriter(threadID)
 	closer, mayBeLast := recordFlush(handle, threadID)
 	return handle, mayBeLast && detectLastClose(handle, closer, f.identity.device)

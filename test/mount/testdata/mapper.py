@@ -1,4 +1,4 @@
-"""Usage: mapper.py FILE STEP... Maps FILE, closes the descriptor (the mmap module would keep one), and runs the steps."""
+"""Usage: mapper.py FILE STEP... Maps FILE, closes the descriptor (mmap.mmap would keep one), and runs the steps."""
 
 import ctypes
 import mmap
