@@ -99,8 +99,8 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 	return d, nil
 }
 
-// replayTruncation applies the truncation in changes, whose base is oldBase, to the unmodified draft of a newer version.
-// What another machine has written after the truncation remains.
+// replayTruncation applies the truncation in changes, whose base is oldBase, to the unmodified draft of a newer
+// version. What another machine has written after the truncation remains.
 func (d *draft) replayTruncation(changes changeSet, oldBase *cowstore.Reader) error {
 	newest, end := d.inode.reader, min(d.size, changes.keptSize)
 	if newest.Info().ModifiedTime.Before(changes.truncatedAt) {
