@@ -141,12 +141,16 @@ func (d *download) checkExhausted() error {
 	isBusy := func(s *source) bool { return s.isBusy }
 	mayHoldBlock := func(s *source) bool { return s.isBusy || s.denialCount < maxDenialCount }
 	reason := fmt.Sprint(d.lastError)
+	isDenied := d.route.cachedAt >= d.startedAt && !slices.ContainsFunc(d.sources, mayHoldBlock)
+	code := errcode.Corrupt
+	if errcode.Classify(d.lastError) == errcode.PermissionDenied {
+		code = errcode.PermissionDenied
+	} else if isDenied && len(d.route.route.GetMembers()) < block.ReplicaCount {
+		// The route omits a failed store. Its replacement will deny the block only once that store cannot return.
+		isDenied, reason = false, reason+"; a store that is offline may have a copy"
+	}
 	switch {
-	case d.route.cachedAt >= d.startedAt && !slices.ContainsFunc(d.sources, mayHoldBlock):
-		code := errcode.Corrupt
-		if errcode.Classify(d.lastError) == errcode.PermissionDenied {
-			code = errcode.PermissionDenied
-		}
+	case isDenied:
 		return code.Errorf("none of the %d replicas of block %s serves an intact copy; last error: %s",
 			len(d.sources), d.selection.GetKey().ID, reason)
 	case d.isOptional && d.round >= maxCheckRoundCount && !slices.ContainsFunc(d.sources, isBusy):
