@@ -53,7 +53,14 @@ func (n *Engine) handlePollReply(p *peer, reply *consensuspb.PollReply) {
 	switch {
 	case n.recovery != nil:
 		n.recovery.recordPollReply(p, reply)
-	case n.raft != nil && reply.Membership.FindByAddress(n.config.Address).GetAssignedIndex() > n.state.AssignedIndex:
+	case n.raft != nil && n.isReplacedIn(reply.Membership):
 		n.beginRecovery("the Raft ID has been replaced", true)
 	}
+}
+
+// isReplacedIn reports whether membership has a later Raft ID for this replica, which has not been removed since.
+func (n *Engine) isReplacedIn(membership *consensuspb.Membership) bool {
+	own := n.storage.getCommittedMembership()
+	isRemoved := own.GetIndex() > membership.GetIndex() && own.FindByAddress(n.config.Address) == nil
+	return !isRemoved && membership.FindByAddress(n.config.Address).GetAssignedIndex() > n.state.AssignedIndex
 }
