@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -44,6 +45,15 @@ func (s *simulation) hasLostWitnessMajority() bool {
 	})) > 0
 }
 
+// isExplainedByShutDownServers reports whether err asks for --force because of block servers that no longer exist.
+func (s *simulation) isExplainedByShutDownServers(err error) bool {
+	var silentCount int
+	_, scanError := fmt.Sscanf(fmt.Sprint(err), "%d of the catalog's", &silentCount)
+	shutDownCount := countMatches(s.blockServers, func(server *blockServer) bool { return len(server.disks) == 0 })
+	stoppedCount := countMatches(s.blockServers, func(server *blockServer) bool { return !server.process.IsRunning() })
+	return scanError == nil && silentCount <= shutDownCount && stoppedCount == shutDownCount && len(s.network.Rules) == 0
+}
+
 // trustDisk follows the documented procedure: every other replica either answers or is powered off.
 func (s *simulation) trustDisk(target *catalogHost) error {
 	isAlone := len(s.network.Rules) > 0 || s.DrawBool(0.5)
@@ -58,6 +68,10 @@ func (s *simulation) trustDisk(target *catalogHost) error {
 	caller, _ := s.connectProcess(s.control, rpc.RoleAdmin)
 	request := &protocol.CatalogReplicaRequest{Name: target.name, Force: s.hasLostWitnessMajority()}
 	_, err := protocol.TrustCatalogDisk.Call(ctx, caller, target.name, request)
+	if s.isExplainedByShutDownServers(err) {
+		request.Force = true
+		_, err = protocol.TrustCatalogDisk.Call(ctx, caller, target.name, request)
+	}
 	s.logf("trust-disk %v: error=%v", request, err)
 	if errors.Is(err, errcode.NoResponse) || errors.Is(err, errcode.OutcomeUnknown) {
 		// The command must not continue once faults affect the replicas again.
