@@ -102,9 +102,5 @@ func (s *Server) checkOwnership(put requestedPut) error {
 }
 
 func (s *Server) findStore(id uint64) (*store.Store, error) {
-	found, ok := s.stores[block.StoreID(id)]
-	if !ok {
-		return nil, errcode.StaleRoute.Errorf("this server has no store with id=%016x", id)
-	}
-	return found, nil
+	return s.Stores.FindStore(block.StoreID(id))
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/relay"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/repair"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
@@ -27,10 +27,8 @@ type Options struct {
 	Caller   rpc.Caller
 	Catalog  *catalogclient.Client
 	TokenKey auth.LeaseTokenKey
-	Stores   []*store.Store
-	// OpenErrors and BootHistories are those of repair.Options.
-	OpenErrors    []error
-	BootHistories map[block.StoreID][]uint64
+	// Stores are the initial content of Server.Stores.
+	Stores []*store.Store
 
 	Name, Address, Machine, Rack string
 
@@ -44,13 +42,13 @@ type Options struct {
 
 // Server holds the services of one block server.
 type Server struct {
+	Stores    *storeset.Set
 	Repair    *repair.Service
 	Collector *worker.Worker
 	Relay     *relay.Service
 
 	scheduler sched.Scheduler
 	tokenKey  auth.LeaseTokenKey
-	stores    map[block.StoreID]*store.Store
 
 	caller       rpc.Caller
 	address      string
@@ -59,33 +57,31 @@ type Server struct {
 
 // New creates the services.
 func New(options Options) *Server {
-	server := &Server{scheduler: options.Scheduler, tokenKey: options.TokenKey, stores: map[block.StoreID]*store.Store{}}
+	server := &Server{scheduler: options.Scheduler, tokenKey: options.TokenKey, Stores: new(storeset.Set)}
 	server.caller, server.address = options.Caller, options.Address
 	server.reservations = &reservationTable{
 		scheduler: options.Scheduler, entries: map[uint64]*reservation{}, lastExpiryTime: options.Scheduler.Now(),
 	}
 	for _, localStore := range options.Stores {
-		server.stores[localStore.ID()] = localStore
+		server.Stores.Put(storeset.NewEntry(localStore))
 	}
 	server.Repair = repair.NewService(repair.Options{
-		Scheduler:     options.Scheduler,
-		Logger:        options.Logger,
-		Caller:        options.Caller,
-		Catalog:       options.Catalog,
-		Stores:        options.Stores,
-		OpenErrors:    options.OpenErrors,
-		BootHistories: options.BootHistories,
-		Name:          options.Name,
-		Address:       options.Address,
-		Machine:       options.Machine,
-		Rack:          options.Rack,
+		Scheduler: options.Scheduler,
+		Logger:    options.Logger,
+		Caller:    options.Caller,
+		Catalog:   options.Catalog,
+		Stores:    server.Stores,
+		Name:      options.Name,
+		Address:   options.Address,
+		Machine:   options.Machine,
+		Rack:      options.Rack,
 	})
 	server.Collector = worker.New(worker.Options{
 		Scheduler:       options.Scheduler,
 		Logger:          options.Logger,
 		Caller:          options.Caller,
 		Catalog:         options.Catalog,
-		Stores:          options.Stores,
+		Stores:          server.Stores,
 		Address:         options.Address,
 		ListSweptRows:   server.Repair.ListSweptRows,
 		MaxBufferedKeys: options.MaxBufferedKeys,
@@ -125,7 +121,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 
 // GetLevel returns the highest feature level that a store has recorded.
 func (s *Server) GetLevel() (level feature.Level) {
-	for _, localStore := range s.stores {
+	for _, localStore := range s.Stores.ListOpenStores() {
 		level = max(level, localStore.GetLevel())
 	}
 	return level
@@ -133,7 +129,7 @@ func (s *Server) GetLevel() (level feature.Level) {
 
 func (s *Server) getSeenRevision(context.Context, *protocol.Empty) (*protocol.Revision, error) {
 	seen := &protocol.Revision{}
-	for _, localStore := range s.stores {
+	for _, localStore := range s.Stores.ListOpenStores() {
 		seen.Revision = max(seen.Revision, localStore.GetRevision())
 	}
 	return seen, nil

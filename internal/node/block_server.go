@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"path/filepath"
 
@@ -48,20 +47,22 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		Rack:      node.Rack,
 	}
 	options.Catalog.ObserveClientCount(assumedServerCount)
-	stores := openStores(node)
-	defer stores.closeAll()
-	if len(stores.opened) == 0 {
-		return fmt.Errorf("none of the %d configured stores is usable: %w", len(node.Stores), errors.Join(stores.errors...))
-	}
-	options.Stores, options.OpenErrors, options.BootHistories = stores.opened, stores.errors, stores.bootHistories
-	_, lastDirectory := stores.opened[len(stores.opened)-1].GetDirectory()
-	revocations := revocationFile(filepath.Join(lastDirectory, "REVOCATIONS"))
-
 	options.RelayCacheSize = getRelayCacheSize(node)
 	server := blockserver.New(options)
+	defer closeStores(server.Stores)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if err := openStores(ctx, node, server.Stores); errors.Is(err, context.Canceled) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	directories := listDirectories(server.Stores)
+	revocations := revocationFile(filepath.Join(directories[len(directories)-1], "REVOCATIONS"))
+
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
-	rpc.Handle(&mux, protocol.SyncWitness, openWitness(node.Name, stores.opened).Sync)
+	rpc.Handle(&mux, protocol.SyncWitness, openWitness(node.Name, directories).Sync)
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
 	nodecheck.RegisterHandler(&mux, sched.System, caller, node.GetCertificate, new(nodecheck.ClientCounters))
 	registerProgramHandler(&mux, server.GetLevel)
@@ -75,17 +76,17 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	) (*protocol.RevocationList, error) {
 		return catalogclient.Call(ctx, options.Catalog, protocol.ListRevocations, request)
 	})
-	metricSource := metrics.NewBlockServerSource(server, stores.byDirectory)
+	metricSource := metrics.NewBlockServerSource(server)
 	storeCount := int64(len(node.Stores))
 	cacheSize := storeCount * store.GetHeapCacheSize(int64(node.CacheSize)/storeCount)
 	// Relayed responses displace others, so baseMemoryBudget covers the default of one store.
 	relayMemory := 2 * max(0, options.RelayCacheSize-relay.DefaultCacheSizePerStore)
 	return serveNode(ctx, node.Node, &mux,
-		transport.ServerOptions{GetLevel: server.GetLevel, QueuedBytes: int64(len(stores.opened)) * diskqueue.MaxPutBytes},
+		transport.ServerOptions{GetLevel: server.GetLevel, QueuedBytes: int64(len(directories)) * diskqueue.MaxPutBytes},
 		newHTTPTask(node.Node, "block-server", &mux, server.Repair.CheckReadiness, metricSource),
 		newInfallibleTask(func(ctx context.Context) { revocations.RunSaver(ctx, filter) }),
 		newInfallibleTask(func(ctx context.Context) { LimitMemory(ctx, baseMemoryBudget+cacheSize+relayMemory) }),
-		newInfallibleTask(func(ctx context.Context) { followCatalog(ctx, options.Catalog, stores.opened) }),
+		newInfallibleTask(func(ctx context.Context) { followCatalog(ctx, options.Catalog, directories) }),
 		newInfallibleTask(releaseIdleMemory),
 		newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run),
@@ -104,11 +105,8 @@ func getRelayCacheSize(node config.BlockServer) int64 {
 	return int64(len(node.Stores)) * relay.DefaultCacheSizePerStore
 }
 
-func openWitness(name string, stores []*store.Store) *witness.Witness {
-	options := witness.Options{FS: vfs.Default, Name: name, Random: sched.System, Logger: slog.Default()}
-	for _, opened := range stores {
-		_, directory := opened.GetDirectory()
-		options.Directories = append(options.Directories, directory)
-	}
-	return witness.Open(options)
+func openWitness(name string, directories []string) *witness.Witness {
+	return witness.Open(witness.Options{
+		FS: vfs.Default, Directories: directories, Name: name, Random: sched.System, Logger: slog.Default(),
+	})
 }

@@ -16,7 +16,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
@@ -45,12 +44,11 @@ func loadCatalogAddresses(node config.BlockServer) (addresses []string) {
 	return addresses
 }
 
-// followCatalog keeps client's addresses current, and saved in each of stores, until ctx ends.
-func followCatalog(ctx context.Context, client *catalogclient.Client, stores []*store.Store) {
+// followCatalog keeps client's addresses current, and saved in each of directories, until ctx ends.
+func followCatalog(ctx context.Context, client *catalogclient.Client, directories []string) {
 	var savers sync.WaitGroup
 	defer savers.Wait()
-	for _, opened := range stores {
-		_, directory := opened.GetDirectory()
+	for _, directory := range directories {
 		savers.Go(func() { runAddressSaver(ctx, client, filepath.Join(directory, catalogAddressFileName)) })
 	}
 	client.FollowMembership(ctx, membershipPollInterval)

@@ -11,7 +11,6 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/moby/sys/mountinfo"
 
-	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
@@ -44,12 +43,11 @@ func (h storeHistory) isNewerThan(other storeHistory) bool {
 	return slices.Contains(h.BootIDs[:len(h.BootIDs)-1], other.BootIDs[len(other.BootIDs)-1])
 }
 
-// recordBoot saves the history of an open store, and returns its earlier boot IDs.
-func recordBoot(opened *store.Store, mountPoints map[string]string) []uint64 {
-	_, directory := opened.GetDirectory()
+// recordBoot saves the history of a claimed store, and returns its earlier boot IDs.
+func recordBoot(directory string, bootID uint64, mountPoints map[string]string) []uint64 {
 	earlier := loadHistory(directory).BootIDs
 	earlier = earlier[max(0, len(earlier)-maxBootIDCount):]
-	content, err := json.Marshal(storeHistory{append(earlier, opened.BootID()), mountPoints})
+	content, err := json.Marshal(storeHistory{append(earlier, bootID), mountPoints})
 	if err == nil {
 		err = renameio.WriteFile(filepath.Join(directory, historyFileName), content, 0o600, renameio.WithTempDir(directory))
 	}

@@ -1,75 +1,154 @@
 package node
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskmodel"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
-// storeSet is the result of opening the stores of a block server. One that fails does not affect the others.
-type storeSet struct {
-	opened []*store.Store
-	errors []error
-	// byDirectory has nil for a store that is not open.
-	byDirectory   map[string]*store.Store
-	bootHistories map[block.StoreID][]uint64
+// maxStartDelay is how long a server with an open store waits for its other stores before it serves.
+const maxStartDelay = time.Second
+
+// claimedStore is a store whose directory is locked, and whose index is being recovered in the background.
+type claimedStore struct {
+	storeset.Entry
+	waitUntilOpen func() (*store.Store, error)
 }
 
-func openStores(node config.BlockServer) *storeSet {
-	set := &storeSet{byDirectory: map[string]*store.Store{}, bootHistories: map[block.StoreID][]uint64{}}
-	mountPoints := loadMountPoints(node.Stores)
-	for index, configured := range node.Stores {
-		opened, err := set.openStore(node, index, mountPoints[configured.Directory])
-		set.byDirectory[configured.Directory] = cmp.Or(set.byDirectory[configured.Directory], opened)
-		if err != nil {
-			slog.Error("store stays offline", "directory", configured.Directory, "error", err)
-			set.errors = append(set.errors, err)
-			continue
+// openStores adds the configured stores to set. It returns soon after the first is open, and the others join later.
+// One that fails does not affect the others.
+func openStores(ctx context.Context, node config.BlockServer, set *storeset.Set) error {
+	claims := claimStores(node, set)
+	results := make(chan error, len(claims))
+	for _, claim := range claims {
+		set.Put(claim.Entry)
+		go func() { results <- claim.finishOpening(ctx, set) }()
+	}
+	var deadline <-chan time.Time
+	for range claims {
+		select {
+		case err := <-results:
+			if err == nil && deadline == nil {
+				deadline = time.After(maxStartDelay)
+			}
+		case <-deadline:
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
 		}
-		set.opened, mountPoints[configured.Directory] = append(set.opened, opened), findMountPoint(configured.Directory)
 	}
-	for _, opened := range set.opened {
-		set.bootHistories[opened.ID()] = recordBoot(opened, mountPoints)
+	if deadline != nil {
+		return nil
 	}
-	return set
+	var errs []error
+	for _, entry := range set.ListEntries() {
+		errs = append(errs, entry.Err)
+	}
+	return fmt.Errorf("none of the %d configured stores is usable: %w", len(node.Stores), errors.Join(errs...))
 }
 
-func (s *storeSet) closeAll() {
-	for _, opened := range s.opened {
+func (c claimedStore) finishOpening(ctx context.Context, set *storeset.Set) error {
+	c.Store, c.Err = c.waitUntilOpen()
+	recordOpenResult(set, c.Entry)
+	if c.Err == nil && ctx.Err() != nil {
+		c.Store.Close()
+	}
+	return c.Err
+}
+
+func recordOpenResult(set *storeset.Set, entry storeset.Entry) {
+	if entry.Err != nil {
+		slog.Error("store stays offline", "directory", entry.Directory, "error", entry.Err)
+	}
+	set.Put(entry)
+}
+
+func closeStores(set *storeset.Set) {
+	for _, opened := range set.ListOpenStores() {
 		opened.Close()
 	}
 }
 
-// openStore opens node.Stores[index], which was last seen on the file system at mountPoint. It writes nothing to a
-// duplicate, or in place of a file system that is not mounted.
-func (s *storeSet) openStore(node config.BlockServer, index int, mountPoint string) (*store.Store, error) {
+// listDirectories returns the directories of the stores that are open or opening.
+func listDirectories(set *storeset.Set) (directories []string) {
+	for _, entry := range set.ListEntries() {
+		if entry.Err == nil {
+			directories = append(directories, entry.Directory)
+		}
+	}
+	return directories
+}
+
+// claimStores records the stores that it cannot claim in set.
+func claimStores(node config.BlockServer, set *storeset.Set) (claims []claimedStore) {
+	mountPoints := loadMountPoints(node.Stores)
+	for index, configured := range node.Stores {
+		var claim claimedStore
+		err := validateStore(node, index, mountPoints[configured.Directory], claims)
+		if err == nil {
+			claim, err = claimStore(buildStoreOptions(node, configured))
+		}
+		if err != nil {
+			recordOpenResult(set, storeset.Entry{Directory: configured.Directory, Err: err})
+			continue
+		}
+		claims, mountPoints[configured.Directory] = append(claims, claim), findMountPoint(configured.Directory)
+	}
+	for index, claim := range claims {
+		claims[index].BootHistory = recordBoot(claim.Directory, claim.BootID, mountPoints)
+	}
+	return claims
+}
+
+func claimStore(options store.Options) (claimedStore, error) {
+	claim := claimedStore{Entry: storeset.Entry{Directory: options.Directory, StartTime: sched.System.Now()}}
+	results := make(chan error, 2)
+	options.OnClaim = func(id block.StoreID, bootID uint64) {
+		claim.ID, claim.BootID = id, bootID
+		results <- nil
+	}
+	claim.waitUntilOpen = sync.OnceValues(func() (*store.Store, error) { return store.Open(options) })
+	go func() {
+		_, err := claim.waitUntilOpen()
+		results <- err
+	}()
+	err := <-results
+	return claim, err
+}
+
+// validateStore refuses node.Stores[index] if it is a duplicate, or if mountPoint, where it was last seen, is not
+// mounted. It writes nothing.
+func validateStore(node config.BlockServer, index int, mountPoint string, claims []claimedStore) error {
 	options := buildStoreOptions(node, node.Stores[index])
 	switch id, err := store.ReadID(options); {
 	case err == nil:
-		if original := s.findOriginal(node, index, id); original != "" {
-			return nil, fmt.Errorf("%s is a second path to, or an image of, the store in %s", options.Directory, original)
+		if original := findOriginal(node, index, id, claims); original != "" {
+			return fmt.Errorf("%s is a second path to, or an image of, the store in %s", options.Directory, original)
 		}
 	case errors.Is(err, fs.ErrNotExist) && mountPoint != "" && findMountPoint(mountPoint) != mountPoint:
-		return nil, fmt.Errorf("store %s is absent because %s is not mounted", options.Directory, mountPoint)
+		return fmt.Errorf("store %s is absent because %s is not mounted", options.Directory, mountPoint)
 	}
-	return store.Open(options)
+	return nil
 }
 
-// findOriginal returns another directory that has the store with id and is open or newer, or "".
-func (s *storeSet) findOriginal(node config.BlockServer, index int, id block.StoreID) string {
-	for _, opened := range s.opened {
-		if _, directory := opened.GetDirectory(); opened.ID() == id {
-			return directory
+// findOriginal returns another directory that has the store with id and is claimed or newer, or "".
+func findOriginal(node config.BlockServer, index int, id block.StoreID, claims []claimedStore) string {
+	for _, claim := range claims {
+		if claim.ID == id {
+			return claim.Directory
 		}
 	}
 	for _, later := range node.Stores[index+1:] {

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"os"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
@@ -18,13 +20,15 @@ func bootStores(directories ...string) (opened []string, err error) {
 	for _, directory := range directories {
 		node.Stores = append(node.Stores, config.Store{Directory: directory, Capacity: 16 << 20})
 	}
-	stores := openStores(node)
-	defer stores.closeAll()
-	for _, localStore := range stores.opened {
-		_, directory := localStore.GetDirectory()
-		opened = append(opened, directory)
+	var stores storeset.Set
+	defer closeStores(&stores)
+	for _, claim := range claimStores(node, &stores) {
+		_ = claim.finishOpening(context.Background(), &stores) // Its entry has the error.
 	}
-	return opened, errors.Join(stores.errors...)
+	for _, entry := range stores.ListEntries() {
+		err = errors.Join(err, entry.Err)
+	}
+	return listDirectories(&stores), err
 }
 
 func createStores(t *testing.T) (first, second string) {

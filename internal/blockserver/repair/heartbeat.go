@@ -4,11 +4,11 @@ import (
 	"context"
 	"errors"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
@@ -30,7 +30,7 @@ type heartbeatLoop struct {
 	*Service
 	tasks                                      *sched.Group
 	incarnation, session, sequence, mapVersion uint64
-	downServers                                []string
+	down                                       downPeers
 	// replicas are those of all stores, in order of creation.
 	replicas    []*replica
 	assignments map[*replica]*protocol.PartitionAssignment
@@ -48,11 +48,6 @@ func newHeartbeatLoop(service *Service, tasks *sched.Group) *heartbeatLoop {
 }
 
 func (h *heartbeatLoop) run(ctx context.Context) {
-	for _, localStore := range h.stores {
-		for _, existing := range localStore.ListReplicas() {
-			h.startReplica(ctx, localStore, existing.Partition)
-		}
-	}
 	var previousCode errcode.Code
 	for ctx.Err() == nil {
 		err := h.sendHeartbeat(ctx)
@@ -70,9 +65,7 @@ func (h *heartbeatLoop) run(ctx context.Context) {
 }
 
 // startReplica returns the replica of partition on localStore, first starting its goroutine if it has none.
-func (h *heartbeatLoop) startReplica(
-	ctx context.Context, localStore *managedStore, partition block.PartitionID,
-) *replica {
+func (h *heartbeatLoop) startReplica(localStore *managedStore, partition block.PartitionID) *replica {
 	if existing := localStore.replicas[partition]; existing != nil {
 		return existing
 	}
@@ -81,16 +74,14 @@ func (h *heartbeatLoop) startReplica(
 	localStore.replicas[partition] = started
 	h.mutex.Unlock()
 	h.replicas = append(h.replicas, started)
-	h.tasks.Go(func() error {
-		started.run(ctx)
-		return nil
-	})
+	localStore.startTask(started.run)
 	return started
 }
 
 func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
+	h.followStoreSet(ctx)
 	var highestRevision uint64
-	for _, localStore := range h.stores {
+	for _, localStore := range h.listStores() {
 		highestRevision = max(highestRevision, localStore.GetRevision())
 	}
 	request := h.buildRequest()
@@ -107,20 +98,26 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 			"the catalog is at revision=%d, and this server has seen revision=%d: ignoring its cluster map",
 			response.Revision, highestRevision)
 	case response.Session != h.session:
-		h.session, h.mapVersion = response.Session, 0
-		clear(h.acknowledged)
+		h.session = response.Session
+		h.requestWholeMap()
 		h.heartbeatRequested.Notify()
 		return nil
 	}
 	maps.Copy(h.acknowledged, sent)
 	h.updateStores(ctx, response)
 	h.applySettings(response)
-	h.applyMap(ctx, response)
+	h.applyMap(response)
 	return nil
 }
 
+// requestWholeMap makes the next heartbeat send every report and receive every assignment.
+func (h *heartbeatLoop) requestWholeMap() {
+	h.mapVersion = 0
+	clear(h.acknowledged)
+}
+
 func (h *heartbeatLoop) takeStoresOffline(reasons map[uint64]string) {
-	for _, localStore := range h.stores {
+	for _, localStore := range h.listStores() {
 		if reason, isRefused := reasons[uint64(localStore.ID())]; isRefused {
 			localStore.TakeOffline(errors.New(reason))
 		}
@@ -143,26 +140,32 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 		AcceptsRefusedStores: true,
 		IncompletePartitions: h.listLossQueries(),
 	}
-	for _, err := range options.OpenErrors {
-		request.StoreErrors = append(request.StoreErrors, err.Error())
-	}
-	for _, localStore := range h.stores {
-		if err := localStore.Err(); err != nil {
+	for _, entry := range options.Stores.ListEntries() {
+		if err := entry.CheckOnline(); err != nil && !entry.IsOpening() {
 			request.StoreErrors = append(request.StoreErrors, errcode.Convert(err).Message)
 			continue
 		}
-		id, usage := uint64(localStore.ID()), localStore.Usage()
 		registration.Stores = append(registration.Stores,
-			&protocol.ServerRegistration_Store{Id: id, BootId: localStore.BootID()})
-		request.Usage = append(request.Usage, &protocol.StoreUsage{
-			Store: id, CapacityBytes: usage.CapacityBytes, UsedBytes: usage.AllocatedBytes, FreeBytes: usage.FreeBytes,
-			PutLatency: int64(localStore.putLatency.takeReport()), Device: usage.Device,
-		})
-		if h.mapVersion == 0 {
-			request.Usage[len(request.Usage)-1].BootHistory = options.BootHistories[localStore.ID()]
-		}
+			&protocol.ServerRegistration_Store{Id: uint64(entry.ID), BootId: entry.BootID})
+		request.Usage = append(request.Usage, h.buildUsage(entry))
 	}
 	return request
+}
+
+func (h *heartbeatLoop) buildUsage(entry storeset.Entry) *protocol.StoreUsage {
+	result := &protocol.StoreUsage{Store: uint64(entry.ID)}
+	if h.mapVersion == 0 {
+		result.BootHistory = entry.BootHistory
+	}
+	localStore, err := h.findStore(result.Store)
+	if err != nil {
+		result.OpeningTime, result.Directory = int64(max(h.options.Scheduler.Now()-entry.StartTime, 1)), entry.Directory
+		return result
+	}
+	usage := localStore.Usage()
+	result.CapacityBytes, result.UsedBytes, result.FreeBytes = usage.CapacityBytes, usage.AllocatedBytes, usage.FreeBytes
+	result.PutLatency, result.Device = int64(localStore.putLatency.takeReport()), usage.Device
+	return result
 }
 
 // addReports adds the reports that differ from the acknowledged ones, and returns them. They stop counting as
@@ -200,28 +203,29 @@ func (h *heartbeatLoop) applySettings(response *protocol.ServerHeartbeatResponse
 	h.contactDeadline = h.options.Scheduler.Now() + max(maxMissedHeartbeatCount*h.heartbeatInterval, minReadinessTimeout)
 	h.lostBlockPartitions = response.LostBlockPartitions
 	if h.settings != previous {
-		for _, localStore := range h.stores {
+		for _, localStore := range h.listStores() {
 			localStore.settingsChanged.Notify()
 		}
 	}
 }
 
-func (h *heartbeatLoop) applyMap(ctx context.Context, response *protocol.ServerHeartbeatResponse) {
+func (h *heartbeatLoop) applyMap(response *protocol.ServerHeartbeatResponse) {
 	isComplete := h.mapVersion == 0
 	h.mapVersion = response.MapVersion
+	down := downPeers{response.DownServers, response.DownStores}
 	if isComplete {
 		clear(h.assignments)
-	} else if len(response.Assignments) == 0 && slices.Equal(h.downServers, response.DownServers) {
+	} else if len(response.Assignments) == 0 && h.down.equals(down) {
 		return
 	}
-	h.downServers = response.DownServers
+	h.down = down
 	for _, assignment := range response.Assignments {
 		if localStore, err := h.findStore(assignment.Store); err == nil {
-			h.assignments[h.startReplica(ctx, localStore, block.PartitionID(assignment.Partition))] = assignment
+			h.assignments[h.startReplica(localStore, block.PartitionID(assignment.Partition))] = assignment
 		}
 	}
 	h.updatePeerAddresses()
 	for _, replica := range h.replicas {
-		replica.setTarget(newTarget(h.assignments[replica], h.downServers))
+		replica.setTarget(newTarget(h.assignments[replica], h.down))
 	}
 }

@@ -1,6 +1,26 @@
 package repair
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// downPeers has the sorted names of the servers that are down, and the stores that are down on the other servers.
+type downPeers struct {
+	servers []string
+	stores  []uint64
+}
+
+func (d downPeers) equals(other downPeers) bool {
+	return slices.Equal(d.servers, other.servers) && slices.Equal(d.stores, other.stores)
+}
+
+func (d downPeers) contains(peer *protocol.PartitionAssignment_Peer) bool {
+	_, isServerDown := slices.BinarySearch(d.servers, peer.Server)
+	_, isStoreDown := slices.BinarySearch(d.stores, peer.Store)
+	return isServerDown || isStoreDown
+}
 
 // ListPeerAddresses returns the sorted addresses of the servers that are up and share a partition with this one.
 func (s *Service) ListPeerAddresses() []string {
@@ -13,7 +33,7 @@ func (h *heartbeatLoop) updatePeerAddresses() {
 	var addresses []string
 	for _, assignment := range h.assignments {
 		for _, peer := range assignment.Peers {
-			if _, isDown := slices.BinarySearch(h.downServers, peer.Server); peer.IsMember && !isDown {
+			if peer.IsMember && !h.down.contains(peer) {
 				addresses = append(addresses, peer.Address)
 			}
 		}

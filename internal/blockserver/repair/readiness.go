@@ -22,14 +22,11 @@ func (s *Service) CheckReadiness() error {
 	if s.options.Scheduler.Now() >= contactDeadline {
 		return errors.New("no catalog leader answers this server's heartbeats")
 	}
-	if err := errors.Join(s.options.OpenErrors...); err != nil {
-		return err
-	}
-	for _, localStore := range s.stores {
-		if err := localStore.Err(); err != nil {
+	for _, entry := range s.options.Stores.ListEntries() {
+		if err := entry.CheckOnline(); err != nil {
 			return err
 		}
-		for _, stored := range localStore.ListReplicas() {
+		for _, stored := range entry.Store.ListReplicas() {
 			if stored.IsMember && !stored.IsSynced {
 				return fmt.Errorf("partition %d has not been synced yet", stored.Partition)
 			}

@@ -29,14 +29,14 @@ const (
 type target struct {
 	// PartitionAssignment is nil if the map does not list the store, or has not been read.
 	*protocol.PartitionAssignment
-	// upPeers are the Peers whose server is not down.
+	// upPeers are the Peers that are not down.
 	upPeers []*protocol.PartitionAssignment_Peer
 }
 
-func newTarget(assignment *protocol.PartitionAssignment, downServers []string) target {
+func newTarget(assignment *protocol.PartitionAssignment, down downPeers) target {
 	result := target{PartitionAssignment: assignment}
 	for _, peer := range assignment.GetPeers() {
-		if _, isDown := slices.BinarySearch(downServers, peer.Server); !isDown {
+		if !down.contains(peer) {
 			result.upPeers = append(result.upPeers, peer)
 		}
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
@@ -37,11 +38,7 @@ type Options struct {
 	Logger    *slog.Logger
 	Caller    rpc.Caller
 	Catalog   *catalogclient.Client
-	Stores    []*store.Store
-	// OpenErrors has the error of each configured store that is not in Stores.
-	OpenErrors []error
-	// BootHistories has protocol.StoreUsage.BootHistory for each store.
-	BootHistories map[block.StoreID][]uint64
+	Stores    *storeset.Set
 	// Name and Address identify the server. Machine, which defaults to Name, and Rack are its failure domains.
 	Name, Address, Machine, Rack string
 	// BytesPerSecond limits the repair traffic into each store. 0 selects 128 MiB/s.
@@ -62,7 +59,8 @@ type Statistics struct {
 // Service maintains the partition replicas of one block server.
 type Service struct {
 	options Options
-	stores  []*managedStore
+	// stores is replaced by the heartbeat loop, and never modified.
+	stores atomic.Pointer[[]*managedStore]
 	// heartbeatRequested makes the next heartbeat early.
 	heartbeatRequested sched.Signal
 	listingPermits     *sched.Semaphore
@@ -84,6 +82,9 @@ type Service struct {
 // managedStore is a store and the state of its maintenance.
 type managedStore struct {
 	*store.Store
+	// startTask runs a goroutine until cancelTasks.
+	startTask       func(run func(context.Context))
+	cancelTasks     context.CancelFunc
 	throttle        *throttle
 	fillPermits     *sched.Semaphore
 	settingsChanged sched.Signal
@@ -115,9 +116,7 @@ func NewService(options Options) *Service {
 		listingPermits: sched.NewSemaphore(options.Scheduler, maxConcurrentListings),
 		settings:       settings.Default(), heartbeatInterval: initialHeartbeatInterval,
 	}
-	for _, blockStore := range options.Stores {
-		s.stores = append(s.stores, newManagedStore(blockStore, options))
-	}
+	s.stores.Store(new([]*managedStore))
 	return s
 }
 
@@ -131,15 +130,9 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 // Run returns once ctx has ended and none of the service's goroutines uses a store any more.
 func (s *Service) Run(ctx context.Context) {
 	tasks := sched.NewGroup(s.options.Scheduler, 0)
-	for _, localStore := range s.stores {
-		tasks.Go(func() error {
-			s.runScrubber(ctx, localStore)
-			return nil
-		})
-	}
 	tasks.Go(func() error {
 		for sched.Sleep(ctx, s.options.Scheduler, store.StallCheckInterval) == nil {
-			for _, localStore := range s.stores {
+			for _, localStore := range s.listStores() {
 				localStore.CheckForStall()
 			}
 		}
@@ -182,8 +175,10 @@ func (s *Service) getSettings() (current settings.Settings, heartbeatInterval ti
 	return s.settings, s.heartbeatInterval
 }
 
+func (s *Service) listStores() []*managedStore { return *s.stores.Load() }
+
 func (s *Service) findStore(storeID uint64) (*managedStore, error) {
-	for _, localStore := range s.stores {
+	for _, localStore := range s.listStores() {
 		if localStore.ID() == block.StoreID(storeID) {
 			return localStore, nil
 		}

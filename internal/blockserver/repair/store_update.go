@@ -20,7 +20,7 @@ const maxStoreUpdateDelay = 200 * time.Millisecond
 func (h *heartbeatLoop) updateStores(ctx context.Context, response *protocol.ServerHeartbeatResponse) {
 	scheduler, level := h.options.Scheduler, feature.Decode(response.FeatureLevel)
 	var completions []sched.Signal
-	for _, localStore := range h.stores {
+	for _, localStore := range h.listStores() {
 		localStore.RecordRevision(response.Revision)
 		if settings.Decode(response.Settings).BlockSize >= 4*store.SmallBlockLength {
 			localStore.SeparateSmallBlocks(store.SmallBlockLength)

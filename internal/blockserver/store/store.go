@@ -59,6 +59,8 @@ type Options struct {
 	// Scheduler and Logger may be nil.
 	Scheduler sched.Scheduler
 	Logger    *slog.Logger
+	// OnClaim, if not nil, is called once the directory is locked, before the recovery of the index, which can take hours.
+	OnClaim func(id block.StoreID, bootID uint64)
 }
 
 func (o Options) getPath(name string) string { return o.FS.PathJoin(o.Directory, name) }
@@ -113,6 +115,9 @@ func (s *Store) open() (err error) {
 	}
 	if err := s.claimDirectory(); err != nil {
 		return err
+	}
+	if s.options.OnClaim != nil {
+		s.options.OnClaim(s.ID(), s.BootID())
 	}
 	if s.limits, err = computeLimits(s.options); err != nil {
 		return err

@@ -48,6 +48,10 @@ func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo
 		alerts.add("block_server_down", fmt.Sprintf("block server %q at %s sends no heartbeat", name, address),
 			"start it, or read its log if it is running; "+s.describeRepair(name, current))
 	}
+	for _, directory := range server.OpeningStores {
+		alerts.add("store_opening", fmt.Sprintf("block server %q is recovering the index of store %q", name, directory),
+			"wait: its other stores serve, and this one's data is copied elsewhere after repair_delay")
+	}
 	for _, storeError := range server.StoreErrors {
 		alerts.add("store_failed", fmt.Sprintf("block server %q has a store offline: %s", name, storeError),
 			"correct the cause or take the store out of the server's configuration, then restart the server; "+

@@ -80,8 +80,7 @@ func (s *Service) endTerm() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.detector.isLeading = false
-	s.detector.downServers = nil
-	s.detector.downAddresses = nil
+	s.detector.downServers, s.detector.downAddresses, s.detector.downStores = nil, nil, nil
 	s.summary = nil
 	clear(s.sessions)
 	for _, server := range s.clusterMap.servers {

@@ -144,6 +144,7 @@ func (s *Service) buildHeartbeatResponse(
 		Assignments:         s.clusterMap.listAssignments(server, request.MapVersion),
 		LostBlockPartitions: s.filterLostBlockPartitions(request.IncompletePartitions),
 		DownServers:         s.detector.downServers,
+		DownStores:          s.detector.downStores,
 		HeartbeatInterval:   int64(s.detector.interval),
 		Settings:            s.settings.Encode(),
 		FeatureLevel:        state.GetLevel(reader).Encode(),

@@ -71,6 +71,8 @@ type failureDetector struct {
 	inheritedDowntimes map[*serverEntry]time.Duration
 	// downServers has sorted names. It and downAddresses are replaced and never modified.
 	downServers, downAddresses []string
+	// downStores is ServerHeartbeatResponse.DownStores.
+	downStores []uint64
 }
 
 func (d *failureDetector) getTimeout() time.Duration {
@@ -128,11 +130,20 @@ func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {
 
 func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Duration) {
 	var names, addresses []string
+	var stores []uint64
 	for _, server := range servers {
+		for _, store := range server.stores {
+			if store.isOpening() {
+				stores = append(stores, store.id)
+			}
+		}
 		if liveness, _ := d.getLiveness(server, now); liveness == policy.Down && len(server.stores) > 0 {
 			names, addresses = append(names, server.row.Registration.Name), append(addresses, server.row.Registration.Address)
 		}
 	}
 	slices.Sort(names)
-	d.downServers, d.downAddresses = names, addresses
+	slices.Sort(stores)
+	d.downServers, d.downAddresses, d.downStores = names, addresses, stores
 }
+
+func (s *storeEntry) isOpening() bool { return s.usage.GetOpeningTime() > 0 }

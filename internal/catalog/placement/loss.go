@@ -28,7 +28,8 @@ func (s *Service) mayHaveUnreportedCopies(server *serverEntry) bool {
 		return server.row.State != protocol.ServerState_SERVER_STATE_REMOVED || len(server.stores) > 0
 	}
 	// A registration is applied before the store errors and reports of its heartbeat are recorded.
-	return len(server.contact.storeErrors) > 0 || !proto.Equal(server.contact.registration, server.row.Registration)
+	return len(server.contact.storeErrors) > 0 || slices.ContainsFunc(server.stores, (*storeEntry).isOpening) ||
+		!proto.Equal(server.contact.registration, server.row.Registration)
 }
 
 // hasListedEveryCopy reports whether each member has copied what any store that reports the partition has.

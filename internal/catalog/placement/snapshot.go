@@ -25,6 +25,10 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 		}
 		isFaulty = isFaulty || s.detector.isUnreachable(server)
 		for _, store := range server.stores {
+			liveness, downtime := liveness, downtime
+			if store.isOpening() {
+				liveness, downtime = policy.Down, downtime+time.Duration(store.usage.OpeningTime)
+			}
 			store.index = len(cluster.Stores)
 			cluster.Stores = append(cluster.Stores, &policy.Store{
 				Index: store.index, ID: block.StoreID(store.id),

@@ -106,6 +106,9 @@ func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystem
 	for _, store := range server.stores {
 		info.CapacityBytes += store.usage.GetCapacityBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])
 		info.UsedBytes += store.usage.GetUsedBytes()
+		if info.Up && store.isOpening() {
+			info.Current, info.OpeningStores = false, append(info.OpeningStores, store.usage.Directory)
+		}
 	}
 	return info
 }

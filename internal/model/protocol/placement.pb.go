@@ -132,7 +132,7 @@ type ServerRegistration struct {
 	Address string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	Machine string                 `protobuf:"bytes,3,opt,name=machine,proto3" json:"machine,omitempty"`
 	Rack    string                 `protobuf:"bytes,4,opt,name=rack,proto3" json:"rack,omitempty"`
-	// The stores that are online. A store that an earlier registration listed and this one does not is lost.
+	// The stores that are online or opening. A store that an earlier registration listed and this one does not is lost.
 	Stores        []*ServerRegistration_Store `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -215,7 +215,10 @@ type StoreUsage struct {
 	// If capacity_bytes is the size of the whole file system, its device number on the server's host.
 	Device string `protobuf:"bytes,6,opt,name=device,proto3" json:"device,omitempty"`
 	// The latest boot IDs that this directory has had. They are sent while map_version is 0, if they are known.
-	BootHistory   []uint64 `protobuf:"fixed64,7,rep,packed,name=boot_history,json=bootHistory,proto3" json:"boot_history,omitempty"`
+	BootHistory []uint64 `protobuf:"fixed64,7,rep,packed,name=boot_history,json=bootHistory,proto3" json:"boot_history,omitempty"`
+	// If positive, the store in directory has been recovering its index for this many nanoseconds, and counts as down.
+	OpeningTime   int64  `protobuf:"varint,8,opt,name=opening_time,json=openingTime,proto3" json:"opening_time,omitempty"`
+	Directory     string `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -297,6 +300,20 @@ func (x *StoreUsage) GetBootHistory() []uint64 {
 		return x.BootHistory
 	}
 	return nil
+}
+
+func (x *StoreUsage) GetOpeningTime() int64 {
+	if x != nil {
+		return x.OpeningTime
+	}
+	return 0
+}
+
+func (x *StoreUsage) GetDirectory() string {
+	if x != nil {
+		return x.Directory
+	}
+	return ""
 }
 
 // ReleaseConfirmation states that a member holds every block in a former member's listing that is not dead (R13).
@@ -826,8 +843,10 @@ type ServerHeartbeatResponse struct {
 	RefusedStores map[uint64]string `protobuf:"bytes,20,rep,name=refused_stores,json=refusedStores,proto3" json:"refused_stores,omitempty" protobuf_key:"fixed64,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// Those of the request's incomplete_partitions whose missing blocks no store that is offline can have.
 	LostBlockPartitions []uint32 `protobuf:"varint,21,rep,packed,name=lost_block_partitions,json=lostBlockPartitions,proto3" json:"lost_block_partitions,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The sorted IDs of the stores that are down on servers that are up.
+	DownStores    []uint64 `protobuf:"fixed64,30,rep,packed,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResponse) Reset() {
@@ -926,6 +945,13 @@ func (x *ServerHeartbeatResponse) GetRefusedStores() map[uint64]string {
 func (x *ServerHeartbeatResponse) GetLostBlockPartitions() []uint32 {
 	if x != nil {
 		return x.LostBlockPartitions
+	}
+	return nil
+}
+
+func (x *ServerHeartbeatResponse) GetDownStores() []uint64 {
+	if x != nil {
+		return x.DownStores
 	}
 	return nil
 }
@@ -1203,8 +1229,10 @@ type ServerInfo struct {
 	Refusal string `protobuf:"bytes,21,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The former memberships whose release waits only for the full GC pass that follows a restore.
 	AwaitingFullPassCount int64 `protobuf:"varint,22,opt,name=awaiting_full_pass_count,json=awaitingFullPassCount,proto3" json:"awaiting_full_pass_count,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The directories of the stores that are recovering their indexes.
+	OpeningStores []string `protobuf:"bytes,23,rep,name=opening_stores,json=openingStores,proto3" json:"opening_stores,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1319,6 +1347,13 @@ func (x *ServerInfo) GetAwaitingFullPassCount() int64 {
 		return x.AwaitingFullPassCount
 	}
 	return 0
+}
+
+func (x *ServerInfo) GetOpeningStores() []string {
+	if x != nil {
+		return x.OpeningStores
+	}
+	return nil
 }
 
 type ListServersResponse struct {
@@ -1499,7 +1534,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\".cowstore.ServerRegistration.StoreR\x06stores\x1a0\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xe3\x01\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xa4\x02\n" +
 	"\n" +
 	"StoreUsage\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12%\n" +
@@ -1511,7 +1546,9 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\vput_latency\x18\x05 \x01(\x03R\n" +
 	"putLatency\x12\x16\n" +
 	"\x06device\x18\x06 \x01(\tR\x06device\x12!\n" +
-	"\fboot_history\x18\a \x03(\x06R\vbootHistory\"\xa0\x01\n" +
+	"\fboot_history\x18\a \x03(\x06R\vbootHistory\x12!\n" +
+	"\fopening_time\x18\b \x01(\x03R\vopeningTime\x12\x1c\n" +
+	"\tdirectory\x18\t \x01(\tR\tdirectory\"\xa0\x01\n" +
 	"\x13ReleaseConfirmation\x12!\n" +
 	"\fformer_store\x18\x01 \x01(\x06R\vformerStore\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +
@@ -1578,7 +1615,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\x11\n" +
 	"\rFORMER_MEMBER\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\xab\x04\n" +
+	"\bRELEASED\x10\x03\"\xcc\x04\n" +
 	"\x17ServerHeartbeatResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -1590,7 +1627,9 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\bsettings\x18\a \x01(\v2\x12.cowstore.SettingsR\bsettings\x12#\n" +
 	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\x12[\n" +
 	"\x0erefused_stores\x18\x14 \x03(\v24.cowstore.ServerHeartbeatResponse.RefusedStoresEntryR\rrefusedStores\x122\n" +
-	"\x15lost_block_partitions\x18\x15 \x03(\rR\x13lostBlockPartitions\x1a@\n" +
+	"\x15lost_block_partitions\x18\x15 \x03(\rR\x13lostBlockPartitions\x12\x1f\n" +
+	"\vdown_stores\x18\x1e \x03(\x06R\n" +
+	"downStores\x1a@\n" +
 	"\x12RefusedStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +
@@ -1607,7 +1646,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x0edown_addresses\x18\x04 \x03(\tR\rdownAddresses\"X\n" +
 	"\x15SetServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xd5\x03\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xfc\x03\n" +
 	"\n" +
 	"ServerInfo\x12@\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1c.cowstore.ServerRegistrationR\fregistration\x12+\n" +
@@ -1623,7 +1662,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\vprobe_error\x18\x14 \x01(\tR\n" +
 	"probeError\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x127\n" +
-	"\x18awaiting_full_pass_count\x18\x16 \x01(\x03R\x15awaitingFullPassCount\"E\n" +
+	"\x18awaiting_full_pass_count\x18\x16 \x01(\x03R\x15awaitingFullPassCount\x12%\n" +
+	"\x0eopening_stores\x18\x17 \x03(\tR\ropeningStores\"E\n" +
 	"\x13ListServersResponse\x12.\n" +
 	"\aservers\x18\x01 \x03(\v2\x14.cowstore.ServerInfoR\aservers*[\n" +
 	"\vServerState\x12\x17\n" +

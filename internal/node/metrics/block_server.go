@@ -1,6 +1,8 @@
 package metrics
 
 import (
+	"slices"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
@@ -9,8 +11,13 @@ import (
 )
 
 // NewBlockServerSource describes a block server and its stores.
-func NewBlockServerSource(server *blockserver.Server, storesByDirectory map[string]*store.Store) Source {
+func NewBlockServerSource(server *blockserver.Server) Source {
 	return func(scrape Scrape) {
+		// A directory that is configured twice has a second entry, with an error.
+		storesByDirectory := map[string]*store.Store{}
+		for _, entry := range slices.Backward(server.Stores.ListEntries()) {
+			storesByDirectory[entry.Directory] = entry.Store
+		}
 		for directory, localStore := range storesByDirectory {
 			addStore(scrape.withLabels(prometheus.Labels{"directory": directory}), localStore)
 		}
@@ -27,7 +34,7 @@ func NewBlockServerSource(server *blockserver.Server, storesByDirectory map[stri
 	}
 }
 
-// addStore accepts a nil localStore, for a store that could not be opened.
+// addStore accepts a nil localStore, for a store that is not open.
 func addStore(scrape Scrape, localStore *store.Store) {
 	isOnline := localStore != nil && localStore.Err() == nil
 	addFlag(scrape, "store_online", "Whether the store works.", isOnline)

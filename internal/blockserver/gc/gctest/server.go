@@ -56,7 +56,7 @@ func (c *Cluster) newServer(options blockserver.Options) *blockserver.Server {
 	if c.options.CanListPeers {
 		// The repair service, which otherwise lists a peer, does not run.
 		server.Collector = worker.New(worker.Options{
-			Scheduler: options.Scheduler, Logger: options.Logger, Address: options.Address, Stores: options.Stores,
+			Scheduler: options.Scheduler, Logger: options.Logger, Address: options.Address, Stores: server.Stores,
 			Catalog: options.Catalog, Caller: options.Caller, MaxBufferedKeys: maxBufferedKeys, MaxChunkSize: MaxChunkSize,
 			ListSweptRows: c.listSweptRows,
 		})

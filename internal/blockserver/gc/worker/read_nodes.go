@@ -2,7 +2,6 @@ package worker
 
 import (
 	"context"
-	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -51,11 +50,11 @@ func readNode(ctx context.Context, source *store.Store, selection block.Selectio
 func (w *Worker) appendNode(
 	ctx context.Context, payload *buffer.Buffer, storeID block.StoreID, family block.FamilyID, pointer block.Pointer,
 ) error {
-	index := slices.IndexFunc(w.options.Stores, func(localStore *store.Store) bool { return localStore.ID() == storeID })
-	if index < 0 {
-		return errcode.StaleRoute.Errorf("%s has no store=%016x", w.options.Address, uint64(storeID))
+	source, err := w.options.Stores.FindStore(storeID)
+	if err != nil {
+		return err
 	}
-	content, err := readNode(ctx, w.options.Stores[index], block.SelectBlock(family, pointer))
+	content, err := readNode(ctx, source, block.SelectBlock(family, pointer))
 	if err != nil {
 		return err
 	}

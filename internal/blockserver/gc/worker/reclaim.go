@@ -2,6 +2,8 @@ package worker
 
 import (
 	"context"
+	"slices"
+	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
@@ -10,6 +12,41 @@ import (
 // A store with less than 1/lowSpaceDivisor of its capacity free does not yield: its uploads are about to
 // need the space.
 const lowSpaceDivisor = 20
+
+// reclaimerSet has a goroutine for each store.
+type reclaimerSet struct {
+	worker *Worker
+	group  *sched.Group
+
+	mutex sync.Mutex
+	loops map[*store.Store]reclaimLoop
+}
+
+type reclaimLoop struct {
+	wakeup sched.Signal
+	cancel context.CancelFunc
+}
+
+// notifyAll wakes the goroutines. It also starts and ends those of the stores that have joined and left.
+func (r *reclaimerSet) notifyAll(ctx context.Context) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	stores := r.worker.options.Stores.ListOpenStores()
+	for _, localStore := range stores {
+		if _, isStarted := r.loops[localStore]; !isStarted {
+			ctx, cancel := context.WithCancel(ctx)
+			wakeup := r.worker.startLoop(ctx, r.group, func() { r.worker.reclaimSpace(ctx, localStore) })
+			r.loops[localStore] = reclaimLoop{wakeup, cancel}
+		}
+		r.loops[localStore].wakeup.Notify()
+	}
+	for localStore, loop := range r.loops {
+		if !slices.Contains(stores, localStore) {
+			loop.cancel()
+			delete(r.loops, localStore)
+		}
+	}
+}
 
 // reclaimSpace returns the space of swept blocks and dropped replicas to the file system.
 func (w *Worker) reclaimSpace(ctx context.Context, localStore *store.Store) {

@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -23,20 +24,49 @@ const (
 type spoolSet struct {
 	options  Options
 	receiver *spool.Receiver
-	// spools is parallel to options.Stores, and ends with one more that is in memory.
-	spools      []*spool.Spool
+	// memory is the last resort.
+	memory      *spool.Spool
 	activeIndex atomic.Int64
+
+	mutex sync.Mutex
+	// disks is replaced and never modified.
+	disks []diskSpool
+}
+
+// diskSpool is a spool and the store whose directory has it. store is nil for the spool in memory.
+type diskSpool struct {
+	*spool.Spool
+	store *store.Store
+}
+
+func (d diskSpool) listStores() []*store.Store {
+	if d.store == nil {
+		return nil
+	}
+	return []*store.Store{d.store}
 }
 
 func newSpoolSet(options Options) *spoolSet {
-	set := &spoolSet{options: options, receiver: spool.NewReceiver()}
-	for _, localStore := range options.Stores {
-		fileSystem, directory := localStore.GetDirectory()
-		set.spools = append(set.spools, spool.New(fileSystem, fileSystem.PathJoin(directory, spoolDirectoryName)))
-	}
-	set.spools = append(set.spools, spool.NewInMemory(memorySpoolSize))
-	return set
+	return &spoolSet{options: options, receiver: spool.NewReceiver(), memory: spool.NewInMemory(memorySpoolSize)}
 }
+
+// listDisks returns the spool of each store that is open now.
+func (s *spoolSet) listDisks() (disks []diskSpool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, opened := range s.options.Stores.ListOpenStores() {
+		if index := slices.IndexFunc(s.disks, func(d diskSpool) bool { return d.store == opened }); index >= 0 {
+			disks = append(disks, s.disks[index])
+			continue
+		}
+		fileSystem, directory := opened.GetDirectory()
+		disks = append(disks, diskSpool{spool.New(fileSystem, fileSystem.PathJoin(directory, spoolDirectoryName)), opened})
+	}
+	s.disks = slices.Clip(disks)
+	return s.disks
+}
+
+func (s *spoolSet) listSpools() []diskSpool { return append(s.listDisks(), diskSpool{Spool: s.memory}) }
 
 func (s *spoolSet) appendChunk(chunk []byte) error {
 	return s.receiver.ReceiveChunk(chunk, s.appendRecord)
@@ -44,27 +74,27 @@ func (s *spoolSet) appendChunk(chunk []byte) error {
 
 // appendRecord activates the next spool if the active one's store is offline or its write fails.
 func (s *spoolSet) appendRecord(record spool.Record) error {
-	storeCount := int64(len(s.options.Stores))
-	first := s.activeIndex.Load()
+	disks, first := s.listDisks(), s.activeIndex.Load()
+	storeCount := int64(len(disks))
 	for offset := range storeCount {
-		if index := (first + offset) % storeCount; s.appendToDisk(index, record) == nil {
+		if index := (first + offset) % storeCount; disks[index].appendToDisk(record) == nil {
 			s.activeIndex.CompareAndSwap(first, index)
 			return nil
 		}
 	}
-	return s.spools[storeCount].AppendRecord(record)
+	return s.memory.AppendRecord(record)
 }
 
 // appendToDisk uses the store's ballast on a full file system, because no space is freed without a result.
-func (s *spoolSet) appendToDisk(index int64, record spool.Record) error {
-	if err := s.options.Stores[index].Err(); err != nil {
+func (d diskSpool) appendToDisk(record spool.Record) error {
+	if err := d.store.Err(); err != nil {
 		return err
 	}
-	if err := s.spools[index].AppendRecord(record); !errors.Is(err, syscall.ENOSPC) {
+	if err := d.AppendRecord(record); !errors.Is(err, syscall.ENOSPC) {
 		return err
 	}
-	s.options.Stores[index].ReleaseBallast()
-	return s.spools[index].AppendRecord(record)
+	d.store.ReleaseBallast()
+	return d.AppendRecord(record)
 }
 
 // openLiveSet returns the results of plan's cycle, and the stores whose disks have them.
@@ -72,9 +102,10 @@ func (s *spoolSet) openLiveSet(
 	plan *protocol.SweepPlan, skipped []block.FamilyID,
 ) (live *spool.LiveSet, stores []*store.Store, err error) {
 	var sources []*spool.Spool
-	for index, cycles := range visitSpools(s, (*spool.Spool).ListCycles) {
+	spools := s.listSpools()
+	for index, cycles := range visitSpools(s, spools, (*spool.Spool).ListCycles) {
 		if slices.Contains(cycles, plan.Cycle.GetNumber()) {
-			sources, stores = append(sources, s.spools[index]), append(stores, s.listStores(index)...)
+			sources, stores = append(sources, spools[index].Spool), append(stores, spools[index].listStores()...)
 		}
 	}
 	live, err = runUnlessOffline(s.options.Scheduler, func() (*spool.LiveSet, error) {
@@ -83,14 +114,9 @@ func (s *spoolSet) openLiveSet(
 	return live, stores, err
 }
 
-// listStores returns the store of the spool at index, if it has one.
-func (s *spoolSet) listStores(index int) []*store.Store {
-	return s.options.Stores[index:min(index+1, len(s.options.Stores))]
-}
-
 // listCycles returns the cycles that have a result in any readable spool, ascending.
 func (s *spoolSet) listCycles() []uint64 {
-	cycles := slices.Concat(visitSpools(s, (*spool.Spool).ListCycles)...)
+	cycles := slices.Concat(visitSpools(s, s.listSpools(), (*spool.Spool).ListCycles)...)
 	slices.Sort(cycles)
 	return slices.Compact(cycles)
 }
@@ -98,15 +124,17 @@ func (s *spoolSet) listCycles() []uint64 {
 // removeCycle deletes the results of a cycle. A file that it cannot delete is listed again after the next release.
 func (s *spoolSet) removeCycle(cycle uint64) {
 	s.receiver.RemoveCycle(cycle)
-	visitSpools(s, func(target *spool.Spool) (struct{}, error) { return struct{}{}, target.RemoveCycle(cycle) })
+	visitSpools(s, s.listSpools(), func(target *spool.Spool) (struct{}, error) {
+		return struct{}{}, target.RemoveCycle(cycle)
+	})
 }
 
 // visitSpools returns the result of visit for each spool, or the zero value if its store is offline. It logs an error
 // and continues.
-func visitSpools[T any](s *spoolSet, visit func(*spool.Spool) (T, error)) (results []T) {
-	for index, target := range s.spools {
-		stores := s.listStores(index)
-		result, err := runUnlessOffline(s.options.Scheduler, func() (T, error) { return visit(target) }, stores...)
+func visitSpools[T any](s *spoolSet, spools []diskSpool, visit func(*spool.Spool) (T, error)) (results []T) {
+	for index, target := range spools {
+		stores := target.listStores()
+		result, err := runUnlessOffline(s.options.Scheduler, func() (T, error) { return visit(target.Spool) }, stores...)
 		if results = append(results, result); err != nil && checkOnline(stores) == nil {
 			s.options.Logger.Warn("spool access failed", "store_index", index, "error", err)
 		}

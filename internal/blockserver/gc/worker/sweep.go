@@ -28,7 +28,7 @@ type localReplica struct {
 // listReplicas omits offline stores, which must not hold back S.
 func (w *Worker) listReplicas() []localReplica {
 	var replicas []localReplica
-	for _, localStore := range w.options.Stores {
+	for _, localStore := range w.options.Stores.ListOpenStores() {
 		if localStore.Err() != nil {
 			continue
 		}
@@ -85,7 +85,7 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64, openSource source
 	if result.sweptReplicaCount == 0 {
 		return result, err
 	}
-	for _, localStore := range w.options.Stores {
+	for _, localStore := range w.options.Stores.ListOpenStores() {
 		if localStore.Err() == nil {
 			result.firstFailure = cmp.Or(result.firstFailure, localStore.Flush())
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/mark"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -37,7 +38,7 @@ type Options struct {
 	Logger    *slog.Logger
 	// Address is this server's address as it appears in routes.
 	Address string
-	Stores  []*store.Store
+	Stores  *storeset.Set
 	Catalog *catalogclient.Client
 	// Caller reaches every block server, this one included.
 	Caller rpc.Caller
@@ -114,25 +115,17 @@ func (w *Worker) Statistics() Statistics {
 // each store's reclamation run in goroutines that the poll loop starts or wakes, so none of them delays a poll.
 func (w *Worker) Run(ctx context.Context) {
 	group := sched.NewGroup(w.options.Scheduler, 0)
-	var reclaimSignals []sched.Signal
-	for _, localStore := range w.options.Stores {
-		reclaimSignals = append(reclaimSignals, w.startLoop(ctx, group, func() { w.reclaimSpace(ctx, localStore) }))
-	}
-	notifyReclaimers := func() {
-		for _, signal := range reclaimSignals {
-			signal.Notify()
-		}
-	}
+	reclaimers := &reclaimerSet{worker: w, group: group, loops: map[*store.Store]reclaimLoop{}}
 	sweepSignal := w.startLoop(ctx, group, func() {
 		if w.sweeper.followDirective(ctx) {
 			w.pollSignal.Notify()
 		}
-		notifyReclaimers()
+		reclaimers.notifyAll(ctx)
 	})
 	for ctx.Err() == nil {
 		if err := w.pollLeader(ctx, group); err != nil {
 			w.options.Logger.Debug("garbage collection poll failed", "error", err)
-			notifyReclaimers()
+			reclaimers.notifyAll(ctx)
 		} else {
 			sweepSignal.Notify()
 		}
