@@ -64,7 +64,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.SyncWitness, openWitness(node.Name, directories).Sync)
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
-	nodecheck.RegisterHandler(&mux, sched.System, caller, node.GetCertificate, new(nodecheck.ClientCounters))
+	registerCheckHandler(&mux, node.Node, caller, new(nodecheck.ClientCounters))
 	registerProgramHandler(&mux, server.GetLevel)
 	var filter *revocationFilter
 	limiter := uploads.InstallLimiter(&mux, uploads.Options{

@@ -17,7 +17,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
-	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	catalogserver "github.com/timbrel-animation/cowstore/internal/catalog/server"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/catalog/statecheck"
@@ -125,10 +124,10 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		HasQuarantinedState:  getQuarantine(node).hasState,
 	})
 	var mux rpc.Mux
-	nodecheck.RegisterHandler(&mux, sched.System, caller, node.GetCertificate, &server.NodeCheck.Clients)
 	registerProgramHandler(&mux, server.Database.GetLocalLevel)
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
+	registerCheckHandler(&mux, node.Node, caller, &server.NodeCheck.Clients)
 	mux.Wrap(replica.ObserveHeartbeats)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))

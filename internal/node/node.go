@@ -10,6 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
@@ -58,6 +60,15 @@ func serveNode(
 		group.Go(func() error { return task(ctx) })
 	}
 	return group.Wait()
+}
+
+// WrapHandler is an argument of rpc.Mux.Wrap. Only the fault tool replaces it, before it starts a node.
+var WrapHandler = func(_ *rpc.Descriptor, next rpc.Handler) rpc.Handler { return next }
+
+// registerCheckHandler must follow the handlers whose results the check reports.
+func registerCheckHandler(mux *rpc.Mux, node config.Node, caller rpc.Caller, clients *nodecheck.ClientCounters) {
+	mux.Wrap(WrapHandler)
+	nodecheck.RegisterHandler(mux, sched.System, caller, node.GetCertificate, clients)
 }
 
 func registerProgramHandler(mux *rpc.Mux, getLevel func() feature.Level) {

@@ -26,15 +26,9 @@ func newMeasureCommand() *cobra.Command {
 	pattern := command.Flags().String("cases", "", "regular `EXPRESSION` that selects cases by name")
 	blockSize := command.Flags().String("block-size", "64KiB", "block `SIZE` of the cluster")
 	command.RunE = func(command *cobra.Command, recordFlags []string) error {
-		selector, err := regexp.Compile(*pattern)
+		cases, err := selectCases(impact.ListCases(), *pattern, func(c impact.Case) string { return c.Name })
 		if err != nil {
 			return err
-		}
-		cases := slices.DeleteFunc(impact.ListCases(), func(listed impact.Case) bool {
-			return !selector.MatchString(listed.Name)
-		})
-		if len(cases) == 0 {
-			return fmt.Errorf("cases=%q matches no case", *pattern)
 		}
 		options := harness.Options{
 			Cluster:       newClusterOptions("block_size="+*blockSize, "repair_delay=1h", "scrub_interval=24h"),
@@ -51,6 +45,18 @@ func newMeasureCommand() *cobra.Command {
 		return os.RemoveAll(options.Directory)
 	}
 	return command
+}
+
+func selectCases[Case any](cases []Case, pattern string, getName func(Case) string) ([]Case, error) {
+	selector, err := regexp.Compile(pattern)
+	if err != nil {
+		return nil, err
+	}
+	cases = slices.DeleteFunc(cases, func(listed Case) bool { return !selector.MatchString(getName(listed)) })
+	if len(cases) == 0 {
+		return nil, fmt.Errorf("cases=%q matches no case", pattern)
+	}
+	return cases, nil
 }
 
 func measureCases(ctx context.Context, options harness.Options, cases []impact.Case) error {

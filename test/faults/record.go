@@ -16,7 +16,7 @@ import (
 
 func newRecordCommand() *cobra.Command {
 	options := workload.Options{OnLoadStart: func() { fmt.Fprintln(os.Stderr, harness.LoadStartMessage) }}
-	var processName string
+	var processName, latencyPath string
 	command := &cobra.Command{
 		Use:   "record RECORD",
 		Short: "Load a running cluster, write every call and result to the new file RECORD, and print rates and latencies",
@@ -29,6 +29,14 @@ func newRecordCommand() *cobra.Command {
 				if err != nil {
 					return err
 				}
+			}
+			if latencyPath != "" {
+				log, err := os.Create(latencyPath)
+				if err != nil {
+					return err
+				}
+				defer log.Close()
+				options.LatencyLog = log
 			}
 			options.RecordPath = arguments[0]
 			report, err := workload.Run(command.Context(), options)
@@ -47,6 +55,9 @@ func newRecordCommand() *cobra.Command {
 	flags.DurationVar(&options.HoldTime, "hold", 16*time.Second,
 		"longest time for which a slow client keeps a version or a transaction open")
 	flags.DurationVar(&options.RequestTimeout, "timeout", 30*time.Second, "timeout of each request")
+	flags.DurationVar(&options.SpaceDeadline, "space-deadline", 24*time.Hour,
+		"time within which a healthy cluster frees a replaced version")
+	flags.StringVar(&latencyPath, "latency-log", "", "CSV `FILE` that receives the latency of each operation")
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the operations and the data")
 	flags.StringVar(&processName, "process-name", "",
 		"the `NAME` under which the run command injects faults into this process")

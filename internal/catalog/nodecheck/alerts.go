@@ -25,6 +25,8 @@ func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 		latest, subject := s.getResult(node.Address), fmt.Sprintf("node %q at %s", node.Name, node.Address)
 		for _, alert := range []*protocol.Alert{
 			latest.buildNetworkAlert(subject, status.Leader, peers),
+			latest.buildMethodAlert(subject),
+			latest.buildClientAlert(subject, s.options.Scheduler.Now()),
 			latest.buildClockAlert(subject, status.Leader),
 			latest.buildCertificateAlert(subject, s.options.Scheduler.WallTime()),
 		} {
@@ -62,6 +64,16 @@ func (r result) buildNetworkAlert(subject, leader string, peers []string) *proto
 		Message: fmt.Sprintf("%s cannot call the block servers at %s: %s",
 			subject, strings.Join(failed, ", "), r.response.PeerErrors[failed[0]]),
 		Remedy: "check its routes and firewall, or stop it",
+	}
+}
+
+func (r result) buildMethodAlert(subject string) *protocol.Alert {
+	if r.response.GetMethodFault() == "" {
+		return nil
+	}
+	return &protocol.Alert{
+		Name: "node_requests_failed", Critical: true, Message: subject + " has failed " + r.response.MethodFault,
+		Remedy: "read its log, and restart or stop it",
 	}
 }
 

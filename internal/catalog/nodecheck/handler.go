@@ -12,11 +12,13 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// RegisterHandler adds a node's side of the check to mux. getCertificate returns nil without TLS.
+// RegisterHandler adds a node's side of the check to mux, which must have its other handlers.
+// getCertificate returns nil without TLS.
 func RegisterHandler(
 	mux *rpc.Mux, scheduler sched.Scheduler, caller rpc.Caller, getCertificate func() *tls.Certificate,
 	clients *ClientCounters,
 ) {
+	methods := installMethodMonitor(mux, scheduler)
 	rpc.HandleWithPayload(mux, protocol.CheckNode, func(
 		ctx context.Context, request *protocol.CheckNodeRequest, _ []byte,
 	) (*protocol.CheckNodeResponse, *buffer.Buffer, error) {
@@ -24,7 +26,7 @@ func RegisterHandler(
 		response := &protocol.CheckNodeResponse{
 			PeerErrors: pingPeers(ctx, scheduler, caller, request.PeerAddresses), WallTime: scheduler.WallTime().Unix(),
 			RequestCount: clients.requestCount.Load(), RedirectCount: clients.redirectCount.Load(),
-			IsUnreachableByClients: deadline != 0 && scheduler.Now() < deadline,
+			IsUnreachableByClients: deadline != 0 && scheduler.Now() < deadline, MethodFault: methods.describeFault(),
 		}
 		if certificate := getCertificate(); certificate != nil {
 			response.CertificateExpiry = certificate.Leaf.NotAfter.Unix()

@@ -71,7 +71,8 @@ func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *link
 	}
 	// The leader's link works, so a lost check is the follower's fault.
 	for _, node := range nodes {
-		if node.Role == catalogRole && node.Address != ownAddress && s.getResult(node.Address).failureCount > 0 {
+		if latest := s.getResult(node.Address); node.Role == catalogRole && (latest.response.GetMethodFault() != "" ||
+			node.Address != ownAddress && latest.failureCount > 0) {
 			addresses = append(addresses, node.Address)
 		}
 	}

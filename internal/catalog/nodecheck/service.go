@@ -1,16 +1,14 @@
 // Package nodecheck tests what a node's heartbeats do not show: that large messages reach it and return, that it can
-// call block servers, and that its clock and its certificate will pass a TLS handshake.
+// call block servers, that its requests succeed, and that its clock and its certificate will pass a TLS handshake.
 package nodecheck
 
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -65,7 +63,8 @@ type result struct {
 	newRequestCount, newRedirectCount uint64
 	hasCounts                         bool
 	// successTime is when the node last passed a check, or was first checked.
-	successTime time.Duration
+	successTime  time.Duration
+	clientReport *clientReport
 }
 
 // isSilent reports whether the check did not reach the node, or its response was lost.
@@ -166,13 +165,13 @@ func (s *Service) checkNode(ctx context.Context, address string, peers []string)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.results[address]
+	latest.clientReport = previous.clientReport
 	if latest.hasCounts = err == nil && previous.response != nil; latest.hasCounts {
 		latest.newRequestCount = response.RequestCount - min(response.RequestCount, previous.response.RequestCount)
 		latest.newRedirectCount = response.RedirectCount - min(response.RedirectCount, previous.response.RedirectCount)
 	}
 	// Any other error is an answer, such as that of a release without this method.
-	if errors.Is(err, errcode.NoResponse) || errors.Is(err, errcode.Unreachable) ||
-		errors.Is(err, rpc.ErrHandshakeRefused) || len(response.GetPeerErrors()) >= minPeerErrorCount {
+	if rpc.IsUnanswered(err) || len(response.GetPeerErrors()) >= minPeerErrorCount || response.GetMethodFault() != "" {
 		latest.failureCount, latest.successTime = previous.failureCount+1, cmp.Or(previous.successTime, latest.successTime)
 	}
 	s.results[address] = latest

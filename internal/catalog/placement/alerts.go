@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
@@ -14,7 +16,9 @@ import (
 
 const (
 	nearlyFullPercent = 85
-	spaceRemedy       = "add block servers, or delete files and run `cowstore gc run`"
+	// A store is reported if its puts take longer than minAlertLatency and alertLatencyFactor times the median store's.
+	minAlertLatency, alertLatencyFactor = 100 * time.Millisecond, 10
+	spaceRemedy                         = "add block servers, or delete files and run `cowstore gc run`"
 )
 
 type alertList []*protocol.Alert
@@ -48,6 +52,11 @@ func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo
 		alerts.add("block_server_down", fmt.Sprintf("block server %q at %s sends no heartbeat", name, address),
 			"start it, or read its log if it is running; "+s.describeRepair(name, current))
 	}
+	if latency, isSlow := s.slowPutLatencies[server]; isSlow {
+		alerts.add("store_slow",
+			fmt.Sprintf("block server %q has a store whose uploads take %s", name, latency.Round(time.Millisecond)),
+			"uploads avoid it; if this persists, check the disk")
+	}
 	for _, directory := range server.OpeningStores {
 		alerts.add("store_opening", fmt.Sprintf("block server %q is recovering the index of store %q", name, directory),
 			"wait: its other stores serve, and this one's data is copied elsewhere after repair_delay")
@@ -57,6 +66,19 @@ func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo
 			"correct the cause or take the store out of the server's configuration, then restart the server; "+
 				"keep its data until the cluster is healthy")
 	}
+}
+
+func findSlowServers(
+	cluster *policy.Cluster, serversByStore []*protocol.ServerInfo,
+) map[*protocol.ServerInfo]time.Duration {
+	latencies := map[*protocol.ServerInfo]time.Duration{}
+	limit := max(minAlertLatency, alertLatencyFactor*cluster.ComputeMedianPutLatency())
+	for index, store := range cluster.Stores {
+		if store.Liveness == policy.Up && store.PutLatency > limit {
+			latencies[serversByStore[index]] = store.PutLatency
+		}
+	}
+	return latencies
 }
 
 // hasUnavailableBlocks reports whether a server that is down may have the last copy of a block.

@@ -21,6 +21,8 @@ type summary struct {
 	isBootstrapping bool
 	// servers omits the removed servers that hold nothing.
 	servers []*protocol.ServerInfo
+	// slowPutLatencies has the servers with a store that is far slower than the median.
+	slowPutLatencies map[*protocol.ServerInfo]time.Duration
 	// writeError is why no partition is writable.
 	writeError        error
 	damagedPartitions []uint32
@@ -56,6 +58,7 @@ func (s *Service) computeSummary() *summary {
 			serversByStore[store.index] = info
 		}
 	}
+	result.slowPutLatencies = findSlowServers(cluster, serversByStore)
 	isAwaitingServers := s.detector.isAwaitingServers(s.options.Scheduler.Now())
 	for index, partition := range s.clusterMap.partitions {
 		result.addPartition(partition, &cluster.Partitions[index], serversByStore, s.clusterMap.eraBase)

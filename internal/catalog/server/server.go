@@ -214,6 +214,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.Upgrade.RegisterHandlers(mux)
 	s.turns.RegisterHandlers(mux, s.Catalog.Lookup)
 	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
+	rpc.Handle(mux, protocol.ReportUnreachable, s.recordUnreachable)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
 	mux.Wrap(s.wrapHandler)
 	mux.Wrap(s.NodeCheck.Clients.WrapHandler)

@@ -85,3 +85,12 @@ func (s *Server) getReplicaStatus(context.Context, *protocol.Empty) (*protocol.C
 	s.log.ReportStatus(status)
 	return status, nil
 }
+
+func (s *Server) recordUnreachable(
+	ctx context.Context, request *protocol.ReportUnreachableRequest,
+) (*protocol.Empty, error) {
+	return nil, s.Database.Read(ctx, func(state.Reader) error {
+		s.NodeCheck.RecordUnreachable(ctx, request)
+		return nil
+	})
+}

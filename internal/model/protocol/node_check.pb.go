@@ -78,8 +78,10 @@ type CheckNodeResponse struct {
 	RedirectCount uint64 `protobuf:"varint,5,opt,name=redirect_count,json=redirectCount,proto3" json:"redirect_count,omitempty"`
 	// The replica resigned because clients did not reach it, and none has since.
 	IsUnreachableByClients bool `protobuf:"varint,6,opt,name=is_unreachable_by_clients,json=isUnreachableByClients,proto3" json:"is_unreachable_by_clients,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// Describes the consecutive internal errors of an essential method, if there are any.
+	MethodFault   string `protobuf:"bytes,10,opt,name=method_fault,json=methodFault,proto3" json:"method_fault,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CheckNodeResponse) Reset() {
@@ -154,13 +156,73 @@ func (x *CheckNodeResponse) GetIsUnreachableByClients() bool {
 	return false
 }
 
+func (x *CheckNodeResponse) GetMethodFault() string {
+	if x != nil {
+		return x.MethodFault
+	}
+	return ""
+}
+
+type ReportUnreachableRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
+	// For how many nanoseconds the node has answered none of the client's calls.
+	Duration      int64 `protobuf:"varint,2,opt,name=duration,proto3" json:"duration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportUnreachableRequest) Reset() {
+	*x = ReportUnreachableRequest{}
+	mi := &file_internal_model_protocol_node_check_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportUnreachableRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportUnreachableRequest) ProtoMessage() {}
+
+func (x *ReportUnreachableRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_node_check_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportUnreachableRequest.ProtoReflect.Descriptor instead.
+func (*ReportUnreachableRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_node_check_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReportUnreachableRequest) GetAddress() string {
+	if x != nil {
+		return x.Address
+	}
+	return ""
+}
+
+func (x *ReportUnreachableRequest) GetDuration() int64 {
+	if x != nil {
+		return x.Duration
+	}
+	return 0
+}
+
 var File_internal_model_protocol_node_check_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\n" +
 	"(internal/model/protocol/node_check.proto\x12\bcowstore\"9\n" +
 	"\x10CheckNodeRequest\x12%\n" +
-	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\xf3\x02\n" +
+	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\x96\x03\n" +
 	"\x11CheckNodeResponse\x12L\n" +
 	"\vpeer_errors\x18\x01 \x03(\v2+.cowstore.CheckNodeResponse.PeerErrorsEntryR\n" +
 	"peerErrors\x12\x1b\n" +
@@ -168,10 +230,15 @@ const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\x12certificate_expiry\x18\x03 \x01(\x03R\x11certificateExpiry\x12#\n" +
 	"\rrequest_count\x18\x04 \x01(\x04R\frequestCount\x12%\n" +
 	"\x0eredirect_count\x18\x05 \x01(\x04R\rredirectCount\x129\n" +
-	"\x19is_unreachable_by_clients\x18\x06 \x01(\bR\x16isUnreachableByClients\x1a=\n" +
+	"\x19is_unreachable_by_clients\x18\x06 \x01(\bR\x16isUnreachableByClients\x12!\n" +
+	"\fmethod_fault\x18\n" +
+	" \x01(\tR\vmethodFault\x1a=\n" +
 	"\x0fPeerErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +
+	"\x18ReportUnreachableRequest\x12\x18\n" +
+	"\aaddress\x18\x01 \x01(\tR\aaddress\x12\x1a\n" +
+	"\bduration\x18\x02 \x01(\x03R\bdurationB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_node_check_proto_rawDescOnce sync.Once
@@ -185,14 +252,15 @@ func file_internal_model_protocol_node_check_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_node_check_proto_rawDescData
 }
 
-var file_internal_model_protocol_node_check_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_model_protocol_node_check_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_model_protocol_node_check_proto_goTypes = []any{
-	(*CheckNodeRequest)(nil),  // 0: cowstore.CheckNodeRequest
-	(*CheckNodeResponse)(nil), // 1: cowstore.CheckNodeResponse
-	nil,                       // 2: cowstore.CheckNodeResponse.PeerErrorsEntry
+	(*CheckNodeRequest)(nil),         // 0: cowstore.CheckNodeRequest
+	(*CheckNodeResponse)(nil),        // 1: cowstore.CheckNodeResponse
+	(*ReportUnreachableRequest)(nil), // 2: cowstore.ReportUnreachableRequest
+	nil,                              // 3: cowstore.CheckNodeResponse.PeerErrorsEntry
 }
 var file_internal_model_protocol_node_check_proto_depIdxs = []int32{
-	2, // 0: cowstore.CheckNodeResponse.peer_errors:type_name -> cowstore.CheckNodeResponse.PeerErrorsEntry
+	3, // 0: cowstore.CheckNodeResponse.peer_errors:type_name -> cowstore.CheckNodeResponse.PeerErrorsEntry
 	1, // [1:1] is the sub-list for method output_type
 	1, // [1:1] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
@@ -211,7 +279,7 @@ func file_internal_model_protocol_node_check_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_node_check_proto_rawDesc), len(file_internal_model_protocol_node_check_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -99,6 +99,10 @@ func callWithRetries[Request, Response any](
 	var refusals handshakeRefusals
 	send := func(ctx context.Context, address string) (err error) {
 		response, err = method.Call(ctx, client.caller, address, request)
+		if errors.Is(err, errcode.Internal) && protocol.IsEssential(method.Descriptor) && len(client.ListAddresses()) > 1 {
+			// The replica is at fault, and resigns if it leads.
+			err = errcode.NoResponse.Errorf("catalog replica at %s failed: %s", address, err.Error())
+		}
 		return refusals.classifyResult(client, address, err)
 	}
 	start, isRead := client.scheduler.Now(), protocol.IsServedByFollowers(method.Descriptor)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
@@ -14,7 +15,7 @@ import (
 // Connection calls one cluster as one identity. It is safe for concurrent use.
 type Connection struct {
 	Config  config.Client
-	Caller  *transport.Client
+	Caller  *Caller
 	Catalog *catalogclient.Client
 	timeout time.Duration
 	cancel  context.CancelFunc
@@ -27,15 +28,21 @@ func Open(configuration config.Client, timeout time.Duration) (*Connection, erro
 	if err != nil {
 		return nil, err
 	}
-	caller := transport.NewClient(transport.ClientOptions{
+	client := transport.NewClient(transport.ClientOptions{
 		TLS:       clientTLS,
 		Identity:  configuration.Peer(),
 		ClusterID: configuration.ClusterID,
 	})
-	catalog := catalogclient.New(sched.System, caller, configuration.Catalogs, timeout)
 	ctx, cancel := context.WithCancel(context.Background())
-	go catalog.FollowMembership(ctx, time.Minute)
-	return &Connection{Config: configuration, Caller: caller, Catalog: catalog, timeout: timeout, cancel: cancel}, nil
+	c := &Connection{Config: configuration, timeout: timeout, cancel: cancel}
+	c.Caller = newCaller(client, func(report *protocol.ReportUnreachableRequest) {
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
+		_, _ = catalogclient.Call(ctx, c.Catalog, protocol.ReportUnreachable, report) // A lasting fault is reported again.
+	})
+	c.Catalog = catalogclient.New(sched.System, c.Caller, configuration.Catalogs, timeout)
+	go c.Catalog.FollowMembership(ctx, time.Minute)
+	return c, nil
 }
 
 // Close closes the sockets.

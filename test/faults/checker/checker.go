@@ -21,6 +21,7 @@ const (
 	RefusalInvisible Property = "refusal_invisible"
 	OutcomeResolved  Property = "outcome_resolved"
 	DocumentedError  Property = "documented_error"
+	HealthAccurate   Property = "health_accurate"
 	RecordComplete   Property = "record_complete"
 )
 
@@ -55,6 +56,7 @@ func (r *Result) AddRecord(record history.Record) {
 		c.checkEvent(&record.Events[index])
 	}
 	c.checkLinearizability()
+	c.checkHealth()
 	c.countRaces()
 }
 

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -37,6 +38,9 @@ type Options struct {
 	Seed              uint64
 	// SpaceDeadline is promise 4, scaled to the cluster's settings.
 	SpaceDeadline time.Duration
+	// EndFaults, if not nil, lets the script leave conditions in effect. It runs last, after the space has returned on
+	// the block servers that have none.
+	EndFaults Script
 }
 
 // Script causes faults while the recorders run, and ends them all before it returns.
@@ -75,7 +79,7 @@ func Run(ctx context.Context, options Options, script Script) (report Report, er
 	if err != nil {
 		return report, err
 	}
-	if err = script(ctx, cluster); err == nil {
+	if err = script(ctx, cluster); err == nil && options.EndFaults == nil {
 		err = cluster.WaitUntilRepaired(ctx)
 	}
 	if err != nil {
@@ -90,6 +94,9 @@ func Run(ctx context.Context, options Options, script Script) (report Report, er
 	deletionTime := time.Now()
 	err = recordSpace(ctx, cluster, spacePath, options.SpaceDeadline)
 	report.SpaceReturnSeconds = time.Since(deletionTime).Seconds()
+	if options.EndFaults != nil {
+		err = errors.Join(err, options.EndFaults(ctx, cluster))
+	}
 	err = errors.Join(err, report.addRecorders(recorders), report.addRecordFile(spacePath))
 	return report, err
 }
@@ -117,12 +124,12 @@ func recordSpace(ctx context.Context, cluster *nemesis.Cluster, path string, dea
 	if err != nil {
 		return err
 	}
-	servers := cluster.ListNames(devcluster.RoleBlockServer)
+	servers := slices.DeleteFunc(cluster.ListNames(devcluster.RoleBlockServer), cluster.HasConditions)
 	event := history.Event{Kind: history.KindSpace, SpaceLimit: int64(len(servers)) * idleStoreSize}
 	for isDone := false; !isDone && err == nil; {
 		sleepError := nemesis.Sleep(ctx, 200*time.Millisecond)
 		blockCount, metricError := cluster.SumMetric(ctx, "cowstore_store_blocks", servers...)
-		allocatedBytes, measureError := cluster.MeasureStores()
+		allocatedBytes, measureError := cluster.MeasureStores(servers...)
 		event.Size, event.BlockCount, err = allocatedBytes, int64(blockCount), errors.Join(sleepError,
 			metricError, measureError)
 		isDone = blockCount == 0 && allocatedBytes <= event.SpaceLimit || record.GetTime() >= deadline

@@ -44,6 +44,7 @@ func startRecorders(
 		r.command = exec.CommandContext(ctx, executable, append([]string{
 			"record", r.recordPath, "--config", cluster.AdminConfigPath(), "--process-name", name,
 			"--duration", recorderDuration, "--seed", fmt.Sprint(options.Seed<<8 + uint64(index)),
+			"--space-deadline", options.SpaceDeadline.String(),
 		}, options.RecorderArguments...)...)
 		if err := r.startProcess(); err != nil {
 			return nil, err

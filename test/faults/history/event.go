@@ -39,6 +39,8 @@ const (
 	// KindSpace began when every file was deleted, and ended when the stores had Size allocated bytes and
 	// BlockCount blocks. It sets SpaceLimit.
 	KindSpace
+	// KindHealth got the status. If that was healthy, it tested what this implies, and set ProbeErrors.
+	KindHealth
 )
 
 // Outcome is the class of a call's result.
@@ -90,6 +92,8 @@ type Event struct {
 	// BegunCycle is the newest GC cycle, and SweptCycle the newest that every reachable replica has swept.
 	BegunCycle, SweptCycle uint64 `json:",omitempty"`
 	SpaceLimit, BlockCount int64  `json:",omitempty"`
+	// ProbeErrors is indexed by the names of the probes that failed.
+	ProbeErrors map[string]string `json:",omitempty"`
 }
 
 // Mode is the precondition and the effect of a Change.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/test/faults/inject"
 	"github.com/timbrel-animation/cowstore/test/faults/nemesis"
 )
@@ -22,29 +21,19 @@ const (
 	faultTime    = recoveryTime + baselineTime
 )
 
-type target int
-
-const (
-	targetLeader target = iota
-	targetFollower
-	targetBlockServer
-)
-
-var targetNames = [...]string{targetLeader: "leader", targetFollower: "follower", targetBlockServer: "block-server"}
-
 // Case is one fault on one kind of node.
 type Case struct {
 	Name   string
-	target target
+	target nemesis.Target
 	fault  nemesis.Fault
 }
 
 // ListCases returns every case.
 func ListCases() []Case {
 	cases := []Case{{Name: "healthy", fault: nemesis.NewCondition(inject.Process{})}}
-	for index, targetName := range targetNames {
+	for _, target := range nemesis.ListTargets() {
 		addCase := func(name string, fault nemesis.Fault) {
-			cases = append(cases, Case{targetName + "-" + name, target(index), fault})
+			cases = append(cases, Case{string(target) + "-" + name, target, fault})
 		}
 		addCase("killed", nemesis.NewCrash(nil))
 		addCase("paused", nemesis.Pause)
@@ -84,13 +73,12 @@ func (c Case) RunTrial(ctx context.Context, cluster *nemesis.Cluster) (Trial, er
 	if err := errors.Join(err, nemesis.Sleep(ctx, baselineTime)); err != nil {
 		return Trial{}, err
 	}
-	names := [...]string{
-		targetLeader:      catalogs[0],
-		targetFollower:    catalogs[1],
-		targetBlockServer: cluster.ListNames(devcluster.RoleBlockServer)[0],
+	name, err := cluster.FindTarget(ctx, c.target)
+	if err != nil {
+		return Trial{}, err
 	}
 	trial := Trial{Case: c.Name, faultStart: time.Now()}
-	err = c.fault.RunDuring(ctx, cluster, names[c.target], func() error {
+	err = c.fault.RunDuring(ctx, cluster, name, func() error {
 		sleepError := nemesis.Sleep(ctx, faultTime)
 		finalCount, err := countLeaderChanges()
 		trial.LeaderChangeCount = int(finalCount - initialCount)

@@ -61,12 +61,13 @@ func computeWindow(events []history.Event, start, end time.Duration) Window {
 	}
 	return Window{
 		CommitsPerSecond:      float64(len(latencies[history.KindCommit])) / (end - start).Seconds(),
-		CommitP99Milliseconds: computeP99Milliseconds(latencies[history.KindCommit]),
-		ReadP99Milliseconds:   computeP99Milliseconds(latencies[history.KindRead]),
+		CommitP99Milliseconds: ComputeP99Milliseconds(latencies[history.KindCommit]),
+		ReadP99Milliseconds:   ComputeP99Milliseconds(latencies[history.KindRead]),
 	}
 }
 
-func computeP99Milliseconds(latencies []time.Duration) float64 {
+// ComputeP99Milliseconds sorts latencies. It returns 0 if there are none.
+func ComputeP99Milliseconds(latencies []time.Duration) float64 {
 	if len(latencies) == 0 {
 		return 0
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
+	"github.com/timbrel-animation/cowstore/internal/node"
 )
 
 // FileName is the name of the conditions file in a cluster's directory.
@@ -40,6 +41,14 @@ type Process struct {
 	NetworkDelay time.Duration
 	// BlockedDestinations get nothing that this process sends, and it gets nothing from BlockedSources.
 	BlockedDestinations, BlockedSources []string
+	// FlapPeriod, if positive, limits that blocking to every second period.
+	FlapPeriod time.Duration
+	// MaxMessageSize, if positive, stalls a connection of the process once more bytes are sent on it together.
+	MaxMessageSize int
+	// RefusesHandshakes ends each connection to the process with a TLS alert, as soon as it is used.
+	RefusesHandshakes bool
+	// FailingMethod names a method for which the process returns errcode.Internal.
+	FailingMethod string
 	// ClockOffset is added to the wall clock.
 	ClockOffset time.Duration
 }
@@ -79,6 +88,7 @@ func Install(path, name, dataDirectory string) error {
 		vfs.Default = newDisk(i, vfs.Default, dataDirectory)
 	}
 	transport.DialSocket = i.wrapDialer(transport.DialSocket)
+	node.WrapHandler = i.wrapHandler
 	sched.System = steppedClock{sched.System, i}
 	return nil
 }

@@ -1,8 +1,10 @@
 package inject
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"io"
 	"net"
 	"os"
 	"slices"
@@ -36,7 +38,7 @@ func (i *injector) wrapDialer(dial dialFunc) dialFunc {
 		}
 		go func() {
 			var directions sync.WaitGroup
-			directions.Go(func() { i.relayBytes(relayed, remote, i.name, peer) })
+			directions.Go(func() { i.relayBytes(refusableConn{relayed, i, peer}, remote, i.name, peer) })
 			directions.Go(func() { i.relayBytes(remote, relayed, peer, i.name) })
 			directions.Wait()
 			_, _ = relayed.Close(), remote.Close()
@@ -72,7 +74,7 @@ func (i *injector) relayBytes(input, output net.Conn, source, destination string
 	go readChunks(input, chunks)
 	for next := range chunks {
 		time.Sleep(i.getProcess(source).NetworkDelay + i.getProcess(destination).NetworkDelay - time.Since(next.readTime))
-		for i.isBlocked(source, destination) {
+		for i.isBlocked(source, destination, len(next.data.Bytes)) {
 			time.Sleep(pollInterval)
 		}
 		// The other direction reports a broken connection.
@@ -97,7 +99,34 @@ func readChunks(input net.Conn, chunks chan<- chunk) {
 	}
 }
 
-func (i *injector) isBlocked(source, destination string) bool {
-	return slices.Contains(i.getProcess(source).BlockedDestinations, destination) ||
-		slices.Contains(i.getProcess(destination).BlockedSources, source)
+func (i *injector) isBlocked(source, destination string, size int) bool {
+	sender, receiver := i.getProcess(source), i.getProcess(destination)
+	return source != destination && (sender.losesMessage(size) || receiver.losesMessage(size)) ||
+		slices.Contains(sender.BlockedDestinations, destination) && sender.isBlockingNow() ||
+		slices.Contains(receiver.BlockedSources, source) && receiver.isBlockingNow()
+}
+
+func (p Process) losesMessage(size int) bool { return p.MaxMessageSize > 0 && size > p.MaxMessageSize }
+
+func (p Process) isBlockingNow() bool {
+	return p.FlapPeriod == 0 || time.Now().UnixNano()/int64(p.FlapPeriod)%2 == 0
+}
+
+// badCertificateAlert is a TLS record with a fatal alert.
+var badCertificateAlert = []byte{21, 3, 3, 0, 2, 2, 42}
+
+// refusableConn is the relay's end of the dialer's connection to peer.
+type refusableConn struct {
+	net.Conn
+	injector *injector
+	peer     string
+}
+
+func (c refusableConn) Read(data []byte) (int, error) {
+	count, err := c.Conn.Read(data)
+	if err != nil || !c.injector.getProcess(c.peer).RefusesHandshakes {
+		return count, err
+	}
+	_, err = c.Write(badCertificateAlert)
+	return 0, cmp.Or(err, io.EOF)
 }

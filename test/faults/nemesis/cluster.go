@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"sync"
 	"syscall"
@@ -122,6 +123,13 @@ func (c *Cluster) SetConditions(faults inject.Process, names ...string) error {
 			c.conditions.Processes[name] = faults
 		}
 	})
+}
+
+// HasConditions reports whether SetConditions has left a fault on the named process.
+func (c *Cluster) HasConditions(name string) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return !reflect.ValueOf(c.conditions.Processes[name]).IsZero()
 }
 
 func (c *Cluster) updateConditions(update func()) error {

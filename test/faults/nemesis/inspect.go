@@ -97,8 +97,15 @@ func (c *Cluster) checkHealth(ctx context.Context) error {
 	return err
 }
 
-// MeasureStores returns the bytes that the file system has allocated to the block servers.
-func (c *Cluster) MeasureStores() (int64, error) { return c.nodes.MeasureStores() }
+// MeasureStores returns the bytes that the file system has allocated to the named block servers.
+func (c *Cluster) MeasureStores(names ...string) (totalBytes int64, err error) {
+	for _, name := range names {
+		node, nodeError := c.nodes.GetNode(name)
+		allocatedBytes, measureError := devcluster.MeasureDirectory(node.DataDirectory)
+		totalBytes, err = totalBytes+allocatedBytes, errors.Join(err, nodeError, measureError)
+	}
+	return totalBytes, err
+}
 
 // SumMetric adds up a gauge or a counter over its labels and over the named nodes.
 func (c *Cluster) SumMetric(ctx context.Context, metric string, names ...string) (sum float64, err error) {

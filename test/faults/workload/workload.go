@@ -46,6 +46,8 @@ type Options struct {
 	HoldTime        time.Duration
 	// RequestTimeout is the clients' timeout.
 	RequestTimeout time.Duration
+	// SpaceDeadline is the time within which a healthy cluster frees a replaced version.
+	SpaceDeadline time.Duration
 	// OnLoadStart is called when the files exist and the timed part begins.
 	OnLoadStart func()
 }
@@ -90,7 +92,7 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 		return report, fmt.Errorf("create files: %w", err)
 	}
 	report = w.runLoad(ctx, callContext, cluster)
-	return report, w.auditAndRemovePopulation(callContext)
+	return report, errors.Join(w.auditAndRemovePopulation(callContext), w.removeProbeFiles(callContext))
 }
 
 func openWorkload(ctx context.Context, options Options, catalog *catalogclient.Client) (*workload, error) {
@@ -110,13 +112,17 @@ func openWorkload(ctx context.Context, options Options, catalog *catalogclient.C
 	}, err
 }
 
-func (w *workload) dialClients(ctx context.Context) error {
+func (w *workload) dialLibrary(ctx context.Context) (*cowstore.Client, error) {
 	configuration, err := cowstore.LoadConfig(w.ConfigPath)
 	if err != nil {
-		return err
+		return nil, err
 	}
+	return cowstore.Dial(ctx, configuration, cowstore.WithCacheSize(0), cowstore.WithTimeout(w.RequestTimeout))
+}
+
+func (w *workload) dialClients(ctx context.Context) error {
 	for index := range w.ClientCount {
-		library, err := cowstore.Dial(ctx, configuration, cowstore.WithCacheSize(0), cowstore.WithTimeout(w.RequestTimeout))
+		library, err := w.dialLibrary(ctx)
 		if err != nil {
 			return err
 		}
@@ -147,6 +153,8 @@ func (w *workload) runLoad(ctx, callContext context.Context, cluster *connection
 		})
 	}
 	repeatTask(pollInterval, func() { w.recordCollection(ctx, cluster.Catalog) })
+	health := &healthProber{workload: w, cluster: cluster}
+	repeatTask(healthInterval, func() { health.recordHealth(callContext) })
 	for index, address := range cluster.Config.Catalogs {
 		prober := w.newWorker(streamProbe, index)
 		repeatTask(probeInterval, func() { w.probeReplica(ctx, cluster.Caller, address, prober) })

@@ -100,16 +100,22 @@ func computeFreeShares(cluster *Cluster) []float64 {
 // reduceSlowShares steers uploads away from slow stores. A busy client avoids them by itself, but each of thousands of
 // quiet ones would have to wait for every slow store once.
 func reduceSlowShares(cluster *Cluster, shares []float64) {
-	var latencies []time.Duration
-	for _, store := range cluster.Stores {
-		latencies = append(latencies, store.PutLatency)
-	}
-	slices.Sort(latencies)
+	limit := max(minSlowLatency, slowLatencyFactor*cluster.ComputeMedianPutLatency())
 	for index, store := range cluster.Stores {
-		if limit := max(minSlowLatency, slowLatencyFactor*latencies[len(latencies)/2]); store.PutLatency > limit {
+		if store.PutLatency > limit {
 			shares[index] *= max(minSlowShare, float64(limit)/float64(store.PutLatency))
 		}
 	}
+}
+
+// ComputeMedianPutLatency returns 0 for a cluster without stores.
+func (c *Cluster) ComputeMedianPutLatency() time.Duration {
+	latencies := make([]time.Duration, max(len(c.Stores), 1))
+	for index, store := range c.Stores {
+		latencies[index] = store.PutLatency
+	}
+	slices.Sort(latencies)
+	return latencies[len(latencies)/2]
 }
 
 func computeWriteWeight(partition *Partition, shares []float64) float64 {
