@@ -68,7 +68,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	registerProgramHandler(&mux, server.GetLevel)
 	var filter *revocationFilter
 	limiter := uploads.InstallLimiter(&mux, uploads.Options{
-		Scheduler: sched.System, Catalog: options.Catalog, Stores: stores.opened, GetFreeBytes: server.GetFreeBytes,
+		Scheduler: sched.System, Catalog: options.Catalog, Stores: server.Stores, GetFreeBytes: server.GetFreeBytes,
 		GetIdentities: func() *protocol.IdentityList { return filter.identities.Load() },
 	})
 	filter = installRevocationFilter(&mux, func(

@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -29,7 +30,7 @@ const (
 type Options struct {
 	Scheduler sched.Scheduler
 	Catalog   *catalogclient.Client
-	Stores    []*store.Store
+	Stores    *storeset.Set
 	// GetIdentities returns nil or a recent list. The catalog is asked about a user who is no writer in it.
 	GetIdentities func() *protocol.IdentityList
 	GetFreeBytes  func(store uint64) (int64, error)
@@ -170,12 +171,19 @@ func (l *Limiter) recoverLedger(source *store.Store) {
 	}
 }
 
-// Run recovers the counts, and then bounds their memory until ctx ends.
+// Run recovers the counts of each store once it is open, and bounds their memory, until ctx ends.
 func (l *Limiter) Run(ctx context.Context) {
-	for index := 0; index < len(l.options.Stores) && ctx.Err() == nil; index++ {
-		l.recoverLedger(l.options.Stores[index])
-	}
-	for sched.Sleep(ctx, l.options.Scheduler, pruneInterval) == nil {
+	var recovered []*store.Store
+	for {
+		stores := l.options.Stores.ListOpenStores()
+		for _, opened := range stores {
+			if ctx.Err() == nil && !slices.Contains(recovered, opened) {
+				l.recoverLedger(opened)
+			}
+		}
+		if recovered = stores; sched.Sleep(ctx, l.options.Scheduler, pruneInterval) != nil {
+			return
+		}
 		_ = l.pruneLedger(ctx, selectAllAccounts) // The next interval repeats it.
 	}
 }
