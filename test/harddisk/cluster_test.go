@@ -91,7 +91,13 @@ func (c *cluster) sumDiskSeconds() map[string]float64 {
 	for _, server := range c.Servers {
 		disk, work := server.HardDisk.GetStatistics(), server.Store.Statistics()
 		seconds["busy"] += disk.BusyTime.Seconds()
-		seconds["seeks"] += float64(disk.SeekCount) * diskmodel.SeekTime.Seconds()
+		for cause, count := range map[string]int64{
+			"seeks": disk.SeekCount, "seeks_read": disk.ReadSeekCount, "seeks_write": disk.WriteSeekCount,
+			"seeks_journal": disk.JournalSeekCount, "seeks_hole": disk.HoleCount,
+		} {
+			seconds[cause] += float64(count) * diskmodel.SeekTime.Seconds()
+		}
+		seconds["groups"] += float64(work.GroupSyncs)/100
 		seconds["read_transfer"] += float64(work.ReadBytes) / diskmodel.BytesPerSecond
 		seconds["put_transfer"] += float64(work.PutBytes) / diskmodel.BytesPerSecond
 		seconds["compaction_transfer"] += 2 * float64(work.CompactedBytes) / diskmodel.BytesPerSecond
@@ -107,10 +113,10 @@ func (c *cluster) logUtilization(startTime time.Time) {
 	time.Sleep(time.Until(startTime))
 	before := c.sumDiskSeconds()
 	time.Sleep(c.duration)
-	percentages := map[string]int{}
+	percentages := map[string]float64{}
 	for activity, seconds := range c.sumDiskSeconds() {
 		secondsPerDisk := (seconds - before[activity]) / float64(len(c.Servers))
-		percentages[activity] = int(math.Round(100 * secondsPerDisk / c.duration.Seconds()))
+		percentages[activity] = math.Round(1000*secondsPerDisk/c.duration.Seconds()) / 10
 	}
 	c.t.Log("percent of disk time:", percentages)
 }

@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 )
 
 // The speed of a Disk.
@@ -24,7 +26,9 @@ const (
 // Statistics counts the work of a Disk.
 type Statistics struct {
 	SeekCount, ReadBytes, WrittenBytes int64
-	BusyTime                           time.Duration
+	// These parts of SeekCount are due to segments. The rest is due to the index and directories.
+	ReadSeekCount, WriteSeekCount, JournalSeekCount, HoleCount int64
+	BusyTime                                                   time.Duration
 }
 
 // Disk is a vfs.FS with the timing of one hard disk.
@@ -76,6 +80,11 @@ func (d *Disk) scheduleTransfer(path string, offset, length int64, isWrite bool)
 	if path != d.headPath || positioningTime < 0 || positioningTime >= SeekTime {
 		positioningTime = SeekTime
 		d.statistics.SeekCount++
+		if isSegment := segment.IsSegmentPath(path); isSegment && isWrite {
+			d.statistics.WriteSeekCount++
+		} else if isSegment {
+			d.statistics.ReadSeekCount++
+		}
 	}
 	if isWrite {
 		d.statistics.WrittenBytes += length
@@ -86,8 +95,8 @@ func (d *Disk) scheduleTransfer(path string, offset, length int64, isWrite bool)
 	return d.occupyDisk(positioningTime + computeTransferTime(length))
 }
 
-// scheduleSync returns the time at which a sync completes.
-func (d *Disk) scheduleSync(writesJournal bool) time.Time {
+// scheduleSync returns the time at which a sync completes. A seek also increments part, unless that is nil.
+func (d *Disk) scheduleSync(writesJournal bool, part *int64) time.Time {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	d.headPath = ""
@@ -95,6 +104,9 @@ func (d *Disk) scheduleSync(writesJournal bool) time.Time {
 		return time.Now()
 	}
 	d.statistics.SeekCount++
+	if part != nil {
+		*part++
+	}
 	return d.occupyDisk(SeekTime)
 }
 

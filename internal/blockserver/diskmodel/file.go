@@ -112,7 +112,10 @@ func (f *file) scheduleSync() time.Time {
 	f.scheduleBufferedWrites()
 	hasGrown := f.length > f.syncedLength
 	f.syncedLength = f.length
-	return f.disk.scheduleSync(hasGrown || f.isDirectory)
+	if segment.IsSegmentPath(f.path) {
+		return f.disk.scheduleSync(hasGrown, &f.disk.statistics.JournalSeekCount)
+	}
+	return f.disk.scheduleSync(hasGrown || f.isDirectory, nil)
 }
 
 func (f *file) Sync() error {
@@ -132,6 +135,6 @@ func (f *file) Close() error {
 
 // PunchHole implements segment.HolePuncher.
 func (f *file) PunchHole(offset, length int64) error {
-	defer f.waitUntil(f.disk.scheduleSync(true))
+	defer f.waitUntil(f.disk.scheduleSync(true, &f.disk.statistics.HoleCount))
 	return segment.PunchHole(f.File, segment.Extent{Start: offset, End: offset + length})
 }
