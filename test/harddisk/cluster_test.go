@@ -97,7 +97,6 @@ func (c *cluster) sumDiskSeconds() map[string]float64 {
 		} {
 			seconds[cause] += float64(count) * diskmodel.SeekTime.Seconds()
 		}
-		seconds["groups"] += float64(work.GroupSyncs)/100
 		seconds["read_transfer"] += float64(work.ReadBytes) / diskmodel.BytesPerSecond
 		seconds["put_transfer"] += float64(work.PutBytes) / diskmodel.BytesPerSecond
 		seconds["compaction_transfer"] += 2 * float64(work.CompactedBytes) / diskmodel.BytesPerSecond

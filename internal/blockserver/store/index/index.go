@@ -30,6 +30,9 @@ const (
 	memTableSize     = 4 << 20
 	// tableSize keeps the loading of a table as short as the read of one block.
 	tableSize = 4 << 20
+	// Every flush spans all partitions, so its compaction rewrites the whole base level. With Pebble's defaults, that took
+	// 1.3 s of a hard disk for each flush of a full store.
+	baseLevelSize, flushesPerCompaction = 1 << 20, 4
 	// The row cache gets 1/rowCacheDivisor of the cache size, and Pebble the rest.
 	rowCacheDivisor = 4
 	// compactionSlack is the size below which the index is never compacted only to save space.
@@ -83,13 +86,15 @@ func Open(options Options) (*Index, error) {
 
 func (x *Index) buildPebbleOptions(cacheSize int64) *pebble.Options {
 	options := &pebble.Options{
-		FS:                  x.guard,
-		Logger:              pebblelog.New(x.guard.options.Logger),
-		FormatMajorVersion:  pebble.FormatTableFormatV6,
-		DisableWAL:          true,
-		CacheSize:           cacheSize,
-		MemTableSize:        memTableSize,
-		MaxManifestFileSize: 256 << 10,
+		FS:                    x.guard,
+		Logger:                pebblelog.New(x.guard.options.Logger),
+		FormatMajorVersion:    pebble.FormatTableFormatV6,
+		DisableWAL:            true,
+		CacheSize:             cacheSize,
+		MemTableSize:          memTableSize,
+		MaxManifestFileSize:   256 << 10,
+		LBaseMaxBytes:         baseLevelSize,
+		L0CompactionThreshold: 2 * flushesPerCompaction,
 		// A write stall would never end on a failed or full disk. The store's periodic flushes are the backpressure.
 		MemTableStopWritesThreshold: math.MaxInt16,
 		L0StopWritesThreshold:       math.MaxInt16,
