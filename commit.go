@@ -93,6 +93,9 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 			return result, err
 		}
 	}
+	if t.hasAdditionalUploads {
+		return t.commitStalePatch(ctx, file)
+	}
 	patch, err := file.writer.FlushPatch(ctx)
 	if err != nil {
 		return CommitResult{}, file.describeFlushError(ctx, err)

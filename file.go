@@ -72,16 +72,6 @@ func (f *File) WriteZeros(offset, length int64) error {
 	return f.useWriter(func(writer *content.Writer) error { return writer.WriteZeros(f.transaction.ctx, offset, length) })
 }
 
-// HasExcessGarbage reports whether the file has uploaded nearly three times the blocks that it has written. An open
-// transaction keeps overwritten uploads. To free them, Adopt the file into a new transaction and abort the old one.
-func (f *File) HasExcessGarbage() (isExcessive bool, err error) {
-	err = f.useWriter(func(writer *content.Writer) (err error) {
-		isExcessive, err = writer.HasExcessGarbage(f.transaction.ctx)
-		return err
-	})
-	return isExcessive, err
-}
-
 // Flush uploads the buffered writes, which frees their memory. It publishes nothing, and Commit does not require it.
 func (f *File) Flush() error {
 	_, err := f.flushRoot()

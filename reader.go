@@ -168,11 +168,26 @@ func (r *Reader) ListWrites(earlier *Reader) ([]Range, error) {
 	extents, err := readVersion(earlier, func() ([]content.Extent, error) {
 		return readVersion(r, func() ([]content.Extent, error) { return r.content.ListWrites(r.ctx, earlier.content) })
 	})
-	ranges := make([]Range, len(extents))
-	for index, extent := range extents {
-		ranges[index] = Range(extent)
+	return convertExtents(extents), err
+}
+
+// CompareBlock returns ranges of the file outside of which the block at blockIndex equals content: none if all of it
+// does. It downloads no file data. The ranges are finer than the block only if that was patched.
+func (r *Reader) CompareBlock(blockIndex int64, content []byte) ([]Range, error) {
+	if blockIndex < 0 {
+		return nil, errcode.InvalidArgument.Errorf("blockIndex=%d is negative", blockIndex)
 	}
-	return ranges, err
+	return readVersion(r, func() ([]Range, error) {
+		extents, err := r.content.CompareBlock(r.ctx, uint64(blockIndex), content)
+		return convertExtents(extents), err
+	})
+}
+
+func convertExtents(extents []content.Extent) (ranges []Range) {
+	for _, extent := range extents {
+		ranges = append(ranges, Range(extent))
+	}
+	return ranges
 }
 
 // Close releases the version. It makes no round trip and is idempotent.

@@ -31,9 +31,11 @@ type Transaction struct {
 
 	mutex sync.Mutex
 	state transactionState
-	// Commit reads lease and operations without the mutex: they change only in stateOpen.
+	// Commit reads the remaining fields without the mutex: they change only in stateOpen.
 	lease      *session.Transaction
 	operations []operation
+	// hasAdditionalUploads means that a file has blocks of another ID, which a merge request cannot close.
+	hasAdditionalUploads bool
 }
 
 type transactionState uint8

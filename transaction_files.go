@@ -211,6 +211,7 @@ func (t *Transaction) addFile(options operationOptions, base *session.Pin, root 
 	if err != nil {
 		return nil, err
 	}
+	writer.LimitGarbage(transactionPool{t})
 	file := &File{transaction: t, options: options, base: base, writer: writer}
 	if err := t.addOperation(operation{file: file}); err != nil {
 		writer.Close()

@@ -116,11 +116,6 @@ func (d *draft) renewTransaction() error {
 	if err := d.dropCommittedAppends(); err != nil {
 		return err
 	}
-	return d.adoptFile()
-}
-
-// adoptFile moves file to a new transaction.
-func (d *draft) adoptFile() error {
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
 		return transaction.Adopt(d.volume.fileCtx, d.file)
 	})
@@ -185,9 +180,6 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	if err := d.prepareFile(); err != nil {
 		return err
 	}
-	if err := d.freeOverwrittenUploads(); err != nil {
-		return err
-	}
 	d.size = max(d.size, end)
 	_, err := d.file.WriteAt(p, offset)
 	return err
@@ -200,14 +192,6 @@ func (d *draft) restageReplacement() {
 		d.transaction.Abort()
 		d.transaction, d.file = nil, nil
 	}
-}
-
-// freeOverwrittenUploads bounds the space of a file that is rewritten without a commit.
-func (d *draft) freeOverwrittenUploads() error {
-	if isExcessive, err := d.file.HasExcessGarbage(); !isExcessive {
-		return err
-	}
-	return d.adoptFile()
 }
 
 // zeroRange requires that end is within the file.

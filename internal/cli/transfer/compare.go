@@ -36,8 +36,9 @@ func listExtentsOfBoth(file *os.File, reader *cowstore.Reader) ([]cowstore.Range
 	return append(localExtents, storedExtents...), cmp.Or(localErr, storedErr)
 }
 
-func readBlockDigest(reader *cowstore.Reader, block cowstore.Range) (cowstore.Digest, error) {
-	return reader.ReadDigest(block.Offset / int64(reader.Info().BlockSize))
+// compareBlock returns the ranges in which content differs from the block of reader at offset.
+func compareBlock(reader *cowstore.Reader, offset int64, content []byte) ([]cowstore.Range, error) {
+	return reader.CompareBlock(offset/int64(reader.Info().BlockSize), content)
 }
 
 func getBlockBuffer(reader *cowstore.Reader) *buffer.Buffer {
@@ -68,7 +69,7 @@ func (c *Copier) isContentEqual(localPath string, reader *cowstore.Reader) (bool
 		} else if err != nil {
 			return false, err
 		}
-		if digest, err := readBlockDigest(reader, block); err != nil || digest != cowstore.ComputeDigest(content) {
+		if differences, err := compareBlock(reader, block.Offset, content); err != nil || len(differences) > 0 {
 			return false, err
 		}
 		// The comparison may stop at any block, so it is announced one block at a time.

@@ -68,6 +68,29 @@ func TestGetDownloadsOnlyTheBlocksThatAreNotLocal(t *testing.T) {
 	}
 }
 
+func TestGetDownloadsOnlyThePatchesOfPatchedBlocks(t *testing.T) {
+	const blockSize, blockCount = 256 << 10, 8
+	// getFile counts in units of clienttest.BlockSize.
+	const unitCount = blockCount * blockSize / clienttest.BlockSize
+	synctest.Test(t, func(t *testing.T) {
+		cluster := clienttest.NewClusterWithBlockSize(blockSize)
+		t.Cleanup(cluster.Close)
+		client, localPath := cluster.Dial(t), filepath.Join(t.TempDir(), "cache")
+		client.PutFile("/cache", clienttest.GenerateBlocks(1, unitCount))
+		require.EqualValues(t, unitCount, getFile(t, cluster, "/cache", localPath))
+		for _, patch := range []string{"first patch", "second", "\x00\x00\x00"} {
+			transaction, file := client.BeginEdit("/cache", 0, []byte(patch))
+			for index := range int64(blockCount) {
+				_, err := file.WriteAt([]byte(patch), index*blockSize+1000)
+				require.NoError(t, err)
+			}
+			_, err := transaction.Commit(t.Context())
+			require.NoError(t, err)
+			require.LessOrEqual(t, getFile(t, cluster, "/cache", localPath), uint64(unitCount/20), patch)
+		}
+	})
+}
+
 func TestGetResumesNoFileThatIsLinkedOrInUse(t *testing.T) {
 	for name, createLink := range map[string]func(target, path string) error{"hard": os.Link, "symbolic": os.Symlink} {
 		directory := t.TempDir()

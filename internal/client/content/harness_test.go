@@ -86,7 +86,7 @@ func (h *harness) writeAt(writer *Writer, content []byte, offset int64) {
 func (h *harness) flush(writer *Writer) *protocol.Root {
 	root, err := writer.Flush(ctx)
 	require.NoError(h.t, err)
-	h.requireProtected(root, writer.buffer.base.Encode(), writer.buffer.upload.Transaction())
+	h.requireProtected(root, writer.buffer.base.Encode(), writer.buffer.draft.upload.Transaction())
 	return root
 }
 

@@ -238,7 +238,7 @@ func TestWriterMatchesModel(t *testing.T) {
 				require.NoError(t, err)
 				writer.Close()
 				base, writer, model = winner, rebased, applyMutations(winner.model, mutations...)
-				h.collectGarbage(winner.root, writer.buffer.upload.Transaction())
+				h.collectGarbage(winner.root, writer.buffer.draft.upload.Transaction())
 			},
 			"": func(t *rapid.T) { require.EqualValues(t, len(model), writer.Size()) },
 		})
@@ -326,7 +326,7 @@ func TestFoldMatchesModel(t *testing.T) {
 		for range 3 {
 			current := history[len(history)-1]
 			fold := h.openFold(current.root)
-			model, transactions := current.model, []block.TransactionID{fold.writer.buffer.upload.Transaction()}
+			model, transactions := current.model, []block.TransactionID{fold.writer.buffer.draft.upload.Transaction()}
 			for range 4 {
 				base := history[rapid.IntRange(0, len(history)-1).Draw(t, "base")]
 				shiftCount := h.shiftCount
@@ -378,7 +378,7 @@ func (h *harness) closeWithPatch(writer *Writer) *protocol.MergeRequest {
 	defer writer.Close()
 	patch, err := writer.FlushPatch(ctx)
 	require.NoError(h.t, err)
-	patch.Attempt = &protocol.Attempt{Transaction: uint64(writer.buffer.upload.Transaction())}
+	patch.Attempt = &protocol.Attempt{Transaction: uint64(writer.buffer.draft.upload.Transaction())}
 	return patch
 }
 

@@ -66,7 +66,7 @@ func (w *Writer) Rebase(ctx context.Context, base *protocol.Root) (*Writer, erro
 		return nil, err
 	}
 	defer w.lock.Release()
-	target, err := w.buffer.client.NewWriter(w.buffer.upload, base, w.buffer.draft.level)
+	target, err := w.buffer.client.NewWriter(w.buffer.draft.upload, base, w.buffer.draft.level)
 	if err != nil {
 		return nil, err
 	}
@@ -74,6 +74,8 @@ func (w *Writer) Rebase(ctx context.Context, base *protocol.Root) (*Writer, erro
 		target.Close()
 		return nil, err
 	}
+	target.garbage = w.garbage
+	target.buffer.draft.uploadedBytes.Add(w.buffer.draft.uploadedBytes.Load())
 	return target, nil
 }
 

@@ -149,7 +149,7 @@ func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (sig
 		slots[i] = f.lookupSlot(ctx, index)
 	}
 	_ = f.draft.client.runInParallel(len(missing), func(i int) error {
-		loaded[i] = f.requestSignatures(ctx, slots[i], f.base.GetOffset(missing[i]))
+		loaded[i] = f.draft.client.requestSignatures(ctx, f.base.Root, missing[i], slots[i], f.getChunkSize())
 		return nil
 	})
 	for i, index := range missing {
@@ -162,18 +162,21 @@ func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (sig
 }
 
 // requestSignatures returns the chunk signatures of slot by offset, without those of blocks that no server reads.
-func (f *shiftFinder) requestSignatures(ctx context.Context, slot tree.Slot, offset int64) (signatures []signature) {
+func (c *Client) requestSignatures(
+	ctx context.Context, root tree.Root, index uint64, slot tree.Slot, chunkSize int,
+) (signatures []signature) {
+	offset := root.GetOffset(index)
 	for _, group := range tree.GroupByBlock(slot.ListSlices()) {
-		selection := block.Selection{Family: f.base.Family}
+		selection := block.Selection{Family: root.Family}
 		slices.SortFunc(group, func(a, b tree.Slice) int { return cmp.Compare(a.Offset, b.Offset) })
 		for _, slice := range group {
 			selection.Ranges, selection.Spans = append(selection.Ranges, slice.Range), append(selection.Spans, slice.Span)
 		}
 		selection.Spans, _ = takeDisjointSpans(selection.Spans)
-		checksums, _ := f.draft.client.blocks.ComputeSignatures(ctx, selection, uint32(f.getChunkSize()))
+		checksums, _ := c.blocks.ComputeSignatures(ctx, selection, uint32(chunkSize))
 		for _, slice := range group {
 			for i, checksum := range checksums[slice.Span] {
-				signatures = append(signatures, signature{offset + int64(slice.Position) + int64(i*f.getChunkSize()), checksum})
+				signatures = append(signatures, signature{offset + int64(slice.Position) + int64(i*chunkSize), checksum})
 			}
 		}
 	}

@@ -164,7 +164,7 @@ func TestTruncationCompactsUnwrittenSlots(t *testing.T) {
 func (h *harness) requireStaleMerge(writer *Writer, m mutation, current version) {
 	patch, err := writer.FlushPatch(ctx)
 	require.NoError(h.t, err)
-	transaction := writer.buffer.upload.Transaction()
+	transaction := writer.buffer.draft.upload.Transaction()
 	patch.Attempt = &protocol.Attempt{Transaction: uint64(transaction)}
 	require.ErrorIs(h.t, applyPlainMerge(h.openFold(current.root), writer.buffer.base.Encode(), patch), errcode.StalePatch)
 	conflicts, err := writer.ConflictsWith(ctx, current.root, false)

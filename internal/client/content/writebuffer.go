@@ -34,7 +34,6 @@ const (
 // any block can be sealed whenever the mutex is not held.
 type writeBuffer struct {
 	client *Client
-	upload *blockio.Upload
 	base   tree.Tree
 	draft  *draft
 	// lifetime is the context of background uploads. It ends with the first error.
@@ -71,7 +70,7 @@ type writeBuffer struct {
 func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree, level feature.Level) *writeBuffer {
 	lifetime, cancel := context.WithCancel(context.Background())
 	return &writeBuffer{
-		client: client, upload: upload, base: base, draft: client.newDraft(upload, base, level),
+		client: client, base: base, draft: client.newDraft(upload, base, level),
 		lifetime: lifetime, cancel: cancel, progress: sched.NewSignal(),
 		blocks: map[uint64]*dirtyBlock{}, swapped: map[uint64]*dirtyBlock{},
 	}

@@ -83,15 +83,3 @@ func TestZerosOfAnyLengthUploadNoData(t *testing.T) {
 	require.Equal(t, extentSet{{0, testBlockSize}, {1 << 40, 1}},
 		collectExtents(t, h.openReader(h.flush(writer)).Extents(ctx, 0)))
 }
-
-func TestThirdRewriteIsExcessGarbage(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	writer := h.openWriter(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout))
-	for _, expected := range []bool{false, false, true} {
-		h.writeAt(writer, h.generateBytes(minExcessBytes), 1<<30)
-		h.flush(writer)
-		isExcessive, err := writer.HasExcessGarbage(ctx)
-		require.NoError(t, err)
-		require.Equal(t, expected, isExcessive)
-	}
-}

@@ -46,8 +46,7 @@ type Writer struct {
 	truncatedSize int64
 	written       extentSet
 	isFragmented  bool
-	// minLiveBytes is a lower bound of countLiveBytes.
-	minLiveBytes int64
+	garbage       garbageState
 }
 
 // NewWriter returns a Writer with the content of base. For a new file, base is an empty root of a new family. It does
@@ -105,6 +104,9 @@ func (w *Writer) writeLocked(ctx context.Context, p []byte, offset int64) (int, 
 		_, start := w.buffer.base.SplitOffset(offset)
 		piece := p[count:min(len(p), count+w.buffer.base.BlockSize-start)]
 		end := offset + int64(len(piece))
+		if err := w.limitGarbage(ctx, newExtent(offset, end)); err != nil {
+			return count, err
+		}
 		if err := w.limitDraft(ctx); err != nil {
 			return count, err
 		}
@@ -208,8 +210,11 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 		if err := w.buffer.truncate(ctx, w.Size(), size); err != nil {
 			return err
 		}
+		if w.written.findExtent(size+1) < len(w.written) {
+			w.updatePeakLiveBytes()
+			w.garbage.hasTruncatedWrites = true
+		}
 		w.written.truncate(size)
-		w.minLiveBytes = 0
 	}
 	w.truncatedSize = min(w.truncatedSize, size)
 	w.size.Store(size)

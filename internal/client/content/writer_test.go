@@ -105,7 +105,7 @@ func TestRebaseKeepsNoPointerOfTheOldBase(t *testing.T) {
 	winner := h.patchFile(base, h.generateBytes(testBlockSize), 0)
 	rebased, err := loser.Rebase(ctx, winner)
 	require.NoError(t, err)
-	h.collectGarbage(winner, rebased.buffer.upload.Transaction())
+	h.collectGarbage(winner, rebased.buffer.draft.upload.Transaction())
 	h.requireContent(content, h.flush(rebased))
 }
 

@@ -3,6 +3,7 @@ package session
 import (
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -55,15 +56,31 @@ func (t *Transaction) AllocateFamily() (block.FamilyID, error) {
 		t.hasFamily = true
 		return block.FamilyID(t.ID), nil
 	}
+	id, err := t.AddTransaction()
+	return block.FamilyID(id), err
+}
+
+// AddTransaction returns a further ID of the lease, which closes together with t.
+func (t *Transaction) AddTransaction() (block.TransactionID, error) {
 	t.session.mutex.Lock()
 	defer t.session.mutex.Unlock()
 	if t.lease.nextTransaction.Lease() != t.lease.id {
 		return 0, errcode.LimitExceeded.Errorf(
-			"lease %d has no ID left for another new file in transaction %d: create it in a new transaction", t.lease.id, t.ID)
+			"lease %d has no ID left for transaction %d: write the file in a new transaction", t.lease.id, t.ID)
 	}
 	id := t.lease.allocateTransaction()
 	t.additionalIDs = append(t.additionalIDs, uint64(id))
-	return block.FamilyID(id), nil
+	return id, nil
+}
+
+// AbandonTransaction gives up the blocks of id, a result of AddTransaction, with the next renewal.
+func (t *Transaction) AbandonTransaction(id block.TransactionID) {
+	t.session.mutex.Lock()
+	defer t.session.mutex.Unlock()
+	// The request of an earlier attempt may still refer to the slice.
+	index := slices.Index(t.additionalIDs, uint64(id))
+	t.additionalIDs = slices.Concat(t.additionalIDs[:index], t.additionalIDs[index+1:])
+	t.reportClosed(&t.lease.abandoned, uint64(id))
 }
 
 // SendFunc completes and sends a request that has only its attempt and transactions. It returns errcode.OutcomeUnknown
@@ -116,6 +133,10 @@ func (t *Transaction) Abandon() {
 	defer t.session.mutex.Unlock()
 	t.finish()
 	t.reportClosed(&t.lease.abandoned, uint64(t.ID))
+	t.abandonAdditionalIDs()
+}
+
+func (t *Transaction) abandonAdditionalIDs() {
 	for _, id := range t.additionalIDs {
 		t.reportClosed(&t.lease.abandoned, id)
 	}
@@ -142,6 +163,9 @@ func (t *Transaction) resolveOutcome() {
 	for s.ctx.Err() == nil && !t.hasLeaseEnded() {
 		_, err := catalogclient.Call(s.ctx, s.options.Catalog, protocol.ResolveTransaction, request)
 		if err == nil || protocol.IsResultDropped(err) {
+			s.mutex.Lock()
+			t.abandonAdditionalIDs()
+			s.mutex.Unlock()
 			return
 		}
 		s.waitBeforeRetry()

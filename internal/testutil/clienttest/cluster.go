@@ -30,8 +30,13 @@ type Cluster struct {
 
 // NewCluster starts a Cluster with the given changes to its catalog. The caller closes it.
 func NewCluster(changes ...func(*catalogserver.Options)) *Cluster {
+	return NewClusterWithBlockSize(BlockSize, changes...)
+}
+
+// NewClusterWithBlockSize is NewCluster with another block_size.
+func NewClusterWithBlockSize(blockSize int, changes ...func(*catalogserver.Options)) *Cluster {
 	initial := settings.Default()
-	initial.BlockSize = BlockSize
+	initial.BlockSize = blockSize
 	initial.EpochInterval = EpochInterval
 	initial.LeaseTTL = LeaseTTL
 	initial.Retention = 0

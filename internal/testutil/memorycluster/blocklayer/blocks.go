@@ -57,6 +57,21 @@ func (c *Cluster) ListBlocks() (keys []block.Key) {
 	return slices.Compact(keys)
 }
 
+// CountStoredBytes returns the total length of the blocks, counting one copy of each.
+func (c *Cluster) CountStoredBytes() (byteCount int) {
+	isCounted := map[block.Key]bool{}
+	for _, server := range c.Servers {
+		for _, replica := range server.Store.ListReplicas() {
+			for _, key := range server.listKeys(replica.Partition) {
+				if !isCounted[key] {
+					isCounted[key], byteCount = true, byteCount+len(server.ReadBlock(key))
+				}
+			}
+		}
+	}
+	return byteCount
+}
+
 // DeleteBlocks removes blocks from every server. A store frees blocks only in a sweep, which would close their
 // transactions, so the affected replicas are rebuilt.
 func (c *Cluster) DeleteBlocks(keys ...block.Key) {
