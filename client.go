@@ -64,7 +64,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	}
 	c.blocks = blockio.New(blockio.Options{
 		Scheduler: parsed.scheduler, Caller: caller, Catalog: c.catalog, CacheSize: parsed.cacheSize, Timeout: parsed.timeout,
-		Outage: c.outage,
+		Outage: c.outage, Limiter: c.limiter,
 	})
 	c.content = content.NewClient(parsed.scheduler, c.blocks)
 	c.content.IsResumable = parsed.isResumable

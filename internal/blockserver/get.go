@@ -31,8 +31,10 @@ func (s *Server) decodeGetRequest(request *protocol.GetBlockRequest) (requestedB
 		return requestedBlock{}, err
 	}
 	selection, err := request.DecodeSelection()
-	maxDelay := time.Duration(request.MaxDelayMicroseconds) * time.Microsecond
-	return requestedBlock{source, store.ReadRequest{Selection: selection, MaxDelay: maxDelay}, request}, err
+	return requestedBlock{source, store.ReadRequest{
+		Selection: selection, MaxDelay: time.Duration(request.MaxDelayMicroseconds) * time.Microsecond,
+		RefusalDelay: time.Duration(request.RefusalDelayMicroseconds) * time.Microsecond,
+	}, request}, err
 }
 
 func (s *Server) getBlock(

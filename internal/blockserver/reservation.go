@@ -65,7 +65,7 @@ func (s *Server) reservePut(ctx context.Context, request *protocol.PutBlocksRequ
 	}
 	ticket, err := put.store.GetQueue().Admit(diskqueue.Request{
 		Class: diskqueue.Put, User: put.user, Cost: store.GetWriteCost(int64(put.size)),
-		MaxDelay: time.Duration(request.MaxDelayMicroseconds) * time.Microsecond,
+		RefusalDelay: time.Duration(request.MaxDelayMicroseconds) * time.Microsecond,
 	})
 	if err != nil {
 		return nil, err

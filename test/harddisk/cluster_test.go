@@ -81,7 +81,8 @@ func (c *cluster) runClients(
 	assert.Zero(c.t, report.MismatchCount)
 	c.t.Logf("%s: publishes/s=%.2f p50/p99_ms=%.0f/%.0f reads/s=%.1f p50/p99_ms=%.0f/%.0f errors=%d %q", user,
 		report.PublishesPerSecond, report.PublishP50Milliseconds, report.PublishP99Milliseconds, report.ReadsPerSecond,
-		report.ReadP50Milliseconds, report.ReadP99Milliseconds, report.ErrorCount, report.ErrorSamples)
+		report.ReadP50Milliseconds, report.ReadP99Milliseconds, report.ErrorCount,
+		report.ErrorSamples[:min(1, len(report.ErrorSamples))])
 	return report
 }
 

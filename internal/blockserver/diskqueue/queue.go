@@ -53,8 +53,11 @@ type Request struct {
 	Class Class
 	User  string
 	Cost
-	// MaxDelay, if not 0, lowers the class's limit on the expected delay.
+	// MaxDelay, if not 0, declines a read that another replica may serve sooner.
 	MaxDelay time.Duration
+	// RefusalDelay, if not 0, lowers the class's limit on the expected delay while User has a backlog. It thus orders the
+	// requests of one user, and yields nothing to another.
+	RefusalDelay time.Duration
 }
 
 // Refusal is the errcode.Overloaded error of Admit.
@@ -118,20 +121,20 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	defer q.mutex.Unlock()
 	class := &q.classes[request.Class]
 	delay, ahead := q.estimateDelay(request)
-	limit := policies[request.Class].maxDelay
+	limit, user := policies[request.Class].maxDelay, class.findUser(request.User)
+	if user != nil && request.RefusalDelay > 0 {
+		limit = min(limit, request.RefusalDelay)
+	}
 	isOverloaded := limit > 0 && delay > limit || request.Class == Put && ahead.Bytes >= MaxPutBytes
-	isOverloaded = isOverloaded || request.Class != Read && delay > cmp.Or(request.MaxDelay, delay)
 	if isOverloaded {
 		class.RefusedCount++
 	}
-	// Reporting repair's backlog steers the clients that have a choice away from the disks that it uses. It declines only
-	// reads, which can come back without a MaxDelay.
+	// Reporting repair's backlog steers the clients that have a choice away from the disks that it uses.
 	delay += q.estimateBacklog(Repair)
-	if isOverloaded || request.Class == Read && delay > cmp.Or(request.MaxDelay, delay) {
+	if isOverloaded || delay > cmp.Or(request.MaxDelay, delay) {
 		return nil, &Refusal{Delay: delay, error: errcode.Overloaded.Errorf(
 			"the disk is overloaded: class=%s expected_delay=%s queued_bytes=%d", request.Class, delay, ahead.Bytes)}
 	}
-	user := class.findUser(request.User)
 	if user == nil {
 		user = &userState{name: request.User}
 		class.users = append(class.users, user)

@@ -38,10 +38,10 @@ type ReadRequest struct {
 	IsCheck bool
 	// ReserveMemory, if not nil, is called once before a buffer of size bytes is allocated.
 	ReserveMemory func(size int) error
-	// Class, User and MaxDelay are those of diskqueue.Request.
-	Class    diskqueue.Class
-	User     string
-	MaxDelay time.Duration
+	// Class, User, MaxDelay and RefusalDelay are those of diskqueue.Request.
+	Class                  diskqueue.Class
+	User                   string
+	MaxDelay, RefusalDelay time.Duration
 
 	// isInternal marks a read by the store or a peer, which has no Selection.
 	isInternal bool
@@ -259,7 +259,7 @@ func (r *blockReader) readRecord(
 	}
 	start, end := getLayout(row).LocateSpans(spans)
 	ticket, err := r.disk.queue.Acquire(ctx, diskqueue.Request{
-		Class: request.Class, User: request.User, MaxDelay: request.MaxDelay,
+		Class: request.Class, User: request.User, MaxDelay: request.MaxDelay, RefusalDelay: request.RefusalDelay,
 		Cost: diskqueue.Cost{Seeks: 1, Bytes: end - start},
 	})
 	if err != nil {

@@ -32,6 +32,18 @@ const (
 	stallTimeout = time.Second
 	// reservationTimeout bounds how long a reserved Permit counts, and is the interval at which waiters check timeouts.
 	reservationTimeout = 250 * time.Millisecond
+	// maxRefusedWriteCount bounds the writes while servers refuse one, because each keeps its data in memory.
+	maxRefusedWriteCount = 4
+)
+
+// Kind separates the operations that hold data from those that do not.
+type Kind uint8
+
+// The kinds of operations.
+const (
+	Read Kind = iota
+	Write
+	kindCount
 )
 
 // Limiter is an adaptive concurrency limit with one FIFO queue, so all kinds of operations are refused in proportion to
@@ -41,21 +53,27 @@ type Limiter struct {
 	scheduler sched.Scheduler
 	timeout   time.Duration
 
-	mutex       sync.Mutex
-	limit       int
-	activeCount int
-	fastCount   int
+	mutex     sync.Mutex
+	limit     int
+	fastCount int
+	// An active operation in a backoff uses no resource of the cluster, and does not count against limit.
+	activeCounts, backoffCounts [kindCount]int
 	// progressedAt is when an operation was last admitted or ended.
 	progressedAt time.Duration
 	// newestFirstUntil reverses the queue while operations time out from overload. In FIFO order all would be late.
 	newestFirstUntil time.Duration
 	// waiting and reserved list *Permit values, oldest first.
-	waiting, reserved list.List
+	waiting  [kindCount]list.List
+	reserved list.List
 }
 
 // Permit counts one operation against the limit.
 type Permit struct {
+	// QueueDelay is how long the Permit has waited.
+	QueueDelay time.Duration
+
 	limiter       *Limiter
+	kind          Kind
 	isReservation bool
 	// granted is closed when a waiting Permit becomes active.
 	granted chan struct{}
@@ -73,23 +91,65 @@ func NewLimiter(scheduler sched.Scheduler, timeout time.Duration) *Limiter {
 	return &Limiter{scheduler: scheduler, timeout: timeout, limit: math.MaxInt32, newestFirstUntil: math.MinInt64}
 }
 
-// Acquire waits for a Permit. It fails with ctx's error or with errcode.Overloaded.
+// Acquire waits for the Permit of a Read. It fails with ctx's error or with errcode.Overloaded.
 func (l *Limiter) Acquire(ctx context.Context) (*Permit, error) {
 	return l.waitForPermit(ctx, &Permit{limiter: l})
 }
 
-// Reserve is Acquire for a Permit that also expires, because its holder may stay idle for any length of time.
+// Reserve is Acquire for a Write. Its Permit also expires, because its holder may stay idle for any length of time.
 func (l *Limiter) Reserve(ctx context.Context) (*Permit, error) {
-	return l.waitForPermit(ctx, &Permit{limiter: l, isReservation: true})
+	return l.waitForPermit(ctx, &Permit{limiter: l, kind: Write, isReservation: true})
 }
 
 // ForceAcquire returns a Permit without waiting, for a later step of an operation that was admitted by Reserve.
 func (l *Limiter) ForceAcquire() *Permit {
-	permit := &Permit{limiter: l}
+	permit := &Permit{limiter: l, kind: Write}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.activatePermit(permit, l.scheduler.Now())
 	return permit
+}
+
+// BeginBackoff records that an operation waits after a server's refusal, until the idempotent end is called. l may be
+// nil.
+func (l *Limiter) BeginBackoff(kind Kind) (end func()) {
+	if l == nil {
+		return func() {}
+	}
+	l.updateState(func(time.Duration) { l.backoffCounts[kind]++ })
+	return sync.OnceFunc(func() { l.updateState(func(time.Duration) { l.backoffCounts[kind]-- }) })
+}
+
+func (l *Limiter) countActive() (count int) {
+	for kind := range kindCount {
+		count += max(0, l.activeCounts[kind]-l.backoffCounts[kind])
+	}
+	return count
+}
+
+func (l *Limiter) countWaiting() int { return l.waiting[Read].Len() + l.waiting[Write].Len() }
+
+func (l *Limiter) hasCapacity(kind Kind) bool {
+	refusedCount := l.backoffCounts[Write]
+	return l.countActive() < l.limit &&
+		(kind == Read || refusedCount == 0 || max(refusedCount, l.activeCounts[Write]) < maxRefusedWriteCount)
+}
+
+// findNextWaiter returns the oldest or the newest of the waiters for whose kind there is capacity, or nil.
+func (l *Limiter) findNextWaiter(isNewestFirst bool) (next *Permit) {
+	for kind := range kindCount {
+		if l.waiting[kind].Len() == 0 || !l.hasCapacity(kind) {
+			continue
+		}
+		candidate := getOldest(&l.waiting[kind])
+		if isNewestFirst {
+			candidate = l.waiting[kind].Back().Value.(*Permit)
+		}
+		if next == nil || candidate.startedAt > next.startedAt == isNewestFirst {
+			next = candidate
+		}
+	}
+	return next
 }
 
 // Finish releases the Permit, and adapts the limit by whether it was active for longer than targetLatency.
@@ -132,7 +192,7 @@ func (l *Limiter) lowerLimit(isSevere bool) {
 	if isSevere {
 		floor = severeMinLimit
 	}
-	l.limit = max(floor, min(l.limit, l.activeCount+minLimit)-1)
+	l.limit = max(floor, min(l.limit, l.countActive()+minLimit)-1)
 }
 
 func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, error) {
@@ -169,14 +229,12 @@ func (l *Limiter) updateState(change func(now time.Duration)) {
 	for l.reserved.Len() > 0 && now-getOldest(&l.reserved).startedAt >= reservationTimeout {
 		l.removePermit(getOldest(&l.reserved))
 	}
-	if l.waiting.Len() > 0 && now-l.progressedAt >= stallTimeout {
-		l.limit = max(l.limit, 2*l.activeCount)
+	if l.countWaiting() > 0 && now-l.progressedAt >= stallTimeout {
+		l.limit = max(l.limit, 2*l.countActive())
 	}
-	for l.waiting.Len() > 0 && l.activeCount < l.limit {
-		next := getOldest(&l.waiting)
-		if now < l.newestFirstUntil {
-			next = l.waiting.Back().Value.(*Permit)
-		}
+	isNewestFirst := now < l.newestFirstUntil
+	for next := l.findNextWaiter(isNewestFirst); next != nil; next = l.findNextWaiter(isNewestFirst) {
+		next.QueueDelay = now - next.startedAt
 		l.removePermit(next)
 		l.activatePermit(next, now)
 		close(next.granted)
@@ -185,15 +243,16 @@ func (l *Limiter) updateState(change func(now time.Duration)) {
 
 // addPermit activates, queues or refuses a new permit.
 func (l *Limiter) addPermit(permit *Permit, now time.Duration) error {
-	if l.waiting.Len() == 0 && l.activeCount < l.limit {
+	queue := &l.waiting[permit.kind]
+	if queue.Len() == 0 && l.hasCapacity(permit.kind) {
 		l.activatePermit(permit, now)
 		return nil
 	}
-	isQueueFull := l.waiting.Len() >= maxQueueLength && now-getOldest(&l.waiting).startedAt > maxQueueDelay
+	isQueueFull := l.countWaiting() >= maxQueueLength && queue.Len() > 0 && now-getOldest(queue).startedAt > maxQueueDelay
 	if isQueueFull && l.timeout != sched.NoTimeout {
 		return l.newOverloadError(maxQueueDelay)
 	}
-	permit.granted, permit.startedAt, permit.element = make(chan struct{}), now, l.waiting.PushBack(permit)
+	permit.granted, permit.startedAt, permit.element = make(chan struct{}), now, queue.PushBack(permit)
 	return nil
 }
 
@@ -201,14 +260,14 @@ func (l *Limiter) newOverloadError(queueDelay time.Duration) error {
 	return errcode.Overloaded.Errorf(
 		"the cluster is too slow for this client's load: %d operations are in progress and %d are queued, the first "+
 			"for at least %s",
-		l.activeCount, l.waiting.Len(), queueDelay)
+		l.activeCounts[Read]+l.activeCounts[Write], l.countWaiting(), queueDelay)
 }
 
 func (l *Limiter) activatePermit(permit *Permit, now time.Duration) {
 	permit.isActive = true
 	permit.startedAt = now
 	l.progressedAt = now
-	l.activeCount++
+	l.activeCounts[permit.kind]++
 	if permit.isReservation {
 		permit.element = l.reserved.PushBack(permit)
 	}
@@ -216,10 +275,10 @@ func (l *Limiter) activatePermit(permit *Permit, now time.Duration) {
 
 // removePermit accepts a permit in any state.
 func (l *Limiter) removePermit(permit *Permit) {
-	owner := &l.waiting
+	owner := &l.waiting[permit.kind]
 	if permit.isActive {
 		owner = &l.reserved
-		l.activeCount--
+		l.activeCounts[permit.kind]--
 	}
 	if permit.element != nil {
 		owner.Remove(permit.element)

@@ -58,7 +58,7 @@ func (s *server) offerTwiceTheCapacity(t *testing.T) (refusalCount int64) {
 			}
 		})
 	}
-	s.updateState(func(time.Duration) { assert.Equal(t, minLimit, s.activeCount) })
+	s.updateState(func(time.Duration) { assert.Equal(t, minLimit, s.countActive()) })
 	operations.Wait()
 	return refusals.Load()
 }
@@ -85,7 +85,7 @@ func (s *server) requireQueueDelay(t *testing.T, expected time.Duration) {
 func TestExcessLoadIsRefusedWithoutWaiting(t *testing.T) {
 	runServer(t, time.Minute, func(t *testing.T, s *server) {
 		require.InDelta(t, 500-maxQueueLength-minLimit, s.offerTwiceTheCapacity(t), 2)
-		require.Zero(t, s.activeCount)
+		require.Zero(t, s.countActive())
 	})
 }
 
@@ -131,8 +131,8 @@ func TestWaiterLeavesTheQueueOnCancellationAndTimeout(t *testing.T) {
 		defer cancel()
 		require.ErrorIs(t, s.runOperation(ctx), context.DeadlineExceeded)
 		require.ErrorIs(t, s.runOperation(t.Context()), errcode.Overloaded)
-		require.Zero(t, s.waiting.Len())
-		require.Equal(t, minLimit, s.activeCount)
+		require.Zero(t, s.countWaiting())
+		require.Equal(t, minLimit, s.countActive())
 	})
 }
 

@@ -3,6 +3,7 @@ package blockio
 import (
 	"math"
 	"sync/atomic"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -13,6 +14,9 @@ import (
 
 // Upload issues the block IDs of one transaction. It is safe for concurrent use.
 type Upload struct {
+	// QueueDelay is how long the transaction has waited to begin. It must be set before the first Put.
+	QueueDelay time.Duration
+
 	client      *Client
 	transaction block.TransactionID
 	leaseToken  []byte

@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -42,6 +43,8 @@ type Options struct {
 	Timeout time.Duration
 	// Outage, which may be nil, extends Timeout.
 	Outage *outage.Waiter
+	// Limiter, which may be nil, is told of the operations that servers refuse.
+	Limiter *admission.Limiter
 }
 
 // Statistics counts a Client's work since it was created.
@@ -61,6 +64,7 @@ type Client struct {
 	caller    rpc.Caller
 	timeout   time.Duration
 	outage    *outage.Waiter
+	limiter   *admission.Limiter
 	// lifetime is the context of work that is shared between callers.
 	lifetime context.Context
 	cancel   context.CancelFunc
@@ -90,6 +94,7 @@ func New(options Options) *Client {
 		caller:    options.Caller,
 		timeout:   cmp.Or(options.Timeout, defaultTimeout),
 		outage:    options.Outage,
+		limiter:   options.Limiter,
 		lifetime:  lifetime,
 		cancel:    cancel,
 		routes:    newRouteCache(lifetime, options.Scheduler, options.Catalog),

@@ -12,7 +12,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -40,6 +39,7 @@ type download struct {
 	// isOptional makes the download fail instead of waiting for a server that is down.
 	isOptional bool
 	isNode     bool
+	gate       *Gate
 	// finish receives each worker's result.
 	finish func(*buffer.Buffer, error)
 
@@ -107,11 +107,12 @@ func (d *download) startRound(round int) error {
 			return err
 		}
 		if d.isOverloaded() {
-			d.client.retries.WaitForRetry(d.ctx, d.getDeadline())
+			d.waitAfterRefusal(round)
 		} else {
 			d.client.routes.startRefresh(partition)
+			d.client.scheduler.Wait(d.ctx, nil, d.client.computeBackoff(round-1, d.getDeadline()))
 		}
-		if err := sched.Sleep(d.ctx, d.client.scheduler, d.client.computeBackoff(round-1, d.getDeadline())); err != nil {
+		if err := d.ctx.Err(); err != nil {
 			return err
 		}
 	}
@@ -173,6 +174,7 @@ func (d *download) requestBlock(
 		})
 	}
 	request.IsNode, request.MaxDelayMicroseconds = d.isNode, uint32(maxDelay.Microseconds())
+	request.RefusalDelayMicroseconds = uint32(d.gate.computeRefusalDelay().Microseconds())
 	var response *protocol.GetBlockResponse
 	for redirectCount := 0; ; redirectCount++ {
 		request.AcceptsRelay = d.acceptsRelay(redirectCount)
@@ -247,6 +249,7 @@ func (d *download) recordSuccess(winner *source) {
 		client.getCount.Add(1)
 		client.downloadedBytes.Add(uint64(d.selection.GetLength()))
 	}
+	d.gate.Open()
 	client.retries.RecordSuccess()
 	client.health.recordSuccess(winner.replica, getOperation)
 	d.mutex.Lock()

@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/admission"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -45,8 +46,11 @@ type failover struct {
 func (f *failover) acquirePermit(ctx context.Context) bool {
 	client := f.client
 	if !f.hasPermit {
+		waitStart := client.scheduler.Now()
 		f.hasPermit = client.scheduler.Wait(ctx, client.window.permits, sched.NoTimeout)
-		f.restartTimeout(client.window.getSuccessTime())
+		if successTime := client.window.getSuccessTime(); successTime > waitStart {
+			f.restartTimeout(successTime)
+		}
 	}
 	return f.hasPermit && client.scheduler.Now() < f.deadline
 }
@@ -57,6 +61,7 @@ func (f *failover) releasePermit() {
 	} else if f.hasPermit {
 		f.client.window.releasePermit()
 	}
+	f.hasPermit = false
 }
 
 func (f *failover) restartTimeout(progressTime time.Duration) {
@@ -148,6 +153,8 @@ func (f *failover) isFinal(failure putFailure) bool {
 // waitForRoute returns nil once a route is usable.
 func (f *failover) waitForRoute(ctx context.Context) error {
 	if f.isOverloaded() {
+		f.releasePermit()
+		defer f.client.limiter.BeginBackoff(admission.Write)()
 		f.client.retries.WaitForRetry(ctx, f.deadline)
 	}
 	for ctx.Err() == nil {

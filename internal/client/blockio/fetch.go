@@ -26,8 +26,8 @@ type Fragment struct {
 
 // StartFetch starts to get the bytes of parts that are neither cached nor loading, with one request for each block.
 // scanLength is the expected length of the sequential read that they belong to, or 0. A scan that does not fit in the
-// data cache bypasses it. The caller must release the Fetch.
-func (c *Client) StartFetch(family block.FamilyID, parts []Part, scanLength int64) Fetch {
+// data cache bypasses it. gate may be nil. The caller must release the Fetch.
+func (c *Client) StartFetch(family block.FamilyID, parts []Part, scanLength int64, gate *Gate) Fetch {
 	builder := fetchBuilder{table: c.loads, family: family, isCacheable: scanLength <= c.loads.cacheSize}
 	c.loads.mutex.Lock()
 	defer c.loads.mutex.Unlock()
@@ -39,8 +39,12 @@ func (c *Client) StartFetch(family block.FamilyID, parts []Part, scanLength int6
 			span = block.Span{Offset: found.End(), Length: span.Length - found.Length}
 		}
 	}
+	if gate != nil {
+		gate.loads = builder.newLoads
+	}
 	for _, load := range builder.newLoads {
 		load.download.selection.Spans = block.JoinSpans(load.download.selection.Spans)
+		load.download.gate = gate
 		c.loads.startLoad(load)
 	}
 	return builder.fetch

@@ -15,11 +15,6 @@ const (
 	// largeBatchSize is the size from which a put is reserved first and forwarded by a member. Below it, the extra round
 	// trips would cost more than the two extra copies (journal/put-protocol.md).
 	largeBatchSize = 512 << 10
-	// A put accepts maxDiskDelay, or proportionally less with under fullDelayTimeout left. A transaction's puts after the
-	// first, up to maxPriorityBytes, accept twice that, so an overloaded cluster completes the publishes in progress.
-	maxDiskDelay     = time.Second
-	fullDelayTimeout = 4 * time.Second
-	maxPriorityBytes = 64 << 20
 	// forwardingPause is how long a client sends each copy itself after servers have failed to forward one.
 	forwardingPause = 10 * time.Second
 	// maxForwardedRewriteCount rewrites of one put suggest that the network between the servers is slow.
@@ -64,21 +59,9 @@ func (r *replication) newRequest(index int) *protocol.PutBlocksRequest {
 	}
 }
 
-// computeMaxDiskDelay keeps a put that is about to time out from displacing one that can finish.
-func (r *replication) computeMaxDiskDelay(ctx context.Context) time.Duration {
-	limit, remaining := maxDiskDelay, r.deadline-r.client.scheduler.Now()
-	if reservedBytes := r.upload.reservedBytes.Load(); reservedBytes > 0 && reservedBytes <= maxPriorityBytes {
-		limit *= 2
-	}
-	if deadline, ok := ctx.Deadline(); ok {
-		remaining = min(remaining, time.Until(deadline))
-	}
-	return max(time.Millisecond, time.Duration(float64(limit)*min(1, float64(remaining)/float64(fullDelayTimeout))))
-}
-
 // reserveMembers chooses the member that answers first as the forwarder, because its connection is the least busy.
 func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failures []putFailure) {
-	client, maxDelay := r.client, r.computeMaxDiskDelay(ctx)
+	client, maxDelay := r.client, r.computeRefusalDelay(ctx)
 	calls := &memberCalls{
 		failover: r.failover, route: r.route, forwarder: noForwarder, usualLatency: client.reserveLatency.estimateP95(0),
 	}

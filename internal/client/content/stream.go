@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
@@ -71,10 +72,14 @@ func (s *stream) readSlots(
 			return err
 		}
 		s.client.readAhead.advanceWindow(held, offset-expected.reorderDistance)
-		if expected.End() > current.End() {
+		isLast := expected.End() <= current.End()
+		if !isLast {
 			s.extendWindow(ctx, held, offset, expected)
 		}
-		read := slotRead{s.geometry.Family, parts, uint32(start), uint32(start) + uint32(current.Length), expected.Length}
+		read := slotRead{
+			family: s.geometry.Family, parts: parts, start: uint32(start), end: uint32(start) + uint32(current.Length),
+			scanLength: expected.Length, isSingle: isLast && offset == extent.Offset,
+		}
 		if err := s.client.consumeParts(ctx, read, consume); err != nil {
 			return err
 		}
@@ -98,7 +103,7 @@ func (s *stream) extendWindow(ctx context.Context, held *window, offset int64, e
 		}
 		parts = s.addPartsOfSameBlocks(ctx, parts, extent, expected.End())
 		pool.holdExtent(held, extent, func() blockio.Fetch {
-			return s.client.blocks.StartFetch(s.geometry.Family, parts, expected.Length)
+			return s.client.blocks.StartFetch(s.geometry.Family, parts, expected.Length, nil)
 		})
 	}
 }
@@ -144,6 +149,8 @@ type slotRead struct {
 	start, end uint32
 	// scanLength is that of blockio.Client.StartFetch.
 	scanLength int64
+	// isSingle means that the read is a whole operation, whose refusal wastes no other work.
+	isSingle bool
 }
 
 // consumeParts passes the bytes of read to consume. It returns the load budget before that, because consume may block
@@ -156,10 +163,16 @@ func (c *Client) consumeParts(ctx context.Context, read slotRead, consume func([
 	if err := c.loadBudget.acquire(ctx, length); err != nil {
 		return err
 	}
-	fetch := c.blocks.StartFetch(read.family, read.parts, read.scanLength)
+	var gate *blockio.Gate
+	releaseBudget := sync.OnceFunc(func() { c.loadBudget.release(length) })
+	if read.isSingle {
+		gate = c.blocks.NewGate(ctx, releaseBudget)
+	}
+	fetch := c.blocks.StartFetch(read.family, read.parts, read.scanLength, gate)
+	defer gate.Open()
 	defer fetch.Release()
 	chunks, err := read.appendChunks(ctx, make([][]byte, 0, 3), fetch)
-	c.loadBudget.release(length)
+	releaseBudget()
 	for _, chunk := range chunks {
 		if err == nil && len(chunk) > 0 {
 			err = consume(chunk)

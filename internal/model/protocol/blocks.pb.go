@@ -89,7 +89,7 @@ type PutBlocksRequest struct {
 	Reservation uint64 `protobuf:"fixed64,7,opt,name=reservation,proto3" json:"reservation,omitempty"`
 	// The reservations of the members to which this one forwards the payload.
 	ForwardTo []*PutReservation `protobuf:"bytes,8,rep,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
-	// If not 0, ReservePut refuses a put that would wait longer for the disk.
+	// If not 0, ReservePut refuses a put that would wait longer than this behind others of the same user.
 	MaxDelayMicroseconds uint32 `protobuf:"varint,9,opt,name=max_delay_microseconds,json=maxDelayMicroseconds,proto3" json:"max_delay_microseconds,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache

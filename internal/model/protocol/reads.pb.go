@@ -37,9 +37,11 @@ type GetBlockRequest struct {
 	// If not 0, the server declines a read that would wait longer than this for its disk.
 	MaxDelayMicroseconds uint32 `protobuf:"varint,7,opt,name=max_delay_microseconds,json=maxDelayMicroseconds,proto3" json:"max_delay_microseconds,omitempty"`
 	// Lets the server answer with a relay ticket, or from its cache of hot blocks.
-	AcceptsRelay  bool `protobuf:"varint,8,opt,name=accepts_relay,json=acceptsRelay,proto3" json:"accepts_relay,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AcceptsRelay bool `protobuf:"varint,8,opt,name=accepts_relay,json=acceptsRelay,proto3" json:"accepts_relay,omitempty"`
+	// If not 0, the server refuses a read that would wait longer than this behind others of the same user.
+	RefusalDelayMicroseconds uint32 `protobuf:"varint,9,opt,name=refusal_delay_microseconds,json=refusalDelayMicroseconds,proto3" json:"refusal_delay_microseconds,omitempty"`
+	unknownFields            protoimpl.UnknownFields
+	sizeCache                protoimpl.SizeCache
 }
 
 func (x *GetBlockRequest) Reset() {
@@ -126,6 +128,13 @@ func (x *GetBlockRequest) GetAcceptsRelay() bool {
 		return x.AcceptsRelay
 	}
 	return false
+}
+
+func (x *GetBlockRequest) GetRefusalDelayMicroseconds() uint32 {
+	if x != nil {
+		return x.RefusalDelayMicroseconds
+	}
+	return 0
 }
 
 // The response payload is the requested spans, concatenated, or the whole block if span_crc is absent. A server of
@@ -509,7 +518,7 @@ var File_internal_model_protocol_reads_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/reads.proto\x12\bcowstore\"\xfb\x01\n" +
+	"#internal/model/protocol/reads.proto\x12\bcowstore\"\xb9\x02\n" +
 	"\x0fGetBlockRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x04R\x06family\x12\x18\n" +
@@ -518,7 +527,8 @@ const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\x05spans\x18\x05 \x03(\rR\x05spans\x12\x17\n" +
 	"\ais_node\x18\x06 \x01(\bR\x06isNode\x124\n" +
 	"\x16max_delay_microseconds\x18\a \x01(\rR\x14maxDelayMicroseconds\x12#\n" +
-	"\raccepts_relay\x18\b \x01(\bR\facceptsRelay\"\x9b\x01\n" +
+	"\raccepts_relay\x18\b \x01(\bR\facceptsRelay\x12<\n" +
+	"\x1arefusal_delay_microseconds\x18\t \x01(\rR\x18refusalDelayMicroseconds\"\x9b\x01\n" +
 	"\x10GetBlockResponse\x12\x1e\n" +
 	"\bspan_crc\x18\x01 \x01(\aH\x00R\aspanCrc\x88\x01\x01\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicroseconds\x12+\n" +

@@ -1,0 +1,110 @@
+package blockio
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/client/admission"
+)
+
+// Under overload, only the requests that accept the longest delay find room in a disk's queue. So an operation that has
+// been admitted accepts the most, then a new one, and one that has waited the least: it would finish late, and displace
+// one that would not. Callers with a timeout from longTimeout on prefer late to never (journal/overload.md).
+const (
+	longTimeout = 4 * time.Second
+	// A put accepts newPutDelay, or proportionally less with under longTimeout left. A transaction's puts after the first,
+	// up to maxPriorityBytes, accept twice that.
+	newPutDelay      = time.Second
+	maxPriorityBytes = 64 << 20
+	// A read accepts newReadDelay less its age, and at least lateReadDelay.
+	newReadDelay, lateReadDelay = 150 * time.Millisecond, 40 * time.Millisecond
+)
+
+// computeRemainingTime returns the time until deadline or the deadline of ctx, whichever is earlier.
+func (c *Client) computeRemainingTime(ctx context.Context, deadline time.Duration) time.Duration {
+	remaining := deadline - c.scheduler.Now()
+	if callerDeadline, ok := ctx.Deadline(); ok {
+		return min(remaining, time.Until(callerDeadline))
+	}
+	return remaining
+}
+
+// computeRefusalDelay returns the longest wait for a disk that the put accepts.
+func (f *failover) computeRefusalDelay(ctx context.Context) time.Duration {
+	limit, remaining := newPutDelay, f.client.computeRemainingTime(ctx, f.deadline)
+	if reservedBytes := f.upload.reservedBytes.Load(); reservedBytes == 0 {
+		remaining -= f.upload.QueueDelay
+	} else if reservedBytes <= maxPriorityBytes {
+		limit *= 2
+	}
+	return max(time.Millisecond, time.Duration(float64(limit)*min(1, float64(remaining)/float64(longTimeout))))
+}
+
+// Gate gives the downloads of a new read a low priority until one of them has succeeded. A nil Gate is open.
+type Gate struct {
+	client    *Client
+	startedAt time.Duration
+	onRefusal func()
+	// The loadTable's mutex guards loads.
+	loads []*Load
+	// closed ends when the Gate opens.
+	closed context.Context
+	cancel context.CancelFunc
+	// Either the first refusal or the first Open uses refusal. The former sets endBackoff.
+	refusal    sync.Once
+	endBackoff func()
+}
+
+// NewGate returns nil if the read has a long timeout. onRefusal is called at most once, when every replica of a block
+// has refused it. The caller opens the Gate when the read ends.
+func (c *Client) NewGate(ctx context.Context, onRefusal func()) *Gate {
+	now := c.scheduler.Now()
+	if c.computeRemainingTime(ctx, now+c.timeout) >= longTimeout {
+		return nil
+	}
+	gate := &Gate{client: c, startedAt: now, onRefusal: onRefusal}
+	gate.closed, gate.cancel = context.WithCancel(context.Background())
+	return gate
+}
+
+// Open gives the remaining downloads the normal priority, and ends their backoff. It is idempotent.
+func (g *Gate) Open() {
+	if g != nil {
+		g.cancel()
+		g.refusal.Do(func() { g.endBackoff = func() {} })
+		g.endBackoff()
+	}
+}
+
+func (g *Gate) isClosed() bool { return g != nil && g.closed.Err() == nil }
+
+// computeRefusalDelay returns 0 for an open Gate.
+func (g *Gate) computeRefusalDelay() time.Duration {
+	if !g.isClosed() {
+		return 0
+	}
+	return max(lateReadDelay, newReadDelay-(g.client.scheduler.Now()-g.startedAt))
+}
+
+// recordRefusal also keeps later reads from sharing the loads, and with them their low priority and their deadline.
+func (g *Gate) recordRefusal() {
+	g.endBackoff = g.client.limiter.BeginBackoff(admission.Read)
+	g.onRefusal()
+	g.client.loads.mutex.Lock()
+	defer g.client.loads.mutex.Unlock()
+	for _, load := range g.loads {
+		g.client.loads.removeSpans(load)
+	}
+}
+
+// waitAfterRefusal paces the next round of a download that every replica has refused.
+func (d *download) waitAfterRefusal(round int) {
+	ctx, gate := d.ctx, d.gate
+	if gate.isClosed() {
+		ctx = gate.closed
+		gate.refusal.Do(gate.recordRefusal)
+	}
+	d.client.retries.WaitForRetry(ctx, d.getDeadline())
+	d.client.scheduler.Wait(ctx, nil, d.client.computeBackoff(round-1, d.getDeadline()))
+}

@@ -1,0 +1,66 @@
+package harddisk_test
+
+import (
+	"flag"
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+)
+
+var (
+	overloadRate = flag.Float64("overload-rate", 5*peakRate, "publishes per second that overload the cluster")
+	clientCount  = flag.Int("clients", 32, "number of clients that overload the cluster")
+)
+
+// peakRate is the number of publishes per second that the cluster sustains within latencyLimits.
+const peakRate, readsPerPublish = 9, 20.0 / 3
+
+var latencyLimits = map[string]time.Duration{"publish": 3 * time.Second, "read": 500 * time.Millisecond}
+
+// computeGoodput returns, for each kind, the rate of the operations in latencyLog that succeeded within latencyLimits.
+func (c *cluster) computeGoodput(latencyLog string, startTime time.Time) map[string]float64 {
+	rates := map[string]float64{}
+	for line := range strings.Lines(strings.ReplaceAll(latencyLog, ",", " ")) {
+		var endTime, microseconds int64
+		var kind string
+		var hasSucceeded bool
+		_, err := fmt.Sscan(line, &endTime, &kind, &microseconds, &hasSucceeded)
+		require.NoError(c.t, err)
+		isDuringLoad := endTime <= startTime.Add(c.duration).UnixMilli()
+		if hasSucceeded && isDuringLoad && microseconds <= latencyLimits[kind].Microseconds() {
+			rates[kind] += 1 / c.duration.Seconds()
+		}
+	}
+	c.t.Logf("within the limits: publishes/s=%.2f reads/s=%.1f", rates["publish"], rates["read"])
+	return rates
+}
+
+func TestOverloadedClusterHoldsItsPeakAndRecovers(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *cluster) {
+		c.duration = max(c.duration, 8*time.Second)
+		startTime, timeout := chooseStartTime(), latencyLimits["publish"]
+		var group sync.WaitGroup
+		defer group.Wait()
+		group.Go(func() { c.logUtilization(startTime) })
+		group.Go(func() {
+			time.Sleep(time.Until(startTime) / 2)
+			offered := load.Options{Duration: 2 * time.Second, Rate: peakRate / 2}
+			requireWithinLimits(t, c.runClients("later", 32, offered, startTime.Add(c.duration+2*timeout)))
+		})
+		var latencyLog strings.Builder
+		offered := load.Options{Duration: c.duration, Rate: *overloadRate, LatencyLog: &latencyLog}
+		c.runClients("farm", *clientCount, offered, startTime, cowstore.WithTimeout(timeout))
+		goodput := c.computeGoodput(latencyLog.String(), startTime)
+		assert.Greater(t, goodput["publish"]+goodput["read"], 0.9*peakRate*(1+readsPerPublish))
+		// The lengths of publishes differ by a factor of 100, so their count in a short run varies by 15%.
+		assert.Greater(t, goodput["publish"], 0.7*peakRate)
+	})
+}
