@@ -36,7 +36,7 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 		if batch.route != nil {
 			u.spreader.recordBatch(batch)
 		}
-		if batch.route != nil && (batch.size < largeBatchSize || state.acquirePermit(ctx)) {
+		if batch.route != nil && (batch.size < LargeBatchSize || state.acquirePermit(ctx)) {
 			failures := replicateBatch(ctx, batch, &state)
 			if len(failures) == 0 {
 				client.recordPut(batch)

@@ -11,10 +11,12 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// LargeBatchSize is the size from which a put is reserved first and forwarded by a member. Below it, the extra round
+// trips would cost more than the two extra copies (journal/put-protocol.md). Only the simulation, whose blocks are
+// small, changes it.
+var LargeBatchSize = 512 << 10
+
 const (
-	// largeBatchSize is the size from which a put is reserved first and forwarded by a member. Below it, the extra round
-	// trips would cost more than the two extra copies (journal/put-protocol.md).
-	largeBatchSize = 512 << 10
 	// forwardingPause is how long a client sends each copy itself after servers have failed to forward one.
 	forwardingPause = 10 * time.Second
 	// maxForwardedRewriteCount rewrites of one put suggest that the network between the servers is slow.
@@ -36,7 +38,7 @@ type replication struct {
 func replicateBatch(ctx context.Context, batch *Batch, state *failover) (failures []putFailure) {
 	r := &replication{batch: batch, route: batch.route, failover: state, headers: batch.encodeHeaders()}
 	forwarder := noForwarder
-	if batch.size >= largeBatchSize {
+	if batch.size >= LargeBatchSize {
 		forwarder, failures = r.reserveMembers(ctx)
 	} else if hasFailedRound := state.failedRefreshCount >= 0; hasFailedRound || state.upload.hasFoundFullStore.Load() {
 		// Otherwise each failed try would leave a copy on the members that accept it.
