@@ -60,23 +60,25 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 
 // runStudio offers rate publishes per second, and the proportional reads, from startTime.
 func (c *cluster) runStudio(user string, rate float64, startTime time.Time, options ...cowstore.Option) load.Report {
-	return c.runClients(user, 32, load.Options{Duration: c.duration, Rate: rate}, startTime, options...)
+	return c.runBench(user, newStudioOptions(rate, startTime, c.duration), options...)
 }
 
-func (c *cluster) runClients(
-	user string, clientCount int, offered load.Options, startTime time.Time, options ...cowstore.Option,
-) load.Report {
-	offered.Concurrency, offered.Seed = 1, *seed
+func newStudioOptions(rate float64, startTime time.Time, duration time.Duration) bench.Options {
+	return bench.Options{
+		Options:  load.Options{Duration: duration, Rate: rate, Concurrency: 1},
+		Workload: "studio", ClientCount: 32, StartTime: startTime,
+	}
+}
+
+func (c *cluster) runBench(user string, workload bench.Options, options ...cowstore.Option) load.Report {
 	peer, err := accesstest.AddWriter(c.Leader.Database, user)
 	assert.NoError(c.t, err)
 	options = append(options, cowstore.WithRuntime(c.Scheduler, c.NewCaller(peer)), cowstore.WithCacheSize(0))
-	report, err := bench.Run(c.t.Context(), bench.Options{
-		Options: offered, Workload: "studio", FileSize: *fileMiB << 20, ClientCount: clientCount,
-		StartTime: startTime, OnLoadStarted: func() {},
-		Dial: func(ctx context.Context) (*cowstore.Client, error) {
-			return cowstore.Dial(ctx, cowstore.Config{Catalogs: []string{blocklayer.CatalogAddress}}, options...)
-		},
-	})
+	workload.Seed, workload.FileSize, workload.OnLoadStarted = *seed, *fileMiB<<20, func() {}
+	workload.Dial = func(ctx context.Context) (*cowstore.Client, error) {
+		return cowstore.Dial(ctx, cowstore.Config{Catalogs: []string{blocklayer.CatalogAddress}}, options...)
+	}
+	report, err := bench.Run(c.t.Context(), workload)
 	assert.NoError(c.t, err)
 	assert.Zero(c.t, report.MismatchCount)
 	c.t.Logf("%s: publishes/s=%.2f p50/p99_ms=%.0f/%.0f reads/s=%.1f p50/p99_ms=%.0f/%.0f errors=%d %q", user,

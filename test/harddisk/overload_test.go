@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
-	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
 var (
@@ -52,12 +51,13 @@ func TestOverloadedClusterHoldsItsPeakAndRecovers(t *testing.T) {
 		group.Go(func() { c.logUtilization(startTime) })
 		group.Go(func() {
 			time.Sleep(time.Until(startTime) / 2)
-			offered := load.Options{Duration: 2 * time.Second, Rate: peakRate / 2}
-			requireWithinLimits(t, c.runClients("later", 32, offered, startTime.Add(c.duration+2*timeout)))
+			recovered := newStudioOptions(peakRate/2, startTime.Add(c.duration+2*timeout), 2*time.Second)
+			requireWithinLimits(t, c.runBench("later", recovered))
 		})
 		var latencyLog strings.Builder
-		offered := load.Options{Duration: c.duration, Rate: *overloadRate, LatencyLog: &latencyLog}
-		c.runClients("farm", *clientCount, offered, startTime, cowstore.WithTimeout(timeout))
+		overload := newStudioOptions(*overloadRate, startTime, c.duration)
+		overload.ClientCount, overload.LatencyLog = *clientCount, &latencyLog
+		c.runBench("farm", overload, cowstore.WithTimeout(timeout))
 		goodput := c.computeGoodput(latencyLog.String(), startTime)
 		assert.Greater(t, goodput["publish"]+goodput["read"], 0.9*peakRate*(1+readsPerPublish))
 		// The lengths of publishes differ by a factor of 100, so their count in a short run varies by 15%.
