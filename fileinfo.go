@@ -48,7 +48,8 @@ type FileInfo struct {
 	SymlinkTarget string `json:"symlink_target,omitempty"`
 	// BlockSize is the unit in which a file is uploaded, shared and merged.
 	BlockSize int `json:"block_size,omitempty"`
-	// ExtendedAttributes is filled by Stat and Open, and not in listings or commit results.
+	// ExtendedAttributes is filled by Stat and Open, and not in commit results. In a listing it is empty if the
+	// entry is known to have none, and otherwise nil.
 	ExtendedAttributes map[string][]byte `json:"extended_attributes,omitempty"`
 	// IsDeleted is set by ReadDirWithDeleted.
 	IsDeleted bool `json:"deleted,omitempty"`
@@ -86,7 +87,7 @@ func decodeFileInfo(file *protocol.FileInfo) FileInfo {
 		SymlinkTarget: file.GetSymlinkTarget(),
 		BlockSize:     int(file.GetRoot().GetBlockSize()),
 	}
-	if attributes := file.GetExtendedAttributes(); len(attributes) > 0 {
+	if attributes := file.GetExtendedAttributes(); len(attributes) > 0 || file.GetHasNoExtendedAttributes() {
 		info.ExtendedAttributes = make(map[string][]byte, len(attributes))
 		for _, attribute := range attributes {
 			info.ExtendedAttributes[attribute.Name] = append([]byte{}, attribute.Value...)

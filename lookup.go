@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"iter"
+	"path"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/client/session"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
@@ -46,6 +48,40 @@ func (c *Client) StatWithLatestVersion(ctx context.Context, path string) (FileIn
 // or removed during the iteration may or may not appear. An error ends the iteration.
 func (c *Client) ReadDir(ctx context.Context, path string) iter.Seq2[FileInfo, error] {
 	return c.listFiles(ctx, protocol.ListDirectory, path, false)
+}
+
+// MaxPageLength bounds the result of ReadDirPage, and PageOptions.Names.
+const MaxPageLength = limits.MaxPageLength
+
+// PageOptions select a part of a directory.
+type PageOptions struct {
+	// Names, unless it is empty, selects those of its names that exist. Otherwise the page starts at FirstName.
+	Names     []string
+	FirstName string
+	// MaxLength bounds the entries, unless it is 0.
+	MaxLength uint32
+}
+
+// ReadDirPage returns as many of the selected entries as one response holds. A replica of v0.1.0 looks for Names only
+// among the first MaxPageLength entries.
+func (c *Client) ReadDirPage(ctx context.Context, directory string, options PageOptions) ([]FileInfo, error) {
+	directory, err := limits.CleanReadPath(directory)
+	if err != nil {
+		return nil, err
+	}
+	page, err := catalogclient.Call(ctx, c.catalog, protocol.ListDirectory, &protocol.ListRequest{
+		Path: directory, Names: options.Names, PageToken: []byte(options.FirstName), MaxLength: options.MaxLength,
+	})
+	if err != nil {
+		return nil, err
+	}
+	entries, names := make([]FileInfo, 0, len(page.Files)), slices.Sorted(slices.Values(options.Names))
+	for _, file := range page.Files {
+		if _, isNamed := slices.BinarySearch(names, path.Base(file.Path)); isNamed || len(names) == 0 {
+			entries = append(entries, decodeFileInfo(file))
+		}
+	}
+	return entries[:min(len(entries), int(cmp.Or(options.MaxLength, MaxPageLength)))], nil
 }
 
 // ReadDirWithDeleted is ReadDir that adds, for each name without a current entry, the entry that Restore would bring

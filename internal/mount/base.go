@@ -16,9 +16,6 @@ import (
 const (
 	// minSharedSize is the size below which uploading a file costs less than finding a base.
 	minSharedSize = 64 << 10
-	// These bound the entries of a directory that one search lists, for a temporary name and for any other.
-	maxListedForTemporary = 4096
-	maxListedCandidates   = 64
 	// maxComparedCandidates bounds the files whose digests one search reads, and maxProbedCandidates those of which it
 	// reads probeLength bytes at two offsets.
 	maxComparedCandidates = 8
@@ -143,46 +140,17 @@ func rankCandidates(candidates []*candidate, newName string) []*candidate {
 }
 
 // listCandidates returns the likeliest of the recently read files. For a draft of more than a block or of
-// minStagedSize, it adds the first entries of the directory, and those that this mount has inodes for.
+// minStagedSize, it adds some of its siblings.
 func (f *baseFinder) listCandidates(parent *kernelInode, newName string) []*candidate {
 	read := rankCandidates(f.recentReads.listFiles(), newName)
-	maxListedCount := maxListedCandidates
-	if temporaryNamePattern.MatchString(newName) || strings.HasPrefix(newName, ".") {
-		maxListedCount = maxListedForTemporary
+	byPath := map[string]*candidate{}
+	if f.draft.size > min(int64(f.draft.staged.blockSize), minStagedSize) {
+		byPath = f.listSiblings(parent, newName)
 	}
-	if f.draft.size <= min(int64(f.draft.staged.blockSize), minStagedSize) {
-		maxListedCount = 0
-	}
-	byPath := f.listSiblings(parent, maxListedCount)
 	for _, c := range read[:min(len(read), maxComparedCandidates/2)] {
 		byPath[c.info.Path] = c
 	}
 	return slices.Collect(maps.Values(byPath))
-}
-
-func (f *baseFinder) listSiblings(parent *kernelInode, maxListedCount int) map[string]*candidate {
-	byPath := map[string]*candidate{}
-	if maxListedCount == 0 {
-		return byPath
-	}
-	for info, err := range f.client.ReadDir(f.ctx, f.inodes.getCatalogPath(parent)) {
-		if err != nil {
-			break
-		}
-		info.Path = f.inodes.getChildPath(parent, path.Base(info.Path))
-		if byPath[info.Path] = (&candidate{info: info}); len(byPath) == maxListedCount {
-			break
-		}
-	}
-	for name, sibling := range f.inodes.listChildren(parent) {
-		// The caller holds the mutex of one sibling, so waiting for another could deadlock.
-		if childPath := f.inodes.getChildPath(parent, name); sibling.mutex.TryRLock() {
-			known := cmp.Or(byPath[childPath], &candidate{info: sibling.info})
-			byPath[childPath], known.info.Path, known.openedAt = known, childPath, sibling.provenance.openedAt
-			sibling.mutex.RUnlock()
-		}
-	}
-	return byPath
 }
 
 // computeDigests returns the digests of the leading blocks.

@@ -30,6 +30,7 @@ type directoryHandle struct {
 	listedAt time.Time
 	// removalCount is that of the directory's inode before the listing.
 	removalCount uint64
+	scan         *directoryScan
 }
 
 // directoryHandler serves the requests on open directories.
@@ -67,7 +68,9 @@ func (h *directoryHandler) ReadDirPlus(_ <-chan struct{}, in *fuse.ReadIn, out *
 			return h.convertError(err)
 		}
 		handle.entries, handle.listedAt, handle.removalCount = entries, time.Now(), removalCount
+		handle.scan = h.newDirectoryScan(directory, entries)
 	}
+	directory.activateScan(handle.scan)
 	isFresh := handle.removalCount == removalCount && time.Since(handle.listedAt) < listingTimeout
 	for _, entry := range handle.entries[min(in.Offset, uint64(len(handle.entries))):] {
 		if !h.addEntry(out, directory, entry, isFresh && entry.name != "." && entry.name != "..") {
@@ -83,12 +86,9 @@ func (h *directoryHandler) addEntry(
 ) bool {
 	var child *kernelInode
 	if includeInode {
-		child = h.acquireListedInode(directory, entry)
+		child = h.acquireListedInode(directory, entry, true)
 	}
-	inodeNumber := entry.info.Identity
-	if known := cmp.Or(child, h.inodes.getChild(directory, entry.name)); known != nil {
-		inodeNumber = known.inodeNumber
-	}
+	inodeNumber := h.getListedNumber(directory, entry)
 	reply := out.AddDirLookupEntry(fuse.DirEntry{Name: entry.name, Mode: typeBits[entry.info.Type], Ino: inodeNumber})
 	if reply == nil {
 		h.inodes.releaseInode(child, 1)
@@ -98,23 +98,30 @@ func (h *directoryHandler) addEntry(
 		h.fillEntry(child, reply)
 		// No OPEN revalidates a symbolic link, so a cached one could lead an open to an outdated target.
 		if child.fileType == cowstore.TypeFile {
-			reply.SetEntryTimeout(entryTimeout)
+			child.allowNameCaching(reply)
 		}
 	}
 	return true
 }
 
+func (v *volume) getListedNumber(directory *kernelInode, entry directoryEntry) uint64 {
+	if known := v.inodes.getChild(directory, entry.name); known != nil {
+		return known.inodeNumber
+	}
+	return entry.info.Identity
+}
+
 // acquireListedInode returns the inode of entry with a reference, or nil if the name has an inode of another
-// version: only a lookup can tell which of them is newer.
-func (h *directoryHandler) acquireListedInode(directory *kernelInode, entry directoryEntry) *kernelInode {
-	known := h.inodes.acquireChild(directory, entry.name)
+// version: only a lookup can tell which of them is newer. mayInsert is false if this mount may have removed entry.
+func (v *volume) acquireListedInode(directory *kernelInode, entry directoryEntry, mayInsert bool) *kernelInode {
+	known := v.inodes.acquireChild(directory, entry.name)
 	if known == nil {
-		if h.inodes.hasIdentity(entry.info.Identity) {
+		if !mayInsert || v.inodes.hasIdentity(entry.info.Identity) {
 			return nil
 		}
 		child := newInode(getChildKind(directory, entry.name), entry.info)
-		child.isFromListing = true
-		if h.inodes.insertChild(directory, entry.name, nil, child) {
+		child.isFromListing = entry.info.ExtendedAttributes == nil
+		if v.inodes.insertChild(directory, entry.name, nil, child) {
 			return child
 		}
 		return nil
@@ -123,7 +130,7 @@ func (h *directoryHandler) acquireListedInode(directory *kernelInode, entry dire
 		info.ModifiedTime.Equal(entry.info.ModifiedTime) && info.ChangedTime.Equal(entry.info.ChangedTime) {
 		return known
 	}
-	h.inodes.releaseInode(known, 1)
+	v.inodes.releaseInode(known, 1)
 	return nil
 }
 

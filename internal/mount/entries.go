@@ -2,6 +2,8 @@ package mount
 
 import (
 	"cmp"
+	"errors"
+	"os"
 	"syscall"
 	"unicode/utf8"
 
@@ -91,10 +93,22 @@ func (h *entryHandler) removeEntry(parent *kernelInode, name string, isDirectory
 	}
 	h.pathLock.RLock()
 	defer h.pathLock.RUnlock()
+	// The commit's precondition checks the inode that the kernel has resolved.
+	if known := h.inodes.acquireChild(parent, name); known != nil {
+		err := h.removeInode(known, parent, name, isDirectory)
+		if !errors.Is(err, syscall.ESTALE) && !errors.Is(err, os.ErrNotExist) {
+			return err
+		}
+	}
 	n, err := h.resolver.lookUpChild(parent, name)
 	if err != nil {
 		return err
 	}
+	return h.removeInode(n, parent, name, isDirectory)
+}
+
+// removeInode releases the caller's reference to n. It requires pathLock.
+func (h *entryHandler) removeInode(n, parent *kernelInode, name string, isDirectory bool) error {
 	defer h.inodes.releaseInode(n, 1)
 	defer h.propagateUnlink(n)
 	if err := h.resolver.checkRemovable(n, isDirectory); err != nil {

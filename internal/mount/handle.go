@@ -51,6 +51,7 @@ func (v *volume) attachHandle(n *kernelInode, isWriter bool) *fileHandle {
 	handle := &fileHandle{inode: n, isWriter: isWriter, sharesWrites: n.hasWriters()}
 	n.handles, n.provenance.openedAt = append(n.handles, handle), time.Now()
 	v.inodes.addReference(n)
+	v.inodes.recordOpen(n)
 	return handle
 }
 

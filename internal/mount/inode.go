@@ -35,8 +35,10 @@ type kernelInode struct {
 	redirection atomic.Pointer[kernelInode]
 	// move is the last move of this directory, by another machine, that a lookup in it has noticed.
 	move atomic.Pointer[directoryMove]
-	// nameCachedAt is when the kernel last received the name of this directory.
+	// nameCachedAt is when the kernel last received the name for its cache, or from a scan.
 	nameCachedAt atomic.Pointer[time.Time]
+	// scan is set for a short time after this directory has been listed.
+	scan atomic.Pointer[directoryScan]
 	// hasSubdirectories means that a directory has been attached to this one.
 	hasSubdirectories atomic.Bool
 

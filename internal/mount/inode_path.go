@@ -5,7 +5,6 @@ import (
 	"path"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -45,10 +44,10 @@ func (t *inodeTable) findCatalogDirectory(n *kernelInode) uint64 {
 }
 
 // findCachedPath returns the path of the deepest directory at or above n whose name the kernel may have taken from its
-// cache, or "". The second entryTimeout covers the kernel's rounding and the request's time in the queue.
+// cache, or "".
 func (t *inodeTable) findCachedPath(n *kernelInode) string {
 	for ; n != nil; n, _ = t.getLocation(n) {
-		if cachedAt := n.nameCachedAt.Load(); cachedAt != nil && time.Since(*cachedAt) < 2*entryTimeout {
+		if n.mayHaveCachedName() {
 			return t.getPath(n)
 		}
 	}

@@ -20,6 +20,8 @@ type link struct {
 	children map[string]*kernelInode
 	// removalCount counts the children that were detached or replaced, which outdates earlier listings.
 	removalCount uint64
+	// openedNames are those of the children that were opened last, oldest first.
+	openedNames []string
 	// referenceCount is the kernel's lookup count, plus one for each handle and each operation that uses the inode.
 	referenceCount uint64
 }

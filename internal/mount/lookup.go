@@ -32,6 +32,9 @@ func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name str
 	parent := h.inodes.getInode(header.NodeId)
 	child := h.opens.acquireReservedInode(header.Pid, parent, name)
 	if child == nil {
+		child = h.resolver.acquireScannedChild(parent, name)
+	}
+	if child == nil {
 		var err error
 		child, err = h.resolver.resolveChild(parent, name, func() (cowstore.FileInfo, error) {
 			cachedPath := h.inodes.findCachedPath(parent)
@@ -56,9 +59,20 @@ func (v *volume) fillEntry(n *kernelInode, out *fuse.EntryOut) {
 	out.NodeId, out.Attr = n.id, v.encodeAttributes(n)
 	out.SetAttrTimeout(n.getAttributeTimeout())
 	if n.isDirectory() {
-		out.SetEntryTimeout(entryTimeout)
-		n.nameCachedAt.Store(new(time.Now()))
+		n.allowNameCaching(out)
 	}
+}
+
+func (n *kernelInode) allowNameCaching(out *fuse.EntryOut) {
+	out.SetEntryTimeout(entryTimeout)
+	n.nameCachedAt.Store(new(time.Now()))
+}
+
+// mayHaveCachedName reports whether the kernel may have reached n without a lookup in the catalog. The second
+// entryTimeout covers the kernel's rounding and the request's time in the queue.
+func (n *kernelInode) mayHaveCachedName() bool {
+	cachedAt := n.nameCachedAt.Load()
+	return cachedAt != nil && time.Since(*cachedAt) < 2*entryTimeout
 }
 
 // lookUpChild returns the current inode at name with a reference. It requires pathLock.

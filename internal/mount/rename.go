@@ -54,7 +54,7 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 	}
 	lock()
 	defer unlock()
-	err := cmp.Or(h.resolveOperand(&source), h.resolveOperand(&target))
+	err := cmp.Or(h.resolveOperand(&source, false), h.resolveOperand(&target, in.Flags != unix.RENAME_EXCHANGE))
 	defer h.inodes.releaseInode(source.inode, 1)
 	defer h.inodes.releaseInode(target.inode, 1)
 	defer h.propagateUnlink(target.inode)
@@ -64,12 +64,18 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 	return h.convertError(err)
 }
 
-// resolveOperand sets the operand's path, and its inode with a reference.
-func (h *renameHandler) resolveOperand(o *operand) (err error) {
+// resolveOperand sets the operand's path, and its inode with a reference. It trusts the kernel's lookup in the same
+// system call, unless a cache may have answered that.
+func (h *renameHandler) resolveOperand(o *operand, mayBeAbsent bool) (err error) {
 	if getChildKind(o.parent, o.name) != kindEntry {
 		return syscall.EROFS
 	}
 	o.path = h.inodes.getChildPath(o.parent, o.name)
+	o.inode = h.inodes.acquireChild(o.parent, o.name)
+	if o.inode == nil && mayBeAbsent || o.inode != nil && !o.inode.mayHaveCachedName() {
+		return nil
+	}
+	h.inodes.releaseInode(o.inode, 1)
 	if o.inode, err = h.resolver.lookUpChild(o.parent, o.name); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}

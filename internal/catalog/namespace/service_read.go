@@ -3,16 +3,18 @@ package namespace
 import (
 	"context"
 	"encoding/binary"
+	"iter"
 	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
-	pageEntryCount = 4096
+	pageEntryCount = limits.MaxPageLength
 	// pageTextSize bounds the bytes of a page's paths and symlink targets, which keeps it below the message size limit.
 	pageTextSize = 2 << 20
 )
@@ -43,6 +45,9 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 
 // ListDirectory returns one page of a directory, sorted by name. The page token is the next name.
 func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
+	if err := limits.Check("number of names to list", len(request.Names), limits.MaxPageLength); err != nil {
+		return nil, err
+	}
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
 		if request.IncludesDeleted {
 			return newPeerHistory(ctx, reader).listDirectory(request)
@@ -54,13 +59,30 @@ func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListReque
 		}
 		prefix := strings.TrimSuffix(directory.String(), "/") + "/"
 		var page listPage
-		for name, file := range scanDirectory(reader, directory.file.Inode, string(request.PageToken)) {
-			if permissions.IsVisible(prefix+name) && !page.addFile(prefix+name, file) {
+		for name, file := range selectEntries(reader, directory.file.Inode, request) {
+			file.HasNoExtendedAttributes = len(file.ExtendedAttributes) == 0
+			isFull := request.MaxLength != 0 && len(page.files) == int(request.MaxLength)
+			if permissions.IsVisible(prefix+name) && (isFull || !page.addFile(prefix+name, file)) {
 				return &protocol.ListResponse{Files: page.files, NextPageToken: []byte(name)}, nil
 			}
 		}
 		return &protocol.ListResponse{Files: page.files}, nil
 	})
+}
+
+func selectEntries(
+	reader state.Reader, directory uint64, request *protocol.ListRequest,
+) iter.Seq2[string, *protocol.FileInfo] {
+	if len(request.Names) == 0 {
+		return scanDirectory(reader, directory, string(request.PageToken))
+	}
+	return func(yield func(string, *protocol.FileInfo) bool) {
+		for _, name := range request.Names {
+			if file := entries.Get(reader, newEntryKey(directory, name)); file != nil && !yield(name, file) {
+				return
+			}
+		}
+	}
 }
 
 // ListHistory returns one page of a path's current and retained versions, newest first. The page token is the next

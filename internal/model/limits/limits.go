@@ -44,6 +44,8 @@ const (
 const (
 	MaxLocksPerFile  = 1024
 	MaxLocksPerLease = 32_768
+	// MaxPageLength bounds the entries in one page of a listing.
+	MaxPageLength = 4096
 )
 
 // Limits on access rules.

@@ -100,9 +100,11 @@ type FileInfo struct {
 	// Filled by Lookup only. Absent if the caller may write without a quota.
 	WriteAccess *WriteAccess `protobuf:"bytes,16,opt,name=write_access,json=writeAccess,proto3" json:"write_access,omitempty"`
 	// Set by ListDirectory with includes_deleted.
-	IsDeleted     bool `protobuf:"varint,17,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsDeleted bool `protobuf:"varint,17,opt,name=is_deleted,json=isDeleted,proto3" json:"is_deleted,omitempty"`
+	// Set by ListDirectory without includes_deleted.
+	HasNoExtendedAttributes bool `protobuf:"varint,24,opt,name=has_no_extended_attributes,json=hasNoExtendedAttributes,proto3" json:"has_no_extended_attributes,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *FileInfo) Reset() {
@@ -250,6 +252,13 @@ func (x *FileInfo) GetWriteAccess() *WriteAccess {
 func (x *FileInfo) GetIsDeleted() bool {
 	if x != nil {
 		return x.IsDeleted
+	}
+	return false
+}
+
+func (x *FileInfo) GetHasNoExtendedAttributes() bool {
+	if x != nil {
+		return x.HasNoExtendedAttributes
 	}
 	return false
 }
@@ -483,6 +492,10 @@ type ListRequest struct {
 	// ListDirectory also returns the newest restorable entry of each name that has no current one, and accepts a deleted
 	// directory.
 	IncludesDeleted bool `protobuf:"varint,3,opt,name=includes_deleted,json=includesDeleted,proto3" json:"includes_deleted,omitempty"`
+	// Without includes_deleted, ListDirectory returns only the entries with these names, if there are any, and at most
+	// max_length entries, if that is not 0. A replica of v0.1.0 ignores both.
+	Names     []string `protobuf:"bytes,4,rep,name=names,proto3" json:"names,omitempty"`
+	MaxLength uint32   `protobuf:"varint,5,opt,name=max_length,json=maxLength,proto3" json:"max_length,omitempty"`
 	// ListFamilyVersions takes this in place of a path.
 	Family        uint64 `protobuf:"varint,8,opt,name=family,proto3" json:"family,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -538,6 +551,20 @@ func (x *ListRequest) GetIncludesDeleted() bool {
 		return x.IncludesDeleted
 	}
 	return false
+}
+
+func (x *ListRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+func (x *ListRequest) GetMaxLength() uint32 {
+	if x != nil {
+		return x.MaxLength
+	}
+	return 0
 }
 
 func (x *ListRequest) GetFamily() uint64 {
@@ -657,7 +684,7 @@ var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\xd2\x04\n" +
+	"#internal/model/protocol/files.proto\x12\bcowstore\x1a$internal/model/protocol/common.proto\"\x8f\x05\n" +
 	"\bFileInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12&\n" +
 	"\x04type\x18\x02 \x01(\x0e2\x12.cowstore.FileTypeR\x04type\x12\x14\n" +
@@ -678,7 +705,8 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\bidentity\x18\x0f \x01(\x04R\bidentity\x128\n" +
 	"\fwrite_access\x18\x10 \x01(\v2\x15.cowstore.WriteAccessR\vwriteAccess\x12\x1d\n" +
 	"\n" +
-	"is_deleted\x18\x11 \x01(\bR\tisDeleted\"l\n" +
+	"is_deleted\x18\x11 \x01(\bR\tisDeleted\x12;\n" +
+	"\x1ahas_no_extended_attributes\x18\x18 \x01(\bR\x17hasNoExtendedAttributes\"l\n" +
 	"\vWriteAccess\x12\x1b\n" +
 	"\tis_denied\x18\x01 \x01(\bR\bisDenied\x12,\n" +
 	"\x0fremaining_bytes\x18\x02 \x01(\x04H\x00R\x0eremainingBytes\x88\x01\x01B\x12\n" +
@@ -692,12 +720,15 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x14is_write_access_only\x18\x03 \x01(\bR\x11isWriteAccessOnly\"_\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"\x83\x01\n" +
+	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"\xb8\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
 	"page_token\x18\x02 \x01(\fR\tpageToken\x12)\n" +
-	"\x10includes_deleted\x18\x03 \x01(\bR\x0fincludesDeleted\x12\x16\n" +
+	"\x10includes_deleted\x18\x03 \x01(\bR\x0fincludesDeleted\x12\x14\n" +
+	"\x05names\x18\x04 \x03(\tR\x05names\x12\x1d\n" +
+	"\n" +
+	"max_length\x18\x05 \x01(\rR\tmaxLength\x12\x16\n" +
 	"\x06family\x18\b \x01(\x04R\x06family\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +

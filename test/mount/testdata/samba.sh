@@ -6,7 +6,7 @@ port=$(python3 -c 'import socket; print(socket.create_server(("127.0.0.1", 0)).g
   printf '%s\n' '[global]' "smb ports = $port" 'interfaces = 127.0.0.1' 'bind interfaces only = yes' \
     'disable netbios = yes' 'multicast dns register = no' 'load printers = no' "log file = $state/log"
   for name in {private,ncalrpc}' dir' {lock,state,cache,pid}' directory'; do echo "$name = $state"; done
-  sed -n "/^\[store\]/,/^\`/ { /^\`/d; s|/srv/store|$MOUNT|; s|= gateway|= $(id -un)|; p }" "$GUIDE"
+  sed -n "/^\[store\]/,/^\`/ { /^\`/d; s|/srv/store|$MOUNT|; s|= root|= $(id -un)|; p }" "$GUIDE"
 } > smb.conf
 password=$(head -c 12 /dev/urandom | base32)
 printf '%s\n' "$password" "$password" | pdbedit --configfile smb.conf --create --password-from-stdin --user "$(id -un)"
@@ -38,6 +38,10 @@ versions=("$PEER"/shot/.cowstore-versions/copy/*)
 run_client "get shot/copy second; get ${versions[0]#"$PEER"/} earlier"
 cmp second "$PEER/shot/copy"
 cmp earlier "${versions[0]}"
+
+ln -s "$LOCAL/first" "$PEER/outside"
+if run_client 'get outside'; then exit 1; fi
+rm "$PEER/outside"
 
 run_client 'deltree shot'
 test -z "$(ls -A "$PEER")"
