@@ -21,11 +21,12 @@ import (
 
 // The defaults keep the tests short. docs/performance.md has the flags of the measurements.
 var (
-	rate     = flag.Float64("rate", 6, "offered publishes per second")
-	farmRate = flag.Float64("farm-rate", 15, "publishes per second of the user who overloads the cluster")
-	duration = flag.Duration("duration", 2*time.Second, "virtual duration of the load")
-	fileMiB  = flag.Int64("file-mib", 32, "size of each file")
-	seed     = flag.Uint64("seed", 1, "seed of the access pattern")
+	rate        = flag.Float64("rate", 6, "offered publishes per second")
+	farmRate    = flag.Float64("farm-rate", 15, "publishes per second of the user who overloads the cluster")
+	duration    = flag.Duration("duration", 2*time.Second, "virtual duration of the load")
+	fileMiB     = flag.Int64("file-mib", 32, "size of each file")
+	repairDelay = flag.Duration("repair-delay", time.Second, "repair_delay after the loss of a server")
+	seed        = flag.Uint64("seed", 1, "seed of the access pattern")
 )
 
 const failureDetectionDelay = 6 * time.Second
@@ -75,7 +76,7 @@ func TestRepairProceedsUnderLoad(t *testing.T) {
 			c.Servers[0].Stop()
 			time.Sleep(failureDetectionDelay)
 			_, err := catalogclient.Call(t.Context(), c.NewCatalogClient(c.Caller, time.Minute), protocol.SetSettings,
-				&protocol.SetSettingsRequest{Assignments: []string{"repair_delay=1s"}})
+				&protocol.SetSettingsRequest{Assignments: []string{"repair_delay=" + repairDelay.String()}})
 			assert.NoError(t, err)
 			before := c.sumCopiedBytes()
 			time.Sleep(c.duration)

@@ -11,9 +11,25 @@ const (
 	maxRunningCount, maxRunningBytes = 256, 32 << 20
 	// A group of writes is closed at maxGroupTime or maxGroupBytes, which bounds the delay that it causes to reads.
 	maxGroupTime, maxGroupBytes = 80 * time.Millisecond, 16 << 20
+	// Work of exclusiveTime or more runs alone. On a hard disk, a request between two of its parts would add a seek.
+	exclusiveTime = 40 * time.Millisecond
+	// Puts yield to reads for the time of batchingBytes, up to maxBatchingDelay, and so form larger groups.
+	batchingBytes, maxBatchingDelay = 48 << 20, 400 * time.Millisecond
 )
 
+func (q *Queue) estimateRunningTime() time.Duration {
+	var total Cost
+	for class := range q.classes {
+		total.add(q.classes[class].running, +1)
+	}
+	return q.speed.estimateTime(total)
+}
+
 func (q *Queue) hasCapacity() bool {
+	// A request that is overdue may be stuck, and does not keep the disk to itself.
+	if running := q.estimateRunningTime(); running >= exclusiveTime && q.scheduler.Now()-q.progressTime < 2*running {
+		return false
+	}
 	return q.runningCount < minRunningCount || q.runningCount < maxRunningCount &&
 		q.runningReads.Bytes < maxRunningBytes && q.speed.estimateTime(q.runningReads) < maxRunningTime
 }
@@ -23,12 +39,28 @@ func (q *Queue) enqueueTicket(t *Ticket) {
 	class := &q.classes[t.request.Class]
 	class.startTag = max(class.startTag, q.virtualTime)
 	t.user.startTag = max(t.user.startTag, class.virtualTime)
-	t.state, t.user.waiting = stateWaiting, append(t.user.waiting, t)
+	t.state, t.enqueueTime, t.user.waiting = stateWaiting, q.scheduler.Now(), append(t.user.waiting, t)
 	q.dispatchTickets()
 }
 
+// getBatchingDelay returns how long a write of class yields. It is 0 unless reads can use the disk meanwhile, and the
+// group has room. The end of a read therefore always follows, and no timer is needed.
+func (q *Queue) getBatchingDelay(class Class) time.Duration {
+	if class != Put || q.estimateBacklog(Read) < maxRunningTime/2 || q.isGroupFull(q.sumBacklog(Put).Bytes) {
+		return 0
+	}
+	return min(q.speed.estimateTime(Cost{Bytes: batchingBytes}), maxBatchingDelay)
+}
+
+func (q *Queue) isGroupFull(byteCount int64) bool {
+	return byteCount >= maxGroupBytes || q.speed.estimateTime(Cost{Bytes: byteCount}) >= maxGroupTime
+}
+
 func (q *Queue) dispatchTickets() {
-	canRun := func(t *Ticket) bool { return t.write == nil || q.runningWrite == nil }
+	canRun := func(t *Ticket) bool {
+		return t.write == nil ||
+			q.runningWrite == nil && q.scheduler.Now()-t.enqueueTime >= q.getBatchingDelay(t.request.Class)
+	}
 	for q.hasCapacity() {
 		var next *Ticket
 		for index := range q.classes {
@@ -83,7 +115,7 @@ func (q *Queue) startTicket(t *Ticket) {
 // mergeWrites adds waiting writes of leader's class to its group.
 func (q *Queue) mergeWrites(leader *Ticket) {
 	total := &leader.runningCost
-	for total.Bytes < maxGroupBytes && q.speed.estimateTime(Cost{Bytes: total.Bytes}) < maxGroupTime {
+	for !q.isGroupFull(total.Bytes) {
 		next := q.classes[leader.request.Class].findNextTicket(func(t *Ticket) bool { return t.write != nil })
 		if next == nil {
 			return
@@ -106,11 +138,7 @@ func (q *Queue) chargeTicket(t *Ticket, cost Cost) {
 
 // divideBusyTime divides elapsed among the classes in proportion to their running work.
 func (q *Queue) divideBusyTime(elapsed time.Duration) {
-	var total Cost
-	for class := range q.classes {
-		total.add(q.classes[class].running, +1)
-	}
-	scale := float64(elapsed) / float64(q.speed.estimateTime(total)+1)
+	scale := float64(elapsed) / float64(q.estimateRunningTime()+1)
 	for class := range q.classes {
 		q.classes[class].BusyTime += time.Duration(scale * float64(q.speed.estimateTime(q.classes[class].running)))
 	}
@@ -133,5 +161,4 @@ func (q *Queue) finishTicket(t *Ticket) {
 	for _, merged := range t.merged {
 		merged.ready.Notify()
 	}
-	q.dispatchTickets()
 }

@@ -129,10 +129,13 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	if isOverloaded {
 		class.RefusedCount++
 	}
-	// Reporting repair's backlog steers the clients that have a choice away from the disks that it uses.
-	delay += q.estimateBacklog(Repair)
+	if request.Class == Read {
+		delay = q.estimateReadCost(ahead)
+	} else {
+		delay += q.estimateBacklog(Repair) + q.getBatchingDelay(request.Class)
+	}
 	if isOverloaded || delay > cmp.Or(request.MaxDelay, delay) {
-		return nil, &Refusal{Delay: delay, error: errcode.Overloaded.Errorf(
+		return nil, &Refusal{Delay: max(delay, time.Microsecond), error: errcode.Overloaded.Errorf(
 			"the disk is overloaded: class=%s expected_delay=%s queued_bytes=%d", request.Class, delay, ahead.Bytes)}
 	}
 	if user == nil {
@@ -197,9 +200,31 @@ func (q *Queue) sumPrecedingWork(request Request) (ahead Cost) {
 	return ahead
 }
 
-func (q *Queue) estimateBacklog(class Class) (backlog time.Duration) {
+// estimateReadCost returns the delay by which a client chooses among replicas. A read waits for the running work and
+// for the reads ahead. It overtakes the queued puts and repairs, but counting them moves it to a disk with spare time.
+func (q *Queue) estimateReadCost(ahead Cost) time.Duration {
+	for class := Put; class < ClassCount; class++ {
+		ahead.add(q.classes[class].running, +1)
+	}
+	delay := q.speed.estimateTime(ahead)
+	if q.runningCount > 0 {
+		// Work that is overdue is expected to need as long again.
+		delay = (delay - (q.scheduler.Now() - q.progressTime)).Abs()
+	}
+	return delay + q.estimateWaitingTime(Put)/2 + q.estimateWaitingTime(Repair)
+}
+
+func (q *Queue) estimateWaitingTime(class Class) time.Duration {
+	return max(q.estimateBacklog(class)-q.speed.estimateTime(q.classes[class].running), 0)
+}
+
+func (q *Queue) estimateBacklog(class Class) time.Duration {
+	return q.speed.estimateTime(q.sumBacklog(class))
+}
+
+func (q *Queue) sumBacklog(class Class) (backlog Cost) {
 	for _, user := range q.classes[class].users {
-		backlog += q.speed.estimateTime(user.backlog)
+		backlog.add(user.backlog, +1)
 	}
 	return backlog
 }

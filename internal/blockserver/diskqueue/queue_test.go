@@ -142,3 +142,29 @@ func TestWaitingWritesFormOneGroup(t *testing.T) {
 		require.Zero(t, d.GetStatistics()[diskqueue.Put].QueuedCount)
 	})
 }
+
+func TestPutsYieldToReadsAndThenRunAlone(t *testing.T) {
+	runDevice(t, 1, 50*time.Millisecond, func(t *testing.T, d *device) {
+		d.startWorkers(3, diskqueue.Read, "user", blockCost)
+		time.Sleep(5 * time.Second) // The queue measures the disk's speed.
+		var puts sync.WaitGroup
+		var groups [][]any
+		startTime := time.Now()
+		for index := range 3 {
+			puts.Go(func() {
+				ticket, err := d.Admit(diskqueue.Request{Class: diskqueue.Put, Cost: diskqueue.Cost{Seeks: 2, Bytes: 2 << 20}})
+				require.NoError(t, err)
+				defer ticket.Release()
+				if group, _ := ticket.WaitToWrite(d.ctx, index); len(group) > 0 {
+					groups = append(groups, group)
+					time.Sleep(80 * time.Millisecond)
+					require.Empty(t, d.channels)
+				}
+			})
+			time.Sleep(60 * time.Millisecond)
+		}
+		puts.Wait()
+		require.Equal(t, [][]any{{0, 1, 2}}, groups)
+		require.Less(t, time.Since(startTime), 600*time.Millisecond)
+	})
+}

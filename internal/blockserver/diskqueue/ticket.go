@@ -38,8 +38,8 @@ type Ticket struct {
 	write  any
 	merged []*Ticket
 	// runningCost includes the bytes of the merged tickets.
-	runningCost Cost
-	startTime   time.Duration
+	runningCost            Cost
+	enqueueTime, startTime time.Duration
 }
 
 // Acquire is Admit followed by Wait.
@@ -117,6 +117,7 @@ func (t *Ticket) Release() {
 		q.finishTicket(t)
 	}
 	t.state = stateReleased
+	q.dispatchTickets()
 }
 
 // Fail makes every current and later wait return err.
