@@ -25,10 +25,10 @@ var limitsByBlockSize = map[string]permanent.Limits{
 
 // permanentRun holds the flags of the permanent command.
 type permanentRun struct {
-	directory, blockSize string
-	rate                 float64
-	clusterCount         int
-	recordFlags          []string
+	directory, blockSize     string
+	rate                     float64
+	clusterCount             int
+	recordFlags, assignments []string
 }
 
 func newPermanentCommand() *cobra.Command {
@@ -44,6 +44,7 @@ func newPermanentCommand() *cobra.Command {
 	flags.StringVar(&run.blockSize, "block-size", "64KiB", "block `SIZE` of the cluster: 64KiB or 4MiB")
 	flags.Float64Var(&run.rate, "rate", 0, "publishes per second; 0 measures the peak and selects half of it")
 	flags.IntVar(&run.clusterCount, "clusters", 1, "clusters that run at a time, also while the peak is measured")
+	flags.StringArrayVar(&run.assignments, "set", nil, "a cluster setting, as `NAME=VALUE`")
 	command.RunE = func(command *cobra.Command, recordFlags []string) error {
 		run.directory, run.recordFlags = *directory, recordFlags
 		if _, hasLimits := limitsByBlockSize[run.blockSize]; !hasLimits || run.clusterCount < 1 {
@@ -95,6 +96,7 @@ func (r *permanentRun) runClusters(count int, run func(index int, options harnes
 				RecorderCount: 1, SpaceDeadline: spaceDeadline,
 				RecorderArguments: append([]string{"--groups", "200"}, r.recordFlags...),
 			}
+			options.Cluster.Settings = append(options.Cluster.Settings, r.assignments...)
 			options.Cluster.Capacity, options.Cluster.BlockServerCount = 0, 8
 			if options.Directory, err = os.MkdirTemp(r.directory, "cowstore-permanent-"); err == nil {
 				err = run(index, options)

@@ -164,7 +164,8 @@ func (h *heartbeatLoop) buildUsage(entry storeset.Entry) *protocol.StoreUsage {
 	}
 	usage := localStore.Usage()
 	result.CapacityBytes, result.UsedBytes, result.FreeBytes = usage.CapacityBytes, usage.AllocatedBytes, usage.FreeBytes
-	result.PutLatency, result.Device = int64(localStore.putLatency.takeReport()), usage.Device
+	result.PutLatency, result.MinPutLatency = localStore.putLatency.takeReport()
+	result.Device = usage.Device
 	return result
 }
 

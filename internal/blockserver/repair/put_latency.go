@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -18,20 +19,27 @@ const (
 type latencyAverage struct {
 	mutex sync.Mutex
 	mean  time.Duration
+	// latest has the last samples, and reportCount counts the reports since then.
+	latest      [3]time.Duration
+	reportCount int
 }
 
 func (a *latencyAverage) addSample(latency time.Duration) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.mean += (latency - a.mean) / averagedPutCount
+	a.latest, a.reportCount = [...]time.Duration{latency, a.latest[0], a.latest[1]}, 0
 }
 
 // takeReport is called once for each heartbeat.
-func (a *latencyAverage) takeReport() time.Duration {
+func (a *latencyAverage) takeReport() (mean, minimum int64) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.mean -= a.mean / decayHeartbeatCount
-	return a.mean
+	if a.reportCount++; a.reportCount > decayHeartbeatCount {
+		return int64(a.mean), 0
+	}
+	return int64(a.mean), int64(slices.Min(a.latest[:]))
 }
 
 // RecordPutLatency adds to the mean that heartbeats report for a store.

@@ -26,6 +26,7 @@ func RegisterHandler(
 		response := &protocol.CheckNodeResponse{
 			PeerErrors: pingPeers(ctx, scheduler, caller, request.PeerAddresses), WallTime: scheduler.WallTime().Unix(),
 			RequestCount: clients.requestCount.Load(), RedirectCount: clients.redirectCount.Load(),
+			EssentialCount:         clients.essentialCount.Load(),
 			IsUnreachableByClients: deadline != 0 && scheduler.Now() < deadline, MethodFault: methods.describeFault(),
 		}
 		if certificate := getCertificate(); certificate != nil {

@@ -14,27 +14,32 @@ import (
 const (
 	// The leader resigns after minSuspectRoundCount rounds with evidence against its link.
 	minSuspectRoundCount = 2
-	// Each redirect leads to a request to the leader, so maxRedirectsPerRequest means that clients do not reach it.
-	maxRedirectsPerRequest = 10
+	// Each redirect leads to a request to the leader, so more redirects than these mean that clients do not reach it. A
+	// host that only polls the status must not outweigh the clients that cannot work.
+	maxRedirectsPerRequest, extraRedirectsPerEssentialRequest = 2, 8
 	// clientFaultTimeout bounds the effect of that evidence, because no client may call a follower to refute it.
 	clientFaultTimeout = 10 * time.Minute
 )
 
 // ClientCounters count the requests of users to one node.
 type ClientCounters struct {
-	requestCount, redirectCount atomic.Uint64
+	requestCount, essentialCount, redirectCount atomic.Uint64
 	// faultDeadline is the scheduler time until which clients are presumed not to reach the node, or 0.
 	faultDeadline atomic.Int64
 }
 
 // WrapHandler is an argument of rpc.Mux.Wrap.
-func (c *ClientCounters) WrapHandler(_ *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+func (c *ClientCounters) WrapHandler(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+	isEssential := protocol.IsEssential(method)
 	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 		if rpc.GetPeer(ctx).Role == rpc.RoleServer {
 			return next(ctx, body, payload)
 		}
 		c.requestCount.Add(1)
-		c.faultDeadline.Store(0)
+		if isEssential {
+			c.essentialCount.Add(1)
+			c.faultDeadline.Store(0)
+		}
 		response, err := next(ctx, body, payload)
 		if errors.Is(err, errcode.NotLeader) {
 			c.redirectCount.Add(1)
@@ -82,18 +87,23 @@ func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *link
 // addRound compares replicas that have pinged the same block servers.
 func (e *linkEvidence) addRound(own result, followers []result) {
 	var redirectCount uint64
-	isRefuted := true
+	isRefuted, haveAllTimedOut := true, true
 	for _, follower := range followers {
 		redirectCount += follower.newRedirectCount
 		reachesServers := follower.err == nil && follower.failureCount == 0
 		// The follower is up, so small messages reach it.
 		losesLargeMessages := follower.isSilent()
+		haveAllTimedOut = haveAllTimedOut && errors.Is(follower.err, errcode.NoResponse)
 		isRefuted = isRefuted && !reachesServers && !losesLargeMessages
 	}
 	if e.serverRoundCount++; isRefuted || len(own.response.GetPeerErrors()) < minPeerErrorCount {
 		e.serverRoundCount = 0
+	} else if haveAllTimedOut && len(followers) > 1 {
+		// Nothing has been committed for checkTimeout, so a second round would only prolong the outage.
+		e.serverRoundCount = minSuspectRoundCount
 	}
-	if own.hasCounts && redirectCount > maxRedirectsPerRequest*own.newRequestCount {
+	limit := maxRedirectsPerRequest*own.newRequestCount + extraRedirectsPerEssentialRequest*own.newEssentialCount
+	if own.hasCounts && redirectCount > limit {
 		e.clientRoundCount++
 	} else if !own.hasCounts || own.newRequestCount > 0 {
 		e.clientRoundCount = 0

@@ -25,6 +25,7 @@ func TestLeaderResignsOnlyIfAFollowerHasABetterLink(t *testing.T) {
 		"leader cut off from servers":   {isolated, idle, "leader"},
 		"leader loses large messages":   {isolated, silent, "leader"},
 		"leader cut off from clients":   {idle, redirecting, "leader"},
+		"only a monitor reaches it":     {result{hasCounts: true, newRequestCount: 1}, redirecting, "leader"},
 		"servers are down":              {isolated, isolated, "follower"},
 		"follower loses large messages": {idle, silent, "follower"},
 		"follower lacks the method":     {isolated, result{err: errcode.UnsupportedVersion}, ""},

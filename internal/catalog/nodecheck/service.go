@@ -7,6 +7,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -15,10 +16,12 @@ import (
 )
 
 const (
-	// A block server that passes is checked once in roundsPerPass rounds, and any other node in every round.
+	// A block server that passes is checked once in roundsPerPass rounds, and any other in every round.
 	defaultRoundInterval = 2 * time.Second
 	roundsPerPass        = 4
 	checkTimeout         = 4 * time.Second
+	// Catalog replicas are checked more often, because every client waits while the leader has a bad link.
+	replicaRoundInterval = 500 * time.Millisecond
 	// minFailureCount consecutive failures make a node faulty.
 	minFailureCount = 3
 	// A node pings peerCount block servers. Fewer than minPeerErrorCount errors may be a peer's fault.
@@ -39,7 +42,7 @@ type Options struct {
 	ListNodes func() []*protocol.NodeStatus
 	// SetUnfitReplicas receives, after each round, the addresses of the catalog replicas that should not lead.
 	SetUnfitReplicas func(addresses []string)
-	// RoundInterval overrides the default of 2 s if it is longer.
+	// RoundInterval overrides the intervals that are shorter.
 	RoundInterval time.Duration
 }
 
@@ -60,8 +63,8 @@ type result struct {
 	clockSkew    time.Duration
 	failureCount int
 	// The counts are those since the previous check, if hasCounts.
-	newRequestCount, newRedirectCount uint64
-	hasCounts                         bool
+	newRequestCount, newEssentialCount, newRedirectCount uint64
+	hasCounts                                            bool
 	// successTime is when the node last passed a check, or was first checked.
 	successTime  time.Duration
 	clientReport *clientReport
@@ -72,7 +75,6 @@ func (r result) isSilent() bool { return r.err != nil && r.failureCount > 0 }
 
 // NewService returns a Service, which checks nothing until RunLeader.
 func NewService(options Options) *Service {
-	options.RoundInterval = max(options.RoundInterval, defaultRoundInterval)
 	if options.SetUnfitReplicas == nil {
 		options.SetUnfitReplicas = func([]string) {}
 	}
@@ -83,24 +85,46 @@ func NewService(options Options) *Service {
 func (s *Service) RunLeader(ctx context.Context) {
 	defer s.retainResults(nil)
 	defer s.options.SetUnfitReplicas(nil)
-	scheduler := s.options.Scheduler
 	var evidence linkEvidence
-	var nodes []*protocol.NodeStatus
-	nextTime := scheduler.Now() + s.options.RoundInterval
-	for round := 0; sched.Sleep(ctx, scheduler, max(nextTime-scheduler.Now(), 1)) == nil; round++ {
-		nextTime = scheduler.Now() + s.options.RoundInterval
+	var nodes atomic.Pointer[[]*protocol.NodeStatus]
+	sched.RunAll(ctx, s.options.Scheduler, s.newLoop(defaultRoundInterval, func(ctx context.Context, round int) {
 		if round%roundsPerPass == 0 {
-			nodes = s.options.ListNodes()
-			s.retainResults(nodes)
+			nodes.Store(new(s.options.ListNodes()))
+			s.retainResults(*nodes.Load())
 		}
-		s.runRound(ctx, nodes, round)
-		if ctx.Err() == nil {
-			s.options.SetUnfitReplicas(s.listUnfitReplicas(nodes, &evidence))
+		s.checkBlockServers(ctx, *nodes.Load(), round)
+	}), s.newLoop(replicaRoundInterval, func(ctx context.Context, _ int) {
+		if listed := nodes.Load(); listed != nil {
+			if s.checkReplicas(ctx, *listed); ctx.Err() == nil {
+				s.options.SetUnfitReplicas(s.listUnfitReplicas(*listed, &evidence))
+			}
+		}
+	}))
+}
+
+func (s *Service) newLoop(interval time.Duration, runRound func(ctx context.Context, round int)) func(context.Context) {
+	scheduler, interval := s.options.Scheduler, max(interval, s.options.RoundInterval)
+	return func(ctx context.Context) {
+		nextTime := scheduler.Now() + interval
+		for round := 0; sched.Sleep(ctx, scheduler, max(nextTime-scheduler.Now(), 1)) == nil; round++ {
+			nextTime = scheduler.Now() + interval
+			runRound(ctx, round)
 		}
 	}
 }
 
-func (s *Service) runRound(ctx context.Context, nodes []*protocol.NodeStatus, round int) {
+func (s *Service) checkBlockServers(ctx context.Context, nodes []*protocol.NodeStatus, round int) {
+	candidates, group := s.listPeerAddresses(nodes), sched.NewGroup(s.options.Scheduler, 0)
+	for index, node := range nodes {
+		isDue := (index+round)%roundsPerPass == 0 || s.getResult(node.Address).failureCount > 0
+		if node.Up && node.Role != catalogRole && isDue {
+			s.startCheck(ctx, group, node.Address, choosePeers(candidates, node.Address, index))
+		}
+	}
+	_ = group.Wait() // No check returns an error.
+}
+
+func (s *Service) checkReplicas(ctx context.Context, nodes []*protocol.NodeStatus) {
 	var servers []string
 	for _, node := range nodes {
 		if node.Role != catalogRole {
@@ -113,12 +137,9 @@ func (s *Service) runRound(ctx context.Context, nodes []*protocol.NodeStatus, ro
 		servers = candidates
 	}
 	group := sched.NewGroup(s.options.Scheduler, 0)
-	for index, node := range nodes {
-		isDue := (index+round)%roundsPerPass == 0 || s.getResult(node.Address).failureCount > 0
+	for _, node := range nodes {
 		if node.Up && node.Role == catalogRole {
 			s.startCheck(ctx, group, node.Address, choosePeers(servers, node.Address, 0))
-		} else if node.Up && isDue {
-			s.startCheck(ctx, group, node.Address, choosePeers(candidates, node.Address, index))
 		}
 	}
 	_ = group.Wait() // No check returns an error.
@@ -168,6 +189,7 @@ func (s *Service) checkNode(ctx context.Context, address string, peers []string)
 	latest.clientReport = previous.clientReport
 	if latest.hasCounts = err == nil && previous.response != nil; latest.hasCounts {
 		latest.newRequestCount = response.RequestCount - min(response.RequestCount, previous.response.RequestCount)
+		latest.newEssentialCount = response.EssentialCount - min(response.EssentialCount, previous.response.EssentialCount)
 		latest.newRedirectCount = response.RedirectCount - min(response.RedirectCount, previous.response.RedirectCount)
 	}
 	// Any other error is an answer, such as that of a release without this method.

@@ -110,3 +110,43 @@ func waitForAlerts(t *testing.T, service *Service, alertCount int) []*protocol.A
 	}, func() any { return status.Alerts })
 	return status.Alerts
 }
+
+func TestClientReportCountsOnlyIfTheLeaderReachedTheNodeMeanwhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		leader := testNode{sched.System, "leader", new(atomic.Pointer[nodeFault])}
+		leader.fault.Store(&nodeFault{})
+		service := NewService(Options{Scheduler: leader, Caller: leader})
+		service.checkNode(t.Context(), faultyAddress, nil)
+		time.Sleep(5 * time.Second)
+		for alertCount, duration := range []time.Duration{time.Second, time.Minute} {
+			report := &protocol.ReportUnreachableRequest{Address: faultyAddress, Duration: int64(duration)}
+			service.RecordUnreachable(t.Context(), report)
+			status := &protocol.ClusterStatus{Nodes: listTestNodes()}
+			service.ReportStatus(status)
+			require.Len(t, status.Alerts, alertCount)
+		}
+		waitForAlerts(t, service, 0)
+	})
+}
+
+func TestMethodFaultNeedsRecentConsecutiveInternalErrors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor := installMethodMonitor(new(rpc.Mux), sched.System)
+		var result error
+		handler := monitor.wrapHandler(protocol.Commit.Descriptor, func(
+			context.Context, []byte, []byte,
+		) (rpc.Message, error) {
+			return rpc.Message{}, result
+		})
+		describeFaultAfter := func(results ...error) string {
+			for _, result = range results {
+				_, _ = handler(t.Context(), nil, nil)
+			}
+			return monitor.describeFault()
+		}
+		require.Empty(t, describeFaultAfter(errcode.Internal, errcode.Conflict, errcode.Internal, errcode.Internal))
+		require.Contains(t, describeFaultAfter(errcode.Internal), "3 Commit requests")
+		time.Sleep(methodFaultTimeout)
+		require.Empty(t, describeFaultAfter())
+	})
+}

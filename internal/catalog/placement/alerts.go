@@ -8,7 +8,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
-	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/model/settings"
@@ -66,19 +65,6 @@ func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo
 			"correct the cause or take the store out of the server's configuration, then restart the server; "+
 				"keep its data until the cluster is healthy")
 	}
-}
-
-func findSlowServers(
-	cluster *policy.Cluster, serversByStore []*protocol.ServerInfo,
-) map[*protocol.ServerInfo]time.Duration {
-	latencies := map[*protocol.ServerInfo]time.Duration{}
-	limit := max(minAlertLatency, alertLatencyFactor*cluster.ComputeMedianPutLatency())
-	for index, store := range cluster.Stores {
-		if store.Liveness == policy.Up && store.PutLatency > limit {
-			latencies[serversByStore[index]] = store.PutLatency
-		}
-	}
-	return latencies
 }
 
 // hasUnavailableBlocks reports whether a server that is down may have the last copy of a block.

@@ -51,14 +51,18 @@ func (s *Service) computeSummary() *summary {
 	_, result.writeError = policy.FindWritable(cluster)
 	serversByStore := make([]*protocol.ServerInfo, len(cluster.Stores))
 	storeCounts := s.countStoresByFileSystem()
+	result.slowPutLatencies = map[*protocol.ServerInfo]time.Duration{}
+	latencyLimit := max(minAlertLatency, alertLatencyFactor*cluster.ComputeMedianPutLatency())
 	for _, server := range s.clusterMap.servers {
 		info := s.describeServer(server, storeCounts)
 		result.servers = append(result.servers, info)
 		for _, store := range server.stores {
 			serversByStore[store.index] = info
+			if latency := time.Duration(store.usage.GetMinPutLatency()); info.Up && latency > latencyLimit {
+				result.slowPutLatencies[info] = latency
+			}
 		}
 	}
-	result.slowPutLatencies = findSlowServers(cluster, serversByStore)
 	isAwaitingServers := s.detector.isAwaitingServers(s.options.Scheduler.Now())
 	for index, partition := range s.clusterMap.partitions {
 		result.addPartition(partition, &cluster.Partitions[index], serversByStore, s.clusterMap.eraBase)

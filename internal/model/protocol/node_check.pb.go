@@ -79,9 +79,11 @@ type CheckNodeResponse struct {
 	// The replica resigned because clients did not reach it, and none has since.
 	IsUnreachableByClients bool `protobuf:"varint,6,opt,name=is_unreachable_by_clients,json=isUnreachableByClients,proto3" json:"is_unreachable_by_clients,omitempty"`
 	// Describes the consecutive internal errors of an essential method, if there are any.
-	MethodFault   string `protobuf:"bytes,10,opt,name=method_fault,json=methodFault,proto3" json:"method_fault,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MethodFault string `protobuf:"bytes,10,opt,name=method_fault,json=methodFault,proto3" json:"method_fault,omitempty"`
+	// The part of request_count that called essential methods.
+	EssentialCount uint64 `protobuf:"varint,11,opt,name=essential_count,json=essentialCount,proto3" json:"essential_count,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CheckNodeResponse) Reset() {
@@ -163,6 +165,13 @@ func (x *CheckNodeResponse) GetMethodFault() string {
 	return ""
 }
 
+func (x *CheckNodeResponse) GetEssentialCount() uint64 {
+	if x != nil {
+		return x.EssentialCount
+	}
+	return 0
+}
+
 type ReportUnreachableRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -222,7 +231,7 @@ const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\n" +
 	"(internal/model/protocol/node_check.proto\x12\bcowstore\"9\n" +
 	"\x10CheckNodeRequest\x12%\n" +
-	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\x96\x03\n" +
+	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\xbf\x03\n" +
 	"\x11CheckNodeResponse\x12L\n" +
 	"\vpeer_errors\x18\x01 \x03(\v2+.cowstore.CheckNodeResponse.PeerErrorsEntryR\n" +
 	"peerErrors\x12\x1b\n" +
@@ -232,7 +241,8 @@ const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\x0eredirect_count\x18\x05 \x01(\x04R\rredirectCount\x129\n" +
 	"\x19is_unreachable_by_clients\x18\x06 \x01(\bR\x16isUnreachableByClients\x12!\n" +
 	"\fmethod_fault\x18\n" +
-	" \x01(\tR\vmethodFault\x1a=\n" +
+	" \x01(\tR\vmethodFault\x12'\n" +
+	"\x0fessential_count\x18\v \x01(\x04R\x0eessentialCount\x1a=\n" +
 	"\x0fPeerErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +

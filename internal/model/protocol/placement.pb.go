@@ -217,8 +217,10 @@ type StoreUsage struct {
 	// The latest boot IDs that this directory has had. They are sent while map_version is 0, if they are known.
 	BootHistory []uint64 `protobuf:"fixed64,7,rep,packed,name=boot_history,json=bootHistory,proto3" json:"boot_history,omitempty"`
 	// If positive, the store in directory has been recovering its index for this many nanoseconds, and counts as down.
-	OpeningTime   int64  `protobuf:"varint,8,opt,name=opening_time,json=openingTime,proto3" json:"opening_time,omitempty"`
-	Directory     string `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
+	OpeningTime int64  `protobuf:"varint,8,opt,name=opening_time,json=openingTime,proto3" json:"opening_time,omitempty"`
+	Directory   string `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
+	// The least latency of the last few puts, if they are recent. Unlike the mean, it stays high while clients avoid it.
+	MinPutLatency int64 `protobuf:"varint,10,opt,name=min_put_latency,json=minPutLatency,proto3" json:"min_put_latency,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -314,6 +316,13 @@ func (x *StoreUsage) GetDirectory() string {
 		return x.Directory
 	}
 	return ""
+}
+
+func (x *StoreUsage) GetMinPutLatency() int64 {
+	if x != nil {
+		return x.MinPutLatency
+	}
+	return 0
 }
 
 // ReleaseConfirmation states that a member holds every block in a former member's listing that is not dead (R13).
@@ -1534,7 +1543,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\".cowstore.ServerRegistration.StoreR\x06stores\x1a0\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xa4\x02\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xcc\x02\n" +
 	"\n" +
 	"StoreUsage\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12%\n" +
@@ -1548,7 +1557,9 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x06device\x18\x06 \x01(\tR\x06device\x12!\n" +
 	"\fboot_history\x18\a \x03(\x06R\vbootHistory\x12!\n" +
 	"\fopening_time\x18\b \x01(\x03R\vopeningTime\x12\x1c\n" +
-	"\tdirectory\x18\t \x01(\tR\tdirectory\"\xa0\x01\n" +
+	"\tdirectory\x18\t \x01(\tR\tdirectory\x12&\n" +
+	"\x0fmin_put_latency\x18\n" +
+	" \x01(\x03R\rminPutLatency\"\xa0\x01\n" +
 	"\x13ReleaseConfirmation\x12!\n" +
 	"\fformer_store\x18\x01 \x01(\x06R\vformerStore\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +

@@ -61,7 +61,8 @@ func (l *leaderTracker) beginTry(cancel context.CancelFunc) *try {
 	defer l.mutex.Unlock()
 	started := &try{address: l.address, start: l.scheduler.Now(), cancel: cancel}
 	started.element = l.tries.PushBack(started)
-	if !l.watching && len(l.replicas.getAddresses()) > 1 {
+	// A replica's own client has one address, and is redirected to others.
+	if addresses := l.replicas.getAddresses(); !l.watching && (len(addresses) > 1 || addresses[0] != l.address) {
 		l.watching = true
 		l.scheduler.Go(l.watchTries)
 	}

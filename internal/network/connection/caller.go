@@ -3,67 +3,86 @@ package connection
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 )
 
 const (
-	// A node is reported after minUnansweredCount consecutive calls without an answer, over at least reportInterval.
-	// A client sends at most one report in that interval.
-	minUnansweredCount = 3
-	reportInterval     = 5 * time.Second
-	reportTimeout      = time.Second
+	// A client reports at most one node in each reportInterval.
+	reportInterval = 5 * time.Second
+	reportTimeout  = 2 * time.Second
+	// minSilence is the interval at which the leader checks a block server.
+	minSilence = 8 * time.Second
 )
 
-// Caller is a transport.Client that reports the nodes which keep not answering it. The catalog leader checks every
-// node, but cannot test the links of clients.
+// Caller is a transport.Client that finds the nodes which do not answer it. The catalog leader checks every node, but
+// cannot test the links of clients.
 type Caller struct {
 	*transport.Client
-	sendReport func(*protocol.ReportUnreachableRequest)
-	limiter    *rate.Limiter
-	// silences has a silence for each address whose latest call got no answer.
-	silences sync.Map
-}
-
-type silence struct {
-	startTime time.Time
-	callCount int
-}
-
-func newCaller(client *transport.Client, sendReport func(*protocol.ReportUnreachableRequest)) *Caller {
-	return &Caller{Client: client, sendReport: sendReport, limiter: rate.NewLimiter(rate.Every(reportInterval), 1)}
+	silences silenceTable
 }
 
 // Call implements rpc.Caller.
 func (c *Caller) Call(
 	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
 ) (rpc.Message, error) {
+	silenceStart := c.silences.recordCall(address)
 	response, err := c.Client.Call(ctx, address, method, body, payload)
-	c.recordResult(address, err)
+	if !rpc.IsUnanswered(err) {
+		silenceStart.Store(0)
+	}
 	return response, err
 }
 
-func (c *Caller) recordResult(address string, err error) {
-	stored, wasSilent := c.silences.Load(address)
-	if !rpc.IsUnanswered(err) {
-		if wasSilent {
-			c.silences.Delete(address)
+// silenceTable maps each address to the scheduler time of the first call since its last answer, or to 0.
+type silenceTable struct{ startTimes sync.Map }
+
+func (t *silenceTable) recordCall(address string) *atomic.Int64 {
+	stored, isKnown := t.startTimes.Load(address)
+	if !isKnown {
+		stored, _ = t.startTimes.LoadOrStore(address, new(atomic.Int64))
+	}
+	startTime := stored.(*atomic.Int64)
+	startTime.CompareAndSwap(0, int64(sched.System.Now()))
+	return startTime
+}
+
+// takeSilentAddress removes and returns an address that has not answered for minSilence, or returns "".
+func (t *silenceTable) takeSilentAddress() (address string, startTime time.Duration) {
+	for address, stored := range t.startTimes.Range {
+		startTime = time.Duration(stored.(*atomic.Int64).Load())
+		if startTime != 0 && sched.System.Now()-startTime >= minSilence {
+			t.startTimes.Delete(address)
+			return address.(string), startTime
 		}
-		return
 	}
-	current := silence{startTime: time.Now()}
-	if wasSilent {
-		current = stored.(silence)
+	return "", 0
+}
+
+// reportSilentNodes runs until ctx ends. It first pings the node, because the calls may merely have been canceled.
+func (c *Caller) reportSilentNodes(ctx context.Context, catalog *catalogclient.Client) {
+	for sched.Sleep(ctx, sched.System, reportInterval) == nil {
+		address, startTime := c.silences.takeSilentAddress()
+		if address == "" || c.answersPing(ctx, address) {
+			continue
+		}
+		reportContext, cancel := context.WithTimeout(ctx, reportTimeout)
+		// A lasting fault is reported again.
+		_, _ = catalogclient.Call(reportContext, catalog, protocol.ReportUnreachable,
+			&protocol.ReportUnreachableRequest{Address: address, Duration: int64(sched.System.Now() - startTime)})
+		cancel()
 	}
-	current.callCount++
-	c.silences.Store(address, current)
-	duration := time.Since(current.startTime)
-	if current.callCount >= minUnansweredCount && duration >= reportInterval && c.limiter.Allow() {
-		go c.sendReport(&protocol.ReportUnreachableRequest{Address: address, Duration: int64(duration)})
-	}
+}
+
+func (c *Caller) answersPing(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	_, err := protocol.Ping.Call(ctx, c.Client, address, &protocol.Empty{})
+	return !rpc.IsUnanswered(err)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
@@ -28,21 +27,16 @@ func Open(configuration config.Client, timeout time.Duration) (*Connection, erro
 	if err != nil {
 		return nil, err
 	}
-	client := transport.NewClient(transport.ClientOptions{
+	caller := &Caller{Client: transport.NewClient(transport.ClientOptions{
 		TLS:       clientTLS,
 		Identity:  configuration.Peer(),
 		ClusterID: configuration.ClusterID,
-	})
+	})}
+	catalog := catalogclient.New(sched.System, caller, configuration.Catalogs, timeout)
 	ctx, cancel := context.WithCancel(context.Background())
-	c := &Connection{Config: configuration, timeout: timeout, cancel: cancel}
-	c.Caller = newCaller(client, func(report *protocol.ReportUnreachableRequest) {
-		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
-		defer cancel()
-		_, _ = catalogclient.Call(ctx, c.Catalog, protocol.ReportUnreachable, report) // A lasting fault is reported again.
-	})
-	c.Catalog = catalogclient.New(sched.System, c.Caller, configuration.Catalogs, timeout)
-	go c.Catalog.FollowMembership(ctx, time.Minute)
-	return c, nil
+	go catalog.FollowMembership(ctx, time.Minute)
+	go caller.reportSilentNodes(ctx, catalog)
+	return &Connection{Config: configuration, Caller: caller, Catalog: catalog, timeout: timeout, cancel: cancel}, nil
 }
 
 // Close closes the sockets.
