@@ -80,3 +80,27 @@ func TestSilentLeaderIsAbandonedOnlyForAnotherLeader(t *testing.T) {
 		require.Equal(t, expected.commitCount, commitCount.Load())
 	}
 }
+
+func TestClientWithOneAddressLeavesASilentLeaderToWhichItWasRedirected(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var hasRedirected atomic.Bool
+		client := New(sched.System, replicaFunc(func(ctx context.Context, address string, _ *rpc.Descriptor) error {
+			if address == "deposed" {
+				return sched.Sleep(ctx, sched.System, time.Hour)
+			} else if !hasRedirected.Swap(true) {
+				return &errcode.Error{Code: errcode.NotLeader, LeaderAddress: "deposed"}
+			}
+			return nil
+		}), []string{"a"}, 10*time.Second)
+		_, err := Call(t.Context(), client, protocol.GetWritablePartitions, &protocol.Empty{})
+		require.NoError(t, err)
+		time.Sleep(time.Minute)
+	})
+}
+
+func TestInternalErrorOfOneReplicaIsNotTheAnswerToACommit(t *testing.T) {
+	_, err := sendCommit(t, func(_ context.Context, address string, _ *rpc.Descriptor) error {
+		return map[string]error{"a": errcode.Internal}[address]
+	})
+	require.NoError(t, err)
+}
