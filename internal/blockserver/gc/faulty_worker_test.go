@@ -3,6 +3,7 @@ package gc_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -97,6 +98,20 @@ func TestServerThatNeverSweepsDoesNotMakeEveryCycleAFullPass(t *testing.T) {
 		}
 		plan := gctest.CallCatalog(cluster, protocol.GetSweepPlan, &protocol.GetSweepPlanRequest{Cycle: 3})
 		require.EqualValues(t, 2, plan.SinceCycle)
+	})
+}
+
+func TestFamilyThatStaysSkippedIsCritical(t *testing.T) {
+	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"cycle_interval=10s"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
+		file := cluster.UploadFile(gctest.File{}, 3)
+		file.Root.Pointer.ID.Sequence += 100
+		file = cluster.CommitFile("/lost", file, gctest.File{})
+		isCritical := func() bool { return slices.ContainsFunc(cluster.ListAlerts(), (*protocol.Alert).GetCritical) }
+		cluster.WaitUntil(isCritical)
+		cluster.PurgeFiles(file)
+		cluster.WaitUntil(func() bool { return !isCritical() })
 	})
 }
 

@@ -28,6 +28,8 @@ type registry struct {
 	rejectionCycle  uint64
 	// unreachableServers are those that the newest accepted result missed. Missing them is not a worker's fault.
 	unreachableServers []string
+	// skipEpoch is the epoch since which this leader has seen skipped families in every status, or 0.
+	skipEpoch uint64
 }
 
 type workerState struct {

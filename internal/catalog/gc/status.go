@@ -1,6 +1,7 @@
 package gc
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -102,8 +103,11 @@ func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterSta
 	status, settings := s.GetStatus(reader), namespace.GetSettings(reader)
 	maxAge := max(3*(settings.CycleInterval+settings.GracePeriod), minStallAge)
 	alert := &protocol.Alert{Name: "gc_stalled", Remedy: "cowstore gc status", Critical: !status.Paused}
+	skipEpochCount := s.registry.Load().countSkipEpochs(namespace.GetEpoch(reader), status.SkippedFamilyCount > 0)
 	if age := time.Duration(status.LastCycleAge); age > maxAge {
 		alert.Message = "no garbage collection cycle has completed for " + units.FormatDuration(age.Truncate(time.Second))
+	} else if age := time.Duration(skipEpochCount) * settings.EpochInterval; age > maxAge {
+		alert.Message = "every garbage collection cycle has skipped unreadable files for " + units.FormatDuration(age)
 	} else if age := time.Duration(status.GarbageAge); age > maxAge {
 		names := s.listLaggingServers(cluster.Nodes, status)
 		if len(names) == 0 {
@@ -121,6 +125,17 @@ func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterSta
 		alert.Message += ": " + status.Failures[0]
 	}
 	cluster.Alerts = append(cluster.Alerts, alert)
+}
+
+func (r *registry) countSkipEpochs(epoch uint64, hasSkippedFamilies bool) uint64 {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !hasSkippedFamilies {
+		r.skipEpoch = 0
+		return 0
+	}
+	r.skipEpoch = min(cmp.Or(r.skipEpoch, epoch), epoch)
+	return epoch - r.skipEpoch
 }
 
 // listLaggingServers returns the names of the nodes that keep status.SweptCycle below status.ReleasedCycle.
