@@ -12,7 +12,7 @@ groups:
 
       - alert: CowstoreDataAtRisk
         expr: >-
-          max by (alert) (cowstore_cluster_alerts{alert=~"blocks_unavailable|partitions_lost|catalog_state_mismatch|catalog_disk_.*"})
+          max by (alert) (cowstore_cluster_alerts{alert=~"blocks_unavailable|partitions_lost|catalog_state_mismatch|catalog_disk_(full|unverified)"})
         for: 1m
         labels: {severity: critical}
         annotations:

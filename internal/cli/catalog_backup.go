@@ -2,8 +2,10 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"time"
 
@@ -30,30 +32,67 @@ func newCatalogBackupCommand(app *application) *cobra.Command {
 		Use:   "backup FILE",
 		Short: "Write a backup of the catalog to a local file",
 		Long: "Write a backup of the catalog to FILE, or to stdout if FILE is -.\n" +
+			"Without a leader, it warns and writes what one replica has, unless FILE exists.\n" +
 			"Garbage collection does not wait for such a backup. Use `cowstore catalog backup-schedule` for disaster recovery.",
 		Args: cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
-			status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetStatus, &protocol.Empty{})
-			if err != nil {
-				return err
-			}
-			leaderIndex := slices.IndexFunc(status.Nodes, func(replica *protocol.NodeStatus) bool {
-				return replica.Name == status.Leader
-			})
-			if leaderIndex < 0 {
-				return errcode.NoQuorum.Errorf("the catalog is electing a leader: run the command again")
-			}
-			path, client := arguments[0], backup.Client{Caller: cluster.Caller, Timeout: app.timeout}
-			download := func(output io.Writer) error { return client.Download(ctx, status.Nodes[leaderIndex].Address, output) }
-			if path == streamArgument {
-				return download(app.stdout)
-			}
-			if err := atomicfile.Save(path, download); err != nil {
-				return err
-			}
-			return app.printMessage(map[string]string{"path": path}, "Wrote %s.", path)
+			return app.downloadBackup(ctx, cluster, arguments[0])
 		}),
 	}
+}
+
+func (a *application) downloadBackup(ctx context.Context, cluster *connection.Connection, path string) error {
+	address, err := findLeaderAddress(ctx, cluster)
+	isUnconfirmed := errors.Is(err, errcode.NoQuorum)
+	if isUnconfirmed {
+		address, err = a.chooseSurvivor(ctx, cluster, path, err)
+	}
+	if err != nil {
+		return err
+	}
+	client := backup.Client{Caller: cluster.Caller, Timeout: a.timeout}
+	download := func(output io.Writer) error { return client.Download(ctx, address, isUnconfirmed, output) }
+	if path == streamArgument {
+		return download(a.stdout)
+	}
+	if err := atomicfile.Save(path, download); err != nil {
+		return err
+	}
+	return a.printMessage(map[string]any{"path": path, "confirmed": !isUnconfirmed}, "Wrote %s.", path)
+}
+
+func findLeaderAddress(ctx context.Context, cluster *connection.Connection) (string, error) {
+	status, err := catalogclient.Call(ctx, cluster.Catalog, protocol.GetStatus, &protocol.Empty{})
+	if err != nil {
+		return "", err
+	}
+	index := slices.IndexFunc(status.Nodes, func(node *protocol.NodeStatus) bool { return node.Name == status.Leader })
+	if index < 0 {
+		return "", errcode.Unavailable.Errorf("the catalog is electing a leader: run the command again")
+	}
+	return status.Nodes[index].Address, nil
+}
+
+// chooseSurvivor returns the address of the running replica that has applied the most, and prints a warning.
+func (a *application) chooseSurvivor(
+	ctx context.Context, cluster *connection.Connection, path string, leaderError error,
+) (string, error) {
+	replicas, _ := listCatalogReplicas(ctx, cluster) // leaderError explains an empty list.
+	var survivor *protocol.CatalogReplica
+	for _, replica := range replicas {
+		if replica.Up && replica.AppliedIndex > survivor.GetAppliedIndex() {
+			survivor = replica
+		}
+	}
+	if survivor == nil {
+		return "", leaderError
+	}
+	if _, err := os.Stat(path); err == nil && path != streamArgument {
+		return "", fmt.Errorf("%w; an unconfirmed backup of %s needs a new file, and %s exists", leaderError, survivor.Name, path)
+	}
+	fmt.Fprintf(a.stderr, "warning: the catalog has no leader. This is an unconfirmed backup of replica %q alone, "+
+		"which may lack acknowledged commits.\n", survivor.Name)
+	return survivor.Address, nil
 }
 
 func newCatalogBackupScheduleCommand(app *application) *cobra.Command {

@@ -2,12 +2,14 @@ package operations_test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -59,4 +61,31 @@ func TestBackupsOfEarlierErasAreKeptUntilGCResumes(t *testing.T) {
 	waitUntil(t, "the earlier backups are deleted", func() bool {
 		return !slices.Contains(listBackups(t, directory), earlierPaths[0])
 	})
+}
+
+func TestBackupOfALoneSurvivorHasItsWholeLog(t *testing.T) {
+	f := startFixture(t, 3)
+	replicas := f.listNodes(catalogRole)
+	f.WaitUntilHealthy(t)
+	f.killNodes(replicas[0])
+	f.putFile("/file", 1)
+	// The survivor's state reverts to its last sync, and it applies nothing without its marker.
+	f.killNodes(replicas[1:]...)
+	survivor := f.loadReplicaConfig(replicas[2].Name)
+	markerName := raftlog.NewOwner(survivor.ClusterID, survivor.Name).FormatMarkerName()
+	require.NoError(t, os.Remove(filepath.Join(survivor.MarkerDirectory, markerName)))
+	f.startNodes(replicas[2])
+	waitUntil(t, "the survivor answers", func() bool {
+		return strings.Contains(f.Run(t, "catalog", "ls").Stdout, "recovering")
+	})
+
+	path := filepath.Join(t.TempDir(), "survivor.backup")
+	result := f.Run(t, "catalog", "backup", path, "--timeout", "3s")
+	require.Zero(t, result.ExitCode, result.Stderr)
+	require.Contains(t, result.Stderr, `unconfirmed backup of replica "catalog-3"`)
+	require.Contains(t, f.Run(t, "catalog", "backup", path, "--timeout", "1s").Stderr, "needs a new file")
+
+	f.destroyCatalog()
+	f.restoreCatalog(path)
+	f.requireContent("/file")
 }

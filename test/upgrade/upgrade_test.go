@@ -77,6 +77,17 @@ func TestGoingBackUnderLoad(t *testing.T) {
 	f.runCommands(previous, "verify --data")
 }
 
+func TestRemovedServerThatIsDownDoesNotPreventFinalizing(t *testing.T) {
+	f := startFixture(t, "repair_delay=1h")
+	f.runCommands(previous, "put admin.toml /file", "dev down --dir .")
+	f.startNodes(current, nodeNames...)
+	f.WaitUntilHealthy(t)
+	// Two servers remain, so no partition can leave the removed ones.
+	f.stopNodes(serverNames[2:]...)
+	f.requireFailure(current, "upgrade finalize", exitConflict, "block-server-3 does not answer")
+	f.runCommands(current, "server remove block-server-3", "server remove block-server-4", "upgrade finalize")
+}
+
 func TestOfflineUpgradeAndRestore(t *testing.T) {
 	f := startFixture(t, "retention=1h")
 	written := f.writeDataset(previous, "first")

@@ -50,13 +50,13 @@ func (yield chunkWriter) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s *Service) startDownload(ctx context.Context, id uint64) *download {
-	started := &download{id: id}
+func (s *Service) startDownload(ctx context.Context, request *protocol.ReadBackupRequest) *download {
+	started := &download{id: request.Download}
 	started.readChunk, started.stop = iter.Pull2(func(yield func([]byte, error) bool) {
 		// After its first error, a bufio.Writer writes nothing more, so yield is not called once it has returned false.
 		output := bufio.NewWriterSize(chunkWriter(yield), downloadChunkSize)
-		err := s.options.Database.Read(ctx, func(reader state.Reader) error {
-			return cmp.Or(s.writeBackup(context.WithoutCancel(ctx), output, reader), output.Flush())
+		err := s.readContent(ctx, request.IsUnconfirmed, func(reader state.Reader, commands [][]byte) error {
+			return cmp.Or(s.writeBackup(context.WithoutCancel(ctx), output, reader, commands), output.Flush())
 		})
 		if err != nil && !errors.Is(err, io.ErrClosedPipe) {
 			yield(nil, err)
@@ -65,11 +65,26 @@ func (s *Service) startDownload(ctx context.Context, id uint64) *download {
 	return started
 }
 
+// readContent includes the rest of the log in an unconfirmed backup: a restarted replica has applied only a prefix, and
+// any later entry may have been acknowledged.
+func (s *Service) readContent(ctx context.Context, isUnconfirmed bool, read func(state.Reader, [][]byte) error) error {
+	if !isUnconfirmed || s.options.ListCommands == nil {
+		return s.options.Database.Read(ctx, func(reader state.Reader) error { return read(reader, nil) })
+	}
+	return s.options.Database.ReadLocal(func(reader state.Reader) error {
+		commands, err := s.options.ListCommands(reader.Revision())
+		if err != nil {
+			return err
+		}
+		return read(reader, commands)
+	})
+}
+
 // takeDownload gives the caller exclusive use of the download that request starts or continues.
 // A new one ends the previous.
 func (s *Service) takeDownload(ctx context.Context, request *protocol.ReadBackupRequest) (*download, error) {
 	if request.Offset == 0 {
-		return s.startDownload(ctx, request.Download), nil
+		return s.startDownload(ctx, request), nil
 	}
 	current := s.download.Load()
 	if current != nil && current.id == request.Download && s.download.CompareAndSwap(current, nil) {
@@ -103,6 +118,14 @@ func (s *Service) handleRead(
 	return nil, payload, nil
 }
 
+// ExpireDownloads ends the downloads that their clients have abandoned, and the last one when ctx ends.
+func (s *Service) ExpireDownloads(ctx context.Context) {
+	for sched.Sleep(ctx, s.options.Scheduler, downloadIdleTimeout/5) == nil {
+		s.closeIdleDownload()
+	}
+	s.download.Swap(nil).close()
+}
+
 func (s *Service) closeIdleDownload() {
 	current := s.download.Load()
 	if current != nil && int64(s.options.Scheduler.Now()) > current.idleDeadline.Load() &&
@@ -118,12 +141,13 @@ type Client struct {
 	Timeout time.Duration
 }
 
-// Download writes to output a backup that has every commit acknowledged before the call.
-func (c Client) Download(ctx context.Context, leaderAddress string, output io.Writer) error {
-	request := &protocol.ReadBackupRequest{Download: sched.System.Uint64()}
+// Download writes to output a backup that has every commit acknowledged before the call. That requires the
+// leader's address. With isUnconfirmed, it instead writes whatever the replica at address has.
+func (c Client) Download(ctx context.Context, address string, isUnconfirmed bool, output io.Writer) error {
+	request := &protocol.ReadBackupRequest{Download: sched.System.Uint64(), IsUnconfirmed: isUnconfirmed}
 	for {
 		requestContext, cancel := context.WithTimeout(ctx, c.Timeout)
-		_, chunk, err := protocol.ReadBackup.CallWithPayload(requestContext, c.Caller, leaderAddress, request, nil)
+		_, chunk, err := protocol.ReadBackup.CallWithPayload(requestContext, c.Caller, address, request, nil)
 		cancel()
 		if err != nil || chunk == nil {
 			return err

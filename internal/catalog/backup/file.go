@@ -6,6 +6,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"math"
 
 	"github.com/klauspost/compress/zstd"
 	"google.golang.org/protobuf/encoding/protodelim"
@@ -16,19 +17,26 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// A backup file is fileMagic, formatVersion, a length-prefixed BackupHeader, and a state snapshot compressed with zstd.
+// A backup file is fileMagic, a version, a length-prefixed BackupHeader, and a state snapshot compressed with zstd.
 const (
 	fileMagic     = "cowstore backup\n"
 	formatVersion = 1
+	// In commandsVersion, length-prefixed LoggedCommands precede the snapshot in the compressed stream.
+	commandsVersion = 2
 )
 
-// writeBackup writes the state that reader sees. It stops when ctx ends.
-func (s *Service) writeBackup(ctx context.Context, output io.Writer, reader state.Reader) error {
-	if _, err := output.Write(append([]byte(fileMagic), formatVersion)); err != nil {
+// writeBackup writes the state that reader sees, and the commands that follow it. It stops when ctx ends.
+func (s *Service) writeBackup(ctx context.Context, output io.Writer, reader state.Reader, commands [][]byte) error {
+	version := byte(formatVersion)
+	if len(commands) > 0 {
+		version = commandsVersion
+	}
+	if _, err := output.Write(append([]byte(fileMagic), version)); err != nil {
 		return err
 	}
 	header := &protocol.BackupHeader{
-		ClusterId: s.options.ClusterID, Revision: reader.Revision(), CreatedTime: s.options.Scheduler.WallTime().UnixNano(),
+		ClusterId: s.options.ClusterID, Revision: reader.Revision() + uint64(len(commands)),
+		CreatedTime: s.options.Scheduler.WallTime().UnixNano(),
 	}
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
 		return err
@@ -37,6 +45,11 @@ func (s *Service) writeBackup(ctx context.Context, output io.Writer, reader stat
 		zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithEncoderConcurrency(1))
 	if err != nil {
 		return err
+	}
+	if version == commandsVersion {
+		if _, err := protodelim.MarshalTo(compressor, &protocol.LoggedCommands{Commands: commands}); err != nil {
+			return err
+		}
 	}
 	return cmp.Or(state.WriteSnapshot(compressor, reader), compressor.Close())
 }
@@ -58,7 +71,7 @@ func (w cancelableWriter) Write(data []byte) (int, error) {
 // Load replaces machine's state with a backup of the cluster, after verifying its checksum. BeginEra must follow.
 func Load(machine *state.Machine, input io.Reader, clusterID string) (*protocol.BackupHeader, error) {
 	buffered := bufio.NewReader(input)
-	header, err := readHeader(buffered)
+	header, version, err := readHeader(buffered)
 	if err != nil {
 		return nil, err
 	}
@@ -70,29 +83,48 @@ func Load(machine *state.Machine, input io.Reader, clusterID string) (*protocol.
 		return nil, err
 	}
 	defer decompressor.Close()
-	if err := machine.StageSnapshot(decompressor); err != nil {
-		return nil, err
-	}
-	return header, machine.InstallSnapshot()
+	return header, loadContent(machine, bufio.NewReader(decompressor), version)
 }
 
-func readHeader(input *bufio.Reader) (*protocol.BackupHeader, error) {
+func loadContent(machine *state.Machine, content *bufio.Reader, version byte) error {
+	logged := &protocol.LoggedCommands{}
+	if version == commandsVersion {
+		if err := (protodelim.UnmarshalOptions{MaxSize: math.MaxInt32}).UnmarshalFrom(content, logged); err != nil {
+			return errcode.Corrupt.Errorf("read the backup's log entries: %w", err)
+		}
+	}
+	if err := machine.StageSnapshot(content); err != nil {
+		return err
+	}
+	// Only the checksum at the end of the compressed stream covers the commands.
+	if _, err := io.Copy(io.Discard, content); err != nil {
+		return errcode.Corrupt.Errorf("read the end of the backup: %w", err)
+	}
+	err := machine.InstallSnapshot()
+	if err == nil && len(logged.Commands) > 0 {
+		appliedIndex, _ := machine.GetApplied()
+		machine.Apply(appliedIndex+1, logged.Commands, nil)
+	}
+	return err
+}
+
+func readHeader(input *bufio.Reader) (*protocol.BackupHeader, byte, error) {
 	prefix, err := io.ReadAll(io.LimitReader(input, int64(len(fileMagic))+1))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	version, hasMagic := bytes.CutPrefix(prefix, []byte(fileMagic))
 	if !hasMagic || len(version) == 0 {
-		return nil, errcode.Corrupt.Errorf("the file starts with %q and is not a catalog backup", prefix)
+		return nil, 0, errcode.Corrupt.Errorf("the file starts with %q and is not a catalog backup", prefix)
 	}
-	if version[0] != formatVersion {
-		return nil, errcode.UnsupportedVersion.Errorf(
-			"catalog backup has format version %d, and this release supports version %d: upgrade cowstore",
-			version[0], formatVersion)
+	if version[0] != formatVersion && version[0] != commandsVersion {
+		return nil, 0, errcode.UnsupportedVersion.Errorf(
+			"catalog backup has format version %d, and this release supports versions up to %d: upgrade cowstore",
+			version[0], commandsVersion)
 	}
 	header := &protocol.BackupHeader{}
 	if err := protodelim.UnmarshalFrom(input, header); err != nil {
-		return nil, errcode.Corrupt.Errorf("read the backup's header: %w", err)
+		return nil, 0, errcode.Corrupt.Errorf("read the backup's header: %w", err)
 	}
-	return header, nil
+	return header, version[0], nil
 }

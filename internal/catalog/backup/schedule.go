@@ -26,17 +26,15 @@ const (
 	minPollInterval = time.Second
 )
 
-// RunLeader writes the scheduled backups, and ends abandoned downloads, until ctx ends.
+// RunLeader writes the scheduled backups until ctx ends.
 func (s *Service) RunLeader(ctx context.Context) {
 	defer s.failure.Store(nil)
-	defer func() { s.download.Swap(nil).close() }()
 	for ctx.Err() == nil {
 		directory, pollInterval := s.readSchedule()
 		if directory != "" {
 			s.startWriter(ctx, directory)
 			s.waitForWriter(ctx, directory)
 		}
-		s.closeIdleDownload()
 		s.options.Scheduler.Wait(ctx, s.scheduleChanged, pollInterval)
 	}
 }
@@ -119,7 +117,7 @@ func (s *Service) saveBackup(
 		Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: namespace.GetEpoch(reader),
 	}
 	return written, atomicfile.Save(written.Path, func(output io.Writer) error {
-		return s.writeBackup(ctx, output, reader)
+		return s.writeBackup(ctx, output, reader, nil)
 	})
 }
 

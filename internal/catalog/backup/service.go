@@ -31,6 +31,8 @@ type Options struct {
 	ClusterID string
 	// LocalDirectory receives the backups until a schedule is set. If it is empty, there are none until then.
 	LocalDirectory string
+	// ListCommands returns the commands that follow baseIndex in this replica's log. It is nil without replication.
+	ListCommands func(baseIndex uint64) ([][]byte, error)
 }
 
 // Service is the backup service of one catalog replica.

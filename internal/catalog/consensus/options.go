@@ -43,6 +43,8 @@ type Options struct {
 	Logger *slog.Logger
 	// MaxLogSize bounds the memory of applied entries, in bytes. The default is 64 MiB.
 	MaxLogSize int
+	// CountSegments is that of core.Config, for the connections of Caller.
+	CountSegments func(address string) (sentCount, retransmittedCount uint32)
 }
 
 func (o Options) applyDefaults() Options {

@@ -12,20 +12,24 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/cputime"
+	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
-	maxMessageSize = 256 << 10
-	rejoinTimeout  = 3 * time.Second
+	maxMessageSize     = 256 << 10
+	rejoinTimeout      = 3 * time.Second
+	spaceProbeInterval = time.Second
 )
 
 // Replica is one member of the catalog's Raft group. It is safe for concurrent use.
 type Replica struct {
-	name string
-	log  *raftlog.Log
+	name       string
+	log        *raftlog.Log
+	isDiskFull func() bool
 	// inputs are executed in order by Run.
 	inputs      *queue[func()]
 	environment *environment
@@ -47,7 +51,7 @@ func Open(options Options) (*Replica, error) {
 	}
 	r := &Replica{
 		name: options.Name, log: log, inputs: newQueue[func()](), images: newImageServer(),
-		leadership: newLeadership(0),
+		leadership: newLeadership(0), isDiskFull: func() bool { return fulldisk.IsFull(options.FS, options.Directory) },
 	}
 	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) {
 		r.node.ReportUnreachable(address)
@@ -56,7 +60,8 @@ func Open(options Options) (*Replica, error) {
 		Name: options.Name, Address: options.Address, Peers: options.Peers,
 		Environment: r.environment, Log: log, Machine: options.Machine, Cluster: options.Cluster,
 		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: options.Logger,
-		MaxLogSize: options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
+		CountSegments: options.CountSegments,
+		MaxLogSize:    options.MaxLogSize, MaxMessageSize: maxMessageSize, RejoinTimeout: rejoinTimeout,
 	}, contents)
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -68,6 +73,7 @@ func Open(options Options) (*Replica, error) {
 // it returns, the log is closed and the state machine is no longer in use.
 func (r *Replica) Run(ctx context.Context) error {
 	r.environment.start()
+	r.environment.workers.Go(r.probeSpace)
 	err := r.processInputs(ctx)
 
 	r.mutex.Lock()
@@ -84,6 +90,13 @@ func (r *Replica) Run(ctx context.Context) error {
 	r.mutex.Unlock()
 	r.images.close()
 	return errors.Join(err, r.log.Close())
+}
+
+func (r *Replica) probeSpace() {
+	for sched.Sleep(r.environment.ctx, sched.System, spaceProbeInterval) == nil {
+		isFull := r.isDiskFull()
+		r.inputs.push(func() { r.node.SetDiskFull(isFull) })
+	}
 }
 
 func (r *Replica) processInputs(ctx context.Context) error {
@@ -157,4 +170,11 @@ func (r *Replica) Statistics() Statistics {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.node.Statistics()
+}
+
+// ListCommands is core.Engine.ListCommands.
+func (r *Replica) ListCommands(baseIndex uint64) ([][]byte, error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.ListCommands(baseIndex)
 }

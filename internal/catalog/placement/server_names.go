@@ -21,6 +21,11 @@ func ListServerNames(reader state.Reader) (names, removedNames []string) {
 	return names, removedNames
 }
 
+// IsServerRemoved reports whether the operator has removed the block server with the given name.
+func IsServerRemoved(reader state.Reader, name string) bool {
+	return getServer(reader, name).GetState() == protocol.ServerState_SERVER_STATE_REMOVED
+}
+
 // CountStores returns the number of registered stores.
 func CountStores(reader state.Reader) (storeCount uint64) {
 	for _, server := range serverTable.Scan(reader, nil, nil) {

@@ -7,9 +7,11 @@ package upgrade
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -51,6 +53,10 @@ func (s *Service) getStatus(ctx context.Context, _ *protocol.Empty) (*protocol.U
 	programs := SurveyNodes(ctx, s.options.Scheduler, s.options.Caller, nodes)
 	// The survey can take seconds, so the leases are read after it.
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.UpgradeStatus, error) {
+		// A removed server keeps its partitions for repair_delay, but need not return.
+		programs = slices.DeleteFunc(programs, func(program *protocol.ProgramStatus) bool {
+			return program.Release == "" && placement.IsServerRemoved(reader, program.Name)
+		})
 		return &protocol.UpgradeStatus{
 			Level: uint32(state.GetLevel(reader)), SupportedLevel: uint32(feature.SupportedLevel),
 			Nodes: programs, Clients: s.Clients.listClients(reader),

@@ -146,6 +146,51 @@ func (x *BackupHeader) GetCreatedTime() int64 {
 	return 0
 }
 
+// LoggedCommands are the commands that follow a backup's state in the log of one replica.
+type LoggedCommands struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Commands      [][]byte               `protobuf:"bytes,1,rep,name=commands,proto3" json:"commands,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LoggedCommands) Reset() {
+	*x = LoggedCommands{}
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LoggedCommands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LoggedCommands) ProtoMessage() {}
+
+func (x *LoggedCommands) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LoggedCommands.ProtoReflect.Descriptor instead.
+func (*LoggedCommands) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *LoggedCommands) GetCommands() [][]byte {
+	if x != nil {
+		return x.Commands
+	}
+	return nil
+}
+
 // BackupRecord describes a scheduled backup that is durable.
 type BackupRecord struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -158,7 +203,7 @@ type BackupRecord struct {
 
 func (x *BackupRecord) Reset() {
 	*x = BackupRecord{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -170,7 +215,7 @@ func (x *BackupRecord) String() string {
 func (*BackupRecord) ProtoMessage() {}
 
 func (x *BackupRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[2]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -183,7 +228,7 @@ func (x *BackupRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRecord.ProtoReflect.Descriptor instead.
 func (*BackupRecord) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BackupRecord) GetPath() string {
@@ -224,7 +269,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -236,7 +281,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -249,7 +294,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *BackupStatus) GetSchedule() *BackupSchedule {
@@ -293,14 +338,16 @@ type ReadBackupRequest struct {
 	// Random, and the same in all requests of one download.
 	Download uint64 `protobuf:"fixed64,1,opt,name=download,proto3" json:"download,omitempty"`
 	// The number of bytes received so far. 0 takes a new backup.
-	Offset        uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// Asks for the receiver's own state and log, without a quorum.
+	IsUnconfirmed bool `protobuf:"varint,3,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadBackupRequest) Reset() {
 	*x = ReadBackupRequest{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -312,7 +359,7 @@ func (x *ReadBackupRequest) String() string {
 func (*ReadBackupRequest) ProtoMessage() {}
 
 func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -325,7 +372,7 @@ func (x *ReadBackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBackupRequest.ProtoReflect.Descriptor instead.
 func (*ReadBackupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ReadBackupRequest) GetDownload() uint64 {
@@ -342,6 +389,13 @@ func (x *ReadBackupRequest) GetOffset() uint64 {
 	return 0
 }
 
+func (x *ReadBackupRequest) GetIsUnconfirmed() bool {
+	if x != nil {
+		return x.IsUnconfirmed
+	}
+	return false
+}
+
 type Revision struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -351,7 +405,7 @@ type Revision struct {
 
 func (x *Revision) Reset() {
 	*x = Revision{}
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -363,7 +417,7 @@ func (x *Revision) String() string {
 func (*Revision) ProtoMessage() {}
 
 func (x *Revision) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_backup_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -376,7 +430,7 @@ func (x *Revision) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Revision.ProtoReflect.Descriptor instead.
 func (*Revision) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Revision) GetRevision() uint64 {
@@ -400,7 +454,9 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
-	"\fcreated_time\x18\x03 \x01(\x10R\vcreatedTime\"T\n" +
+	"\fcreated_time\x18\x03 \x01(\x10R\vcreatedTime\",\n" +
+	"\x0eLoggedCommands\x12\x1a\n" +
+	"\bcommands\x18\x01 \x03(\fR\bcommands\"T\n" +
 	"\fBackupRecord\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x14\n" +
@@ -410,10 +466,11 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\x06newest\x18\x02 \x01(\v2\x16.cowstore.BackupRecordR\x06newest\x12\x10\n" +
 	"\x03age\x18\x03 \x01(\x03R\x03age\x12\x18\n" +
 	"\afailure\x18\x04 \x01(\tR\afailure\x12\x19\n" +
-	"\bis_local\x18\x05 \x01(\bR\aisLocal\"G\n" +
+	"\bis_local\x18\x05 \x01(\bR\aisLocal\"n\n" +
 	"\x11ReadBackupRequest\x12\x1a\n" +
 	"\bdownload\x18\x01 \x01(\x06R\bdownload\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x04R\x06offset\"&\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12%\n" +
+	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"&\n" +
 	"\bRevision\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevisionB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
@@ -429,18 +486,19 @@ func file_internal_model_protocol_backup_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_backup_proto_rawDescData
 }
 
-var file_internal_model_protocol_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_model_protocol_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_model_protocol_backup_proto_goTypes = []any{
 	(*BackupSchedule)(nil),    // 0: cowstore.BackupSchedule
 	(*BackupHeader)(nil),      // 1: cowstore.BackupHeader
-	(*BackupRecord)(nil),      // 2: cowstore.BackupRecord
-	(*BackupStatus)(nil),      // 3: cowstore.BackupStatus
-	(*ReadBackupRequest)(nil), // 4: cowstore.ReadBackupRequest
-	(*Revision)(nil),          // 5: cowstore.Revision
+	(*LoggedCommands)(nil),    // 2: cowstore.LoggedCommands
+	(*BackupRecord)(nil),      // 3: cowstore.BackupRecord
+	(*BackupStatus)(nil),      // 4: cowstore.BackupStatus
+	(*ReadBackupRequest)(nil), // 5: cowstore.ReadBackupRequest
+	(*Revision)(nil),          // 6: cowstore.Revision
 }
 var file_internal_model_protocol_backup_proto_depIdxs = []int32{
 	0, // 0: cowstore.BackupStatus.schedule:type_name -> cowstore.BackupSchedule
-	2, // 1: cowstore.BackupStatus.newest:type_name -> cowstore.BackupRecord
+	3, // 1: cowstore.BackupStatus.newest:type_name -> cowstore.BackupRecord
 	2, // [2:2] is the sub-list for method output_type
 	2, // [2:2] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
@@ -459,7 +517,7 @@ func file_internal_model_protocol_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_backup_proto_rawDesc), len(file_internal_model_protocol_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -807,8 +807,10 @@ func (x *PollReply) GetIsStale() bool {
 type Ping struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Nanoseconds on the sender's monotonic clock.
-	SendTime      int64   `protobuf:"varint,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
-	Health        *Health `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
+	SendTime int64   `protobuf:"varint,1,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
+	Health   *Health `protobuf:"bytes,2,opt,name=health,proto3" json:"health,omitempty"`
+	// The fraction of the sender's recent TCP segments to the receiver that were retransmissions.
+	LossRate      float64 `protobuf:"fixed64,3,opt,name=loss_rate,json=lossRate,proto3" json:"loss_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -855,6 +857,13 @@ func (x *Ping) GetHealth() *Health {
 		return x.Health
 	}
 	return nil
+}
+
+func (x *Ping) GetLossRate() float64 {
+	if x != nil {
+		return x.LossRate
+	}
+	return 0
 }
 
 type PingReply struct {
@@ -916,7 +925,11 @@ type Health struct {
 	SilentNames []string  `protobuf:"bytes,7,rep,name=silent_names,json=silentNames,proto3" json:"silent_names,omitempty"`
 	Obstacle    *Obstacle `protobuf:"bytes,8,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
 	// The replica was fenced repeatedly, so two machines run at its address.
-	IsDuplicated  bool `protobuf:"varint,9,opt,name=is_duplicated,json=isDuplicated,proto3" json:"is_duplicated,omitempty"`
+	IsDuplicated bool `protobuf:"varint,9,opt,name=is_duplicated,json=isDuplicated,proto3" json:"is_duplicated,omitempty"`
+	// The lowest loss rate among the links to the other replicas, each in its worse direction.
+	LossRate float64 `protobuf:"fixed64,10,opt,name=loss_rate,json=lossRate,proto3" json:"loss_rate,omitempty"`
+	// A bit for each measurement that has lately been much worse than another replica's.
+	Degradations  uint32 `protobuf:"varint,11,opt,name=degradations,proto3" json:"degradations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1012,6 +1025,20 @@ func (x *Health) GetIsDuplicated() bool {
 		return x.IsDuplicated
 	}
 	return false
+}
+
+func (x *Health) GetLossRate() float64 {
+	if x != nil {
+		return x.LossRate
+	}
+	return 0
+}
+
+func (x *Health) GetDegradations() uint32 {
+	if x != nil {
+		return x.Degradations
+	}
+	return 0
 }
 
 // Obstacle tells the operator why a recovery waits.
@@ -1414,12 +1441,13 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"membership\x18\x05 \x01(\v2\x1e.cowstore.consensus.MembershipR\n" +
 	"membership\x12\x1b\n" +
 	"\tis_leader\x18\x06 \x01(\bR\bisLeader\x12\x19\n" +
-	"\bis_stale\x18\a \x01(\bR\aisStale\"W\n" +
+	"\bis_stale\x18\a \x01(\bR\aisStale\"t\n" +
 	"\x04Ping\x12\x1b\n" +
 	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\x122\n" +
-	"\x06health\x18\x02 \x01(\v2\x1a.cowstore.consensus.HealthR\x06health\"(\n" +
+	"\x06health\x18\x02 \x01(\v2\x1a.cowstore.consensus.HealthR\x06health\x12\x1b\n" +
+	"\tloss_rate\x18\x03 \x01(\x01R\blossRate\"(\n" +
 	"\tPingReply\x12\x1b\n" +
-	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\"\xe7\x02\n" +
+	"\tsend_time\x18\x01 \x01(\x03R\bsendTime\"\xa8\x03\n" +
 	"\x06Health\x12#\n" +
 	"\rwrite_latency\x18\x01 \x01(\x03R\fwriteLatency\x12&\n" +
 	"\x0fround_trip_time\x18\x02 \x01(\x03R\rroundTripTime\x12\x1d\n" +
@@ -1430,7 +1458,10 @@ const file_internal_catalog_consensus_consensuspb_consensus_proto_rawDesc = "" +
 	"\ris_recovering\x18\x06 \x01(\bR\fisRecovering\x12!\n" +
 	"\fsilent_names\x18\a \x03(\tR\vsilentNames\x128\n" +
 	"\bobstacle\x18\b \x01(\v2\x1c.cowstore.consensus.ObstacleR\bobstacle\x12#\n" +
-	"\ris_duplicated\x18\t \x01(\bR\fisDuplicated\"o\n" +
+	"\ris_duplicated\x18\t \x01(\bR\fisDuplicated\x12\x1b\n" +
+	"\tloss_rate\x18\n" +
+	" \x01(\x01R\blossRate\x12\"\n" +
+	"\fdegradations\x18\v \x01(\rR\fdegradations\"o\n" +
 	"\bObstacle\x12 \n" +
 	"\vdescription\x18\x01 \x01(\tR\vdescription\x12\x16\n" +
 	"\x06remedy\x18\x02 \x01(\tR\x06remedy\x12)\n" +

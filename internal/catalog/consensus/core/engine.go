@@ -49,6 +49,8 @@ type Config struct {
 	Log         *raftlog.Log
 	Machine     StateMachine
 	Cluster     Cluster
+	// CountSegments returns the TCP counters of the connection to a replica. It may be nil, and must not block.
+	CountSegments func(address string) (sentCount, retransmittedCount uint32)
 	// Random must not repeat the values of any other process.
 	Random *rand.Rand
 	// Logger must not block.

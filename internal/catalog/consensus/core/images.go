@@ -131,3 +131,12 @@ func (n *Engine) retrySnapshots() {
 		n.raft.ReportSnapshot(member.RaftId, raft.SnapshotFailure)
 	}
 }
+
+// ListCommands returns the command of each durable entry after baseIndex, whether it is committed or not.
+func (n *Engine) ListCommands(baseIndex uint64) ([][]byte, error) {
+	if baseIndex < n.storage.getBaseIndex() {
+		return nil, errcode.Unavailable.Errorf("the log of %s no longer has index=%d", n.config.Name, baseIndex+1)
+	}
+	commands, _ := splitEntries(n.storage.getEntries(baseIndex, n.storage.getEnd().index), nil)
+	return commands, nil
+}

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 )
 
@@ -32,6 +34,9 @@ type monitor struct {
 	hasWritten      bool
 	schedulingDelay time.Duration
 	saturationEnd   time.Duration
+	degradations    degradationTracker
+	// isDiskFull is the result of the last probe.
+	isDiskFull bool
 	// commitHistory holds the commit index at the ends of the last periods, oldest first.
 	commitHistory [commitHistoryLength]uint64
 
@@ -46,8 +51,10 @@ type peerHealth struct {
 	report *consensuspb.Health
 	// roundTripTime is the minimum of the last period that had a ping reply. Load adds delay to some round trips, but a
 	// slow link adds it to all.
-	roundTripTime time.Duration
-	lastReplyTime time.Duration
+	roundTripTime    time.Duration
+	lastReplyTime    time.Duration
+	outgoingLoss     lossMeter
+	incomingLossRate float64
 	// fasterPeriodCount is the number of consecutive periods in which the peer would have been a better leader.
 	fasterPeriodCount int
 }
@@ -56,6 +63,9 @@ func (m *monitor) getEarlierCommit() uint64 { return m.commitHistory[0] }
 
 // ReceiveProbe handles a message that this process sent to itself at sendTime, through the queues that envelopes pass.
 func (n *Engine) ReceiveProbe(sendTime time.Duration) { n.monitor.inputDelay = n.env.Now() - sendTime }
+
+// SetDiskFull reports the result of a probe, which detects a full disk before the log has used its reserve.
+func (n *Engine) SetDiskFull(isFull bool) { n.monitor.isDiskFull = isFull }
 
 func (m *monitor) tickMonitor(cpuTime time.Duration) {
 	n := m.engine
@@ -92,6 +102,7 @@ func (m *monitor) finishPeriod(now time.Duration) {
 	m.report.WriteLatency = int64(writeLatency)
 	m.report.RoundTripTime = int64(m.measureQuorumRoundTrip(now))
 	m.report.StallTime = int64(m.stallTime)
+	m.compareWithPeers(now)
 	copy(m.commitHistory[:], m.commitHistory[1:])
 	m.commitHistory[commitHistoryLength-1] = m.engine.state.Commit
 	m.periodStart = now
@@ -100,10 +111,37 @@ func (m *monitor) finishPeriod(now time.Duration) {
 	m.stallTime = 0
 }
 
+// compareWithPeers adds the loss rate and the degradations to the report.
+func (m *monitor) compareWithPeers(now time.Duration) {
+	var lossRates []float64
+	var reports []*consensuspb.Health
+	for _, p := range m.engine.peers {
+		if countSegments := m.engine.config.CountSegments; countSegments != nil {
+			p.health.outgoingLoss.addPeriod(countSegments(p.address))
+		}
+		if now < p.upDeadline && p.health.report != nil && !p.health.report.IsRecovering &&
+			m.engine.storage.membership.FindByAddress(p.address) != nil {
+			lossRates = append(lossRates, max(p.health.outgoingLoss.computeRate(), p.health.incomingLossRate))
+			reports = append(reports, p.health.report)
+		}
+	}
+	// The loss on a single link may be the fault of either end.
+	if len(lossRates) > 1 {
+		m.report.LossRate = slices.Min(lossRates)
+	}
+	measured := proto.CloneOf(m.report)
+	if !m.hasWritten {
+		measured.WriteLatency = 0
+	}
+	m.degradations.addPeriod(measured, reports)
+	m.report.Degradations = m.degradations.alertMask
+}
+
 // describeState returns the part of a Health that is not a measurement.
 func (n *Engine) describeState() *consensuspb.Health {
 	health := &consensuspb.Health{
-		IsLowOnSpace: n.truncation.isLowOnSpace || n.writer.retry != nil, AppliedIndex: n.storage.applied.index,
+		IsLowOnSpace: n.monitor.isDiskFull || n.truncation.isLowOnSpace || n.writer.retry != nil,
+		AppliedIndex: n.storage.applied.index,
 	}
 	if n.recovery != nil {
 		health.IsRecovering, health.SilentNames = true, n.recovery.listSilentMembers()
@@ -150,12 +188,14 @@ func computeMedian(values []time.Duration) time.Duration {
 }
 
 func (m *monitor) sendPing(p *peer) {
-	ping := &consensuspb.Ping{SendTime: int64(m.engine.env.Now()), Health: m.report}
+	ping := &consensuspb.Ping{
+		SendTime: int64(m.engine.env.Now()), Health: m.report, LossRate: p.health.outgoingLoss.computeRate(),
+	}
 	m.engine.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}}, nil)
 }
 
 func (m *monitor) handlePing(p *peer, ping *consensuspb.Ping) {
-	p.health.report = ping.Health
+	p.health.report, p.health.incomingLossRate = ping.Health, ping.LossRate
 	reply := &consensuspb.PingReply{SendTime: ping.SendTime}
 	m.engine.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}}, nil)
 }

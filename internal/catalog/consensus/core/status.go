@@ -123,6 +123,8 @@ func (n *Engine) ReportStatus(status *protocol.ClusterStatus) {
 		case health.IsLowOnSpace:
 			addAlert("catalog_disk_full", "free space in the file system of its data directory",
 				"the disk of catalog replica %s is full", name)
+		default:
+			status.Alerts = append(status.Alerts, listDegradationAlerts(name, health)...)
 		}
 	}
 }

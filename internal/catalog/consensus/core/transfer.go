@@ -48,6 +48,9 @@ func (m *monitor) isSlowerThan(other *consensuspb.Health) bool {
 	if own.IsLowOnSpace != other.IsLowOnSpace {
 		return own.IsLowOnSpace
 	}
+	if losesPackets(own) != losesPackets(other) {
+		return losesPackets(own)
+	}
 	// Every measurement of a busy process includes time in its run queue, which says nothing about its disk or link.
 	margin := int64(latencyMargin + 2*m.schedulingDelay)
 	hasSlowDisk := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin
@@ -58,8 +61,15 @@ func (m *monitor) isSlowerThan(other *consensuspb.Health) bool {
 	return hasSlowResource && sumDelays(own) > sumDelays(other)
 }
 
+func losesPackets(health *consensuspb.Health) bool { return health.LossRate > maxLossRate }
+
+// sumDelays counts a full disk or packet loss as a whole period, which is also TCP's minimum retransmission timeout.
 func sumDelays(health *consensuspb.Health) int64 {
-	return health.WriteLatency + health.RoundTripTime + health.StallTime
+	sum := health.WriteLatency + health.RoundTripTime + health.StallTime
+	if health.IsLowOnSpace || losesPackets(health) {
+		sum += int64(healthPeriod)
+	}
+	return sum
 }
 
 // TransferLeadership asks the fastest follower that has caught up to take over. It returns false if there is none.

@@ -3,6 +3,8 @@ package core
 import (
 	"math"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 )
 
 // maxCheckpointCount bounds the log at 24 times Config.MaxLogSize while a follower catches up from an image. That must
@@ -47,7 +49,7 @@ func (t *truncation) recycleSegments(baseIndex uint64) {
 func (t *truncation) submitMaintenance(operation string, run func() error, onSuccess func()) {
 	t.isRunning = true
 	t.engine.env.Submit(MaintenanceQueue, Task{Run: run, Complete: func(err error, _ time.Duration) {
-		t.isRunning, t.isLowOnSpace = false, isOutOfSpace(err)
+		t.isRunning, t.isLowOnSpace = false, fulldisk.IsNoSpace(err)
 		if err == nil {
 			onSuccess()
 		} else if !t.isLowOnSpace {

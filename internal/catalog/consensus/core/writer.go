@@ -1,13 +1,12 @@
 package core
 
 import (
-	"errors"
 	"slices"
-	"syscall"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
 )
@@ -127,16 +126,12 @@ func (n *Engine) submitWriteStep(queue Queue, operation string, run func() error
 		case err == nil:
 			n.monitor.writeLatencies = append(n.monitor.writeLatencies, elapsed)
 			onSuccess()
-		case queue == LogQueue && isOutOfSpace(err):
+		case queue == LogQueue && fulldisk.IsNoSpace(err):
 			n.writer.retry = func() { n.submitWriteStep(queue, operation, run, onSuccess) }
 		default:
 			n.recordFailure(operation, err)
 		}
 	}})
-}
-
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (n *Engine) retryWrite() {

@@ -47,6 +47,8 @@ type conditions struct {
 	isApplyStalled              bool
 	// operationsUntilFailure, if positive, counts down to the disk operation from which all fail with EIO.
 	operationsUntilFailure int
+	// retransmissionPercent is reported for the segments that the replica receives.
+	retransmissionPercent uint32
 	// cpuShare is the CPU time that the process reports for each unit of virtual time.
 	cpuShare time.Duration
 }
@@ -134,7 +136,7 @@ func (r *replica) start() {
 	p, config := &process{replica: r, startTime: w.now}, w.template
 	config.Name, config.Address, config.Environment, config.Log, config.Machine = r.name, r.name, p, log, r.machine
 	config.Random, config.Logger = rand.New(rand.NewPCG(w.random.Uint64(), 0)), slog.New(slog.DiscardHandler)
-	config.Cluster = r.machine
+	config.Cluster, config.CountSegments = r.machine, w.newSegmentCounter()
 	if *traceEvents {
 		config.Logger = slog.New(slog.NewTextHandler(r, &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
