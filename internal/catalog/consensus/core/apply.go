@@ -82,7 +82,7 @@ func (a *applier) completeApply(message *raftpb.Message, membership *consensuspb
 		return
 	}
 	if hasNewMembership {
-		n.applyMembershipChanges(entries)
+		n.members.applyMembershipChanges(entries)
 	}
 	for _, response := range message.Responses {
 		assertNoError(n.raft.Step(response))

@@ -33,30 +33,34 @@ type election struct {
 	voteCount int
 }
 
-func (n *Engine) isLeader() bool { return n.election.role == raft.StateLeader }
+func (e *election) isLeader() bool {
+	return e.role == raft.StateLeader
+}
 
 // GetServingTerm returns the current term if this replica leads and has applied an entry of that term, and otherwise 0.
 func (n *Engine) GetServingTerm() uint64 {
-	if n.isLeader() && n.storage.applied.term == n.state.Term {
+	if n.election.isLeader() && n.storage.applied.term == n.state.Term {
 		return n.state.Term
 	}
 	return 0
 }
 
 // checkLeadership returns the error that refuses a request before it is appended, or nil.
-func (n *Engine) checkLeadership() error {
+func (e *election) checkLeadership() error {
+	n := e.engine
 	switch {
-	case !n.isLeader():
-		return n.newNotLeaderError()
-	case !n.storage.membership.HasQuorum(n.hasContact):
+	case !e.isLeader():
+		return e.newNotLeaderError()
+	case !n.storage.membership.HasQuorum(n.peers.hasContact):
 		return errcode.NoQuorum.Errorf("catalog leader %s has no contact with a majority of the replicas", n.config.Name)
 	}
 	return nil
 }
 
-func (n *Engine) newNotLeaderError() error {
+func (e *election) newNotLeaderError() error {
+	n := e.engine
 	err := &errcode.Error{Code: errcode.NotLeader, Message: "catalog replica " + n.config.Name + " is not the leader"}
-	if leader := n.findPeer(n.election.leaderID); leader != nil {
+	if leader := n.peers.findPeer(e.leaderID); leader != nil {
 		err.LeaderAddress = leader.address
 	}
 	return err
@@ -117,7 +121,7 @@ func (e *election) observeDurableVote(vote uint64, writeLatency time.Duration) {
 
 func (e *election) observeRole(state raft.SoftState) {
 	n := e.engine
-	wasLeader, hasLeaderChanged := n.isLeader(), state.Lead != e.leaderID
+	wasLeader, hasLeaderChanged := n.election.isLeader(), state.Lead != e.leaderID
 	if hasLeaderChanged && state.Lead != raft.None {
 		n.statistics.LeaderChangeCount++
 		n.config.Logger.Info("catalog has a leader", "leader",
@@ -127,14 +131,14 @@ func (e *election) observeRole(state raft.SoftState) {
 	if hasLeaderChanged {
 		n.reads.abortReads()
 	}
-	if wasLeader && !n.isLeader() {
+	if wasLeader && !n.election.isLeader() {
 		n.config.Logger.Info("stopped leading", "term", n.state.Term)
 		e.hasHeardLeader = true // The successor gets a whole timeout.
 		n.proposals.expiryTick = n.tickCount + proposalExpiryTicks
-		n.monitor.observeStepDown(n.env.Now())
+		n.transfer.observeStepDown(n.env.Now())
 		n.witnesses = newWitnessTracker(n)
-		n.completeRemovals()
-	} else if !wasLeader && n.isLeader() {
+		n.members.completeRemovals()
+	} else if !wasLeader && n.election.isLeader() {
 		n.proposals.abandonProposals()
 	}
 }

@@ -65,10 +65,8 @@ type Config struct {
 
 // Engine is one process of one replica.
 type Engine struct {
-	config Config
-	env    Environment
-	// processID distinguishes this Engine from earlier and later ones at its address.
-	processID uint64
+	config    Config
+	env       Environment
 	tickCount uint64
 	failure   error
 
@@ -81,12 +79,15 @@ type Engine struct {
 	storage *storage
 	// lastIndex is the end of Raft's log, including entries that are not durable.
 	lastIndex uint64
-	// tickCommit is the commit index at the last tick.
-	tickCommit uint64
-	// peers is a slice so that iteration is deterministic.
-	peers []*peer
 
+	peers      peerTable
+	router     raftRouter
+	polls      pollExchange
 	election   election
+	transfer   leaderTransfer
+	members    membershipChanger
+	images     imageCopier
+	status     statusReporter
 	writer     writer
 	applier    applier
 	proposals  proposalQueue
@@ -97,11 +98,7 @@ type Engine struct {
 	witnesses  *witnessTracker
 	// rollbackWitness names a block server that has stored an entry that this leader lacks, until the next Flush.
 	rollbackWitness string
-	// removals wait for their member, which has been demoted, to be removed.
-	removals []removal
-	// isFetching is true while a task stages an image.
-	isFetching bool
-	statistics Statistics
+	statistics      Statistics
 }
 
 // NewEngine starts a replica from the contents of config.Log and the state of config.Machine.
@@ -115,14 +112,27 @@ func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 	if err := proto.Unmarshal(contents.LocalState, local); err != nil {
 		return nil, fmt.Errorf("decode the replica's local state: %w", err)
 	}
+	n.createComponents(local)
+	n.checkDisk(contents, isComplete, local.IsStale)
+	n.monitor.report = n.status.describeState()
+	return n, nil
+}
+
+func (n *Engine) createComponents(local *consensuspb.LocalState) {
 	n.fence = fence{engine: n, level: feature.Decode(local.FeatureLevel), generations: local.Generations}
-	n.processID, n.witnesses = n.drawID(), newWitnessTracker(n)
-	n.election.engine, n.applier.engine, n.proposals.engine = n, n, n
-	n.reads = readQueue{engine: n, requestID: n.processID}
+	n.peers, n.witnesses = peerTable{engine: n, processID: n.drawID()}, newWitnessTracker(n)
+	n.router.engine, n.polls.engine, n.election.engine, n.transfer.engine, n.members.engine = n, n, n, n, n
+	n.images.engine, n.status.engine, n.writer.engine, n.applier.engine, n.proposals.engine = n, n, n, n, n
+	n.reads = readQueue{engine: n, requestID: n.peers.processID}
 	n.truncation = truncation{
-		engine: n, checkpoints: []uint64{storage.applied.index}, appliedSize: storage.measureAppliedEntries(),
+		engine: n, checkpoints: []uint64{n.storage.applied.index}, appliedSize: n.storage.measureAppliedEntries(),
 	}
 	n.monitor = monitor{engine: n, lastTickTime: n.env.Now(), periodStart: n.env.Now()}
+}
+
+// checkDisk begins a recovery, or else an ordinary start.
+func (n *Engine) checkDisk(contents raftlog.Contents, isComplete, isStale bool) {
+	storage := n.storage
 	switch {
 	case !isComplete:
 		n.beginRecovery(fmt.Sprintf("the log lacks entries %d to %d", storage.applied.index+1, contents.FirstIndex-1), true)
@@ -131,17 +141,15 @@ func NewEngine(config Config, contents raftlog.Contents) (*Engine, error) {
 	case !n.fence.isFinalized() && len(storage.getCommittedMembership().GetWitnesses()) > 0:
 		n.fence.level = feature.Level2
 		n.beginRecovery("the disk lacks its generations", true)
-	case contents.Freshness == raftlog.Stale && !local.IsStale && storage.isNewlyRestored():
+	case contents.Freshness == raftlog.Stale && !isStale && storage.isNewlyRestored():
 		n.beginRecovery("the restart marker predates the restore", false)
-	case contents.Freshness == raftlog.Stale || local.IsStale:
+	case contents.Freshness == raftlog.Stale || isStale:
 		n.beginRecovery("the disk lacks writes of an earlier process", true)
 	case contents.Freshness == raftlog.Unverified:
 		n.beginRecovery("there is no restart marker", false)
 	default:
 		n.beginIncarnation(&write{}, n.startRaft)
 	}
-	n.monitor.report = n.describeState()
-	return n, nil
 }
 
 // drawID returns a random value that is not 0 and not one of the Raft IDs that the library reserves.
@@ -154,7 +162,7 @@ func (n *Engine) beginIncarnation(first *write, next func()) {
 		first.base = new(n.storage.applied)
 	}
 	first.mustSync, first.onDurable = true, n.bindToRecovery(next)
-	n.enqueueWrite(first)
+	n.writer.enqueueWrite(first)
 }
 
 func (n *Engine) startRaft() {
@@ -187,9 +195,9 @@ func (n *Engine) startRaft() {
 func (n *Engine) Tick(cpuTime time.Duration) {
 	n.processReady()
 	n.tickCount++
-	n.tickCommit = n.state.Commit
+	n.router.tickCommit = n.state.Commit
 	n.monitor.tickMonitor(cpuTime)
-	if n.isLeader() {
+	if n.election.isLeader() {
 		n.raft.Tick()
 	} else if n.raft != nil {
 		n.election.tickElection()
@@ -203,17 +211,17 @@ func (n *Engine) Tick(cpuTime time.Duration) {
 }
 
 func (n *Engine) retryOperations() {
-	n.retryWrite()
+	n.writer.retryWrite()
 	n.truncation.maintainLog()
 	switch {
 	case n.recovery != nil:
 		n.recovery.retryPolls()
-	case n.isLeader():
-		n.retrySnapshots()
+	case n.election.isLeader():
+		n.images.retrySnapshots()
 		n.reads.retryReads()
-		n.advanceMembership()
+		n.members.advanceMembership()
 	case n.raft != nil && n.election.leaderID == raft.None:
-		n.pollForReplacement()
+		n.polls.pollForReplacement()
 	default:
 		n.reads.expireReads()
 	}
@@ -230,7 +238,7 @@ func (n *Engine) Flush() error {
 	n.reads.flushReads()
 	for n.failure == nil {
 		n.processReady()
-		if !n.flushWrites() {
+		if !n.writer.flushWrites() {
 			break
 		}
 	}
@@ -264,19 +272,19 @@ func (n *Engine) processReady() {
 		for _, message := range ready.Messages {
 			switch message.GetType() {
 			case raftpb.MsgStorageAppend:
-				n.enqueueAppend(message, ready.MustSync)
+				n.writer.enqueueAppend(message, ready.MustSync)
 			case raftpb.MsgStorageApply:
 				n.applier.submitApply(message)
 			case raftpb.MsgVote:
 				voteRequests = append(voteRequests, message)
 			default:
-				n.sendRaftMessage(message)
+				n.router.sendRaftMessage(message)
 			}
 		}
 		if len(voteRequests) > 0 {
 			// The library releases MsgVote before the term is durable. A candidate that won and then lost the term in a
 			// crash could win it again, and append different entries under the same term and index.
-			n.enqueueWrite(&write{messages: n.holdMessages(voteRequests)})
+			n.writer.enqueueWrite(&write{messages: n.router.holdMessages(voteRequests)})
 		}
 	}
 }

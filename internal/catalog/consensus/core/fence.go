@@ -52,10 +52,10 @@ func (f *fence) sendEnvelope(address string, envelope Envelope) {
 func (f *fence) saveState() {
 	f.pendingSaveCount++
 	state := &consensuspb.LocalState{FeatureLevel: f.level.Encode(), Generations: f.generations, IsStale: f.isStale}
-	f.engine.enqueueWrite(&write{localState: consensuspb.MustMarshal(state)})
+	f.engine.writer.enqueueWrite(&write{localState: consensuspb.MustMarshal(state)})
 	// The log record makes the marker reject a copy of the disk from before this write.
 	recovery := f.engine.recovery
-	f.engine.enqueueWrite(&write{mustSync: recovery == nil || recovery.isFinishing, onDurable: f.completeSave})
+	f.engine.writer.enqueueWrite(&write{mustSync: recovery == nil || recovery.isFinishing, onDurable: f.completeSave})
 }
 
 func (f *fence) completeSave() {
@@ -71,7 +71,7 @@ func (f *fence) completeSave() {
 // markStale keeps the disk from counting as intact, also after a restart.
 func (f *fence) markStale() {
 	f.isStale = true
-	f.engine.enqueueWrite(&write{invalidatesMarker: true})
+	f.engine.writer.enqueueWrite(&write{invalidatesMarker: true})
 	f.saveState()
 }
 

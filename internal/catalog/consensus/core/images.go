@@ -12,15 +12,27 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 )
 
+// imageCopier serves this replica's state to others, and fetches theirs.
+type imageCopier struct {
+	engine *Engine
+	// isFetching is true while a task stages an image.
+	isFetching bool
+}
+
 // OpenImage serves another replica's Environment.FetchImage. complete is called once, and must not block.
 func (n *Engine) OpenImage(request *consensuspb.ImageRequest, complete func(*Image, error)) {
+	n.images.openImage(request, complete)
+}
+
+func (c *imageCopier) openImage(request *consensuspb.ImageRequest, complete func(*Image, error)) {
+	n := c.engine
 	if !n.storage.mayHaveMember(request.FromName) {
 		complete(nil, errcode.PermissionDenied.Errorf("%q may not copy the catalog, because it is not one of its replicas",
 			request.FromName))
 		return
 	}
 	if request.IncludeLog && n.storage.contains(position{request.AppliedTerm, request.AppliedIndex}) {
-		complete(n.buildImage(request, request.AppliedIndex, nil, io.NopCloser(bytes.NewReader(nil))), nil)
+		complete(c.buildImage(request, request.AppliedIndex, nil, io.NopCloser(bytes.NewReader(nil))), nil)
 		return
 	}
 	var (
@@ -45,14 +57,15 @@ func (n *Engine) OpenImage(request *consensuspb.ImageRequest, complete func(*Ima
 				complete(nil, err)
 				return
 			}
-			complete(n.buildImage(request, index, metadata, content), nil)
+			complete(c.buildImage(request, index, metadata, content), nil)
 		},
 	})
 }
 
-func (n *Engine) buildImage(
+func (c *imageCopier) buildImage(
 	request *consensuspb.ImageRequest, baseIndex uint64, metadata *consensuspb.Metadata, snapshot io.ReadCloser,
 ) *Image {
+	n := c.engine
 	s := n.storage
 	header := &consensuspb.ImageHeader{
 		Term: s.state.Term, CommitIndex: s.state.Commit, BaseIndex: baseIndex, SnapshotMetadata: metadata,
@@ -61,12 +74,13 @@ func (n *Engine) buildImage(
 	if request.IncludeLog {
 		image.Entries = s.getEntries(baseIndex, s.getEnd().index)
 	}
-	n.getPeer(request.FromAddress).imageIndex = baseIndex + uint64(len(image.Entries))
+	n.peers.getPeer(request.FromAddress).imageIndex = baseIndex + uint64(len(image.Entries))
 	return image
 }
 
 // fetchImage copies an image from address and stages its snapshot. complete receives nil after a failure.
-func (n *Engine) fetchImage(address string, includeLog bool, complete func(*Image)) {
+func (c *imageCopier) fetchImage(address string, includeLog bool, complete func(*Image)) {
+	n := c.engine
 	request := &consensuspb.ImageRequest{
 		FromAddress:  n.config.Address,
 		FromName:     n.config.Name,
@@ -74,7 +88,7 @@ func (n *Engine) fetchImage(address string, includeLog bool, complete func(*Imag
 		AppliedTerm:  n.storage.applied.term,
 		AppliedIndex: n.storage.applied.index,
 	}
-	n.isFetching = true
+	c.isFetching = true
 	var image *Image
 	n.env.Submit(TransferQueue, Task{
 		Run: func() (err error) {
@@ -88,7 +102,7 @@ func (n *Engine) fetchImage(address string, includeLog bool, complete func(*Imag
 			return n.config.Machine.StageSnapshot(image.Snapshot)
 		},
 		Complete: func(err error, _ time.Duration) {
-			n.isFetching = false
+			c.isFetching = false
 			if err != nil {
 				n.config.Logger.Warn("cannot copy the catalog", "source", address, "error", err)
 				image = nil
@@ -100,17 +114,18 @@ func (n *Engine) fetchImage(address string, includeLog bool, complete func(*Imag
 
 // fetchSnapshot handles a MsgSnap, which has no data. Raft sees the message once a snapshot is staged, with the
 // position of that snapshot.
-func (n *Engine) fetchSnapshot(leader *peer, message *raftpb.Message) {
+func (c *imageCopier) fetchSnapshot(leader *peer, message *raftpb.Message) {
+	n := c.engine
 	n.processReady()
 	isInstalling := n.applier.baseIndex > n.storage.applied.index
-	if n.isFetching || isInstalling || message.GetTerm() < n.state.Term {
+	if c.isFetching || isInstalling || message.GetTerm() < n.state.Term {
 		return
 	}
 	if message.GetSnapshot().GetMetadata().GetIndex() <= n.state.Commit {
 		assertNoError(n.raft.Step(message)) // Raft ignores the snapshot, and reports its commit index.
 		return
 	}
-	n.fetchImage(leader.address, false, func(image *Image) {
+	c.fetchImage(leader.address, false, func(image *Image) {
 		// After a change of term, the source's state may no longer be a prefix of the log that it had as leader.
 		if image == nil || n.raft == nil || image.Header.Term != message.GetTerm() {
 			return
@@ -126,7 +141,8 @@ func (n *Engine) fetchSnapshot(leader *peer, message *raftpb.Message) {
 }
 
 // retrySnapshots makes Raft repeat each unanswered MsgSnap. A follower that is still fetching ignores the repetition.
-func (n *Engine) retrySnapshots() {
+func (c *imageCopier) retrySnapshots() {
+	n := c.engine
 	for _, member := range n.storage.membership.Members {
 		n.raft.ReportSnapshot(member.RaftId, raft.SnapshotFailure)
 	}

@@ -39,12 +39,6 @@ type monitor struct {
 	isDiskFull bool
 	// commitHistory holds the commit index at the ends of the last periods, oldest first.
 	commitHistory [commitHistoryLength]uint64
-
-	// transferDeadline is the timeout of the last transfer that this replica began because it was slow.
-	transferDeadline time.Duration
-	nextTransferTime time.Duration
-	backoff          roundTripBackoff
-	unfitAddresses   []string
 }
 
 type peerHealth struct {
@@ -79,13 +73,13 @@ func (m *monitor) tickMonitor(cpuTime time.Duration) {
 	isPeriodOver := now-m.periodStart >= healthPeriod-TickInterval/2
 	if isPeriodOver {
 		m.finishPeriod(now)
-		n.replaceSlowLeader()
+		n.transfer.replaceSlowLeader()
 	}
 	// The pings of the first tick complete the handshakes before the first campaign.
 	if isPeriodOver || n.tickCount%pingTicks == 1 {
-		for _, member := range n.getNewestMembership().GetMembers() {
+		for _, member := range n.status.getNewestMembership().GetMembers() {
 			if !n.isSelf(member) {
-				m.sendPing(n.getPeer(member.Address))
+				m.sendPing(n.peers.getPeer(member.Address))
 			}
 		}
 	}
@@ -98,7 +92,7 @@ func (m *monitor) finishPeriod(now time.Duration) {
 	if m.schedulingDelay >= saturationDelay {
 		m.saturationEnd = now + saturationTimeout
 	}
-	m.report = m.engine.describeState()
+	m.report = m.engine.status.describeState()
 	m.report.WriteLatency = int64(writeLatency)
 	m.report.RoundTripTime = int64(m.measureQuorumRoundTrip(now))
 	m.report.StallTime = int64(m.stallTime)
@@ -115,7 +109,7 @@ func (m *monitor) finishPeriod(now time.Duration) {
 func (m *monitor) compareWithPeers(now time.Duration) {
 	var lossRates []float64
 	var reports []*consensuspb.Health
-	for _, p := range m.engine.peers {
+	for _, p := range m.engine.peers.known {
 		if countSegments := m.engine.config.CountSegments; countSegments != nil {
 			p.health.outgoingLoss.addPeriod(countSegments(p.address))
 		}
@@ -135,22 +129,6 @@ func (m *monitor) compareWithPeers(now time.Duration) {
 	}
 	m.degradations.addPeriod(measured, reports)
 	m.report.Degradations = m.degradations.alertMask
-}
-
-// describeState returns the part of a Health that is not a measurement.
-func (n *Engine) describeState() *consensuspb.Health {
-	health := &consensuspb.Health{
-		IsLowOnSpace: n.monitor.isDiskFull || n.truncation.isLowOnSpace || n.writer.retry != nil,
-		AppliedIndex: n.storage.applied.index,
-	}
-	if n.recovery != nil {
-		health.IsRecovering, health.SilentNames = true, n.recovery.listSilentMembers()
-		if n.recovery.acceptsReplies() && n.recovery.membership != nil {
-			health.Obstacle = n.recovery.findObstacle()
-		}
-	}
-	health.IsDuplicated = n.env.Now() < n.fence.alertDeadline
-	return health
 }
 
 // measureWriteLatency returns the period's median, or the age of an operation that has stalled. An idle period repeats
@@ -174,7 +152,7 @@ func (m *monitor) measureQuorumRoundTrip(now time.Duration) time.Duration {
 	times := []time.Duration{0}
 	for _, member := range n.storage.membership.GetMembers() {
 		if member.IsVoter() && !n.isSelf(member) {
-			health := &n.getPeer(member.Address).health
+			health := &n.peers.getPeer(member.Address).health
 			times = append(times, max(health.roundTripTime, now-health.lastReplyTime-healthPeriod))
 		}
 	}
@@ -191,13 +169,13 @@ func (m *monitor) sendPing(p *peer) {
 	ping := &consensuspb.Ping{
 		SendTime: int64(m.engine.env.Now()), Health: m.report, LossRate: p.health.outgoingLoss.computeRate(),
 	}
-	m.engine.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}}, nil)
+	m.engine.peers.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_Ping{Ping: ping}}, nil)
 }
 
 func (m *monitor) handlePing(p *peer, ping *consensuspb.Ping) {
 	p.health.report, p.health.incomingLossRate = ping.Health, ping.LossRate
 	reply := &consensuspb.PingReply{SendTime: ping.SendTime}
-	m.engine.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}}, nil)
+	m.engine.peers.sendEnvelope(p, &consensuspb.Header{Content: &consensuspb.Header_PingReply{PingReply: reply}}, nil)
 }
 
 func (m *monitor) handlePingReply(p *peer, reply *consensuspb.PingReply) {

@@ -154,7 +154,7 @@ func (o *override) announceEra(plan EraPlan) {
 				"the block servers %s did not store the new era: run the command again", strings.Join(missing, ", ")))
 			return
 		}
-		n.enqueueWrite(&write{onDurable: func() { o.beginEra(plan, next) }})
+		n.writer.enqueueWrite(&write{onDurable: func() { o.beginEra(plan, next) }})
 	})
 }
 

@@ -68,7 +68,7 @@ func (q *proposalQueue) flushProposals() {
 	if len(q.waiting) == 0 {
 		return
 	}
-	if err := n.checkLeadership(); err != nil {
+	if err := n.election.checkLeadership(); err != nil {
 		for _, proposal := range q.waiting {
 			q.complete(proposal, nil, err)
 		}
@@ -76,14 +76,15 @@ func (q *proposalQueue) flushProposals() {
 		return
 	}
 	// No entry is applied before the leader's next fsync, so smaller batches would only add messages and system calls.
-	if !n.writer.hasChanges() && n.canAppend() {
+	if !n.writer.hasChanges() && n.proposals.canAppend() {
 		q.appendProposals(nil, q.waiting)
 		q.waiting = slices.Delete(q.waiting, 0, len(q.waiting))
 	}
 }
 
 // canAppend is false during a leadership transfer, when the library would drop a proposal.
-func (n *Engine) canAppend() bool {
+func (q *proposalQueue) canAppend() bool {
+	n := q.engine
 	return n.GetServingTerm() != 0 && n.raft.BasicStatus().LeadTransferee == raft.None
 }
 
@@ -113,7 +114,7 @@ func (q *proposalQueue) completeProposals(entries []*raftpb.Entry, results []any
 }
 
 func (q *proposalQueue) expireProposals() {
-	if !q.engine.isLeader() && q.engine.tickCount >= q.expiryTick {
+	if !q.engine.election.isLeader() && q.engine.tickCount >= q.expiryTick {
 		q.abandonProposals()
 	}
 }

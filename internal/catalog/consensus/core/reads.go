@@ -79,10 +79,10 @@ func (n *Engine) ReadAsLeader(complete func(error)) {
 }
 
 func (q *readQueue) queueLeaderRead(read pendingRead) {
-	if q.engine.isLeader() {
+	if q.engine.election.isLeader() {
 		q.waiting = append(q.waiting, read) // Stepping down aborts it.
 	} else {
-		read.complete(q.engine.newNotLeaderError())
+		read.complete(q.engine.election.newNotLeaderError())
 	}
 }
 
@@ -91,9 +91,9 @@ func (q *readQueue) flushReads() {
 	if len(q.waiting) == 0 {
 		return
 	}
-	isFollowing := !n.isLeader() && n.election.leaderID != raft.None
+	isFollowing := !n.election.isLeader() && n.election.leaderID != raft.None
 	if !isFollowing {
-		if err := n.checkLeadership(); err != nil {
+		if err := n.election.checkLeadership(); err != nil {
 			q.waiting.complete(err)
 			q.waiting = nil
 			return
@@ -145,7 +145,7 @@ func (q *readQueue) handleReadRequest(p *peer, request *raftpb.Message) {
 		if !isIndexCurrent {
 			index = n.storage.applied.index
 		}
-		n.sendRaftMessage(&raftpb.Message{
+		n.router.sendRaftMessage(&raftpb.Message{
 			Type: raftpb.MsgReadIndexResp.Enum(), From: request.To, To: request.From, Term: new(n.state.Term),
 			Index: &index, Entries: request.Entries,
 		})
@@ -185,7 +185,7 @@ func (q *readQueue) completeReads() {
 
 // abortReads redirects every pending read to the leader.
 func (q *readQueue) abortReads() {
-	err := q.engine.newNotLeaderError()
+	err := q.engine.election.newNotLeaderError()
 	q.waiting.complete(err)
 	for _, batch := range q.requested {
 		batch.reads.complete(err)

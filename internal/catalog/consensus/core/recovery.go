@@ -94,7 +94,7 @@ func (r *recovery) beginRound() {
 
 func (r *recovery) retryPolls() {
 	r.evaluateRound()
-	if !r.engine.isFetching && !r.isFinishing {
+	if !r.engine.images.isFetching && !r.isFinishing {
 		r.sendPolls()
 	}
 }
@@ -107,7 +107,7 @@ func (r *recovery) sendPolls() {
 	if raftID, _ := r.getNewestIdentity(); isOverdue && raftID != r.unusedRaftID {
 		poll.OldRaftId, poll.NewRaftId = raftID, r.unusedRaftID
 	}
-	n.sendPolls(r.membership, poll)
+	n.polls.sendPolls(r.membership, poll)
 	for _, server := range r.mappedServers {
 		if r.usesClusterMap() && !r.round.hasAnswered[server.Name] {
 			r.pollWitness(server.Name, server.Address)
@@ -156,7 +156,7 @@ func (n *Engine) ObserveBlockServer(server BlockServer) {
 
 // acceptsReplies is false while the recovery acts on the replies that it has.
 func (r *recovery) acceptsReplies() bool {
-	return r.isActive() && !r.isFinishing && !r.engine.isFetching && (r.override == nil || !r.override.isExecuting)
+	return r.isActive() && !r.isFinishing && !r.engine.images.isFetching && (r.override == nil || !r.override.isExecuting)
 }
 
 func (r *recovery) recordPollReply(p *peer, reply *consensuspb.PollReply) {
@@ -213,7 +213,7 @@ func (r *recovery) copyHighestLog(complete func(term uint64, copied *write)) {
 	if r.membership.FindByAddress(address) == nil && r.round.replies[source].Membership.FindByAddress(address) == nil {
 		return // The source would refuse a replica that has been removed.
 	}
-	n.fetchImage(source, true, func(image *Image) {
+	n.images.fetchImage(source, true, func(image *Image) {
 		if !r.isActive() {
 			return
 		}
@@ -257,7 +257,7 @@ func (r *recovery) storeResult(result *write) {
 			n.fence.isStale = false
 			n.fence.saveState()
 		}
-		n.enqueueWrite(&write{onDurable: n.bindToRecovery(func() {
+		n.writer.enqueueWrite(&write{onDurable: n.bindToRecovery(func() {
 			n.startRaft()
 			r.completeOverride(nil)
 		})})

@@ -30,7 +30,7 @@ func (r *recovery) isRunningRaft(member *consensuspb.Member) bool {
 	if r.engine.isSelf(member) {
 		return false
 	}
-	health := r.engine.getHealth(member.Address)
+	health := r.engine.status.getHealth(member.Address)
 	return health != nil && !health.IsRecovering
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -27,14 +28,35 @@ type Statistics struct {
 // Statistics returns the current values.
 func (n *Engine) Statistics() Statistics {
 	s := n.statistics
-	s.IsLeader, s.IsRecovering = n.isLeader(), n.recovery != nil
+	s.IsLeader, s.IsRecovering = n.election.isLeader(), n.recovery != nil
 	s.Term, s.CommitIndex = n.state.Term, n.state.Commit
 	s.AppliedIndex, s.DurableIndex = n.storage.applied.index, n.storage.getEnd().index
 	s.LogEntryCount = s.DurableIndex - n.storage.getBaseIndex()
 	return s
 }
 
-func (n *Engine) getNewestMembership() *consensuspb.Membership {
+// statusReporter derives the state of each member from the health reports.
+type statusReporter struct{ engine *Engine }
+
+// describeState returns the part of a Health that is not a measurement.
+func (s *statusReporter) describeState() *consensuspb.Health {
+	n := s.engine
+	health := &consensuspb.Health{
+		IsLowOnSpace: n.monitor.isDiskFull || n.truncation.isLowOnSpace || n.writer.retry != nil,
+		AppliedIndex: n.storage.applied.index,
+	}
+	if n.recovery != nil {
+		health.IsRecovering, health.SilentNames = true, n.recovery.listSilentMembers()
+		if n.recovery.acceptsReplies() && n.recovery.membership != nil {
+			health.Obstacle = n.recovery.findObstacle()
+		}
+	}
+	health.IsDuplicated = n.env.Now() < n.fence.alertDeadline
+	return health
+}
+
+func (s *statusReporter) getNewestMembership() *consensuspb.Membership {
+	n := s.engine
 	if n.recovery != nil {
 		return n.recovery.membership
 	}
@@ -42,32 +64,47 @@ func (n *Engine) getNewestMembership() *consensuspb.Membership {
 }
 
 // getHealth returns a member's last report, or nil if it is down.
-func (n *Engine) getHealth(address string) *consensuspb.Health {
+func (s *statusReporter) getHealth(address string) *consensuspb.Health {
+	n := s.engine
 	if address == n.config.Address {
-		return n.describeState()
+		return s.describeState()
 	}
-	if p := n.getPeer(address); n.env.Now() < p.upDeadline {
+	if p := n.peers.getPeer(address); n.env.Now() < p.upDeadline {
 		return p.health.report
 	}
 	return nil
 }
 
 // isCurrent reports whether member is a voter that has caught up.
-func (n *Engine) isCurrent(member *consensuspb.Member, health *consensuspb.Health) bool {
-	return member.IsVoter() && n.isCaughtUp(member, health)
+func (s *statusReporter) isCurrent(member *consensuspb.Member, health *consensuspb.Health) bool {
+	return member.IsVoter() && s.isCaughtUp(member, health)
 }
 
 // isCaughtUp reports whether member has applied all but the most recent entries.
-func (n *Engine) isCaughtUp(member *consensuspb.Member, health *consensuspb.Health) bool {
+func (s *statusReporter) isCaughtUp(member *consensuspb.Member, health *consensuspb.Health) bool {
+	n := s.engine
 	return health != nil && !health.IsRecovering && health.AppliedIndex >= n.monitor.getEarlierCommit() &&
-		(!n.isLeader() || n.isReplicating(member))
+		(!n.election.isLeader() || s.isReplicating(member))
+}
+
+// isReplicating reports whether a follower of this leader has all but the most recent entries.
+func (s *statusReporter) isReplicating(member *consensuspb.Member) bool {
+	n := s.engine
+	progress := n.raft.Status().Progress[member.RaftId]
+	return n.peers.hasContact(member) && progress.State == tracker.StateReplicate &&
+		progress.Match >= max(n.monitor.getEarlierCommit(), n.storage.membership.Index)
 }
 
 // ListReplicas describes the members as this replica sees them.
 func (n *Engine) ListReplicas() *protocol.CatalogReplicaList {
+	return n.status.listReplicas()
+}
+
+func (s *statusReporter) listReplicas() *protocol.CatalogReplicaList {
+	n := s.engine
 	var replicas []*protocol.CatalogReplica
-	for _, member := range n.getNewestMembership().GetMembers() {
-		health, role := n.getHealth(member.Address), "follower"
+	for _, member := range s.getNewestMembership().GetMembers() {
+		health, role := s.getHealth(member.Address), "follower"
 		switch {
 		case health.GetIsRecovering():
 			role = "recovering"
@@ -78,23 +115,28 @@ func (n *Engine) ListReplicas() *protocol.CatalogReplicaList {
 		}
 		replicas = append(replicas, &protocol.CatalogReplica{
 			Name: member.Name, Address: member.Address, Role: role,
-			Up: health != nil, Current: n.isCurrent(member, health), AppliedIndex: health.GetAppliedIndex(),
+			Up: health != nil, Current: s.isCurrent(member, health), AppliedIndex: health.GetAppliedIndex(),
 		})
 	}
 	return &protocol.CatalogReplicaList{
-		Replicas: replicas, MembershipIndex: n.getNewestMembership().GetIndex(), IsFromLeader: n.GetServingTerm() != 0,
+		Replicas: replicas, MembershipIndex: s.getNewestMembership().GetIndex(), IsFromLeader: n.GetServingTerm() != 0,
 	}
 }
 
 // ReportStatus adds the leader's name, the catalog nodes and their alerts to status.
 func (n *Engine) ReportStatus(status *protocol.ClusterStatus) {
+	n.status.reportStatus(status)
+}
+
+func (s *statusReporter) reportStatus(status *protocol.ClusterStatus) {
+	n := s.engine
 	addAlert := func(name, remedy, format string, arguments ...any) {
 		status.Alerts = append(status.Alerts, &protocol.Alert{
 			Name: name, Message: fmt.Sprintf(format, arguments...), Remedy: remedy,
 		})
 	}
 	status.Leader = n.storage.membership.FindByRaftID(n.election.leaderID).GetName()
-	if n.getNewestMembership().FindByAddress(n.config.Address) == nil {
+	if s.getNewestMembership().FindByAddress(n.config.Address) == nil {
 		addAlert("catalog_not_member",
 			fmt.Sprintf("start the other replicas, or run: cowstore catalog add %s %s", n.config.Name, n.config.Address),
 			"catalog replica %s has found no catalog that lists its address %s", n.config.Name, n.config.Address)
@@ -103,9 +145,9 @@ func (n *Engine) ReportStatus(status *protocol.ClusterStatus) {
 		addAlert("catalog_no_leader", formatRemedy(obstacle, n.config.Name, false),
 			"catalog replica %s has no leader", n.config.Name)
 	}
-	replicas := n.ListReplicas().Replicas
+	replicas := s.listReplicas().Replicas
 	for _, replica := range replicas {
-		name, health := replica.Name, n.getHealth(replica.Address)
+		name, health := replica.Name, s.getHealth(replica.Address)
 		status.Nodes = append(status.Nodes, &protocol.NodeStatus{
 			Name: name, Role: "catalog", Address: replica.Address, Up: replica.Up, Current: replica.Current,
 		})

@@ -19,31 +19,43 @@ const (
 	saturationTimeout = 2 * time.Second
 )
 
+// leaderTransfer decides when, and to which follower, a leader hands over.
+type leaderTransfer struct {
+	engine *Engine
+	// transferDeadline is the timeout of the last transfer that this replica began because it was slow.
+	transferDeadline time.Duration
+	nextTransferTime time.Duration
+	backoff          roundTripBackoff
+	unfitAddresses   []string
+}
+
 // replaceSlowLeader runs at the end of each health period.
-func (n *Engine) replaceSlowLeader() {
-	m, now := &n.monitor, n.env.Now()
-	n.updateRoundTripBackoff(now)
-	for _, p := range n.peers {
-		if n.isLeader() && p.health.report != nil && m.isSlowerThan(p.health.report) {
+func (t *leaderTransfer) replaceSlowLeader() {
+	n := t.engine
+	now := n.env.Now()
+	t.updateRoundTripBackoff(now)
+	for _, p := range n.peers.known {
+		if n.election.isLeader() && p.health.report != nil && t.isSlowerThan(p.health.report) {
 			p.health.fasterPeriodCount++
 		} else {
 			p.health.fasterPeriodCount = 0
 		}
 	}
-	if now >= m.nextTransferTime && n.transferToFastest(slowPeriodCount) {
+	if now >= t.nextTransferTime && t.transferToFastest(slowPeriodCount) {
 		// Proposals wait during a transfer, so one that fails must not be repeated at once.
-		m.transferDeadline = now + checkQuorumTicks*TickInterval
-		m.nextTransferTime = m.transferDeadline + slowPeriodCount*healthPeriod
+		t.transferDeadline = now + checkQuorumTicks*TickInterval
+		t.nextTransferTime = t.transferDeadline + slowPeriodCount*healthPeriod
 	}
 }
 
-func (m *monitor) observeStepDown(now time.Duration) {
-	if now < m.transferDeadline {
-		m.nextTransferTime = now + transferInterval
+func (t *leaderTransfer) observeStepDown(now time.Duration) {
+	if now < t.transferDeadline {
+		t.nextTransferTime = now + transferInterval
 	}
 }
 
-func (m *monitor) isSlowerThan(other *consensuspb.Health) bool {
+func (t *leaderTransfer) isSlowerThan(other *consensuspb.Health) bool {
+	m := &t.engine.monitor
 	own := m.report
 	if own.IsLowOnSpace != other.IsLowOnSpace {
 		return own.IsLowOnSpace
@@ -54,7 +66,7 @@ func (m *monitor) isSlowerThan(other *consensuspb.Health) bool {
 	// Every measurement of a busy process includes time in its run queue, which says nothing about its disk or link.
 	margin := int64(latencyMargin + 2*m.schedulingDelay)
 	hasSlowDisk := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin
-	hasSlowLink := own.RoundTripTime > max(other.RoundTripTime*2+margin, m.backoff.toleratedRoundTrip)
+	hasSlowLink := own.RoundTripTime > max(other.RoundTripTime*2+margin, t.backoff.toleratedRoundTrip)
 	hasSlowCPU := own.StallTime > other.StallTime*3+int64(stallMargin)
 	isSaturated := m.periodStart < m.saturationEnd
 	hasSlowResource := hasSlowCPU || (!isSaturated && (hasSlowDisk || hasSlowLink))
@@ -75,29 +87,30 @@ func sumDelays(health *consensuspb.Health) int64 {
 // TransferLeadership asks the fastest follower that has caught up to take over. It returns false if there is none.
 func (n *Engine) TransferLeadership() bool {
 	n.processReady()
-	return n.transferToFastest(0)
+	return n.transfer.transferToFastest(0)
 }
 
 // SetUnfitReplicas replaces the addresses to which leadership is not transferred. A leader among them transfers it.
 func (n *Engine) SetUnfitReplicas(addresses []string) {
-	n.monitor.unfitAddresses = addresses
+	n.transfer.unfitAddresses = addresses
 	if slices.Contains(addresses, n.config.Address) {
 		n.TransferLeadership()
 	}
 }
 
-func (n *Engine) transferToFastest(minFasterPeriodCount int) bool {
-	if !n.isLeader() {
+func (t *leaderTransfer) transferToFastest(minFasterPeriodCount int) bool {
+	n := t.engine
+	if !n.election.isLeader() {
 		return false
 	}
 	var target *consensuspb.Member
 	var targetReport *consensuspb.Health
 	for _, member := range n.storage.membership.Members {
-		if n.isSelf(member) || slices.Contains(n.monitor.unfitAddresses, member.Address) {
+		if n.isSelf(member) || slices.Contains(t.unfitAddresses, member.Address) {
 			continue
 		}
-		health := n.getPeer(member.Address).health
-		if health.fasterPeriodCount >= minFasterPeriodCount && n.isCurrent(member, health.report) &&
+		health := n.peers.getPeer(member.Address).health
+		if health.fasterPeriodCount >= minFasterPeriodCount && n.status.isCurrent(member, health.report) &&
 			(target == nil || sumDelays(health.report) < sumDelays(targetReport)) {
 			target, targetReport = member, health.report
 		}

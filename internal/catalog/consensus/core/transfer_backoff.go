@@ -25,12 +25,13 @@ type roundTripBackoff struct {
 }
 
 // updateRoundTripBackoff runs at the end of each health period.
-func (n *Engine) updateRoundTripBackoff(now time.Duration) {
-	b := &n.monitor.backoff
+func (t *leaderTransfer) updateRoundTripBackoff(now time.Duration) {
+	n := t.engine
+	b := &t.backoff
 	if now >= b.endTime {
 		b.toleratedRoundTrip = 0
 	}
-	if n.isLeader() {
+	if n.election.isLeader() {
 		if b.hasPredecessorFailed {
 			n.monitor.saturationEnd = max(n.monitor.saturationEnd, b.lastFollowTime+reconnectionTime)
 		}
@@ -41,7 +42,7 @@ func (n *Engine) updateRoundTripBackoff(now time.Duration) {
 			b.toleratedRoundTrip = max(b.toleratedRoundTrip, loadVariationFactor*b.predecessorRoundTrip)
 		}
 	} else if leader := n.storage.membership.FindByRaftID(n.election.leaderID); leader != nil && !n.isSelf(leader) {
-		b.predecessor, b.lastFollowTime = n.getPeer(leader.Address), now
+		b.predecessor, b.lastFollowTime = n.peers.getPeer(leader.Address), now
 		b.predecessorRoundTrip = b.predecessor.health.report.GetRoundTripTime()
 		b.hasPredecessorFailed = n.election.silentTicks > leaderTimeoutTicks/2
 	}

@@ -73,11 +73,11 @@ func (t *truncation) truncateLog() {
 func (t *truncation) findRetainedIndex() uint64 {
 	n := t.engine
 	retainedIndex := uint64(math.MaxUint64)
-	if !n.isLeader() {
+	if !n.election.isLeader() {
 		return retainedIndex
 	}
 	progress := n.raft.Status().Progress
-	for _, p := range n.peers {
+	for _, p := range n.peers.known {
 		index := max(p.imageIndex, progress[p.raftID].Match)
 		if progress[p.raftID].Match >= max(p.imageIndex, n.monitor.getEarlierCommit()) || index < n.storage.getBaseIndex() {
 			p.imageIndex = 0

@@ -168,7 +168,7 @@ func (t *witnessTracker) callWitness(server BlockServer, request *protocol.SyncW
 		membership := n.storage.membership
 		mayAllowChange := len(membership.Witnesses) < MaxWitnessCount || membership.FindWitness(server.Name) != nil
 		if t.isActive() && n.fence.isFinalized() && mayAllowChange {
-			n.advanceMembership()
+			n.members.advanceMembership()
 		}
 	})
 }

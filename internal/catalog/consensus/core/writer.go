@@ -41,6 +41,7 @@ func (w *write) isExclusive() bool {
 
 // writer groups the writes that accumulate during one fsync into the next.
 type writer struct {
+	engine *Engine
 	queued []*write
 	// active is the group in progress, which began at startTime.
 	active    []*write
@@ -55,35 +56,37 @@ func (w *writer) hasChanges() bool {
 	return slices.ContainsFunc(w.active, mustSync) || slices.ContainsFunc(w.queued, mustSync)
 }
 
-func (n *Engine) enqueueWrite(w *write) {
-	w.state = n.state
-	n.writer.queued = append(n.writer.queued, w)
+func (w *writer) enqueueWrite(pending *write) {
+	pending.state = w.engine.state
+	w.queued = append(w.queued, pending)
 }
 
 // enqueueAppend queues a MsgStorageAppend. A change of only the commit index is stored with the next record.
-func (n *Engine) enqueueAppend(message *raftpb.Message, mustSync bool) {
-	w := &write{mustSync: mustSync, entries: message.Entries, messages: n.holdMessages(message.Responses)}
+func (w *writer) enqueueAppend(message *raftpb.Message, mustSync bool) {
+	n := w.engine
+	pending := &write{mustSync: mustSync, entries: message.Entries, messages: n.router.holdMessages(message.Responses)}
 	if snapshot := message.Snapshot; snapshot != nil {
 		metadata, err := consensuspb.DecodeMetadata(snapshot.Data)
 		assertNoError(err)
-		w.mustSync, w.snapshot, w.base = true, metadata, &position{metadata.AppliedTerm, snapshot.Metadata.GetIndex()}
-		n.lastIndex = w.base.index
-		n.applier.restart(*w.base, metadata.Membership)
+		pending.mustSync, pending.snapshot = true, metadata
+		pending.base = &position{metadata.AppliedTerm, snapshot.Metadata.GetIndex()}
+		n.lastIndex = pending.base.index
+		n.applier.restart(*pending.base, metadata.Membership)
 	}
-	for _, entry := range w.entries {
+	for _, entry := range pending.entries {
 		n.lastIndex = entry.GetIndex()
 		if entry.GetType() == raftpb.EntryNormal {
 			n.config.Machine.Prefetch(entry.Data)
 		}
 	}
-	if w.mustSync || len(w.messages) > 0 {
-		n.enqueueWrite(w)
+	if pending.mustSync || len(pending.messages) > 0 {
+		w.enqueueWrite(pending)
 	}
 }
 
 // flushWrites starts the next group of writes. It returns true if that group needed no I/O and has completed.
-func (n *Engine) flushWrites() bool {
-	w := &n.writer
+func (w *writer) flushWrites() bool {
+	n := w.engine
 	if len(w.active) > 0 || len(w.queued) == 0 {
 		return false
 	}
@@ -96,47 +99,48 @@ func (n *Engine) flushWrites() bool {
 	w.startTime = n.env.Now()
 	switch {
 	case first.invalidatesMarker:
-		n.submitWriteStep(LogQueue, "invalidate the restart marker", n.config.Log.Invalidate, n.releaseWrites)
+		w.submitWriteStep(LogQueue, "invalidate the restart marker", n.config.Log.Invalidate, w.releaseWrites)
 	case first.localState != nil:
 		store := func() error { return n.config.Log.WriteLocalState(first.localState) }
-		n.submitWriteStep(LogQueue, "store the generations", store, n.releaseWrites)
+		w.submitWriteStep(LogQueue, "store the generations", store, w.releaseWrites)
 	case first.snapshot != nil:
-		n.submitWriteStep(ApplyQueue, "install a snapshot", n.config.Machine.InstallSnapshot, n.submitBatch)
+		w.submitWriteStep(ApplyQueue, "install a snapshot", n.config.Machine.InstallSnapshot, w.submitBatch)
 	case first.mustSync:
-		n.submitBatch()
+		w.submitBatch()
 	default:
-		n.releaseWrites()
+		w.releaseWrites()
 		return true
 	}
 	return false
 }
 
-func (n *Engine) submitBatch() {
-	batch := mergeWrites(n.writer.active)
-	n.submitWriteStep(LogQueue, "write the Raft log", func() error { return n.config.Log.Write(batch) }, func() {
-		n.recordBatch(n.writer.active[0], batch)
-		n.releaseWrites()
+func (w *writer) submitBatch() {
+	batch := mergeWrites(w.active)
+	w.submitWriteStep(LogQueue, "write the Raft log", func() error { return w.engine.config.Log.Write(batch) }, func() {
+		w.recordBatch(w.active[0], batch)
+		w.releaseWrites()
 	})
 }
 
 // submitWriteStep runs one operation of the active group. A full disk stalls the group instead of ending the process.
-func (n *Engine) submitWriteStep(queue Queue, operation string, run func() error, onSuccess func()) {
+func (w *writer) submitWriteStep(queue Queue, operation string, run func() error, onSuccess func()) {
+	n := w.engine
 	n.env.Submit(queue, Task{Run: run, Complete: func(err error, elapsed time.Duration) {
 		switch {
 		case err == nil:
 			n.monitor.writeLatencies = append(n.monitor.writeLatencies, elapsed)
 			onSuccess()
 		case queue == LogQueue && fulldisk.IsNoSpace(err):
-			n.writer.retry = func() { n.submitWriteStep(queue, operation, run, onSuccess) }
+			w.retry = func() { w.submitWriteStep(queue, operation, run, onSuccess) }
 		default:
 			n.recordFailure(operation, err)
 		}
 	}})
 }
 
-func (n *Engine) retryWrite() {
-	if retry := n.writer.retry; retry != nil {
-		n.writer.retry = nil
+func (w *writer) retryWrite() {
+	if retry := w.retry; retry != nil {
+		w.retry = nil
 		retry()
 	}
 }
@@ -158,7 +162,8 @@ func mergeWrites(writes []*write) raftlog.Batch {
 }
 
 // recordBatch mirrors a durable batch in memory.
-func (n *Engine) recordBatch(first *write, batch raftlog.Batch) {
+func (w *writer) recordBatch(first *write, batch raftlog.Batch) {
+	n := w.engine
 	s := n.storage
 	if first.snapshot != nil {
 		s.applied, s.membership = *first.base, first.snapshot.Membership
@@ -171,19 +176,19 @@ func (n *Engine) recordBatch(first *write, batch raftlog.Batch) {
 	s.appendEntries(batch.Entries)
 	n.applier.backlogSize += measureEntries(batch.Entries)
 	if batch.State.Term != s.state.Term || batch.State.Vote != s.state.Vote {
-		n.election.observeDurableVote(batch.State.Vote, n.env.Now()-n.writer.startTime)
+		n.election.observeDurableVote(batch.State.Vote, n.env.Now()-w.startTime)
 	}
 	s.state = batch.State
 	n.statistics.SyncCount++
 }
 
-func (n *Engine) releaseWrites() {
-	writes := n.writer.active
-	n.writer.active = nil
-	for _, w := range writes {
-		n.releaseMessages(w.messages)
-		if w.onDurable != nil {
-			w.onDurable()
+func (w *writer) releaseWrites() {
+	writes := w.active
+	w.active = nil
+	for _, pending := range writes {
+		w.engine.router.releaseMessages(pending.messages)
+		if pending.onDurable != nil {
+			pending.onDurable()
 		}
 	}
 }
