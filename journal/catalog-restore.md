@@ -54,3 +54,8 @@ The rejected options above were rejected by reasoning, and not built. These four
 | A release does not wait for a full pass | `TestRestoreOfAnOldBackupKeepsTheLastCopy` | the last holder was released |
 | A cycle does not wait for a backup | `TestScheduledBackupsGateGarbageCollection` | no cycle was held back |
 | The restored group starts at term 1 | `TestRestoreRefusesBadInputAndKeepsOldDisksOut` | the cluster did not become healthy |
+
+## A backup without a leader
+
+A rebooted survivor has applied only up to its last sync, which can be 32 MiB of log earlier, so its state alone is a poor backup.
+Applying the rest would change the only evidence. The backup therefore carries those entries, and the restore applies them.

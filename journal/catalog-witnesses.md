@@ -58,3 +58,6 @@ On real processes at level 1, both losses above were reproduced, and no longer o
 
 A replica serves its state only to a name that its log lists. With that rule, seed 76 of the disasters at level 1 hung in `trust-disk`
 on a replica that the highest surviving log did not know yet. The command now names that log's replica.
+
+On real processes at both levels, three rounds of removing one of four voters, with partitions and an erased disk, lost none of 691 and 941
+commits. Packet filters cannot delay a single vote, so only the scripted schedules reach the exact order of events.

@@ -59,3 +59,8 @@ The last three also survived 150 random seeds. The search misses rare schedules,
 Removing step 4 unexpectedly failed the empty-disk and old-disk scenarios too. That showed a fault of ours: after the
 timeout every poll carried a rejoin request, so the return of the silent replica both completed the recovery and removed
 the recovered voter. The request is now sent only in a round that a leader has answered and that is still incomplete.
+
+## The engine's structure
+
+`Engine` had 80 methods. Peers, routing, polls, writes, membership, images, transfers and status are now components, and it keeps 34,
+of which 22 are its interface. They still reach each other through it. The scripted schedules and 36 random runs gave identical event counts.

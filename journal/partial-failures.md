@@ -59,7 +59,7 @@ be reached with a large message either. A leader that resigned whenever servers 
 during a power failure. Clients cannot be pinged, so the leader compares its requests with its followers' redirects. The
 required ratio is 10, because thousands of clients are redirected at once after every election.
 
-Not covered: packet loss that small checks survive, and a leader that a few busy clients still reach.
+Not covered: a leader that a few busy clients still reach.
 
 ## Results
 

@@ -53,3 +53,18 @@ the backoff a link fault below the tolerated value goes unnoticed.
 
 A leader that uses a whole core or more counts as busy even if its machine is slower than the others. A link with low
 bandwidth shows only if it also raises the minimum round trip. Link delay was tested only in the simulation.
+
+## Packet loss
+
+A leader that lost 10% of its packets kept leading, because its minimum round trip was unchanged. A mean would also rise with load,
+so replicas read `TCP_INFO` of their connections to each other instead. A replica is at fault if all its links lose segments.
+
+I guessed that load causes no retransmissions. On an overloaded 8-core VM, healthy leaders retransmitted up to 1.6% of their segments,
+and leadership moved 7 times in 40 s. Subtracting the duplicates that the receiver reports left one transfer in each of two runs.
+With 10% loss, the median publish from 3 to 15 s after the fault was 9 and 29 ms, against 205 ms in an earlier run.
+
+## A full disk
+
+Pebble repeats a failed flush without a pause, and panics if it cannot write its manifest. A block server's index fails the store
+instead, but a catalog replica has nothing else to serve, so its allocations simply block until there is space. A probe file tells the
+others within a second. A blocked write cannot be cancelled, like one to a hung backup directory, so a shutdown waits at most 5 s.

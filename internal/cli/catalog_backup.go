@@ -88,7 +88,8 @@ func (a *application) chooseSurvivor(
 		return "", leaderError
 	}
 	if _, err := os.Stat(path); err == nil && path != streamArgument {
-		return "", fmt.Errorf("%w; an unconfirmed backup of %s needs a new file, and %s exists", leaderError, survivor.Name, path)
+		return "", fmt.Errorf("%w; an unconfirmed backup of %s needs a new file, and %s exists",
+			leaderError, survivor.Name, path)
 	}
 	fmt.Fprintf(a.stderr, "warning: the catalog has no leader. This is an unconfirmed backup of replica %q alone, "+
 		"which may lack acknowledged commits.\n", survivor.Name)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
@@ -40,7 +41,7 @@ const surveyTimeout = 3 * time.Second
 
 // InitializeCatalog writes the first state of one replica of a new cluster.
 func InitializeCatalog(node config.Catalog, initial settings.Settings) error {
-	machine, err := openMachine(node)
+	machine, err := openMachine(node, vfs.Default)
 	if err != nil {
 		return err
 	}
@@ -71,6 +72,10 @@ func bootstrapLog(node config.Catalog, machine *state.Machine, witnesses ...*con
 // RunCatalog runs a catalog replica until ctx ends or the replica fails. A replica whose state has diverged closes its
 // connections, and starts again with an empty disk.
 func RunCatalog(ctx context.Context, node config.Catalog) error {
+	return runUntilShutdown(ctx, func() error { return restartOnDivergence(ctx, node) })
+}
+
+func restartOnDivergence(ctx context.Context, node config.Catalog) error {
 	for {
 		if err := getQuarantine(node).finishMove(); err != nil {
 			return fmt.Errorf("move the divergent catalog state away: %w", err)
@@ -86,7 +91,7 @@ func RunCatalog(ctx context.Context, node config.Catalog) error {
 }
 
 func runReplica(ctx context.Context, node config.Catalog) error {
-	machine, err := openMachine(node)
+	machine, err := openMachine(node, fulldisk.NewWaitingFS(vfs.Default, slog.Default()))
 	if err != nil {
 		return err
 	}
@@ -102,7 +107,9 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		return err
 	}
 	defer caller.Close()
-	replica, err := consensus.Open(newConsensusOptions(node, machine, consensusCaller))
+	options := newConsensusOptions(node, machine, consensusCaller)
+	options.CountSegments = consensusCaller.CountSegments
+	replica, err := consensus.Open(options)
 	if err != nil {
 		return err
 	}
@@ -120,6 +127,7 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		Authority: auth.KeyPair{Certificate: node.CA, Key: node.CAKey},
 
 		SetUnfitReplicas:     replica.SetUnfitReplicas,
+		ListCommands:         replica.ListCommands,
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
 		HasQuarantinedState:  getQuarantine(node).hasState,
 	})
@@ -136,13 +144,13 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		newInfallibleTask(filter.Run))
 }
 
-func openMachine(node config.Catalog) (*state.Machine, error) {
+func openMachine(node config.Catalog, fileSystem vfs.FS) (*state.Machine, error) {
 	// Opening the state writes to it, so the log's owner is checked first.
 	if err := consensus.CheckIdentity(newConsensusOptions(node, nil, nil)); err != nil {
 		return nil, err
 	}
 	machine, err := state.Open(state.Options{
-		FS:        vfs.Default,
+		FS:        fileSystem,
 		Directory: filepath.Join(node.DataDirectory, stateDirectoryName),
 		Logger:    slog.Default(),
 	})

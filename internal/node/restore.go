@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
@@ -55,7 +57,7 @@ func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog,
 		return err
 	}
 	defer file.Close()
-	machine, err := openMachine(node)
+	machine, err := openMachine(node, vfs.Default)
 	if err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (w *waitingFS) runAllocation(allocate func() error) error {
 		}
 		if time.Since(time.Unix(w.warningTime.Load(), 0)) >= warningInterval {
 			w.warningTime.Store(time.Now().Unix())
-			w.logger.Warn("waiting for free disk space", "error", err)
+			w.logger.Warn("waiting for free disk space", "error", err.Error())
 		}
 		time.Sleep(retryInterval)
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
@@ -85,7 +86,7 @@ func (d *disk) getPosition(id segment.ID, offset int64) record.Position {
 
 // classifyWriteError takes the store offline, unless err only says that the file system is full.
 func (d *disk) classifyWriteError(err error) error {
-	if index.IsNoSpace(err) {
+	if fulldisk.IsNoSpace(err) {
 		return errcode.NoSpace.Errorf("the file system of store %016x is full: %w", uint64(d.ID()), err)
 	}
 	return d.index.Fail(err)

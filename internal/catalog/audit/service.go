@@ -64,7 +64,8 @@ func (s *Service) recordCall(ctx context.Context, method *rpc.Descriptor, body [
 	if err != nil {
 		return err
 	}
-	if download, ok := request.(*protocol.ReadBackupRequest); ok && download.Offset > 0 {
+	// An unconfirmed backup is served only while there is no leader that could store a record.
+	if download, ok := request.(*protocol.ReadBackupRequest); ok && (download.Offset > 0 || download.IsUnconfirmed) {
 		return nil
 	}
 	_, err = appendCommand.Propose(ctx, s.database, &protocol.AuditRecord{

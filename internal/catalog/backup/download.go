@@ -76,6 +76,7 @@ func (s *Service) readContent(ctx context.Context, isUnconfirmed bool, read func
 		if err != nil {
 			return err
 		}
+		s.options.Logger.Warn("serving an unconfirmed backup", "user", rpc.GetPeer(ctx).Name)
 		return read(reader, commands)
 	})
 }

@@ -25,6 +25,9 @@ import (
 // maxConcurrentPolls stays below a client's limit of connections.
 const maxConcurrentPolls = 100
 
+// maxNamedServerCount bounds the addresses in an error.
+const maxNamedServerCount = 10
+
 // Survey is what the block servers know about the catalog that was lost.
 type Survey struct {
 	// SeenRevision is the highest revision that a server has seen. It reveals the eras that began after the backup.
@@ -133,7 +136,7 @@ func (s *Survey) addAnswer(answer *serverAnswer) {
 func (s *Survey) checkMajorities() error {
 	if silentCount := len(s.SilentAddresses); silentCount > 0 && 2*silentCount >= s.ServerCount {
 		return errcode.Unreachable.Errorf("%d of the catalog's %d block servers did not answer, among them %s",
-			silentCount, s.ServerCount, s.SilentAddresses[0])
+			silentCount, s.ServerCount, strings.Join(s.SilentAddresses[:min(silentCount, maxNamedServerCount)], ", "))
 	}
 	missing := s.membership.ListMissingWitnesses(func(name string) bool {
 		return s.witnessStates[name].GetRecord() != nil

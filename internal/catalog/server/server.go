@@ -53,6 +53,8 @@ type Options struct {
 	Authority auth.KeyPair
 	// LocalBackupDirectory is backup.Options.LocalDirectory.
 	LocalBackupDirectory string
+	// ListCommands is that of backup.Options.
+	ListCommands func(baseIndex uint64) ([][]byte, error)
 	// HasQuarantinedState is that of statecheck.Options.
 	HasQuarantinedState func() bool
 	// SetUnfitReplicas is that of nodecheck.Options. It is nil without replication.
@@ -150,7 +152,7 @@ func New(options Options) *Server {
 	})
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
-		LocalDirectory: options.LocalBackupDirectory,
+		LocalDirectory: options.LocalBackupDirectory, ListCommands: options.ListCommands,
 	})
 	server.StateCheck = statecheck.NewService(statecheck.Options{
 		Scheduler:           scheduler,

@@ -2,16 +2,15 @@ package index
 
 import (
 	"context"
-	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 )
 
 const (
@@ -19,11 +18,6 @@ const (
 	// metadataRetryCount lets a metadata write outlast a compaction that fills the disk, fails and removes its output.
 	metadataRetryCount = 5
 )
-
-// IsNoSpace reports whether err says that the file system or the user's quota is full.
-func IsNoSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
 
 // guardedFS confines a disk failure to one store. Pebble ends the process when it cannot write its metadata (manifest,
 // markers, directory), which would take the server's other disks with it. guardedFS records the first such error and
@@ -100,16 +94,16 @@ func (g *guardedFS) run(isTable bool, operation func() error) error {
 func (g *guardedFS) runAllocation(isTable bool, operation func() error) error {
 	err := g.getFailure()
 	if err == nil {
-		if err = operation(); IsNoSpace(err) {
+		if err = operation(); fulldisk.IsNoSpace(err) {
 			g.options.ReleaseSpace()
 			err = operation()
 		}
-		if isTable && IsNoSpace(err) {
+		if isTable && fulldisk.IsNoSpace(err) {
 			g.hasTableError.Store(true)
 			g.reportNoSpace(err)
 			return err
 		}
-		for attempt := 0; attempt < metadataRetryCount && IsNoSpace(err); attempt++ {
+		for attempt := 0; attempt < metadataRetryCount && fulldisk.IsNoSpace(err); attempt++ {
 			time.Sleep(retryDelay)
 			err = operation()
 		}

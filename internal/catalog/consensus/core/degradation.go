@@ -20,10 +20,14 @@ const (
 	degradationFactor = 5
 	// An alert begins after alertPeriodCount more degraded periods than others, and ends after as many more others.
 	alertPeriodCount = 25
+	// resignationPeriodCount is the duration of the alert about a link for which a leader has resigned.
+	resignationPeriodCount = 125
+
+	linkAlertName = "catalog_link_slow"
 )
 
-// lossMeter follows the TCP counters of the connection to one peer. Load delays round trips as loss does, but it causes
-// no retransmissions.
+// lossMeter follows the TCP counters of the connection to one peer. Load delays round trips as loss does, but it loses
+// no segments.
 type lossMeter struct {
 	sentCount, retransmittedCount             uint32
 	recentSentCount, recentRetransmittedCount float64
@@ -32,10 +36,10 @@ type lossMeter struct {
 func (l *lossMeter) addPeriod(sentCount, retransmittedCount uint32) {
 	l.recentSentCount *= lossDecay
 	l.recentRetransmittedCount *= lossDecay
-	// The counters fall when they wrap, or the connection is replaced.
-	if sentCount >= l.sentCount && retransmittedCount >= l.retransmittedCount {
+	// sentCount falls when the connection is replaced, and retransmittedCount also when a duplicate is reported.
+	if sentCount >= l.sentCount {
 		l.recentSentCount += float64(sentCount - l.sentCount)
-		l.recentRetransmittedCount += float64(retransmittedCount - l.retransmittedCount)
+		l.recentRetransmittedCount += float64(int32(retransmittedCount - l.retransmittedCount))
 	}
 	l.sentCount, l.retransmittedCount = sentCount, retransmittedCount
 }
@@ -54,11 +58,11 @@ type degradation struct {
 // degradations is indexed by the bits of Health.Degradations.
 var degradations = [...]degradation{
 	{
-		"catalog_link_slow", "loses packets to the other replicas", "check its cable, network card and switch port",
+		linkAlertName, "loses packets to the other replicas", "check its cable, network card and switch port",
 		maxLossRate, func(health *consensuspb.Health) float64 { return health.LossRate },
 	},
 	{
-		"catalog_link_slow", "has a much slower link than the other replicas", "check the speed and the load of its link",
+		linkAlertName, "has a much slower link than the other replicas", "check the speed and the load of its link",
 		float64(20 * time.Millisecond), func(health *consensuspb.Health) float64 { return float64(health.RoundTripTime) },
 	},
 	{
@@ -83,7 +87,7 @@ func (t *degradationTracker) addPeriod(own *consensuspb.Health, others []*consen
 		value := kind.measure(own)
 		isFarBetter := func(other *consensuspb.Health) bool { return value > degradationFactor*kind.measure(other) }
 		if value > kind.minimum && slices.ContainsFunc(others, isFarBetter) {
-			t.scores[index] = min(t.scores[index]+1, alertPeriodCount)
+			t.scores[index] = max(t.scores[index], min(t.scores[index]+1, alertPeriodCount))
 		} else {
 			t.scores[index] = max(t.scores[index]-1, 0)
 		}
@@ -92,6 +96,16 @@ func (t *degradationTracker) addPeriod(own *consensuspb.Health, others []*consen
 			t.alertMask |= 1 << index
 		case 0:
 			t.alertMask &^= 1 << index
+		}
+	}
+}
+
+// recordResignation raises the link's alert at once, because it may look good under a follower's traffic.
+func (t *degradationTracker) recordResignation() {
+	for index, kind := range degradations {
+		if kind.alertName == linkAlertName && t.scores[index] > slowPeriodCount/2 {
+			t.scores[index] = resignationPeriodCount
+			t.alertMask |= 1 << index
 		}
 	}
 }

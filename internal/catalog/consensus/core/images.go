@@ -148,8 +148,12 @@ func (c *imageCopier) retrySnapshots() {
 	}
 }
 
-// ListCommands returns the command of each durable entry after baseIndex, whether it is committed or not.
+// ListCommands returns the command of each durable entry after baseIndex, whether it is committed or not. It is refused
+// while this replica has a leader.
 func (n *Engine) ListCommands(baseIndex uint64) ([][]byte, error) {
+	if n.election.leaderID != raft.None {
+		return nil, errcode.Conflict.Errorf("catalog replica %s has a leader: run the command again", n.config.Name)
+	}
 	if baseIndex < n.storage.getBaseIndex() {
 		return nil, errcode.Unavailable.Errorf("the log of %s no longer has index=%d", n.config.Name, baseIndex+1)
 	}

@@ -51,6 +51,7 @@ func (t *leaderTransfer) replaceSlowLeader() {
 func (t *leaderTransfer) observeStepDown(now time.Duration) {
 	if now < t.transferDeadline {
 		t.nextTransferTime = now + transferInterval
+		t.engine.monitor.degradations.recordResignation()
 	}
 }
 
@@ -73,12 +74,12 @@ func (t *leaderTransfer) isSlowerThan(other *consensuspb.Health) bool {
 	return hasSlowResource && sumDelays(own) > sumDelays(other)
 }
 
-func losesPackets(health *consensuspb.Health) bool { return health.LossRate > maxLossRate }
+func losesPackets(health *consensuspb.Health) bool { return health.GetLossRate() > maxLossRate }
 
-// sumDelays counts a full disk or packet loss as a whole period, which is also TCP's minimum retransmission timeout.
+// sumDelays counts a full disk, packet loss or an alert as a whole period.
 func sumDelays(health *consensuspb.Health) int64 {
 	sum := health.WriteLatency + health.RoundTripTime + health.StallTime
-	if health.IsLowOnSpace || losesPackets(health) {
+	if health.IsLowOnSpace || losesPackets(health) || health.Degradations != 0 {
 		sum += int64(healthPeriod)
 	}
 	return sum

@@ -44,6 +44,9 @@ func (t *leaderTransfer) updateRoundTripBackoff(now time.Duration) {
 	} else if leader := n.storage.membership.FindByRaftID(n.election.leaderID); leader != nil && !n.isSelf(leader) {
 		b.predecessor, b.lastFollowTime = n.peers.getPeer(leader.Address), now
 		b.predecessorRoundTrip = b.predecessor.health.report.GetRoundTripTime()
+		if losesPackets(b.predecessor.health.report) {
+			b.predecessorRoundTrip = 0 // Loss raised it, not load.
+		}
 		b.hasPredecessorFailed = n.election.silentTicks > leaderTimeoutTicks/2
 	}
 }

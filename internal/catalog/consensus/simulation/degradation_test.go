@@ -40,7 +40,7 @@ func TestDegradedReplicaStopsLeadingAndIsNamedUntilItRecovers(t *testing.T) {
 				require.Contains(t, leader.requireAlert(fault.expectedAlert).Message, "replica "+degraded.name)
 
 				degraded.conditions = conditions{}
-				w.runUntil(20*time.Second, "the alert ends", func() bool { return len(leader.listAlerts()) == 0 })
+				w.runUntil(30*time.Second, "the alert ends", func() bool { return len(leader.listAlerts()) == 0 })
 				require.Same(t, leader, w.findLeader())
 			})
 		}
