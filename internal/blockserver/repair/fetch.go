@@ -23,6 +23,8 @@ type fetchPlan struct {
 	deadCount, unavailableCount int64
 	// localSuspectKeys is fetchSource.suspectKeys for this replica.
 	localSuspectKeys []block.Key
+	// check follows the fetch, unless it is nil.
+	check *pendingCheck
 }
 
 type fetchSource struct {

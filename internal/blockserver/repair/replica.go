@@ -57,8 +57,8 @@ type replica struct {
 	partition block.PartitionID
 	// wakeup makes an idle member test whether it needs a sync.
 	wakeup sched.Signal
-	// verifiedGeneration is the generation in which every block was copied, put or scrubbed. Only run's goroutine uses it.
-	verifiedGeneration uint64
+	// Only run's goroutine uses verified.
+	verified verification
 
 	// Service.mutex guards the remaining fields.
 	target       target

@@ -46,3 +46,33 @@ func TestSweptRowsComeOnlyFromAPeerAtThatCycle(t *testing.T) {
 		require.ErrorIs(t, err, errcode.NotFound)
 	})
 }
+
+func TestReleaseOfPartialCopyChecksOnlyItsBlocks(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		damaged := c.writeBlocks()[0]
+		releasedBytes := c.Servers[0].Store.Usage().LiveBytes
+		detached := c.detachDisk()
+		for range 4 {
+			c.writeBlocks()
+		}
+		c.Servers[0].Restart() // This discards its record of having checked the blocks that it copied.
+		c.waitUntilStable()
+		for _, s := range c.Servers[:3] {
+			c.corruptBlock(s, damaged)
+		}
+		c.start(detached)
+		copyCount := int64(len(detached.Store.ListReplicas()))
+		c.waitUntil("the copies are dropped", func() bool {
+			return detached.Services.Repair.Statistics().DroppedReplicas >= copyCount
+		})
+		require.NotEmpty(t, c.listHolders(damaged))
+		time.Sleep(quiescenceDelay) // The other members replace the damaged records that listHolders has found.
+		c.waitUntilStable()
+		var checkedBytes int64
+		for _, s := range c.Servers {
+			checkedBytes += s.Services.Repair.Statistics().ScrubbedBytes
+		}
+		require.Positive(t, checkedBytes)
+		require.LessOrEqual(t, checkedBytes, releasedBytes)
+	})
+}

@@ -62,21 +62,3 @@ func (s *Service) requestSyncs(localStore *managedStore, isDue func(id uint64) b
 		}
 	}
 }
-
-// verifyBlocks checks the CRC of every block of the replica, which turns the damaged ones into missing rows.
-func (r *replica) verifyBlocks(ctx context.Context) error {
-	for result := (store.ScrubResult{HasMore: true}); result.HasMore; {
-		err := r.store.throttle.run(ctx, verificationPriority, func() (byteCount int64, err error) {
-			result, err = r.store.Scrub(r.partition, result.Last, batchSize)
-			return result.CheckedBytes, err
-		})
-		if err != nil {
-			return err
-		}
-		r.service.updateStatistics(func(statistics *Statistics) {
-			statistics.ScrubbedBytes += result.CheckedBytes
-			statistics.CorruptBlocks += result.CorruptCount
-		})
-	}
-	return nil
-}

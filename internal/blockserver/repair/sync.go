@@ -23,15 +23,15 @@ func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error 
 		}
 	}
 	for ctx.Err() == nil {
-		if err := r.syncWithPeers(ctx, current); err != nil {
+		check, err := r.syncWithPeers(ctx, current)
+		if err != nil {
 			return err
 		}
 		// A confirmation rests on missing rows read after the last fetch and CRC check, so both need a further sync.
-		if formerCount > 0 && current.IsVerifier && r.verifiedGeneration != current.Generation {
-			if err := r.verifyBlocks(ctx); err != nil {
+		if check != nil {
+			if err := r.verifyBlocks(ctx, check); err != nil {
 				return err
 			}
-			r.verifiedGeneration = current.Generation
 		} else if known := r.getProgress(); len(known.sync.Confirmations) == formerCount || known.unavailableCount > 0 {
 			// With unavailable blocks, serveAsMember repeats the sync after a delay.
 			return nil
@@ -42,15 +42,15 @@ func (r *replica) syncUntilConfirmed(ctx context.Context, current target) error 
 
 // syncWithPeers lists the peers, adds the missing rows and fetches them.
 // If a listing fails, it still repairs from the others.
-func (r *replica) syncWithPeers(ctx context.Context, current target) error {
+func (r *replica) syncWithPeers(ctx context.Context, current target) (*pendingCheck, error) {
 	r.updateProgress(func(known *progress) { known.isSyncRequested = false })
 	defer r.updateProgress(func(known *progress) { known.inFlightCount = 0 })
 	plan, err := r.reconcileIndex(ctx, current)
 	if plan == nil {
-		return err
+		return nil, err
 	}
 	defer r.retrySuspects(ctx, plan)
-	return errors.Join(err, r.fetchBlocks(ctx, plan))
+	return plan.check, errors.Join(err, r.fetchBlocks(ctx, plan))
 }
 
 // reconcileIndex does steps 1 and 2 of a sync and publishes the result. It returns both a plan and an error if only
@@ -77,6 +77,7 @@ func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPla
 		return nil, err
 	}
 	plan := planFetch(missing.rows, listings)
+	plan.check = r.findPendingCheck(current, listings)
 	r.updateProgress(func(known *progress) {
 		known.sweptCycle = missing.sweepState.Cycle
 		known.deadCount = plan.deadCount
@@ -154,7 +155,7 @@ func (r *replica) joinPartition(current target, listings []*listing) error {
 		return err
 	}
 	// The store checks the CRC of every block that it receives from now on.
-	r.verifiedGeneration = current.Generation
+	r.verified.wholeGeneration = current.Generation
 	return nil
 }
 
@@ -196,8 +197,8 @@ func (r *replica) publishSyncResult(current target, listings []*listing, plan *f
 		} else if !plan.needsSource(index) {
 			// Each block of the former member is now dead or has a local row, and none of those rows is missing.
 			result.Confirmations = append(result.Confirmations, &protocol.ReleaseConfirmation{
-				FormerStore: listed.peer.Store, BootId: listed.bootID, IsVerified: r.verifiedGeneration == current.Generation,
-				OldestSweptCycle: oldestSweptCycle,
+				FormerStore: listed.peer.Store, BootId: listed.bootID, OldestSweptCycle: oldestSweptCycle,
+				IsVerified: r.verified.covers(newFormerCopy(current, listed)),
 			})
 		}
 	}

@@ -46,6 +46,20 @@ func (r *blockReader) Scrub(partition block.PartitionID, after block.Key, byteLi
 	return result, err
 }
 
+// VerifyBlock is Scrub for one block, which the store need not hold.
+func (r *blockReader) VerifyBlock(key block.Key) (result ScrubResult, err error) {
+	err = r.disk.runOperation(func() error {
+		row, err := r.disk.index.GetRow(key)
+		if row.Status == index.Present {
+			result.CheckedCount, result.CheckedBytes = 1, int64(row.Pointer.Length)
+			result.CorruptCount, err = r.verifyBlocks([]block.Key{key})
+			r.tables.flushSuspects()
+		}
+		return err
+	})
+	return result, err
+}
+
 // verifySegments is verifyBlocks for the rows that reference one of segments.
 func (r *blockReader) verifySegments(segments map[segment.ID]bool) (corruptCount int64, err error) {
 	if len(segments) == 0 {
