@@ -25,7 +25,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
-var serverCount = flag.Int("servers", 6, "number of block servers")
+var (
+	serverCount   = flag.Int("servers", 6, "number of block servers")
+	cycleInterval = flag.Duration("cycle-interval", 2*time.Second, "time between garbage collection cycles")
+)
 
 type cluster struct {
 	*memorycluster.Cluster
@@ -37,7 +40,8 @@ type cluster struct {
 // runCluster calls test with a cluster that reclaims garbage within 30 seconds.
 func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 	initial, err := settings.New([]string{
-		"epoch_interval=500ms", "lease_ttl=5s", "retention=2s", "grace_period=2s", "cycle_interval=2s",
+		"epoch_interval=500ms", "lease_ttl=5s", "retention=2s", "grace_period=2s",
+		"cycle_interval=" + cycleInterval.String(),
 	})
 	require.NoError(t, err)
 	directory := t.TempDir()

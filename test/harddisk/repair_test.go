@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskmodel"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -54,7 +55,8 @@ func TestStudioStaysWithinLimitsDuringRepair(t *testing.T) {
 		group.Go(func() {
 			time.Sleep(time.Until(startTime))
 			lacking.Restart()
-			for lacking.Services.Repair.Statistics().CopiedBlocks < int64(len(blocks)) {
+			for lacking.Services.Repair.Statistics().CopiedBlocks < int64(len(blocks)) ||
+				lacking.Store.Usage().MissingCount > 0 {
 				if time.Sleep(10 * time.Millisecond); !assert.Less(t, time.Since(startTime), 10*time.Minute) {
 					return
 				}
@@ -62,7 +64,10 @@ func TestStudioStaysWithinLimitsDuringRepair(t *testing.T) {
 			elapsed := time.Since(startTime)
 			t.Logf("repair: %s, %.0f%% of the disk's rate",
 				elapsed, 100*float64(*repairMiB<<20)/elapsed.Seconds()/diskmodel.BytesPerSecond)
-			time.Sleep(10 * time.Second) // The last writes finish.
+			t.Logf("repaired disk: %+v", lacking.HardDisk.GetStatistics())
+			for class, work := range lacking.Store.GetQueue().GetStatistics() {
+				t.Logf("repaired disk: class=%s busy_time=%s", diskqueue.Class(class), work.BusyTime)
+			}
 		})
 		report := c.runStudio("artist", *rate, startTime)
 		group.Wait()

@@ -191,3 +191,12 @@ func TestFastFillMovesFewPartitions(t *testing.T) {
 	require.Less(t, m.moveCount, len(m.Stores)/10)
 	require.Less(t, m.getFillSpread(), 0.05)
 }
+
+func TestStoreUnderRepairGetsFewUploads(t *testing.T) {
+	m := newBalancedModel(t, 20, 1, 1)
+	member := &m.Partitions[0].Members[0]
+	member.IsComplete, member.MissingCount = false, 1000
+	before := member.Store.UsedBytes
+	m.uploadSamples(0.01, 10)
+	require.InDelta(t, 0.15, float64(member.Store.UsedBytes-before)/(0.01*member.Store.getCapacity()), 0.1)
+}

@@ -19,6 +19,8 @@ const (
 	slowLatencyFactor = 3
 	// minSlowShare keeps the partitions of slow stores in use, in case the others fail.
 	minSlowShare = 0.05
+	// A store with a replica that lacks minFillingCount blocks keeps fillingShare of its uploads.
+	minFillingCount, fillingShare = 16, 0.1
 	// oversizedShare keeps a partition that exceeds computeMaxPartitionBytes writable, in case no other is.
 	oversizedShare = 1e-6
 	// A partition's weight halves for each halvingFill by which its members together exceed the cluster's fill, and
@@ -39,6 +41,7 @@ type Writable struct {
 func FindWritable(cluster *Cluster) (Writable, error) {
 	shares := computeFreeShares(cluster)
 	reduceSlowShares(cluster, shares)
+	reduceFillingShares(cluster, shares)
 	for _, isStandby := range []bool{false, true} {
 		if writable := collectWritable(cluster, shares, isStandby); len(writable.partitions) > 0 {
 			return writable, nil
@@ -105,6 +108,21 @@ func reduceSlowShares(cluster *Cluster, shares []float64) {
 		if store.PutLatency > limit {
 			shares[index] *= max(minSlowShare, float64(limit)/float64(store.PutLatency))
 		}
+	}
+}
+
+// reduceFillingShares leaves the time of the disks that repair is filling to repair.
+func reduceFillingShares(cluster *Cluster, shares []float64) {
+	isFilling := map[int]bool{}
+	for index := range cluster.Partitions {
+		for _, member := range cluster.Partitions[index].Members {
+			if !member.IsComplete && member.MissingCount >= minFillingCount {
+				isFilling[member.Store.Index] = true
+			}
+		}
+	}
+	for index := range isFilling {
+		shares[index] *= fillingShare
 	}
 }
 
