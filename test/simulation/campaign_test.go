@@ -29,6 +29,7 @@ var (
 func TestMain(m *testing.M) {
 	// The live heap is small and the allocation rate high.
 	debug.SetGCPercent(300)
+	blockio.LargeBatchSize = blockSize
 	m.Run()
 }
 

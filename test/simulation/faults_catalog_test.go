@@ -32,8 +32,8 @@ func (f *fault) killCatalog() bool {
 	return f.restartHosts(f.pickHosts(f.listCatalogHosts(), 1), (*host).killProcess, f.drawOutage())
 }
 
-func (f *fault) transferLeadership() (hasLeader bool) {
-	for _, catalog := range f.catalogs {
+func (s *simulation) transferLeadership() (hasLeader bool) {
+	for _, catalog := range s.catalogs {
 		if r := catalog.replica; r.servingTerm != 0 && r.process.IsRunning() {
 			hasLeader = true
 			r.submitInput(func() { r.engine.TransferLeadership() })

@@ -38,8 +38,9 @@ type protectionOracle struct {
 }
 
 type blockRecord struct {
-	key  block.Key
-	data []byte
+	key     block.Key
+	pointer block.Pointer
+	data    []byte
 	// stores have acknowledged a put.
 	stores []uint64
 	// referenceCount counts the unpurged versions that reach the block.
@@ -81,16 +82,23 @@ func newProtectionOracle(parent *oracle) *protectionOracle {
 }
 
 func (p *protectionOracle) recordPut(request *protocol.PutBlocksRequest, payload []byte) {
+	// The content of a forwarded put is in the request to the forwarder.
+	isForwarded := len(payload) == 0
+	p.countEventIf(isForwarded, eventPutForwarded)
+	p.countEventIf(!isForwarded && request.Reservation != 0 && len(request.ForwardTo) == 0, eventReservedDirectPut)
 	for _, header := range request.Blocks {
 		pointer := block.ReadPointer(header.Pointer)
-		key, data := block.Key{Family: block.FamilyID(header.Family), ID: pointer.ID}, payload[:pointer.Length]
-		payload = payload[pointer.Length:]
+		key := block.Key{Family: block.FamilyID(header.Family), ID: pointer.ID}
 		record := p.blocks[key]
 		if record == nil {
-			record = &blockRecord{key: key, data: data}
+			record = &blockRecord{key: key, pointer: pointer}
 			p.blocks[key], p.pendingBlocks = record, append(p.pendingBlocks, record)
 		}
-		if !bytes.Equal(record.data, data) {
+		previousData := record.data
+		if !isForwarded {
+			record.data, payload = payload[:pointer.Length], payload[pointer.Length:]
+		}
+		if record.pointer != pointer || previousData != nil && !bytes.Equal(record.data, previousData) {
 			p.Failf("R1: block %s was stored with two contents", key)
 		}
 		p.storage.putKeys[block.StoreID(request.Store)] = append(p.storage.putKeys[block.StoreID(request.Store)], key)

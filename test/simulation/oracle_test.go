@@ -43,6 +43,7 @@ type oracle struct {
 	protection *protectionOracle
 	storage    *storageOracle
 	namespace  *namespaceOracle
+	locks      *lockOracle
 
 	// isMarking and markStartTime serve only to count races.
 	isMarking     bool
@@ -67,6 +68,7 @@ func newOracle(recorder *recorder, level feature.Level) *oracle {
 		clones:  map[string]*intent{},
 		trash:   map[string]fileTable{},
 	}
+	o.locks = &lockOracle{oracle: o, reportTimes: map[string]time.Duration{}, silenceTimes: map[string]time.Duration{}}
 	return o
 }
 
@@ -138,6 +140,12 @@ func (o *oracle) observeExchange(exchange virtual.Exchange) {
 		o.countEventIf(errors.Is(exchange.Err, errcode.Aborted), eventDeadPutRefused)
 		o.countEventIf(errors.Is(exchange.Err, errcode.StaleRoute), eventStalePutRefused)
 		o.countEventIf(errors.Is(exchange.Err, errcode.NoSpace), eventFullPutRefused)
+	case method == protocol.GetRelayedBlock.Descriptor && exchange.Err == nil:
+		o.countEvent(eventBlockRelayed)
+	case method == protocol.CopyRelayedBlock.Descriptor && exchange.Err == nil:
+		o.countEventIf(decodeMessage[protocol.RelayRequest](exchange.Body).Depth > 0, eventRelayFromRelay)
+	case method == protocol.ReportLocks.Descriptor && exchange.Err == nil:
+		o.locks.recordReport(exchange.Source)
 	case method == protocol.SetServerState.Descriptor && exchange.Err == nil:
 		o.log.irrevocableIndex = o.log.lastIndex
 	case method == protocol.ScanShard.Descriptor:

@@ -19,6 +19,9 @@ type recorder struct {
 	trace       hash.Hash64
 	eventCounts map[string]int
 	logOutput   io.Writer
+	// requestCounts is indexed by process name, and covers the minute that ends at countsEndTime.
+	requestCounts map[string]int
+	countsEndTime time.Duration
 	// convergenceTime is how long after the last fault all garbage was gone.
 	convergenceTime time.Duration
 }
@@ -38,6 +41,17 @@ func (r *recorder) countEvent(name string) {
 func (r *recorder) countEventIf(condition bool, name string) {
 	if condition {
 		r.countEvent(name)
+	}
+}
+
+// checkRequestRate fails the run if a process retries without a backoff.
+func (r *recorder) checkRequestRate(request virtual.Packet) {
+	const maxRequestsPerMinute = 60_000
+	if r.Now() >= r.countsEndTime {
+		r.requestCounts, r.countsEndTime = map[string]int{}, r.Now()+time.Minute
+	}
+	if r.requestCounts[request.Source]++; r.requestCounts[request.Source] == maxRequestsPerMinute {
+		r.Failf("%s has sent %d requests in a minute, the last a %s", request.Source, maxRequestsPerMinute, request.Method.Name)
 	}
 }
 

@@ -39,6 +39,7 @@ type simulation struct {
 	blockServers []*blockServer
 	clients      []*client
 	triggers     []*trigger
+	lockerCount  int
 
 	// One fault at a time damages the catalog's disks, and one changes its membership.
 	isDamagingCatalog, isResizingCatalog bool
@@ -130,6 +131,7 @@ func (s *simulation) startCluster(minServerCount int) {
 
 func (s *simulation) observeExchange(exchange virtual.Exchange) {
 	s.traceExchange(exchange)
+	s.checkRequestRate(exchange.Packet)
 	s.oracle.observeExchange(exchange)
 	s.fireTriggers(exchange)
 }

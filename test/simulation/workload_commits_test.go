@@ -22,13 +22,11 @@ type commit struct {
 // newCommitOperation returns an operation that commits what build adds to a transaction.
 func newCommitOperation(build func(*commit) error) func(*operation) error {
 	return func(o *operation) error {
-		transaction, err := o.library.Begin(o.ctx)
+		c, err := o.beginCommit()
 		if err != nil {
 			return err
 		}
-		defer transaction.Abort()
-		c := &commit{operation: o, transaction: transaction}
-		o.oracle.namespace.intents[uint64(transaction.ID())] = &c.intent
+		defer c.transaction.Abort()
 		if err := build(c); err != nil {
 			return err
 		}
@@ -39,6 +37,16 @@ func newCommitOperation(build func(*commit) error) func(*operation) error {
 		defer c.keptFile.Committed().Close()
 		return o.verifyReader(c.keptFile.Committed())
 	}
+}
+
+func (o *operation) beginCommit() (*commit, error) {
+	transaction, err := o.library.Begin(o.ctx)
+	if err != nil {
+		return nil, err
+	}
+	c := &commit{operation: o, transaction: transaction}
+	o.oracle.namespace.intents[uint64(transaction.ID())] = &c.intent
+	return c, nil
 }
 
 // submitTransaction commits, repeats a commit that found no quorum, and resolves an unknown outcome.

@@ -53,6 +53,7 @@ var operations = []action[func(*operation) error]{
 	{"multi-file commit", 3, newCommitOperation((*commit).changeSeveralFiles)},
 	{"clone a directory", 1, (*operation).cloneDirectory},
 	{"read a retained version", 2, (*operation).readRetainedVersion},
+	{"read a hot block", 1, (*operation).readHotBlock},
 }
 
 // contendedOperations are the only ones in a burst with a hot path.
@@ -68,7 +69,13 @@ var contendedOperations = []action[func(*operation) error]{
 }
 
 func (s *simulation) addClient() *client {
-	added := &client{host: host{simulation: s, name: fmt.Sprintf("client-%d", len(s.clients))}}
+	added := s.startClient(fmt.Sprintf("client-%d", len(s.clients)))
+	s.clients = append(s.clients, added)
+	return added
+}
+
+func (s *simulation) startClient(name string) *client {
+	added := &client{host: host{simulation: s, name: name}}
 	added.boot = func() {
 		caller, _ := s.connectProcess(added.process, rpc.RoleAdmin)
 		options := []cowstore.Option{
@@ -82,7 +89,6 @@ func (s *simulation) addClient() *client {
 		config := cowstore.Config{Catalogs: catalogAddresses}
 		added.library = mustSucceed(cowstore.Dial(context.Background(), config, options...))
 	}
-	s.clients = append(s.clients, added)
 	added.startProcess()
 	return added
 }
@@ -104,6 +110,9 @@ func (s *simulation) runWorkload(context.Context) {
 				s.countEventIf(err == nil, operationPrefix+chosen.name)
 				started.checkError(err)
 			})
+		}
+		if s.DrawBool(0.1) {
+			s.startLockers()
 		}
 		method := pickRandom(s.Random, protocol.ScanShard.Descriptor, protocol.GetSweepPlan.Descriptor,
 			protocol.CopyBlocks.Descriptor)
@@ -225,8 +234,30 @@ func (o *operation) readFile(path string, version cowstore.Version) error {
 func (o *operation) verifyReader(reader *cowstore.Reader) error {
 	version := o.pinVersion(reader.Info().Version)
 	o.sleepSometimes(0.4)
+	return o.verifyBlocks(reader, version, append(version.content.listIndexes(), drawOffset(o.Random, 2)/blockSize))
+}
+
+// readHotBlock downloads one block so often that its server redirects to relays.
+func (o *operation) readHotBlock() error {
+	path := o.pickPath("/")
+	for range 12 {
+		reader, err := o.library.Open(o.ctx, path)
+		if err != nil {
+			return err
+		}
+		version := o.pinVersion(reader.Info().Version)
+		err = o.verifyBlocks(reader, version, append(version.content.listIndexes(), 0)[:1])
+		o.releasePins()
+		if err := cmp.Or(err, reader.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (o *operation) verifyBlocks(reader *cowstore.Reader, version *versionRecord, indexes []int64) error {
 	data := make([]byte, blockSize)
-	for _, index := range append(version.content.listIndexes(), drawOffset(o.Random, 2)/blockSize) {
+	for _, index := range indexes {
 		count, err := reader.ReadAt(data, index*blockSize)
 		if err != nil && !errors.Is(err, io.EOF) {
 			o.countEventIf(errors.Is(err, cowstore.ErrLeaseExpired), eventReaderLostVersion)

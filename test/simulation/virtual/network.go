@@ -205,7 +205,8 @@ func (c *call) serveRequest() {
 }
 
 func (c *call) executeRequest() (rpc.Message, error) {
-	ctx, cancel := c.server.process.WithTimeout(rpc.WithPeer(context.Background(), c.identity), c.timeout)
+	ctx := rpc.WithResponder(rpc.WithPeer(context.Background(), c.identity), c)
+	ctx, cancel := c.server.process.WithTimeout(ctx, c.timeout)
 	defer cancel()
 	response, err := c.server.mux.Dispatch(ctx, c.request.Method.ID, c.body, c.payload)
 	c.server.process.exitIfKilled()
