@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 )
 
 // minCoverageSeedCount is the size from which a campaign must reach every fault, operation and race.

@@ -29,6 +29,9 @@ func (s *simulation) startConsensusClock() *consensusClock {
 	c := &consensusClock{process: s.StartProcess("clock"), wakeup: sched.NewSignal(), interval: minTickInterval}
 	c.process.Go(func() {
 		for {
+			if s.pollInterval == 0 {
+				c.interval = core.TickInterval
+			}
 			c.process.Wait(context.Background(), c.wakeup, c.interval)
 			c.now, c.interval = c.now+core.TickInterval, min(c.interval+c.interval/tickGrowthDivisor, maxTickInterval)
 			for _, catalog := range s.catalogs {

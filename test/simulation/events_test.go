@@ -56,6 +56,7 @@ var (
 	eventReservedDirectPut     = declareRace("put: a reserved batch is sent to each member")
 	eventBlockRelayed          = declareRace("relay: serves a reader")
 	eventRelayFromRelay        = declareRace("relay: serves another relay")
+	eventProbeSucceeded        = declareRace("health: a new client publishes and reads")
 	eventIncrementalCycle      = declareRace("mark: incremental cycle")
 	eventFullPass              = declareRace("mark: full pass after the first release")
 	eventLongMark              = declareRace("mark: lasts more than 2 hours")

@@ -86,7 +86,7 @@ var catalogFaults = []action[func(*fault) bool]{
 var criticalMethods = []*rpc.Descriptor{
 	protocol.PutBlocks.Descriptor, protocol.Commit.Descriptor, protocol.Merge.Descriptor, protocol.Lookup.Descriptor,
 	protocol.RenewLease.Descriptor, protocol.ScanShard.Descriptor, protocol.ReadNodes.Descriptor,
-	protocol.DeliverChunk.Descriptor, protocol.ReservePut.Descriptor, protocol.ForwardBlocks.Descriptor,
+	protocol.DeliverChunk.Descriptor, protocol.ReservePut.Descriptor, protocol.ForwardPayload.Descriptor,
 	protocol.GetRelayedBlock.Descriptor, protocol.SetLocks.Descriptor,
 	protocol.GetSweepPlan.Descriptor, protocol.ListPartition.Descriptor, protocol.CopyBlocks.Descriptor,
 }

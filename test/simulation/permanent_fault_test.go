@@ -10,78 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
-	"github.com/timbrel-animation/cowstore/test/simulation/virtual"
 )
-
-// faultyServer has the fault of a run of TestPermanentFault.
-const faultyServer = "server-1"
-
-// permanentFault is never undone.
-type permanentFault struct {
-	name string
-	rule virtual.Rule
-	// isAlerted means that the status must be unhealthy, with an alert that names faultyServer.
-	isAlerted bool
-	// isFlapping limits rule to every second period of 20 minutes.
-	isFlapping bool
-	// leaderPeerPrefix, if set, replaces rule: the leader is cut off from the hosts whose names have this prefix.
-	leaderPeerPrefix string
-}
-
-var permanentFaults = []permanentFault{
-	{name: "no calls to peers", isAlerted: true, rule: newLossRule(func(packet virtual.Packet) bool {
-		return packet.Source == faultyServer && !packet.IsResponse && strings.HasPrefix(packet.Destination, "server-")
-	})},
-	{name: "no incoming calls", isAlerted: true, rule: newLossRule(isIncomingRequest)},
-	{name: "lost large messages", isAlerted: true, rule: newLossRule(func(packet virtual.Packet) bool {
-		return involvesFaultyServer(packet) && packet.Size > 1500
-	})},
-	{name: "refused handshakes", isAlerted: true, rule: virtual.Rule{
-		Matches: isIncomingRequest, Refusal: errcode.PermissionDenied.Errorf("TLS %w", rpc.ErrHandshakeRefused),
-	}},
-	{name: "no calls from clients", rule: newLossRule(func(packet virtual.Packet) bool {
-		return isIncomingRequest(packet) && strings.HasPrefix(packet.Source, "client")
-	})},
-	{name: "slow responses", rule: virtual.Rule{Matches: isIncomingRequest, MaxDelay: 2 * time.Minute}},
-	{name: "flapping", isFlapping: true, rule: newLossRule(involvesFaultyServer)},
-	{name: "leader without block servers", leaderPeerPrefix: "server-"},
-	{name: "leader without clients", leaderPeerPrefix: "client-"},
-	newMethodFault(protocol.PutBlocks.Descriptor),
-	newMethodFault(protocol.GetBlock.Descriptor),
-	newMethodFault(protocol.ReadNodes.Descriptor),
-	newMethodFault(protocol.DeliverChunk.Descriptor),
-	newMethodFault(protocol.ListPartition.Descriptor),
-	newMethodFault(protocol.CopyBlocks.Descriptor),
-}
-
-func involvesFaultyServer(packet virtual.Packet) bool {
-	return packet.Source == faultyServer || packet.Destination == faultyServer
-}
-
-func isIncomingRequest(packet virtual.Packet) bool {
-	return packet.Destination == faultyServer && !packet.IsResponse
-}
-
-func newLossRule(matches func(virtual.Packet) bool) virtual.Rule {
-	return virtual.Rule{Matches: matches, LossProbability: 1}
-}
-
-func newMethodFault(method *rpc.Descriptor) permanentFault {
-	return permanentFault{name: "error from " + method.Name, rule: virtual.Rule{
-		Matches: func(packet virtual.Packet) bool { return isIncomingRequest(packet) && packet.Method == method },
-		Refusal: errcode.Internal.Errorf("injected error"),
-	}}
-}
 
 // TestPermanentFault requires that publishing, reclamation and repair continue beside a fault that never ends.
 func TestPermanentFault(t *testing.T) {
+	permanentFaults := listPermanentFaults()
 	for _, injected := range permanentFaults {
 		for seed := *firstSeed; seed <= *firstSeed+*seedCount/uint64(len(permanentFaults)); seed++ {
 			t.Run(fmt.Sprint(injected.name, "/", seed), func(t *testing.T) {
@@ -100,44 +38,27 @@ func TestPermanentFault(t *testing.T) {
 
 func (s *simulation) runWithPermanentFault(injected permanentFault) {
 	s.startCluster(6)
-	rule := injected.rule
-	rule.Matches = func(packet virtual.Packet) bool {
-		return injected.rule.Matches(packet) && (!injected.isFlapping || s.Now()/(20*time.Minute)%2 == 0)
-	}
+	var node string
 	sched.RunAll(context.Background(), s.control, s.runWorkload, func(context.Context) {
 		s.control.Sleep(s.DrawDuration(time.Hour, 2*time.Hour))
-		if injected.leaderPeerPrefix != "" {
-			rule = s.newLeaderRule(injected.leaderPeerPrefix)
-		}
-		s.network.Rules = append(s.network.Rules, &rule)
+		node = s.injectPermanentFault(injected, 20*time.Minute)
 		s.control.Sleep(s.DrawDuration(time.Second, time.Hour))
 		damaged := s.blockServers[2+s.Random.IntN(4)]
 		s.oracle.storage.beginDamage(damaged.name)
 		(&fault{simulation: s}).emptyDisk(damaged)
 	})
-	s.checkRecovery(func() error { return s.findDivergenceBesideFault(injected) })
+	s.checkRecovery(func() error { return s.findDivergenceBesideFault(injected, node) })
 }
 
-func (s *simulation) newLeaderRule(peerPrefix string) virtual.Rule {
-	leader := mustSucceed(catalogclient.Call(context.Background(), s.operator, protocol.GetStatus, nil)).Leader
-	return newLossRule(func(packet virtual.Packet) bool {
-		return packet.Source == leader && strings.HasPrefix(packet.Destination, peerPrefix) ||
-			packet.Destination == leader && strings.HasPrefix(packet.Source, peerPrefix)
-	})
-}
-
-// findDivergenceBesideFault returns nil if every block is repaired and only faultyServer stores garbage.
-func (s *simulation) findDivergenceBesideFault(injected permanentFault) error {
+// findDivergenceBesideFault returns nil if every block is repaired and only node stores garbage.
+func (s *simulation) findDivergenceBesideFault(injected permanentFault, node string) error {
 	storage := s.oracle.storage
 	status, err := catalogclient.Call(context.Background(), s.operator, protocol.GetStatus, &protocol.Empty{})
 	if err != nil {
 		return err
 	}
-	isNamed := slices.ContainsFunc(status.Alerts, func(alert *protocol.Alert) bool {
-		return strings.Contains(alert.Message, faultyServer)
-	})
-	if injected.isAlerted && (status.Healthy || !isNamed) {
-		s.Failf("the status does not report the fault of %s: %v", faultyServer, status)
+	if injected.isAlerted && !reportsFault(status, node) {
+		s.Failf("the status does not report the fault of %s: %v", node, status)
 	}
 	reachable := storage.listReachableKeys()
 	for key := range reachable {
@@ -148,5 +69,59 @@ func (s *simulation) findDivergenceBesideFault(injected permanentFault) error {
 			return fmt.Errorf("reachable block %s is on %v", key, holders)
 		}
 	}
-	return storage.findGarbage(reachable, faultyServer)
+	return storage.findGarbage(reachable, node)
+}
+
+// reportsFault reports whether status is unhealthy, and has an alert that names node.
+func reportsFault(status *protocol.ClusterStatus, node string) bool {
+	return !status.GetHealthy() && slices.ContainsFunc(status.GetAlerts(), func(alert *protocol.Alert) bool {
+		return strings.Contains(alert.Message, node)
+	})
+}
+
+// TestStatusFollowsAFault runs with the production timers.
+func TestStatusFollowsAFault(t *testing.T) {
+	for _, injected := range listPermanentFaults() {
+		t.Run(injected.name, func(t *testing.T) {
+			t.Parallel()
+			s := newSimulation(*firstSeed, getLogOutput())
+			s.initialLevel, s.foundingCatalogCount, s.pollInterval, s.faultDeadline = feature.SupportedLevel, 3, 0, 0
+			_, err := s.runScenario(func() { s.checkStatusAroundFault(injected) })
+			require.NoError(t, err)
+		})
+	}
+}
+
+func (s *simulation) checkStatusAroundFault(injected permanentFault) {
+	s.startCluster(6)
+	s.waitForStatus("healthy", (*protocol.ClusterStatus).GetHealthy)
+	s.control.Sleep(s.DrawDuration(2*time.Second, 10*time.Second))
+	node, isEnded := s.injectPermanentFault(injected, 4*time.Second), false
+	sched.RunAll(context.Background(), s.control, func(context.Context) {
+		for count := 0; count < 5 || !isEnded; count++ {
+			if err := s.probeCluster(); err != nil {
+				s.Failf("a new client failed beside the fault of %s: %w", node, err)
+			}
+			s.control.Sleep(time.Second)
+		}
+	}, func(context.Context) {
+		if injected.isAlerted {
+			s.waitForStatus("reporting "+node, func(status *protocol.ClusterStatus) bool { return reportsFault(status, node) })
+		}
+		isEnded = true
+	})
+	s.network.Rules = nil
+	s.waitForStatus("healthy again", (*protocol.ClusterStatus).GetHealthy)
+}
+
+// waitForStatus fails the run unless condition holds within healthDelay.
+func (s *simulation) waitForStatus(description string, condition func(*protocol.ClusterStatus) bool) {
+	startTime := s.Now()
+	for status := s.fetchStatus(); !condition(status); status = s.fetchStatus() {
+		if s.Now()-startTime > healthDelay {
+			s.Failf("the status is not %s after %s: %v", description, healthDelay, status)
+		}
+		s.control.Sleep(time.Second)
+	}
+	s.logf("the status is %s after %s", description, s.Now()-startTime)
 }

@@ -25,11 +25,13 @@ const (
 // checkRecovery runs after the last fault. The clients stay connected, so an idle lease must hold back no garbage.
 func (s *simulation) checkRecovery(findDivergence func() error) {
 	s.control.Sleep(settlingTime)
-	for _, workstation := range s.clients {
+	for _, workstation := range slices.Concat(s.clients, s.temporaryClients) {
 		if workstation.operationCount > 0 {
 			s.Failf("%d operations of %s have not returned %s after the last fault",
 				workstation.operationCount, workstation.name, settlingTime)
 		}
+	}
+	for _, workstation := range s.clients {
 		workstation.requireSuccess("commit", newCommitOperation((*commit).createFile))
 	}
 	for err := findDivergence(); err != nil; err = findDivergence() {

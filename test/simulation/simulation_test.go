@@ -39,7 +39,8 @@ type simulation struct {
 	blockServers []*blockServer
 	clients      []*client
 	triggers     []*trigger
-	lockerCount  int
+	// temporaryClients exit after one operation. Only faults of the whole network affect them.
+	temporaryClients []*client
 
 	// One fault at a time damages the catalog's disks, and one changes its membership.
 	isDamagingCatalog, isResizingCatalog bool
@@ -48,7 +49,7 @@ type simulation struct {
 	// mayNeedOverride means that the last damage to the catalog left no majority of its disks intact.
 	mayNeedOverride bool
 
-	// These options vary between seeds.
+	// These options vary between seeds. A pollInterval of 0 selects the production timers, also for Raft.
 	initialLevel                      feature.Level
 	foundingCatalogCount, maxLogSize  int
 	rejoinTimeout                     time.Duration
@@ -127,6 +128,7 @@ func (s *simulation) startCluster(minServerCount int) {
 		}
 	})
 	s.control.Go(s.superviseCatalog)
+	s.control.Go(s.superviseHealth)
 }
 
 func (s *simulation) observeExchange(exchange virtual.Exchange) {

@@ -49,10 +49,15 @@ func (o *operation) beginCommit() (*commit, error) {
 	return c, nil
 }
 
-// submitTransaction commits, repeats a commit that found no quorum, and resolves an unknown outcome.
-func (c *commit) submitTransaction() error {
+func (c *commit) commitOnce() error {
 	_, err := c.transaction.Commit(c.ctx)
 	c.oracle.namespace.checkOutcome(&c.intent, err)
+	return err
+}
+
+// submitTransaction commits, repeats a commit that found no quorum, and resolves an unknown outcome.
+func (c *commit) submitTransaction() error {
+	err := c.commitOnce()
 	if errcode.Classify(err) == errcode.NoQuorum && c.DrawBool(0.5) {
 		c.sleepWithinFaultPhase(c.process, c.DrawDuration(time.Second, time.Hour))
 		c.isRefused = false

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -17,16 +16,12 @@ const lockTimeout = 3 * time.Second
 func (s *simulation) startLockers() {
 	path, laterStart := s.pickExistingPath(workDirectory), s.drawLockerDelay()
 	for range 3 + s.Random.IntN(3) {
-		s.lockerCount++
-		locker := s.startClient(fmt.Sprintf("client-locker-%d", s.lockerCount))
-		locker.startOperation(func(o *operation) {
+		s.runTemporaryClient(func(o *operation) {
 			o.hotPath = path
 			s.sleepWithinFaultPhase(o.process, pickRandom(s.Random, 0, 0, laterStart))
 			for count := 0; count < 3 && s.Now() < s.faultDeadline; count++ {
 				o.checkLockError(o.holdLock())
 			}
-			panicOnError(o.library.Close())
-			o.process.Kill()
 		})
 	}
 }
@@ -85,8 +80,7 @@ func (o *operation) commitUnderLock(lock *cowstore.Lock, hold *lockHold) error {
 		_ = lock.Close()
 		o.process.Sleep(lockTimeout)
 	}
-	_, err = c.transaction.Commit(o.ctx)
-	o.oracle.namespace.checkOutcome(&c.intent, err)
+	err = c.commitOnce()
 	o.countEventIf(err == nil, eventLockedCommit)
 	o.countEventIf(c.isRefused && hold.isSuperseded && !hold.isReleased, eventLapsedCommitRefused)
 	if hold.isReleased && errors.Is(err, cowstore.ErrLockLost) {

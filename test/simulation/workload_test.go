@@ -74,6 +74,17 @@ func (s *simulation) addClient() *client {
 	return added
 }
 
+func (s *simulation) runTemporaryClient(run func(*operation)) {
+	started := s.startClient(fmt.Sprintf("client-temporary-%d", len(s.temporaryClients)))
+	s.temporaryClients = append(s.temporaryClients, started)
+	started.startOperation(func(o *operation) {
+		run(o)
+		o.releasePins()
+		panicOnError(o.library.Close())
+		o.process.Kill()
+	})
+}
+
 func (s *simulation) startClient(name string) *client {
 	added := &client{host: host{simulation: s, name: name}}
 	added.boot = func() {
@@ -238,21 +249,23 @@ func (o *operation) verifyReader(reader *cowstore.Reader) error {
 }
 
 // readHotBlock downloads one block so often that its server redirects to relays.
-func (o *operation) readHotBlock() error {
-	path := o.pickPath("/")
-	for range 12 {
-		reader, err := o.library.Open(o.ctx, path)
-		if err != nil {
-			return err
-		}
-		version := o.pinVersion(reader.Info().Version)
-		err = o.verifyBlocks(reader, version, append(version.content.listIndexes(), 0)[:1])
-		o.releasePins()
-		if err := cmp.Or(err, reader.Close()); err != nil {
-			return err
-		}
+func (o *operation) readHotBlock() (err error) {
+	o.hotPath = o.pickPath("/")
+	for count := 0; count < 12 && err == nil; count++ {
+		err = o.readFirstBlock()
 	}
-	return nil
+	return err
+}
+
+func (o *operation) readFirstBlock() error {
+	reader, err := o.library.Open(o.ctx, o.hotPath)
+	if err != nil {
+		return err
+	}
+	defer reader.Close()
+	defer o.releasePins()
+	version := o.pinVersion(reader.Info().Version)
+	return o.verifyBlocks(reader, version, append(version.content.listIndexes(), 0)[:1])
 }
 
 func (o *operation) verifyBlocks(reader *cowstore.Reader, version *versionRecord, indexes []int64) error {

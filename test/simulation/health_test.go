@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// healthDelay is how long the status may lag behind, when nodes are checked every productionCheckInterval.
+	healthDelay             = 30 * time.Second
+	productionCheckInterval = 2 * time.Second
+	healthSampleInterval    = 10 * time.Minute
+	probePath               = "/probe"
+)
+
+// getHealthDelay scales healthDelay to the run's pollInterval.
+func (s *simulation) getHealthDelay() time.Duration {
+	return max(healthDelay, healthDelay/productionCheckInterval*s.pollInterval)
+}
+
+// fetchStatus asks the leader once. It returns nil if that fails.
+func (s *simulation) fetchStatus() *protocol.ClusterStatus {
+	caller := s.network.NewCaller(s.control, rpc.Peer{Name: s.control.Name, Role: rpc.RoleAdmin})
+	ctx, cancel := s.control.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	status, err := protocol.GetStatus.Call(ctx, caller, s.oracle.log.leaders[s.oracle.log.highestTerm], nil)
+	if err != nil {
+		return nil
+	}
+	return status
+}
+
+// superviseHealth fails the run if the status is healthy beside a defect that is older than getHealthDelay.
+func (s *simulation) superviseHealth() {
+	var startTimes map[string]time.Duration
+	var probeError error
+	for {
+		s.control.Sleep(healthSampleInterval)
+		defects := s.listDefects()
+		// The status cannot know of a rule that affects only clients, so a probe counts only without rules.
+		mayProbe := func() bool { return s.Now() < s.faultDeadline && len(s.network.Rules) == 0 }
+		status, hasFailedProbe := s.fetchStatus(), probeError != nil
+		if probeError = nil; status.GetHealthy() && mayProbe() && (hasFailedProbe || s.DrawBool(0.15)) {
+			if err := s.probeCluster(); err != nil && mayProbe() {
+				probeError, defects, status = err, append(defects, "a new client cannot publish and read"), s.fetchStatus()
+			}
+		}
+		current := map[string]time.Duration{}
+		for _, defect := range defects {
+			current[defect] = cmp.Or(startTimes[defect], s.Now())
+			if startTimes[defect] != 0 && status.GetHealthy() && s.Now()-current[defect] > s.getHealthDelay() {
+				s.Failf("the status is healthy, but since time=%s %s; probe_error=%v alerts=%v",
+					current[defect], defect, probeError, status.Alerts)
+			}
+		}
+		startTimes = current
+	}
+}
+
+// listDefects describes the reachable blocks without three online copies, and the servers with overdue garbage.
+func (s *simulation) listDefects() (defects []string) {
+	s.oracle.protection.refresh()
+	isPaused := readReference(s.oracle.reference, gc.IsRestorePending)
+	reachable := s.oracle.storage.listReachableKeys()
+	for key := range reachable {
+		if s.countOnlineCopies(key) < block.ReplicaCount {
+			defects = append(defects, fmt.Sprintf("reachable block %s lacks a copy", key))
+		}
+	}
+	if oldestTime := s.Now() - reclamationDeadline + getSettings().GracePeriod; oldestTime > 0 && !isPaused {
+		for key, record := range s.oracle.protection.blocks {
+			if record.retainUntil > 0 && record.retainUntil < oldestTime && s.countOnlineCopies(key) > 0 {
+				defects = append(defects, fmt.Sprintf("garbage block %s is past its deadline", key))
+			}
+		}
+	}
+	slices.Sort(defects)
+	return defects
+}
+
+// countOnlineCopies counts the running servers that hold a block on a store that is online.
+func (s *simulation) countOnlineCopies(key block.Key) (count int) {
+	for _, server := range s.blockServers {
+		for index, view := range server.views {
+			if view.holdsBlock(key) && server.process.IsRunning() && server.stores[index].Err() == nil {
+				count++
+				break
+			}
+		}
+	}
+	return count
+}
+
+// probeCluster has a new client publish a file and read it.
+func (s *simulation) probeCluster() (err error) {
+	finished := sched.NewSignal()
+	s.runTemporaryClient(func(o *operation) {
+		defer s.control.Notify(finished)
+		if err = o.publishProbe(); err == nil {
+			o.hotPath = probePath
+			err = o.readFirstBlock()
+		}
+		o.checkError(err)
+	})
+	s.control.Wait(context.Background(), finished, sched.NoTimeout)
+	s.countEventIf(err == nil, eventProbeSucceeded)
+	return err
+}
+
+func (o *operation) publishProbe() error {
+	c, err := o.beginCommit()
+	if err != nil {
+		return err
+	}
+	defer c.transaction.Abort()
+	content := bytes.Repeat([]byte{byte(len(o.temporaryClients)) | 1}, blockSize)
+	if err := c.createFileWithEdits(probePath, []edit{{0, content}}); err != nil {
+		return err
+	}
+	return c.commitOnce()
+}
