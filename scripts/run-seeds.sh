@@ -28,4 +28,4 @@ count_logs() { find "$log_directory" -name "*.$1" | wc -l; }
 mkdir -p "$log_directory"
 trap 'echo "passed_count=$(count_logs passed) failed_count=$(count_logs failed) seconds=$SECONDS"' EXIT
 # shellcheck disable=SC2016 # The child shell expands $1.
-seq "$first_seed" "$last_seed" | xargs -n 1 -P "$(nproc)" bash -c 'run_seed "$1"' run_seed
+seq "$first_seed" "$last_seed" | xargs -r -n 1 -P "$(nproc)" bash -c 'run_seed "$1"' run_seed
