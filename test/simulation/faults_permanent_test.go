@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"strings"
 	"time"
@@ -27,6 +28,8 @@ type permanentFault struct {
 	matches    packetFilter
 	// effect has no Matches.
 	effect virtual.Rule
+	// failingMethod, if set, replaces matches and effect.
+	failingMethod *rpc.Descriptor
 	// isAlerted means that the status must be unhealthy, with an alert that names the node.
 	isAlerted bool
 	// isFlapping limits effect to every second period.
@@ -59,18 +62,14 @@ func listPermanentFaults() (list []permanentFault) {
 		leaderRole)
 	addMethodFaults := func(role string, methods ...*rpc.Descriptor) {
 		for _, method := range methods {
-			addFault(permanentFault{
-				name: "failing " + method.Name, effect: virtual.Rule{Refusal: errcode.Internal.Errorf("injected error")},
-				matches: func(node string, packet virtual.Packet) bool {
-					return isIncomingRequest(node, packet) && packet.Method == method
-				},
-			}, role)
+			addFault(permanentFault{name: "failing " + method.Name, failingMethod: method}, role)
 		}
 	}
 	addMethodFaults(serverRole, protocol.PutBlocks.Descriptor, protocol.ForwardPayload.Descriptor,
 		protocol.GetBlock.Descriptor, protocol.ReadNodes.Descriptor, protocol.DeliverChunk.Descriptor,
 		protocol.ListPartition.Descriptor, protocol.CopyBlocks.Descriptor)
 	addMethodFaults(followerRole, protocol.Lookup.Descriptor, protocol.FoldPatches.Descriptor)
+	addMethodFaults(leaderRole, protocol.Commit.Descriptor)
 	return list
 }
 
@@ -79,13 +78,30 @@ func (s *simulation) injectPermanentFault(injected permanentFault, flapPeriod ti
 	leader := s.oracle.log.leaders[s.oracle.log.highestTerm]
 	follower := catalogAddresses[(slices.Index(catalogAddresses, leader)+1)%len(s.catalogs)]
 	node := map[string]string{serverRole: "server-1", followerRole: follower, leaderRole: leader}[injected.role]
+	s.logf("inject %s on %s", injected.name, node)
+	if injected.failingMethod != nil {
+		s.failingMethod, s.failingNode = injected.failingMethod, node
+		return node
+	}
 	rule := injected.effect
 	rule.Matches = func(packet virtual.Packet) bool {
 		return injected.matches(node, packet) && (!injected.isFlapping || s.Now()/flapPeriod%2 == 0)
 	}
-	s.logf("inject %s on %s", injected.name, node)
 	s.network.Rules = append(s.network.Rules, &rule)
 	return node
+}
+
+func (s *simulation) endPermanentFault() { s.network.Rules, s.failingMethod = nil, nil }
+
+func (s *simulation) newMethodFaultWrapper(node string) func(*rpc.Descriptor, rpc.Handler) rpc.Handler {
+	return func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
+		return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
+			if method == s.failingMethod && node == s.failingNode {
+				return rpc.Message{}, errcode.Internal.Errorf("injected error")
+			}
+			return next(ctx, body, payload)
+		}
+	}
 }
 
 // matchPeers selects the packets between the node and the hosts whose names start with prefix.

@@ -21,6 +21,8 @@ const (
 	productionCheckInterval = 2 * time.Second
 	healthSampleInterval    = 10 * time.Minute
 	probePath               = "/probe"
+	// catchUpTime follows a pause of the collector, and the start of a server, whose disk may be old.
+	catchUpTime = reclamationDeadline / 2
 )
 
 // getHealthDelay scales healthDelay to the run's pollInterval.
@@ -43,10 +45,15 @@ func (s *simulation) fetchStatus() *protocol.ClusterStatus {
 // superviseHealth fails the run if the status is healthy beside a defect that is older than getHealthDelay.
 func (s *simulation) superviseHealth() {
 	var startTimes map[string]time.Duration
+	var lastPauseTime time.Duration
 	var probeError error
 	for {
 		s.control.Sleep(healthSampleInterval)
-		defects := s.listDefects()
+		if readReference(s.oracle.reference, gc.IsRestorePending) {
+			lastPauseTime = s.Now()
+		}
+		defects := append(s.listMissingCopies(), s.listOverdueGarbage(lastPauseTime)...)
+		slices.Sort(defects)
 		// The status cannot know of a rule that affects only clients, so a probe counts only without rules.
 		mayProbe := func() bool { return s.Now() < s.faultDeadline && len(s.network.Rules) == 0 }
 		status, hasFailedProbe := s.fetchStatus(), probeError != nil
@@ -67,38 +74,48 @@ func (s *simulation) superviseHealth() {
 	}
 }
 
-// listDefects describes the reachable blocks without three online copies, and the servers with overdue garbage.
-func (s *simulation) listDefects() (defects []string) {
-	s.oracle.protection.refresh()
-	isPaused := readReference(s.oracle.reference, gc.IsRestorePending)
-	reachable := s.oracle.storage.listReachableKeys()
-	for key := range reachable {
-		if s.countOnlineCopies(key) < block.ReplicaCount {
-			defects = append(defects, fmt.Sprintf("reachable block %s lacks a copy", key))
+// listMissingCopies describes the reachable blocks without three online copies.
+func (s *simulation) listMissingCopies() (defects []string) {
+	var stopTime time.Duration
+	for _, server := range s.blockServers {
+		stopTime = max(stopTime, server.stopTime)
+	}
+	for key := range s.oracle.storage.listReachableKeys() {
+		count := countMatches(s.blockServers, func(server *blockServer) bool { return server.hasOnlineCopy(key) })
+		if count < block.ReplicaCount {
+			// The time distinguishes two outages, between which no sample may have been taken.
+			defects = append(defects, fmt.Sprintf("reachable block %s has %d copies, and a server last stopped at time=%s",
+				key, count, stopTime))
 		}
 	}
-	if oldestTime := s.Now() - reclamationDeadline + getSettings().GracePeriod; oldestTime > 0 && !isPaused {
-		for key, record := range s.oracle.protection.blocks {
-			if record.retainUntil > 0 && record.retainUntil < oldestTime && s.countOnlineCopies(key) > 0 {
-				defects = append(defects, fmt.Sprintf("garbage block %s is past its deadline", key))
-			}
-		}
-	}
-	slices.Sort(defects)
 	return defects
 }
 
-// countOnlineCopies counts the running servers that hold a block on a store that is online.
-func (s *simulation) countOnlineCopies(key block.Key) (count int) {
-	for _, server := range s.blockServers {
-		for index, view := range server.views {
-			if view.holdsBlock(key) && server.process.IsRunning() && server.stores[index].Err() == nil {
-				count++
-				break
+// listOverdueGarbage describes the servers that hold garbage past its deadline, and have had catchUpTime to free it.
+func (s *simulation) listOverdueGarbage(lastPauseTime time.Duration) (defects []string) {
+	oldestTime := s.Now() - reclamationDeadline + getSettings().GracePeriod
+	if oldestTime <= 0 {
+		return nil
+	}
+	s.oracle.protection.refresh()
+	for key, record := range s.oracle.protection.blocks {
+		for _, server := range s.blockServers {
+			if record.retainUntil > 0 && record.retainUntil < oldestTime &&
+				s.Now()-max(lastPauseTime, server.startTime) > catchUpTime && server.hasOnlineCopy(key) {
+				defects = append(defects, fmt.Sprintf("%s holds garbage block %s past its deadline", server.name, key))
 			}
 		}
 	}
-	return count
+	return defects
+}
+
+func (b *blockServer) hasOnlineCopy(key block.Key) bool {
+	for index, view := range b.views {
+		if view.holdsBlock(key) && b.stores[index].Err() == nil {
+			return b.process.IsRunning()
+		}
+	}
+	return false
 }
 
 // probeCluster has a new client publish a file and read it.

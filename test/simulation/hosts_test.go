@@ -37,11 +37,13 @@ type host struct {
 	afterPowerLoss func()
 	// isReserved means that a fault controls the host.
 	isReserved bool
+	// startTime is that of the last start or resumption, and stopTime that of the last kill or pause.
+	startTime, stopTime time.Duration
 }
 
 func (h *host) startProcess() {
 	h.logf("start %s", h.name)
-	h.process = h.StartProcess(h.name)
+	h.process, h.startTime = h.StartProcess(h.name), h.Now()
 	h.boot()
 	h.reportChange()
 }
@@ -62,6 +64,7 @@ func (h *host) cutPower() {
 func (h *host) killProcess() {
 	h.logf("kill %s", h.name)
 	h.process.Kill()
+	h.stopTime = h.Now()
 	h.reportChange()
 }
 
@@ -74,7 +77,11 @@ func (h *host) reportChange() {
 
 func (h *host) setPaused(isPaused bool) {
 	h.logf("set %s paused=%t", h.name, isPaused)
-	h.process.SetPaused(isPaused)
+	if h.process.SetPaused(isPaused); isPaused {
+		h.stopTime = h.Now()
+	} else {
+		h.startTime = h.Now()
+	}
 	h.reportChange()
 }
 
@@ -91,11 +98,12 @@ func (s *simulation) startServer(
 	rpc.Handle(&mux, protocol.GetNodeProgram, func(context.Context, *protocol.Empty) (*protocol.ProgramStatus, error) {
 		return &protocol.ProgramStatus{SupportedLevel: uint32(feature.SupportedLevel)}, nil
 	})
-	caller, _ := s.connectProcess(process, rpc.RoleServer)
-	nodecheck.RegisterHandler(&mux, process, caller, func() *tls.Certificate { return nil }, clients)
 	for _, registerHandlers := range registrations {
 		registerHandlers(&mux)
 	}
+	mux.Wrap(s.newMethodFaultWrapper(process.Name))
+	caller, _ := s.connectProcess(process, rpc.RoleServer)
+	nodecheck.RegisterHandler(&mux, process, caller, func() *tls.Certificate { return nil }, clients)
 	s.network.Listen(process, &mux)
 	process.Go(func() { run(context.Background()) })
 }

@@ -48,6 +48,9 @@ func (s *simulation) runWithPermanentFault(injected permanentFault) {
 		(&fault{simulation: s}).emptyDisk(damaged)
 	})
 	s.checkRecovery(func() error { return s.findDivergenceBesideFault(injected, node) })
+	s.endPermanentFault()
+	s.control.Sleep(settlingTime)
+	s.compareCatalogStates()
 }
 
 // findDivergenceBesideFault returns nil if every block is repaired and only node stores garbage.
@@ -110,7 +113,7 @@ func (s *simulation) checkStatusAroundFault(injected permanentFault) {
 		}
 		isEnded = true
 	})
-	s.network.Rules = nil
+	s.endPermanentFault()
 	s.waitForStatus("healthy again", (*protocol.ClusterStatus).GetHealthy)
 }
 

@@ -45,6 +45,9 @@ func (s *simulation) checkRecovery(findDivergence func() error) {
 	for _, path := range slices.Sorted(maps.Keys(s.oracle.namespace.getCurrent())) {
 		reader.requireSuccess("read "+path, func(o *operation) error { return o.readFile(path, 0) })
 	}
+}
+
+func (s *simulation) compareCatalogStates() {
 	for _, catalog := range s.catalogs {
 		if r := catalog.replica; catalog.isMember() {
 			r.process.Go(func() {

@@ -41,6 +41,9 @@ type simulation struct {
 	triggers     []*trigger
 	// temporaryClients exit after one operation. Only faults of the whole network affect them.
 	temporaryClients []*client
+	// The handler of failingMethod on failingNode returns an internal error.
+	failingMethod *rpc.Descriptor
+	failingNode   string
 
 	// One fault at a time damages the catalog's disks, and one changes its membership.
 	isDamagingCatalog, isResizingCatalog bool
@@ -109,6 +112,7 @@ func (s *simulation) runPhases() {
 	}
 	sched.RunAll(context.Background(), s.control, s.runWorkload, s.injectFaults)
 	s.checkRecovery(s.findDivergence)
+	s.compareCatalogStates()
 }
 
 func (s *simulation) startCluster(minServerCount int) {

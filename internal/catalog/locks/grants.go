@@ -204,9 +204,7 @@ func (t *term) commitSet(current *entry, set *protocol.LockSet) (err error) {
 	if !slices.EqualFunc(exclusive, lockrange.FilterExclusive(previous.Ranges), areEqual) {
 		t.storeSet(replaceRanges(set, slices.Concat(previous.Ranges, set.Ranges)))
 		current.isProposing = true
-		t.mutex.Unlock()
-		_, err = t.proposeChange(&lockspb.ChangeLocks{ExclusiveSet: replaceRanges(set, exclusive)})
-		t.mutex.Lock()
+		_, err = t.proposeWithoutMutex(&lockspb.ChangeLocks{ExclusiveSet: replaceRanges(set, exclusive)})
 		current.isProposing = false
 	}
 	switch {

@@ -75,9 +75,7 @@ func (t *term) registerHolder(lease, epoch uint64) error {
 		return errcode.Unavailable.Errorf("lease %d is being registered for locks", lease)
 	}
 	h.isRegistering = true
-	t.mutex.Unlock()
-	registration, err := t.proposeChange(&lockspb.ChangeLocks{RegisteredLease: lease})
-	t.mutex.Lock()
+	registration, err := t.proposeWithoutMutex(&lockspb.ChangeLocks{RegisteredLease: lease})
 	h.registration, h.isRegistering, h.hasReported = registration, false, false
 	return err
 }

@@ -111,6 +111,13 @@ func (t *term) proposeChange(command *lockspb.ChangeLocks) (uint64, error) {
 
 // The remaining methods require the mutex.
 
+// proposeWithoutMutex releases the mutex during proposeChange.
+func (t *term) proposeWithoutMutex(command *lockspb.ChangeLocks) (uint64, error) {
+	t.mutex.Unlock()
+	defer t.mutex.Lock()
+	return t.proposeChange(command)
+}
+
 func (t *term) ensureHolder(lease uint64) *holder {
 	if t.holders[lease] == nil {
 		t.holders[lease] = &holder{entries: map[uint64]*entry{}}
