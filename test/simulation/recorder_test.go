@@ -51,7 +51,8 @@ func (r *recorder) checkRequestRate(request virtual.Packet) {
 		r.requestCounts, r.countsEndTime = map[string]int{}, r.Now()+time.Minute
 	}
 	if r.requestCounts[request.Source]++; r.requestCounts[request.Source] == maxRequestsPerMinute {
-		r.Failf("%s has sent %d requests in a minute, the last a %s", request.Source, maxRequestsPerMinute, request.Method.Name)
+		r.Failf("%s has sent %d requests in a minute, the last a %s",
+			request.Source, maxRequestsPerMinute, request.Method.Name)
 	}
 }
 
