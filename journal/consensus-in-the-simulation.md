@@ -91,8 +91,17 @@ Both ran on one 32-core VM, at about 300 seeds a minute, and were stopped before
 | 2362a8e | 200001 | 5,412 | 200608 and 204129 (over 200 s); 202303 and 204448 (a call that did not return); 202032 (a removed server blocks finalizing) |
 | 626d8f8 | 300001 | 6,674 | 302652 (over 200 s), and the five below |
 
-- **300037, 302350, 304218 and 305032:** half of the block servers were silent, so `trust-disk` asked for `--force`, and the simulated
-  operator repeated the command without it.
-- **305908 is open.** A read reported a block as corrupt after asking the only replica in its route, whose copy was damaged. One server had
-  been destroyed, and stores had failed an fsync. The unconfirmed guess is that a route omits an offline store that still has the block,
-  so that "unavailable" reads as "corrupt".
+- **305908 was a false report of data loss.** Two members had failed an fsync, with intact copies, and had no replacements yet. The
+  third had a damaged copy, so every replica of the route denied the block. A replacement answers "unavailable" until the leader
+  confirms a loss, but a vacancy answers nothing. A download now reports a loss only if its route has three members.
+  - The first fix kept offline stores in the map as former members. Its test passed on the old code, which revealed the replacements'
+    answer and that only vacancies were uncovered. That fix was dropped for the three lines in the client.
+  - The cost: a real loss reads as "unavailable" for as long as the vacancy cannot be filled. Clients of v0.1.0 still report it falsely.
+- **302652 and 204129: a removed replica with an old disk restarted Raft every 8 ms,** and polled every witness each time. Another removed
+  replica answered its polls with an earlier membership, which listed it with a later Raft ID. Recovery used the newest membership,
+  which did not list it, and kept the old ID. It now ignores a membership from before its removal. The simulation fails a process that
+  sends 60,000 requests in a minute, so such a loop gets a message instead of a timeout.
+- **300037, 302350, 304218 and 305032:** half of the block servers that the trusted disk listed had been destroyed, so `trust-disk` was right to
+  ask for `--force`. The simulated operator now passes it if every other server runs and no network fault is active.
+- **204448 and 200608** pass on 2362a8e with 9d6a431, in 6 and 8 s. That commit moves their schedules, so the evidence is weaker. In 200608,
+  members had not yet learned a new generation, and one client made 25,000 put requests a minute, of which each try left two copies.
