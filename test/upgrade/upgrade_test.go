@@ -82,10 +82,13 @@ func TestRemovedServerThatIsDownDoesNotPreventFinalizing(t *testing.T) {
 	f.runCommands(previous, "put admin.toml /file", "dev down --dir .")
 	f.startNodes(current, nodeNames...)
 	f.WaitUntilHealthy(t)
-	// Two servers remain, so no partition can leave the removed ones.
-	f.stopNodes(serverNames[2:]...)
-	f.requireFailure(current, "upgrade finalize", exitConflict, "block-server-3 does not answer")
-	f.runCommands(current, "server remove block-server-3", "server remove block-server-4", "upgrade finalize")
+	// No partition can finish its move while block-server-3 is down.
+	f.stopNodes("block-server-3")
+	f.runCommands(current, "server remove block-server-4 --no-wait", "gc run --wait")
+	f.stopNodes("block-server-4")
+	f.requireFailure(current, "upgrade finalize", exitConflict, `level 2: node block-server-3 does not answer [^;]*\n`)
+	f.startNodes(current, "block-server-3")
+	f.runCommands(current, "upgrade finalize")
 }
 
 func TestOfflineUpgradeAndRestore(t *testing.T) {
