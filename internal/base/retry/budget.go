@@ -40,10 +40,13 @@ func NewBudget(scheduler sched.Scheduler) *Budget {
 }
 
 // RecordSuccess adds one token.
-func (b *Budget) RecordSuccess() {
+func (b *Budget) RecordSuccess() { b.AddTokens(1) }
+
+// AddTokens records a success that was as much work as count small requests.
+func (b *Budget) AddTokens(count Cost) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.tokens = min(b.tokens+1, capacity)
+	b.tokens = min(b.tokens+count, capacity)
 }
 
 // TakeTokens reports whether the budget has paid cost.

@@ -125,7 +125,7 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	if user != nil && request.RefusalDelay > 0 {
 		limit = min(limit, request.RefusalDelay)
 	}
-	isOverloaded := limit > 0 && delay > limit || request.Class == Put && ahead.Bytes >= MaxPutBytes
+	isOverloaded := limit > 0 && delay > limit || request.Class == Put && ahead.Bytes >= computeMaxPutBytes(limit)
 	if isOverloaded {
 		class.RefusedCount++
 	}
@@ -146,6 +146,12 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	user.backlog.add(request.Cost, +1)
 	class.QueuedCount++
 	return &Ticket{Delay: delay, queue: q, request: request, user: user}, nil
+}
+
+// computeMaxPutBytes lets Request.RefusalDelay order the puts of a fast disk too, whose queue is bounded by memory.
+func computeMaxPutBytes(maxDelay time.Duration) int64 {
+	const minBytes = MaxPutBytes / 4
+	return minBytes + (MaxPutBytes-minBytes)*int64(maxDelay)/int64(policies[Put].maxDelay)
 }
 
 func (c *classState) findUser(name string) *userState {

@@ -19,10 +19,11 @@ import (
 // failover chooses the partitions of one Put. It works in rounds: a round ends when its failures exclude every
 // writable partition, and the next starts after a backoff, with new routes from the catalog.
 type failover struct {
-	client              *Client
-	upload              *Upload
-	startedAt, deadline time.Duration
-	initialRefreshCount int
+	client *Client
+	upload *Upload
+	// startedAt is the start of the timeout, which progress moves on from createdAt.
+	createdAt, startedAt, deadline time.Duration
+	initialRefreshCount            int
 
 	round     int
 	failures  []putFailure
@@ -187,8 +188,12 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 	return ctx.Err()
 }
 
-// overloadedRoundsPerRefresh keeps refusals from loading the catalog.
-const overloadedRoundsPerRefresh = 8
+const (
+	// overloadedRoundsPerRefresh keeps refusals from loading the catalog.
+	overloadedRoundsPerRefresh = 32
+	// The backoff after refusals stops growing at maxOverloadedRound, or the oldest puts would have the fewest tries.
+	maxOverloadedRound = 4
+)
 
 func (f *failover) startRound(ctx context.Context, snapshot writableSnapshot) error {
 	scheduler := f.client.scheduler
@@ -200,6 +205,9 @@ func (f *failover) startRound(ctx context.Context, snapshot writableSnapshot) er
 		f.failedRefreshCount = snapshot.refreshCount
 	}
 	backoff := f.client.computeBackoff(f.round, f.deadline)
+	if f.isOverloaded() {
+		backoff = f.client.computeBackoff(min(f.round, maxOverloadedRound), f.deadline)
+	}
 	if snapshot.routes != nil || snapshot.err != nil || snapshot.refreshCount > 0 {
 		// Only the catalog's first answer ends the backoff early.
 		refreshed = nil

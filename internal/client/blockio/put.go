@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/retry"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -23,6 +24,7 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 		client:              client,
 		upload:              u,
 		failedRefreshCount:  -1,
+		createdAt:           now,
 		startedAt:           now,
 		deadline:            now + client.timeout,
 		initialRefreshCount: client.writable.getSnapshot().refreshCount,
@@ -53,10 +55,13 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 	}
 }
 
+// bytesPerRetryToken lets a large put pay for several reservations, which cost the servers far less.
+const bytesPerRetryToken = 128 << 10
+
 func (c *Client) recordPut(batch *Batch) {
 	c.putCount.Add(1)
 	c.uploadedBytes.Add(uint64(batch.size))
-	c.retries.RecordSuccess()
+	c.retries.AddTokens(retry.Cost(1 + batch.size/bytesPerRetryToken))
 	batch.upload.successTime.Store(int64(c.scheduler.Now()))
 	c.routes.addRoutes(batch.route)
 	for _, member := range batch.route.Members {

@@ -33,12 +33,15 @@ func (c *Client) computeRemainingTime(ctx context.Context, deadline time.Duratio
 // computeRefusalDelay returns the longest wait for a disk that the put accepts.
 func (f *failover) computeRefusalDelay(ctx context.Context) time.Duration {
 	limit, remaining := newPutDelay, f.client.computeRemainingTime(ctx, f.deadline)
-	if reservedBytes := f.upload.reservedBytes.Load(); reservedBytes == 0 {
+	switch reservedBytes := f.upload.reservedBytes.Load(); {
+	case remaining >= longTimeout:
+		return limit + min(newPutDelay, f.client.scheduler.Now()-f.createdAt)
+	case reservedBytes == 0:
 		remaining -= f.upload.QueueDelay
-	} else if reservedBytes <= maxPriorityBytes {
+	case reservedBytes <= maxPriorityBytes:
 		limit *= 2
 	}
-	return max(time.Millisecond, time.Duration(float64(limit)*min(1, float64(remaining)/float64(longTimeout))))
+	return max(time.Millisecond, time.Duration(float64(limit)*float64(remaining)/float64(longTimeout)))
 }
 
 // Gate gives the downloads of a new read a low priority until one of them has succeeded. A nil Gate is open.
