@@ -20,6 +20,8 @@ const (
 	// ticketLifetime is how long a reservation without its payload occupies the disk's queue, which slow and dead clients
 	// would otherwise fill. A later payload waits as long again for admission.
 	ticketLifetime = time.Second
+	// maxDeferralTime bounds the wait for memory, which a disk that hangs never frees.
+	maxDeferralTime = 2 * time.Second
 	// reservationLifetime bounds the wait for the payload, and claimTimeout that of a forwarded one for its PutBlocks.
 	reservationLifetime = 5 * time.Minute
 	claimTimeout        = time.Minute
@@ -36,8 +38,9 @@ type reservation struct {
 	forwarded chan struct{}
 
 	// The table's mutex guards the remaining fields. ticket is nil after it has expired.
-	ticket  *diskqueue.Ticket
-	payload *buffer.Buffer
+	ticket      *diskqueue.Ticket
+	payload     *buffer.Buffer
+	renewalTime time.Duration
 	// isClaimed means that a PutBlocks call will end the reservation, and hasPayload that ticket no longer expires.
 	isClaimed, hasPayload bool
 }
@@ -56,6 +59,9 @@ func (s *Server) reservePut(ctx context.Context, request *protocol.PutBlocksRequ
 	if err != nil {
 		return nil, err
 	}
+	if request.Reservation != 0 {
+		return s.waitForMemory(ctx, request.Reservation, put.putDemand)
+	}
 	if err := put.store.CheckRoute(block.PartitionID(put.Partition), put.Generation); err != nil {
 		s.Repair.RequestMapUpdate()
 		return nil, err
@@ -65,16 +71,47 @@ func (s *Server) reservePut(ctx context.Context, request *protocol.PutBlocksRequ
 	}
 	ticket, err := put.store.GetQueue().Admit(diskqueue.Request{
 		Class: diskqueue.Put, User: put.user, Cost: store.GetWriteCost(int64(put.size)),
-		RefusalDelay: time.Duration(request.MaxDelayMicroseconds) * time.Microsecond,
+		RefusalDelay: time.Duration(request.MaxDelayMicroseconds) * time.Microsecond, IsDeferrable: true,
 	})
 	if err != nil {
 		return nil, err
 	}
-	id := s.reservations.addReservation(put.putDemand, ticket)
-	return &protocol.PutReservation{
+	return s.describeReservation(s.reservations.addReservation(put.putDemand, ticket), ticket), nil
+}
+
+func (s *Server) describeReservation(id uint64, ticket *diskqueue.Ticket) *protocol.PutReservation {
+	description := &protocol.PutReservation{
 		Id: id, Address: s.address, Signature: s.tokenKey.SignReservation(s.address, id),
 		DelayMicroseconds: uint32(ticket.Delay.Microseconds()),
-	}, nil
+	}
+	select {
+	case <-ticket.HasMemory:
+	default:
+		description.IsDeferred = true
+	}
+	return description
+}
+
+// waitForMemory also renews a reservation that has memory, while the client waits for another member.
+func (s *Server) waitForMemory(ctx context.Context, id uint64, demand putDemand) (*protocol.PutReservation, error) {
+	ticket := s.reservations.renewTicket(id, demand)
+	if ticket == nil {
+		return nil, newExpiryError(id)
+	}
+	s.scheduler.Wait(ctx, ticket.HasMemory, protocol.ReservationPollTimeout)
+	return s.describeReservation(id, ticket), nil
+}
+
+// renewTicket returns nil if the reservation cannot wait any longer.
+func (t *reservationTable) renewTicket(id uint64, demand putDemand) *diskqueue.Ticket {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	r, now := t.entries[id], t.scheduler.Now()
+	if r == nil || r.putDemand != demand || r.ticket == nil || r.hasPayload || now-r.startTime > maxDeferralTime {
+		return nil
+	}
+	r.renewalTime = now
+	return r.ticket
 }
 
 func (s *Server) releasePut(ctx context.Context, request *protocol.PutReservation) (*protocol.Empty, error) {
@@ -85,6 +122,7 @@ func (s *Server) releasePut(ctx context.Context, request *protocol.PutReservatio
 
 func (t *reservationTable) addReservation(demand putDemand, ticket *diskqueue.Ticket) (id uint64) {
 	added := &reservation{putDemand: demand, ticket: ticket, forwarded: make(chan struct{}), startTime: t.scheduler.Now()}
+	added.renewalTime = added.startTime
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for id == 0 || t.entries[id] != nil {
@@ -107,7 +145,7 @@ func (t *reservationTable) expireReservations() {
 		switch age := now - r.startTime; {
 		case !r.isClaimed && (age >= reservationLifetime || r.hasPayload && age >= claimTimeout):
 			t.removeReservation(id)
-		case age >= ticketLifetime && !r.hasPayload:
+		case now-r.renewalTime >= ticketLifetime && !r.hasPayload:
 			r.releaseTicket()
 		}
 	}

@@ -26,9 +26,6 @@ const (
 	ClassCount
 )
 
-// MaxPutBytes bounds the payloads of the admitted puts, except that a user below an equal share is still admitted.
-const MaxPutBytes = 128 << 20
-
 // activityWindow is how long a class is expected to use its share after its last request.
 const activityWindow = 100 * time.Millisecond
 
@@ -58,6 +55,8 @@ type Request struct {
 	// RefusalDelay, if not 0, lowers the class's limit on the expected delay while User has a backlog. It thus orders the
 	// requests of one user, and yields nothing to another.
 	RefusalDelay time.Duration
+	// IsDeferrable marks a put whose payload is sent only once Ticket.HasMemory is closed.
+	IsDeferrable bool
 }
 
 // Refusal is the errcode.Overloaded error of Admit.
@@ -85,6 +84,9 @@ type Queue struct {
 	// progressTime is the later of the last completion and the start of the busy period.
 	progressTime time.Duration
 	failure      error
+	// heldBytes is the memory that puts have been granted, and deferred lists the others in order of arrival.
+	heldBytes int64
+	deferred  []*Ticket
 }
 
 type classState struct {
@@ -101,6 +103,7 @@ type userState struct {
 	name        string
 	ticketCount int
 	backlog     Cost
+	heldBytes   int64
 	startTag    time.Duration
 	waiting     []*Ticket
 }
@@ -125,7 +128,8 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	if user != nil && request.RefusalDelay > 0 {
 		limit = min(limit, request.RefusalDelay)
 	}
-	isOverloaded := limit > 0 && delay > limit || request.Class == Put && ahead.Bytes >= computeMaxPutBytes(limit)
+	isOverloaded := limit > 0 && delay > limit ||
+		request.Class == Put && !request.IsDeferrable && min(ahead.Bytes, q.heldBytes) >= MaxPutBytes
 	if isOverloaded {
 		class.RefusedCount++
 	}
@@ -145,13 +149,11 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	user.ticketCount++
 	user.backlog.add(request.Cost, +1)
 	class.QueuedCount++
-	return &Ticket{Delay: delay, queue: q, request: request, user: user}, nil
-}
-
-// computeMaxPutBytes lets Request.RefusalDelay order the puts of a fast disk too, whose queue is bounded by memory.
-func computeMaxPutBytes(maxDelay time.Duration) int64 {
-	const minBytes = MaxPutBytes / 4
-	return minBytes + (MaxPutBytes-minBytes)*int64(maxDelay)/int64(policies[Put].maxDelay)
+	ticket := &Ticket{Delay: delay, queue: q, request: request, user: user}
+	if request.Class == Put {
+		q.requestMemory(ticket)
+	}
+	return ticket, nil
 }
 
 func (c *classState) findUser(name string) *userState {

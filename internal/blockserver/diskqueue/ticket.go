@@ -27,13 +27,16 @@ const (
 type Ticket struct {
 	// Delay is the expected delay at admission.
 	Delay time.Duration
+	// HasMemory is nil unless Request.IsDeferrable.
+	HasMemory chan struct{}
 
-	queue   *Queue
-	request Request
-	user    *userState
-	state   ticketState
-	ready   sched.Signal
-	err     error
+	queue     *Queue
+	request   Request
+	user      *userState
+	state     ticketState
+	ready     sched.Signal
+	err       error
+	heldBytes int64
 	// write is the argument of WaitToWrite.
 	write  any
 	merged []*Ticket
@@ -115,6 +118,9 @@ func (t *Ticket) Release() {
 	}
 	if t.state == stateRunning {
 		q.finishTicket(t)
+	}
+	if t.request.Class == Put {
+		q.releaseMemory(t)
 	}
 	t.state = stateReleased
 	q.dispatchTickets()

@@ -49,8 +49,22 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) (failure
 	}
 	if len(failures) > 0 {
 		r.releaseReservations()
+		r.explainTimeouts(failures)
 	}
 	return failures
+}
+
+// explainTimeouts attributes the end of the put's timeout to load if a member has announced a wait for its disk.
+func (r *replication) explainTimeouts(failures []putFailure) {
+	isLoaded := func(reservation *protocol.PutReservation) bool { return reservation.GetDelayMicroseconds() > 0 }
+	if r.client.scheduler.Now() < r.deadline || !slices.ContainsFunc(r.reservations[:], isLoaded) {
+		return
+	}
+	for index, failure := range failures {
+		if code := errcode.Classify(failure.err); code == errcode.NoResponse || code == errcode.Unreachable {
+			failures[index].err = errcode.Overloaded.Errorf("the put was still in the queue of a disk")
+		}
+	}
 }
 
 func (r *replication) newRequest(index int) *protocol.PutBlocksRequest {
@@ -63,19 +77,46 @@ func (r *replication) newRequest(index int) *protocol.PutBlocksRequest {
 
 // reserveMembers chooses the member that answers first as the forwarder, because its connection is the least busy.
 func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failures []putFailure) {
+	client := r.client
+	calls, failures := r.requestReservations(ctx)
+	if len(failures) == 0 {
+		client.reserveLatency.addSample(0, calls.getElapsed())
+	}
+	for len(failures) == 0 && slices.ContainsFunc(r.reservations[:], (*protocol.PutReservation).GetIsDeferred) {
+		_, failures = r.requestReservations(ctx)
+	}
+	if len(failures) > 0 {
+		return noForwarder, failures
+	}
+	r.upload.reservedBytes.Add(int64(r.batch.size))
+	if slices.Contains(r.reservations[:], nil) || client.scheduler.Now() < time.Duration(client.forwardsFrom.Load()) {
+		return noForwarder, nil
+	}
+	return calls.answered[0], nil
+}
+
+// requestReservations gets a reservation from each member, or renews the one that it has.
+func (r *replication) requestReservations(ctx context.Context) (calls *memberCalls, failures []putFailure) {
 	client, maxDelay := r.client, r.computeRefusalDelay(ctx)
-	calls := &memberCalls{
+	calls = &memberCalls{
 		failover: r.failover, route: r.route, forwarder: noForwarder, usualLatency: client.reserveLatency.estimateP95(0),
+	}
+	for index, reservation := range r.reservations {
+		if reservation.GetIsDeferred() {
+			calls.diskDelays[index] = protocol.ReservationPollTimeout
+		}
 	}
 	// A refusal does not cancel the other requests, whose reservations could then not be released.
 	var refusals [block.ReplicaCount]error
-	failures = calls.callMembers(ctx, func(ctx context.Context, index int) (err error) {
+	failures = calls.callMembers(ctx, func(ctx context.Context, index int) error {
 		request := r.newRequest(index)
 		request.MaxDelayMicroseconds = uint32(maxDelay.Microseconds())
-		r.reservations[index], err = protocol.ReservePut.Call(ctx, client.caller, r.route.Members[index].Address, request)
-		if errors.Is(err, errcode.Overloaded) {
+		switch reservation, err := protocol.ReservePut.Call(ctx, client.caller, r.route.Members[index].Address, request); {
+		case err == nil:
+			r.reservations[index] = reservation
+		case errors.Is(err, errcode.Overloaded):
 			refusals[index] = err
-		} else if !errors.Is(err, errcode.UnsupportedVersion) {
+		case !errors.Is(err, errcode.UnsupportedVersion):
 			return err
 		}
 		return nil
@@ -85,15 +126,7 @@ func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failur
 			failures = append(failures, putFailure{route: r.route, member: r.route.Members[index], err: err})
 		}
 	}
-	if len(failures) > 0 {
-		return noForwarder, failures
-	}
-	client.reserveLatency.addSample(0, calls.getElapsed())
-	r.upload.reservedBytes.Add(int64(r.batch.size))
-	if slices.Contains(r.reservations[:], nil) || client.scheduler.Now() < time.Duration(client.forwardsFrom.Load()) {
-		return noForwarder, nil
-	}
-	return calls.answered[0], nil
+	return calls, failures
 }
 
 func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailure {

@@ -61,14 +61,14 @@ func (m *memberCalls) callMembers(ctx context.Context, send func(ctx context.Con
 	client := m.client
 	m.sentAt = client.scheduler.Now()
 	m.results, m.arrived = make(chan memberResult, block.ReplicaCount), make(chan struct{}, block.ReplicaCount)
+	timeout := min(client.computeRequestTimeout(m.deadline)+historyFactor*slices.Max(m.diskDelays[:]), m.deadline-m.sentAt)
 	var cancels [block.ReplicaCount]context.CancelFunc
 	for index, member := range m.route.Members {
 		if m.forwarder != noForwarder {
 			member = m.route.Members[m.forwarder]
 		}
 		m.transferTimers[index] = rpc.StartTransferTimer(client.caller, member.Address)
-		requestContext, cancel := rpc.WithProgressTimeout(ctx, client.scheduler, client.caller, member.Address,
-			client.computeRequestTimeout(m.deadline))
+		requestContext, cancel := rpc.WithProgressTimeout(ctx, client.scheduler, client.caller, member.Address, timeout)
 		cancels[index] = cancel
 		client.scheduler.Go(func() {
 			m.results <- memberResult{index, send(requestContext, index)}

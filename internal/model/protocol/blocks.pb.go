@@ -197,8 +197,10 @@ type PutReservation struct {
 	Signature []byte `protobuf:"bytes,3,opt,name=signature,proto3" json:"signature,omitempty"`
 	// The expected wait for the disk.
 	DelayMicroseconds uint32 `protobuf:"varint,4,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The server has no memory for the payload yet. The client repeats ReservePut with this reservation, which waits.
+	IsDeferred    bool `protobuf:"varint,5,opt,name=is_deferred,json=isDeferred,proto3" json:"is_deferred,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutReservation) Reset() {
@@ -259,6 +261,13 @@ func (x *PutReservation) GetDelayMicroseconds() uint32 {
 	return 0
 }
 
+func (x *PutReservation) GetIsDeferred() bool {
+	if x != nil {
+		return x.IsDeferred
+	}
+	return false
+}
+
 var File_internal_model_protocol_blocks_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_blocks_proto_rawDesc = "" +
@@ -280,12 +289,14 @@ const file_internal_model_protocol_blocks_proto_rawDesc = "" +
 	"\vreservation\x18\a \x01(\x06R\vreservation\x127\n" +
 	"\n" +
 	"forward_to\x18\b \x03(\v2\x18.cowstore.PutReservationR\tforwardTo\x124\n" +
-	"\x16max_delay_microseconds\x18\t \x01(\rR\x14maxDelayMicroseconds\"\x87\x01\n" +
+	"\x16max_delay_microseconds\x18\t \x01(\rR\x14maxDelayMicroseconds\"\xa8\x01\n" +
 	"\x0ePutReservation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1c\n" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12-\n" +
-	"\x12delay_microseconds\x18\x04 \x01(\rR\x11delayMicrosecondsB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x12delay_microseconds\x18\x04 \x01(\rR\x11delayMicroseconds\x12\x1f\n" +
+	"\vis_deferred\x18\x05 \x01(\bR\n" +
+	"isDeferredB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_blocks_proto_rawDescOnce sync.Once

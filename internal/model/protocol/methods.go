@@ -5,7 +5,11 @@
 // control and backups.
 package protocol
 
-import "github.com/timbrel-animation/cowstore/internal/base/rpc"
+import (
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+)
 
 // Methods of a block server.
 var (
@@ -88,3 +92,6 @@ func IsServedByFollowers(method *rpc.Descriptor) bool {
 
 // GetReplicaStatus is answered by any catalog replica from its own state. It explains why there is no leader.
 var GetReplicaStatus = rpc.NewMethod[Empty, ClusterStatus](55, "GetReplicaStatus", rpc.RoleUser, rpc.AllKinds...)
+
+// ReservationPollTimeout is the longest that ReservePut waits for the memory of a deferred reservation.
+const ReservationPollTimeout = 100 * time.Millisecond
