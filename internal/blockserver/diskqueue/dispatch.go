@@ -75,7 +75,8 @@ func (q *Queue) dispatchTickets() {
 		if next == nil {
 			return
 		}
-		q.startTicket(next)
+		q.virtualTime = max(q.virtualTime, q.classes[next.request.Class].startTag)
+		q.startTicket(q.preferLightUser(next))
 	}
 }
 
@@ -100,7 +101,6 @@ func (q *Queue) startTicket(t *Ticket) {
 	if q.runningCount++; q.runningCount == 1 {
 		q.progressTime = t.startTime
 	}
-	q.virtualTime = max(q.virtualTime, q.classes[t.request.Class].startTag)
 	q.chargeTicket(t, t.request.Cost)
 	if t.write == nil {
 		q.runningReads.add(t.runningCost, +1)
@@ -116,7 +116,9 @@ func (q *Queue) startTicket(t *Ticket) {
 func (q *Queue) mergeWrites(leader *Ticket) {
 	total := &leader.runningCost
 	for !q.isGroupFull(total.Bytes) {
-		next := q.classes[leader.request.Class].findNextTicket(func(t *Ticket) bool { return t.write != nil })
+		next := q.classes[leader.request.Class].findNextTicket(func(t *Ticket) bool {
+			return t.write != nil && (!leader.isPreferred || t.user == leader.user)
+		})
 		if next == nil {
 			return
 		}
@@ -134,6 +136,7 @@ func (q *Queue) chargeTicket(t *Ticket, cost Cost) {
 	// The increment keeps a stream of new users, who all start at virtualTime, from starving a user with a backlog.
 	class.virtualTime = max(class.virtualTime+duration/time.Duration(len(class.users)+1), t.user.startTag)
 	t.user.startTag += duration
+	q.addDebt(t, duration)
 }
 
 // divideBusyTime divides elapsed among the classes in proportion to their running work.

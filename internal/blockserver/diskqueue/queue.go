@@ -87,6 +87,8 @@ type Queue struct {
 	// heldBytes is the memory that puts have been granted, and deferred lists the others in order of arrival.
 	heldBytes int64
 	deferred  []*Ticket
+	// repaidAt has, for each user, the time at which the debt of light_users.go reaches 0.
+	repaidAt map[string]time.Duration
 }
 
 type classState struct {
@@ -110,7 +112,7 @@ type userState struct {
 
 // New returns an empty Queue.
 func New(scheduler sched.Scheduler) *Queue {
-	q := &Queue{scheduler: scheduler}
+	q := &Queue{scheduler: scheduler, repaidAt: map[string]time.Duration{}}
 	q.speed.seekNanoseconds, q.speed.byteNanoseconds = initialSeekNanoseconds, initialByteNanoseconds
 	for class := range q.classes {
 		q.classes[class].activeUntil = scheduler.Now()

@@ -152,7 +152,8 @@ func TestPutsYieldToReadsAndThenRunAlone(t *testing.T) {
 		startTime := time.Now()
 		for index := range 3 {
 			puts.Go(func() {
-				ticket, err := d.Admit(diskqueue.Request{Class: diskqueue.Put, Cost: diskqueue.Cost{Seeks: 2, Bytes: 2 << 20}})
+				cost := diskqueue.Cost{Seeks: 2, Bytes: 2 << 20}
+				ticket, err := d.Admit(diskqueue.Request{Class: diskqueue.Put, User: "user", Cost: cost})
 				require.NoError(t, err)
 				defer ticket.Release()
 				if group, _ := ticket.WaitToWrite(d.ctx, index); len(group) > 0 {

@@ -37,6 +37,8 @@ type Ticket struct {
 	ready     sched.Signal
 	err       error
 	heldBytes int64
+	// isPreferred means that the ticket has overtaken a heavy user, whose writes must not lengthen its group.
+	isPreferred bool
 	// write is the argument of WaitToWrite.
 	write  any
 	merged []*Ticket
