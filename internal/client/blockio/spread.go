@@ -5,23 +5,23 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const (
 	// Batches from minSpreadSize on avoid the stores of the last spreadDistance, which share a reader's window with them.
 	minSpreadSize  = 8 << 20
-	spreadDistance = 7
-	candidateCount = 8
+	spreadDistance = 12
+	candidateCount = 64
 )
 
 // storeSpreader puts neighbouring batches of a large upload on different disks, so that they are written and read in
 // parallel. It only reorders random draws, so each store keeps the share that its free space gives it.
 type storeSpreader struct {
-	mutex sync.Mutex
-	// recentStores is ordered from oldest to newest.
-	recentStores []uint64
+	mutex      sync.Mutex
+	batchCount int
+	// idleAt has, for each store, the batchCount at which it is expected to have written its batches.
+	idleAt map[uint64]int
 	// candidates are the drawn indexes that have not been used.
 	candidates []int
 }
@@ -30,7 +30,7 @@ type storeSpreader struct {
 func (s *storeSpreader) chooseIndex(routes []*protocol.Route, drawIndex func() int) int {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.recentStores) == 0 || len(routes) == 0 {
+	if s.batchCount == 0 || len(routes) == 0 {
 		return drawIndex()
 	}
 	for len(s.candidates) < candidateCount {
@@ -38,11 +38,9 @@ func (s *storeSpreader) chooseIndex(routes []*protocol.Route, drawIndex func() i
 	}
 	measureOverlap := func(index int) (overlap int) {
 		for _, member := range routes[index%len(routes)].Members {
-			for position, store := range s.recentStores {
-				if store == member.Store {
-					overlap += position + 1
-				}
-			}
+			// A put waits for its slowest member, so that one counts most.
+			delay := max(0, s.idleAt[member.Store]-s.batchCount)
+			overlap += delay * delay * delay
 		}
 		return overlap
 	}
@@ -58,8 +56,11 @@ func (s *storeSpreader) recordBatch(batch *Batch) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for _, member := range batch.route.GetMembers() {
-		s.recentStores = append(s.recentStores, member.Store)
+	if s.idleAt == nil {
+		s.idleAt = map[uint64]int{}
 	}
-	s.recentStores = s.recentStores[max(0, len(s.recentStores)-spreadDistance*block.ReplicaCount):]
+	for _, member := range batch.route.GetMembers() {
+		s.idleAt[member.Store] = max(s.idleAt[member.Store], s.batchCount) + spreadDistance
+	}
+	s.batchCount++
 }

@@ -32,7 +32,7 @@ type memoryLimits struct {
 const maxCopiedBytes = 4 * maxBatchSize
 
 var defaultMemoryLimits = memoryLimits{
-	write: 80 << 20, load: 32 << 20, readAhead: 128 << 20, draftChanges: 4096, swappedBlocks: 512,
+	write: 104 << 20, load: 32 << 20, readAhead: 128 << 20, draftChanges: 4096, swappedBlocks: 512,
 }
 
 // Client creates the Readers, Writers and Folds that share one memory budget. It is safe for concurrent use.

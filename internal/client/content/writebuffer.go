@@ -19,11 +19,14 @@ const (
 	// A large write changes partition after this many blocks or bytes, whichever is less.
 	maxBatchBlocks = 4
 	maxBatchSize   = block.MaxSize
+	// After streamingSize bytes, a batch has at most streamingBatchSize, so that the same memory keeps more disks busy.
+	// A shorter file stays in fewer partitions, of which a failure is less likely to lose one.
+	streamingSize, streamingBatchSize = 32 << 20, 8 << 20
 	// A write of up to one batch or this many bytes is a small commit: it is sent at flush, together with its nodes.
 	smallCommitSize = 1 << 20
 	// A file has at most this many blocks or bytes being uploaded before its writes wait.
 	maxSealedBlocks = 128
-	maxSealedSize   = 64 << 20
+	maxSealedSize   = 96 << 20
 	// maxExtentsPerBlock bounds the bookkeeping of a block that is written in many small pieces.
 	maxExtentsPerBlock = 4096
 )
@@ -76,7 +79,12 @@ func newWriteBuffer(client *Client, upload *blockio.Upload, base tree.Tree, leve
 	}
 }
 
-func (b *writeBuffer) getBatchLength() int { return min(maxBatchBlocks, maxBatchSize/b.base.BlockSize) }
+func (b *writeBuffer) getBatchLength() int {
+	if b.draft.uploadedBytes.Load() >= streamingSize {
+		return min(maxBatchBlocks, max(1, streamingBatchSize/b.base.BlockSize))
+	}
+	return min(maxBatchBlocks, maxBatchSize/b.base.BlockSize)
+}
 
 func (b *writeBuffer) isSmallCommit(blocks []*dirtyBlock) bool {
 	size := 0
