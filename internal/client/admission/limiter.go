@@ -5,6 +5,7 @@
 package admission
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"math"
@@ -75,8 +76,9 @@ type Permit struct {
 	limiter       *Limiter
 	kind          Kind
 	isReservation bool
-	// granted is closed when a waiting Permit becomes active.
+	// granted is closed when a waiting Permit becomes active, or has got err.
 	granted chan struct{}
+	err     error
 
 	// Limiter.mutex guards the remaining fields.
 	isActive bool
@@ -205,7 +207,7 @@ func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, e
 			}
 		})
 	}
-	if err != nil {
+	if err = cmp.Or(err, permit.err); err != nil {
 		return nil, err
 	}
 	return permit, nil
@@ -250,7 +252,13 @@ func (l *Limiter) addPermit(permit *Permit, now time.Duration) error {
 	}
 	isQueueFull := l.countWaiting() >= maxQueueLength && queue.Len() > 0 && now-getOldest(queue).startedAt > maxQueueDelay
 	if isQueueFull && l.timeout != sched.NoTimeout {
-		return l.newOverloadError(maxQueueDelay)
+		if now >= l.newestFirstUntil {
+			return l.newOverloadError(maxQueueDelay)
+		}
+		displaced := getOldest(queue)
+		displaced.err = l.newOverloadError(maxQueueDelay)
+		l.removePermit(displaced)
+		close(displaced.granted)
 	}
 	permit.granted, permit.startedAt, permit.element = make(chan struct{}), now, queue.PushBack(permit)
 	return nil

@@ -71,7 +71,7 @@ func TestOverloadedDisksHoldTheirPeakAndRecover(t *testing.T) {
 				}
 				loop.offerLoad(0.8*peak, latencyLimit)
 				require.EqualValues(t, int(0.8*peak*latencyLimit.Seconds()), loop.successCount.Load())
-				require.Less(t, h.countCalls(protocol.Ping.Descriptor), loop.startedCount/100, "clients suspected servers")
+				require.Zero(t, h.countCalls(protocol.Ping.Descriptor), "clients suspected servers")
 			})
 		})
 	}
