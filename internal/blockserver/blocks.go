@@ -73,7 +73,7 @@ func (s *Server) storePayload(ctx context.Context, put requestedPut, ticket *dis
 	}
 	start := s.scheduler.Now()
 	err := put.store.PutReserved(ctx, ticket, block.PartitionID(put.Partition), put.Generation, blocks)
-	s.Repair.RecordPutLatency(put.store.ID(), s.scheduler.Now()-start)
+	s.Repair.RecordPutLatency(put.store.ID(), s.scheduler.Now()-start, err)
 	if errors.Is(err, errcode.StaleRoute) || errors.Is(err, errcode.Unavailable) {
 		s.Repair.RequestMapUpdate()
 	}

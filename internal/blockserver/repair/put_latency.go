@@ -20,15 +20,18 @@ type latencyAverage struct {
 	mutex sync.Mutex
 	mean  time.Duration
 	// latest has the last samples, and reportCount counts the reports since then.
-	latest      [3]time.Duration
+	latest      [2]time.Duration
 	reportCount int
 }
 
-func (a *latencyAverage) addSample(latency time.Duration) {
+func (a *latencyAverage) addSample(latency time.Duration, err error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
 	a.mean += (latency - a.mean) / averagedPutCount
-	a.latest, a.reportCount = [...]time.Duration{latency, a.latest[0], a.latest[1]}, 0
+	// A put that its client canceled gives only a lower bound.
+	if err == nil || latency > a.latest[0] {
+		a.latest, a.reportCount = [...]time.Duration{latency, a.latest[0]}, 0
+	}
 }
 
 // takeReport is called once for each heartbeat.
@@ -43,8 +46,8 @@ func (a *latencyAverage) takeReport() (mean, minimum int64) {
 }
 
 // RecordPutLatency adds to the mean that heartbeats report for a store.
-func (s *Service) RecordPutLatency(store block.StoreID, latency time.Duration) {
+func (s *Service) RecordPutLatency(store block.StoreID, latency time.Duration, putError error) {
 	if localStore, err := s.findStore(uint64(store)); err == nil {
-		localStore.putLatency.addSample(latency)
+		localStore.putLatency.addSample(latency, putError)
 	}
 }

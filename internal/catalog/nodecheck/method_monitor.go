@@ -60,7 +60,7 @@ func (m *methodMonitor) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rp
 func (m *methodMonitor) describeFault() string {
 	for _, name := range slices.Sorted(maps.Keys(m.streaks)) {
 		streak := m.streaks[name].Load()
-		if streak != nil && streak.count >= minFailureCount && m.scheduler.Now()-streak.lastTime < methodFaultTimeout {
+		if streak != nil && streak.count > 1 && m.scheduler.Now()-streak.lastTime < methodFaultTimeout {
 			return fmt.Sprintf("its last %d %s requests: %s", streak.count, name, errcode.Convert(streak.lastError).Message)
 		}
 	}

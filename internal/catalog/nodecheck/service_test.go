@@ -144,8 +144,8 @@ func TestMethodFaultNeedsRecentConsecutiveInternalErrors(t *testing.T) {
 			}
 			return monitor.describeFault()
 		}
-		require.Empty(t, describeFaultAfter(errcode.Internal, errcode.Conflict, errcode.Internal, errcode.Internal))
-		require.Contains(t, describeFaultAfter(errcode.Internal), "3 Commit requests")
+		require.Empty(t, describeFaultAfter(errcode.Internal, errcode.Conflict, errcode.Internal))
+		require.Contains(t, describeFaultAfter(errcode.Internal), "2 Commit requests")
 		time.Sleep(methodFaultTimeout)
 		require.Empty(t, describeFaultAfter())
 	})

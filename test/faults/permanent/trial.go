@@ -41,6 +41,8 @@ type Result struct {
 	// The percentiles cover the requests that were scheduled after settlingTime.
 	PublishP99Milliseconds float64 `json:"publish_p99_ms"`
 	ReadP99Milliseconds    float64 `json:"read_p99_ms"`
+	// BaselineReadP99Milliseconds covers the reads that ended before the fault.
+	BaselineReadP99Milliseconds float64 `json:"baseline_read_p99_ms"`
 	// Alert is the first that named the node.
 	Alert        string  `json:"alert"`
 	AlertSeconds float64 `json:"alert_s"`
@@ -125,6 +127,7 @@ func (r *Result) checkLatencies(path string, limits Limits) error {
 	if err != nil {
 		return err
 	}
+	var baseline []time.Duration
 	latencies := map[string][]time.Duration{}
 	for line := range strings.Lines(strings.ReplaceAll(string(content), ",", " ")) {
 		var end, microseconds int64
@@ -135,8 +138,11 @@ func (r *Result) checkLatencies(path string, limits Limits) error {
 		latency := time.Duration(microseconds) * time.Microsecond
 		if time.UnixMilli(end).Add(-latency).After(r.faultStart.Add(settlingTime)) {
 			latencies[kind] = append(latencies[kind], latency)
+		} else if kind == "read" && time.UnixMilli(end).Before(r.faultStart) {
+			baseline = append(baseline, latency)
 		}
 	}
+	r.BaselineReadP99Milliseconds = impact.ComputeP99Milliseconds(baseline)
 	r.PublishP99Milliseconds = impact.ComputeP99Milliseconds(latencies["publish"])
 	r.ReadP99Milliseconds = impact.ComputeP99Milliseconds(latencies["read"])
 	if r.PublishP99Milliseconds == 0 || r.PublishP99Milliseconds > float64(limits.Publish.Milliseconds()) ||
