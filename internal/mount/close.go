@@ -127,6 +127,7 @@ func (p *publisher) releaseAndLog(handle *fileHandle) {
 // releaseHandle commits the draft if no FLUSH could, for example because a mapping outlived the descriptors.
 func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 	n := handle.inode
+	handle.stopReadAhead()
 	defer p.inodes.releaseInode(n, 1)
 	defer p.lockPathAndInode(n)()
 	handle.isClosed = true

@@ -34,6 +34,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(),
 		inodes:  newInodeTable(root, newInodePathCheck(ctx, client)),
 		fileCtx: client.NewTransferContext(ctx), pathLock: newPathLock(),
+		segmentBudget: semaphore.NewWeighted(maxLoadingSegments),
 	}
 	publisher := &publisher{
 		volume: v, spools: newSpoolDirectory(options),

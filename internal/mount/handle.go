@@ -20,6 +20,7 @@ type fileHandle struct {
 	sharesWrites bool
 	// usesLocks means that a lock has been requested through the handle.
 	usesLocks atomic.Bool
+	readAhead readAhead
 
 	// The inode's mutex guards the remaining fields, which only writers use.
 	opener opener

@@ -31,6 +31,8 @@ type kernelInode struct {
 	identity atomic.Uint64
 	// cacheGeneration counts the changes that the kernel has not seen. Its cache is current if the two are equal.
 	cacheGeneration, invalidatedGeneration atomic.Uint64
+	// storeMutex is held for reading while read-ahead stores pages in that cache.
+	storeMutex sync.RWMutex
 	// redirection is the inode of the last redirected handle. The cached size then belongs to neither of the two.
 	redirection atomic.Pointer[kernelInode]
 	// move is the last move of this directory, by another machine, that a lookup in it has noticed.

@@ -26,14 +26,19 @@ type fileHandler struct {
 
 // Read implements fuse.RawFileSystem.
 func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (fuse.ReadResult, fuse.Status) {
-	n := h.files.getHandle(in.Fh).inode
+	handle := h.files.getHandle(in.Fh)
+	n := handle.inode
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
 	if n.failure != nil {
 		return nil, h.convertError(n.failure)
 	}
+	readAt := n.getContent().ReadAt
+	if n.canReadAhead() && in.Flags&syscall.O_DIRECT == 0 {
+		readAt = func(p []byte, offset int64) (int, error) { return h.readSequentially(handle, p, offset) }
+	}
 	// The kernel takes a short read for the end of the file, so an error discards the bytes before it.
-	count, err := n.getContent().ReadAt(buffer[:in.Size], int64(in.Offset))
+	count, err := readAt(buffer[:in.Size], int64(in.Offset))
 	if err != nil && err != io.EOF {
 		return nil, h.convertError(err)
 	}

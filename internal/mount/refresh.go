@@ -111,6 +111,9 @@ func (v *volume) invalidateCache(n *kernelInode) {
 	if n.invalidatedGeneration.Load() == generation {
 		return
 	}
+	// Read-ahead may be storing pages of an earlier generation.
+	n.storeMutex.Lock()
+	defer n.storeMutex.Unlock()
 	// The kernel takes the offset of an append from its cached size, even an invalid one. Storing a byte extends that.
 	var lastByte [1]byte
 	if offset, ok := n.readLastByte(lastByte[:]); ok {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -20,6 +21,8 @@ type volume struct {
 	server       *fuse.Server
 	// device is the st_dev of the mounted files.
 	device uint64
+	// segmentBudget counts the segments of read-ahead that are in memory.
+	segmentBudget *semaphore.Weighted
 
 	// pathLock is held for writing to rename a directory, and for reading while an inode's path is in use.
 	pathLock    pathLock

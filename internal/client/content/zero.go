@@ -48,9 +48,15 @@ func (w *Writer) clearSlots(ctx context.Context, first, end uint64) error {
 	if first >= keepCount {
 		return nil
 	}
+	end, loadedEnd := min(end, keepCount), first
 	for entry, err := range stored.Entries(ctx, first) {
-		if err != nil || entry.Index >= min(end, keepCount) {
+		if err != nil || entry.Index >= end {
 			return err
+		}
+		if entry.Index >= loadedEnd {
+			if loadedEnd, err = b.draft.loadLeaves(ctx, stored, entry.Index, end); err != nil {
+				return err
+			}
 		}
 		b.draft.setSlot(entry.Index, tree.Slot{})
 		if err := w.limitDraft(ctx); err != nil {
@@ -58,6 +64,16 @@ func (w *Writer) clearSlots(ctx context.Context, first, end uint64) error {
 		}
 	}
 	return nil
+}
+
+// loadLeaves caches the first leaves of the slots [first, end) in parallel, and returns the slot after them.
+func (d *draft) loadLeaves(ctx context.Context, stored tree.Tree, first, end uint64) (uint64, error) {
+	start, fanout := d.getLeafStart(first), uint64(d.geometry.Fanout)
+	leafCount := min((end-start+fanout-1)/fanout, maxParallelTasks)
+	return start + leafCount*fanout, d.client.runInParallel(int(leafCount), func(i int) error {
+		_, err := stored.Lookup(ctx, start+uint64(i)*fanout)
+		return err
+	})
 }
 
 // clearChanges turns the changed slots in [first, end) into holes, and returns the tree that has the others.
