@@ -39,7 +39,7 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	}
 	// The kernel takes a short read for the end of the file, so an error discards the bytes before it.
 	count, err := readAt(buffer[:in.Size], int64(in.Offset))
-	if err != nil && err != io.EOF {
+	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, h.convertError(err)
 	}
 	return fuse.ReadResultData(buffer[:count]), fuse.OK

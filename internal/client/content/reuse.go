@@ -6,30 +6,10 @@ import (
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
-
-// blockCheck is a server's verification of a block. isIntact is valid once done is closed.
-type blockCheck struct {
-	done     chan struct{}
-	isIntact bool
-}
-
-// canReuseRange reports whether a server has just read the block of visible. After a shift two slots show each block,
-// so concurrent calls share one read.
-func (b *writeBuffer) canReuseRange(ctx context.Context, visible block.Range) bool {
-	entry, isShared := b.checks.LoadOrStore(visible.ID, &blockCheck{done: make(chan struct{})})
-	check := entry.(*blockCheck)
-	if !isShared {
-		check.isIntact = b.client.blocks.HasIntactRange(ctx, b.base.Family, visible)
-		b.checks.Delete(visible.ID)
-		close(check.done)
-	}
-	return b.client.scheduler.Wait(ctx, check.done, sched.NoTimeout) && check.isIntact
-}
 
 // canReuseSlot reports whether slot has content, and the servers have just confirmed its blocks.
 func (b *writeBuffer) canReuseSlot(ctx context.Context, slot tree.Slot, content blockio.Block) bool {
@@ -87,6 +67,7 @@ func (b *writeBuffer) showMatch(ctx context.Context, edit *slotEdit, found match
 		if err != nil || source.IsHole() {
 			return err
 		}
+		b.checkAhead(ctx, index)
 		_, sourcePosition := b.base.SplitOffset(parts[0].Offset)
 		_, position := b.base.SplitOffset(parts[0].Offset + found.shift)
 		edit.showRange(uint32(position), source, block.Span{Offset: uint32(sourcePosition), Length: uint32(parts[0].Length)})

@@ -45,8 +45,7 @@ type writeBuffer struct {
 	// progress is notified when sealed blocks leave or err is set.
 	progress      sched.Signal
 	isBaseDamaged atomic.Bool
-	// checks maps a block.ID to its *blockCheck in progress.
-	checks sync.Map
+	checks        checkTable
 
 	mutex sync.Mutex
 	// blocks are in memory, and swapped in the client's swap file.
