@@ -131,6 +131,7 @@ from a third run of those cases, at 15 publishes/s on 8 cores. Health returned w
 
 With 4 MiB blocks, six clusters at 4 publishes/s failed no request and kept the publish limit. **Five had a read p99 of 0.66 to 1.3 s, above the
 limit of 0.5 s.** That run had no baseline, so the cause may be the fault or the shared machine.
+Two of those cases passed at 1 publish/s on 8 cores, with 121 and 119 ms against 176 and 79 ms before the fault.
 
 ## A store that rebuilds its index
 
