@@ -1,12 +1,14 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"syscall"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/filemode"
@@ -80,17 +82,17 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	if getChildKind(parent, name) != kindEntry {
 		return nil, syscall.EROFS
 	}
-	opener, err := identifyOpener(int(in.Pid), in.Flags)
-	if err != nil {
-		return nil, err
-	}
 	created := newInode(kindEntry, cowstore.FileInfo{
 		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),
 	})
-	if err := h.claimName(created, parent, name, getNameLockMode(in.Flags&syscall.O_EXCL != 0)); err != nil {
-		return nil, err
+	// The search of /proc overlaps the round trip.
+	var claim errgroup.Group
+	claim.Go(func() error { return h.claimName(created, parent, name, getNameLockMode(in.Flags&syscall.O_EXCL != 0)) })
+	opener, err := identifyOpener(int(in.Pid), in.Flags)
+	if err = cmp.Or(err, claim.Wait()); err == nil {
+		err = h.checkGrant(h.inodes.getChildPath(parent, name), &created.info.WriteAccess)
 	}
-	if err = h.checkGrant(h.inodes.getChildPath(parent, name), &created.info.WriteAccess); err == nil {
+	if err == nil {
 		created.draft, err = h.publisher.newDraft(created)
 	}
 	if err != nil {

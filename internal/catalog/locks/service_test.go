@@ -78,18 +78,22 @@ func (f *fixture) changeLeader() {
 }
 
 func (f *fixture) requestLock(lease uint64, isExclusive bool) (*protocol.SetLocksResponse, error) {
+	return f.requestSet(&protocol.LockSet{
+		Lease: lease, Identity: 1, Inode: 1, Ranges: []*lockrange.Range{{End: 1, IsExclusive: isExclusive}},
+	})
+}
+
+func (f *fixture) requestSet(set *protocol.LockSet) (*protocol.SetLocksResponse, error) {
 	var view *protocol.LockView
 	for range 2 {
-		response, err := f.service.ReportLocks(f.ctx, &protocol.ReportLocksRequest{Lease: lease, View: view})
+		response, err := f.service.ReportLocks(f.ctx, &protocol.ReportLocksRequest{Lease: set.Lease, View: view})
 		if err != nil {
 			return nil, err
 		}
 		view = response.View
 	}
 	f.sequence++
-	return f.service.SetLocks(f.ctx, &protocol.SetLocksRequest{View: view, Sequence: f.sequence, Set: &protocol.LockSet{
-		Lease: lease, Identity: 1, Inode: 1, Ranges: []*lockrange.Range{{End: 1, IsExclusive: isExclusive}},
-	}})
+	return f.service.SetLocks(f.ctx, &protocol.SetLocksRequest{View: view, Sequence: f.sequence, Set: set})
 }
 
 func (f *fixture) requireStatus(expected protocol.SetLocksResponse_Status, lease uint64, isExclusive bool) {
