@@ -48,9 +48,10 @@ type FileInfo struct {
 	SymlinkTarget string `json:"symlink_target,omitempty"`
 	// BlockSize is the unit in which a file is uploaded, shared and merged.
 	BlockSize int `json:"block_size,omitempty"`
-	// ExtendedAttributes is filled by Stat and Open, and not in commit results. In a listing it is empty if the
-	// entry is known to have none, and otherwise nil.
+	// ExtendedAttributes is filled by Stat and Open, and not in listings or commit results.
 	ExtendedAttributes map[string][]byte `json:"extended_attributes,omitempty"`
+	// OmitsExtendedAttributes is set by ReadDir and ReadDirPage if the entry has any. A replica of v0.1.0 never sets it.
+	OmitsExtendedAttributes bool `json:"-"`
 	// IsDeleted is set by ReadDirWithDeleted.
 	IsDeleted bool `json:"deleted,omitempty"`
 	// WriteAccess is filled by Stat and Open. That of a directory applies to new entries in it.
@@ -87,7 +88,8 @@ func decodeFileInfo(file *protocol.FileInfo) FileInfo {
 		SymlinkTarget: file.GetSymlinkTarget(),
 		BlockSize:     int(file.GetRoot().GetBlockSize()),
 	}
-	if attributes := file.GetExtendedAttributes(); len(attributes) > 0 || file.GetHasNoExtendedAttributes() {
+	info.OmitsExtendedAttributes = file.GetOmitsExtendedAttributes()
+	if attributes := file.GetExtendedAttributes(); len(attributes) > 0 {
 		info.ExtendedAttributes = make(map[string][]byte, len(attributes))
 		for _, attribute := range attributes {
 			info.ExtendedAttributes[attribute.Name] = append([]byte{}, attribute.Value...)

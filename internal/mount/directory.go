@@ -120,7 +120,8 @@ func (v *volume) acquireListedInode(directory *kernelInode, entry directoryEntry
 			return nil
 		}
 		child := newInode(getChildKind(directory, entry.name), entry.info)
-		child.isFromListing = entry.info.ExtendedAttributes == nil
+		child.isFromListing = entry.info.OmitsExtendedAttributes || child.kind != kindEntry ||
+			!v.inodes.supportsInodePaths()
 		if v.inodes.insertChild(directory, entry.name, nil, child) {
 			return child
 		}

@@ -60,7 +60,7 @@ func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListReque
 		prefix := strings.TrimSuffix(directory.String(), "/") + "/"
 		var page listPage
 		for name, file := range selectEntries(reader, directory.file.Inode, request) {
-			file.HasNoExtendedAttributes = len(file.ExtendedAttributes) == 0
+			file.OmitsExtendedAttributes = len(file.ExtendedAttributes) > 0
 			isFull := request.MaxLength != 0 && len(page.files) == int(request.MaxLength)
 			if permissions.IsVisible(prefix+name) && (isFull || !page.addFile(prefix+name, file)) {
 				return &protocol.ListResponse{Files: page.files, NextPageToken: []byte(name)}, nil

@@ -49,9 +49,9 @@ func (m *FileInfo) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.HasNoExtendedAttributes {
+	if m.OmitsExtendedAttributes {
 		i--
-		if m.HasNoExtendedAttributes {
+		if m.OmitsExtendedAttributes {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -627,7 +627,7 @@ func (m *FileInfo) SizeVT() (n int) {
 	if m.IsDeleted {
 		n += 3
 	}
-	if m.HasNoExtendedAttributes {
+	if m.OmitsExtendedAttributes {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -1214,7 +1214,7 @@ func (m *FileInfo) UnmarshalVT(dAtA []byte) error {
 			m.IsDeleted = bool(v != 0)
 		case 24:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasNoExtendedAttributes", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitsExtendedAttributes", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -1231,7 +1231,7 @@ func (m *FileInfo) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.HasNoExtendedAttributes = bool(v != 0)
+			m.OmitsExtendedAttributes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
