@@ -52,3 +52,17 @@ replayed truncation left a dirty block above the transferred pointer and zeroed 
 | --- | --- |
 | keep uploaded blocks in another family | `TestWriterMatchesModel`, `TestRebaseKeepsWholeBlocksOnlyInTheSameFamily` |
 | keep a pointer of the old base | nothing at first: 100 model cases missed it. Now `TestRebaseKeepsNoPointerOfTheOldBase` |
+
+## Measured again with 128 MiB of read-ahead
+
+Peak RSS in MiB with 4 MiB blocks and the 64 MiB cache, so the bound is 320. Single runs on a loaded 8-core VM.
+
+| Go program | default | a buffer may come from a pool of up to twice its size (not kept) | `GOMEMLIMIT=280MiB` |
+| --- | --- | --- | --- |
+| 16 sequential readers | 302 | 269 | |
+| 64 | **578** | 482 | 281 |
+| 16 and a writer | **415** | 357 | 284 |
+
+With 64 readers 236 MiB are live. The collector lets the heap double, and partial windows fill many size classes. A library must not set
+its program's memory limit, so the guide tells Go programs to. Python's bridge sets it itself. The mount, with 32 readers and 100
+writers, peaked at 507 MiB of its 512.

@@ -14,7 +14,19 @@ The temporary file's name is a hash of the user, the mode and the destination, s
 It is reused in place, because a second copy of 270 GB may not fit. The cleanup of abandoned files ran before each download, and would
 have deleted the files of other killed downloads in the same directory. It now keeps large ones for a day.
 
-SIGINT and errors still remove the temporary file, as documented. `put` does not resume: its blocks are garbage once its lease ends.
+SIGINT and errors still remove the temporary file, as documented.
+
+A patched slot has no digest. Downloading it to compute one cost an aged file its whole size for each comparison. A server now
+sends signatures of 32 KiB chunks, 0.06% of the slot, and only the chunks and slices that differ are downloaded. That still reads the
+server's disk. Deriving a slice's capability from the local digest would not, but works only if the local copy has no patch at all.
+
+`put` does not resume within a file, because its blocks are garbage once its lease ends.
+
+| option, not built | why not |
+| --- | --- |
+| take over the killed process's lease | needs its block counter on the local disk, synced before each put, or an ID names two contents (R1) |
+| commit checkpoints as deleted entries | each counts in full against the user's uncommitted bytes, and none outlives `retention` |
+| commit checkpoints under a hidden name | renders see a partial file, it counts against the quota, and nothing removes it |
 
 ## `du --exclusive`
 

@@ -23,10 +23,17 @@ The property test found that a flush which failed while swapping in left uploads
 
 ## Overwritten uploads
 
-An open transaction protects all its blocks (R10). When a file has uploaded 2.75 times the blocks that it has written, the mount
-adopts it into a new transaction. That costs one download and upload per 1.75 rewrites: 24 rewrites of 64 MiB uploaded 2.3 GiB and
-downloaded 904 MiB, where they used to fill a 3 GiB cluster. A commit over several transactions would avoid the copy, but not
-bound a file with one unchanged block in each.
+An open transaction protects all its blocks (R10).
+
+| option | verdict |
+| --- | --- |
+| the mount adopts the file into a new transaction at 2.75 times its size | built first: 24 rewrites of 64 MiB uploaded 2.3 GiB and downloaded 952 MiB. The library cannot do it, because a program may have recorded `Transaction.ID` |
+| every file uploads under an additional ID | changes every commit, and a merge request has no additional IDs |
+| **generations** | once a file overwrites its uploads, each quarter of its size goes under a new additional ID. At 1.5 times its size, the writer copies what is still live in the oldest, and abandons it |
+
+The uploads before the first generation stay until the commit, so the bound is 1.1 + 1.5 + 0.25 times the largest size. After a sequential
+rewrite the oldest generation is dead, and nothing is copied. Tree nodes can be in it too, so the draft is first expressed as changes of
+its base again. Such a file merges on the client.
 
 ## Holes
 
