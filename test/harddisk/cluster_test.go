@@ -39,6 +39,10 @@ type cluster struct {
 
 // runCluster calls test with a cluster that reclaims garbage within 30 seconds.
 func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
+	runSizedCluster(t, *serverCount, test)
+}
+
+func runSizedCluster(t *testing.T, serverCount int, test func(*testing.T, *cluster)) {
 	initial, err := settings.New([]string{
 		"epoch_interval=500ms", "lease_ttl=5s", "retention=2s", "grace_period=2s",
 		"cycle_interval=" + cycleInterval.String(),
@@ -54,7 +58,7 @@ func runCluster(t *testing.T, test func(*testing.T, *cluster)) {
 			},
 		})}
 		defer c.Close()
-		for range *serverCount {
+		for range serverCount {
 			c.AddServer(nil, 1<<40).Start()
 		}
 		time.Sleep(15 * time.Second) // Placement creates the partitions.

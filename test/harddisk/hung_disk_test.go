@@ -9,14 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/assert"
-	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
-	"github.com/timbrel-animation/cowstore/internal/blockserver/diskmodel"
-	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
@@ -55,29 +50,9 @@ func (l *latencyLog) interceptRequest(
 	return response, err
 }
 
-// addStores restarts every server with count more disks.
-func (c *cluster) addStores(count int) {
-	for _, server := range c.Servers {
-		var stores []*store.Store
-		for range count {
-			opened, err := store.Open(store.Options{
-				FS: diskmodel.New(vfs.Default), Directory: c.t.TempDir(), ClusterID: "test", Capacity: server.Capacity,
-				Random: c.Scheduler, Scheduler: c.Scheduler,
-			})
-			require.NoError(c.t, err)
-			c.t.Cleanup(func() { assert.NoError(c.t, opened.Close()) })
-			stores = append(stores, opened)
-		}
-		server.Stop()
-		server.Start(stores...)
-	}
-	time.Sleep(3 * time.Minute) // Placement creates the partitions.
-}
-
-// TestHungDiskSparesItsNeighbours is meant for -servers 3.
 func TestHungDiskSparesItsNeighbours(t *testing.T) {
 	for _, isHung := range []bool{false, true} {
-		runCluster(t, func(t *testing.T, c *cluster) {
+		runSizedCluster(t, 3, func(t *testing.T, c *cluster) {
 			c.addStores(11)
 			log := &latencyLog{server: c.Servers[0], startTime: chooseStartTime(), latencies: map[string][]time.Duration{}}
 			c.SetInterceptor(log.interceptRequest)
@@ -88,7 +63,7 @@ func TestHungDiskSparesItsNeighbours(t *testing.T) {
 				}
 			})
 			resume()
-			require.Zero(t, report.ErrorCount)
+			requireWithinLimits(t, report)
 			for method, latencies := range log.latencies {
 				slices.Sort(latencies)
 				t.Logf("the other 11 disks: is_hung=%t method=%s count=%d p99=%s",

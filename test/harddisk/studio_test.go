@@ -108,14 +108,7 @@ func deliverUntilCancelled(
 
 func TestHungDiskFailsNoOperation(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *cluster) {
-		c.SetInterceptor(deliverUntilCancelled)
-		var resume func()
-		report := c.measureStudio(func(startTime time.Time) {
-			time.Sleep(time.Until(startTime))
-			resume = c.Servers[0].HardDisk.Hang()
-		})
-		resume()
-		require.Zero(t, report.ErrorCount)
+		require.Zero(t, c.measureStudioWithHungDisk(deliverUntilCancelled).ErrorCount)
 	})
 }
 

@@ -79,6 +79,8 @@ type putFailure struct {
 	err    error
 	// probeTimeout is the latency under which the member's server counts as responsive again.
 	probeTimeout time.Duration
+	// sparesServer leaves the other stores of the member's server usable.
+	sparesServer bool
 }
 
 // excludes reports whether route would probably fail in the same way.
@@ -87,7 +89,7 @@ func (f putFailure) excludes(route *protocol.Route) bool {
 	if code == errcode.StaleRoute || code == errcode.Unavailable {
 		return route.Partition == f.route.Partition && route.Generation == f.route.Generation
 	}
-	affectsServer := code != errcode.NoSpace && code != errcode.Overloaded
+	affectsServer := code != errcode.NoSpace && code != errcode.Overloaded && !f.sparesServer
 	return slices.ContainsFunc(route.Members, func(member *protocol.Replica) bool {
 		return member.Store == f.member.Store || affectsServer && member.Address == f.member.Address
 	})

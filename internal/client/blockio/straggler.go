@@ -93,7 +93,7 @@ func (m *memberCalls) collectResults() []putFailure {
 			return stragglers
 		}
 		if result.err != nil {
-			return []putFailure{{m.route, m.route.Members[result.index], result.err, defaultProbeTimeout}}
+			return []putFailure{{m.route, m.route.Members[result.index], result.err, defaultProbeTimeout, false}}
 		}
 	}
 	return nil
@@ -188,7 +188,13 @@ func (m *memberCalls) listStragglers(delay time.Duration) []putFailure {
 	for index, member := range m.route.Members {
 		if m.isStraggler(index) {
 			err := errcode.NoResponse.Errorf("no response after %s", m.getElapsed())
-			stragglers = append(stragglers, putFailure{m.route, member, err, min(delay/2, defaultProbeTimeout)})
+			stragglers = append(stragglers, putFailure{m.route, member, err, min(delay/2, defaultProbeTimeout), false})
+		}
+	}
+	if !m.hasRouteWithout(stragglers) {
+		// With three machines, every partition has a member on each. Only one disk may hang.
+		for index := range stragglers {
+			stragglers[index].sparesServer = !m.client.health.isUnresponsive(stragglers[index].member)
 		}
 	}
 	return stragglers

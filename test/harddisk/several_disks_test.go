@@ -1,0 +1,52 @@
+package harddisk_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver/diskmodel"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
+)
+
+// addStores restarts every server with count more disks.
+func (c *cluster) addStores(count int) {
+	for _, server := range c.Servers {
+		var stores []*store.Store
+		for range count {
+			opened, err := store.Open(store.Options{
+				FS: diskmodel.New(vfs.Default), Directory: c.t.TempDir(), ClusterID: "test", Capacity: server.Capacity,
+				Random: c.Scheduler, Scheduler: c.Scheduler,
+			})
+			require.NoError(c.t, err)
+			c.t.Cleanup(func() { assert.NoError(c.t, opened.Close()) })
+			stores = append(stores, opened)
+		}
+		server.Stop()
+		server.Start(stores...)
+	}
+	time.Sleep(20 * time.Second) // Placement creates the partitions.
+}
+
+func TestPutsLeaveHungDiskForAnotherOfTheSameServer(t *testing.T) {
+	runSizedCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.addStores(1)
+		requireWithinLimits(t, c.measureStudioWithHungDisk(deliverUntilCancelled))
+	})
+}
+
+// measureStudioWithHungDisk hangs the first server's first disk when the load begins.
+func (c *cluster) measureStudioWithHungDisk(intercept blocklayer.Interceptor) load.Report {
+	c.SetInterceptor(intercept)
+	var resume func()
+	defer func() { resume() }()
+	return c.measureStudio(func(startTime time.Time) {
+		time.Sleep(time.Until(startTime))
+		resume = c.Servers[0].HardDisk.Hang()
+	})
+}
