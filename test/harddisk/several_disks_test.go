@@ -36,7 +36,10 @@ func (c *cluster) addStores(count int) {
 func TestPutsLeaveHungDiskForAnotherOfTheSameServer(t *testing.T) {
 	runSizedCluster(t, 3, func(t *testing.T, c *cluster) {
 		c.addStores(1)
-		requireWithinLimits(t, c.measureStudioWithHungDisk(deliverUntilCancelled))
+		report := c.measureStudioWithHungDisk(deliverUntilCancelled)
+		require.Zero(t, report.ErrorCount)
+		const queueTimeoutMilliseconds = 8000.0
+		require.Less(t, report.PublishMaxMilliseconds, queueTimeoutMilliseconds)
 	})
 }
 

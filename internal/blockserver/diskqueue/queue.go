@@ -138,7 +138,8 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 	if request.Class == Read {
 		delay = q.estimateReadCost(ahead)
 	} else {
-		delay += q.estimateBacklog(Repair) + q.getBatchingDelay(request.Class)
+		// Clients allow twice the reported delay.
+		delay += q.estimateBacklog(Repair) + q.getBatchingDelay(request.Class)/2
 	}
 	if isOverloaded || delay > cmp.Or(request.MaxDelay, delay) {
 		return nil, &Refusal{Delay: max(delay, time.Microsecond), error: errcode.Overloaded.Errorf(

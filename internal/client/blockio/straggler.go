@@ -111,6 +111,9 @@ func (m *memberCalls) waitForMember() (memberResult, []putFailure) {
 		if result, ok := m.receiveResultWithin(limit); ok {
 			return result, nil
 		}
+		if limit > delay {
+			m.forgetTransientFailures()
+		}
 		stragglers := m.listStragglers(delay)
 		if m.hasRouteWithout(stragglers) && (limit > delay || client.health.isUnresponsive(stragglers[0].member) ||
 			client.retries.TakeTokens(retry.RewriteCost)) {
@@ -118,6 +121,14 @@ func (m *memberCalls) waitForMember() (memberResult, []putFailure) {
 		}
 	}
 	return m.waitForMemberOrNewRoute(delay)
+}
+
+// forgetTransientFailures readmits the members that were only busy, which are now a better choice than the straggler.
+func (m *memberCalls) forgetTransientFailures() {
+	m.failures = slices.DeleteFunc(m.failures, func(failure putFailure) bool {
+		code := errcode.Classify(failure.err)
+		return code == errcode.Overloaded || code == errcode.NoResponse && !m.client.health.isUnresponsive(failure.member)
+	})
 }
 
 // computeStragglerDelay doubles with each rewrite, so a put completes even if every partition has a slow member.
