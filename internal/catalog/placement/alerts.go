@@ -97,7 +97,9 @@ func (s *summary) addReplicationAlerts(alerts *alertList) {
 		alerts.add("blocks_unavailable", strings.Join(causes, ", and "), remedy)
 	}
 	if s.lostPartitionCount > 0 {
-		alerts.add("partitions_lost", fmt.Sprintf("%d partitions lost all of their stores", s.lostPartitionCount), remedy)
+		alerts.add("partitions_lost", fmt.Sprintf("no running store has a copy of %d partitions", s.lostPartitionCount),
+			"start the block servers that are down, with their disks; `cowstore gc run` finds out whether the partitions "+
+				"held blocks, and `cowstore verify` names the affected files")
 	}
 	if s.underReplicatedBlockCount > 0 {
 		alerts.add("blocks_under_replicated",

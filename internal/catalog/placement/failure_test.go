@@ -127,3 +127,18 @@ func TestLossIsConfirmedOnlyWhileNoStoreIsOffline(t *testing.T) {
 	h.runFor(5*time.Second, h.requests[1:])
 	require.Empty(t, h.filterLostBlockPartitions(partitions))
 }
+
+func TestNewClusterIsHealthyOnlyOnceItsStoresHaveEveryPartition(t *testing.T) {
+	h := newUnstartedHarness(t, 3, 1)
+	h.sendHeartbeats()
+	h.runPass()
+	h.sendHeartbeats()
+	require.False(t, h.getStatus().Healthy, "with the first partitions")
+	h.now += computeGrowthPeriod(3)
+	h.sendHeartbeats()
+	require.False(t, h.getStatus().Healthy, "before the other partitions are in the map")
+	h.runPass()
+	require.False(t, h.getStatus().Healthy, "before the stores have created them")
+	h.sendHeartbeats()
+	require.True(t, h.getStatus().Healthy)
+}

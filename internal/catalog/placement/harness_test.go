@@ -31,6 +31,17 @@ func (h *harness) Now() time.Duration { return h.now }
 
 // newHarness returns a healthy cluster with all of its partitions.
 func newHarness(t testing.TB, serverCount, storesPerServer int) *harness {
+	h := newUnstartedHarness(t, serverCount, storesPerServer)
+	h.sendHeartbeats()
+	h.now += computeGrowthPeriod(serverCount)
+	h.sendHeartbeats()
+	h.runPass()
+	h.sendHeartbeats()
+	require.True(t, h.getStatus().Healthy)
+	return h
+}
+
+func newUnstartedHarness(t testing.TB, serverCount, storesPerServer int) *harness {
 	logger := slog.New(slog.DiscardHandler)
 	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state", Logger: logger})
 	require.NoError(t, err)
@@ -46,12 +57,6 @@ func newHarness(t testing.TB, serverCount, storesPerServer int) *harness {
 	for index := range serverCount {
 		h.requests = append(h.requests, newHeartbeat(index, storesPerServer))
 	}
-	h.sendHeartbeats()
-	h.now += computeGrowthPeriod(serverCount)
-	h.sendHeartbeats()
-	h.runPass()
-	h.sendHeartbeats()
-	require.True(t, h.getStatus().Healthy)
 	return h
 }
 

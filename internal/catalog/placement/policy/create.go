@@ -2,6 +2,7 @@ package policy
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
@@ -42,10 +43,19 @@ func countPartitions(storeCount, replicasPerStore int) int {
 	return (storeCount*replicasPerStore + block.ReplicaCount - 1) / block.ReplicaCount
 }
 
-// IsBootstrapping reports whether most of a new cluster's partitions are yet to be created.
+// IsBootstrapping reports whether most of a new cluster's partitions are yet to be created, in the map or on their
+// stores.
 func (c *Cluster) IsBootstrapping() bool {
-	return len(c.Partitions) == 0 ||
-		c.IsGrowing && len(c.Partitions) <= countPartitions(len(c.Stores), c.scaleReplicasPerStore(growingPercent))
+	lacksPartitions := len(c.Partitions) <= countPartitions(len(c.Stores), c.scaleReplicasPerStore(growingPercent))
+	lacksReplicas := false
+	for index := range c.Partitions {
+		partition := &c.Partitions[index]
+		if partition.BlockCount > 0 {
+			return c.IsGrowing && lacksPartitions
+		}
+		lacksReplicas = lacksReplicas || !slices.ContainsFunc(partition.Members, func(m Member) bool { return m.AcceptsPuts })
+	}
+	return lacksPartitions || lacksReplicas
 }
 
 func (p *planner) planCreations() {
