@@ -46,6 +46,8 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.Var((*durationFlag)(&options.Duration), "duration", "length of the timed part")
 	flags.Float64Var(&options.Rate, "rate", 0,
 		"open loop: publishes per second plus reads in proportion, or reads per second for read and get")
+	flags.StringVar(&options.RatePath, "rate-file", "",
+		"follow the rate in `FILE`, from 0 to --rate, and end when FILE is removed; replace it by renaming")
 	flags.IntVar(&options.Concurrency, "concurrency", 64, "closed loop: operations in flight")
 	flags.IntVar(&options.ClientCount, "clients", 16, "independent clients that share the operations")
 	flags.IntVar(&options.FileCount, "files", 0,
@@ -55,6 +57,9 @@ func newBenchCommand(app *application) *cobra.Command {
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the access pattern")
 	flags.BoolVar(&options.Strict, "strict", false, "hot-file: compare-and-swap with retries instead of merge mode")
 	flags.BoolVar(&options.Aged, "aged", false, "studio: patch every block several times first, and replace no file")
+	flags.StringVar(&options.SharedPath, "shared-file", "",
+		"farm: read `PATH`, which the first run creates and leaves for other processes")
+	flags.BoolVar(&options.KeepFiles, "keep-files", false, "do not remove the workload's directory afterwards")
 	flags.TimeVar(&options.StartTime, "start-at", time.Time{}, []string{time.RFC3339},
 		"wait with the timed part until this RFC 3339 `TIME`, so that other processes can create their files")
 	flags.StringVar(&latencyLogPath, "latency-log", "",

@@ -31,6 +31,10 @@ type Options struct {
 	Strict bool
 	// Aged makes studio start from files whose every block has been patched several times, and never replace them.
 	Aged bool
+	// SharedPath makes farm read this file, which is created if it is absent and never removed.
+	SharedPath string
+	// KeepFiles leaves the workload's directory in the cluster.
+	KeepFiles bool
 	// StartTime is the earliest start of the timed part.
 	StartTime time.Time
 	// Dial returns a new client without a data cache.
@@ -79,12 +83,17 @@ func Run(ctx context.Context, options Options) (report load.Report, err error) {
 				"and rate=%g must not be negative", options.Duration, options.Concurrency, options.ClientCount,
 			options.FileCount, options.Rate)
 	}
+	if options.RatePath != "" && options.Rate == 0 {
+		return report, errcode.InvalidArgument.Errorf("rate-file=%q needs a positive rate as its maximum", options.RatePath)
+	}
 	current := &run{Options: options, directory: "/bench-" + rand.Text()[:10]}
 	defer current.closeClients()
 	if err := current.dialClients(ctx); err != nil {
 		return report, err
 	}
-	defer func() { err = errors.Join(err, current.removeDirectory(context.WithoutCancel(ctx))) }()
+	if !options.KeepFiles {
+		defer func() { err = errors.Join(err, current.removeDirectory(context.WithoutCancel(ctx))) }()
+	}
 
 	operations, err := workload.prepare(ctx, current)
 	if err != nil {

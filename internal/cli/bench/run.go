@@ -37,7 +37,12 @@ type run struct {
 }
 
 func (r *run) dialClients(ctx context.Context) error {
-	for range min(r.ClientCount, r.CountWorkers()) {
+	clientCount := min(r.ClientCount, r.CountWorkers())
+	if r.Workload == "farm" {
+		// Its readers connect in the timed part.
+		clientCount = 1
+	}
+	for range clientCount {
 		client, err := r.Dial(ctx)
 		if err != nil {
 			return err

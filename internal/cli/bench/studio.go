@@ -101,7 +101,12 @@ func (s *studio) patchInPlace(
 		return 0, err
 	}
 	return countBytes(writes), target.trackCommit(base.Version, writes, func() (cowstore.CommitResult, error) {
-		return transaction.Commit(ctx)
+		result, err := transaction.Commit(ctx)
+		// Unless it is resolved, one unknown outcome makes every later check of the file fail.
+		if unknown, ok := errors.AsType[*cowstore.OutcomeUnknownError](err); ok {
+			return s.getClient(worker).Resolve(ctx, unknown.Transaction)
+		}
+		return result, err
 	})
 }
 

@@ -54,6 +54,8 @@ type Options struct {
 	// Rate, if positive, selects an open loop with Poisson arrivals. It counts publishes per second, to which reads are
 	// added in proportion, or reads per second if the workload does not publish.
 	Rate float64
+	// RatePath, if not empty, names a file with the open loop's current rate, from 0 to Rate. Its removal ends the run.
+	RatePath string
 	// Concurrency is the number of workers of a closed loop.
 	Concurrency int
 	Seed        uint64
@@ -131,11 +133,25 @@ func (g *generator) runOpenLoop(ctx context.Context, kind operationKind, rate fl
 		idleWorkers <- newWorker(arrivals.Uint64(), index)
 	}
 	drawInterval := func() time.Duration { return time.Duration(arrivals.ExpFloat64() / rate * float64(time.Second)) }
+	rates := rateFile{path: g.options.RatePath, maxRate: g.options.Rate}
 	for scheduled := g.recorder.start; scheduled.Before(g.end); scheduled = scheduled.Add(drawInterval()) {
 		select {
 		case <-time.After(time.Until(scheduled)):
 		case <-ctx.Done():
 			return
+		}
+		if rates.path != "" {
+			currentRate, isPresent, err := rates.getRate()
+			if err != nil {
+				g.recorder.recordOperation(kind, scheduled, 0, err)
+			}
+			if !isPresent {
+				return
+			}
+			// A random subset of Poisson arrivals is a Poisson process too.
+			if arrivals.Float64()*g.options.Rate >= currentRate {
+				continue
+			}
 		}
 		select {
 		case worker := <-idleWorkers:

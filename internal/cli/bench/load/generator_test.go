@@ -3,6 +3,8 @@ package load
 import (
 	"context"
 	"errors"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -31,6 +33,29 @@ func TestOpenLoopKeepsItsRateThroughAStall(t *testing.T) {
 		require.InEpsilon(t, 2000, report.ReadsPerSecond, 0.1)
 		require.InEpsilon(t, 1900, report.PublishP99Milliseconds, 0.05)
 		require.InEpsilon(t, 2000, report.MaxGapMilliseconds, 0.05)
+	})
+}
+
+func TestOpenLoopFollowsTheRateFileUntilItIsRemoved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		path := filepath.Join(t.TempDir(), "rate")
+		workload := Workload{Publish: func(context.Context, *Worker) (int64, error) { return 1, nil }}
+		options := Options{Duration: time.Hour, Rate: 4000, RatePath: path}
+		require.NoError(t, os.WriteFile(path, []byte("4001"), 0o600))
+		require.Contains(t, Run(t.Context(), workload, options).ErrorSamples[0], "expected a rate from 0 to 4000")
+
+		require.NoError(t, os.WriteFile(path, []byte("0\n"), 0o600))
+		reports := make(chan Report)
+		go func() { reports <- Run(t.Context(), workload, options) }()
+		time.Sleep(time.Second)
+		require.NoError(t, os.WriteFile(path, []byte("1000\r\n"), 0o600))
+		time.Sleep(2 * time.Second)
+		require.NoError(t, os.Remove(path))
+		report := <-reports
+		require.Zero(t, report.PublishesBySecond[0])
+		require.InEpsilon(t, 1000, report.PublishesBySecond[2], 0.1)
+		require.InDelta(t, 3, report.DurationSeconds, 0.25)
+		require.Empty(t, report.ErrorSamples)
 	})
 }
 
