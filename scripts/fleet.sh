@@ -1,93 +1,177 @@
 #!/usr/bin/env bash
-# Runs a test cluster on many machines, with several block servers on each. Run "generate" once, copy its directory and
-# the binary to every machine, and run the other commands on each machine with any parallel shell.
+# Runs a test cluster and its load on many machines. docs/scaling.md has the sequence of a whole run.
 #
-#   fleet.sh generate COWSTORE FLEET_DIRECTORY DATA_DIRECTORY CAPACITY [INIT_FLAG]... <INVENTORY
-#   fleet.sh start COWSTORE FLEET_DIRECTORY DATA_DIRECTORY HOST      starts that host's nodes
-#   fleet.sh signal DATA_DIRECTORY SIGNAL                            signals the nodes that "start" started
-#   fleet.sh load COWSTORE FLEET_DIRECTORY OUTPUT_PREFIX PROCESS_COUNT BENCH_ARGUMENT...
-#   fleet.sh sample SECONDS                                          prints this machine's resource use and request rates
+#   fleet.sh generate FLEET_DIRECTORY [NAME=VALUE]... <INVENTORY
+#       builds the commit HEAD and configures every node. The assignments override fleet_plan.sh
+#   FLEET_DIRECTORY/fleet.sh on HOST STEP [ARGUMENT]...
+#       runs a step on HOST, which has a copy of the directory. A step does nothing on a host of another role, so any
+#       parallel shell can send it to all hosts
+#   FLEET_DIRECTORY/fleet.sh report DIRECTORY
+#       merges and judges the archives of "collect" that are below DIRECTORY
 #
-# Each inventory line is "catalog HOST" or "block-server HOST RACK SERVER_COUNT". DATA_DIRECTORY is the same absolute path
-# on every machine, and CAPACITY limits each block server. A machine uses the ports from FIRST_PORT (7400) upwards, and
-# serves each node's metrics on loopback 100 ports higher.
+# An inventory line is "catalog HOST", "block-server HOST RACK SERVER_COUNT", "load HOST" or "catalog-load HOST".
 #
-# "load" runs `cowstore bench` into OUTPUT_PREFIX-N.json and .log. The timed parts start at random within RAMP_SECONDS (1)
-# of the Unix time START_TIME (now), or as soon after that as their files are ready.
+#   start                  starts the host's nodes, and samples their metrics
+#   stop [SIGNAL]          signals every process that the steps started
+#   profile NAME SECONDS   saves a CPU profile of the host's first node
+#   collect DIRECTORY      writes the host's logs and results to DIRECTORY/HOST.tar.zst
+#
+# fleet_load.sh has the steps of the load hosts.
 set -euo pipefail
-first_port=${FIRST_PORT:-7400}
+shopt -s nullglob
+script_directory=$(dirname "$(realpath "$0")")
+
+# format_local_address HOST PORT_OFFSET gives each host its own loopback address, so that hosts can share a machine.
+format_local_address() {
+  awk -v host="$1" -v port=$((first_port + $2)) '$2 == host { print "127.1." int(NR / 256) "." NR % 256 ":" port }' \
+    "$fleet/inventory"
+}
+
+load_plan() {
+  fleet=$1
+  # shellcheck source=scripts/fleet_plan.sh
+  source "$fleet/fleet_plan.sh"
+  export COWSTORE_CONFIG=$fleet/nodes/admin.toml PATH=$fleet/bin:$PATH
+}
 
 generate_fleet() {
-  local cowstore=$1 fleet=$2 data=$3 capacity=$4 inventory catalogs
-  inventory=$(tr -d '\r')
-  mapfile -t catalogs < <(awk -v port="$first_port" '$1 == "catalog" { print "--catalog=" $2 "-0=" $2 ":" port }' <<<"$inventory")
-  "$cowstore" init --dir "$fleet" "${catalogs[@]}" --metrics-address "127.0.0.1:$((first_port + 100))" "${@:5}" >/dev/null
-  awk -v port="$first_port" -v data="$data" -v capacity="$capacity" '$1 == "block-server" {
-    for (i = 1; i <= $4; i++)
-      print $2 "-" i, "--address=" $2 ":" port + i, "--metrics-address=127.0.0.1:" port + 100 + i, "--rack=" $3,
-        "--store=" data "/" $2 "-" i "/data=" capacity
-  }' <<<"$inventory" | xargs -L 1 -P "$(nproc)" "$cowstore" init block-server --dir "$fleet" >/dev/null
+  local catalogs host rack count index
+  if ! git -C "$script_directory" diff --quiet HEAD; then
+    echo "the working tree has uncommitted changes" >&2 && exit 1
+  fi
+  mkdir "$1"
+  tr -d '\r' | awk NF >"$1/inventory"
+  cp "$script_directory"/fleet*.sh "$1"
+  printf '%s\n' "${@:2}" >>"$1/fleet_plan.sh"
+  load_plan "$(realpath "$1")"
+  git -C "$script_directory" rev-parse HEAD >"$fleet/commit"
+  go build -C "$script_directory/.." -o "$fleet/bin/" ./cmd/cowstore ./test/faults ./test/fleet
+  mapfile -t catalogs < <(awk -v port="$first_port" '$1 == "catalog" { print "--catalog=" $2 "-0=" $2 ":" port }' \
+    "$fleet/inventory")
+  cowstore init --dir "$fleet/nodes" "${catalogs[@]}" "${settings[@]/#/--set=}" >/dev/null
+  while read -r role host rack count; do
+    [[ $role != catalog ]] || set_local_addresses "$host" 0
+    for index in $(seq "${count:-0}"); do
+      cowstore init block-server "$host-$index" --dir "$fleet/nodes" --address "$host:$((first_port + index))" \
+        --rack "$rack" --store "$data_directory/$host-$index/data=$store_capacity" >/dev/null
+      set_local_addresses "$host" "$index"
+    done
+  done <"$fleet/inventory"
+}
+
+set_local_addresses() {
+  sed -i -e "1i metrics_address = \"$(format_local_address "$1" $((100 + $2)))\"" \
+    -e "1i profile_address = \"$(format_local_address "$1" $((200 + $2)))\"" \
+    -e '/^metrics_address/d' "$fleet/nodes/$1-$2/node.toml"
+}
+
+run_step() {
+  load_plan "$script_directory"
+  host=$1
+  read -r role host_index host_count server_count < <(awk -v host="$host" '
+    $2 == host { role = $1; host_index = counts[$1] + 0; server_count = $4 + 0 }
+    { counts[$1]++ }
+    END { if (role) print role, host_index, counts[role], server_count }' "$fleet/inventory") ||
+    { echo "host=$host is not in the inventory" >&2 && exit 2; }
+  case $role in
+    catalog) node_indexes=(0) ;;
+    *) mapfile -t node_indexes < <(seq "$server_count") ;;
+  esac
+  mkdir -p "$log_directory/$role/$host"
+  cd "$log_directory/$role/$host"
+  # shellcheck source=scripts/fleet_load.sh
+  source "$fleet/fleet_load.sh"
+  case $2 in
+    start) start_nodes ;;
+    stop) signal_processes "${3:-TERM}" ./*.lock ;;
+    profile) save_profile "${@:3}" ;;
+    collect) collect_results "$3" ;;
+    *) [[ $role != *load ]] || run_load_step "${@:2}" ;;
+  esac
+}
+
+# start_process NAME COMMAND... holds NAME.lock while the command runs, so that a reused process ID is never signalled.
+start_process() {
+  {
+    flock -n 9 || return 0
+    (trap '' HUP && "${@:2}") >>"$1.out" 2>>"$1.log" &
+    echo $! >"$1.pid"
+  } 9>"$1.lock"
+}
+
+signal_processes() {
+  local lock
+  for lock in "${@:2}"; do
+    flock -n "$lock" true || kill -s "$1" "$(cat "${lock%lock}pid")" || true
+  done
 }
 
 start_nodes() {
-  local cowstore=$1 fleet=$2 data=$3 host=$4 node
-  mkdir -p "$data"
-  for source in "$fleet/$host"-*; do
-    [[ ${source##*/} =~ ^"$host"-[0-9]+$ ]] || continue
-    node=$data/${source##*/}
-    [ -e "$node" ] || { cp -a "$source" "$node" && sync -f "$node"; }
-    # The lock is held for as long as the node runs, so that a reused process ID is never signalled.
-    (flock -n 9 && echo $BASHPID >"$node/pid" &&
-      exec nohup "$cowstore" "$([[ $node == *-0 ]] && echo catalog || echo block-server)" run --config "$node/node.toml") \
-      9>"$node/lock" >>"$node/node.log" 2>&1 &
+  local index node
+  mkdir -p "$data_directory"
+  for index in "${node_indexes[@]}"; do
+    node=$data_directory/$host-$index
+    [[ -e $node ]] || { cp -a "$fleet/nodes/$host-$index" "$node" && sync -f "$node"; }
+    start_process "node-$index" exec cowstore "$role" run --config "$node/node.toml"
+  done
+  start_process samples sample_metrics
+}
+
+# sample_metrics prints lines of "UNIX_TIME NAME VALUE", with each value summed over the host's nodes.
+sample_metrics() {
+  while sleep $((sample_interval_s - EPOCHSECONDS % sample_interval_s)) 9>&-; do
+    { read_machine_metrics && read_node_metrics; } 9>&- | awk -v time="$EPOCHSECONDS" '
+      { sums[$1] += $2 }
+      END { for (name in sums) if (sums[name] || name ~ /^store/) printf "%d %s %.2f\n", time, name, sums[name] }' 9>&- || true
   done
 }
 
-signal_nodes() {
-  for lock in "$1"/*/lock; do
-    [ ! -e "$lock" ] || flock -n "$lock" true || kill -s "$2" "$(cat "${lock%lock}pid")"
-  done
-}
-
-# Each process has its own limit on file descriptors, and its own seed, so that arrivals are independent.
-run_load() {
-  local cowstore=$1 fleet=$2 prefix=$3 index start
-  for index in $(seq "$4"); do
-    start=$(date --iso-8601=seconds --date "@$((${START_TIME:-$EPOCHSECONDS} + RANDOM % ${RAMP_SECONDS:-1}))")
-    "$cowstore" bench --config "$fleet/admin.toml" --json --seed "$SRANDOM" --start-at "$start" "${@:5}" \
-      >"$prefix-$index.json" 2>"$prefix-$index.log" &
-  done
-  wait
-}
-
-read_counters() {
-  local port
+read_machine_metrics() {
   awk -v tick_rate="$(getconf CLK_TCK)" '
-    $1 == "cpu" { printf "machine_cores %f\n", ($2 + $3 + $4 + $7 + $8) / tick_rate }
-    $2 ~ /^\(cowstore/ { printf "cowstore_cores %f\n", ($14 + $15) / tick_rate }
-    $1 == "Tcp:" && $6 ~ /^[0-9]/ { print "dials", $6; print "accepts", $7 }
-  ' <(cat /proc/stat /proc/net/snmp /proc/[0-9]*/stat 2>/dev/null)
-  for port in $(seq $((first_port + 100)) $((first_port + 199))); do
-    echo "url=http://127.0.0.1:$port/metrics"
-  done | { curl --no-progress-meter --silent --parallel --max-time 5 --config - || true; } | sed -nE '
-    s/^cowstore_request_duration_seconds_count.*method="(\w+)".* /\1 /p
-    s/^cowstore_request_errors_total.*"overloaded".* /refusals /p'
+    $1 == "cpu" { printf "machine_cpu_seconds_total %f\n", ($2 + $3 + $4 + $7 + $8) / tick_rate }
+    $2 ~ /^\(cowstore/ { printf "cowstore_cpu_seconds_total %f\n", ($14 + $15) / tick_rate }
+    $1 == "Tcp:" && $6 ~ /^[0-9]/ { print "dials_total", $6 "\naccepts_total", $7 "\nretransmissions_total", $13 }
+    $1 == "TCP:" { print "sockets", $3 }
+    $1 == "AnonPages:" { print "memory_mib", int($2 / 1024) }
+  ' <(cat /proc/stat /proc/net/{snmp,sockstat} /proc/meminfo /proc/[0-9]*/stat 2>/dev/null)
+  echo file_system_bytes "$(df --output=used -B1 "$data_directory" | tail -1)"
 }
 
-sample_machine() {
-  { read_counters; echo start "$EPOCHREALTIME"; sleep "$1"; read_counters; echo end "$EPOCHREALTIME"; } | awk '
-    $1 == "start" || $1 == "end" { times[$1] = $2; next }
-    { deltas[$1] += "start" in times ? $2 : -$2 }
-    END { for (name in deltas) if (deltas[name] > 0) printf "%s=%.1f\n", name, deltas[name] / (times["end"] - times["start"]) }
-  ' | sort | tr '\n' ' '
-  awk '$1 == "TCP:" { printf "sockets=%d ", $3 } $1 == "AnonPages:" { printf "memory_mib=%d\n", $2 / 1024 }' /proc/net/sockstat /proc/meminfo
+read_node_metrics() {
+  local index
+  for index in "${node_indexes[@]}"; do
+    curl --silent --max-time 4 "http://$(format_local_address "$host" $((100 + index)))/metrics" ||
+      echo cowstore_failed_scrapes 1
+  done | sed -nE '
+    s/^cowstore_request_duration_seconds_count.*method="(\w+)".* /\1_total /p
+    s/^cowstore_request_duration_seconds_sum.*method="(\w+)".* /\1_seconds_total /p
+    s/^cowstore_request_errors_total.*"overloaded".* /refusals_total /p
+    s/^cowstore_((failed|store|gc|cluster|repair|relay|merge|partition|raft_leader)[a-z_]*)(\{.*\})? /\1 /p'
+}
+
+save_profile() {
+  ((${#node_indexes[@]} == 0)) || curl --silent --output "$1.pprof" \
+    "http://$(format_local_address "$host" $((200 + node_indexes[0])))/debug/pprof/profile?seconds=$2"
+}
+
+collect_results() {
+  local latency_logs=(./*.csv)
+  ((${#latency_logs[@]} == 0)) || fleet reduce "${latency_logs[@]}" >latencies.json
+  tar -C "$log_directory" --exclude='*.'{csv,record,lock,pid} --warning=no-file-changed -c "$role/$host" |
+    zstd -12 -qfo "$1/$host.tar.zst" || ((PIPESTATUS[0] == 1 && PIPESTATUS[1] == 0))
+}
+
+report_results() {
+  load_plan "$script_directory"
+  mkdir -p "$1/hosts"
+  find "$1" -name '*.tar.zst' -exec tar -C "$1/hosts" -xf {} ';'
+  fleet report --inventory "$fleet/inventory" --timeline "$1/timeline.csv" --purge-delay "${purge_delay_s}s" \
+    --garbage-deadline "${garbage_deadline_s}s" "${@:2}" "$1/hosts"
 }
 
 case ${1:-} in
   generate) generate_fleet "${@:2}" ;;
-  start) start_nodes "${@:2}" ;;
-  signal) signal_nodes "${@:2}" ;;
-  load) run_load "${@:2}" ;;
-  sample) sample_machine "${@:2}" ;;
+  on) run_step "${@:2}" ;;
+  report) report_results "${@:2}" ;;
   *) sed -n '2,/^set /s/^# \?//p' "$0" >&2 && exit 2 ;;
 esac

@@ -1,0 +1,142 @@
+package main
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+const (
+	maxFailedShare     = 0.001
+	minCycleCount      = 3
+	maxRecoverySeconds = 60
+	// maxMovingShare allows for the fourth copy of a partition that is being rebalanced.
+	maxMovingShare = 0.001
+	// windowSeconds is the length of the intervals in which a recovery is judged.
+	windowSeconds = 5
+)
+
+var kinds = []struct {
+	name            string
+	countPerPublish float64
+	p99Limit        time.Duration
+}{{"publish", 1, 500 * time.Millisecond}, {"read", 20.0 / 3, 100 * time.Millisecond}}
+
+// isWithinLimits also requires the offered number of operations, less four standard deviations of Poisson arrivals,
+// because a load process that has ended logs no failure.
+func (r *run) isWithinLimits(p *phase, start, end int64) bool {
+	for _, kind := range kinds {
+		sum := r.latencies[p.workload+"_"+kind.name].sumInterval(start, end)
+		count, expected := float64(sum.countSuccesses()+sum.FailedCount), p.rate*kind.countPerPublish*float64(end-start)
+		if count == 0 || count < expected-4*math.Sqrt(expected) || float64(sum.FailedCount) > maxFailedShare*count ||
+			sum.getPercentile(99) > kind.p99Limit {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *report) printVerdict(isMet bool, format string, arguments ...any) {
+	verdict := "met   "
+	if !isMet {
+		verdict = "MISSED"
+		r.missCount++
+	}
+	fmt.Fprintln(r.output, verdict, fmt.Sprintf(format, arguments...))
+}
+
+func (r *report) judgeRun() {
+	r.printVerdict(len(r.missingHosts) == 0, "logs of every host: missing=%v", r.missingHosts)
+	if target := r.requirePhase("target", "studio"); target != nil {
+		r.printVerdict(r.isWithinLimits(target, target.start, target.end), "target: rate, p99 and successes")
+		r.judgeGarbage(target)
+	}
+	if powerLoss := r.requirePhase("power-loss", "studio"); powerLoss != nil {
+		outageStart, recoveryTime := r.findOutageStart(powerLoss), r.findRecoveryTime(powerLoss)
+		r.printVerdict(recoveryTime < powerLoss.end && recoveryTime-outageStart <= maxRecoverySeconds,
+			"power-loss: outside the limits for %d s, of which %d s before the restart; recovered=%t",
+			recoveryTime-outageStart, powerLoss.start-outageStart, recoveryTime < powerLoss.end)
+	}
+	if farm := r.requirePhase("farm", "farm"); farm != nil {
+		sum := r.latencies["farm_read"].sumInterval(farm.start, farm.end)
+		r.printVerdict(sum.FailedCount == 0 && sum.countSuccesses() > 0, "farm: %d readers failed", sum.FailedCount)
+	}
+	r.judgeChecks()
+}
+
+func (r *report) requirePhase(name, workload string) *phase {
+	p := r.findPhase(name, workload)
+	if p == nil || p.hostCount != len(r.hosts[roleLoad]) {
+		r.printVerdict(false, "%s: not run once on every load host", name)
+	}
+	return p
+}
+
+// judgeGarbage counts as overdue the growth of the file systems that exceeds the bytes written within the deadline.
+func (r *report) judgeGarbage(p *phase) {
+	firstCycle, lastCycle := findRange(r.hosts[roleCatalog], "gc_completed_cycles", p.start, p.end)
+	_, maxAge := findRange(r.hosts[roleCatalog], "gc_garbage_age_seconds", p.start, p.end)
+	maxAge += r.purgeDelay.Seconds()
+	initialBytes := r.sumGauge("file_system_bytes", p.start)
+	minBytes, overdueBytes := initialBytes, 0.0
+	for second := p.start; second <= p.end; second++ {
+		recentBytes := r.sumGauge("store_written_bytes_total", second) -
+			r.sumGauge("store_written_bytes_total", second-int64(r.garbageDeadline.Seconds()))
+		allocatedBytes := r.sumGauge("file_system_bytes", second)
+		minBytes = min(minBytes, allocatedBytes)
+		overdueBytes = max(overdueBytes, allocatedBytes-minBytes-recentBytes)
+	}
+	r.printVerdict(lastCycle-firstCycle >= minCycleCount && maxAge <= r.garbageDeadline.Seconds() && overdueBytes == 0,
+		"garbage: cycles=%.0f max_age_s=%.0f overdue_gb=%.1f, allocated_gb from %.1f to %.1f", lastCycle-firstCycle,
+		maxAge, overdueBytes/1e9, initialBytes/1e9, r.sumGauge("file_system_bytes", p.end)/1e9)
+}
+
+// findOutageStart returns the second of the last successful publish before the phase, which begins with the restart.
+func (r *run) findOutageStart(p *phase) (start int64) {
+	for second, publishes := range r.latencies[p.workload+"_publish"] {
+		if second < p.start && publishes.CompletedCount > 0 {
+			start = max(start, second)
+		}
+	}
+	return start
+}
+
+// findRecoveryTime returns the first second from which both the next window and the whole rest of the phase are within
+// the limits, or else the end of the phase.
+func (r *run) findRecoveryTime(p *phase) int64 {
+	for second := p.start; second+windowSeconds <= p.end; second++ {
+		if r.isWithinLimits(p, second, second+windowSeconds) && r.isWithinLimits(p, second, p.end) {
+			return second
+		}
+	}
+	return p.end
+}
+
+func (r *report) judgeChecks() {
+	loadHostCount := len(r.hosts[roleLoad])
+	for _, check := range []struct {
+		name     string
+		minCount int
+	}{
+		{"mix_answers", loadHostCount}, {"studio_answers", loadHostCount}, {"farm_answers", loadHostCount},
+		{"catalog_answers", len(r.hosts["catalog-load"])}, {"history", 1}, {"fill", loadHostCount},
+		{"verify", loadHostCount}, {"revived_blocks", 1}, {"full_pass", 1}, {"health", 1},
+	} {
+		results := r.results[check.name+"_failures"]
+		r.printVerdict(len(results) >= check.minCount && sumValues(results) == 0,
+			"%s: %.0f of %d checks failed", check.name, sumValues(results), len(results))
+	}
+	storedBytes := r.sumGauge("store_live_bytes", int64(sumValues(r.results["settled_time"])))
+	expectedBytes := block.ReplicaCount * sumValues(r.results["distinct_bytes"])
+	r.printVerdict(expectedBytes > 0 && storedBytes >= expectedBytes && storedBytes <= expectedBytes*(1+maxMovingShare),
+		"the stores hold %.0f bytes, and three copies of the files are %.0f", storedBytes, expectedBytes)
+}
+
+func sumValues(values []float64) (sum float64) {
+	for _, value := range values {
+		sum += value
+	}
+	return sum
+}
