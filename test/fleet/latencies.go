@@ -1,15 +1,13 @@
 package main
 
 import (
-	"errors"
-	"fmt"
 	"maps"
-	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 )
 
 // latencies has a series for each "WORKLOAD_KIND".
@@ -40,33 +38,15 @@ func (l latencies) getOperations(name string, second int64) *operations {
 
 func (l latencies) addLog(path string) error {
 	workload, _, _ := strings.Cut(filepath.Base(path), "-")
-	return visitLines(path, func(line string) error {
-		fields := strings.Split(line, ",")
-		if len(fields) != 4 {
-			return errors.New("expected 4 fields")
-		}
-		endMilliseconds, endError := strconv.ParseInt(fields[0], 10, 64)
-		microseconds, latencyError := strconv.ParseInt(fields[2], 10, 64)
-		name := workload + "_" + fields[1]
-		scheduled := l.getOperations(name, (endMilliseconds-microseconds/1000)/1000)
-		if fields[3] == "true" {
-			scheduled.Histogram[roundUpToTwoDigits(microseconds)]++
-			l.getOperations(name, endMilliseconds/1000).CompletedCount++
+	logged, err := load.ReadLatencyLog(path)
+	for _, operation := range logged {
+		name := workload + "_" + operation.Kind
+		scheduled := l.getOperations(name, operation.GetScheduledTime().Unix())
+		if operation.HasSucceeded {
+			scheduled.Histogram[roundUpToTwoDigits(operation.Latency.Microseconds())]++
+			l.getOperations(name, operation.End.Unix()).CompletedCount++
 		} else {
 			scheduled.FailedCount++
-		}
-		return errors.Join(endError, latencyError)
-	})
-}
-
-// visitLines ignores an incomplete last line, because the file may still be growing.
-func visitLines(path string, visit func(line string) error) error {
-	content, err := os.ReadFile(path)
-	for line := range strings.Lines(string(content)) {
-		if line, isComplete := strings.CutSuffix(line, "\n"); isComplete {
-			if err := visit(line); err != nil {
-				return fmt.Errorf("%s has line=%q: %w", path, line, err)
-			}
 		}
 	}
 	return err

@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sort"
+	"strings"
 )
 
 const roleBlockServer, roleCatalog, roleLoad = "block-server", "catalog", "load"
@@ -58,6 +59,19 @@ func loadRun(inventoryPath, directory string) (*run, error) {
 	})
 	slices.SortStableFunc(r.phases, func(left, right *phase) int { return cmp.Compare(left.start, right.start) })
 	return r, err
+}
+
+// visitLines ignores an incomplete last line, because the file may still be growing.
+func visitLines(path string, visit func(line string) error) error {
+	content, err := os.ReadFile(path)
+	for line := range strings.Lines(string(content)) {
+		if line, isComplete := strings.CutSuffix(line, "\n"); isComplete {
+			if err := visit(line); err != nil {
+				return fmt.Errorf("%s has line=%q: %w", path, line, err)
+			}
+		}
+	}
+	return err
 }
 
 func (r *run) addHost(role, directory string) error {

@@ -1,9 +1,11 @@
 package scale_test
 
 import (
-	"context"
 	"flag"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,12 +18,14 @@ import (
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
+	"github.com/timbrel-animation/cowstore/test/faults/impact"
 )
 
 const (
@@ -34,10 +38,10 @@ var bootDelay = flag.Duration("boot-delay", 10*time.Second, "how late a third of
 // BenchmarkClusterMap runs three catalog processes, with default timers, for 1,200 emulated servers of 12 stores.
 func BenchmarkClusterMap(b *testing.B) {
 	c := startEmulatedCluster(b)
-	c.measurePhase("control", func() {})
-	c.measurePhase("start", c.startWorkersAndClients)
+	c.measurePhase("control", false, func() {})
+	c.measurePhase("start", false, c.startWorkersAndClients)
 	leader := c.WaitUntilHealthy(b).Leader
-	c.measurePhase("start-and-election", func() {
+	c.measurePhase("start-and-election", true, func() {
 		require.NoError(b, c.KillNode(b.Context(), leader))
 		c.startWorkersAndClients()
 	})
@@ -91,31 +95,63 @@ func (c *emulatedCluster) listServerNames(matches func(*protocol.ServerInfo) boo
 
 func (c *emulatedCluster) waitUntilCurrent() {
 	isCurrent := func(server *protocol.ServerInfo) bool {
-		return server.Up && server.Current && server.MemberCount > 0 && len(server.Registration.Stores) == storesPerServer
+		// Three quarters of the partitions are created only when no server has registered for a while.
+		return server.Up && server.Current && server.MemberCount > storesPerServer*policy.ReplicasPerStore*3/4
 	}
 	waitUntil(c.b, func() bool { return len(c.listServerNames(isCurrent)) == len(c.servers) })
 }
 
-// measurePhase reports the commit latency and the servers that count as down, for loadDuration from the start of step.
-func (c *emulatedCluster) measurePhase(name string, step func()) {
-	client := c.Dial(c.b)
-	c.maxDownCount.Store(0)
-	var report load.Report
-	var commits sync.WaitGroup
-	workload := load.Workload{Publish: func(ctx context.Context, worker *load.Worker) (int64, error) {
-		_, err := client.Update(ctx, func(transaction *cowstore.Transaction) error {
-			return transaction.Mkdir(fmt.Sprint("/", name, worker.Random.Uint64()))
-		})
-		return 0, err
-	}}
-	commits.Go(func() {
-		report = load.Run(c.b.Context(), workload, load.Options{Duration: *loadDuration, Rate: *commitRate})
+// measurePhase reports the commit latency and the servers that count as down, during step and for at least
+// loadDuration. The commits come from another process, whose scheduler and heap the emulated machines do not share.
+func (c *emulatedCluster) measurePhase(name string, hasElection bool, step func()) {
+	directory, rate := c.b.TempDir(), fmt.Sprint(*commitRate)
+	ratePath, latencyPath := filepath.Join(directory, "rate"), filepath.Join(directory, "latencies.csv")
+	require.NoError(c.b, os.WriteFile(ratePath, []byte(rate), 0o600))
+	commits := c.NewCommand(c.b, "bench", "commit", "--rate", rate, "--rate-file", ratePath, "--duration", "1h",
+		"--files", "1", "--keep-files", "--latency-log", latencyPath)
+	require.NoError(c.b, commits.Start())
+	waitUntil(c.b, func() bool {
+		operations, _ := load.ReadLatencyLog(latencyPath)
+		return len(operations) > int(*commitRate)
 	})
+
+	c.maxDownCount.Store(0)
+	start := time.Now()
 	measureStep(c.b, name, step)
-	commits.Wait()
-	reportMetric(c.b, report.PublishP99Milliseconds, name+"-commit-p99-ms")
-	reportMetric(c.b, float64(report.ErrorCount), name+"-errors")
+	time.Sleep(time.Until(start.Add(*loadDuration)))
+	require.NoError(c.b, os.Remove(ratePath))
+	require.NoError(c.b, commits.Wait())
+
+	operations, err := load.ReadLatencyLog(latencyPath)
+	require.NoError(c.b, err)
+	first := slices.IndexFunc(operations, func(operation load.LoggedOperation) bool { return operation.End.After(start) })
+	// The commit before the step is where a gap may begin.
+	c.reportCommits(name, hasElection, operations[first-1:])
 	reportMetric(c.b, float64(c.maxDownCount.Load()), name+"-down-servers")
+}
+
+// reportCommits takes the longest gap between two commits for the election, and omits the latencies that overlap it.
+func (c *emulatedCluster) reportCommits(name string, hasElection bool, operations []load.LoggedOperation) {
+	var electionStart, electionEnd time.Time
+	if hasElection {
+		for index, next := range operations[1:] {
+			if previous := operations[index]; next.End.Sub(previous.End) > electionEnd.Sub(electionStart) {
+				electionStart, electionEnd = previous.End, next.End
+			}
+		}
+		reportMetric(c.b, electionEnd.Sub(electionStart).Seconds(), "election-s")
+	}
+	var latencies []time.Duration
+	var errorCount float64
+	for _, operation := range operations {
+		if !operation.HasSucceeded {
+			errorCount++
+		} else if operation.End.Before(electionStart) || operation.GetScheduledTime().After(electionEnd) {
+			latencies = append(latencies, operation.Latency)
+		}
+	}
+	reportMetric(c.b, impact.ComputeP99Milliseconds(latencies), name+"-commit-p99-ms")
+	reportMetric(c.b, errorCount, name+"-errors")
 }
 
 // startWorkersAndClients downloads the map for every server as a new GC worker does, while new clients connect.

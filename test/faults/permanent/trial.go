@@ -4,13 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/test/faults/checker"
 	"github.com/timbrel-animation/cowstore/test/faults/harness"
 	"github.com/timbrel-animation/cowstore/test/faults/impact"
@@ -123,23 +122,17 @@ func (r *Result) measureRecovery(ctx context.Context, cluster *nemesis.Cluster) 
 
 // checkLatencies reads a load.Options.LatencyLog.
 func (r *Result) checkLatencies(path string, limits Limits) error {
-	content, err := os.ReadFile(path)
+	operations, err := load.ReadLatencyLog(path)
 	if err != nil {
 		return err
 	}
 	var baseline []time.Duration
 	latencies := map[string][]time.Duration{}
-	for line := range strings.Lines(strings.ReplaceAll(string(content), ",", " ")) {
-		var end, microseconds int64
-		var kind string
-		if _, err := fmt.Sscan(line, &end, &kind, &microseconds); err != nil {
-			return err
-		}
-		latency := time.Duration(microseconds) * time.Microsecond
-		if time.UnixMilli(end).Add(-latency).After(r.faultStart.Add(settlingTime)) {
-			latencies[kind] = append(latencies[kind], latency)
-		} else if kind == "read" && time.UnixMilli(end).Before(r.faultStart) {
-			baseline = append(baseline, latency)
+	for _, operation := range operations {
+		if operation.GetScheduledTime().After(r.faultStart.Add(settlingTime)) {
+			latencies[operation.Kind] = append(latencies[operation.Kind], operation.Latency)
+		} else if operation.Kind == "read" && operation.End.Before(r.faultStart) {
+			baseline = append(baseline, operation.Latency)
 		}
 	}
 	r.BaselineReadP99Milliseconds = impact.ComputeP99Milliseconds(baseline)
