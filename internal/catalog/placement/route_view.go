@@ -7,12 +7,18 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// routeTableLifetime is how long one encoding answers GetRouteTable while the map changes.
-const routeTableLifetime = 10 * time.Second
+const (
+	// routeTableLifetime is how long one encoding answers GetRouteTable while the later changes fit one page.
+	routeTableLifetime = 10 * time.Second
+	// A replica sends tables at a tenth of a 10 Gbit/s link, so that Raft's messages do not queue behind them.
+	tableBytesPerSecond = 128 << 20
+	maxTableBacklog     = 50 * time.Millisecond
+)
 
 // routeView is the immutable routes of one map version. Downloads use it without the mutex that heartbeats need.
 type routeView struct {
@@ -53,21 +59,33 @@ type routeTableCache struct {
 	expiresAt time.Duration
 	// table has its encoding as unknown fields, which each response only copies.
 	table *protocol.RouteTable
+	// sendingEnd is when the tables that were returned will have been sent at tableBytesPerSecond.
+	sendingEnd time.Duration
 }
 
 func (c *routeTableCache) getTable(view *routeView, now time.Duration) (*protocol.RouteTable, error) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.table != nil && (c.version >= view.version || now < c.expiresAt) {
-		return c.table, nil
+	if c.table != nil && c.sendingEnd-now > maxTableBacklog {
+		return nil, errcode.Overloaded.Errorf("route table downloads exceed %d bytes per second", tableBytesPerSecond)
 	}
+	if c.table == nil || view.version > c.version && (now >= c.expiresAt || view.version-c.version > routePageSize) {
+		if err := c.encodeTable(view, now); err != nil {
+			return nil, err
+		}
+	}
+	c.sendingEnd = max(c.sendingEnd, now) + time.Duration(proto.Size(c.table))*time.Second/tableBytesPerSecond
+	return c.table, nil
+}
+
+func (c *routeTableCache) encodeTable(view *routeView, now time.Duration) error {
 	table := protocol.EncodeRouteTable(view.routes)
 	table.Version = view.version
 	encoded, err := proto.Marshal(table)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	c.table, c.version, c.expiresAt = &protocol.RouteTable{}, view.version, now+routeTableLifetime
 	c.table.ProtoReflect().SetUnknown(encoded)
-	return c.table, nil
+	return nil
 }

@@ -1,12 +1,14 @@
 package placement
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -40,4 +42,29 @@ func TestTableAndChangesReproduceTheMap(t *testing.T) {
 	require.NotEmpty(t, fetchChanges()[0].FormerMembers)
 	h.now += routeTableLifetime
 	require.Empty(t, fetchChanges())
+}
+
+func TestTableIsEncodedAgainAfterAPageOfChanges(t *testing.T) {
+	var cache routeTableCache
+	for _, versions := range [][2]uint64{{1, 1}, {1 + routePageSize, 1}, {2 + routePageSize, 2 + routePageSize}} {
+		table, err := cache.getTable(&routeView{version: versions[0]}, 0)
+		require.NoError(t, err)
+		var decoded protocol.RouteTable
+		require.NoError(t, proto.Unmarshal(table.ProtoReflect().GetUnknown(), &decoded))
+		require.Equal(t, versions[1], decoded.Version)
+	}
+}
+
+func TestTableDownloadsAreRefusedAboveTheirRate(t *testing.T) {
+	var cache routeTableCache
+	view := &routeView{version: 1, routes: slices.Repeat(newHarness(t, 6, 1).clusterMap.listRoutes(), 2000)}
+	sentBytes := 0
+	for now := time.Duration(0); now < 2*time.Second; now += 100 * time.Microsecond {
+		table, err := cache.getTable(view, now)
+		if err != nil {
+			require.ErrorIs(t, err, errcode.Overloaded)
+		}
+		sentBytes += proto.Size(table)
+	}
+	require.InEpsilon(t, 2*tableBytesPerSecond, sentBytes, 0.05)
 }
