@@ -30,6 +30,20 @@ negotiates that and invalidates the range again afterwards. The writeback cache 
 The last row comes from a faulty benchmark. It wrote the same bytes through the library and then through the mount, which
 found the first file as a base and reported 250% of the library's rate.
 
+## Read-ahead without root
+
+Only root can raise the kernel's 128 KiB. After 16 MiB of sequential reads, the mount now stores up to 8 MiB ahead in the page cache
+itself, in parallel (44e9525). A reader that hits only cached pages sends no request, so each MiB lacks its last page, which the mount keeps
+in memory. Three alternating runs on a 32-core VM, in MB/s:
+
+| blocks | before | after | library |
+| --- | --- | --- | --- |
+| 4 MiB | 303 (the VM's first run), 1,138, 1,167 | 1,481, 1,776, 1,811 | 2,757 to 3,385 |
+| 64 KiB | 751, 848, 828 | 1,502, 1,664, 1,529 | 1,557 to 1,715 |
+
+At 4 MiB that misses 70% of the library, but exceeds a 10 Gbit/s link. The target allows 0.5 ms for each MiB, and the reader takes 0.6:
+one copy out of the page cache and one synchronous request. We did not profile the split. Longer segments would save requests.
+
 ## Conflicts of a save by rename
 
 A rename says nothing about which version of the target the application meant to replace.

@@ -31,7 +31,22 @@ each block's server would take 75,000 requests for 300 GB. Above 256 blocks the 
 in which no running member is complete, and checks only their blocks: one request in a healthy cluster. That list lags by a heartbeat.
 `cowstore clone` checks nothing, like a reflink: cloning a damaged version and patching it is one way to repair it.
 
+One replica reads each block, in the user's own share of the disk, because the save waits for it. At first a dirty block waited for its two
+checks in turn, and half of the blocks were read twice: on 24 disks a shifted save was slower than an upload. Checks are now shared for 5 s, and
+run up to 32 slots ahead. `TestSaveRate`, 1 GB on modelled hard disks, in virtual time:
+
+| seconds (disk-seconds) | 6 disks | 24 disks |
+| --- | --- | --- |
+| a new file | 6.8 (38) | 3.3 (37) |
+| shifted, checks in turn | 5.6 (18) | 4.7 (24) |
+| shifted, checks ahead | 2.7 (14) | 1.5 (15) |
+
+Six disks allow 2.3 s. On 24 the window is the limit. So hard disks miss 1 GB/s, as the price of never keeping a lost block.
+
 ## Results
+
+On a quiet 32-core VM with the data in memory, a shifted `put` of 2 GB takes 0.98 to 1.11 s, which is the one goroutine's limit.
+Through the mount it takes 2.1 to 2.7 s, about as long as writing new data there: each synchronous WRITE also fills the local copy.
 
 4 MiB blocks, real processes on an 8-core VM at a load average of 25 to 130. The rate is therefore a lower bound.
 

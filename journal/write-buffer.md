@@ -37,8 +37,8 @@ its base again. Such a file merges on the client.
 
 ## Holes
 
-Zeroing clears slots without touching data. Punching 64 GiB with 16,384 stored blocks took 120 ms with its commit, on a loaded
-machine; 70 ms were CPU. It loads the 64 leaves in turn, so on hard disks it costs as many seeks. Dropping whole subtrees would avoid that.
+Zeroing clears slots without touching data. Punching 64 GiB with 16,384 stored blocks loads 64 leaves. In turn, that took
+73 to 97 ms with the commit on a 32-core VM; 32 at a time, 58 to 76 ms. Dropping whole subtrees would need two leaves.
 
 The whole mount stalled because a directory rename, waiting for a `sync.RWMutex`, excludes new readers. It now excludes them for about
 50 ms at a time.
