@@ -17,7 +17,7 @@ clients_per_process=25
 publish_rate=150
 max_rate_percent=300
 studio_file_size=384MiB
-fill_file_size=1GiB
+fill_file_size=512MiB
 # The first recorder_count load hosts also run `faults record`.
 recorder_count=4
 farm_file_size=32MiB
