@@ -45,7 +45,7 @@ func (s *Server) getBlock(
 		return nil, nil, err
 	}
 	if s.acceptsRelay(request) && !rpc.IsInline(ctx) {
-		ticket, finish := s.Relay.AdmitReader(requested.GetKey())
+		ticket, finish := s.Relay.AdmitReader(requested.GetKey(), request.AvoidedRelay)
 		if ticket != nil {
 			return &protocol.GetBlockResponse{Relay: ticket}, nil, nil
 		}

@@ -88,7 +88,7 @@ func New(options Options) *Server {
 		MaxChunkSize:    options.MaxChunkSize,
 	})
 	if options.ListRelays == nil {
-		options.ListRelays = server.Repair.ListPeerAddresses
+		options.ListRelays = server.Repair.ListRelays
 	}
 	server.Relay = relay.NewService(relay.Options{
 		Scheduler:  options.Scheduler,

@@ -19,7 +19,8 @@ type demand struct {
 }
 
 // AdmitReader returns either a ticket that redirects the reader, or a function to call once its response has been sent.
-func (s *Service) AdmitReader(key block.Key) (ticket *protocol.RelayTicket, finish func()) {
+// avoidedRelay may be empty.
+func (s *Service) AdmitReader(key block.Key, avoidedRelay string) (ticket *protocol.RelayTicket, finish func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if current := s.demands[key]; current != nil && current.responseCount >= maxResponseCount {
@@ -28,6 +29,9 @@ func (s *Service) AdmitReader(key block.Key) (ticket *protocol.RelayTicket, fini
 		}
 		if len(current.relays) > 0 {
 			path := buildPath(s.options.Address, current.relays, current.redirectCount)
+			if path[len(path)-1] == avoidedRelay {
+				path = buildPath(s.options.Address, current.relays, current.redirectCount+groupSize)
+			}
 			current.redirectCount++
 			s.statistics.RedirectCount++
 			return &protocol.RelayTicket{Path: path, Signature: s.signPath(key, path)}, nil
@@ -50,6 +54,12 @@ func (s *Service) pinBlock(key block.Key, length int64) (finish func(), err erro
 	return s.addResponse(key, length), nil
 }
 
+func (s *Service) countResponses() uint32 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.responseCount
+}
+
 // addResponse requires the mutex.
 func (s *Service) addResponse(key block.Key, pinnedBytes int64) (finish func()) {
 	current := s.demands[key]
@@ -58,11 +68,13 @@ func (s *Service) addResponse(key block.Key, pinnedBytes int64) (finish func()) 
 		s.demands[key] = current
 	}
 	current.responseCount++
+	s.responseCount++
 	current.pinnedBytes += pinnedBytes
 	s.pinnedBytes += pinnedBytes
 	return func() {
 		s.mutex.Lock()
 		defer s.mutex.Unlock()
+		s.responseCount--
 		if current.responseCount--; current.responseCount == 0 {
 			s.pinnedBytes -= current.pinnedBytes
 			delete(s.demands, key)

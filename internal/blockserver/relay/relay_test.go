@@ -55,7 +55,7 @@ func runWithHotBlock(t *testing.T, cacheSize int64, test func(*testing.T, *fixtu
 		for _, member := range f.ListMembers(1) {
 			member.WriteBlock(f.selectBlock().GetKey(), f.content)
 			for range readerCount {
-				member.Services.Relay.AdmitReader(f.selectBlock().GetKey())
+				member.Services.Relay.AdmitReader(f.selectBlock().GetKey(), "")
 			}
 		}
 		test(t, f)
@@ -86,7 +86,7 @@ func (f *fixture) newRelayRequest(selection block.Selection) *protocol.RelayRequ
 }
 
 func redirectReader(member *blocklayer.Server, selection block.Selection) *protocol.RelayRequest {
-	ticket, _ := member.Services.Relay.AdmitReader(selection.GetKey())
+	ticket, _ := member.Services.Relay.AdmitReader(selection.GetKey(), "")
 	return &protocol.RelayRequest{
 		Block: protocol.NewGetBlockRequest(member.Replica.Store, selection), Ticket: ticket,
 		Depth: uint32(len(ticket.Path) - 1),
@@ -219,6 +219,46 @@ func TestMembersRelayForEachOtherWithoutDeadlock(t *testing.T) {
 			group.Go(func() { assert.NoError(t, f.callRelay(redirectReader(member, f.selectBlock()))) })
 		}
 		group.Wait()
-		require.Less(t, time.Since(start), new(protocol.RelayRequest).GetTimeout())
+		require.Less(t, time.Since(start), time.Second)
+	})
+}
+
+func TestReadersAvoidRelaysWithLongQueues(t *testing.T) {
+	for _, shortestLength := range []int{0, 100} {
+		runWithHotBlock(t, 1<<20, func(t *testing.T, f *fixture) {
+			busiest := f.Servers[serverCount-1]
+			addResponses := func(server *blocklayer.Server, count int) {
+				for index := range count {
+					server.Services.Relay.AdmitReader(block.Key{Family: block.FamilyID(index)}, "")
+				}
+			}
+			for _, server := range f.Servers {
+				addResponses(server, shortestLength)
+			}
+			addResponses(busiest, 100)
+			for range readerCount {
+				f.requireContent(block.Span{Length: blockLength})
+			}
+			var relayedBytes int64
+			for _, server := range f.Servers {
+				relayedBytes += server.Services.Relay.GetStatistics().RelayedBytes
+			}
+			require.EqualValues(t, readerCount*blockLength, relayedBytes)
+			require.Zero(t, busiest.Services.Relay.GetStatistics().RelayedBytes)
+		})
+	}
+}
+
+func TestReaderSurvivesRelaysThatAnswerOnlyPings(t *testing.T) {
+	runWithHotBlock(t, 1<<20, func(_ *testing.T, f *fixture) {
+		f.SetInterceptor(func(
+			ctx context.Context, request blocklayer.Request, deliver func() (rpc.Message, error),
+		) (rpc.Message, error) {
+			if request.Method == protocol.GetRelayedBlock.Descriptor {
+				<-ctx.Done()
+			}
+			return deliver()
+		})
+		f.requireContent(block.Span{Length: blockLength})
 	})
 }

@@ -22,6 +22,9 @@ import (
 // DefaultCacheSizePerStore scales the cache with the size of the machine.
 const DefaultCacheSizePerStore = 32 << 20
 
+// fetchTimeout bounds the wait for an ancestor that still answers pings.
+const fetchTimeout = 15 * time.Second
+
 // Options are the inputs of a Service.
 type Options struct {
 	Scheduler sched.Scheduler
@@ -43,13 +46,15 @@ type Statistics struct{ RedirectCount, RelayedBytes int64 }
 // Service is both sides of relaying on one block server: that of a member and that of a relay.
 type Service struct {
 	options Options
+	link    sendQueue
 
 	mutex   sync.Mutex
 	demands map[block.Key]*demand
-	// pinnedBytes is the sum of that field in demands.
-	pinnedBytes int64
-	loads       map[loadKey]*load
-	cache       *lru.Cache[block.Key, *cachedBlock]
+	// responseCount and pinnedBytes are the sums of those fields in demands.
+	responseCount uint32
+	pinnedBytes   int64
+	loads         map[loadKey]*load
+	cache         *lru.Cache[block.Key, *cachedBlock]
 	// latestExpiry is the time from which every entry of cache has expired.
 	latestExpiry time.Duration
 	statistics   Statistics
@@ -60,6 +65,7 @@ func NewService(options Options) *Service {
 	return &Service{
 		options: options, demands: map[block.Key]*demand{}, loads: map[loadKey]*load{},
 		cache: lru.New[block.Key, *cachedBlock](options.CacheSize, nil),
+		link:  sendQueue{scheduler: options.Scheduler, window: minWindow},
 	}
 }
 
@@ -82,19 +88,15 @@ func (s *Service) GetStatistics() Statistics {
 func (s *Service) getRelayedBlock(
 	ctx context.Context, request *protocol.RelayRequest, _ []byte,
 ) (*protocol.GetBlockResponse, *buffer.Buffer, error) {
-	selection, finish, err := s.admitRequest(request)
+	if length := s.countResponses(); request.MaxQueueLength > 0 && length > request.MaxQueueLength {
+		return &protocol.GetBlockResponse{QueueLength: length}, nil, nil
+	}
+	selection, cached, err := s.prepareResponse(ctx, request, false)
+	if err == nil && len(selection.Spans) > 1 {
+		err = rpc.ReserveResponse(ctx, selection.GetLength())
+	}
 	if err != nil {
 		return nil, nil, err
-	}
-	defer rpc.RunAfterResponse(ctx, finish)
-	cached, err := s.loadRelayedBlock(ctx, request, selection)
-	if err != nil {
-		return nil, nil, err
-	}
-	if len(selection.Spans) > 1 {
-		if err := rpc.ReserveResponse(ctx, selection.GetLength()); err != nil {
-			return nil, nil, err
-		}
 	}
 	s.mutex.Lock()
 	s.statistics.RelayedBytes += int64(selection.GetLength())
@@ -106,18 +108,34 @@ func (s *Service) getRelayedBlock(
 func (s *Service) copyRelayedBlock(
 	ctx context.Context, request *protocol.RelayRequest, _ []byte,
 ) (*protocol.CopyRelayedBlockResponse, *buffer.Buffer, error) {
-	selection, finish, err := s.admitRequest(request)
-	if err != nil {
-		return nil, nil, err
-	}
-	defer rpc.RunAfterResponse(ctx, finish)
-	cached, err := s.loadRelayedBlock(ctx, request, selection)
+	_, cached, err := s.prepareResponse(ctx, request, true)
 	if err != nil {
 		return nil, nil, err
 	}
 	return &protocol.CopyRelayedBlockResponse{
 		Pointer: cached.pointer.Encode(), Lifetime: int64(cached.expiresAt - s.options.Scheduler.Now()),
 	}, buffer.Wrap(cached.content), nil
+}
+
+// prepareResponse returns the requested block once it may be sent. Its memory and its share of the link stay reserved
+// until it has been. isCopy marks a request from another relay.
+func (s *Service) prepareResponse(
+	ctx context.Context, request *protocol.RelayRequest, isCopy bool,
+) (block.Selection, *cachedBlock, error) {
+	selection, unpinBlock, err := s.admitRequest(request)
+	if err != nil {
+		return selection, nil, err
+	}
+	var sending *transmission
+	defer rpc.RunAfterResponse(ctx, func() {
+		s.link.finishTransmission(sending)
+		unpinBlock()
+	})
+	cached, err := s.loadRelayedBlock(ctx, request, selection)
+	if err == nil && (isCopy || selection.GetLength() > maxUnqueuedLength) {
+		sending, err = s.link.startTransmission(ctx, isCopy)
+	}
+	return selection, cached, err
 }
 
 // admitRequest verifies the ticket of request, and reserves the block's memory until finish is called.
@@ -157,7 +175,7 @@ func (s *Service) loadRelayedBlock(
 
 func (s *Service) fetchBlock(ctx context.Context, request *protocol.RelayRequest) (*cachedBlock, error) {
 	scheduler, caller, address := s.options.Scheduler, s.options.Caller, request.Ticket.Path[request.Depth]
-	ctx, cancel := rpc.WithProgressTimeout(ctx, scheduler, caller, address, request.GetTimeout())
+	ctx, cancel := protocol.WithLivenessCheck(ctx, scheduler, caller, address, fetchTimeout)
 	defer cancel()
 	sentAt := scheduler.Now()
 	response, content, err := protocol.CopyRelayedBlock.CallWithPayload(ctx, caller, address, request, nil)

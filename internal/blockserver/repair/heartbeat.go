@@ -202,7 +202,7 @@ func (h *heartbeatLoop) applySettings(response *protocol.ServerHeartbeatResponse
 	previous := h.settings
 	h.settings, h.heartbeatInterval = settings.Decode(response.Settings), time.Duration(response.HeartbeatInterval)
 	h.contactDeadline = h.options.Scheduler.Now() + max(maxMissedHeartbeatCount*h.heartbeatInterval, minReadinessTimeout)
-	h.lostBlockPartitions = response.LostBlockPartitions
+	h.lostBlockPartitions, h.relayAddresses = response.LostBlockPartitions, response.RelayAddresses
 	if h.settings != previous {
 		for _, localStore := range h.listStores() {
 			localStore.settingsChanged.Notify()

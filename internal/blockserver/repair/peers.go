@@ -22,10 +22,13 @@ func (d downPeers) contains(peer *protocol.PartitionAssignment_Peer) bool {
 	return isServerDown || isStoreDown
 }
 
-// ListPeerAddresses returns the sorted addresses of the servers that are up and share a partition with this one.
-func (s *Service) ListPeerAddresses() []string {
+// ListRelays returns the addresses that the catalog has listed, or else those of the peers that are up.
+func (s *Service) ListRelays() []string {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if len(s.relayAddresses) > 0 {
+		return s.relayAddresses
+	}
 	return s.peerAddresses
 }
 

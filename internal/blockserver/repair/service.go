@@ -76,7 +76,8 @@ type Service struct {
 	lossQueries         map[uint32]time.Duration
 	lostBlockPartitions []uint32
 	// peerAddresses is replaced and never modified.
-	peerAddresses []string
+	peerAddresses  []string
+	relayAddresses []string
 }
 
 // managedStore is a store and the state of its maintenance.

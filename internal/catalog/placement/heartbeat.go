@@ -145,6 +145,7 @@ func (s *Service) buildHeartbeatResponse(
 		LostBlockPartitions: s.filterLostBlockPartitions(request.IncompletePartitions),
 		DownServers:         s.detector.downServers,
 		DownStores:          s.detector.downStores,
+		RelayAddresses:      s.detector.relayAddresses,
 		HeartbeatInterval:   int64(s.detector.interval),
 		Settings:            s.settings.Encode(),
 		FeatureLevel:        state.GetLevel(reader).Encode(),

@@ -9,6 +9,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// maxListedRelayCount is the number of servers above which each shares partitions with enough others to find relays.
+const maxListedRelayCount = 64
+
 const (
 	// maxDefaultHeartbeatInterval and missedHeartbeatLimit make status show a killed server within 2 s.
 	maxDefaultHeartbeatInterval = 500 * time.Millisecond
@@ -69,8 +72,8 @@ type failureDetector struct {
 	listeningSince time.Duration
 	// inheritedDowntimes are the outages that earlier leaders had recorded by listeningSince.
 	inheritedDowntimes map[*serverEntry]time.Duration
-	// downServers has sorted names. It and downAddresses are replaced and never modified.
-	downServers, downAddresses []string
+	// downServers has sorted names. These lists are replaced and never modified.
+	downServers, downAddresses, relayAddresses []string
 	// downStores is ServerHeartbeatResponse.DownStores.
 	downStores []uint64
 }
@@ -129,7 +132,7 @@ func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {
 }
 
 func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Duration) {
-	var names, addresses []string
+	var names, addresses, relayAddresses []string
 	var stores []uint64
 	for _, server := range servers {
 		for _, store := range server.stores {
@@ -139,11 +142,13 @@ func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Dur
 		}
 		if liveness, _ := d.getLiveness(server, now); liveness == policy.Down && len(server.stores) > 0 {
 			names, addresses = append(names, server.row.Registration.Name), append(addresses, server.row.Registration.Address)
+		} else if len(server.stores) > 0 && len(servers) <= maxListedRelayCount {
+			relayAddresses = append(relayAddresses, server.row.Registration.Address)
 		}
 	}
 	slices.Sort(names)
 	slices.Sort(stores)
-	d.downServers, d.downAddresses, d.downStores = names, addresses, stores
+	d.downServers, d.downAddresses, d.downStores, d.relayAddresses = names, addresses, stores, relayAddresses
 }
 
 func (s *storeEntry) isOpening() bool { return s.usage.GetOpeningTime() > 0 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -25,11 +26,8 @@ func (c *Client) HasIntactCopy(ctx context.Context, family block.FamilyID, point
 // HasIntactRange is HasIntactCopy for the holder of a Range.
 func (c *Client) HasIntactRange(ctx context.Context, family block.FamilyID, visible block.Range) bool {
 	check := &download{client: c, selection: block.SelectSpan(family, visible, visible.Span), isOptional: true}
-	check.query = func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
-		_, err := protocol.CheckBlock.Call(ctx, c.caller, address, request)
-		return err
-	}
-	return check.runQuery(ctx) == nil
+	_, err := fetchAnswer(ctx, check, protocol.CheckBlock, keepRequest)
+	return err == nil
 }
 
 // HasIndexedRange is HasIntactRange from a server's index, so it misses damage that no read or scrub has found. A
@@ -63,22 +61,34 @@ func (c *Client) DeriveRanges(ctx context.Context, selection block.Selection) ([
 }
 
 func (c *Client) runDerivation(ctx context.Context, derivation *download) ([]block.Range, error) {
-	var result atomic.Pointer[protocol.DeriveRangesResponse]
-	derivation.query = func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
-		response, err := protocol.DeriveRanges.Call(ctx, c.caller, address, request)
+	response, err := fetchAnswer(ctx, derivation, protocol.DeriveRanges, keepRequest)
+	if err != nil {
+		return nil, err
+	}
+	return protocol.DecodeRanges(response.Ranges)
+}
+
+func keepRequest(selected *protocol.GetBlockRequest) *protocol.GetBlockRequest { return selected }
+
+// queryFunc asks one replica about a block.
+type queryFunc func(ctx context.Context, address string, request *protocol.GetBlockRequest) error
+
+// fetchAnswer runs d with calls of method instead of requests for the content, and returns the first result.
+func fetchAnswer[Request, Response any](
+	ctx context.Context, d *download, method rpc.Method[Request, Response],
+	newRequest func(*protocol.GetBlockRequest) *Request,
+) (*Response, error) {
+	var result atomic.Pointer[Response]
+	d.query = func(ctx context.Context, address string, selected *protocol.GetBlockRequest) error {
+		response, err := method.Call(ctx, d.client.caller, address, newRequest(selected))
 		if err == nil {
 			result.Store(response)
 		}
 		return err
 	}
-	if err := derivation.runQuery(ctx); err != nil {
-		return nil, err
-	}
-	return protocol.DecodeRanges(result.Load().Ranges)
+	err := d.runQuery(ctx)
+	return result.Load(), err
 }
-
-// queryFunc asks one replica about a block.
-type queryFunc func(ctx context.Context, address string, request *protocol.GetBlockRequest) error
 
 // runQuery returns the first result of a download that has a query.
 func (d *download) runQuery(ctx context.Context) error {

@@ -169,23 +169,23 @@ func (d *download) requestBlock(
 ) (content *buffer.Buffer, reportedDelay time.Duration, err error) {
 	request := protocol.NewGetBlockRequest(replica.Store, d.selection)
 	if d.query != nil {
-		return nil, 0, d.runRequest(replica.Address, d.client.timeout, func(ctx context.Context) error {
+		return nil, 0, d.runRequest(replica.Address, func(ctx context.Context) error {
 			return d.query(ctx, replica.Address, request)
 		})
 	}
 	request.IsNode, request.MaxDelayMicroseconds = d.isNode, uint32(maxDelay.Microseconds())
 	request.RefusalDelayMicroseconds = uint32(d.gate.computeRefusalDelay().Microseconds())
 	var response *protocol.GetBlockResponse
-	for redirectCount := 0; ; redirectCount++ {
-		request.AcceptsRelay = d.acceptsRelay(redirectCount)
-		err = d.runRequest(replica.Address, d.client.timeout, func(ctx context.Context) (err error) {
+	for search := (relaySearch{download: d, store: replica.Store}); ; {
+		request.AcceptsRelay, request.AvoidedRelay = search.acceptsTicket(), search.latestRelay
+		err = d.runRequest(replica.Address, func(ctx context.Context) (err error) {
 			response, content, err = protocol.GetBlock.CallWithPayload(ctx, d.client.caller, replica.Address, request, nil)
 			return err
 		})
 		if !request.AcceptsRelay || len(response.GetRelay().GetPath()) == 0 {
 			break
 		}
-		if content = d.requestFromRelay(replica.Store, response.Relay); content != nil {
+		if content = search.useTicket(response.Relay); content != nil {
 			return content, 0, nil
 		}
 	}
@@ -198,9 +198,9 @@ func (d *download) requestBlock(
 	return content, 0, err
 }
 
-// runRequest calls send with a timeout of at most maxTimeout.
-func (d *download) runRequest(address string, maxTimeout time.Duration, send func(context.Context) error) error {
-	sentAt, timeout := d.client.scheduler.Now(), min(maxTimeout, d.client.computeRequestTimeout(d.getDeadline()))
+// runRequest calls send with a timeout.
+func (d *download) runRequest(address string, send func(context.Context) error) error {
+	sentAt, timeout := d.client.scheduler.Now(), d.client.computeRequestTimeout(d.getDeadline())
 	ctx, cancel := rpc.WithProgressTimeout(d.ctx, d.client.scheduler, d.client.caller, address, timeout)
 	defer cancel()
 	// Progress that has extended the request's timeout also extends that of the download.

@@ -2,7 +2,6 @@ package blockio
 
 import (
 	"context"
-	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -15,20 +14,15 @@ import (
 func (c *Client) ComputeSignatures(
 	ctx context.Context, selection block.Selection, chunkSize uint32,
 ) (map[block.Span][]tree.Checksum, error) {
-	var result atomic.Pointer[protocol.ComputeSignaturesResponse]
 	computation := &download{client: c, selection: selection, isOptional: true}
-	computation.query = func(ctx context.Context, address string, selected *protocol.GetBlockRequest) error {
-		request := &protocol.ComputeSignaturesRequest{Block: selected, ChunkSize: chunkSize}
-		response, err := protocol.ComputeSignatures.Call(ctx, c.caller, address, request)
-		if err == nil {
-			result.Store(response)
-		}
-		return err
-	}
-	if err := computation.runQuery(ctx); err != nil {
+	response, err := fetchAnswer(ctx, computation, protocol.ComputeSignatures,
+		func(selected *protocol.GetBlockRequest) *protocol.ComputeSignaturesRequest {
+			return &protocol.ComputeSignaturesRequest{Block: selected, ChunkSize: chunkSize}
+		})
+	if err != nil {
 		return nil, err
 	}
-	encoded, checksums := result.Load().Signatures, map[block.Span][]tree.Checksum{}
+	encoded, checksums := response.Signatures, map[block.Span][]tree.Checksum{}
 	c.downloadedBytes.Add(uint64(len(encoded)))
 	for _, span := range selection.Spans {
 		for offset := uint32(0); offset < span.Length; offset += chunkSize {

@@ -853,9 +853,11 @@ type ServerHeartbeatResponse struct {
 	// Those of the request's incomplete_partitions whose missing blocks no store that is offline can have.
 	LostBlockPartitions []uint32 `protobuf:"varint,21,rep,packed,name=lost_block_partitions,json=lostBlockPartitions,proto3" json:"lost_block_partitions,omitempty"`
 	// The sorted IDs of the stores that are down on servers that are up.
-	DownStores    []uint64 `protobuf:"fixed64,30,rep,packed,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DownStores []uint64 `protobuf:"fixed64,30,rep,packed,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
+	// The addresses of all block servers that are not down, if there are few. They serve as relays.
+	RelayAddresses []string `protobuf:"bytes,31,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResponse) Reset() {
@@ -961,6 +963,13 @@ func (x *ServerHeartbeatResponse) GetLostBlockPartitions() []uint32 {
 func (x *ServerHeartbeatResponse) GetDownStores() []uint64 {
 	if x != nil {
 		return x.DownStores
+	}
+	return nil
+}
+
+func (x *ServerHeartbeatResponse) GetRelayAddresses() []string {
+	if x != nil {
+		return x.RelayAddresses
 	}
 	return nil
 }
@@ -1626,7 +1635,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\x11\n" +
 	"\rFORMER_MEMBER\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\xcc\x04\n" +
+	"\bRELEASED\x10\x03\"\xf5\x04\n" +
 	"\x17ServerHeartbeatResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -1640,7 +1649,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x0erefused_stores\x18\x14 \x03(\v24.cowstore.ServerHeartbeatResponse.RefusedStoresEntryR\rrefusedStores\x122\n" +
 	"\x15lost_block_partitions\x18\x15 \x03(\rR\x13lostBlockPartitions\x12\x1f\n" +
 	"\vdown_stores\x18\x1e \x03(\x06R\n" +
-	"downStores\x1a@\n" +
+	"downStores\x12'\n" +
+	"\x0frelay_addresses\x18\x1f \x03(\tR\x0erelayAddresses\x1a@\n" +
 	"\x12RefusedStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +

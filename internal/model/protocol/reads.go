@@ -2,7 +2,6 @@ package protocol
 
 import (
 	"slices"
-	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -36,10 +35,6 @@ func NewGetBlockResponse(selection block.Selection, content *buffer.Buffer) *Get
 	crc := block.ComputeCRC(content.Bytes)
 	return &GetBlockResponse{SpanCrc: &crc}
 }
-
-// GetTimeout returns how long the receiver may be silent. It grows with the depth, so that the child of a silent relay
-// has time to bypass it.
-func (r *RelayRequest) GetTimeout() time.Duration { return time.Duration(4+2*r.Depth) * time.Second }
 
 // DecodeSelection is the inverse of NewGetBlockRequest, for untrusted input. It does not check the capability.
 func (r *GetBlockRequest) DecodeSelection() (selection block.Selection, err error) {

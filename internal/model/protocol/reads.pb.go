@@ -40,8 +40,10 @@ type GetBlockRequest struct {
 	AcceptsRelay bool `protobuf:"varint,8,opt,name=accepts_relay,json=acceptsRelay,proto3" json:"accepts_relay,omitempty"`
 	// If not 0, the server refuses a read that would wait longer than this behind others of the same user.
 	RefusalDelayMicroseconds uint32 `protobuf:"varint,9,opt,name=refusal_delay_microseconds,json=refusalDelayMicroseconds,proto3" json:"refusal_delay_microseconds,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The relay of the previous ticket, if that did not serve the client.
+	AvoidedRelay  string `protobuf:"bytes,12,opt,name=avoided_relay,json=avoidedRelay,proto3" json:"avoided_relay,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBlockRequest) Reset() {
@@ -137,6 +139,13 @@ func (x *GetBlockRequest) GetRefusalDelayMicroseconds() uint32 {
 	return 0
 }
 
+func (x *GetBlockRequest) GetAvoidedRelay() string {
+	if x != nil {
+		return x.AvoidedRelay
+	}
+	return ""
+}
+
 // The response payload is the requested spans, concatenated, or the whole block if span_crc is absent. A server of
 // v0.1.0 always sends the whole block.
 type GetBlockResponse struct {
@@ -146,7 +155,9 @@ type GetBlockResponse struct {
 	// If not 0, the server has declined the read, which would have waited this long. There is no payload.
 	DelayMicroseconds uint32 `protobuf:"varint,2,opt,name=delay_microseconds,json=delayMicroseconds,proto3" json:"delay_microseconds,omitempty"`
 	// If set, the client should ask the last server of its path. There is no payload.
-	Relay         *RelayTicket `protobuf:"bytes,3,opt,name=relay,proto3" json:"relay,omitempty"`
+	Relay *RelayTicket `protobuf:"bytes,3,opt,name=relay,proto3" json:"relay,omitempty"`
+	// If not 0, a relay has declined the read, because it has this many unsent responses. There is no payload.
+	QueueLength   uint32 `protobuf:"varint,4,opt,name=queue_length,json=queueLength,proto3" json:"queue_length,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -200,6 +211,13 @@ func (x *GetBlockResponse) GetRelay() *RelayTicket {
 		return x.Relay
 	}
 	return nil
+}
+
+func (x *GetBlockResponse) GetQueueLength() uint32 {
+	if x != nil {
+		return x.QueueLength
+	}
+	return 0
 }
 
 type RelayTicket struct {
@@ -260,9 +278,11 @@ type RelayRequest struct {
 	Block  *GetBlockRequest       `protobuf:"bytes,1,opt,name=block,proto3" json:"block,omitempty"`
 	Ticket *RelayTicket           `protobuf:"bytes,2,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The index of the receiver in the ticket's path.
-	Depth         uint32 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Depth uint32 `protobuf:"varint,3,opt,name=depth,proto3" json:"depth,omitempty"`
+	// If not 0, a relay with more unsent responses declines a client's read.
+	MaxQueueLength uint32 `protobuf:"varint,4,opt,name=max_queue_length,json=maxQueueLength,proto3" json:"max_queue_length,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *RelayRequest) Reset() {
@@ -312,6 +332,13 @@ func (x *RelayRequest) GetTicket() *RelayTicket {
 func (x *RelayRequest) GetDepth() uint32 {
 	if x != nil {
 		return x.Depth
+	}
+	return 0
+}
+
+func (x *RelayRequest) GetMaxQueueLength() uint32 {
+	if x != nil {
+		return x.MaxQueueLength
 	}
 	return 0
 }
@@ -518,7 +545,7 @@ var File_internal_model_protocol_reads_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\n" +
-	"#internal/model/protocol/reads.proto\x12\bcowstore\"\xb9\x02\n" +
+	"#internal/model/protocol/reads.proto\x12\bcowstore\"\xde\x02\n" +
 	"\x0fGetBlockRequest\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12\x16\n" +
 	"\x06family\x18\x02 \x01(\x04R\x06family\x12\x18\n" +
@@ -528,19 +555,22 @@ const file_internal_model_protocol_reads_proto_rawDesc = "" +
 	"\ais_node\x18\x06 \x01(\bR\x06isNode\x124\n" +
 	"\x16max_delay_microseconds\x18\a \x01(\rR\x14maxDelayMicroseconds\x12#\n" +
 	"\raccepts_relay\x18\b \x01(\bR\facceptsRelay\x12<\n" +
-	"\x1arefusal_delay_microseconds\x18\t \x01(\rR\x18refusalDelayMicroseconds\"\x9b\x01\n" +
+	"\x1arefusal_delay_microseconds\x18\t \x01(\rR\x18refusalDelayMicroseconds\x12#\n" +
+	"\ravoided_relay\x18\f \x01(\tR\favoidedRelay\"\xbe\x01\n" +
 	"\x10GetBlockResponse\x12\x1e\n" +
 	"\bspan_crc\x18\x01 \x01(\aH\x00R\aspanCrc\x88\x01\x01\x12-\n" +
 	"\x12delay_microseconds\x18\x02 \x01(\rR\x11delayMicroseconds\x12+\n" +
-	"\x05relay\x18\x03 \x01(\v2\x15.cowstore.RelayTicketR\x05relayB\v\n" +
+	"\x05relay\x18\x03 \x01(\v2\x15.cowstore.RelayTicketR\x05relay\x12!\n" +
+	"\fqueue_length\x18\x04 \x01(\rR\vqueueLengthB\v\n" +
 	"\t_span_crc\"?\n" +
 	"\vRelayTicket\x12\x12\n" +
 	"\x04path\x18\x01 \x03(\tR\x04path\x12\x1c\n" +
-	"\tsignature\x18\x02 \x01(\fR\tsignature\"\x84\x01\n" +
+	"\tsignature\x18\x02 \x01(\fR\tsignature\"\xae\x01\n" +
 	"\fRelayRequest\x12/\n" +
 	"\x05block\x18\x01 \x01(\v2\x19.cowstore.GetBlockRequestR\x05block\x12-\n" +
 	"\x06ticket\x18\x02 \x01(\v2\x15.cowstore.RelayTicketR\x06ticket\x12\x14\n" +
-	"\x05depth\x18\x03 \x01(\rR\x05depth\"P\n" +
+	"\x05depth\x18\x03 \x01(\rR\x05depth\x12(\n" +
+	"\x10max_queue_length\x18\x04 \x01(\rR\x0emaxQueueLength\"P\n" +
 	"\x18CopyRelayedBlockResponse\x12\x18\n" +
 	"\apointer\x18\x01 \x01(\fR\apointer\x12\x1a\n" +
 	"\blifetime\x18\x02 \x01(\x03R\blifetime\".\n" +
