@@ -51,8 +51,10 @@ func runBenchmark(parsed options) error {
 	if peer.roots, err = startEtcd(ctx, servers); err != nil {
 		return err
 	}
-	if peer.blocks, err = startSeaweedFS(ctx, servers); err != nil {
-		return err
+	if parsed.workload != "clone" && parsed.workload != "hot-file" {
+		if peer.blocks, err = startSeaweedFS(ctx, servers); err != nil {
+			return err
+		}
 	}
 	workload, err := peer.prepareWorkload(ctx)
 	if err != nil {
