@@ -32,9 +32,9 @@ lint:
 	$(TOOL) golangci-lint run ./...
 	linter=$$($(TOOL) -n golangci-lint) && cd bench && go build -o /dev/null ./... && $$linter run ./...
 
-# The catalog's busiest rows, and the files that they import, get codecs without reflection.
-ROW_PROTOS := internal/catalog/namespace/catalogpb/rows.proto \
-	$(patsubst %,internal/model/protocol/%.proto,access commits common files locks)
+# The catalog's busiest messages, and the files that they import, get codecs without reflection.
+ROW_PROTOS := $(patsubst %,internal/catalog/namespace/catalogpb/%.proto,frequent_commands rows) \
+	$(patsubst %,internal/model/protocol/%.proto,access commits common files leases locks)
 
 # Regenerates the committed *.pb.go files. Requires protoc.
 generate:

@@ -29,7 +29,7 @@ func RegisterCommands(machine *state.Machine) {
 	setGrantCommand.Register(machine, applySetGrant)
 }
 
-func newUserKey(name string) state.Key { return state.NewKey().AppendText(name) }
+func newUserKey(name string) state.Key { return state.Key(name) }
 
 func loadUser(reader state.Reader, name string) (*protocol.User, error) {
 	user := users.Get(reader, newUserKey(name))

@@ -19,12 +19,14 @@ type Permissions struct {
 	isAdmin bool
 }
 
+var sharedUsers = state.SharedRows[protocol.User]{Table: users}
+
 // LoadPermissions returns what peer may do. A user who is not registered with peer's credential ID has no grants.
 func LoadPermissions(reader state.Reader, peer rpc.Peer) Permissions {
 	if peer.Role >= rpc.RoleAdmin && !peer.IsRegistered() {
 		return Permissions{user: peer.Name, isAdmin: true}
 	}
-	user := users.Get(reader, newUserKey(peer.Name))
+	user := sharedUsers.Get(reader, newUserKey(peer.Name))
 	if user == nil || user.CredentialId != peer.CredentialID {
 		return Permissions{user: peer.Name}
 	}

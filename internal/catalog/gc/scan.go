@@ -89,10 +89,7 @@ func scanMarkedEntries(reader state.Reader, cycle *gcpb.Cycle, from namespace.Ve
 			} else if !yield(indexEntry{key: start}) {
 				return
 			}
-			for version := range namespace.ScanVersions(reader, start) {
-				if version.Family != family {
-					break
-				}
+			for version := range namespace.ScanFamily(reader, start) {
 				if !yield(newIndexEntry(version, cycle)) {
 					return
 				}

@@ -79,9 +79,11 @@ func applyInitialize(tx *state.Tx, initial *protocol.Settings) (*protocol.Empty,
 	return &protocol.Empty{}, nil
 }
 
+var sharedSettings = state.SharedRows[protocol.Settings]{Table: settingsRows}
+
 // GetSettings returns the cluster's settings.
 func GetSettings(reader state.Reader) settings.Settings {
-	return settings.Decode(settingsRows.Get(reader, state.NewKey(0)))
+	return settings.Decode(sharedSettings.Get(reader, state.NewKey(0)))
 }
 
 func applySetSettings(tx *state.Tx, request *protocol.SetSettingsRequest) (*protocol.Settings, error) {

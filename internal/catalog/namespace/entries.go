@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"encoding/binary"
 	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -22,7 +23,11 @@ const (
 
 var defaultModes = [...]uint32{fileType: 0o644, directoryType: 0o755, symlinkType: 0o777}
 
-func newEntryKey(parent uint64, name string) state.Key { return state.NewKey(parent).AppendText(name) }
+// newEntryKey is inlined, so that a key of the usual length stays on the stack.
+func newEntryKey(parent uint64, name string) state.Key {
+	const usualLength = 48
+	return append(binary.BigEndian.AppendUint64(make(state.Key, 0, usualLength), parent), name...)
+}
 
 // resolvedPath is the result of following a path through the entries that are not deleted.
 type resolvedPath struct {
@@ -44,6 +49,9 @@ func resolvePath(reader state.Reader, path string) (*resolvedPath, error) {
 		return nil, err
 	}
 	resolved := resolveNames(reader, names)
+	if isCanonical := measurePath(names).length == uint64(len(path)); isCanonical {
+		resolved.text = path
+	}
 	if resolved.file == nil {
 		err = limits.CheckPath(path, names)
 	}

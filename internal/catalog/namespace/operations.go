@@ -77,6 +77,7 @@ func (e *editor) changeTarget(target *resolvedPath, operation *protocol.Operatio
 		if err := e.verifyBase(target, kind.Write); err != nil {
 			return err
 		}
+		kind.Write.Root.ProtoReflect().SetUnknown(nil)
 		// Only a write adds blocks to a family. Every other new version repeats the root of a version that is not purged,
 		// whose own write has already made a cycle mark those blocks (R10).
 		MarkDirty(e.tx, block.FamilyID(kind.Write.Root.Family))

@@ -3,6 +3,7 @@ package namespace
 import (
 	"fmt"
 	"iter"
+	"math"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -31,8 +32,17 @@ func (v VersionRoot) IsRootAt(revision uint64) bool {
 
 // ScanVersions yields the index in order, from the key from to its end.
 func ScanVersions(reader state.Reader, from VersionKey) iter.Seq[VersionRoot] {
+	return scanVersionRange(reader, from, nil)
+}
+
+// ScanFamily is ScanVersions that ends with the family of from.
+func ScanFamily(reader state.Reader, from VersionKey) iter.Seq[VersionRoot] {
+	return scanVersionRange(reader, from, state.NewKey(uint64(from.Family), math.MaxUint64))
+}
+
+func scanVersionRange(reader state.Reader, from VersionKey, end state.Key) iter.Seq[VersionRoot] {
 	return func(yield func(VersionRoot) bool) {
-		for key, row := range versionRoots.Scan(reader, state.NewKey(uint64(from.Family), from.Version), nil) {
+		for key, row := range versionRoots.Scan(reader, state.NewKey(uint64(from.Family), from.Version), end) {
 			row.Root.Family = key.Uint64(0)
 			if !yield(VersionRoot{
 				VersionKey: VersionKey{Family: block.FamilyID(row.Root.Family), Version: key.Uint64(1)},

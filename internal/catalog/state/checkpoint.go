@@ -15,7 +15,7 @@ type Checkpoint struct {
 // command must not roll back an earlier write afterwards.
 func (m *Machine) SaveCheckpoint(tx *Tx) {
 	snapshot := *tx.view
-	snapshot.writeCount = snapshot.active.writeCount
+	snapshot.activeEnd = snapshot.active.takeSnapshot()
 	snapshot.base.referenceCount.Add(1)
 	m.checkpoint.Swap(&Checkpoint{tx.revision, snapshot}).Close()
 }

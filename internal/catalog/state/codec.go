@@ -1,48 +1,99 @@
 package state
 
 import (
-	"slices"
+	"bytes"
+	"sync/atomic"
 
-	"google.golang.org/protobuf/proto"
+	"github.com/timbrel-animation/cowstore/internal/base/protocodec"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
-// generatedCodec is implemented by the messages for which the Makefile runs vtprotobuf. It encodes like package proto,
-// except for maps, which no row may have.
-type generatedCodec interface {
-	SizeVT() int
-	MarshalToSizedBufferVT(output []byte) (int, error)
-	UnmarshalVT(encoded []byte) error
+// rowScratch takes copies of a key and a row. Passing the originals to a codec would move them to the heap.
+type rowScratch[Row any] struct {
+	key     Key
+	message Row
 }
 
-func appendMessage(buffer []byte, message any) []byte {
-	var err error
-	if codec, ok := message.(generatedCodec); ok {
-		start, size := len(buffer), codec.SizeVT()
-		buffer = slices.Grow(buffer, size)[:start+size]
-		_, err = codec.MarshalToSizedBufferVT(buffer[start:])
-	} else {
-		buffer, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(buffer, message.(proto.Message))
+func (t Table[Row]) acquireScratch(key Key) *rowScratch[Row] {
+	scratch, ok := t.scratches.Get().(*rowScratch[Row])
+	if !ok {
+		scratch = &rowScratch[Row]{}
 	}
-	checkStorage(err)
+	scratch.key = append(scratch.key[:0], key...)
+	return scratch
+}
+
+func (t Table[Row]) releaseScratch(scratch *rowScratch[Row]) {
+	var empty Row
+	scratch.message = empty
+	t.scratches.Put(scratch)
+}
+
+// encodeRow returns the stored form of message. It reuses the memory of buffer.
+func (t Table[Row]) encodeRow(buffer []byte, level feature.Level, key Key, message *Row) []byte {
+	scratch := t.acquireScratch(key)
+	if message != nil {
+		scratch.message = *message
+	}
+	buffer = encodeRow(buffer, level, scratch.key, &scratch.message)
+	t.releaseScratch(scratch)
 	return buffer
 }
 
-// Merge omits the reset of a message that is already empty.
-var unmarshalOptions = proto.UnmarshalOptions{Merge: true, DiscardUnknown: true}
+// decodeRow overwrites and returns message.
+func (t Table[Row]) decodeRow(key Key, value []byte, message *Row) *Row {
+	scratch := t.acquireScratch(key)
+	if encoded, ok := verifyRow(scratch.key, value); !ok || unmarshalRow(encoded, &scratch.message) != nil {
+		panic(damagedRowError{t.prefix})
+	}
+	*message = scratch.message
+	t.releaseScratch(scratch)
+	return message
+}
+
+func appendMessage(buffer []byte, message any) []byte {
+	buffer, err := protocodec.AppendMessage(buffer, message)
+	checkStorage(err)
+	return buffer
+}
 
 func unmarshalRow(encoded []byte, message any) error {
 	if partial, ok := message.(interface{ TrimRow(encoded []byte) []byte }); ok {
 		encoded = partial.TrimRow(encoded)
 	}
-	if codec, ok := message.(generatedCodec); ok {
-		return codec.UnmarshalVT(encoded)
-	}
-	return unmarshalOptions.Unmarshal(encoded, message.(proto.Message))
+	return protocodec.DecodeMessage(encoded, message)
 }
 
-// decodeCommand cannot use generatedCodec, which would keep a client's unknown fields, and so let them into the rows.
 func decodeCommand[Request any](encoded []byte) *Request {
 	request := new(Request)
-	checkStorage(unmarshalOptions.Unmarshal(encoded, any(request).(proto.Message)))
+	checkStorage(protocodec.DecodeMessage(encoded, request))
 	return request
+}
+
+// SharedRows reads a table whose rows rarely change, and keeps the recent ones decoded.
+type SharedRows[Row any] struct {
+	Table Table[Row]
+	// decoded is indexed by the hash of the key.
+	decoded [1024]atomic.Pointer[decodedRow[Row]]
+}
+
+type decodedRow[Row any] struct {
+	value   []byte
+	message Row
+}
+
+// Get is Table.Get for a caller that does not modify the result.
+func (s *SharedRows[Row]) Get(reader Reader, key Key) *Row {
+	value, ok := reader.getView().get(s.Table.encodeKey(key))
+	if !ok {
+		return nil
+	}
+	slot := &s.decoded[hashKey(key)%uint64(len(s.decoded))]
+	found := slot.Load()
+	if found == nil || !bytes.Equal(found.value, value) {
+		found = &decodedRow[Row]{value: bytes.Clone(value)}
+		s.Table.decodeRow(key, value, &found.message)
+		slot.Store(found)
+	}
+	return &found.message
 }

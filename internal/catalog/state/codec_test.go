@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 	"google.golang.org/protobuf/reflect/protoregistry"
 
+	"github.com/timbrel-animation/cowstore/internal/base/protocodec"
 	_ "github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 )
 
@@ -62,7 +63,7 @@ func drawValue(empty protoreflect.Value, random *rand.Rand) protoreflect.Value {
 func TestGeneratedCodecsMatchPackageProto(t *testing.T) {
 	random, typeCount := rand.New(rand.NewPCG(1, 2)), 0
 	for messageType := range protoregistry.GlobalTypes.RangeMessages {
-		if _, ok := messageType.New().Interface().(generatedCodec); !ok {
+		if _, ok := messageType.New().Interface().(protocodec.Generated); !ok {
 			continue
 		}
 		typeCount++

@@ -5,9 +5,8 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/protocodec"
 )
 
 // Command is a kind of log entry, encoded as its ID followed by the Request protobuf message. The Response is only
@@ -47,7 +46,7 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 
 // Encode returns the log entry for request.
 func (c Command[Request, Response]) Encode(request *Request) ([]byte, error) {
-	entry, err := proto.MarshalOptions{}.MarshalAppend([]byte{c.id}, any(request).(proto.Message))
+	entry, err := protocodec.AppendMessage([]byte{c.id}, request)
 	if err != nil {
 		return nil, errcode.InvalidArgument.Errorf("encode %s command: %w", c.name, err)
 	}

@@ -24,10 +24,9 @@ func readLevel(reader Reader) feature.Level { return feature.Decode(uint32(featu
 
 // SimulateCommand runs apply on a snapshot of this replica as if the cluster were at level, and discards its writes.
 func (d *Database) SimulateCommand(level feature.Level, apply func(*Tx)) {
-	const expectedSize = 64 << 10
 	snapshot := d.machine.storage.acquireView()
 	defer snapshot.release()
-	snapshot.private = newWriteBuffer(0, expectedSize)
+	snapshot.private = newWriteBuffer(0, 0)
 	apply(&Tx{view: snapshot, level: level, output: snapshot.private, references: map[byte]referenceCounts{}})
 }
 

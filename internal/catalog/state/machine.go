@@ -93,7 +93,7 @@ func Open(options Options) (*Machine, error) {
 		dbOptions:   dbOptions,
 		directory:   options.Directory,
 		handlers:    map[uint8]func(*Tx, []byte) result{},
-		storage:     newStorage(db, int(options.CacheSize/32), int(options.CacheSize/2)),
+		storage:     newStorage(db, int(options.CacheSize/8), int(options.CacheSize/2)),
 		tx:          Tx{references: map[byte]referenceCounts{}},
 		flushErrors: flushErrors,
 		damage:      sched.NewSignal(),
@@ -106,13 +106,14 @@ func Open(options Options) (*Machine, error) {
 
 func newPebbleOptions(options Options) *pebble.Options {
 	dbOptions := &pebble.Options{
-		FS:                          options.FS,
-		Logger:                      pebblelog.New(options.Logger),
-		FormatMajorVersion:          pebble.FormatColumnarBlocks,
-		DisableWAL:                  true,
-		CacheSize:                   options.CacheSize,
-		MemTableSize:                uint64(options.CacheSize / 8),
-		MemTableStopWritesThreshold: 4,
+		FS:                 options.FS,
+		Logger:             pebblelog.New(options.Logger),
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		DisableWAL:         true,
+		CacheSize:          options.CacheSize,
+		// A full write buffer exceeds the memtable, so Pebble flushes it as it is, without building a skip list.
+		MemTableSize:                uint64(options.CacheSize / 64),
+		MemTableStopWritesThreshold: 32,
 		L0StopWritesThreshold:       100,
 		CompactionConcurrencyRange:  func() (int, int) { return 1, 3 },
 	}
@@ -190,7 +191,7 @@ func (m *Machine) writeBatch(lastIndex uint64, metadata []byte, execute func()) 
 	tx := &m.tx
 	tx.view = m.storage.acquireView()
 	defer tx.release()
-	tx.output, tx.writeCount = tx.active, allWrites
+	tx.output, tx.activeEnd = tx.active, allWrites
 	execute()
 	previous, exists := tx.get([]byte(headerKey))
 	if metadata == nil {

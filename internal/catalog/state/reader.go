@@ -21,14 +21,14 @@ type Reader interface {
 type view struct {
 	// private has the writes of a simulated command. It is usually nil.
 	private *writeBuffer
-	// The view has the first writeCount writes of active.
-	active     *writeBuffer
-	writeCount int
+	// The view has the writes of active that are below activeEnd.
+	active    *writeBuffer
+	activeEnd position
 	// frozen is ordered from the newest buffer to the oldest.
 	frozen []*writeBuffer
 	base   *baseSnapshot
-	// changeCount counts the writes and rollbacks of the Tx that has this view.
-	changeCount int
+	// newKeyCount counts the keys that the Tx with this view has added to its buffer.
+	newKeyCount int
 }
 
 func (v *view) getView() *view { return v }
@@ -48,9 +48,9 @@ func (v *view) getApplied() (index uint64, metadata []byte) {
 	return binary.BigEndian.Uint64(header[1:]), slices.Clip(header[9:])
 }
 
-// visitBuffers yields each write buffer, from the newest, and the number of its writes that the view has.
-func (v *view) visitBuffers(yield func(*writeBuffer, int) bool) {
-	if v.private != nil && !yield(v.private, allWrites) || !yield(v.active, v.writeCount) {
+// visitBuffers yields each write buffer, from the newest, and the end of the writes that the view has.
+func (v *view) visitBuffers(yield func(*writeBuffer, position) bool) {
+	if v.private != nil && !yield(v.private, allWrites) || !yield(v.active, v.activeEnd) {
 		return
 	}
 	for _, buffer := range v.frozen {
@@ -63,13 +63,20 @@ func (v *view) visitBuffers(yield func(*writeBuffer, int) bool) {
 // get returns a value that the caller must not modify.
 func (v *view) get(key []byte) (value []byte, exists bool) {
 	hash := hashKey(key)
-	for buffer, writeCount := range v.visitBuffers {
-		if found := buffer.findWrite(hash, key, writeCount); found != nil {
-			return found.getRow().value, found.exists
+	found, isWritten := v.findWrite(hash, key)
+	if !isWritten {
+		found = v.base.cache.getRow(v.base.snapshot, v.active.generation, hash, key)
+	}
+	return found.value, found.exists
+}
+
+func (v *view) findWrite(hash uint64, key []byte) (found row, isFound bool) {
+	for buffer, end := range v.visitBuffers {
+		if found, isFound = buffer.findWrite(hash, key, end); isFound {
+			break
 		}
 	}
-	found := v.base.cache.getRow(v.base.snapshot, v.active.generation, hash, key)
-	return found.value, found.exists
+	return found, isFound
 }
 
 func getValue(source pebble.Reader, key string) ([]byte, bool) {

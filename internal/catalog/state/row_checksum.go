@@ -28,7 +28,7 @@ func (e damagedRowError) Error() string {
 }
 
 func computeRowChecksum(key Key, message []byte) uint32 {
-	return block.ExtendCRC(block.ComputeShortCRC(key), message)
+	return block.ExtendCRC(block.ComputeCRC(key), message)
 }
 
 // encodeRow returns the stored form of message. It reuses the memory of buffer.
@@ -52,15 +52,6 @@ func verifyRow(key Key, value []byte) (encoded []byte, ok bool) {
 	}
 	encoded = value[checksumHeaderSize:]
 	return encoded, binary.LittleEndian.Uint32(value[len(checksumTag):]) == computeRowChecksum(key, encoded)
-}
-
-func (t Table[Row]) decodeRow(key Key, value []byte) *Row {
-	encoded, ok := verifyRow(key, value)
-	message := new(Row)
-	if !ok || unmarshalRow(encoded, message) != nil {
-		panic(damagedRowError{t.prefix})
-	}
-	return message
 }
 
 // catchDamage runs read. If that finds a damaged row, it reports the row on Damage and returns an error of class code.

@@ -10,61 +10,59 @@ import (
 // scan yields the rows in [lower, upper), as slices that are valid until the next iteration. lower may be empty.
 func (v *view) scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		cursor := bufferCursor{view: v, position: []byte(max(string(lower), headerKey)), upper: upper}
-		yieldWrite := func(next *write) bool {
-			cursor.advancePast(next.getKey())
-			return !next.exists || yield(next.getKey(), next.getRow().value)
-		}
-	storedRows:
-		for key, value := range scanValues(v.base.snapshot, lower, upper) {
-			for next := cursor.findWrite(); next != nil && bytes.Compare(next.getKey(), key) <= 0; next = cursor.findWrite() {
-				if !yieldWrite(next) {
-					return
-				}
-				if bytes.Equal(next.getKey(), key) {
-					continue storedRows
+		cursor := bufferCursor{view: v, lower: []byte(max(string(lower), headerKey)), upper: upper}
+		yieldRow := func(key []byte, stored row) bool {
+			if bytes.Equal(key, cursor.findKey()) {
+				if written, isFound := v.findWrite(hashKey(key), key); isFound {
+					stored = written
 				}
 			}
-			cursor.advancePast(key)
-			if !yield(key, value) {
+			cursor.lower = append(append(cursor.lower[:0], key...), 0)
+			return !stored.exists || yield(key, stored.value)
+		}
+		yieldWritesBefore := func(end []byte) bool {
+			for key := cursor.findKey(); bytes.Compare(key, end) < 0; key = cursor.findKey() {
+				if !yieldRow(key, row{}) {
+					return false
+				}
+			}
+			return true
+		}
+		for key, value := range scanValues(v.base.snapshot, lower, upper) {
+			if !yieldWritesBefore(key) || !yieldRow(key, row{value, true}) {
 				return
 			}
 		}
-		for next := cursor.findWrite(); next != nil && yieldWrite(next); {
-			next = cursor.findWrite()
-		}
+		yieldWritesBefore(upper)
 	}
 }
 
-// bufferCursor finds the next row of a scan in a view's write buffers.
+// bufferCursor finds the next key of a scan in a view's write buffers.
 type bufferCursor struct {
-	view            *view
-	position, upper []byte
-	// next is the last result of findWrite. It holds while isValid, and the view's changeCount is unchanged.
-	next        *write
-	isValid     bool
-	changeCount int
+	view         *view
+	lower, upper []byte
+	// firstKeys has each buffer's last result of findFirstKey, when the view had newKeyCount.
+	firstKeys   [][]byte
+	newKeyCount int
 }
 
-func (c *bufferCursor) advancePast(key []byte) {
-	c.position = append(append(c.position[:0], key...), 0)
-	c.isValid = c.isValid && (c.next == nil || bytes.Compare(c.next.getKey(), key) > 0)
-}
-
-// findWrite returns the newest write of the lowest key from the position on, or nil. So a command's scan sees the
-// writes that its loop body makes ahead of its position.
-func (c *bufferCursor) findWrite() *write {
-	if c.isValid && c.changeCount == c.view.changeCount {
-		return c.next
-	}
-	c.next, c.isValid, c.changeCount = nil, true, c.view.changeCount
-	upper := c.upper
-	for buffer, writeCount := range c.view.visitBuffers {
-		if found := buffer.findFirstWrite(c.position, upper, writeCount); found != nil {
-			c.next, upper = found, found.getKey()
+// findKey returns the lowest key from lower on that may have a write in the view, or else upper. A command's scan sees
+// the writes that its loop body makes ahead of its position.
+func (c *bufferCursor) findKey() []byte {
+	lowest, index := c.upper, 0
+	for buffer := range c.view.visitBuffers {
+		if index == len(c.firstKeys) {
+			c.firstKeys = append(c.firstKeys, nil)
 		}
+		if index == 0 && c.newKeyCount != c.view.newKeyCount || bytes.Compare(c.firstKeys[index], c.lower) < 0 {
+			c.firstKeys[index], c.newKeyCount = buffer.findFirstKey(c.lower, c.upper), c.view.newKeyCount
+		}
+		if bytes.Compare(c.firstKeys[index], lowest) < 0 {
+			lowest = c.firstKeys[index]
+		}
+		index++
 	}
-	return c.next
+	return lowest
 }
 
 func scanValues(source pebble.Reader, lower, upper []byte) iter.Seq2[[]byte, []byte] {

@@ -39,12 +39,8 @@ func (b *baseSnapshot) release() {
 func newStorage(db *pebble.DB, bufferSize, cacheSize int) *storage {
 	s := &storage{db: db, bufferSize: bufferSize, cacheSize: cacheSize, written: make(chan struct{})}
 	close(s.written)
-	s.latest = view{active: newWriteBuffer(0, bufferSize), base: s.newBase(s.newCache())}
+	s.latest = view{active: newWriteBuffer(0, 0), base: s.newBase(newRowCache(cacheSize))}
 	return s
-}
-
-func (s *storage) newCache() *rowCache {
-	return &rowCache{segmentSize: s.cacheSize / 2 / cacheShardCount}
 }
 
 func (s *storage) newBase(cache *rowCache) *baseSnapshot {
@@ -66,7 +62,7 @@ func (s *storage) acquireView() *view {
 func (s *storage) publishWrites() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.latest.writeCount = s.latest.active.writeCount
+	s.latest.activeEnd = s.latest.active.takeSnapshot()
 }
 
 // freezeBuffer starts to move the active buffer to Pebble, if it has at least minimumSize bytes. The first channel is
@@ -83,7 +79,7 @@ func (s *storage) freezeBuffer(minimumSize int) (earlierWritten, allWritten <-ch
 	written := make(chan struct{})
 	s.written = written
 	s.latest.frozen = slices.Concat([]*writeBuffer{buffer}, s.latest.frozen)
-	s.latest.active, s.latest.writeCount = newWriteBuffer(buffer.generation+1, s.bufferSize), 0
+	s.latest.active, s.latest.activeEnd = newWriteBuffer(buffer.generation+1, buffer.usedSlotCount), 0
 	go func(predecessor <-chan struct{}) {
 		<-predecessor
 		s.storeBuffer(buffer, cache)
@@ -107,19 +103,19 @@ func (s *storage) drainBuffers() <-chan struct{} {
 
 // storeBuffer writes the oldest frozen buffer as one atomic batch.
 func (s *storage) storeBuffer(buffer *writeBuffer, cache *rowCache) {
-	// The order saves time: the memtable searches for each key from the position of the previous one.
-	writes := buffer.listFinalWrites()
-	batch := s.db.NewBatchWithSize(buffer.size - buffer.writeCount*writeOverhead)
-	for _, next := range writes {
-		if next.exists {
-			checkStorage(batch.Set(next.getKey(), next.getRow().value, nil))
+	// Pebble's own sort would take several times as long.
+	addresses, size := buffer.listFinalWrites()
+	batch := s.db.NewBatchWithSize(size)
+	for _, address := range addresses {
+		if key, content, _ := buffer.readRecord(address); content.exists {
+			checkStorage(batch.Set(key, content.value, nil))
 		} else {
-			checkStorage(batch.Delete(next.getKey(), nil))
+			checkStorage(batch.Delete(key, nil))
 		}
 	}
 	checkStorage(batch.Commit(pebble.NoSync))
 	checkStorage(batch.Close())
-	cache.addWrites(buffer.generation, writes)
+	cache.addWrites(buffer, addresses)
 	s.replaceBase(cache, 1)
 }
 
@@ -139,7 +135,7 @@ func (s *storage) changeDirectly(change func() error) error {
 	err := change()
 	s.writerMutex.Lock()
 	defer s.writerMutex.Unlock()
-	s.replaceBase(s.newCache(), 0)
+	s.replaceBase(newRowCache(s.cacheSize), 0)
 	return err
 }
 

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"maps"
 	"math/rand/v2"
 	"sync"
@@ -59,9 +60,27 @@ func TestViewsKeepTheirRevisionWhileCommandsApply(t *testing.T) {
 }
 
 func TestRowCacheSeparatesKeysWithEqualHashes(t *testing.T) {
-	var shard cacheShard
-	shard.insertEntry(1, []byte("first"), cacheEntry{row: row{[]byte("stale"), true}}, 0)
-	shard.insertEntry(1, []byte("second"), cacheEntry{}, 0)
-	_, ok := shard.findEntry(1, []byte("first"), 0)
-	require.False(t, ok)
+	cache, hash := newRowCache(1<<20), hashKey(nil)
+	for _, key := range []string{"first", "second"} {
+		require.False(t, cache.segments.Load().hasRecord(hash, []byte(key)))
+		cache.insertRow(hash, []byte(key), row{[]byte(key), true}, 0)
+	}
+	for _, key := range []string{"first", "second"} {
+		require.Equal(t, key, string(cache.getRow(nil, 0, hash, []byte(key)).value))
+	}
+}
+
+func TestSnapshotsOfAWriteBufferKeepValuesOfEverySize(t *testing.T) {
+	buffer, key, random := newWriteBuffer(0, 0), []byte("key"), rand.New(rand.NewPCG(1, 2))
+	expected := map[position][]byte{}
+	for index := range 300 {
+		value := bytes.Repeat([]byte{byte(index)}, random.IntN(4*chunkSize>>random.IntN(16)))
+		if buffer.addWrite(key, row{value, true}); index%3 != 0 {
+			expected[buffer.takeSnapshot()] = value
+		}
+	}
+	for end, value := range expected {
+		found, _ := buffer.findWrite(hashKey(key), key, end)
+		require.Equal(t, row{value, true}, found)
+	}
 }

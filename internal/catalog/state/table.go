@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync"
 )
 
 // Key is a sequence of big-endian numbers, optionally followed by one text. Keys sort by their components.
@@ -38,11 +39,15 @@ func (k Key) findPrefixEnd() Key {
 	return nil
 }
 
-// Table is an ordered map from keys to protobuf messages.
-type Table[Row any] struct{ prefix byte }
+// Table is an ordered map from keys to protobuf messages, which have no maps.
+type Table[Row any] struct {
+	prefix byte
+	// scratches holds *rowScratch[Row].
+	scratches *sync.Pool
+}
 
 // NewTable declares a table. Its prefix, from 1 to 254, is part of the stored format.
-func NewTable[Row any](prefix byte) Table[Row] { return Table[Row]{prefix} }
+func NewTable[Row any](prefix byte) Table[Row] { return Table[Row]{prefix, new(sync.Pool)} }
 
 // encodeKey is inlined, so that a key of the usual length stays on the stack.
 func (t Table[Row]) encodeKey(key Key) []byte {
@@ -50,13 +55,15 @@ func (t Table[Row]) encodeKey(key Key) []byte {
 	return append(append(make([]byte, 0, usualLength), t.prefix), key...)
 }
 
-// Get returns a copy of the row, or nil if it is absent.
-func (t Table[Row]) Get(reader Reader, key Key) *Row {
+// Get returns a copy of the row, or nil if it is absent. It is inlined, so that the copy can stay on the stack.
+func (t Table[Row]) Get(reader Reader, key Key) *Row { return t.loadRow(reader, key, new(Row)) }
+
+func (t Table[Row]) loadRow(reader Reader, key Key, message *Row) *Row {
 	value, ok := reader.getView().get(t.encodeKey(key))
 	if !ok {
 		return nil
 	}
-	return t.decodeRow(key, value)
+	return t.decodeRow(key, value, message)
 }
 
 // Has reports whether the row exists.
@@ -67,7 +74,7 @@ func (t Table[Row]) Has(reader Reader, key Key) bool {
 
 // Put inserts or replaces a row.
 func (t Table[Row]) Put(tx *Tx, key Key, value *Row) {
-	tx.encoded = encodeRow(tx.encoded, tx.level, key, value)
+	tx.encoded = t.encodeRow(tx.encoded, tx.level, key, value)
 	tx.writeRow(t.encodeKey(key), row{tx.encoded, true})
 }
 
@@ -93,7 +100,7 @@ func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
 			return
 		}
 		for key, value := range reader.getView().scan(start, end) {
-			if !yield(slices.Clone(key[1:]), t.decodeRow(key[1:], value)) {
+			if !yield(slices.Clone(key[1:]), t.decodeRow(key[1:], value, new(Row))) {
 				return
 			}
 		}

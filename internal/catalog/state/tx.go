@@ -23,10 +23,10 @@ type Tx struct {
 
 // undoRecord has either a write, or the change of one reference count.
 type undoRecord struct {
-	write      *write
-	counts     referenceCounts
-	number     uint64
-	difference int32
+	added, replaced position
+	counts          referenceCounts
+	number          uint64
+	difference      int32
 }
 
 func (t *Tx) beginCommand(revision uint64) {
@@ -43,13 +43,12 @@ func (t *Tx) Try(change func() error) error {
 	err := change()
 	if err != nil {
 		for _, undone := range slices.Backward(t.undoLog[recordCount:]) {
-			if undone.write != nil {
-				t.output.removeWrite(undone.write)
+			if undone.added != 0 {
+				t.output.removeWrite(undone.added, undone.replaced)
 			} else {
 				undone.counts.add(undone.number, -undone.difference)
 			}
 		}
-		t.changeCount++
 		t.undoLog = slices.Delete(t.undoLog, recordCount, len(t.undoLog))
 	}
 	return err
@@ -57,6 +56,9 @@ func (t *Tx) Try(change func() error) error {
 
 // writeRow copies key and next.
 func (t *Tx) writeRow(key []byte, next row) {
-	t.changeCount++
-	t.undoLog = append(t.undoLog, undoRecord{write: t.output.addWrite(key, next)})
+	added, replaced := t.output.addWrite(key, next)
+	if replaced == 0 {
+		t.newKeyCount++
+	}
+	t.undoLog = append(t.undoLog, undoRecord{added: added, replaced: replaced})
 }

@@ -2,173 +2,167 @@ package state
 
 import (
 	"bytes"
-	"hash/maphash"
+	"cmp"
 	"math"
-	"math/bits"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/tidwall/btree"
 )
 
-const (
-	// writeOverhead is the memory of a write, apart from its key and value.
-	writeOverhead  = 96
-	writeChunkSize = 256
-	dataChunkSize  = 32 << 10
-	// allWrites is the write count at which a reader sees every write, including later ones.
-	allWrites = math.MaxInt
-)
-
-var hashSeed = maphash.MakeSeed()
-
-func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) }
-
-// row is a value or its absence.
-type row struct {
-	value  []byte
-	exists bool
-}
-
-// write is an immutable change of one row.
-type write struct {
-	hash     uint64
-	sequence int
-	// data is the key followed by the value.
-	data      []byte
-	keyLength int32
-	exists    bool
-	// previous is the next older write in the hash bucket, and previousOfOtherKey the next one with a different key.
-	previous, previousOfOtherKey *write
-	previousInTable              *write
-}
-
-func (w *write) getKey() []byte { return w.data[:w.keyLength] }
-
-func (w *write) getRow() row { return row{w.data[w.keyLength:], w.exists} }
+// allWrites is the end at which a reader sees every write, including later ones.
+const allWrites position = math.MaxUint64
 
 // writeBuffer holds the writes of consecutive commands until they are in Pebble. It keeps overwritten values, so a
-// number of writes identifies a snapshot. One goroutine writes, and point reads take no lock.
+// position identifies a snapshot. A record's number is the position of its key's record in the preceding snapshot.
 type writeBuffer struct {
 	// generation numbers the buffers of a machine.
 	generation uint64
-	buckets    []atomic.Pointer[write]
+	recordTable
+	// snapshotEnd is the last result of takeSnapshot.
+	snapshotEnd position
 	// tables is indexed by prefix.
-	tables [256]tableWrites
-
-	// The remaining fields belong to the writer.
-	writeCount, size int
-	freeWrites       []write
-	freeData         []byte
+	tables [256]tableKeys
 }
 
-// tableWrites lists the writes to one table, including those that were rolled back.
-type tableWrites struct {
-	newest atomic.Pointer[write]
+// tableKeys lists the keys of one table that have been written, even if that was rolled back.
+type tableKeys struct {
+	unsortedMutex sync.Mutex // guards unsorted
+	unsorted      []position
 
-	mutex sync.Mutex // guards the fields below
-	// sortedKeys has the keys up to newestSorted. Few tables are scanned, so it is filled on demand.
-	sortedKeys   btree.Set[string]
-	newestSorted *write
+	sortedMutex sync.Mutex // guards sorted
+	// Few tables are scanned, so keys move to sorted on demand.
+	sorted *btree.BTreeG[[]byte]
 }
 
-func newWriteBuffer(generation uint64, expectedSize int) *writeBuffer {
-	bucketCount := 1 << bits.Len(uint(expectedSize/writeOverhead))
-	return &writeBuffer{generation: generation, buckets: make([]atomic.Pointer[write], bucketCount)}
+func newWriteBuffer(generation uint64, expectedKeyCount int) *writeBuffer {
+	buffer := &writeBuffer{generation: generation}
+	buffer.initialize(expectedKeyCount)
+	return buffer
 }
 
-func (b *writeBuffer) getBucket(hash uint64) *atomic.Pointer[write] {
-	return &b.buckets[hash&uint64(len(b.buckets)-1)]
+// takeSnapshot returns the end at which a reader sees the writes so far. Only the writer calls it.
+func (b *writeBuffer) takeSnapshot() position {
+	b.snapshotEnd = b.end
+	return b.end
 }
 
-// addWrite copies key and next.
-func (b *writeBuffer) addWrite(key []byte, next row) *write {
-	added := b.allocateWrite(len(key) + len(next.value))
-	added.hash, added.keyLength, added.exists = hashKey(key), int32(len(key)), next.exists
-	copy(added.data[copy(added.data, key):], next.value)
-	bucket, table := b.getBucket(added.hash), &b.tables[key[0]]
-	head := bucket.Load()
-	added.previous, added.previousOfOtherKey, added.previousInTable = head, head, table.newest.Load()
-	if head != nil && head.hash == added.hash && bytes.Equal(head.getKey(), key) {
-		added.previousOfOtherKey = head.previousOfOtherKey
+// addWrite copies key and next. replaced is 0 if key had no write.
+func (b *writeBuffer) addWrite(key []byte, next row) (added, replaced position) {
+	hash := hashKey(key)
+	slot, replaced := b.findSlot(hash, key)
+	previous := uint64(replaced)
+	if replaced != 0 && replaced >= b.snapshotEnd {
+		_, _, previous = b.readRecord(replaced)
 	}
-	bucket.Store(added)
-	table.newest.Store(added)
-	return added
-}
-
-func (b *writeBuffer) allocateWrite(dataSize int) *write {
-	if len(b.freeWrites) == 0 {
-		b.freeWrites = make([]write, writeChunkSize)
+	added = b.appendRecord(key, next, previous)
+	b.setSlot(slot, hash, added)
+	if table := &b.tables[key[0]]; replaced == 0 {
+		table.unsortedMutex.Lock()
+		table.unsorted = append(table.unsorted, added)
+		table.unsortedMutex.Unlock()
 	}
-	if len(b.freeData) < dataSize {
-		b.freeData = make([]byte, max(dataSize, dataChunkSize))
-	}
-	allocated := &b.freeWrites[0]
-	allocated.sequence, allocated.data = b.writeCount, b.freeData[:dataSize:dataSize]
-	b.freeWrites, b.freeData = b.freeWrites[1:], b.freeData[dataSize:]
-	b.writeCount++
-	b.size += dataSize + writeOverhead
-	return allocated
+	return added, replaced
 }
 
 // removeWrite rolls back the newest write that is still in effect.
-func (b *writeBuffer) removeWrite(newest *write) { b.getBucket(newest.hash).Store(newest.previous) }
+func (b *writeBuffer) removeWrite(added, replaced position) {
+	key, _, _ := b.readRecord(added)
+	hash := hashKey(key)
+	slot, _ := b.findSlot(hash, key)
+	b.setSlot(slot, hash, replaced)
+}
 
-// findWrite returns the newest write of key among the first writeCount writes, or nil.
-func (b *writeBuffer) findWrite(hash uint64, key []byte, writeCount int) *write {
-	for candidate := b.getBucket(hash).Load(); candidate != nil; {
-		switch {
-		case candidate.hash != hash || !bytes.Equal(candidate.getKey(), key):
-			candidate = candidate.previousOfOtherKey
-		case candidate.sequence >= writeCount:
-			candidate = candidate.previous
-		default:
-			return candidate
+// findWrite returns the newest write of key in the snapshot that has end.
+func (b *writeBuffer) findWrite(hash uint64, key []byte, end position) (_ row, isFound bool) {
+	for _, address := b.findSlot(hash, key); address != 0; {
+		_, content, previous := b.readRecord(address)
+		if address < end {
+			return content, true
+		}
+		address = position(previous)
+	}
+	return row{}, false
+}
+
+// findFirstKey returns the lowest key in [lower, upper) that has been written at any time, or else upper. Neither bound
+// is empty.
+func (b *writeBuffer) findFirstKey(lower, upper []byte) []byte {
+	for prefix := int(lower[0]); bytes.Compare([]byte{byte(prefix)}, upper) < 0; prefix++ {
+		if key := b.findKeyInTable(&b.tables[prefix], lower); key != nil && bytes.Compare(key, upper) < 0 {
+			return key
 		}
 	}
-	return nil
+	return upper
 }
 
-// findFirstWrite is findWrite for the lowest key in [lower, upper) that has a write. Neither bound is empty.
-func (b *writeBuffer) findFirstWrite(lower, upper []byte, writeCount int) (found *write) {
-	for prefix := int(lower[0]); found == nil && bytes.Compare([]byte{byte(prefix)}, upper) < 0; prefix++ {
-		b.tables[prefix].visitKeys(lower, func(text string) bool {
-			if text >= string(upper) {
-				return false
-			}
-			key := []byte(text)
-			found = b.findWrite(hashKey(key), key, writeCount)
-			return found == nil
-		})
-	}
-	return found
-}
-
-// visitKeys passes the keys from lower on to visit, in ascending order, until it returns false.
-func (t *tableWrites) visitKeys(lower []byte, visit func(key string) bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	newest := t.newest.Load()
-	for unsorted := newest; unsorted != t.newestSorted; unsorted = unsorted.previousInTable {
-		t.sortedKeys.Insert(string(unsorted.getKey()))
-	}
-	t.newestSorted = newest
-	t.sortedKeys.Ascend(string(lower), visit)
-}
-
-// listFinalWrites returns the newest write of each key, sorted by key. The writer must have finished.
-func (b *writeBuffer) listFinalWrites() []*write {
-	writes := make([]*write, 0, b.writeCount)
-	for prefix := range b.tables {
-		start := len(writes)
-		for candidate := b.tables[prefix].newest.Load(); candidate != nil; candidate = candidate.previousInTable {
-			if b.findWrite(candidate.hash, candidate.getKey(), allWrites) == candidate {
-				writes = append(writes, candidate)
-			}
+func (b *writeBuffer) findKeyInTable(table *tableKeys, lower []byte) (first []byte) {
+	table.sortedMutex.Lock()
+	defer table.sortedMutex.Unlock()
+	table.unsortedMutex.Lock()
+	unsorted := table.unsorted
+	table.unsorted = unsorted[len(unsorted):]
+	table.unsortedMutex.Unlock()
+	if table.sorted == nil {
+		if len(unsorted) == 0 {
+			return nil
 		}
-		slices.SortFunc(writes[start:], func(left, right *write) int { return bytes.Compare(left.getKey(), right.getKey()) })
+		table.sorted = btree.NewBTreeGOptions(func(left, right []byte) bool { return bytes.Compare(left, right) < 0 },
+			btree.Options{NoLocks: true})
 	}
-	return writes
+	for _, address := range unsorted {
+		key, _, _ := b.readRecord(address)
+		table.sorted.Load(key)
+	}
+	table.sorted.Ascend(lower, func(key []byte) bool {
+		first = key
+		return false
+	})
+	return first
+}
+
+// finalWrite is the newest write of a key.
+type finalWrite struct {
+	// keyStart follows the prefix. It saves most comparisons a cache miss.
+	keyStart [3]uint64
+	address  position
+}
+
+// listFinalWrites returns them sorted by key, and their total size. The writer must have finished.
+func (b *writeBuffer) listFinalWrites() (addresses []position, size int) {
+	addresses = make([]position, 0, b.usedSlotCount)
+	for _, address := range b.scanSlots {
+		addresses = append(addresses, address)
+	}
+	// In this order the reads are sequential, and most tables are nearly sorted.
+	slices.Sort(addresses)
+	var tables [len(b.tables)][]finalWrite
+	for _, address := range addresses {
+		var start [24]byte
+		key, content, _ := b.readRecord(address)
+		size += rowHeaderSize + len(key) + len(content.value)
+		copy(start[:], key[1:])
+		padded := Key(start[:])
+		tables[key[0]] = append(tables[key[0]],
+			finalWrite{[3]uint64{padded.Uint64(0), padded.Uint64(1), padded.Uint64(2)}, address})
+	}
+	addresses = addresses[:0]
+	for _, writes := range tables {
+		slices.SortFunc(writes, b.compareKeys)
+		for _, next := range writes {
+			addresses = append(addresses, next.address)
+		}
+	}
+	return addresses, size
+}
+
+func (b *writeBuffer) compareKeys(left, right finalWrite) int {
+	for index := range left.keyStart {
+		if left.keyStart[index] != right.keyStart[index] {
+			return cmp.Compare(left.keyStart[index], right.keyStart[index])
+		}
+	}
+	leftKey, _, _ := b.readRecord(left.address)
+	rightKey, _, _ := b.readRecord(right.address)
+	return bytes.Compare(leftKey, rightKey)
 }

@@ -44,15 +44,6 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // ComputeCRC returns the CRC32C of content.
 func ComputeCRC(content []byte) uint32 { return ExtendCRC(0, content) }
 
-// ComputeShortCRC is ComputeCRC for a few bytes on the stack, which package crc32 would move to the heap.
-func ComputeShortCRC(content []byte) uint32 {
-	crc := ^uint32(0)
-	for _, value := range content {
-		crc = castagnoli[byte(crc)^value] ^ crc>>8
-	}
-	return ^crc
-}
-
 // ExtendCRC returns the CRC32C of the bytes that produced crc, followed by content.
 func ExtendCRC(crc uint32, content []byte) uint32 { return crc32.Update(crc, castagnoli, content) }
 

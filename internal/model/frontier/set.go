@@ -23,7 +23,7 @@ type Set struct {
 func NewSet(ranges ...Range) Set {
 	sorted := slices.Clone(ranges)
 	slices.SortFunc(sorted, func(a, b Range) int { return cmp.Compare(a.First, b.First) })
-	var merged []Range
+	merged := sorted[:0]
 	for _, next := range sorted {
 		switch last := len(merged) - 1; {
 		case next.First >= next.End:
@@ -32,6 +32,9 @@ func NewSet(ranges ...Range) Set {
 		default:
 			merged = append(merged, next)
 		}
+	}
+	if len(merged) == 0 {
+		return Set{}
 	}
 	return Set{merged}
 }
@@ -51,7 +54,9 @@ func (s Set) Contains(id block.TransactionID) bool {
 func (s Set) Ranges() []Range { return s.ranges }
 
 // Encode returns the range count followed by each range's gap and length, all as unsigned varints.
-func (s Set) Encode() []byte { return s.appendEncoding(nil) }
+func (s Set) Encode() []byte {
+	return s.appendEncoding(make([]byte, 0, binary.MaxVarintLen64+4*len(s.ranges)))
+}
 
 func (s Set) appendEncoding(output []byte) []byte {
 	output = binary.AppendUvarint(output, uint64(len(s.ranges)))

@@ -53,7 +53,14 @@ func SplitLongPath(path string) ([]string, error) {
 }
 
 // JoinPath is the inverse of SplitPath.
-func JoinPath(names []string) string { return "/" + strings.Join(names, "/") }
+func JoinPath(names []string) string {
+	const usualLength = 256
+	path := make([]byte, 0, usualLength)
+	for _, name := range names {
+		path = append(append(path, '/'), name...)
+	}
+	return cmp.Or(string(path), "/")
+}
 
 // CleanPath validates path and returns its canonical form.
 func CleanPath(path string) (string, error) {

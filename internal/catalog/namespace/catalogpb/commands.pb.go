@@ -22,147 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Caller is what the leader adds to a request before it proposes it.
-type Caller struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The authenticated name.
-	User  string `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Admin bool   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
-	// The leader's wall clock in Unix nanoseconds, for modification times only.
-	Time         int64  `protobuf:"fixed64,3,opt,name=time,proto3" json:"time,omitempty"`
-	CredentialId uint64 `protobuf:"fixed64,4,opt,name=credential_id,json=credentialId,proto3" json:"credential_id,omitempty"`
-	// Set in OpenLease only.
-	Client        *protocol.ClientInfo `protobuf:"bytes,15,opt,name=client,proto3" json:"client,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Caller) Reset() {
-	*x = Caller{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Caller) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Caller) ProtoMessage() {}
-
-func (x *Caller) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Caller.ProtoReflect.Descriptor instead.
-func (*Caller) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *Caller) GetUser() string {
-	if x != nil {
-		return x.User
-	}
-	return ""
-}
-
-func (x *Caller) GetAdmin() bool {
-	if x != nil {
-		return x.Admin
-	}
-	return false
-}
-
-func (x *Caller) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
-func (x *Caller) GetCredentialId() uint64 {
-	if x != nil {
-		return x.CredentialId
-	}
-	return 0
-}
-
-func (x *Caller) GetClient() *protocol.ClientInfo {
-	if x != nil {
-		return x.Client
-	}
-	return nil
-}
-
-type RenewLease struct {
-	state   protoimpl.MessageState      `protogen:"open.v1"`
-	Caller  *Caller                     `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Request *protocol.RenewLeaseRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	// The sorted new pins that the leader has refused. At feature level 1, each replica derives them instead.
-	RefusedPins   []uint64 `protobuf:"varint,15,rep,packed,name=refused_pins,json=refusedPins,proto3" json:"refused_pins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RenewLease) Reset() {
-	*x = RenewLease{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RenewLease) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RenewLease) ProtoMessage() {}
-
-func (x *RenewLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RenewLease.ProtoReflect.Descriptor instead.
-func (*RenewLease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *RenewLease) GetCaller() *Caller {
-	if x != nil {
-		return x.Caller
-	}
-	return nil
-}
-
-func (x *RenewLease) GetRequest() *protocol.RenewLeaseRequest {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
-func (x *RenewLease) GetRefusedPins() []uint64 {
-	if x != nil {
-		return x.RefusedPins
-	}
-	return nil
-}
-
 type ReleaseLease struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Caller *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -175,7 +34,7 @@ type ReleaseLease struct {
 
 func (x *ReleaseLease) Reset() {
 	*x = ReleaseLease{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[2]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -187,7 +46,7 @@ func (x *ReleaseLease) String() string {
 func (*ReleaseLease) ProtoMessage() {}
 
 func (x *ReleaseLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[2]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -200,7 +59,7 @@ func (x *ReleaseLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseLease.ProtoReflect.Descriptor instead.
 func (*ReleaseLease) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{2}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *ReleaseLease) GetCaller() *Caller {
@@ -224,58 +83,6 @@ func (x *ReleaseLease) GetAdministrator() string {
 	return ""
 }
 
-type Commit struct {
-	state         protoimpl.MessageState  `protogen:"open.v1"`
-	Caller        *Caller                 `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
-	Request       *protocol.CommitRequest `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Commit) Reset() {
-	*x = Commit{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Commit) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Commit) ProtoMessage() {}
-
-func (x *Commit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Commit.ProtoReflect.Descriptor instead.
-func (*Commit) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *Commit) GetCaller() *Caller {
-	if x != nil {
-		return x.Caller
-	}
-	return nil
-}
-
-func (x *Commit) GetRequest() *protocol.CommitRequest {
-	if x != nil {
-		return x.Request
-	}
-	return nil
-}
-
 type ResolveTransaction struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Caller        *Caller                `protobuf:"bytes,1,opt,name=caller,proto3" json:"caller,omitempty"`
@@ -286,7 +93,7 @@ type ResolveTransaction struct {
 
 func (x *ResolveTransaction) Reset() {
 	*x = ResolveTransaction{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[4]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +105,7 @@ func (x *ResolveTransaction) String() string {
 func (*ResolveTransaction) ProtoMessage() {}
 
 func (x *ResolveTransaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[4]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +118,7 @@ func (x *ResolveTransaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveTransaction.ProtoReflect.Descriptor instead.
 func (*ResolveTransaction) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{4}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ResolveTransaction) GetCaller() *Caller {
@@ -341,7 +148,7 @@ type Patch struct {
 
 func (x *Patch) Reset() {
 	*x = Patch{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[5]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -353,7 +160,7 @@ func (x *Patch) String() string {
 func (*Patch) ProtoMessage() {}
 
 func (x *Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[5]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -366,7 +173,7 @@ func (x *Patch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Patch.ProtoReflect.Descriptor instead.
 func (*Patch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{5}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Patch) GetAttempt() *protocol.Attempt {
@@ -409,7 +216,7 @@ type CommitPatches struct {
 
 func (x *CommitPatches) Reset() {
 	*x = CommitPatches{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[6]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -421,7 +228,7 @@ func (x *CommitPatches) String() string {
 func (*CommitPatches) ProtoMessage() {}
 
 func (x *CommitPatches) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[6]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -434,7 +241,7 @@ func (x *CommitPatches) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPatches.ProtoReflect.Descriptor instead.
 func (*CommitPatches) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CommitPatches) GetCaller() *Caller {
@@ -468,7 +275,7 @@ type PatchOutcome struct {
 
 func (x *PatchOutcome) Reset() {
 	*x = PatchOutcome{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[7]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -480,7 +287,7 @@ func (x *PatchOutcome) String() string {
 func (*PatchOutcome) ProtoMessage() {}
 
 func (x *PatchOutcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[7]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -493,7 +300,7 @@ func (x *PatchOutcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PatchOutcome.ProtoReflect.Descriptor instead.
 func (*PatchOutcome) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PatchOutcome) GetResult() *protocol.CommitResult {
@@ -520,7 +327,7 @@ type CommitPatchesResponse struct {
 
 func (x *CommitPatchesResponse) Reset() {
 	*x = CommitPatchesResponse{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[8]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +339,7 @@ func (x *CommitPatchesResponse) String() string {
 func (*CommitPatchesResponse) ProtoMessage() {}
 
 func (x *CommitPatchesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[8]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +352,7 @@ func (x *CommitPatchesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPatchesResponse.ProtoReflect.Descriptor instead.
 func (*CommitPatchesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CommitPatchesResponse) GetResult() *protocol.CommitResult {
@@ -572,7 +379,7 @@ type BeginDirectoryClone struct {
 
 func (x *BeginDirectoryClone) Reset() {
 	*x = BeginDirectoryClone{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[9]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -584,7 +391,7 @@ func (x *BeginDirectoryClone) String() string {
 func (*BeginDirectoryClone) ProtoMessage() {}
 
 func (x *BeginDirectoryClone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[9]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -597,7 +404,7 @@ func (x *BeginDirectoryClone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDirectoryClone.ProtoReflect.Descriptor instead.
 func (*BeginDirectoryClone) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BeginDirectoryClone) GetCaller() *Caller {
@@ -626,7 +433,7 @@ type BeginDirectoryCloneResponse struct {
 
 func (x *BeginDirectoryCloneResponse) Reset() {
 	*x = BeginDirectoryCloneResponse{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -638,7 +445,7 @@ func (x *BeginDirectoryCloneResponse) String() string {
 func (*BeginDirectoryCloneResponse) ProtoMessage() {}
 
 func (x *BeginDirectoryCloneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[10]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -651,7 +458,7 @@ func (x *BeginDirectoryCloneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginDirectoryCloneResponse.ProtoReflect.Descriptor instead.
 func (*BeginDirectoryCloneResponse) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BeginDirectoryCloneResponse) GetResult() *protocol.CommitResult {
@@ -684,7 +491,7 @@ type ClonedEntry struct {
 
 func (x *ClonedEntry) Reset() {
 	*x = ClonedEntry{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -696,7 +503,7 @@ func (x *ClonedEntry) String() string {
 func (*ClonedEntry) ProtoMessage() {}
 
 func (x *ClonedEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[11]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -709,7 +516,7 @@ func (x *ClonedEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClonedEntry.ProtoReflect.Descriptor instead.
 func (*ClonedEntry) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClonedEntry) GetParent() uint64 {
@@ -758,7 +565,7 @@ type ExtendDirectoryClone struct {
 
 func (x *ExtendDirectoryClone) Reset() {
 	*x = ExtendDirectoryClone{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +577,7 @@ func (x *ExtendDirectoryClone) String() string {
 func (*ExtendDirectoryClone) ProtoMessage() {}
 
 func (x *ExtendDirectoryClone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[12]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +590,7 @@ func (x *ExtendDirectoryClone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendDirectoryClone.ProtoReflect.Descriptor instead.
 func (*ExtendDirectoryClone) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ExtendDirectoryClone) GetCaller() *Caller {
@@ -817,7 +624,7 @@ type ExtendDirectoryCloneResponse struct {
 
 func (x *ExtendDirectoryCloneResponse) Reset() {
 	*x = ExtendDirectoryCloneResponse{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -829,7 +636,7 @@ func (x *ExtendDirectoryCloneResponse) String() string {
 func (*ExtendDirectoryCloneResponse) ProtoMessage() {}
 
 func (x *ExtendDirectoryCloneResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[13]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -842,7 +649,7 @@ func (x *ExtendDirectoryCloneResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtendDirectoryCloneResponse.ProtoReflect.Descriptor instead.
 func (*ExtendDirectoryCloneResponse) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ExtendDirectoryCloneResponse) GetInodes() []uint64 {
@@ -870,7 +677,7 @@ type FinishDirectoryClone struct {
 
 func (x *FinishDirectoryClone) Reset() {
 	*x = FinishDirectoryClone{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +689,7 @@ func (x *FinishDirectoryClone) String() string {
 func (*FinishDirectoryClone) ProtoMessage() {}
 
 func (x *FinishDirectoryClone) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[14]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +702,7 @@ func (x *FinishDirectoryClone) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishDirectoryClone.ProtoReflect.Descriptor instead.
 func (*FinishDirectoryClone) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FinishDirectoryClone) GetCaller() *Caller {
@@ -957,7 +764,7 @@ type RelinkEntries struct {
 
 func (x *RelinkEntries) Reset() {
 	*x = RelinkEntries{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -969,7 +776,7 @@ func (x *RelinkEntries) String() string {
 func (*RelinkEntries) ProtoMessage() {}
 
 func (x *RelinkEntries) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[15]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -982,7 +789,7 @@ func (x *RelinkEntries) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RelinkEntries.ProtoReflect.Descriptor instead.
 func (*RelinkEntries) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RelinkEntries) GetTrashKeys() [][]byte {
@@ -1009,7 +816,7 @@ type AdvanceEpoch struct {
 
 func (x *AdvanceEpoch) Reset() {
 	*x = AdvanceEpoch{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +828,7 @@ func (x *AdvanceEpoch) String() string {
 func (*AdvanceEpoch) ProtoMessage() {}
 
 func (x *AdvanceEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[16]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +841,7 @@ func (x *AdvanceEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdvanceEpoch.ProtoReflect.Descriptor instead.
 func (*AdvanceEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AdvanceEpoch) GetFromEpoch() uint64 {
@@ -1075,7 +882,7 @@ type RunTasks struct {
 
 func (x *RunTasks) Reset() {
 	*x = RunTasks{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1087,7 +894,7 @@ func (x *RunTasks) String() string {
 func (*RunTasks) ProtoMessage() {}
 
 func (x *RunTasks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[17]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1100,7 +907,7 @@ func (x *RunTasks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunTasks.ProtoReflect.Descriptor instead.
 func (*RunTasks) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RunTasks) GetRowLimit() uint32 {
@@ -1119,7 +926,7 @@ type RunTasksResponse struct {
 
 func (x *RunTasksResponse) Reset() {
 	*x = RunTasksResponse{}
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +938,7 @@ func (x *RunTasksResponse) String() string {
 func (*RunTasksResponse) ProtoMessage() {}
 
 func (x *RunTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[18]
+	mi := &file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +951,7 @@ func (x *RunTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunTasksResponse.ProtoReflect.Descriptor instead.
 func (*RunTasksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RunTasksResponse) GetRowCount() uint64 {
@@ -1158,25 +965,11 @@ var File_internal_catalog_namespace_catalogpb_commands_proto protoreflect.FileDe
 
 const file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc = "" +
 	"\n" +
-	"3internal/catalog/namespace/catalogpb/commands.proto\x12\x10cowstore.catalog\x1a/internal/catalog/namespace/catalogpb/rows.proto\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\x1a$internal/model/protocol/leases.proto\"\x99\x01\n" +
-	"\x06Caller\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\x12\x14\n" +
-	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x12\n" +
-	"\x04time\x18\x03 \x01(\x10R\x04time\x12#\n" +
-	"\rcredential_id\x18\x04 \x01(\x06R\fcredentialId\x12,\n" +
-	"\x06client\x18\x0f \x01(\v2\x14.cowstore.ClientInfoR\x06client\"\x98\x01\n" +
-	"\n" +
-	"RenewLease\x120\n" +
-	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x125\n" +
-	"\arequest\x18\x02 \x01(\v2\x1b.cowstore.RenewLeaseRequestR\arequest\x12!\n" +
-	"\frefused_pins\x18\x0f \x03(\x04R\vrefusedPins\"|\n" +
+	"3internal/catalog/namespace/catalogpb/commands.proto\x12\x10cowstore.catalog\x1a<internal/catalog/namespace/catalogpb/frequent_commands.proto\x1a/internal/catalog/namespace/catalogpb/rows.proto\x1a%internal/model/protocol/commits.proto\x1a$internal/model/protocol/common.proto\x1a#internal/model/protocol/files.proto\"|\n" +
 	"\fReleaseLease\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12$\n" +
-	"\radministrator\x18\x03 \x01(\tR\radministrator\"m\n" +
-	"\x06Commit\x120\n" +
-	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x121\n" +
-	"\arequest\x18\x02 \x01(\v2\x17.cowstore.CommitRequestR\arequest\"h\n" +
+	"\radministrator\x18\x03 \x01(\tR\radministrator\"h\n" +
 	"\x12ResolveTransaction\x120\n" +
 	"\x06caller\x18\x01 \x01(\v2\x18.cowstore.catalog.CallerR\x06caller\x12 \n" +
 	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\"\x9d\x01\n" +
@@ -1247,71 +1040,62 @@ func file_internal_catalog_namespace_catalogpb_commands_proto_rawDescGZIP() []by
 	return file_internal_catalog_namespace_catalogpb_commands_proto_rawDescData
 }
 
-var file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_catalog_namespace_catalogpb_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_catalog_namespace_catalogpb_commands_proto_goTypes = []any{
-	(*Caller)(nil),                         // 0: cowstore.catalog.Caller
-	(*RenewLease)(nil),                     // 1: cowstore.catalog.RenewLease
-	(*ReleaseLease)(nil),                   // 2: cowstore.catalog.ReleaseLease
-	(*Commit)(nil),                         // 3: cowstore.catalog.Commit
-	(*ResolveTransaction)(nil),             // 4: cowstore.catalog.ResolveTransaction
-	(*Patch)(nil),                          // 5: cowstore.catalog.Patch
-	(*CommitPatches)(nil),                  // 6: cowstore.catalog.CommitPatches
-	(*PatchOutcome)(nil),                   // 7: cowstore.catalog.PatchOutcome
-	(*CommitPatchesResponse)(nil),          // 8: cowstore.catalog.CommitPatchesResponse
-	(*BeginDirectoryClone)(nil),            // 9: cowstore.catalog.BeginDirectoryClone
-	(*BeginDirectoryCloneResponse)(nil),    // 10: cowstore.catalog.BeginDirectoryCloneResponse
-	(*ClonedEntry)(nil),                    // 11: cowstore.catalog.ClonedEntry
-	(*ExtendDirectoryClone)(nil),           // 12: cowstore.catalog.ExtendDirectoryClone
-	(*ExtendDirectoryCloneResponse)(nil),   // 13: cowstore.catalog.ExtendDirectoryCloneResponse
-	(*FinishDirectoryClone)(nil),           // 14: cowstore.catalog.FinishDirectoryClone
-	(*RelinkEntries)(nil),                  // 15: cowstore.catalog.RelinkEntries
-	(*AdvanceEpoch)(nil),                   // 16: cowstore.catalog.AdvanceEpoch
-	(*RunTasks)(nil),                       // 17: cowstore.catalog.RunTasks
-	(*RunTasksResponse)(nil),               // 18: cowstore.catalog.RunTasksResponse
-	(*protocol.ClientInfo)(nil),            // 19: cowstore.ClientInfo
-	(*protocol.RenewLeaseRequest)(nil),     // 20: cowstore.RenewLeaseRequest
-	(*protocol.CommitRequest)(nil),         // 21: cowstore.CommitRequest
-	(*protocol.Attempt)(nil),               // 22: cowstore.Attempt
-	(*protocol.CommitResult)(nil),          // 23: cowstore.CommitResult
-	(*protocol.Error)(nil),                 // 24: cowstore.Error
-	(*protocol.FileInfo)(nil),              // 25: cowstore.FileInfo
-	(*Usage)(nil),                          // 26: cowstore.catalog.Usage
-	(*protocol.CloneDirectoryRequest)(nil), // 27: cowstore.CloneDirectoryRequest
+	(*ReleaseLease)(nil),                   // 0: cowstore.catalog.ReleaseLease
+	(*ResolveTransaction)(nil),             // 1: cowstore.catalog.ResolveTransaction
+	(*Patch)(nil),                          // 2: cowstore.catalog.Patch
+	(*CommitPatches)(nil),                  // 3: cowstore.catalog.CommitPatches
+	(*PatchOutcome)(nil),                   // 4: cowstore.catalog.PatchOutcome
+	(*CommitPatchesResponse)(nil),          // 5: cowstore.catalog.CommitPatchesResponse
+	(*BeginDirectoryClone)(nil),            // 6: cowstore.catalog.BeginDirectoryClone
+	(*BeginDirectoryCloneResponse)(nil),    // 7: cowstore.catalog.BeginDirectoryCloneResponse
+	(*ClonedEntry)(nil),                    // 8: cowstore.catalog.ClonedEntry
+	(*ExtendDirectoryClone)(nil),           // 9: cowstore.catalog.ExtendDirectoryClone
+	(*ExtendDirectoryCloneResponse)(nil),   // 10: cowstore.catalog.ExtendDirectoryCloneResponse
+	(*FinishDirectoryClone)(nil),           // 11: cowstore.catalog.FinishDirectoryClone
+	(*RelinkEntries)(nil),                  // 12: cowstore.catalog.RelinkEntries
+	(*AdvanceEpoch)(nil),                   // 13: cowstore.catalog.AdvanceEpoch
+	(*RunTasks)(nil),                       // 14: cowstore.catalog.RunTasks
+	(*RunTasksResponse)(nil),               // 15: cowstore.catalog.RunTasksResponse
+	(*Caller)(nil),                         // 16: cowstore.catalog.Caller
+	(*protocol.Attempt)(nil),               // 17: cowstore.Attempt
+	(*protocol.CommitResult)(nil),          // 18: cowstore.CommitResult
+	(*protocol.CommitRequest)(nil),         // 19: cowstore.CommitRequest
+	(*protocol.Error)(nil),                 // 20: cowstore.Error
+	(*protocol.FileInfo)(nil),              // 21: cowstore.FileInfo
+	(*Usage)(nil),                          // 22: cowstore.catalog.Usage
+	(*protocol.CloneDirectoryRequest)(nil), // 23: cowstore.CloneDirectoryRequest
 }
 var file_internal_catalog_namespace_catalogpb_commands_proto_depIdxs = []int32{
-	19, // 0: cowstore.catalog.Caller.client:type_name -> cowstore.ClientInfo
-	0,  // 1: cowstore.catalog.RenewLease.caller:type_name -> cowstore.catalog.Caller
-	20, // 2: cowstore.catalog.RenewLease.request:type_name -> cowstore.RenewLeaseRequest
-	0,  // 3: cowstore.catalog.ReleaseLease.caller:type_name -> cowstore.catalog.Caller
-	0,  // 4: cowstore.catalog.Commit.caller:type_name -> cowstore.catalog.Caller
-	21, // 5: cowstore.catalog.Commit.request:type_name -> cowstore.CommitRequest
-	0,  // 6: cowstore.catalog.ResolveTransaction.caller:type_name -> cowstore.catalog.Caller
-	22, // 7: cowstore.catalog.Patch.attempt:type_name -> cowstore.Attempt
-	23, // 8: cowstore.catalog.Patch.refusal:type_name -> cowstore.CommitResult
-	0,  // 9: cowstore.catalog.CommitPatches.caller:type_name -> cowstore.catalog.Caller
-	21, // 10: cowstore.catalog.CommitPatches.request:type_name -> cowstore.CommitRequest
-	5,  // 11: cowstore.catalog.CommitPatches.patches:type_name -> cowstore.catalog.Patch
-	23, // 12: cowstore.catalog.PatchOutcome.result:type_name -> cowstore.CommitResult
-	24, // 13: cowstore.catalog.PatchOutcome.error:type_name -> cowstore.Error
-	23, // 14: cowstore.catalog.CommitPatchesResponse.result:type_name -> cowstore.CommitResult
-	7,  // 15: cowstore.catalog.CommitPatchesResponse.outcomes:type_name -> cowstore.catalog.PatchOutcome
-	0,  // 16: cowstore.catalog.BeginDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	22, // 17: cowstore.catalog.BeginDirectoryClone.attempt:type_name -> cowstore.Attempt
-	23, // 18: cowstore.catalog.BeginDirectoryCloneResponse.result:type_name -> cowstore.CommitResult
-	25, // 19: cowstore.catalog.ClonedEntry.source:type_name -> cowstore.FileInfo
-	26, // 20: cowstore.catalog.ClonedEntry.usage:type_name -> cowstore.catalog.Usage
-	0,  // 21: cowstore.catalog.ExtendDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	11, // 22: cowstore.catalog.ExtendDirectoryClone.entries:type_name -> cowstore.catalog.ClonedEntry
-	0,  // 23: cowstore.catalog.FinishDirectoryClone.caller:type_name -> cowstore.catalog.Caller
-	27, // 24: cowstore.catalog.FinishDirectoryClone.request:type_name -> cowstore.CloneDirectoryRequest
-	25, // 25: cowstore.catalog.FinishDirectoryClone.source:type_name -> cowstore.FileInfo
-	23, // 26: cowstore.catalog.FinishDirectoryClone.refusal:type_name -> cowstore.CommitResult
-	26, // 27: cowstore.catalog.FinishDirectoryClone.usage:type_name -> cowstore.catalog.Usage
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	16, // 0: cowstore.catalog.ReleaseLease.caller:type_name -> cowstore.catalog.Caller
+	16, // 1: cowstore.catalog.ResolveTransaction.caller:type_name -> cowstore.catalog.Caller
+	17, // 2: cowstore.catalog.Patch.attempt:type_name -> cowstore.Attempt
+	18, // 3: cowstore.catalog.Patch.refusal:type_name -> cowstore.CommitResult
+	16, // 4: cowstore.catalog.CommitPatches.caller:type_name -> cowstore.catalog.Caller
+	19, // 5: cowstore.catalog.CommitPatches.request:type_name -> cowstore.CommitRequest
+	2,  // 6: cowstore.catalog.CommitPatches.patches:type_name -> cowstore.catalog.Patch
+	18, // 7: cowstore.catalog.PatchOutcome.result:type_name -> cowstore.CommitResult
+	20, // 8: cowstore.catalog.PatchOutcome.error:type_name -> cowstore.Error
+	18, // 9: cowstore.catalog.CommitPatchesResponse.result:type_name -> cowstore.CommitResult
+	4,  // 10: cowstore.catalog.CommitPatchesResponse.outcomes:type_name -> cowstore.catalog.PatchOutcome
+	16, // 11: cowstore.catalog.BeginDirectoryClone.caller:type_name -> cowstore.catalog.Caller
+	17, // 12: cowstore.catalog.BeginDirectoryClone.attempt:type_name -> cowstore.Attempt
+	18, // 13: cowstore.catalog.BeginDirectoryCloneResponse.result:type_name -> cowstore.CommitResult
+	21, // 14: cowstore.catalog.ClonedEntry.source:type_name -> cowstore.FileInfo
+	22, // 15: cowstore.catalog.ClonedEntry.usage:type_name -> cowstore.catalog.Usage
+	16, // 16: cowstore.catalog.ExtendDirectoryClone.caller:type_name -> cowstore.catalog.Caller
+	8,  // 17: cowstore.catalog.ExtendDirectoryClone.entries:type_name -> cowstore.catalog.ClonedEntry
+	16, // 18: cowstore.catalog.FinishDirectoryClone.caller:type_name -> cowstore.catalog.Caller
+	23, // 19: cowstore.catalog.FinishDirectoryClone.request:type_name -> cowstore.CloneDirectoryRequest
+	21, // 20: cowstore.catalog.FinishDirectoryClone.source:type_name -> cowstore.FileInfo
+	18, // 21: cowstore.catalog.FinishDirectoryClone.refusal:type_name -> cowstore.CommitResult
+	22, // 22: cowstore.catalog.FinishDirectoryClone.usage:type_name -> cowstore.catalog.Usage
+	23, // [23:23] is the sub-list for method output_type
+	23, // [23:23] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_internal_catalog_namespace_catalogpb_commands_proto_init() }
@@ -1319,6 +1103,7 @@ func file_internal_catalog_namespace_catalogpb_commands_proto_init() {
 	if File_internal_catalog_namespace_catalogpb_commands_proto != nil {
 		return
 	}
+	file_internal_catalog_namespace_catalogpb_frequent_commands_proto_init()
 	file_internal_catalog_namespace_catalogpb_rows_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1326,7 +1111,7 @@ func file_internal_catalog_namespace_catalogpb_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc), len(file_internal_catalog_namespace_catalogpb_commands_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
