@@ -3,6 +3,7 @@ package clustertest
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -32,17 +33,28 @@ func Main(m *testing.M) {
 	os.Exit(exitCode)
 }
 
+func buildExecutable(directory string) error {
+	flag.StringVar(&Executable, "executable", "", "absolute path of a cowstore binary to use instead of building one")
+	if flag.Parse(); Executable != "" {
+		return nil
+	}
+	Executable = filepath.Join(directory, "cowstore")
+	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector()), "-o", Executable,
+		"github.com/timbrel-animation/cowstore/cmd/cowstore")
+	if output, err := build.CombinedOutput(); err != nil {
+		return fmt.Errorf("build cowstore: %w\n%s", err, output)
+	}
+	return nil
+}
+
 func buildAndRun(m *testing.M) (exitCode int, err error) {
 	directory, err := os.MkdirTemp("", "cowstore-test-")
 	if err != nil {
 		return 1, err
 	}
 	defer os.RemoveAll(directory)
-	Executable = filepath.Join(directory, "cowstore")
-	build := exec.Command("go", "build", "-buildvcs=false", fmt.Sprintf("-race=%t", hasRaceDetector()), "-o", Executable,
-		"github.com/timbrel-animation/cowstore/cmd/cowstore")
-	if output, err := build.CombinedOutput(); err != nil {
-		return 1, fmt.Errorf("build cowstore: %w\n%s", err, output)
+	if err := buildExecutable(directory); err != nil {
+		return 1, err
 	}
 	// Nodes are killed rather than awaited, so only these files show their races.
 	reportPrefix := filepath.Join(directory, "race")

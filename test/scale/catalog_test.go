@@ -3,6 +3,8 @@ package scale_test
 import (
 	"context"
 	"flag"
+	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
@@ -21,7 +23,8 @@ import (
 
 const (
 	targetFilesPerDirectory = 1_000_000
-	writerCount             = 64
+	workerCount             = 512
+	clientCount             = 16
 
 	leaderName   = "catalog-1"
 	followerName = "catalog-2"
@@ -40,23 +43,28 @@ func BenchmarkCatalog(b *testing.B) {
 	large.measureUnderLoad("warm-up", func() { time.Sleep(*loadDuration) })
 	// The control shows how much of the latency has another cause, such as other work on the machine.
 	large.measureUnderLoad("control", func() { time.Sleep(*loadDuration) })
-	large.measurePurge(2 * *loadDuration)
 	large.measureLargestCommit()
-	compareCommitRates(b, "zipf", small, large, (*load.Worker).PickPopular)
-	compareCommitRates(b, "uniform", small, large, func(worker *load.Worker, count int) int {
-		return worker.Random.IntN(count)
-	})
+	if !testing.Short() {
+		large.measurePurge()
+	}
+	pickUniform := func(worker *load.Worker, count int) int { return worker.Random.IntN(count) }
+	for name, pickRank := range map[string]rankPicker{"zipf": (*load.Worker).PickPopular, "uniform": pickUniform} {
+		compareRates(b, name+"-commits", small.newCommitLoad(pickRank), large.newCommitLoad(pickRank))
+		compareRates(b, name+"-lookups", small.newLookupLoad(pickRank), large.newLookupLoad(pickRank))
+	}
 	reportPeakMemory(b, "leader", large.getNode(leaderName).PID)
 	large.measureRestart()
-	large.measureCatchUp()
+	if !testing.Short() {
+		large.measureCatchUp()
+	}
 }
 
 // generatedCatalog is a cluster with one catalog replica, and a stopped one that can join.
 type generatedCatalog struct {
 	*clustertest.Cluster
-	b      *testing.B
-	files  namespace
-	client *cowstore.Client
+	b       *testing.B
+	files   namespace
+	clients []*cowstore.Client
 }
 
 func startCatalog(b *testing.B, files namespace) *generatedCatalog {
@@ -79,9 +87,11 @@ func startCatalog(b *testing.B, files namespace) *generatedCatalog {
 	require.NoError(b, machine.Close())
 	require.NoError(b, c.StartNode(b.Context(), leaderName))
 
-	c.client = c.Dial(b)
+	for range clientCount {
+		c.clients = append(c.clients, c.Dial(b))
+	}
 	versionCount := 0
-	for _, err := range c.client.History(b.Context(), files.formatPath(files.countFiles()-1)) {
+	for _, err := range c.clients[0].History(b.Context(), files.formatPath(files.countFiles()-1)) {
 		require.NoError(b, err)
 		versionCount++
 	}
@@ -98,36 +108,47 @@ func (c *generatedCatalog) getNode(name string) devcluster.Node {
 // rankPicker draws a number below count.
 type rankPicker func(worker *load.Worker, count int) int
 
-// runLoad replaces files with clones of others. It leaves out the last directory, which measurePurge deletes.
-func (c *generatedCatalog) runLoad(ctx context.Context, pickRank rankPicker, options load.Options) load.Report {
+// pickFile leaves out the last directory, which measurePurge deletes.
+func (c *generatedCatalog) pickFile(worker *load.Worker, pickRank rankPicker) (path string) {
 	const prime = 15485863
 	fileCount := c.files.countFiles() - c.files.filesPerDirectory
-	pickPath := func(worker *load.Worker) string {
-		return c.files.formatPath(uint64(pickRank(worker, int(fileCount))) * prime % fileCount)
-	}
-	options.Seed = uint64(time.Now().UnixNano())
-	return load.Run(ctx, load.Workload{Publish: func(_ context.Context, worker *load.Worker) (int64, error) {
-		// The end of ctx stops the load without failing the commits in flight.
-		_, err := c.client.Update(c.b.Context(), func(transaction *cowstore.Transaction) error {
-			return transaction.Copy(pickPath(worker), pickPath(worker), cowstore.Force())
-		})
-		return 0, err
-	}}, options)
+	return c.files.formatPath(uint64(pickRank(worker, int(fileCount))) * prime % fileCount)
 }
 
-// compareCommitRates alternates between the catalogs, so that other work on the machine affects both.
-func compareCommitRates(b *testing.B, name string, small, large *generatedCatalog, pickRank rankPicker) {
+// newCommitLoad replaces files with clones of others.
+func (c *generatedCatalog) newCommitLoad(pickRank rankPicker) load.Workload {
+	return load.Workload{Publish: func(_ context.Context, worker *load.Worker) (int64, error) {
+		// The end of the load must not fail the commits in flight.
+		_, err := c.clients[worker.Index%clientCount].Update(c.b.Context(), func(transaction *cowstore.Transaction) error {
+			return transaction.Copy(c.pickFile(worker, pickRank), c.pickFile(worker, pickRank), cowstore.Force())
+		})
+		return 0, err
+	}}
+}
+
+func (c *generatedCatalog) newLookupLoad(pickRank rankPicker) load.Workload {
+	return load.Workload{Read: func(ctx context.Context, worker *load.Worker) (int64, error) {
+		file, err := c.clients[worker.Index%clientCount].Stat(ctx, c.pickFile(worker, pickRank))
+		if err == nil && file.Size != fileSize {
+			err = fmt.Errorf("%q has size=%d, expected %d", file.Path, file.Size, fileSize)
+		}
+		return 0, err
+	}}
+}
+
+// compareRates alternates between the catalogs, so that other work on the machine affects both.
+func compareRates(b *testing.B, name string, small, large load.Workload) {
 	const roundCount = 3
 	var rates [2]float64
 	for range roundCount {
-		for index, c := range []*generatedCatalog{small, large} {
-			report := c.runLoad(b.Context(), pickRank, load.Options{Duration: *loadDuration, Concurrency: writerCount})
+		for index, workload := range []load.Workload{small, large} {
+			options := load.Options{Duration: *loadDuration, Concurrency: workerCount, Seed: rand.Uint64()}
+			report := load.Run(b.Context(), workload, options)
 			require.Empty(b, report.ErrorSamples)
-			b.Logf("%s: name_count=%d commits/s=%.0f", name, c.files.countFiles(), report.PublishesPerSecond)
-			rates[index] += report.PublishesPerSecond / roundCount
+			rates[index] += (report.PublishesPerSecond + report.ReadsPerSecond) / roundCount
 		}
 	}
-	reportMetric(b, rates[1], name+"-commits/s")
+	reportMetric(b, rates[1], name+"/s")
 	reportMetric(b, 100*rates[1]/rates[0], name+"-%-of-small")
 }
 
@@ -137,7 +158,8 @@ func (c *generatedCatalog) measureUnderLoad(name string, step func()) {
 	defer cancel()
 	reports := make(chan load.Report, 1)
 	go func() {
-		reports <- c.runLoad(ctx, (*load.Worker).PickPopular, load.Options{Duration: stepTimeout, Rate: *commitRate})
+		reports <- load.Run(ctx, c.newCommitLoad((*load.Worker).PickPopular),
+			load.Options{Duration: stepTimeout, Rate: *commitRate, Seed: rand.Uint64()})
 	}()
 	startTime := time.Now()
 	step()
@@ -157,22 +179,21 @@ func (c *generatedCatalog) measureRestart() {
 	reportMetric(c.b, time.Since(startTime).Seconds(), "restart-s")
 }
 
-// measurePurge deletes the last directory and waits until it is purged. The load has run for earlierLoad before.
-func (c *generatedCatalog) measurePurge(earlierLoad time.Duration) {
-	// The versions that the load has superseded until a second after the deletion may be purged before the directory.
-	rowCount := float64(c.files.filesPerDirectory) + *commitRate*(earlierLoad+time.Second).Seconds()
+// measurePurge deletes the last directory and waits until it is purged.
+func (c *generatedCatalog) measurePurge() {
+	countRows := func() float64 { return readCounter(c.b, c.getNode(leaderName), "cowstore_catalog_task_rows_total") }
+	// The versions that the load supersedes until a second after the deletion may be purged before the directory.
+	rowCount := countRows() + float64(c.files.filesPerDirectory) + *commitRate
 	c.measureUnderLoad("purge", func() {
 		c.MustRun(c.b, "rm", "-r", "/"+formatDirectoryName(directoryCount-1))
-		waitUntil(c.b, func() bool {
-			return readCounter(c.b, c.getNode(leaderName), "cowstore_catalog_task_rows_total") >= rowCount
-		})
+		waitUntil(c.b, func() bool { return countRows() >= rowCount })
 	})
 }
 
 // measureLargestCommit clones as many files as one commit allows to new names.
 func (c *generatedCatalog) measureLargestCommit() {
 	c.measureUnderLoad("largest", func() {
-		_, err := c.client.Update(c.b.Context(), func(transaction *cowstore.Transaction) error {
+		_, err := c.clients[0].Update(c.b.Context(), func(transaction *cowstore.Transaction) error {
 			for file := range uint64(limits.MaxOperationsPerCommit) {
 				err := transaction.Copy(c.files.formatPath(file%c.files.filesPerDirectory), "/largest/"+formatFileName(file))
 				if err != nil {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/protocodec"
 )
 
 const (
@@ -102,8 +103,9 @@ func (m Method[Request, Response]) Call(
 func (m Method[Request, Response]) CallWithPayload(
 	ctx context.Context, caller Caller, address string, request *Request, payload [][]byte,
 ) (*Response, *buffer.Buffer, error) {
-	body, err := encodeBody(m.Descriptor, any(request).(proto.Message))
-	if err != nil {
+	// Requests use package proto on both sides, which refuses a string that is not UTF-8.
+	body, err := proto.Marshal(any(request).(proto.Message))
+	if err := checkBody(m.Descriptor, body, err); err != nil {
 		return nil, nil, err
 	}
 	reply, err := caller.Call(ctx, address, m.Descriptor, body, payload)
@@ -111,7 +113,7 @@ func (m Method[Request, Response]) CallWithPayload(
 		return nil, nil, err
 	}
 	response := new(Response)
-	if err := proto.Unmarshal(reply.Body, any(response).(proto.Message)); err != nil {
+	if err := protocodec.DecodeMessage(reply.Body, response); err != nil {
 		return nil, nil, err
 	}
 	return response, reply.Payload, nil

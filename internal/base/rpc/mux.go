@@ -4,10 +4,9 @@ import (
 	"context"
 	"fmt"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/protocodec"
 )
 
 // Handler executes an encoded request. It does not use the request's payload after it returns.
@@ -59,8 +58,8 @@ func HandleWithPayload[Request, Response any](
 		if err != nil {
 			return Message{}, err
 		}
-		responseBody, err := encodeBody(method.Descriptor, any(response).(proto.Message))
-		if err != nil {
+		responseBody, err := protocodec.AppendMessage(nil, response)
+		if err := checkBody(method.Descriptor, responseBody, err); err != nil {
 			// The handler has run, so this must not look like a refusal.
 			return Message{}, errcode.Internal.Errorf("send response: %s", err.Error())
 		}
@@ -90,14 +89,12 @@ func (m *Mux) Dispatch(ctx context.Context, methodID uint16, body, payload []byt
 	return target.handler(ctx, body, payload)
 }
 
-func encodeBody(method *Descriptor, message proto.Message) ([]byte, error) {
-	body, err := proto.Marshal(message)
-	if err != nil {
-		return nil, errcode.InvalidArgument.Errorf("encode %s message: %w", method.Name, err)
+func checkBody(method *Descriptor, body []byte, encodingError error) error {
+	if encodingError != nil {
+		return errcode.InvalidArgument.Errorf("encode %s message: %w", method.Name, encodingError)
 	}
 	if len(body) > MaxMessageSize {
-		return nil, errcode.LimitExceeded.Errorf("%s message has %d bytes, the limit is %d",
-			method.Name, len(body), MaxMessageSize)
+		return errcode.LimitExceeded.Errorf("%s message has %d bytes, the limit is %d", method.Name, len(body), MaxMessageSize)
 	}
-	return body, nil
+	return nil
 }

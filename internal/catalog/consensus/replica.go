@@ -35,6 +35,8 @@ type Replica struct {
 	environment *environment
 	images      *imageServer
 
+	reads, leaderReads readBarrier
+
 	mutex      sync.Mutex // guards the fields below
 	node       *core.Engine
 	leadership leadership
@@ -53,6 +55,8 @@ func Open(options Options) (*Replica, error) {
 		name: options.Name, log: log, inputs: newQueue[func()](), images: newImageServer(),
 		leadership: newLeadership(0), isDiskFull: func() bool { return fulldisk.IsFull(options.FS, options.Directory) },
 	}
+	r.reads = readBarrier{replica: r, startRead: (*core.Engine).Read}
+	r.leaderReads = readBarrier{replica: r, startRead: (*core.Engine).ReadAsLeader}
 	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) {
 		r.node.ReportUnreachable(address)
 	})

@@ -22,9 +22,9 @@ func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
 // only on the leader, unless ctx allows a follower read.
 func (r *Replica) ReadBarrier(ctx context.Context) error {
 	if state.IsFollowerReadAllowed(ctx) {
-		return r.awaitNode(ctx, errcode.NoQuorum, r.node.Read)
+		return r.reads.wait(ctx)
 	}
-	return r.awaitNode(ctx, errcode.NoQuorum, r.node.ReadAsLeader)
+	return r.leaderReads.wait(ctx)
 }
 
 // SetUnfitReplicas is core.Engine.SetUnfitReplicas.

@@ -2,15 +2,21 @@ package namespace
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -234,4 +240,26 @@ func TestGateCommitSurroundsProposal(t *testing.T) {
 	}
 	alice.requireCommit(newCreate("/a", 1))
 	require.Equal(t, []bool{false, true}, existence)
+}
+
+func TestUnknownFieldsOfARequestReachNoRow(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	operation := newCreate("/a", 1)
+	operation.Attributes = newSetAttribute("/a", 1).Attributes
+	request := alice.newCommit(operation)
+	require.NoError(t, protorange.Range(request.ProtoReflect(), func(values protopath.Values) error {
+		if message, ok := values.Index(-1).Value.Interface().(protoreflect.Message); ok {
+			message.SetUnknown(protowire.AppendString(protowire.AppendTag(nil, 999, protowire.BytesType), "unknown"))
+		}
+		return nil
+	}))
+	require.Nil(t, alice.sendCommit(request).Refusal)
+	var rows strings.Builder
+	alice.readLocal(func(reader state.Reader) {
+		for _, file := range entries.Scan(reader, nil, nil) {
+			fmt.Fprint(&rows, file)
+		}
+		fmt.Fprint(&rows, results.Get(reader, state.NewKey(request.Attempt.Transaction)))
+	})
+	require.NotContains(t, rows.String(), "unknown")
 }

@@ -84,11 +84,12 @@ type decodedRow[Row any] struct {
 
 // Get is Table.Get for a caller that does not modify the result.
 func (s *SharedRows[Row]) Get(reader Reader, key Key) *Row {
-	value, ok := reader.getView().get(s.Table.encodeKey(key))
+	storedKey := s.Table.encodeKey(key)
+	value, ok := reader.getView().get(storedKey)
 	if !ok {
 		return nil
 	}
-	slot := &s.decoded[hashKey(key)%uint64(len(s.decoded))]
+	slot := &s.decoded[hashKey(storedKey)%uint64(len(s.decoded))]
 	found := slot.Load()
 	if found == nil || !bytes.Equal(found.value, value) {
 		found = &decodedRow[Row]{value: bytes.Clone(value)}

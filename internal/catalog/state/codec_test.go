@@ -2,6 +2,7 @@ package state
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"testing"
 
@@ -14,12 +15,14 @@ import (
 	_ "github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 )
 
+var unstoredMaps = []protoreflect.Name{"kept_bytes_by_writer", "users_by_lease", "bytes_by_lease"}
+
 func fillMessage(message protoreflect.Message, random *rand.Rand) {
 	fields := message.Descriptor().Fields()
 	for index := range fields.Len() {
 		for range random.IntN(3) {
 			switch field := fields.Get(index); {
-			case field.Name() == "kept_bytes_by_writer": // This map is never stored.
+			case slices.Contains(unstoredMaps, field.Name()):
 			case field.IsMap():
 				values := message.Mutable(field).Map()
 				values.Set(drawValue(field.MapKey().Default(), random).MapKey(), drawValue(values.NewValue(), random))

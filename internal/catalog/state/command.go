@@ -61,6 +61,10 @@ func (c Command[Request, Response]) Propose(
 	if err != nil {
 		return nil, err
 	}
+	if prefetch := database.machine.prefetcher.handlers[c.id]; prefetch != nil && len(entry) >= largeCommandSize {
+		// Replication takes less time than this, and so the applier would do most of it.
+		prefetch(entry[1:])
+	}
 	applied, err := database.log.Propose(ctx, entry)
 	if err != nil {
 		return nil, err

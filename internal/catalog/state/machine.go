@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -140,6 +141,7 @@ func (m *Machine) Close() error {
 // Apply executes the consecutive log entries that start at firstIndex, in one atomic batch, and returns a result for
 // each. An empty command does nothing. A nil metadata keeps the stored one.
 func (m *Machine) Apply(firstIndex uint64, commands [][]byte, metadata []byte) []any {
+	defer m.prefetcher.recordBatch(time.Now())
 	var results []any
 	lastIndex := firstIndex + uint64(len(commands)) - 1
 	m.applyBatch(lastIndex, metadata, func() { results = m.executeCommands(firstIndex, commands) })

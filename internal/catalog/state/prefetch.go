@@ -3,6 +3,7 @@ package state
 import (
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
@@ -12,6 +13,8 @@ const (
 	prefetchQueueLength = 4096
 	// A large command delays all others, so it is prefetched in a state of any size.
 	largeCommandSize = 32 << 10
+	// So is every command while the applier has been busy for over two thirds of the last loadPeriod.
+	loadPeriod = 100 * time.Millisecond
 )
 
 // RegisterPrefetch sets a function that reads the rows which the command will probably need. It only fills the row
@@ -31,7 +34,7 @@ func (c Command[Request, Response]) RegisterPrefetch(machine *Machine, read func
 func (m *Machine) Prefetch(command []byte) {
 	p := m.prefetcher
 	hasHandler := len(command) > 0 && p.handlers[command[0]] != nil
-	if hasHandler && (p.isEnabled.Load() || len(command) >= largeCommandSize) {
+	if hasHandler && (p.isEnabled.Load() || p.isApplierBusy.Load() || len(command) >= largeCommandSize) {
 		select {
 		case p.commands <- command:
 		default:
@@ -48,10 +51,24 @@ func (m *Machine) adjustPrefetch() {
 // prefetcher reads rows in parallel while the log replicates their commands. Commands apply one at a time, so each
 // would otherwise wait for the reads of all before it.
 type prefetcher struct {
-	handlers  map[uint8]func(encoded []byte)
-	isEnabled atomic.Bool
-	commands  chan []byte
-	workers   sync.WaitGroup
+	handlers                 map[uint8]func(encoded []byte)
+	isEnabled, isApplierBusy atomic.Bool
+	commands                 chan []byte
+	workers                  sync.WaitGroup
+
+	// These belong to the applier.
+	periodStart time.Time
+	busyTime    time.Duration
+}
+
+// recordBatch takes the time at which the applier began the batch that it has just finished.
+func (p *prefetcher) recordBatch(startTime time.Time) {
+	now := time.Now()
+	p.busyTime += now.Sub(startTime)
+	if elapsed := now.Sub(p.periodStart); elapsed >= loadPeriod {
+		p.isApplierBusy.Store(p.busyTime > elapsed/3*2)
+		p.periodStart, p.busyTime = now, 0
+	}
 }
 
 func startPrefetcher() *prefetcher {

@@ -21,8 +21,14 @@ const (
 
 var hashSeed = maphash.MakeSeed()
 
-// hashKey sets the highest bit that a slot keeps, so that no used slot is 0.
-func hashKey(key []byte) uint64 { return maphash.Bytes(hashSeed, key) | 1<<(63-positionBitCount) }
+// hashKey puts eight consecutive keys in one cache line of slots, because most new rows have consecutive IDs. It sets
+// the highest bit that a slot keeps, so that no used slot is 0. key is not empty.
+func hashKey(key []byte) uint64 {
+	const oddMultiplier = 0x9e3779b97f4a7c15
+	lastByte := uint64(key[len(key)-1])
+	line := maphash.Bytes(hashSeed, key[:len(key)-1]) + lastByte/8*oddMultiplier
+	return line*8 | lastByte%8 | 1<<(63-positionBitCount)
+}
 
 // row is a value or its absence.
 type row struct {

@@ -70,7 +70,8 @@ func (c *Client) ObserveClientCount(count uint64) {
 	c.leader.probeDelay.Store(int64(count) * int64(probeDelayPerClient))
 }
 
-func (c *Client) hasManyPeers() bool { return c.clientCount.Load() >= largeClientCount }
+// HasManyPeers reports whether so many clients share the catalog that they must spare its leader.
+func (c *Client) HasManyPeers() bool { return c.clientCount.Load() >= largeClientCount }
 
 // Call sends a request that is safe to repeat. It fails with errcode.NoQuorum if no leader answers in time.
 func Call[Request, Response any](
@@ -159,7 +160,7 @@ func (c *Client) tryLeader(ctx context.Context, deadline time.Duration, send sen
 
 // tryRead asks followers if the leader is, or is likely to be, busy.
 func (c *Client) tryRead(ctx context.Context, start time.Duration, send sendFunc) error {
-	if c.hasManyPeers() || c.followers.isDiverting() {
+	if c.HasManyPeers() || c.followers.isDiverting() {
 		err := c.tryFollowers(ctx, start+c.timeout, send)
 		// Followers fail together when the leader is saturated, so falling back at once would send it every read.
 		isOverdue := c.scheduler.Now()-start >= min(leaderFallbackDelay, c.timeout/4)
@@ -214,7 +215,7 @@ func (c *Client) drawRetryDelay(tryCount int, lastError *errcode.Error) time.Dur
 	switch {
 	case lastError.Code == errcode.Overloaded:
 		return overloadBackoff.DrawDelay(c.scheduler, tryCount-1)
-	case retryCount < 0 && (lastError.LeaderAddress != "" || !c.hasManyPeers()):
+	case retryCount < 0 && (lastError.LeaderAddress != "" || !c.HasManyPeers()):
 		return 0
 	}
 	backoff := leaderBackoff

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"sync"
+	"time"
 )
 
 // cancelMethodID marks the one-way frame that cancels the request with the same ID. It is not a frameKind, because
@@ -18,28 +20,69 @@ func (c *connection) sendCancellation(requestID uint32) {
 
 // requestTable holds the requests of one connection that a server is executing.
 type requestTable struct {
-	mutex   sync.Mutex
-	cancels map[uint32]context.CancelFunc
+	executions sync.WaitGroup
+
+	mutex    sync.Mutex
+	contexts map[uint32]*requestContext
 }
 
-// addRequest returns the context of a handler. The caller calls finish when the handler has returned.
-func (t *requestTable) addRequest(ctx context.Context, header frameHeader) (_ context.Context, finish func()) {
-	ctx, cancel := context.WithTimeout(ctx, header.timeout)
+// addRequest returns the context of a handler. The caller calls cancelRequest when the handler has returned.
+func (t *requestTable) addRequest(ctx context.Context, header frameHeader) context.Context {
+	added := &requestContext{parent: ctx, deadline: time.Now().Add(header.timeout)}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.cancels[header.requestID] = cancel
-	return ctx, func() {
-		cancel()
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
-		delete(t.cancels, header.requestID)
-	}
+	t.contexts[header.requestID] = added
+	return added
 }
 
 func (t *requestTable) cancelRequest(requestID uint32) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if cancel, ok := t.cancels[requestID]; ok {
-		cancel()
+	if cancelled, ok := t.contexts[requestID]; ok {
+		cancelled.cancel()
+		delete(t.contexts, requestID)
+	}
+}
+
+// requestContext is a context.WithDeadline that is created at its first use. Many handlers read only the values.
+type requestContext struct {
+	parent   context.Context
+	deadline time.Time
+
+	mutex         sync.Mutex // guards the fields below
+	created       context.Context
+	cancelCreated context.CancelFunc
+	isCancelled   bool
+}
+
+func (c *requestContext) Deadline() (time.Time, bool) { return c.deadline, true }
+
+func (c *requestContext) Done() <-chan struct{} { return c.createContext().Done() }
+
+func (c *requestContext) Err() error { return c.createContext().Err() }
+
+func (c *requestContext) Value(key any) any {
+	c.mutex.Lock()
+	source := cmp.Or(c.created, c.parent)
+	c.mutex.Unlock()
+	return source.Value(key)
+}
+
+func (c *requestContext) createContext() context.Context {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.created == nil {
+		if c.created, c.cancelCreated = context.WithDeadline(c.parent, c.deadline); c.isCancelled {
+			c.cancelCreated()
+		}
+	}
+	return c.created
+}
+
+func (c *requestContext) cancel() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isCancelled = true; c.created != nil {
+		c.cancelCreated()
 	}
 }

@@ -37,7 +37,6 @@ const (
 	acceptsPerCore   = 250
 	acceptBurst      = 64
 	acceptRetryDelay = 50 * time.Millisecond
-	workerLifetime   = 5 * time.Second
 )
 
 // ServerOptions configure a Server.
@@ -62,11 +61,9 @@ type Server struct {
 	payloadMemory  *semaphore.Weighted
 	responseMemory *semaphore.Weighted
 	// clients has the *stream of each open connection as a key.
-	clients sync.Map
-	// idleWorkers hands a request to a goroutine whose stack has already grown.
-	idleWorkers chan func()
-	goroutines  sync.WaitGroup
-	refusalLog  rate.Sometimes
+	clients    sync.Map
+	goroutines sync.WaitGroup
+	refusalLog rate.Sometimes
 }
 
 // computeConnectionLimit leaves descriptors to the node's files, because a store that cannot open one goes offline.
@@ -84,7 +81,6 @@ func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 		requestMemory:  semaphore.NewWeighted(requestMemoryLimit),
 		payloadMemory:  semaphore.NewWeighted(requestMemoryLimit + options.QueuedBytes),
 		responseMemory: semaphore.NewWeighted(responseMemoryLimit + options.QueuedBytes),
-		idleWorkers:    make(chan func()),
 		refusalLog:     rate.Sometimes{Interval: time.Minute},
 	}
 }
@@ -129,16 +125,19 @@ func (s *Server) serveSocket(serverContext context.Context, socket net.Conn) {
 
 	callerContext, err := client.acceptHello(ctx, s)
 	connectionMemory := semaphore.NewWeighted(connectionResponseLimit)
-	requests := &requestTable{cancels: map[uint32]context.CancelFunc{}}
+	requests := &requestTable{contexts: map[uint32]*requestContext{}}
 	for err == nil {
 		var execute func()
 		if execute, err = s.receiveRequest(callerContext, client, connectionMemory, requests); execute != nil {
-			s.runOnWorker(serverContext, execute)
+			requests.executions.Add(1)
+			runOnWorker(execute)
 		}
 	}
 	if !errors.Is(err, io.EOF) && ctx.Err() == nil {
 		s.options.Logger.Debug("connection failed", "remote_address", socket.RemoteAddr().String(), "error", err)
 	}
+	cancel()
+	s.goroutines.Go(requests.executions.Wait)
 }
 
 // receiveRequest reads one request. It returns the function that executes it, unless it has already been handled.
@@ -188,17 +187,18 @@ func (s *Server) receiveRequest(
 		memory.Release(cost)
 		return nil, nil
 	}
-	requestContext, finish := requests.addRequest(ctx, header)
+	handlerContext := requests.addRequest(ctx, header)
 	return func() {
+		defer requests.executions.Done()
 		defer memory.Release(cost)
 		responder := &responder{
 			responseReservation: responseReservation{connectionMemory: connectionMemory, serverMemory: s.responseMemory},
 			requestPayload:      request.Payload,
 		}
 		defer responder.finishResponse()
-		message, failure := s.dispatch(rpc.WithResponder(requestContext, responder), header, request)
+		message, failure := s.dispatch(rpc.WithResponder(handlerContext, responder), header, request)
 		responder.holdUntilSent()
-		finish()
+		requests.cancelRequest(header.requestID)
 		responder.requestPayload.Release()
 		if responder.file == nil {
 			respond(client, header, message, failure)
@@ -255,26 +255,4 @@ func receiveContent(client *stream, header frameHeader) (rpc.Message, error) {
 func respond(client *stream, header frameHeader, message rpc.Message, failure error) {
 	// A write that fails or exceeds transferTimeout closes the connection, which ends serveSocket.
 	_ = client.sendResponse(context.Background(), header.requestID, message, failure)
-}
-
-func (s *Server) runOnWorker(ctx context.Context, task func()) {
-	select {
-	case s.idleWorkers <- task:
-	default:
-		s.goroutines.Go(func() { s.runWorker(ctx, task) })
-	}
-}
-
-func (s *Server) runWorker(ctx context.Context, task func()) {
-	// Workers take turns, so none would ever stay idle. A fixed lifetime shrinks the pool after a burst.
-	ctx, cancel := context.WithTimeout(ctx, workerLifetime)
-	defer cancel()
-	for {
-		task()
-		select {
-		case task = <-s.idleWorkers:
-		case <-ctx.Done():
-			return
-		}
-	}
 }
