@@ -60,7 +60,7 @@ func TestViewsKeepTheirRevisionWhileCommandsApply(t *testing.T) {
 }
 
 func TestRowCacheSeparatesKeysWithEqualHashes(t *testing.T) {
-	cache, hash := newRowCache(1<<20), hashKey(nil)
+	cache, hash := newRowCache(1<<20), hashKey([]byte("other"))
 	for _, key := range []string{"first", "second"} {
 		require.False(t, cache.segments.Load().hasRecord(hash, []byte(key)))
 		cache.insertRow(hash, []byte(key), row{[]byte(key), true}, 0)

@@ -223,3 +223,24 @@ func TestPinsPastTheLimitAreRefusedWithoutBreakingRenewals(t *testing.T) {
 		require.False(t, f.cluster.IsClosed(transaction.ID))
 	})
 }
+
+func TestManyClientsThatStartTogetherRenewAtDifferentTimes(t *testing.T) {
+	runSession(t, 0, func(t *testing.T, f *fixture) {
+		const clientCount, periodCount = 200, 10
+		for range clientCount {
+			catalog := f.cluster.NewCatalogClient(f.link, time.Minute)
+			catalog.ObserveClientCount(10_000)
+			other := session.New(session.Options{
+				Scheduler: f.cluster.Scheduler, Catalog: catalog, Logger: slog.New(slog.DiscardHandler), Timeout: time.Minute,
+				SetWritable: func(*protocol.WritablePartitions) {},
+			})
+			t.Cleanup(other.Close)
+			_, err := other.Begin(t.Context())
+			require.NoError(t, err)
+		}
+		for range 2 * periodCount {
+			time.Sleep(leaseTTL / 3 / periodCount)
+			require.InEpsilon(t, clientCount/periodCount, f.link.TakeCallCounts()["RenewLease"], 0.75)
+		}
+	})
+}

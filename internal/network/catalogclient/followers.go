@@ -1,6 +1,7 @@
 package catalogclient
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -60,6 +61,7 @@ func (f *followerSelector) selectFollower(leader string, tryIndex int) (address 
 func (f *followerSelector) recordTry(address string, latency time.Duration, isAnswered bool) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
+	f.meanLatency = cmp.Or(f.meanLatency, latency)
 	f.meanLatency = max(f.meanLatency+(latency-f.meanLatency)/8, 1)
 	if !isAnswered && address == f.address {
 		f.address, f.failedAddress = "", address
