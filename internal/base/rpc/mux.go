@@ -94,7 +94,8 @@ func checkBody(method *Descriptor, body []byte, encodingError error) error {
 		return errcode.InvalidArgument.Errorf("encode %s message: %w", method.Name, encodingError)
 	}
 	if len(body) > MaxMessageSize {
-		return errcode.LimitExceeded.Errorf("%s message has %d bytes, the limit is %d", method.Name, len(body), MaxMessageSize)
+		return errcode.LimitExceeded.Errorf("%s message has %d bytes, the limit is %d",
+			method.Name, len(body), MaxMessageSize)
 	}
 	return nil
 }

@@ -39,8 +39,8 @@ type row struct {
 // position is the address of a record in a recordTable. Later records have higher ones, and none has 0.
 type position uint64
 
-// recordTable is an append-only sequence of records, with a hash index of one for each key. A record is a key, a row and
-// a number. One goroutine writes, readers take no lock, and Go's garbage collector has almost no pointer to follow.
+// recordTable is an append-only sequence of records, with a hash index of one for each key. A record is a key, a row
+// and a number. One goroutine writes, readers take no lock, and Go's garbage collector has few pointers to follow.
 type recordTable struct {
 	// slots uses linear probing. A key keeps its slot, whose position may become 0.
 	slots  atomic.Pointer[[]atomic.Uint64]
