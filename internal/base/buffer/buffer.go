@@ -9,10 +9,19 @@ import (
 const (
 	minimumCapacity = 4 << 10
 	// Each power of two is divided into 1<<stepBits size classes, so at most a fifth of a buffer is unused.
-	stepBits = 2
+	stepBits         = 2
+	maxSmallCapacity = 256 << 10
 )
 
-var pools [bits.UintSize << stepBits]sync.Pool
+var (
+	smallPools [bits.UintSize << stepBits]sync.Pool
+	largePools [bits.UintSize << stepBits]sharedPool
+)
+
+type pool interface {
+	Get() any
+	Put(item any)
+}
 
 // Buffer is a pooled slice with one owner, who releases it at most once. A Buffer that is dropped is garbage collected.
 type Buffer struct {
@@ -23,8 +32,8 @@ type Buffer struct {
 
 // Get returns a Buffer of the given length with arbitrary content.
 func Get(length int) *Buffer {
-	class, capacity := findSizeClass(length)
-	pooled, ok := pools[class].Get().(*Buffer)
+	source, capacity := findPool(length)
+	pooled, ok := source.Get().(*Buffer)
 	if !ok {
 		pooled = &Buffer{whole: make([]byte, capacity)}
 	}
@@ -44,13 +53,17 @@ func (b *Buffer) Release() {
 		panic("buffer released twice")
 	}
 	b.Bytes = nil
-	class, _ := findSizeClass(len(b.whole))
-	pools[class].Put(b)
+	source, _ := findPool(len(b.whole))
+	source.Put(b)
 }
 
-func findSizeClass(length int) (class, capacity int) {
+func findPool(length int) (_ pool, capacity int) {
 	last := max(length, minimumCapacity) - 1
 	shift := bits.Len(uint(last)) - 1 - stepBits
 	step := last >> shift
-	return shift<<stepBits + step, (step + 1) << shift
+	class, capacity := shift<<stepBits+step, (step+1)<<shift
+	if capacity <= maxSmallCapacity {
+		return &smallPools[class], capacity
+	}
+	return &largePools[class], capacity
 }
