@@ -22,3 +22,19 @@ not to help; the exact length does.
 No format changes, so it needs no feature level: recovery already replayed every unsealed segment. A segment has no kind either. Short dead
 extents are simply never punched, and the existing bound on waste compacts them. A put that has any large block goes whole to the large segment,
 because splitting it would double its seeks; compaction separates its small blocks later. The ageing runs had no such mixed puts.
+
+## With the puts that `studio` sends
+
+The runs above put and freed each slice by itself. A publish sends its slices and its tree node in one put. `BenchmarkAgeing` has both forms, with
+`studio`'s mix of patches and appends. `TMPDIR` is the loop device.
+
+| seeks on XFS; ext4 | a put's blocks die together | each block is put and dies by itself |
+| --- | --- | --- |
+| **as above** | **1.87; 1.59** | 3.64; 2.79 |
+| a third open segment for puts with no block of 2 MiB, which is punched too | 1.74; 1.56 | 3.63; 2.95 |
+
+Allocated bytes were at most 1.02 times the live bytes. The first column is a better model of `studio`, whose versions are deleted whole, and is no
+gain: the store is unchanged. A workload that frees a put's slices at different times lies between the columns, and can miss two seeks.
+
+The third segment was six lines in `selectHead`, and was dropped. The file system presumably still puts short writes into the holes of full blocks. To prevent that,
+the store would have to reuse its own dead extents by best fit; see [disk-scheduler.md](disk-scheduler.md#nearer-to-the-roofline).
