@@ -203,6 +203,7 @@ func (d *draft) limitLeaves(ctx context.Context, state *draftState, edits []*slo
 		if err != nil {
 			return nil, err
 		}
+		plan.reduceSeeks()
 		limited = append(limited, plan.compact()...)
 	}
 	slices.SortFunc(limited, compareEdits)

@@ -5,12 +5,15 @@ package content
 import (
 	"flag"
 	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 var farmArguments = flag.String("farm", "100 1000 32 1 384",
@@ -60,4 +63,33 @@ func TestReadRates(t *testing.T) {
 			t.Logf("6 disks, level %d: %.0f scattered reads/s", level, h.measureScatteredReads(h.storeFile(studioBlockSize, 64)))
 		})
 	}
+}
+
+// TestAgedReadRates reads a file that the production writer has patched at random offsets.
+func TestAgedReadRates(t *testing.T) {
+	const slotCount, patchLength, patchesPerCommit = 64, 16 << 10, 4
+	runOnHardDisks(t, 6, feature.Level2, func(t *testing.T, h *harness) {
+		h.level = feature.Level2
+		file, random := h.storeFile(studioBlockSize, slotCount), rand.New(h.random)
+		root, initial := file.Encode(), h.blocks.Statistics()
+		for patchesPerSlot := range 9 {
+			var slots []tree.Slot
+			seekCount := 0
+			for entry, err := range h.openReader(root).tree.Entries(ctx, 0) {
+				require.NoError(t, err)
+				slots, seekCount = append(slots, entry.Slot), seekCount+len(tree.GroupByBlock(entry.Slot.ListSlices()))
+			}
+			client, _ := h.connectOverLink(10e9, 200*time.Microsecond)
+			t.Logf("%d patches and %.2f blocks in a slot, %d MiB uploaded: %.0f MB/s",
+				patchesPerSlot, float64(seekCount)/slotCount, (h.blocks.Statistics().UploadedBytes-initial.UploadedBytes)>>20,
+				h.measureScan(client, file.Root, slices.Repeat(slots, 4)))
+			for range slotCount / patchesPerCommit {
+				extents := make([]Extent, patchesPerCommit)
+				for i := range extents {
+					extents[i] = Extent{random.Int64N(file.Size - patchLength), patchLength}
+				}
+				root = h.writeExtents(root, extents...)
+			}
+		}
+	})
 }
