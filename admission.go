@@ -13,6 +13,16 @@ const (
 	targetCommitLatency = 500 * time.Millisecond
 )
 
+// acquirePermit treats the first read as a part of Open, which has waited for a processor.
+func (r *Reader) acquirePermit() (*admission.Permit, error) {
+	if r.hasRead.Swap(true) {
+		if err := r.client.limiter.WaitForProcessor(r.ctx); err != nil {
+			return nil, err
+		}
+	}
+	return r.client.limiter.Acquire(r.ctx)
+}
+
 // admittedWriter finishes the permit of a streaming read at its first byte. From then on the consumer sets the pace.
 type admittedWriter struct {
 	output io.Writer

@@ -15,7 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
 
-// Client is a connection to one cluster. It is safe for concurrent use, and shares nothing with other Clients.
+// Client is a connection to one cluster. It is safe for concurrent use, and shares no data with other Clients.
 //
 // While the cluster is slow, Begin and the reads of a Reader wait for earlier commits and reads. They fail at once with
 // ErrOverloaded if 256 calls are waiting, the first for over 500 ms.

@@ -34,6 +34,7 @@ type Reader struct {
 	content  *content.Reader
 	offset   int64
 	isClosed atomic.Bool
+	hasRead  atomic.Bool
 }
 
 // Open opens the current version of a file. ctx also governs the Reader's reads.
@@ -43,6 +44,9 @@ func (c *Client) Open(ctx context.Context, path string) (*Reader, error) {
 
 // OpenVersion opens a current or retained version of path, which may have been deleted.
 func (c *Client) OpenVersion(ctx context.Context, path string, version Version) (*Reader, error) {
+	if err := c.limiter.WaitForProcessor(ctx); err != nil {
+		return nil, err
+	}
 	pin, err := c.pinVersion(ctx, path, version)
 	if err != nil {
 		return nil, err
@@ -73,7 +77,7 @@ func (r *Reader) Size() int64 { return r.content.Size() }
 // ReadAt implements io.ReaderAt. Sequential calls trigger read-ahead.
 func (r *Reader) ReadAt(p []byte, offset int64) (int, error) {
 	return readVersion(r, func() (int, error) {
-		permit, err := r.client.limiter.Acquire(r.ctx)
+		permit, err := r.acquirePermit()
 		if err != nil {
 			return 0, err
 		}
@@ -108,7 +112,7 @@ func (r *Reader) WriteTo(w io.Writer) (int64, error) {
 // WriteRangeTo writes length bytes from offset to w, or fewer if the file ends first. It fetches blocks in parallel.
 func (r *Reader) WriteRangeTo(w io.Writer, offset, length int64) (int64, error) {
 	return readVersion(r, func() (int64, error) {
-		permit, err := r.client.limiter.Acquire(r.ctx)
+		permit, err := r.acquirePermit()
 		if err != nil {
 			return 0, err
 		}

@@ -74,6 +74,9 @@ func (o operation) hasOption(kind optionKind) bool { return o.file != nil && o.f
 
 // Begin starts a transaction, normally without a round trip. ctx also governs the reads and writes of its Files.
 func (c *Client) Begin(ctx context.Context) (*Transaction, error) {
+	if err := c.limiter.WaitForProcessor(ctx); err != nil {
+		return nil, err
+	}
 	reservation, err := c.limiter.Reserve(ctx)
 	if err != nil {
 		return nil, err

@@ -37,6 +37,10 @@ const (
 	maxRefusedWriteCount = 4
 )
 
+// LongTimeout is the timeout from which a caller prefers a late result to none. For a shorter one, new operations go
+// before those that have waited.
+const LongTimeout = 4 * time.Second
+
 // Kind separates the operations that hold data from those that do not.
 type Kind uint8
 
@@ -47,9 +51,9 @@ const (
 	kindCount
 )
 
-// Limiter is an adaptive concurrency limit with one FIFO queue, so all kinds of operations are refused in proportion to
-// their arrivals. It has no limit until an operation is slow. Each slow one lowers the limit, and fast ones
-// raise it gradually. It is safe for concurrent use.
+// Limiter is an adaptive concurrency limit for all kinds of operations, which are thus refused in proportion to their
+// arrivals. With a long timeout it has no limit until an operation is slow. Each slow one lowers the limit, and fast
+// ones raise it gradually. It is safe for concurrent use.
 type Limiter struct {
 	scheduler sched.Scheduler
 	timeout   time.Duration
@@ -90,7 +94,15 @@ type Permit struct {
 
 // NewLimiter returns an idle Limiter. timeout bounds the wait in its queue. With sched.NoTimeout it refuses nothing.
 func NewLimiter(scheduler sched.Scheduler, timeout time.Duration) *Limiter {
-	return &Limiter{scheduler: scheduler, timeout: timeout, limit: math.MaxInt32, newestFirstUntil: math.MinInt64}
+	limiter := &Limiter{scheduler: scheduler, timeout: timeout, limit: math.MaxInt32, newestFirstUntil: math.MinInt64}
+	if limiter.hasShortTimeout() {
+		limiter.limit = minLimit
+	}
+	return limiter
+}
+
+func (l *Limiter) hasShortTimeout() bool {
+	return l.timeout != sched.NoTimeout && l.timeout < LongTimeout
 }
 
 // Acquire waits for the Permit of a Read. It fails with ctx's error or with errcode.Overloaded.
@@ -159,12 +171,15 @@ func (l *Limiter) findNextWaiter(isNewestFirst bool) (next *Permit) {
 func (p *Permit) Finish(targetLatency time.Duration, err error) {
 	l := p.limiter
 	l.updateState(func(now time.Duration) {
+		isShedding := l.hasShortTimeout() && now < l.newestFirstUntil
 		switch latency := now - p.startedAt; {
 		case errcode.Classify(err) == errcode.Overloaded:
 			l.lowerLimit(true)
 			l.newestFirstUntil = now + l.timeout
 		case errcode.IsTransient(err):
 			// A timeout indicates an outage, which the waiting operations should report by their own errors.
+		case isShedding && latency > targetLatency/2:
+			l.lowerLimit(true)
 		case latency > targetLatency:
 			l.lowerLimit(latency > severeFactor*targetLatency)
 		case errcode.Classify(err) != errcode.NoResponse:
@@ -215,6 +230,9 @@ func (l *Limiter) waitForPermit(ctx context.Context, permit *Permit) (*Permit, e
 
 // checkWaiter returns the error that ends a wait which has lasted queueDelay, or nil.
 func (l *Limiter) checkWaiter(ctx context.Context, queueDelay time.Duration) error {
+	if l.hasShortTimeout() && queueDelay >= l.timeout/2 {
+		l.newestFirstUntil = l.scheduler.Now() + l.timeout
+	}
 	if ctx.Err() == nil && l.timeout != sched.NoTimeout && queueDelay >= l.timeout {
 		l.newestFirstUntil = l.scheduler.Now() + l.timeout
 		return l.newOverloadError(l.timeout)
@@ -276,6 +294,7 @@ func (l *Limiter) activatePermit(permit *Permit, now time.Duration) {
 	permit.startedAt = now
 	l.progressedAt = now
 	l.activeCounts[permit.kind]++
+	process.activeCount.Add(1)
 	if permit.isReservation {
 		permit.element = l.reserved.PushBack(permit)
 	}
@@ -287,6 +306,7 @@ func (l *Limiter) removePermit(permit *Permit) {
 	if permit.isActive {
 		owner = &l.reserved
 		l.activeCounts[permit.kind]--
+		process.activeCount.Add(-1)
 	}
 	if permit.element != nil {
 		owner.Remove(permit.element)

@@ -187,3 +187,23 @@ func TestNewestOperationsStartFirstWhileOthersTimeOut(t *testing.T) {
 		require.Greater(t, promptCount.Load(), int64(350))
 	})
 }
+
+func TestRefusedWritesHoldBackWritesButNotReads(t *testing.T) {
+	runServer(t, time.Minute, func(t *testing.T, s *server) {
+		for range maxRefusedWriteCount {
+			time.AfterFunc(time.Second, s.BeginBackoff(Write))
+		}
+		s.requireQueueDelay(t, 0)
+		permit, err := s.Reserve(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, time.Second, permit.QueueDelay)
+	})
+}
+
+func TestRefusedReadDoesNotCountAgainstTheLimit(t *testing.T) {
+	runServer(t, time.Minute, func(t *testing.T, s *server) {
+		s.fillMinimumLimit(t, s.Acquire)
+		defer s.BeginBackoff(Read)()
+		s.requireQueueDelay(t, 0)
+	})
+}

@@ -23,8 +23,9 @@ type Upload struct {
 	// issuedCount only grows, also when a put fails, so no ID is ever given to a second content (R1).
 	issuedCount atomic.Uint64
 	spreader    storeSpreader
-	// reservedBytes counts the large batches that their members have admitted.
-	reservedBytes atomic.Int64
+	// startedBytes counts the first batch of each Put. isAdmitted means that one has been reserved on all members.
+	startedBytes atomic.Int64
+	isAdmitted   atomic.Bool
 	// successTime is the time.Duration at which a put last succeeded.
 	successTime atomic.Int64
 	// hasFoundFullStore means that a member has refused a put with errcode.NoSpace.

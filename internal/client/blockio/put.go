@@ -30,10 +30,13 @@ func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Bat
 		initialRefreshCount: client.writable.getSnapshot().refreshCount,
 	}
 	defer state.releasePermit()
-	for {
+	for tryCount := 0; ; tryCount++ {
 		batch, err := u.buildBatch(family, state.chooseRoute(), build)
 		if err != nil || batch.size == 0 {
 			return err
+		}
+		if tryCount == 0 {
+			u.startedBytes.Add(int64(batch.size))
 		}
 		if batch.route != nil {
 			u.spreader.recordBatch(batch)

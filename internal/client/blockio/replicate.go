@@ -88,7 +88,7 @@ func (r *replication) reserveMembers(ctx context.Context) (forwarder int, failur
 	if len(failures) > 0 {
 		return noForwarder, failures
 	}
-	r.upload.reservedBytes.Add(int64(r.batch.size))
+	r.upload.isAdmitted.Store(true)
 	if slices.Contains(r.reservations[:], nil) || client.scheduler.Now() < time.Duration(client.forwardsFrom.Load()) {
 		return noForwarder, nil
 	}

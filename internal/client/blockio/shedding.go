@@ -8,15 +8,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
 )
 
-// Under overload, only the requests that accept the longest delay find room in a disk's queue. So an operation that has
-// been admitted accepts the most, then a new one, and one that has waited the least: it would finish late, and displace
-// one that would not. Callers with a timeout from longTimeout on prefer late to never (journal/overload.md).
+// Under overload, only the requests that accept the longest delay find room in a disk's queue. With a timeout below
+// admission.LongTimeout, an operation that has been admitted accepts the most, then a new one, and one that has waited
+// the least: it would finish late, and displace one that would not. journal/overload.md has the measurements.
 const (
-	longTimeout = 4 * time.Second
-	// A put accepts newPutDelay, or proportionally less with under longTimeout left. A transaction's puts after the first,
-	// up to maxPriorityBytes, accept twice that.
-	newPutDelay      = time.Second
-	maxPriorityBytes = 64 << 20
+	// A put accepts newPutDelay in proportion to its remaining time, and twice that after its transaction's first.
+	newPutDelay = time.Second
+	// A transaction above bulkSize has no latency to lose. As with a long timeout, its oldest puts accept the most.
+	bulkSize = 32 << 20
 	// A read accepts newReadDelay less its age, and at least lateReadDelay.
 	newReadDelay, lateReadDelay = 150 * time.Millisecond, 40 * time.Millisecond
 )
@@ -33,15 +32,15 @@ func (c *Client) computeRemainingTime(ctx context.Context, deadline time.Duratio
 // computeRefusalDelay returns the longest wait for a disk that the put accepts.
 func (f *failover) computeRefusalDelay(ctx context.Context) time.Duration {
 	limit, remaining := newPutDelay, f.client.computeRemainingTime(ctx, f.deadline)
-	switch reservedBytes := f.upload.reservedBytes.Load(); {
-	case remaining >= longTimeout:
-		return limit + min(newPutDelay, f.client.scheduler.Now()-f.createdAt)
-	case reservedBytes == 0:
-		remaining -= f.upload.QueueDelay
-	case reservedBytes <= maxPriorityBytes:
+	switch {
+	case remaining >= admission.LongTimeout || f.upload.startedBytes.Load() > bulkSize:
+		return min(limit+f.client.scheduler.Now()-f.createdAt, 2*limit, f.client.timeout/2)
+	case f.upload.isAdmitted.Load():
 		limit *= 2
+	default:
+		remaining -= f.upload.QueueDelay
 	}
-	return max(time.Millisecond, time.Duration(float64(limit)*float64(remaining)/float64(longTimeout)))
+	return max(time.Millisecond, time.Duration(float64(limit)*float64(remaining)/float64(admission.LongTimeout)))
 }
 
 // Gate gives the downloads of a new read a low priority until one of them has succeeded. A nil Gate is open.
@@ -63,7 +62,7 @@ type Gate struct {
 // has refused it. The caller opens the Gate when the read ends.
 func (c *Client) NewGate(ctx context.Context, onRefusal func()) *Gate {
 	now := c.scheduler.Now()
-	if c.computeRemainingTime(ctx, now+c.timeout) >= longTimeout {
+	if c.computeRemainingTime(ctx, now+c.timeout) >= admission.LongTimeout {
 		return nil
 	}
 	gate := &Gate{client: c, startedAt: now, onRefusal: onRefusal}
