@@ -54,7 +54,11 @@ func (p *readerPool) acquireVersion(ctx context.Context, source *trackedFile) (*
 		return nil, err
 	}
 	info := reader.Info()
-	content, err := source.getContent(info.Version)
+	// Under overload, commits wait for seconds in their uploads, which must not count as the latency of reads.
+	content, err := source.getReportedContent(info.Version)
+	if err != nil || info.Size != content.Size() {
+		content, err = source.getContent(info.Version)
+	}
 	if err == nil && (info.Version < acknowledged || info.Size != content.Size()) {
 		err = fmt.Errorf("%w: opened %s with version=%d size=%d, expected version>=%d size=%d",
 			synthetic.ErrMismatch, info.Path, info.Version, info.Size, acknowledged, content.Size())

@@ -84,7 +84,11 @@ func (f *trackedFile) getContent(version cowstore.Version) (synthetic.Content, e
 			<-returned
 		}
 	}
+	return f.getReportedContent(version)
+}
 
+// getReportedContent is getContent without the wait. It may lack a commit whose answer is in flight.
+func (f *trackedFile) getReportedContent(version cowstore.Version) (synthetic.Content, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	count := f.countWrites(version)

@@ -160,7 +160,8 @@ func (g *generator) runOpenLoop(ctx context.Context, kind operationKind, rate fl
 				idleWorkers <- worker
 			})
 		default:
-			g.recorder.recordOperation(kind, scheduled, 0, errBacklog)
+			// Waiting for the recorder's mutex here would delay every later arrival.
+			g.tasks.Go(func() { g.recorder.recordOperation(kind, scheduled, 0, errBacklog) })
 		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 const (
 	maximumLatency      = time.Hour
 	maximumErrorSamples = 10
+	// One write for each operation, under the mutex, would limit the rate of an open loop.
+	logFlushInterval = 10 * time.Millisecond
 )
 
 // Report is the result of a run. Publish and read latencies cover successful operations.
@@ -60,8 +62,10 @@ type recorder struct {
 	start                                  time.Time
 	initialSentBytes, initialReceivedBytes uint64
 
-	mutex      sync.Mutex
-	latencyLog io.Writer
+	mutex        sync.Mutex
+	latencyLog   io.Writer
+	logLines     []byte
+	logFlushTime time.Time
 	// latencies are in microseconds.
 	latencies      [kindCount]*hdrhistogram.Histogram
 	errorLatencies *hdrhistogram.Histogram
@@ -87,9 +91,11 @@ func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byte
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.latencyLog != nil {
-		_, logError := fmt.Fprintf(r.latencyLog, "%d,%s,%d,%t\n", time.Now().UnixMilli(), kindNames[kind],
+		r.logLines = fmt.Appendf(r.logLines, "%d,%s,%d,%t\n", time.Now().UnixMilli(), kindNames[kind],
 			latency.Microseconds(), err == nil)
-		err = errors.Join(err, logError)
+		if time.Since(r.logFlushTime) >= logFlushInterval {
+			r.flushLatencyLog()
+		}
 	}
 	if err == nil {
 		err = r.latencies[kind].RecordValue(latency.Microseconds())
@@ -109,7 +115,18 @@ func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byte
 	}
 }
 
+func (r *recorder) flushLatencyLog() {
+	if len(r.logLines) == 0 {
+		return
+	}
+	if _, err := r.latencyLog.Write(r.logLines); err != nil {
+		r.report.AddFailure(err)
+	}
+	r.logLines, r.logFlushTime = r.logLines[:0], time.Now()
+}
+
 func (r *recorder) buildReport(hasPublishes bool) Report {
+	r.flushLatencyLog()
 	elapsed := time.Since(r.start)
 	getMilliseconds := func(latencies *hdrhistogram.Histogram, percentile float64) float64 {
 		return float64(latencies.ValueAtQuantile(percentile)) / 1000
