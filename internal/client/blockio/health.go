@@ -109,11 +109,14 @@ func (h *healthTable) recordSuccess(replica *protocol.Replica, operation operati
 }
 
 // recordFailure avoids the replica until its penalty has ended and its server has answered a ping within probeTimeout.
+// A probeTimeout of 0 requires no ping.
 func (h *healthTable) recordFailure(replica *protocol.Replica, operation operation, probeTimeout time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.raisePenalty(penaltyKey{replica.Store, operation}, h.scheduler.Now())
-	h.suspectServer(replica.Address, probeTimeout)
+	if probeTimeout > 0 {
+		h.suspectServer(replica.Address, probeTimeout)
+	}
 }
 
 // recordRefusal briefly avoids an overloaded store. Load is not failure: the penalty does not grow, and the server's

@@ -80,7 +80,8 @@ type putFailure struct {
 	route  *protocol.Route
 	member *protocol.Replica
 	err    error
-	// probeTimeout is the latency under which the member's server counts as responsive again.
+	// probeTimeout is the latency under which the member's server counts as responsive again. It is 0 if only the
+	// store was slow.
 	probeTimeout time.Duration
 	// sparesServer leaves the other stores of the member's server usable.
 	sparesServer bool

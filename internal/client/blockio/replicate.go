@@ -54,15 +54,16 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) (failure
 	return failures
 }
 
-// explainTimeouts attributes the end of the put's timeout to load if a member has announced a wait for its disk.
+// explainTimeouts attributes a missing answer to load if a member has announced a wait for its disk.
 func (r *replication) explainTimeouts(failures []putFailure) {
 	isLoaded := func(reservation *protocol.PutReservation) bool { return reservation.GetDelayMicroseconds() > 0 }
-	if r.client.scheduler.Now() < r.deadline || !slices.ContainsFunc(r.reservations[:], isLoaded) {
-		return
-	}
 	for index, failure := range failures {
-		if code := errcode.Classify(failure.err); code == errcode.NoResponse || code == errcode.Unreachable {
+		switch code := errcode.Classify(failure.err); {
+		case code != errcode.NoResponse && code != errcode.Unreachable || !slices.ContainsFunc(r.reservations[:], isLoaded):
+		case r.client.scheduler.Now() >= r.deadline:
 			failures[index].err = errcode.Overloaded.Errorf("the put was still in the queue of a disk")
+		case code == errcode.NoResponse && r.reservations[slices.Index(r.route.Members, failure.member)] != nil:
+			failures[index].probeTimeout = 0
 		}
 	}
 }
