@@ -3,6 +3,7 @@ package blockio
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/client/admission"
@@ -16,7 +17,7 @@ const (
 	newPutDelay = time.Second
 	// A transaction above bulkSize has no latency to lose. As with a long timeout, its oldest puts accept the most.
 	bulkSize = 32 << 20
-	// A read accepts newReadDelay less its age, and at least lateReadDelay.
+	// A read accepts newReadDelay until every replica has refused it, and then lateReadDelay.
 	newReadDelay, lateReadDelay = 150 * time.Millisecond, 40 * time.Millisecond
 )
 
@@ -46,7 +47,7 @@ func (f *failover) computeRefusalDelay(ctx context.Context) time.Duration {
 // Gate gives the downloads of a new read a low priority until one of them has succeeded. A nil Gate is open.
 type Gate struct {
 	client    *Client
-	startedAt time.Duration
+	isRefused atomic.Bool
 	onRefusal func()
 	// The loadTable's mutex guards loads.
 	loads []*Load
@@ -65,7 +66,7 @@ func (c *Client) NewGate(ctx context.Context, onRefusal func()) *Gate {
 	if c.computeRemainingTime(ctx, now+c.timeout) >= admission.LongTimeout {
 		return nil
 	}
-	gate := &Gate{client: c, startedAt: now, onRefusal: onRefusal}
+	gate := &Gate{client: c, onRefusal: onRefusal}
 	gate.closed, gate.cancel = context.WithCancel(context.Background())
 	return gate
 }
@@ -83,15 +84,19 @@ func (g *Gate) isClosed() bool { return g != nil && g.closed.Err() == nil }
 
 // computeRefusalDelay returns 0 for an open Gate.
 func (g *Gate) computeRefusalDelay() time.Duration {
-	if !g.isClosed() {
+	switch {
+	case !g.isClosed():
 		return 0
+	case g.isRefused.Load():
+		return lateReadDelay
 	}
-	return max(lateReadDelay, newReadDelay-(g.client.scheduler.Now()-g.startedAt))
+	return newReadDelay
 }
 
 // recordRefusal also keeps later reads from sharing the loads, and with them their low priority and their deadline.
 func (g *Gate) recordRefusal() {
 	g.endBackoff = g.client.limiter.BeginBackoff(admission.Read)
+	g.isRefused.Store(true)
 	g.onRefusal()
 	g.client.loads.mutex.Lock()
 	defer g.client.loads.mutex.Unlock()
