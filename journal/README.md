@@ -9,7 +9,7 @@ describes the code at the time it was written; [docs](../docs) describes it toda
 | Client | [lease and pins](client-session.md), [bounded memory](client-memory.md), [failover of a put](put-failover.md), [ranged reads](ranged-reads.md), [read-ahead](read-ahead.md), [shifted saves](shifted-saves.md), [write buffer](write-buffer.md), [outages](transfer-outages.md), [following the membership](following-the-membership.md) |
 | Catalog | [data model](catalog-data-model.md), [commit outcomes](commit-outcomes.md), [many writers on one file](combiner.md), [restore](catalog-restore.md), [divergent replicas](state-checks.md), [row checksums](row-checksums.md), [inode paths](inode-paths.md), [bounded work](namespace-bounds.md), [locks](locks.md), [leader tasks](leader-tasks.md) |
 | Consensus | [deterministic core](consensus-core.md), [Raft log](raft-log.md), [slow leader](slow-leader.md), [witnesses](catalog-witnesses.md) |
-| Block servers | [write path](store-write-path.md), [index and recovery](store-index-and-recovery.md), [placement](placement-policy.md), [sync and release](sync-and-release.md), [suspect records](suspect-records.md), [unusable stores](store-faults-and-repair-order.md), [disk scheduler](disk-scheduler.md), [small blocks](small-block-segments.md) |
+| Block servers | [write path](store-write-path.md), [index and recovery](store-index-and-recovery.md), [placement](placement-policy.md), [sync and release](sync-and-release.md), [suspect records](suspect-records.md), [unusable stores](store-faults-and-repair-order.md), [disk scheduler](disk-scheduler.md), [capped disks](capped-disks.md), [small blocks](small-block-segments.md) |
 | Garbage collection | [coordination](gc-coordination.md), [marking](gc-marking.md) |
 | Interfaces | [command line](command-line.md), [large inputs](large-inputs.md), [the mount's inodes](mount-inodes-and-saves.md), [when the mount commits](mount-last-close.md), [large directories](mount-directories.md), [Python](python-package.md), [appends and outages in the mount](mount-appends-and-outages.md), [resumed downloads](resumed-downloads.md) |
 | Operations | [access control](access-control.md), [quotas and audit](quotas-and-audit.md), [monitoring](monitoring.md), [node authority](node-authority.md), [user limits](user-limits.md), [partial failures](partial-failures.md) |

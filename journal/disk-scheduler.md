@@ -57,7 +57,7 @@ The command is `go test ./test/harddisk -v -run StudioStays -file-mib 256 -rate 
 
 So 9 is the limit, with no margin. Seeks take 30% of the time, against 19% in the roofline.
 
-## Misses
+## Misses of the first design
 
 - One early run with real processes at 9 publishes/s, on an overloaded 8-core VM, collapsed: each disk refused 126 puts a second and wrote twice
   the useful bytes, and the client was killed, apparently for lack of memory. The scheduler alone does not stop a client from resending three copies.
@@ -67,3 +67,57 @@ So 9 is the limit, with no margin. Seeks take 30% of the time, against 19% in th
   the journal, and writing zeros first costs 42 ms to save 10.
 - After the loss of one of six servers at 6.5 publishes/s, the five disks are 84% busy. Publish p99 rose from 1,042 to 2,626 ms and read p99
   from 169 to 907, against a target of twice. Repair took 8% of their time. The part that is due to the lost disk alone was not measured.
+
+## Nearer to the roofline
+
+The model now counts seeks by cause. At 9.4 publishes/s they took 30% of the time: reads 11.3, writes 6.3, the journal 3.5, holes 1.8, and the index, GC's
+spool and directories 7.4. There were only 4.1 groups a second, so a third of the writes' seeks came from reads between a group's 4 MiB pieces.
+
+Each row adds to the one above. `-rate 11 -duration 60s -file-mib 256` serves 10.15 publishes/s and 73 reads/s in all. One run each; equal runs differ by 10% in p99.
+
+| change | publish p99, ms | read p99, ms | disks busy |
+| --- | --- | --- | --- |
+| none | 4,166 | 2,879 | 99.3% |
+| the delay by which readers choose a replica counts the running work, and half of the queued puts | 3,860 | 1,542 | 99.1% |
+| a write runs alone | 1,900 | 900 | 97.6% |
+| puts yield to reads for 300 ms, unless their group is full | 1,876 | 518 | 96.1% |
+| long reads run alone too, and the index compacts less often | 1,396 | 502 | 95.1% |
+| **as committed,** with 400 ms and the clients' overload control | 1,406 | 475 | 94.8% |
+
+Yielding for 600 ms, groups of 160 ms and a weight of 0.15 for queued puts gave read p99s of 469 to 550, and were not adopted. The delay was first 40 seeks, but the
+fitted time of a seek varied from 12 to 22 ms for a true 10, because nearly all requests have one size. It now follows the time of a byte.
+
+| run | publishes/s | publish p99, ms | read p99, ms |
+| --- | --- | --- | --- |
+| seeds 2; 3, at `-rate 10` | 10.0; 10.3 | 1,690; 2,195 | 491; 466 |
+| no GC cycle, at `-rate 11.7` for 40 s | 10.6 | 1,197 | 381 |
+| real processes on a shared 8-core VM, `--rate 10.3` | 9.6 | 1,500 | 499 |
+| the same at 10.5; and again at a load average of 33 | 9.9; 9.8 | 1,756; **4,092** | **694; 4,086** |
+
+That is 86% of the roofline of 11.8. Of the rest, 5% is idle time, without which the queues grow, and 8% is GC, whose cycle takes 2 s here and 2 h by default.
+Skipping cycles on a busy disk would recover about 5%, but only in the benchmark, so it was not done. With one request at a time, a server that waits for a core also
+leaves its disk idle: the last run counted 98% as busy, against 92% in virtual time. Two reads at a time did not help (686 ms).
+
+**One seek for a large group is still missed.** The journal's seek takes 2.7% of the time, because 5.7 puts share 3.3 groups. Only overwriting allocated space
+avoids it. Reusing dead extents in place would save that and the holes, 4.6% together. But recovery would have to search those extents, `sendfile` could
+send another block's bytes, and a growing store would gain nothing. It was not built.
+
+## The index of a full store
+
+With 4.2 million rows in 32 partitions, each flush of 64 new rows cost 32 MB of writes, 32 MB of reads and 65 seeks: 1.3 s outside the scheduler, for each 256 MiB
+of puts. A flush spans all partitions, so every second one rewrote Pebble's base level of up to 64 MiB. With a base level of 1 MiB, compacted after four flushes,
+it costs 0.7 MB, 0.2 MB and 7 seeks, or 0.08 s. That is the mean of 64 flushes, too few to reach the lower levels.
+
+Twelve such stores peaked at 3,780 MiB during a full sweep, against the target of 4 GiB (`go test ./test/scale -bench BlockServer -scale 0.504`, on a 4-core VM).
+
+A block server's 247 MiB at 64 KiB, against v0.1.0's 192, was measured at 1.5 times the rate. At an equal 300 publishes/s they take 88 and 92 MiB. In heap profiles on 8 cores, the
+only large new item was the cache of tree nodes, 7 MiB, which Go's collector doubles. No profile was taken on 32 cores.
+
+## One of 12 disks hangs
+
+`TestHungDiskSparesItsNeighbours` has three servers of 12 disks, at 27 publishes/s. On the other 11 disks, p99 went from 120 to 93 ms for gets and from 289 to 293 for puts.
+It has no sockets, so it leaves out that a connection's reads share 24 MiB.
+
+It also found a publish p99 of 8 s. A put left a straggler only for a partition without that *server*, and three machines have none. It now settles for another
+disk of a server that answers pings: 458 ms. With two disks in a server, some runs still took 15 s, because the put had excluded the only other disk for being 45 ms late.
+Such exclusions now end after eight times the straggler's delay.

@@ -66,7 +66,7 @@ func (l *writeLog) sealSegments() (err error) {
 	return err
 }
 
-func (l *writeLog) close() (err error) {
+func (l *writeLog) closeSegments() (err error) {
 	for _, head := range l.listHeads() {
 		if head.writer != nil {
 			err = errors.Join(err, head.writer.Close())

@@ -144,7 +144,7 @@ func (s *Store) Close() error {
 	s.isClosed = true
 	var err error
 	if s.index.Err() == nil {
-		err = errors.Join(s.writeLog.sealSegments(), s.storeRevision())
+		err = errors.Join(s.sealSegments(), s.storeRevision())
 	}
 	return errors.Join(err, s.releaseResources())
 }
@@ -152,7 +152,7 @@ func (s *Store) Close() error {
 func (s *Store) releaseResources() error {
 	var errs []error
 	s.files.Close()
-	errs = append(errs, s.writeLog.close())
+	errs = append(errs, s.closeSegments())
 	if s.index != nil {
 		errs = append(errs, s.index.Close())
 	}
