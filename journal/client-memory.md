@@ -66,3 +66,12 @@ Peak RSS in MiB with 4 MiB blocks and the 64 MiB cache, so the bound is 320. Sin
 With 64 readers 236 MiB are live. The collector lets the heap double, and partial windows fill many size classes. A library must not set
 its program's memory limit, so the guide tells Go programs to. Python's bridge sets it itself. The mount, with 32 readers and 100
 writers, peaked at 507 MiB of its 512.
+
+## Large buffers and many processors
+
+The process of 16 `studio` clients grew from 1.7 to 3.2 GiB on 32 cores. In a heap profile 95% was buffers of the pool, most of them first allocated for the
+workload's own data and for dirty blocks. A `sync.Pool` keeps one item for each processor that no other can take, slices use every size class instead of one, and
+the collector doubles the sum. Buffers over 256 KiB now have one stack for all processors, which each collection trims as it would a `sync.Pool`.
+
+That does not help many readers of one client on 8 cores. `get` with one client and 64 workers on one file peaked at 263 and 338 MiB before it and at 343
+and 331 after. Rounding partial windows down to a power of two gave 305 and 297. It was not kept, because it can double the seeks.

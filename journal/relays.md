@@ -17,7 +17,28 @@ a lone reader, 1.98 disk reads of the file. That took 40 s of CPU, so the full s
 On real processes the ceiling is 300 MB/s, and three copies allow 75. Two runs gave 146 and 102 MB/s, below the target of 180, at load
 averages above 60 on 8 cores. The second downloaded 14% more than it read, probably in hedges. With a server killed it was 65 MB/s, and no read failed.
 The tree's store-and-forward start
-should cost about 5 s, for a bound near 77%. The cause of the rest has not been isolated.
+should cost about 5 s, for a bound near 77%. The next section has the causes of the rest.
 
 **A wrong guess.** Loads were keyed by block. A review found that two members which relay in each other's trees then wait for each
 other until a timeout. The key now includes the depth.
+
+## Filling the links
+
+Each server's rate every 2 s, and a log of the clients' requests, showed three causes. The machine's load and the hedges, which we had blamed, were minor.
+
+1. A relay sent about 50 responses at once, so a copy for its child got a fiftieth of the link, at each level. Deep relays were silent for longer than
+   their timeouts of 6 to 10 s. A third of the requests to relays timed out, and 15% more bytes were downloaded than read.
+2. A member knew only the servers that share a partition with it. One or two of the 12 links stayed nearly idle.
+3. Round robin in three overlapping trees gave some relays several shares, and the last 10 s used three links.
+
+The roofline is 16.8 s for the readers' bytes, 0.6 s for the copies and about 2 s to fill the tree: 86%. Single runs, on 8 cores at load averages of 13 to 30:
+
+| design, cumulative | share of 12 links | with a server killed | downloaded per byte read |
+| --- | --- | --- | --- |
+| before | 29%; 48% | 26% | 1.14 |
+| a send queue that copies bypass, and pings instead of timeouts by depth | 47% | 59% | 1.02 |
+| heartbeats list all servers of a small cluster, and a reader takes the shortest of three queues | 85% | 73% | 1.02; 1.04 |
+
+The second row removed the waste but not the imbalance, which depends on the run's placement. The two changes of the third were not timed apart.
+A fixed window would leave a fast link idle behind slow readers, so it grows while responses take under 500 ms, and a response leaves it after 1 s.
+Its test showed that a lone reader's three tickets name one relay, so a request now names the relay to avoid.

@@ -78,3 +78,20 @@ The simulation caught a mark that skips a slice in its first seed, and a slice o
 the old base's slices for four seeds. The oracle now checks each commit against its declared base, since retention can hide that mistake. That alone
 did not catch it: the workload must also rewrite blocks with equal content, so that a patch is stale without a conflict. With both, seed 4 fails,
 and the correct code passes seeds 1 to 20. A `faults run` of 10 s caught the mark that skips a slice; one of 60 s with 10 faults passed on the correct code.
+
+## Fewer seeks in a file with many small patches
+
+Patches too small for the 5% bound left 3 blocks in the mean slot. With 52 ms for a block and 10 for a seek, the roofline is then 72% of a fresh file's
+rate, and 63% with 4. No reader can beat that, so the writer changed. Two blocks in every slot would cost each append a copy of all earlier ones
+(the 190 KiB above), so it was not built. Instead a patch absorbs its slot's small patches only while the leaf has over 8 blocks beyond two a slot.
+It touches no other slot, and so makes no merge stale.
+
+`TestAgedReadRates`: random patches of 16 KiB, 6 modelled disks, virtual time. The fresh file gave 411 and 348 MB/s, by its placement.
+
+| patches in a slot | 3 | 4 | 5 | 6 | 7 | 8 | of the fresh mean | blocks in a slot | MiB uploaded |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| before, MB/s | 317 | 230 | 242 | 293 | 280 | 241 | 70% | 2.8 to 3.2 | 21 |
+| after | 331 | 297 | 373 | 314 | 282 | 350 | 85% | 2.1 to 2.3 | 35 |
+
+The cost is those bytes, and a short read in most such patches. `studio`'s larger patches upload the same (2.55 and 2.54 blocks), and leave 1.58 blocks in a
+slot instead of 1.69. It is no bound: a slot whose earlier patches are much longer than the new one still gets up to 4 blocks.
