@@ -45,8 +45,18 @@ In virtual time with instant disks, puts fill 1 Gbit/s, 10 Mbit/s and 320 kbit/s
 | | 8 of 16 MiB | 443 |
 | | 16 and 24 of 4 MiB | 407; 459 |
 
-The target of 500 MB/s is missed. Four batches occupy four partitions, which write at most 89 MB/s each. Eight need 64 MiB more
-of a command's 256 MiB. Batches of one block would let a lost partition damage four times as many files.
+A batch of 16 MiB takes 228 ms, so 500 MB/s needs seven in flight that share no disk. Through the library (`TestPutRate`):
+
+| in flight | choice of partition | MB/s |
+| --- | --- | --- |
+| 4 of 16 MiB | least overlap with the last 7 batches, of 8 draws | 255 |
+| 8 of 16 MiB | the same, of 32 and 128 draws | 406; 418 |
+| 9 of 16 MiB | least backlog of the slowest member, of 64 draws | 525; 530 |
+| 12 of 8 MiB after the first 32 MiB (chosen) | the same | 546; 567 |
+
+The last needs 48 MiB less, but spreads a file of 100 MB to 2 GB over up to twice as many partitions, so a lost one damages more files.
+`cowstore put` on real processes, on a 32-core VM beside other tests, took 150 MiB. It reached 367, 388 and 454 MB/s over 10 Gbit/s, which misses
+the target, and 91%, 91% and 82% of 1 Gbit/s. Four patches of 100 bytes over 1 Gbit/s took 60 to 80 ms.
 
 ## The client's queue
 
@@ -74,6 +84,16 @@ all three members answer. In a 2-minute outage, one put left 88 abandoned blocks
 were timed by their own idle connections. Once a payload took longer than the cap on the straggler delay, they counted as stragglers at the
 moment of the forwarder's answer. They are now timed by the forwarder's connection: 0 of 30 runs fail.
 
-On a 32-core VM, the p99 of `put` at 4 MiB with 8 workers rose from 1.0 to 1.9 s in v0.1.0 to 2.3 to 2.9 s, in runs of 2 s. The cause is not
-known. A transaction's first put accepts half the disk delay of its later ones, so it may starve.
 A later seed sent 39,000 puts in ten minutes, because two members could not learn a new generation. A reservation now checks the route too.
+
+## Waiting for memory
+
+On a 32-core VM, the p99 of `put` with 8 workers rose from 1.1 s in v0.1.0 to 2.4 s. The wrong guess was that first puts accept less
+delay. They offer 256 MiB to each store, which refused above 128, and backoff gave the oldest puts the fewest tries. In virtual time:
+
+| design | MB/s | p99, s |
+| --- | --- | --- |
+| refuse above 128 MiB | 489 | 2.3 |
+| no limit on memory | 592 | 1.1 |
+| a limit that rises with the put's age | 501 to 634 | 1.5 to 2.0 |
+| reservations wait for memory in order (chosen) | 619 to 636 | 1.2 to 1.3 |
