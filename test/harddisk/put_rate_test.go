@@ -5,6 +5,7 @@ package harddisk_test
 import (
 	"context"
 	"flag"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -28,6 +29,7 @@ func (c *cluster) limitUplinks() {
 	c.SetInterceptor(func(
 		_ context.Context, request blocklayer.Request, deliver func() (rpc.Message, error),
 	) (rpc.Message, error) {
+		time.Sleep(rand.N(time.Millisecond)) // Servers receive concurrent requests in different orders.
 		if len(request.Payload) > 0 {
 			link, _ := links.LoadOrStore(request.Source, make(chan struct{}, 1))
 			link.(chan struct{}) <- struct{}{}

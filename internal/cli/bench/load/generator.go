@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"sync"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // A workload with both kinds of operation runs them in this ratio, which is that of the studio's peak.
@@ -135,9 +137,10 @@ func (g *generator) runOpenLoop(ctx context.Context, kind operationKind, rate fl
 	drawInterval := func() time.Duration { return time.Duration(arrivals.ExpFloat64() / rate * float64(time.Second)) }
 	rates := rateFile{path: g.options.RatePath, maxRate: g.options.Rate}
 	for scheduled := g.recorder.start; scheduled.Before(g.end); scheduled = scheduled.Add(drawInterval()) {
-		select {
-		case <-time.After(time.Until(scheduled)):
-		case <-ctx.Done():
+		if delay := time.Until(scheduled); delay > 0 {
+			sched.System.Wait(ctx, nil, delay)
+		}
+		if ctx.Err() != nil {
 			return
 		}
 		if rates.path != "" {
