@@ -136,3 +136,42 @@ had taken stores offline; in seed 21146 all three copies were intact. The contro
 replicas counted as synced and answered "not found". A replica that joined without any source now answers "unavailable" until its first
 sweep. The four seeds pass with the oracle unchanged. Seeds 865 and 5162 showed the same symptom, so blaming the oracle for those was
 probably half wrong. Its exception for removed servers may no longer be needed.
+
+## Forwarded puts, relays, locks and health
+
+- With 4 KiB blocks no put was large enough to be forwarded, so the simulation lowers that threshold to one block.
+- Four clients never fill a block's send queue. The network reports a response as sent up to a minute late, which makes servers redirect.
+- A client that has used a lock reports twice a second, 170,000 times in a day. Lock holders are therefore short-lived processes.
+
+| Deliberate mistake, on 8f7b09b | Failing seeds of 30 | Report |
+| --- | --- | --- |
+| A member acknowledges a forwarded batch that it failed to store | 11 | a reachable block has too few copies |
+| A relay ignores the offset of a span | 8 | a read returns other content |
+| A new leader does not load the exclusive locks | 6 | conflicting locks |
+| A new leader does not wait for the reports of shared locks | 8 | conflicting locks |
+| A commit does not test its required locks | 12 | a commit after its lock was granted again |
+
+The first health check failed 14 of 582 seeds, and was changed twice. Nobody else has reviewed these changes.
+
+- Eleven reported a missing copy. In the three that were read, two outages fell on consecutive samples and counted as one. A defect's
+  age now restarts whenever a block server stops.
+- Three reported overdue garbage, on replicas that had swept no cycle, in runs in which `trust-disk` had repeatedly paused the collector.
+  A server now gets 12 hours after such a pause or its own start. The status does not show that backlog.
+
+## A second attempt at cheaper seeds
+
+None gained anything. On a 32-core VM, 12 seeds took 82 core-seconds in one run. With `GOGC` at 1200 instead of 300 they took 82, without
+asynchronous preemption 83, and with a shared context polled only once 83. Allocation takes 19% of the profile, polling 8%, and
+decoding the up to 256 routes of each lease renewal 5%.
+
+## Open seeds of bdcdb35
+
+700 seeds from 401001 passed, in 6.1 s each on average. Two failed, as did one run of `TestPermanentFault`.
+
+- **401449 lost three committed entries without `trust-disk`.** Two voters rebooted. While both were still verifying their disks, one got an
+  empty disk and the other an old one, and the old one then elected the third voter. The fault assumes that a kill leaves a restart
+  marker, but that replica had none. It is not settled whether this is R14's undetectable rollback or a fault of the catalog.
+- **401167: a client sent 60,000 requests in a minute.** An offline store granted each reservation and refused each put, so each of
+  7,000 tries left two copies.
+- **`follower_without_large_messages/401001`:** `OpenLease` timed out on catalog-1. The unconfirmed guess is that it was elected, because
+  the network gives Raft messages no size.
