@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
@@ -17,6 +18,8 @@ const (
 	// A search for chunks backs off faster than one for slots, because it makes a server read the base.
 	slotBackoffFactor  = 2
 	chunkBackoffFactor = 4
+	// searchSegmentCount parts of a block are searched in parallel, because a rolling CRC takes 10 ms for 4 MiB.
+	searchSegmentCount = 8
 )
 
 // searchBackoff spaces the searches of consecutive blocks exponentially while they fail.
@@ -106,7 +109,7 @@ func (f *shiftFinder) matchSlots(ctx context.Context, previous, current *dirtyBl
 	matches := f.matchExpectedSlots(ctx, input, start)
 	if len(matches) == 0 && len(input.head) == f.base.BlockSize && !f.hasFailed && f.slotBackoff.tryStart() {
 		f.slotBackoff.recordFailure(slotBackoffFactor)
-		if found, ok := f.loadSlotIndex(ctx, start-f.last.shift).findMatch(input, input.tail, f.last.shift); ok {
+		if found, ok := f.findMovedSlot(f.loadSlotIndex(ctx, start-f.last.shift), input); ok {
 			f.last = found
 			matches = append(f.matchExpectedSlots(ctx, input, found.End()), found)
 		}
@@ -119,6 +122,21 @@ func (f *shiftFinder) matchSlots(ctx context.Context, previous, current *dirtyBl
 			previous.addMatch(f.base.Root, found)
 		}
 	}
+}
+
+// findMovedSlot returns the first match of a slot of index in input.
+func (f *shiftFinder) findMovedSlot(index *signatureIndex, input searchInput) (match, bool) {
+	segmentLength := f.base.BlockSize / searchSegmentCount
+	matches := make([]match, max(1, (len(input.tail)+segmentLength-1)/segmentLength))
+	_ = f.draft.client.runInParallel(len(matches), func(i int) error {
+		incoming := input.tail[:min(len(input.tail), (i+1)*segmentLength)]
+		if found, ok := index.findMatch(input, incoming, i*segmentLength, f.last.shift); ok {
+			matches[i] = found
+		}
+		return nil
+	})
+	first := cmp.Or(matches...)
+	return first, first.Length > 0
 }
 
 // matchExpectedSlots returns the slots that end after offset in input, if the shift is that of the latest match.

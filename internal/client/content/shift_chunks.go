@@ -15,6 +15,10 @@ const (
 	chunksPerBlock = 1024
 	// Uploading fewer than minSearchedChunks costs less than searching for them.
 	minSearchedChunks = 4
+	// Uploading a file of fewer than minBaseChunks takes less time than the seek and the round trip for its signatures.
+	minBaseChunks = 32
+	// Until a file has its first match, a range is searched only if one of probeCount samples of it matches.
+	probeCount = 32
 	// maxSearchPasses bounds how often the matches in one block lead the search to further slots of the base.
 	maxSearchPasses = 3
 	// These bound the slots whose signatures one pass searches, and those that it loads for later blocks.
@@ -54,7 +58,7 @@ func (f *shiftFinder) matchChunks(ctx context.Context, dirty *dirtyBlock) {
 
 func (f *shiftFinder) listSearchInputs(dirty *dirtyBlock) []searchInput {
 	return slices.DeleteFunc(dirty.listUnmatched(f.base.Root), func(input searchInput) bool {
-		return min(int64(len(input.head)), f.base.Size) < int64(minSearchedChunks*f.getChunkSize())
+		return len(input.head) < minSearchedChunks*f.getChunkSize() || f.base.Size < int64(minBaseChunks*f.getChunkSize())
 	})
 }
 
@@ -76,8 +80,10 @@ func (f *shiftFinder) searchBlock(ctx context.Context, dirty *dirtyBlock) {
 		signatures := f.loadSignatures(ctx, slices.Sorted(slices.Values(indexes)))
 		search := chunkSearch{signatures, newSignatureIndex(signatures, f.getChunkSize()), f.getChunkSize()}
 		for _, input := range inputs {
-			before, _ := f.getAdjacentMatches(dirty, input.offset)
-			search.findMatches(input, before.shift, func(found match) { dirty.addMatch(f.base.Root, found) })
+			before, after := f.getAdjacentMatches(dirty, input.offset)
+			if before.Length > 0 || after.Length > 0 || search.mayMatch(input) {
+				search.findMatches(input, before.shift, func(found match) { dirty.addMatch(f.base.Root, found) })
+			}
 		}
 	}
 	dirty.keepLongestMatches(maxSlotMatches)
@@ -131,8 +137,7 @@ func (f *shiftFinder) tryChargeOverhead(dirty *dirtyBlock) bool {
 	return true
 }
 
-// loadSignatures returns the chunk signatures of the slots at the ascending indexes, by offset. In a run of changed
-// blocks it also loads those of the following slots, so that their disks work in parallel.
+// loadSignatures returns the chunk signatures of the slots at the ascending indexes, by offset.
 func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (signatures []signature) {
 	last := indexes[len(indexes)-1]
 	maps.DeleteFunc(f.chunks, func(index uint64, _ []signature) bool {
@@ -140,7 +145,7 @@ func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (sig
 	})
 	isLoaded := func(index uint64) bool { _, ok := f.chunks[index]; return ok }
 	missing := slices.Clone(indexes)
-	for i := 1; !isLoaded(last) && i <= min(f.changedRunLength/3, maxPrefetchedSlots); i++ {
+	for i := 1; !isLoaded(last) && i <= f.countPrefetchedSlots(); i++ {
 		missing = append(missing, last+uint64(i))
 	}
 	missing = slices.DeleteFunc(missing, isLoaded)
@@ -159,6 +164,15 @@ func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (sig
 		signatures = append(signatures, f.chunks[index]...)
 	}
 	return signatures
+}
+
+// countPrefetchedSlots returns how many of the following slots are likely to be searched too, so that their disks can
+// work in parallel: more in a longer run of changed blocks, and one if a file's first two blocks match no slot.
+func (f *shiftFinder) countPrefetchedSlots() int {
+	if f.last.Length == 0 && f.chunkBackoff.interval == 0 {
+		return 1
+	}
+	return min(f.changedRunLength/3, maxPrefetchedSlots)
 }
 
 // requestSignatures returns the chunk signatures of slot by offset, without those of blocks that no server reads.
@@ -192,6 +206,22 @@ type chunkSearch struct {
 	chunkSize  int
 }
 
+// mayMatch returns true if input is short, or shares a run longer than the distance between two samples with the base.
+// A sample covers chunkSize positions, at one of which a chunk of such a run starts.
+func (s chunkSearch) mayMatch(input searchInput) bool {
+	incoming := input.head[s.chunkSize:]
+	if len(incoming) <= probeCount*s.chunkSize {
+		return true
+	}
+	for i := range probeCount {
+		start := (len(incoming) - s.chunkSize) * i / (probeCount - 1)
+		if _, ok := s.index.findMatch(input, incoming[:start+s.chunkSize], start, 0); ok {
+			return true
+		}
+	}
+	return false
+}
+
 // findMatches passes disjoint matches in input, which has no tail, to record. It follows each shift for as long as the
 // chunks match, in both directions, which also finds those that the index omits.
 func (s chunkSearch) findMatches(input searchInput, shift int64, record func(match)) {
@@ -211,7 +241,7 @@ func (s chunkSearch) findMatches(input searchInput, shift int64, record func(mat
 		if input = (searchInput{offset: end, head: input.head[end-input.offset:]}); len(input.head) < s.chunkSize {
 			return
 		}
-		found, ok := s.index.findMatch(input, input.head[s.chunkSize:], shift)
+		found, ok := s.index.findMatch(input, input.head[s.chunkSize:], 0, shift)
 		if !ok {
 			return
 		}

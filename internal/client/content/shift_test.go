@@ -119,6 +119,32 @@ func TestSaveReusesTheBaseAtAnyOffset(t *testing.T) {
 	}
 }
 
+func TestSaveFindsASlotInEachSegmentOfTheSearch(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
+	original, inserted := h.generateBytes(12*saveBlockSize), h.generateBytes(saveBlockSize)
+	base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), original, 0)
+	const segmentLength = saveBlockSize / searchSegmentCount
+	for start := 0; start < saveBlockSize; start += segmentLength {
+		for _, offset := range []int{start, start + 1, start + segmentLength - 1} {
+			_, traffic := h.saveFile(base, slices.Concat(inserted[:offset], original[11*saveBlockSize:], inserted[offset:]))
+			require.Less(t, int(traffic.UploadedBytes), len(inserted)+4<<10, "offset %d", offset)
+		}
+	}
+}
+
+func TestSaveFindsAnIsolatedRunAmongNewBytes(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
+	original := h.generateBytes(saveBlockSize)
+	base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), original, 0)
+	const runLength = saveBlockSize / 24
+	for offset := 0; offset+runLength <= saveBlockSize; offset += 12345 {
+		content := h.generateBytes(saveBlockSize)
+		copy(content[offset:], original[777:][:runLength])
+		_, traffic := h.saveFile(base, content)
+		require.Less(t, int(traffic.UploadedBytes), saveBlockSize-runLength/2, "offset %d", offset)
+	}
+}
+
 func TestSaveOfMostlyNewContentUploadsItOnce(t *testing.T) {
 	h := newHarness(t, defaultMemoryLimits)
 	original := h.generateBytes(64 * saveBlockSize)

@@ -60,7 +60,7 @@ type indexEntry struct {
 // newSignatureIndex omits the signatures that are much shorter than a window, and those of zeros.
 func newSignatureIndex(signatures []signature, windowLength int) *signatureIndex {
 	zeroWindow := zeros[:windowLength]
-	index := &signatureIndex{rolling: block.NewRollingCRC(zeroWindow), filter: block.NewCRCFilter(len(signatures))}
+	index := &signatureIndex{rolling: block.GetRollingCRC(zeroWindow), filter: block.NewCRCFilter(len(signatures))}
 	zeroCRC := block.ComputeCRC(zeroWindow)
 	for _, s := range signatures {
 		if padding := windowLength - int(s.Length); padding >= 0 && padding <= windowLength/8 && s.CRC != zeroCRC {
@@ -90,10 +90,11 @@ func (x *signatureIndex) findNearest(windowCRC uint32, offset int64) (nearest si
 	return nearest, isFound
 }
 
-// findMatch returns the first match of an indexed signature. incoming is the bytes of input after its first window.
-func (x *signatureIndex) findMatch(input searchInput, incoming []byte, expectedShift int64) (match, bool) {
+// findMatch returns the first match of an indexed signature at a position of input from start to len(incoming).
+// incoming is a prefix of the bytes of input after its first window.
+func (x *signatureIndex) findMatch(input searchInput, incoming []byte, start int, expectedShift int64) (match, bool) {
 	collisionCount := 0
-	for position, crc := range x.rolling.FindWindows(input.head, incoming, x.filter) {
+	for position, crc := range x.rolling.FindWindows(input.head, incoming, start, x.filter) {
 		offset := input.offset + int64(position)
 		candidate, isFound := x.findNearest(crc, offset-expectedShift)
 		if !isFound {

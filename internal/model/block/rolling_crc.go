@@ -3,6 +3,7 @@ package block
 import (
 	"iter"
 	"math/bits"
+	"sync"
 )
 
 // filterBitsPerCRC lets fewer than 1% of other CRCs pass a CRCFilter.
@@ -28,8 +29,19 @@ type RollingCRC struct {
 	removals [256]uint32
 }
 
-// NewRollingCRC returns the RollingCRC for windows as long as zeroWindow, which holds only zeros.
-func NewRollingCRC(zeroWindow []byte) *RollingCRC {
+// rollingCRCs has a *RollingCRC for each window length in use, because building one takes nine passes over a window.
+var rollingCRCs sync.Map
+
+// GetRollingCRC returns the RollingCRC for windows as long as zeroWindow, which holds only zeros.
+func GetRollingCRC(zeroWindow []byte) *RollingCRC {
+	rolling, ok := rollingCRCs.Load(len(zeroWindow))
+	if !ok {
+		rolling, _ = rollingCRCs.LoadOrStore(len(zeroWindow), newRollingCRC(zeroWindow))
+	}
+	return rolling.(*RollingCRC)
+}
+
+func newRollingCRC(zeroWindow []byte) *RollingCRC {
 	r := &RollingCRC{windowLength: len(zeroWindow)}
 	zeroCRC := ComputeCRC(zeroWindow)
 	// CRC32C is affine. Its constant term is that which keeps the CRC of a window of zeros unchanged.
@@ -43,16 +55,18 @@ func NewRollingCRC(zeroWindow []byte) *RollingCRC {
 	return r
 }
 
-// FindWindows yields the offset and CRC of each window that passes filter. The window at offset 0 is the start of
+// FindWindows yields the offset and CRC of each window from start on that passes filter. The window at offset 0 begins
 // outgoing. Step i removes outgoing[i] and appends incoming[i], so the last offset is len(incoming).
-func (r *RollingCRC) FindWindows(outgoing, incoming []byte, filter CRCFilter) iter.Seq2[int, uint32] {
+func (r *RollingCRC) FindWindows(outgoing, incoming []byte, start int, filter CRCFilter) iter.Seq2[int, uint32] {
 	return func(yield func(int, uint32) bool) {
-		crc, table := ComputeCRC(outgoing[:r.windowLength]), castagnoli
-		for offset, removed := range outgoing[:len(incoming)] {
-			if filter.mayContain(crc) && !yield(offset, crc) {
+		removedCount := min(start, r.windowLength)
+		crc := ExtendCRC(ComputeCRC(outgoing[removedCount:r.windowLength]), incoming[start-removedCount:start])
+		added, table := incoming[start:], castagnoli
+		for step, removed := range outgoing[start:][:len(added)] {
+			if filter.mayContain(crc) && !yield(start+step, crc) {
 				return
 			}
-			crc = table[byte(crc)] ^ (crc>>8 ^ (table[incoming[offset]] ^ r.removals[removed]))
+			crc = table[byte(crc)] ^ (crc>>8 ^ (table[added[step]] ^ r.removals[removed]))
 		}
 		if filter.mayContain(crc) {
 			yield(len(incoming), crc)
