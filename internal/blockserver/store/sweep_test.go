@@ -103,7 +103,7 @@ func TestAddMissingNeedsReplicaOrJoinState(t *testing.T) {
 	require.ErrorIs(t, err, errcode.InvalidArgument)
 }
 
-var blockedAddMissingPattern = regexp.MustCompile(`\(\*Semaphore\)\.Acquire.*\n(.+\n)*.*\(\*Store\)\.AddMissing`)
+var blockedAddMissingPattern = regexp.MustCompile(`\(\*Semaphore\)\.Acquire.*\n(.+\n)*.*\)\.AddMissing`)
 
 func isAddMissingBlocked() bool {
 	stacks := make([]byte, 4<<20)
