@@ -108,7 +108,16 @@ func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 		s.openers = append(s.openers, handle.opener)
 		s.knownIDs = slices.Concat(s.knownIDs, []int{handle.opener.processID}, handle.listWriters())
 	}
+	s.includesRecipients = flushed.hasOnlyEmptiedFile()
 	return handles
+}
+
+// hasOnlyEmptiedFile reports whether the handle is its inode's only writer, and a commit would replace content with an
+// empty file. Its opener may have passed it on to the producer. It requires the inode's mutex.
+func (h *fileHandle) hasOnlyEmptiedFile() bool {
+	d := h.inode.draft
+	isOtherWriter := func(other *fileHandle) bool { return other != h && other.isWriter && !other.isClosed }
+	return d != nil && d.size == 0 && d.changes.baseSize > 0 && !slices.ContainsFunc(h.inode.handles, isOtherWriter)
 }
 
 // Release implements fuse.RawFileSystem.

@@ -51,6 +51,8 @@ type holderSearch struct {
 	flushCount   *atomic.Uint64
 	waitsForExec bool
 	timeout      time.Duration
+	// includesRecipients extends the search to all descriptors of all processes, which is too slow for every close.
+	includesRecipients bool
 }
 
 // searchResult is zero if the file has no holder.
@@ -117,7 +119,22 @@ func (s *holderSearch) scanProcesses() searchResult {
 			return result
 		}
 	}
-	return searchResult{isHeld: err != nil}
+	return searchResult{isHeld: err != nil || s.includesRecipients && s.hasRecipient()}
+}
+
+// hasRecipient reports whether a process that can be scanned has received the descriptor over a Unix socket, or has
+// some descriptor in a socket's queue.
+func (s *holderSearch) hasRecipient() bool {
+	processes, err := listProcesses()
+	for processID := range processes {
+		if hasQueuedDescriptor(processID) {
+			return true
+		}
+		if flags, _ := findWritableDescriptor(processID, s.file); flags != 0 {
+			return true
+		}
+	}
+	return err != nil
 }
 
 // listNewerProcesses returns the processes that have started since one of the opens.

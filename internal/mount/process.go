@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -167,6 +169,20 @@ func findWritableDescriptor(processID int, file fileIdentity) (flags int, err er
 		}
 	}
 	return 0, err
+}
+
+var queuedDescriptorPattern = regexp.MustCompile(`\nscm_fds:\s+[1-9]`)
+
+// hasQueuedDescriptor reports whether a Unix socket of the process has an SCM_RIGHTS message that is not received yet.
+func hasQueuedDescriptor(processID int) bool {
+	descriptors, _ := os.ReadDir(getProcPath(processID, "fd"))
+	return slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
+		if target, _ := os.Readlink(getProcPath(processID, "fd/"+descriptor.Name())); !strings.HasPrefix(target, "socket:") {
+			return false
+		}
+		info, _ := os.ReadFile(getProcPath(processID, "fdinfo/"+descriptor.Name()))
+		return queuedDescriptorPattern.Match(info)
+	})
 }
 
 // readOpenFlags returns 0 if descriptor does not refer to file.

@@ -25,6 +25,7 @@ func TestCommitPoints(t *testing.T) {
 		"Fsync":                     testFsync,
 		"Redirection":               testRedirection,
 		"BackgroundChild":           testBackgroundChild,
+		"PassedDescriptor":          testPassedDescriptor,
 		"CloseDuringSpawn":          testCloseDuringSpawn,
 		"SurvivingWriter":           testSurvivingWriter,
 		"KilledWriter":              testKilledWriter,
