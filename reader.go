@@ -165,16 +165,6 @@ func (r *Reader) Diff(other *Reader) ([]Range, error) {
 	})
 }
 
-// ListWrites returns the ranges of r that were written after earlier, a previous version of its file: all of r if the
-// file was replaced with other content, and otherwise the bytes of its patches. It returns ErrConflict if only whole
-// blocks have changed, which either can do.
-func (r *Reader) ListWrites(earlier *Reader) ([]Range, error) {
-	extents, err := readVersion(earlier, func() ([]content.Extent, error) {
-		return readVersion(r, func() ([]content.Extent, error) { return r.content.ListWrites(r.ctx, earlier.content) })
-	})
-	return convertExtents(extents), err
-}
-
 // CompareBlock returns ranges of the file outside of which the block at blockIndex equals content: none if all of it
 // does. It downloads no file data. The ranges are finer than the block only if that was patched.
 func (r *Reader) CompareBlock(blockIndex int64, content []byte) ([]Range, error) {
@@ -183,15 +173,12 @@ func (r *Reader) CompareBlock(blockIndex int64, content []byte) ([]Range, error)
 	}
 	return readVersion(r, func() ([]Range, error) {
 		extents, err := r.content.CompareBlock(r.ctx, uint64(blockIndex), content)
-		return convertExtents(extents), err
+		var ranges []Range
+		for _, extent := range extents {
+			ranges = append(ranges, Range(extent))
+		}
+		return ranges, err
 	})
-}
-
-func convertExtents(extents []content.Extent) (ranges []Range) {
-	for _, extent := range extents {
-		ranges = append(ranges, Range(extent))
-	}
-	return ranges
 }
 
 // Close releases the version. It makes no round trip and is idempotent.

@@ -68,9 +68,14 @@ The truncation was repeated on the newest version, which discarded what the hold
 | commit the truncation at `open` or at the lock, as NFS does | HDF5 truncates and then locks, so each of its saves would publish an empty file, and a killed one would leave it |
 | keep the bytes that differ | rewriting `count=10` as `count=11` would keep one byte |
 | log the writes in an extended attribute | exact, but on every commit of every database |
-| **read the writes from the tree** | a patch's slices are exactly its writes, and only a replacement gives a sliced slot a checksum. Whole changed blocks are ambiguous, and a conflict |
+| read the writes from the tree | built and removed. A patch's slices are its writes only until they are coalesced, and a patch of a replacement looks like a patch of the old file. The result then had truncated bytes, or zeros in place of written ones |
+| always fail the lock | `exec 9> lock; flock 9; echo $$ >&9` would fail whenever it has to wait |
+| **order the truncation before or after all the other writes, or fail** | chosen: each result is a local one for some order of the calls |
 
-The modification time says whether the holder wrote at all after the truncation.
+A truncation that removed nothing comes first. One that a lock on the whole file follows at once comes last: such a
+program races with the holder on a local disk too. Workers that truncate, synchronize and then lock their ranges, or lock
+much later, expect each other's writes, so their lock fails. The clocks only select among these results. Workers that
+synchronize within a second and then lock the whole file remain indistinguishable from the racing program.
 
 ## A wrong guess
 

@@ -74,6 +74,9 @@ func (h *lockHandler) setLock(cancel <-chan struct{}, in *fuse.LkIn, waits bool)
 		}
 		handle := h.files.getHandle(in.Fh)
 		handle.usesLocks.Store(true)
+		if bytes == (cowstore.Range{}) {
+			handle.inode.deferTruncation()
+		}
 		if err := h.prepareConversion(holder, mode); err != nil {
 			return err
 		}

@@ -10,8 +10,15 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
-// maxChangedRangeCount bounds the memory of a changeSet at 16 MiB.
-const maxChangedRangeCount = 1 << 20
+const (
+	// maxChangedRangeCount bounds the memory of a changeSet at 16 MiB.
+	maxChangedRangeCount = 1 << 20
+	// maxLockRequestDelay is how soon after its truncation a program locks a file that it is about to replace.
+	maxLockRequestDelay = time.Second
+)
+
+var errWrittenAfterTruncation = errcode.Conflict.Errorf(
+	"another machine has written the file after this mount's uncommitted truncation: truncate it while holding the lock")
 
 // changeSet records which bytes of its base a draft has replaced.
 type changeSet struct {
@@ -21,6 +28,8 @@ type changeSet struct {
 	// Unless truncatedAt is zero, the bytes of the base from keptSize on were removed then.
 	truncatedAt time.Time
 	keptSize    int64
+	// isTruncationDeferred means that the truncation is ordered after the writes of a lock's earlier holders.
+	isTruncationDeferred bool
 }
 
 func (c *changeSet) addWrite(offset, length int64) {
@@ -37,13 +46,22 @@ func (c *changeSet) addTruncation(oldSize, size int64) {
 
 func (c *changeSet) isTruncated() bool { return !c.truncatedAt.IsZero() }
 
+// deferTruncation precedes a request to lock all of n's file.
+func (n *kernelInode) deferTruncation() {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if n.draft != nil && time.Since(n.draft.changes.truncatedAt) < maxLockRequestDelay {
+		n.draft.changes.isTruncationDeferred = true
+	}
+}
+
 // rebaseInode makes newest the version of n, and repeats the changes of n's draft on it. It takes ownership of newest.
 // A failure changes nothing. It requires n's mutex.
 func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err error) {
 	oldInfo, oldReader, oldDraft := n.info, n.reader, n.draft
 	n.info, n.reader = newest.Info(), newest
 	if oldDraft != nil {
-		if n.draft, err = p.replayDraft(n, oldDraft, oldReader); err != nil {
+		if n.draft, err = p.replayDraft(n, oldDraft); err != nil {
 			n.info, n.reader, n.draft = oldInfo, oldReader, oldDraft
 			return errors.Join(err, newest.Close())
 		}
@@ -62,8 +80,8 @@ func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err er
 	return nil
 }
 
-// replayDraft returns a new draft of n with the changes of old, whose base is oldBase.
-func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Reader) (*draft, error) {
+// replayDraft returns a new draft of n with the changes of old.
+func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 	if len(old.changes.ranges) == maxChangedRangeCount {
 		return nil, errcode.Conflict.Errorf("%d scattered writes cannot be moved to a newer version", maxChangedRangeCount)
 	}
@@ -78,7 +96,7 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 		shift = d.size - old.changes.baseSize
 	}
 	if old.changes.isTruncated() {
-		err = d.replayTruncation(old.changes, oldBase)
+		err = d.replayTruncation(old.changes)
 	}
 	for _, written := range old.changes.ranges {
 		end := min(written.Offset+written.Length, old.size)
@@ -99,27 +117,18 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 	return d, nil
 }
 
-// replayTruncation applies the truncation in changes, whose base is oldBase, to the unmodified draft of a newer
-// version. What another machine has written after the truncation remains.
-func (d *draft) replayTruncation(changes changeSet, oldBase *cowstore.Reader) error {
-	newest, end := d.inode.reader, min(d.size, changes.keptSize)
-	if newest.Info().ModifiedTime.Before(changes.truncatedAt) {
-		return d.truncate(end)
-	}
-	if changes.baseSize <= changes.keptSize {
+// replayTruncation applies the truncation in changes to the unmodified draft of a newer version. A version does not
+// show which of its bytes were written, so the truncation precedes all of those writes or follows them all.
+func (d *draft) replayTruncation(changes changeSet) error {
+	isWrittenLater := !d.inode.reader.Info().ModifiedTime.Before(changes.truncatedAt)
+	switch {
+	case d.size <= changes.keptSize, isWrittenLater && changes.baseSize <= changes.keptSize:
+		// The truncation removes nothing.
 		return nil
+	case isWrittenLater && !changes.isTruncationDeferred:
+		return errWrittenAfterTruncation
 	}
-	writes, err := newest.ListWrites(oldBase)
-	if err != nil {
-		return err
-	}
-	for _, written := range writes {
-		if err := d.zeroRange(end, written.Offset); err != nil {
-			return err
-		}
-		end = max(end, written.Offset+written.Length)
-	}
-	return d.truncate(end)
+	return d.truncate(changes.keptSize)
 }
 
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:

@@ -2,7 +2,6 @@ package mount_test
 
 import (
 	"cmp"
-	"crypto/rand"
 	"fmt"
 	"os"
 	"strings"
@@ -95,7 +94,8 @@ func TestLocks(t *testing.T) {
 		"only a locking descriptor advances":         testLockAdvancesDescriptor,
 		"appends under a lock follow each other":     testLockedAppends,
 		"lock files cause no conflict":               testLockFiles,
-		"a truncation keeps later writes":            testTruncationBeforeLock,
+		"a truncation waits for its lock":            testTruncationBeforeLock,
+		"a truncation removes no other range":        testTruncationBeforeRangeLock,
 		"a lapsed holder cannot commit":              testLapsedLock,
 		"a killed holder publishes nothing":          testKilledLockHolder,
 		"O_EXCL excludes other mounts":               testExclusiveCreate,
@@ -197,49 +197,6 @@ func testLockFiles(t *testing.T, m *mount) {
 	writeAt(t, waiter, "67", 0)
 	require.NoError(t, waiter.Close())
 	require.Equal(t, "67345", m.getSingleMatch("*"))
-}
-
-// The waiter opens with O_TRUNC before it has the lock. A local directory supplies the expected content.
-func testTruncationBeforeLock(t *testing.T, m *mount) {
-	peer, local := m.startPeer(), t.TempDir()
-	edits := map[string]func(holder *os.File, old string){
-		"patch":  func(holder *os.File, old string) { writeAt(t, holder, "patch"+old[9:12], 4) },
-		"extend": func(holder *os.File, old string) { writeAt(t, holder, "more", int64(len(old))) },
-		"replace": func(holder *os.File, old string) {
-			require.NoError(t, holder.Truncate(0))
-			writeAt(t, holder, "changed"+old[7:], 0)
-		},
-	}
-	for _, textCount := range []int{1, 1000, 10_000} {
-		var old strings.Builder
-		for range textCount {
-			old.WriteString(rand.Text())
-		}
-		for kind, edit := range edits {
-			for _, isEditFirst := range []bool{false, true} {
-				name := fmt.Sprint(kind, textCount, isEditFirst)
-				run := func(holderMount, waiterMount *mount) string {
-					holderMount.writeFile(name, old.String())
-					holder := holderMount.openFile(name, os.O_RDWR)
-					require.NoError(t, setFlock(holder, unix.LOCK_EX))
-					if isEditFirst {
-						edit(holder, old.String())
-					}
-					waiter := waiterMount.beginSave(name, "")
-					if !isEditFirst {
-						edit(holder, old.String())
-					}
-					require.NoError(t, cmp.Or(holder.Close(), setFlock(waiter, unix.LOCK_EX)))
-					writeAt(t, waiter, "67", 0)
-					require.NoError(t, waiter.Close())
-					return holderMount.readFile(name)
-				}
-				localMount := &mount{t: t, directory: local}
-				expected, actual := run(localMount, localMount), run(m, peer)
-				require.True(t, expected == actual, "%s: expected %.40q, actual %.40q", name, expected, actual)
-			}
-		}
-	}
 }
 
 func testLapsedLock(t *testing.T, m *mount) {

@@ -1,0 +1,98 @@
+package mount_test
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+)
+
+// listHolderEdits returns the ways in which a lock's holder changes a file with the content old.
+func listHolderEdits(t *testing.T, old string) map[string]func(holder *os.File) {
+	replaceContent := func(holder *os.File, content string) {
+		require.NoError(t, holder.Truncate(0))
+		writeAt(t, holder, content, 0)
+	}
+	return map[string]func(*os.File){
+		"patch":     func(holder *os.File) { writeAt(t, holder, "patch"+old[9:12], 4) },
+		"extend":    func(holder *os.File) { writeAt(t, holder, "more", int64(len(old))) },
+		"replace":   func(holder *os.File) { replaceContent(holder, "changed"+old[7:]) },
+		"identical": func(holder *os.File) { replaceContent(holder, old) },
+		"replace and patch": func(holder *os.File) {
+			replaceContent(holder, "changed"+old[7:])
+			require.NoError(t, holder.Sync())
+			writeAt(t, holder, "patch", 10)
+		},
+		"coalesced patches": func(holder *os.File) {
+			for offset := 1; offset < min(len(old), 2000); offset += 10 {
+				writeAt(t, holder, "p", int64(offset))
+			}
+		},
+	}
+}
+
+// The expected content is that of a local directory, where the waiter opens with O_TRUNC after the holder's edit.
+func testTruncationBeforeLock(t *testing.T, m *mount) {
+	peer, local := m.startPeer(), &mount{t: t, directory: t.TempDir()}
+	for _, textCount := range []int{1, 1000, 10_000} {
+		var old strings.Builder
+		for range textCount {
+			old.WriteString(rand.Text())
+		}
+		for kind, edit := range listHolderEdits(t, old.String()) {
+			runSaves := func(holderMount, waiterMount *mount, isEditFirst bool) string {
+				name := fmt.Sprint(kind, textCount, isEditFirst)
+				holderMount.writeFile(name, old.String())
+				holder := holderMount.openFile(name, os.O_RDWR)
+				require.NoError(t, setFlock(holder, unix.LOCK_EX))
+				if isEditFirst {
+					edit(holder)
+				}
+				waiter := waiterMount.beginSave(name, "")
+				// This lock ignores the holder's flock. It is the first request, however long the edit takes.
+				require.NoError(t, setRangeLock(waiter, unix.F_SETLK, unix.F_RDLCK, 0, 0))
+				if !isEditFirst {
+					edit(holder)
+				}
+				require.NoError(t, cmp.Or(holder.Close(), setFlock(waiter, unix.LOCK_EX)), name)
+				writeAt(t, waiter, "67", 0)
+				require.NoError(t, waiter.Close())
+				return holderMount.readFile(name)
+			}
+			expected := runSaves(local, local, true)
+			for _, isEditFirst := range []bool{false, true} {
+				if actual := runSaves(m, peer, isEditFirst); actual != expected {
+					t.Errorf("%s, textCount=%d, isEditFirst=%t: actual %.40q", kind, textCount, isEditFirst, actual)
+				}
+			}
+		}
+	}
+}
+
+// Two workers open one file with O_TRUNC, and then each writes its own range.
+func testTruncationBeforeRangeLock(t *testing.T, m *mount) {
+	peer := m.startPeer()
+	lockSecondRange := func(old string) (*os.File, error) {
+		m.putContent("file", old)
+		first, second := m.beginSave("file", ""), peer.beginSave("file", "")
+		require.NoError(t, setRangeLock(first, unix.F_SETLKW, unix.F_WRLCK, 0, 3))
+		writeAt(t, first, "one", 0)
+		require.NoError(t, first.Close())
+		return second, setRangeLock(second, unix.F_SETLKW, unix.F_WRLCK, 3, 3)
+	}
+	second, err := lockSecondRange("")
+	require.NoError(t, err)
+	writeAt(t, second, "two", 3)
+	require.NoError(t, second.Close())
+	require.Equal(t, "onetwo", m.getSingleMatch("*"))
+
+	second, err = lockSecondRange("old content")
+	require.ErrorIs(t, err, unix.EBUSY)
+	require.ErrorIs(t, second.Close(), unix.EBUSY)
+	require.Equal(t, "one", m.getSingleMatch("*"))
+}
