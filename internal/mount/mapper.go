@@ -81,8 +81,11 @@ func (n *kernelInode) followMappers(device uint64) {
 		handle.nextMapperSearchAt = start.Add(mapperSearchTimeout)
 		n.mutex.Unlock()
 		result := search.findHolder()
-		if !result.isHeld {
-			result = search.findDyingChild(current.processID)
+		if result.mapperID != current.processID {
+			// A child that survives does not complete the writes of one that is killed.
+			if dying := search.findDyingChild(current.processID); dying.mapperID != 0 || !result.isHeld {
+				result = dying
+			}
 		}
 		n.mutex.Lock()
 		handle.nextMapperSearchAt = time.Now().Add(mapperSearchBackoff * time.Since(start))

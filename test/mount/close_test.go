@@ -215,6 +215,7 @@ func testMappingWithCleanPages(t *testing.T, m *mount) {
 	for steps, isPublished := range map[string]bool{
 		"write writeback kill": false, "write writeback": true, "write writeback unmap": true, "write unmap": true,
 		"fork write kill": false, "fork write writeback kill": false, "fork write writeback": true,
+		"fork share write kill": false, "fork share write": true,
 	} {
 		for index := range 6 {
 			name := fmt.Sprint(strings.ReplaceAll(steps, " ", "-"), index)

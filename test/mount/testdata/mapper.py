@@ -27,12 +27,22 @@ def continue_in_child():
     os.read(read_end, 1)
 
 
+def start_idle_child():
+    """Starts a child that keeps the mapping until this process has ended."""
+    read_end, write_end = os.pipe()
+    if os.fork() == 0:
+        os.close(write_end)
+        os.read(read_end, 1)
+        os._exit(0)
+
+
 STEPS = {
     "write": lambda: ctypes.memmove(address, b"new", length),
     "writeback": lambda: libc.sync_file_range(reader, zero, zero, SYNC_FILE_RANGE_WRITE_AND_WAIT),
     "unmap": lambda: libc.munmap(address, length),
     "kill": lambda: os.kill(os.getpid(), signal.SIGKILL),
     "fork": continue_in_child,
+    "share": start_idle_child,
 }
 for step in sys.argv[2:]:
     STEPS[step]()
