@@ -37,6 +37,8 @@ reply never ends.
 
 The last lookup of a call that changes the old parent holds that directory's lock, under which the kernel refuses the move. Queuing behind
 the lock does not help, because the repeated call resolves `..` before it waits. The request does not say whether the path had a `..`,
-so failing it would also fail absolute paths. Such a call waits 1 s and uses the old parent, if no poll or other call came first.
+so failing it would also fail absolute paths. Letting the call proceed made `echo > ../file` overwrite a file in the old parent.
+The request after that lookup now gets `ESTALE`, on which every call resolves its path again. An absolute path then waits for the move in
+an ancestor's lookup, and succeeds. `..`, and a name in the mount's root, cause no such lookup, and fail.
 
 A failed revalidation is followed by a second LOOKUP in the same directory, so `ESTALE` must be returned twice.

@@ -43,6 +43,7 @@ func (f *parentFilter) Lookup(c cancellation, in *fuse.InHeader, name string, ou
 		go func() { _ = r.lookUpThroughKernel(path.Join(r.inodes.getPath(key.parent), key.name)) }()
 		return staleStatus
 	}
+	r.finishBlockedRelocation(in)
 	isRevalidation := r.inodes.getChild(key.parent, name) != nil
 	status := f.RawFileSystem.Lookup(c, in, name, out)
 	if !status.Ok() && status != fuse.ENOENT || !r.relocateOrigins(in) {
@@ -78,8 +79,10 @@ func (f *parentFilter) GetAttr(c cancellation, in *fuse.GetAttrIn, out *fuse.Att
 // serveIfCurrent serves a thread that has the directory open in any case, because fstat and fchdir are not repeated.
 func (f *parentFilter) serveIfCurrent(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
 	r := f.relocator
-	if r.relocateOrigins(header) &&
-		!slices.Contains(r.listOpenDirectories(header.Pid, -1), r.inodes.getInode(header.NodeId)) {
+	n, isRelocated := r.inodes.getInode(header.NodeId), r.relocateOrigins(header)
+	blocked := r.getBlockedRelocation(header)
+	if (isRelocated || blocked != nil && blocked.directoryID == n.id) &&
+		!slices.Contains(r.listOpenDirectories(header.Pid, -1), n) {
 		return staleStatus
 	}
 	return handle()
@@ -87,7 +90,8 @@ func (f *parentFilter) serveIfCurrent(header *fuse.InHeader, handle func() fuse.
 
 // relocateOrigins reports whether it has relocated an origin of the request's thread, so that a series of ".." which
 // led to the request's directory now leads elsewhere. It reports false for the last lookup of a call that changes the
-// directory: the kernel's lock prevents the relocation, and mkdir does not repeat that lookup.
+// directory: the kernel's lock prevents the relocation, and mkdir does not repeat that lookup. serveChange
+// refuses the request that follows it.
 func (r *relocator) relocateOrigins(header *fuse.InHeader) bool {
 	directory := r.inodes.getInode(header.NodeId)
 	newPaths := r.findMoves(r.listThreadOrigins(header.Pid, directory))
@@ -101,7 +105,7 @@ func (r *relocator) relocateOrigins(header *fuse.InHeader) bool {
 			newPath = path.Dir(newPath)
 		}
 		if newPath != newBase {
-			return r.relocateDuringRequest(newBase, newPaths)
+			return r.relocateDuringRequest(header, newBase, newPaths)
 		}
 	}
 	return false

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -23,12 +24,14 @@ const (
 	maxCheckedOriginCount = 16
 	// relocationTimeout bounds the wait for a relocation, which the lock of the waiting request may block.
 	relocationTimeout = time.Second
+	// relocationRetryTimeout exceeds the waits of a rename that holds the old parent's lock through its lookups.
+	relocationRetryTimeout = 4 * relocationTimeout
 )
 
 var (
 	// Most origins are short-lived, and each costs one catalog lookup per poll.
 	pollBackoff       = sched.Backoff{Initial: 250 * time.Millisecond, Limit: 3 * time.Second, Factor: 1.3}
-	relocationBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: time.Second}
+	relocationBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: 250 * time.Millisecond}
 )
 
 // relocator makes ".." and getcwd follow another machine's move of an origin: a working directory or an open one. The
@@ -39,6 +42,15 @@ type relocator struct {
 	mountPoint, root string
 	directories      *handleTable[directoryHandle]
 	mayHaveOrigins   sched.Signal
+	// blockedRelocations maps a thread ID to its *blockedRelocation.
+	blockedRelocations sync.Map
+}
+
+// blockedRelocation waits for a thread to unlock directory, which it may have reached through an outdated "..".
+type blockedRelocation struct {
+	directoryID uint64
+	// succeeded is closed once the kernel has moved the thread's origins.
+	succeeded chan struct{}
 }
 
 // pollOrigins relocates the moved origins of all processes, until ctx ends.
@@ -96,30 +108,55 @@ func (r *relocator) findMoves(directories []*kernelInode) map[*kernelInode]strin
 }
 
 // relocateDuringRequest reports whether the relocation has finished, and the request has no exclusive lock on
-// directory. The relocation otherwise follows the request.
-func (r *relocator) relocateDuringRequest(directory string, newPaths map[*kernelInode]string) bool {
-	finished := make(chan struct{})
+// directory. The relocation otherwise follows the request, and is in blockedRelocations until shortly after its end.
+func (r *relocator) relocateDuringRequest(in *fuse.InHeader, directory string, newPaths map[*kernelInode]string) bool {
+	threadID, relocation := in.Pid, &blockedRelocation{in.NodeId, make(chan struct{})}
 	go func() {
 		// The lookup of an absent name waits for that lock.
 		_ = r.lookUpThroughKernel(path.Join(directory, rand.Text()))
-		r.relocateDirectories(newPaths)
-		close(finished)
+		if r.relocateDirectories(newPaths) {
+			close(relocation.succeeded)
+		}
+		time.AfterFunc(2*relocationTimeout, func() { r.blockedRelocations.CompareAndDelete(threadID, relocation) })
 	}()
-	return sched.System.Wait(r.ctx, finished, relocationTimeout)
+	hasSucceeded := sched.System.Wait(r.ctx, relocation.succeeded, relocationTimeout)
+	if !hasSucceeded {
+		r.blockedRelocations.Store(threadID, relocation)
+	}
+	return hasSucceeded
+}
+
+// getBlockedRelocation returns nil if the request's thread has none.
+func (r *relocator) getBlockedRelocation(in *fuse.InHeader) *blockedRelocation {
+	value, _ := r.blockedRelocations.Load(in.Pid)
+	relocation, _ := value.(*blockedRelocation)
+	return relocation
+}
+
+// finishBlockedRelocation precedes a lookup. One in another directory shows that the thread resolves a path again, by
+// names or through the corrected "..".
+func (r *relocator) finishBlockedRelocation(in *fuse.InHeader) {
+	if relocation := r.getBlockedRelocation(in); relocation != nil && relocation.directoryID != in.NodeId &&
+		sched.System.Wait(r.ctx, relocation.succeeded, relocationTimeout) {
+		r.blockedRelocations.Delete(in.Pid)
+	}
 }
 
 // relocateDirectories retries, because the kernel refuses a move while the old parent is locked.
-func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) {
+func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) (hasSucceeded bool) {
+	hasSucceeded = true
 	for _, newPath := range newPaths {
 		var err error
-		relocationBackoff.Retry(r.ctx, sched.System, relocationTimeout, func() bool {
+		relocationBackoff.Retry(r.ctx, sched.System, relocationRetryTimeout, func() bool {
 			err = r.lookUpThroughKernel(newPath)
 			return err == nil
 		})
 		if err != nil {
 			r.logger.Warn(`".." does not follow a moved directory`, "path", newPath, "error", err)
+			hasSucceeded = false
 		}
 	}
+	return hasSucceeded
 }
 
 // lookUpThroughKernel uses another process: one that is killed while it waits for its own reply never ends.

@@ -33,6 +33,33 @@ func TestParentFollowsAnotherMachinesMove(t *testing.T) {
 	runScenarios(t, scenarios)
 }
 
+// Each command either fails with ESTALE, and then succeeds when it is repeated, or applies to the new parent at once.
+func TestChangeNeverAppliesToFormerParent(t *testing.T) {
+	scenarios := map[string]func(*testing.T, *mount){}
+	for name, command := range map[string]string{
+		"create": "echo text > ../added", "overwrite": "echo text > ../file", "mkdir": "mkdir ../added",
+		"symlink": "ln -sT target ../added", "unlink": "unlink ../file", "rmdir": "rmdir ../empty",
+		"rename": "mv -T ../file added", "chmod": `python3 -ISc 'import os; os.chmod("..", 0o700)'`,
+	} {
+		scenarios[name] = func(t *testing.T, m *mount) {
+			t.Parallel()
+			m.runScript("PEER=" + m.startPeer().directory + `
+				list_entries() { find "$PEER/$1" -name moved -prune -o -printf '%P %m %s\n'; }
+				run_command() { ` + command + `; }
+				mkdir -p {old,new}/empty old/moved; touch {old,new}/file; entries=$(list_entries old)
+				cd old/moved; mv "$PEER/old/moved" "$PEER/new/"
+				if ! run_command 2> "$LOCAL/error"; then
+					grep 'Stale file handle' "$LOCAL/error"
+					until [[ $(env pwd -P) == */new/moved ]]; do sleep 0.05; done
+					run_command
+				fi
+				while [[ $(list_entries new) == "$entries" && $(list_entries old) == "$entries" ]]; do sleep 0.05; done
+				[[ $(list_entries old) == "$entries" ]]`)
+		}
+	}
+	runScenarios(t, scenarios)
+}
+
 func testParentOfOpenDirectory(t *testing.T, m *mount) {
 	m.putContent("old/moved/frame", "")
 	m.putContent("new/label", "new")
