@@ -19,6 +19,8 @@ const (
 	maxGenerationPercent = 150
 	// minLiveBytes is the lowest base of these percentages.
 	minLiveBytes = 256 << 10
+	// sequentialDirtyCount allows for the header and the last block of a file that is written in order.
+	sequentialDirtyCount = 2
 )
 
 // TransactionPool supplies the additional transactions of a commit.
@@ -82,11 +84,15 @@ func (g *garbageState) computeLimit(percent int64) int64 {
 	return max(g.peakLiveBytes, minLiveBytes) / 100 * percent
 }
 
-// isGenerationDue counts an upload in progress as a whole block.
+// isGenerationDue counts an upload in progress as a whole block. Once uploads have begun, it also counts the dirty
+// blocks that the first generation flushes, because those too stay until the commit.
 func (w *Writer) isGenerationDue(writeLength int64) bool {
 	b, g := w.buffer, &w.garbage
 	b.mutex.Lock()
 	byteCount := b.draft.uploadedBytes.Load() + int64(b.sealedCount*b.base.BlockSize)
+	if byteCount > 0 && len(g.generations) == 0 {
+		byteCount += int64(max(0, len(b.blocks)+len(b.swapped)-b.sealedCount-sequentialDirtyCount) * b.base.BlockSize)
+	}
 	b.mutex.Unlock()
 	if len(g.generations) == 0 {
 		return byteCount+writeLength > g.computeLimit(maxInitialPercent)
