@@ -57,7 +57,7 @@ func TestBlockServerOutageLosesNoWrite(t *testing.T) {
 func TestFailedWriteIsNeverPublished(t *testing.T) {
 	m := startMount(t, startCluster(t, "lease_ttl=5m", "block_size=4MiB"), "--timeout=8s")
 	m.putContent("file", "old")
-	file, content := m.beginSave("file", ""), clustertest.GenerateContent(100<<20)
+	file, content := m.beginSave("file", ""), clustertest.GenerateContent(130<<20)
 	m.runDuringOutage(devcluster.RoleBlockServer, func() {
 		count, err := file.Write(content)
 		require.ErrorIs(t, err, unix.EIO)
