@@ -35,6 +35,9 @@ The uploads before the first generation stay until the commit, so the bound is 1
 rewrite the oldest generation is dead, and nothing is copied. Tree nodes can be in it too, so the draft is first expressed as changes of
 its base again. Such a file merges on the client.
 
+The first limit ignored the dirty blocks that its own flush uploads. The tests missed that, because they flushed or fitted in the
+buffer. Random writes to 200 MiB through a mount held 3.27 times the size, and 2.12 once those blocks counted.
+
 ## Holes
 
 Zeroing clears slots without touching data. Punching 64 GiB with 16,384 stored blocks loads 64 leaves. In turn, that took
