@@ -48,7 +48,9 @@ type catalogMachine struct {
 	disk *catalogDisk
 	// markers holds the restart marker, which a power loss deletes.
 	markers vfs.FS
-	replica *replica
+	// hasOpenedLog is false from a power loss until the next start.
+	hasOpenedLog bool
+	replica      *replica
 }
 
 // catalogDisk is the durable content of a data directory.
@@ -90,7 +92,7 @@ func (s *simulation) addCatalog() *catalogHost {
 		peers:          catalogAddresses[:max(index+1, s.foundingCatalogCount)],
 	}
 	added.boot = added.startServices
-	added.afterPowerLoss = func() { added.markers = vfs.NewMem() }
+	added.afterPowerLoss = func() { added.markers, added.hasOpenedLog = vfs.NewMem(), false }
 	if index < s.foundingCatalogCount {
 		added.initializeDisk()
 	}
@@ -121,6 +123,7 @@ func (c *catalogHost) openLog() (*raftlog.Log, raftlog.Contents) {
 		FS: c.disk.log, Directory: "/raft", MarkerFS: c.markers, MarkerDirectory: "/markers", SegmentSize: c.maxLogSize / 4,
 	})
 	panicOnError(err)
+	c.hasOpenedLog = true
 	return log, contents
 }
 

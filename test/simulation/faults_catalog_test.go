@@ -152,7 +152,11 @@ func (f *fault) pickOldDisk(target *catalogHost, isOldest bool) *catalogDisk {
 // replaceCatalogDisk keeps the marker if nothing else can reveal the rollback of a majority, which is R14's condition.
 func (f *fault) replaceCatalogDisk(target *catalogHost, replacement *catalogDisk, isRebooted bool) {
 	isWitnessed := replacement.appliedIndex+1 < f.oracle.log.witnessedIndex && len(f.oracle.storage.damages) == 0
-	if isRebooted && (isWitnessed || !f.mayNeedOverride) {
+	needsMarker := f.mayNeedOverride && !isWitnessed
+	if needsMarker && !target.hasOpenedLog {
+		replacement = newCatalogDisk() // The machine is powered off, so an old disk would be undetectable.
+	}
+	if isRebooted && !needsMarker {
 		f.countEventIf(replacement.appliedIndex > 0, eventRollbackWithoutMarker)
 		target.cutPower()
 	} else {

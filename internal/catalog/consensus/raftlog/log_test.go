@@ -185,6 +185,34 @@ func TestMarkerRejectsOldAndEmptyDisks(t *testing.T) {
 	require.Equal(t, Unverified, getFreshness(disk))
 }
 
+func TestUnverifiedLogRejectsOnlyOlderDisks(t *testing.T) {
+	options, disk := newTestOptions()
+	log, _ := openLog(t, options)
+	disks := []*logtest.Disk{logtest.NewDisk()}
+	for _, batch := range []Batch{
+		{State: State{Incarnation: 7, Term: 1}, Entries: buildEntries(1, 1, 3, 10)},
+		{State: State{Incarnation: 7, Term: 1}, Entries: buildEntries(1, 4, 1, 10)},
+		{State: State{Incarnation: 8, Term: 2}},
+		{State: State{Incarnation: 8, Term: 2, Commit: 2}, Entries: buildEntries(2, 2, 1, 10)},
+	} {
+		require.NoError(t, log.Write(batch))
+		disks = append(disks, disk.Crash(rand.New(rand.NewPCG(0, 0))))
+	}
+	for firstIndex := range disks {
+		options.FS, options.MarkerFS = disks[firstIndex], vfs.NewMem()
+		openLog(t, options)
+		for index := range disks {
+			options.FS = disks[index]
+			_, contents := openLog(t, options)
+			expected := Unverified
+			if index < firstIndex {
+				expected = Stale
+			}
+			require.Equal(t, expected, contents.Freshness, "first_index=%d index=%d", firstIndex, index)
+		}
+	}
+}
+
 func TestScenario14RestartAndTruncationNeedNoFreeSpace(t *testing.T) {
 	options, disk := newTestOptions()
 	log, _ := openLog(t, options)

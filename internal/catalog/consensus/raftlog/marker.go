@@ -1,11 +1,15 @@
 package raftlog
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+// progressOffset is the offset in the marker file of the highest progress of any unverified log since the reboot.
+const progressOffset = 32
 
 // Owner identifies one replica of one cluster.
 type Owner [16]byte
@@ -29,6 +33,16 @@ type marker struct {
 
 func (m marker) acceptsDisk(incarnation, sequence uint64) bool {
 	return incarnation != 0 && (incarnation == m.NextIncarnation || incarnation == m.Incarnation && sequence >= m.Sequence)
+}
+
+// progress orders the disks of one replica. Sequence numbers cannot, because they restart on an empty disk.
+type progress struct {
+	Term, Commit, NextIndex uint64
+}
+
+func (p progress) isBelow(other progress) bool {
+	return cmp.Or(
+		cmp.Compare(p.Term, other.Term), cmp.Compare(p.Commit, other.Commit), cmp.Compare(p.NextIndex, other.NextIndex)) < 0
 }
 
 // FormatMarkerName returns the name of the owner's file in the marker directory.
@@ -61,6 +75,22 @@ func (l *Log) openMarker() (Freshness, error) {
 		return Current, nil
 	}
 	return Stale, nil
+}
+
+// checkProgress detects a rollback between two starts that both precede the first marker. A newer log stays Unverified,
+// so the operator can replace an old directory with the current one.
+func (l *Log) checkProgress(state State) (Freshness, error) {
+	content, err := readContent(l.markerFile)
+	if err != nil {
+		return 0, err
+	}
+	var highest progress
+	opened := progress{state.Term, state.Commit, l.nextIndex}
+	if decodeCheckedStruct(content[min(progressOffset, len(content)):], &highest) && opened.isBelow(highest) {
+		return Stale, nil
+	}
+	_, err = l.markerFile.WriteAt(appendChecksum(appendStruct(nil, &opened), 0), progressOffset)
+	return Unverified, err
 }
 
 func (l *Log) writeMarker(content marker) error {

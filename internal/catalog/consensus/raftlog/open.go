@@ -22,7 +22,8 @@ const (
 	Unverified Freshness = iota
 	// Current means that the marker accepts the log.
 	Current
-	// Stale means that the marker rejects the log, or that the last segment is unreadable.
+	// Stale means that the marker rejects the log, that a newer log was opened since the reboot, or that the last
+	// segment is unreadable.
 	Stale
 )
 
@@ -71,7 +72,10 @@ func (l *Log) load(contents *Contents) error {
 	if l.activeFile != nil {
 		err = writeDurably(l.activeFile, l.buffer, l.activeOffset-len(l.buffer))
 	}
-	return errors.Join(err, l.directory.Sync())
+	if err = errors.Join(err, l.directory.Sync()); err == nil && contents.Freshness == Unverified {
+		contents.Freshness, err = l.checkProgress(contents.State)
+	}
+	return err
 }
 
 func (l *Log) openDirectory() error {

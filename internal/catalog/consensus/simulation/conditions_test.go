@@ -86,6 +86,23 @@ func TestStaleDisksStayStaleAfterAPowerLoss(t *testing.T) {
 	a.requireWait(noIntactMajority)
 }
 
+func TestRollbackDuringARecoveryIsDetected(t *testing.T) {
+	w, a, b, c := startThree(t)
+	oldB := b.copyImage()
+	w.commitOnlyOn(a, b)
+	w.connectOnly(a, b)
+	b.reboot()
+	b.start()
+	b.requireWait("without an answer from c")
+	b.replaceDisk(oldB)
+	a.restartErased()
+	b.start()
+	w.blockPackets(nil)
+	b.requireWait(noIntactMajority + ": a, b")
+	require.Contains(t, c.requireAlert("catalog_disk_unverified").Remedy, "trust-disk")
+	w.requireNoService(time.Second)
+}
+
 func TestOriginalReplicasDoNotSplitFromAGrownCatalog(t *testing.T) {
 	for _, isEmpty := range []bool{true, false} {
 		w := startWithSpares(t, 2)
