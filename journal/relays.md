@@ -42,3 +42,14 @@ The roofline is 16.8 s for the readers' bytes, 0.6 s for the copies and about 2 
 The second row removed the waste but not the imbalance, which depends on the run's placement. The two changes of the third were not timed apart.
 A fixed window would leave a fast link idle behind slow readers, so it grows while responses take under 500 ms, and a response leaves it after 1 s.
 Its test showed that a lone reader's three tickets name one relay, so a request now names the relay to avoid.
+
+With that, three runs of the unchanged script gave 78%, 75% and 79%, and with a server killed 73%, 64% and 75% of all 12 links. No read failed.
+
+## At the target size
+
+1,200 servers with one modelled disk each, and clients that start within 10 s, in virtual time. To save CPU time, these runs used a build that memoizes the
+CRC of a 4 MiB block, which takes no virtual time. "Alone" is one reader with cold caches, a lower bound for readers of separate files.
+
+| clients, file | failed | alone | median | slowest | disk reads of the file |
+| --- | --- | --- | --- | --- | --- |
+| 10,000, 128 MiB | 0 | 0.34 s | 0.11 s | 0.38 s | 2.03 |

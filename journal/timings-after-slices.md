@@ -85,3 +85,24 @@ scripts/benchmark.sh {commit,lookup}" --clients 1024 --concurrency 1024 --durati
 
 **Not measured:** `studio` at 64 KiB for 60 s, an open loop on flash, hard disks at 9 publishes/s or for 60 s, 10,000 clients,
 the peers, faults, and many machines.
+
+## `studio` at 64 KiB for 43 s, on cae324c
+
+`scripts/benchmark.sh "studio --file-size 256MiB --concurrency 64 --duration 43s"`, on a contended host: the virtual CPUs waited 65 to 281 s in each run.
+
+| measure | v0.1.0 | cae324c |
+| --- | --- | --- |
+| publishes/s | 853; 841; 779 | 1,355; 1,853; 1,721 |
+| publish p50; p99, ms | 45, 231; 46, 250; 49, 281 | 26, 106; 18, 85; 20, 91 |
+| read p99, ms | 12.5; 10.3; 11.7 | 10.5; 7.6; 8.9 |
+| ms of CPU for each publish | 15.1; 14.0; 14.6 | 11.1; 9.8; 9.8 |
+
+The ratio is 2.0, against 1.5 in bursts, where the disk does not yet limit v0.1.0. The target of 2.5 needs 2,100/s.
+
+A publish with its reads, profiled on a loaded 8-core VM at 530/s, made 21 gets, about 4.5 puts, 3.5 lookups and 3.4 syncs of stores, uploaded 184 KB and downloaded
+445 KB. In the client, system calls take 22%, TLS ciphers 7%, allocation 9%, the workload's check 5%, and building slots and nodes under 10%. In the block servers,
+puts take 36%, inline gets 23%, and the Go scheduler with its monitor thread 20%. No function exceeds 6% but the context switch.
+
+The 32 cores would allow about 3,200/s, and only 17 are busy. The limit is the closed loop: 64 workers each spend about 37 ms on a publish and its reads, three quarters
+of it in the publish, which waits for a lookup, its nodes, a synced put and a synced commit in turn. Even reads that took no time would give only about 2.7 times.
+Nothing was built for this. Fetching a path's nodes in one call would rarely apply, because the nodes of one path come from different puts and so lie in different partitions.
