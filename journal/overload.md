@@ -83,12 +83,12 @@ publishes/s remained. Operations with a short timeout now time a `Gosched`, and 
 | 4 MiB | 162, 1,091 | 200; 32 | 156, 1,317 |
 | | | 1,000; 32 | **108**, 1,255 |
 | | | 200; 2,000 | **104, 867** |
-| 64 KiB | 1,871, 12,409 | 4,500; 32 | 2,757, **6**; v0.1.0: 113, 13 |
+| 64 KiB | 1,871, 12,409 | 4,500; 32 | 1,956, **9,688**; v0.1.0: 280, 25 |
 | | | 4,500; 2,000 | **1,248, 7**; v0.1.0: 1, 1 |
 
-These runs last 7 to 9 s, of which the first 3 are lost until shedding begins. At 64 KiB, 9,600 reads/s succeeded, but late. Their latency
-grew steadily, so the generator's one dispatching goroutine probably fell behind 30,000 arrivals a second. On 4 cores with a third of that
-load, 4 clients kept 132% and 92% of the closed loop. The roofline is the peak less the CPU time of refusals, which 2,000 clients
+These runs last 7 to 9 s, of which up to 3 are lost until shedding begins. The 64 KiB rows are medians of three. At first only 6 reads/s
+were prompt there, because the generator set a timer for each overdue arrival and fell behind. The last row was not repeated after that fix.
+The roofline is the peak less the CPU time of refusals, which 2,000 clients
 in one process share with 18,000 handshakes.
 
 **Other cases,** on real processes. With every node killed at 8 publishes/s on hard disks, nothing failed, and no read exceeded 500 ms

@@ -97,3 +97,14 @@ delay. They offer 256 MiB to each store, which refused above 128, and backoff ga
 | no limit on memory | 592 | 1.1 |
 | a limit that rises with the put's age | 501 to 634 | 1.5 to 2.0 |
 | reservations wait for memory in order (chosen) | 619 to 636 | 1.2 to 1.3 |
+
+Three alternating runs on a 32-core VM:
+
+| workload | v0.1.0: MB/s | p99, s | now: MB/s | p99, s |
+| --- | --- | --- | --- | --- |
+| `publish`, 2 s | 692; 830; 883 | 0.56; 0.45; 0.46 | 899; 924; 913 | 0.39; 0.41; 0.45 |
+| `put`, 2 s, right after it | 617; 544; 626 | 1.1; 1.8; 1.3 | **500; 481; 487** | **1.9; 2.1; 2.0** |
+| `put`, 5 s, on a new cluster | 283; 531; 567 | 4.3; 3.7; 3.2 | 327; 581; 532 | 4.0; 2.9; 2.9 |
+
+In the last row both versions slow to a fifth after about 38 puts, or 7.6 GB on the disk (sooner in the first pair), so the VM's disk probably
+has a burst limit. A faster `publish` would use more of it, which could explain the second row. That was not confirmed.
