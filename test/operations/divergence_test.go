@@ -71,6 +71,18 @@ func (f *fixture) waitUntilApplied() {
 	})
 }
 
+func (f *fixture) waitUntilLeaderless() {
+	admin, err := f.OpenConnection()
+	require.NoError(f.t, err)
+	defer admin.Close()
+	waitUntil(f.t, "no replica is the leader", func() bool {
+		return !slices.ContainsFunc(f.listNodes(catalogRole), func(node devcluster.Node) bool {
+			list, _ := protocol.ListCatalogReplicas.Call(f.t.Context(), admin.Caller, node.Address, &protocol.Empty{})
+			return list.GetIsFromLeader()
+		})
+	})
+}
+
 // replaceDisk restarts the replica with an empty data directory, into which it durably copies the state.
 func (f *fixture) replaceDisk(replica devcluster.Node) {
 	f.waitUntilApplied()
@@ -150,6 +162,8 @@ func TestEmptyingAFollowerSettlesADisputeOfAllReplicas(t *testing.T) {
 		f.replaceDisk(follower)
 	}
 	f.killNodes(followers...)
+	// A comparison that is still running could have one follower's hash from before the damage.
+	f.waitUntilLeaderless()
 	for index, follower := range followers {
 		deleteRoots(t, follower, index+1)
 	}
