@@ -30,7 +30,7 @@ type revocationFilter struct {
 	// list is nil until the first fetch, so that a restart readmits nobody.
 	list    atomic.Pointer[protocol.RevocationList]
 	changed sched.Signal
-	// identities is nil until a catalog replica has sent them, which one of v0.1.0 does not.
+	// identities is nil until a catalog replica has sent them, and while one of v0.1.0 answers, which cannot update them.
 	identities atomic.Pointer[protocol.IdentityList]
 }
 
@@ -120,10 +120,10 @@ func (f *revocationFilter) fetchRevocations(ctx context.Context, request *protoc
 	if err != nil {
 		return err
 	}
-	if list.Identities != nil {
+	if list.Identities != nil || !list.SupportsIdentities {
 		f.identities.Store(list.Identities)
-		list.Identities = nil
 	}
+	list.Identities, list.SupportsIdentities = nil, false
 	fingerprint := list.ComputeFingerprint()
 	if fingerprint == 0 {
 		f.list.CompareAndSwap(nil, list)

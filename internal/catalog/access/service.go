@@ -133,7 +133,7 @@ func (s *Service) SetIdentities(list *protocol.IdentityList) {
 func (s *Service) ListLocalRevocations(
 	_ context.Context, request *protocol.ListRevocationsRequest,
 ) (*protocol.RevocationList, error) {
-	list := &protocol.RevocationList{}
+	list := &protocol.RevocationList{SupportsIdentities: request.IdentitiesFingerprint != nil}
 	identities := s.identities.Load()
 	if known := request.IdentitiesFingerprint; known != nil && *known != identities.GetFingerprint() {
 		list.Identities = identities

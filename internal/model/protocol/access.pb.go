@@ -450,9 +450,11 @@ type RevocationList struct {
 	ValidCredentialIds []uint64       `protobuf:"fixed64,2,rep,packed,name=valid_credential_ids,json=validCredentialIds,proto3" json:"valid_credential_ids,omitempty"`
 	Restrictions       []*Restriction `protobuf:"bytes,3,rep,name=restrictions,proto3" json:"restrictions,omitempty"`
 	// Only in a response. It is derived from other state, and never stored.
-	Identities    *IdentityList `protobuf:"bytes,4,opt,name=identities,proto3" json:"identities,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Identities *IdentityList `protobuf:"bytes,4,opt,name=identities,proto3" json:"identities,omitempty"`
+	// Only in a response. It tells unchanged identities from a replica of v0.1.0, which has none.
+	SupportsIdentities bool `protobuf:"varint,5,opt,name=supports_identities,json=supportsIdentities,proto3" json:"supports_identities,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RevocationList) Reset() {
@@ -511,6 +513,13 @@ func (x *RevocationList) GetIdentities() *IdentityList {
 		return x.Identities
 	}
 	return nil
+}
+
+func (x *RevocationList) GetSupportsIdentities() bool {
+	if x != nil {
+		return x.SupportsIdentities
+	}
+	return false
 }
 
 // IdentityList classifies the callers of a node. Each list is sorted.
@@ -1029,14 +1038,15 @@ const file_internal_model_protocol_access_proto_rawDesc = "" +
 	"\x16ListRevocationsRequest\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12:\n" +
 	"\x16identities_fingerprint\x18\x02 \x01(\x06H\x00R\x15identitiesFingerprint\x88\x01\x01B\x19\n" +
-	"\x17_identities_fingerprint\"\xdc\x01\n" +
+	"\x17_identities_fingerprint\"\x8d\x02\n" +
 	"\x0eRevocationList\x12%\n" +
 	"\x0ecredential_ids\x18\x01 \x03(\x06R\rcredentialIds\x120\n" +
 	"\x14valid_credential_ids\x18\x02 \x03(\x06R\x12validCredentialIds\x129\n" +
 	"\frestrictions\x18\x03 \x03(\v2\x15.cowstore.RestrictionR\frestrictions\x126\n" +
 	"\n" +
 	"identities\x18\x04 \x01(\v2\x16.cowstore.IdentityListR\n" +
-	"identities\"\xcb\x02\n" +
+	"identities\x12/\n" +
+	"\x13supports_identities\x18\x05 \x01(\bR\x12supportsIdentities\"\xcb\x02\n" +
 	"\fIdentityList\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12\x1a\n" +
 	"\bcatalogs\x18\x02 \x03(\tR\bcatalogs\x12#\n" +

@@ -389,6 +389,16 @@ func (m *RevocationList) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SupportsIdentities {
+		i--
+		if m.SupportsIdentities {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Identities != nil {
 		size, err := m.Identities.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1022,6 +1032,9 @@ func (m *RevocationList) SizeVT() (n int) {
 	if m.Identities != nil {
 		l = m.Identities.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupportsIdentities {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2131,6 +2144,26 @@ func (m *RevocationList) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsIdentities", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsIdentities = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
