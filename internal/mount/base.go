@@ -154,12 +154,17 @@ func (f *baseFinder) listCandidates(parent *kernelInode, newName string) []*cand
 }
 
 // computeDigests returns the digests of the leading blocks.
-func (f *baseFinder) computeDigests() (digests []cowstore.Digest) {
-	if f.sample.offset == 0 {
-		for block := range slices.Chunk(f.sample.content, f.draft.staged.blockSize) {
-			digests = append(digests, cowstore.ComputeDigest(block))
-		}
+func (f *baseFinder) computeDigests() []cowstore.Digest {
+	if f.sample.offset != 0 {
+		return nil
 	}
+	blocks := slices.Collect(slices.Chunk(f.sample.content, f.draft.staged.blockSize))
+	digests := make([]cowstore.Digest, len(blocks))
+	var group sync.WaitGroup
+	for index, block := range blocks {
+		group.Go(func() { digests[index] = cowstore.ComputeDigest(block) })
+	}
+	group.Wait()
 	return digests
 }
 

@@ -5,11 +5,15 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
+
+// minConcurrentSpoolSize is the length of a write whose copy takes longer than waking another thread.
+const minConcurrentSpoolSize = 512 << 10
 
 // draft is the uncommitted content of an inode, whose mutex guards it.
 //
@@ -167,7 +171,14 @@ func (d *draft) writeAt(p []byte, offset int64) error {
 	}
 	d.restageReplacement()
 	d.recordWrite(offset, int64(len(p)))
-	d.spool.writeAt(p, offset)
+	if len(p) < minConcurrentSpoolSize {
+		d.spool.writeAt(p, offset)
+	} else {
+		// Nothing below uses the spool.
+		var spooling sync.WaitGroup
+		spooling.Go(func() { d.spool.writeAt(p, offset) })
+		defer spooling.Wait()
+	}
 	if d.file == nil {
 		d.size = max(d.size, end)
 		if d.staged.tryWrite(p, offset) {
