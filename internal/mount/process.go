@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 
-	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
@@ -120,31 +119,6 @@ func inspectProcess(processID int) threadState {
 		return threadState{processID: processID, isKilled: !isReaped(processID)}
 	}
 	return state
-}
-
-// processSet maps process IDs to the inode numbers of their directories in /proc, which tell a reused ID apart.
-type processSet map[int]uint64
-
-func listProcesses() (processSet, error) {
-	directory, err := os.Open(getProcRoot())
-	if err != nil {
-		return nil, err
-	}
-	defer directory.Close()
-	processes, buffer := processSet{}, make([]byte, 16<<10)
-	for {
-		length, err := unix.Getdents(int(directory.Fd()), buffer)
-		if length <= 0 {
-			return processes, err
-		}
-		for remaining := buffer[:length]; len(remaining) > 0; {
-			var entry fuse.DirEntry
-			remaining = remaining[entry.Parse(remaining):]
-			if processID, err := strconv.Atoi(entry.Name); err == nil {
-				processes[processID] = entry.Ino
-			}
-		}
-	}
 }
 
 // fileIdentity is a file's st_dev and st_ino.
