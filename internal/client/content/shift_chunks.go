@@ -137,7 +137,8 @@ func (f *shiftFinder) tryChargeOverhead(dirty *dirtyBlock) bool {
 	return true
 }
 
-// loadSignatures returns the chunk signatures of the slots at the ascending indexes, by offset.
+// loadSignatures returns the chunk signatures of the slots at the ascending indexes, by offset. In a run of changed
+// blocks it also loads those of the following slots, so that their disks work in parallel.
 func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (signatures []signature) {
 	last := indexes[len(indexes)-1]
 	maps.DeleteFunc(f.chunks, func(index uint64, _ []signature) bool {
@@ -145,7 +146,7 @@ func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (sig
 	})
 	isLoaded := func(index uint64) bool { _, ok := f.chunks[index]; return ok }
 	missing := slices.Clone(indexes)
-	for i := 1; !isLoaded(last) && i <= f.countPrefetchedSlots(); i++ {
+	for i := 1; !isLoaded(last) && i <= min(f.changedRunLength/3, maxPrefetchedSlots); i++ {
 		missing = append(missing, last+uint64(i))
 	}
 	missing = slices.DeleteFunc(missing, isLoaded)
@@ -164,15 +165,6 @@ func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (sig
 		signatures = append(signatures, f.chunks[index]...)
 	}
 	return signatures
-}
-
-// countPrefetchedSlots returns how many of the following slots are likely to be searched too, so that their disks can
-// work in parallel: more in a longer run of changed blocks, and one if a file's first two blocks match no slot.
-func (f *shiftFinder) countPrefetchedSlots() int {
-	if f.last.Length == 0 && f.chunkBackoff.interval == 0 {
-		return 1
-	}
-	return min(f.changedRunLength/3, maxPrefetchedSlots)
 }
 
 // requestSignatures returns the chunk signatures of slot by offset, without those of blocks that no server reads.

@@ -18,6 +18,8 @@ func (b *writeBuffer) enableComparison(size int64) {
 		b.firstComparedIndex = index
 	}
 	b.finder = &shiftFinder{draft: b.draft, base: b.base, chunks: map[uint64][]signature{}}
+	// If the first block shares nothing with the base, the second is not worth a server's read.
+	b.finder.chunkBackoff.interval = 1
 }
 
 // queueBlocks uploads sealed blocks in the background, after their comparison with the base. It requires the mutex.
