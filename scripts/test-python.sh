@@ -12,8 +12,8 @@ if [[ -z ${PYTHON:-} ]] && ! scripts/install-packages.sh "${packages[@]}"; then
 fi
 
 python=${PYTHON:-/usr/bin/python3}
-"$python" -m black --check --quiet --diff python test
+"$python" -m black --check --quiet --diff python scripts test
 # E203 contradicts black's formatting of slices.
-"$python" -m flake8 --max-line-length 120 --extend-ignore E203 python test
+"$python" -m flake8 --max-line-length 120 --extend-ignore E203 python scripts test
 "$python" -m mypy
 "$python" -m pytest --quiet "$@"
