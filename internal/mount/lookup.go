@@ -45,7 +45,12 @@ func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name str
 			return h.convertError(err)
 		}
 	}
-	h.fillEntry(child, out)
+	if h.isOwnLookup(header) {
+		// A cached name would make the directory's next move fail a mkdir of a process that never used that name.
+		h.fillUncachedEntry(child, out)
+	} else {
+		h.fillEntry(child, out)
+	}
 	return fuse.OK
 }
 
@@ -56,11 +61,15 @@ func (h *entryHandler) Forget(id, lookupCount uint64) {
 
 // fillEntry passes one of the caller's references to the kernel.
 func (v *volume) fillEntry(n *kernelInode, out *fuse.EntryOut) {
-	out.NodeId, out.Attr = n.id, v.encodeAttributes(n)
-	out.SetAttrTimeout(n.getAttributeTimeout())
+	v.fillUncachedEntry(n, out)
 	if n.isDirectory() {
 		n.allowNameCaching(out)
 	}
+}
+
+func (v *volume) fillUncachedEntry(n *kernelInode, out *fuse.EntryOut) {
+	out.NodeId, out.Attr = n.id, v.encodeAttributes(n)
+	out.SetAttrTimeout(n.getAttributeTimeout())
 }
 
 func (n *kernelInode) allowNameCaching(out *fuse.EntryOut) {

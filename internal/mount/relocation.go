@@ -163,7 +163,14 @@ func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) (hasSu
 func (r *relocator) lookUpThroughKernel(storePath string) error {
 	command := exec.CommandContext(r.ctx, "test", "-e", path.Join(r.mountPoint, strings.TrimPrefix(storePath, r.root)))
 	command.Dir = "/"
+	r.ownLookupCount.Add(1)
+	defer r.ownLookupCount.Add(-1)
 	return command.Run()
+}
+
+// isOwnLookup reports whether a request comes from lookUpThroughKernel.
+func (v *volume) isOwnLookup(header *fuse.InHeader) bool {
+	return v.ownLookupCount.Load() > 0 && inspectProcess(int(header.Pid)).parentID == os.Getpid()
 }
 
 // filterDescendants returns those of directories, which may include nil, that this mount last saw below ancestor.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -30,6 +31,8 @@ type volume struct {
 	inodes      *inodeTable
 	files       handleTable[fileHandle]
 	locks       lockTable
+	// ownLookupCount counts the running processes of lookUpThroughKernel.
+	ownLookupCount atomic.Int64
 }
 
 // lockPathAndInode takes the locks that a commit of n requires, and returns the function that releases them.
