@@ -72,6 +72,8 @@ writers, peaked at 507 MiB of its 512.
 The process of 16 `studio` clients grew from 1.7 to 3.2 GiB on 32 cores. In a heap profile 95% was buffers of the pool, most of them first allocated for the
 workload's own data and for dirty blocks. A `sync.Pool` keeps one item for each processor that no other can take, slices use every size class instead of one, and
 the collector doubles the sum. Buffers over 256 KiB now have one stack for all processors, which each collection trims as it would a `sync.Pool`.
+In one pair of 8 s runs on 32 cores with 256 MiB files, the process peaked at 1,467 MiB before and 786 after, and the largest block server at 280 and 332 while
+serving 109 and 134 publishes/s. The second build also had other changes.
 
 That does not help many readers of one client on 8 cores. `get` with one client and 64 workers on one file peaked at 263 and 338 MiB before it and at 343
 and 331 after. Rounding partial windows down to a power of two gave 305 and 297. It was not kept, because it can double the seeks.

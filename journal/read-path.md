@@ -94,3 +94,27 @@ Runs of 2 to 4 s without TLS, in turn. Only the figures of one VM are comparable
 **What remains in `read`.** A read costs about 153 µs of CPU time against the bare program's 105. In the client's profile, the difference is spread over the tree
 lookup, the detection of sequential access, the shared load with its goroutine, the hedge timer, the timeout and the multiplexing, none of them above 4%.
 An asynchronous call interface would remove the goroutine and one wait, by that profile about 15 µs. That would not reach the target, and is 3% of `studio`, so it was not built.
+
+## Third pass: nothing kept
+
+Without TLS, 30% of a server's time in `read` is two copies, the CRC, and zeroing the socket's pages. On a loaded 8-core VM, an inline `sendfile` of whole 64 KiB blocks
+cut the servers' CPU time for a read from 75-90 µs to 68-71, or to 59-64 if it was not announced to the scheduler. It did not raise the throughput on 8 cores of a 32-core VM,
+with Reno and `SCHED_BATCH` for all. Those 3 s runs were noisy, as two simulations shared the VM.
+
+| build | reads/s | times the peer |
+| --- | --- | --- |
+| SeaweedFS with etcd | 15,729; 14,215 | |
+| before | 34,269; 23,749 | 2.2; 1.7 |
+| inline `sendfile` (c4da827, reverted), with other changes of that hour | 26,952; 22,625 | 1.7; 1.6 |
+| unannounced `sendfile`, and the caller runs the download without a goroutine or a hedge: a bound, not a usable design | 35,619 | 2.3 |
+| `bench/roofline` | 71,929 | 4.6 |
+
+With TLS on all 32 cores, alternating with v0.1.0:
+
+| measure | v0.1.0 | cae324c | ratio of the medians |
+| --- | --- | --- | --- |
+| `get`, MB/s | 10,507; 9,946; 9,296 | 9,693; 9,843; 10,396 | 0.99 |
+| its p99, ms | 74; 93; 104 | **209; 179; 144** | 1.9 |
+| `read`, per s | 72,703; 71,084; 64,628 | **62,897; 66,440; 55,537** | 0.88 |
+
+A read costs about 20 µs more in the client and 10 more in the servers than in v0.1.0. Neither that nor the p99 of `get` has been traced to a change.

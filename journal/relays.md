@@ -53,3 +53,5 @@ CRC of a 4 MiB block, which takes no virtual time. "Alone" is one reader with co
 | clients, file | failed | alone | median | slowest | disk reads of the file |
 | --- | --- | --- | --- | --- | --- |
 | 10,000, 128 MiB | 0 | 0.34 s | 0.11 s | 0.38 s | 2.03 |
+
+10,000 clients with 1 GiB, and 2,000 with 4 GiB, had not finished after 270 s of one core each. The model keeps every copy in memory, so 20 GB would need over 80 GB.

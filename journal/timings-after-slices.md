@@ -99,10 +99,16 @@ the peers, faults, and many machines.
 
 The ratio is 2.0, against 1.5 in bursts, where the disk does not yet limit v0.1.0. The target of 2.5 needs 2,100/s.
 
-A publish with its reads, profiled on a loaded 8-core VM at 530/s, made 21 gets, about 4.5 puts, 3.5 lookups and 3.4 syncs of stores, uploaded 184 KB and downloaded
-445 KB. In the client, system calls take 22%, TLS ciphers 7%, allocation 9%, the workload's check 5%, and building slots and nodes under 10%. In the block servers,
+At 1,750/s, a publish with its reads makes 12 gets, 4.1 puts, 3.8 lookups, 1.5 syncs of stores and 1.3 of logs, and writes 238 KB. In a profile of the client on 8 cores,
+system calls take 22%, TLS ciphers 7%, allocation 9%, the workload's check 5%, and building slots and nodes under 10%. In the block servers,
 puts take 36%, inline gets 23%, and the Go scheduler with its monitor thread 20%. No function exceeds 6% but the context switch.
 
-The 32 cores would allow about 3,200/s, and only 17 are busy. The limit is the closed loop: 64 workers each spend about 37 ms on a publish and its reads, three quarters
-of it in the publish, which waits for a lookup, its nodes, a synced put and a synced commit in turn. Even reads that took no time would give only about 2.7 times.
-Nothing was built for this. Fetching a path's nodes in one call would rarely apply, because the nodes of one path come from different puts and so lie in different partitions.
+| limit | publishes/s |
+| --- | --- |
+| 32 cores at 9.8 ms | 3,200 |
+| the disk's sustained 0.5 GB/s at 238 KB, without its index and logs | 2,100 |
+| measured for 5 s with 64 workers; with 256 (single runs, the first under the profiler) | 1,748; 1,992 at a p99 of 906 ms |
+
+So the target is at the sustained disk's roofline. We first blamed the 64 workers, but four times as many gain 14% and leave 12 cores idle. The servers spend 4.8 ms on a put and
+25 ms on a merge, so the most popular file's merges are the likely limit of a burst. Nothing was built for either. Fetching a path's nodes in one call would rarely apply,
+because the nodes of one path come from different puts and so lie in different partitions.

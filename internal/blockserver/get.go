@@ -18,9 +18,6 @@ import (
 // ones go from the page cache to the socket without a buffer.
 const maxInlineLength = 256 << 10
 
-// minInlineFileLength is the length from which two copies cost more than the system calls that avoid them.
-const minInlineFileLength = 48 << 10
-
 // requestedBlock is a decoded GetBlockRequest.
 type requestedBlock struct {
 	store *store.Store
@@ -75,10 +72,16 @@ func (s *Server) findContent(ctx context.Context, requested requestedBlock, isNo
 			return buffer.Wrap(node), nil
 		}
 	}
-	if execution := rpc.GetInlineExecution(ctx); execution != nil {
-		return findInlineContent(execution, requested)
+	isLong := requested.GetLength() > maxInlineLength
+	if rpc.IsInline(ctx) {
+		if !isLong {
+			if content := requested.store.GetCached(requested.Selection); content != nil {
+				return content, nil
+			}
+		}
+		return nil, rpc.ErrWouldBlock
 	}
-	if requested.GetLength() > maxInlineLength && requested.IsWhole() && attachCachedBlock(ctx, requested) {
+	if isLong && requested.IsWhole() && attachCachedBlock(ctx, requested) {
 		return nil, nil
 	}
 	content, err := s.readOrShareBlock(ctx, requested)
@@ -87,21 +90,6 @@ func (s *Server) findContent(ctx context.Context, requested requestedBlock, isNo
 			store.Block{Family: requested.Family, Pointer: requested.getPointer(), Data: content.Bytes})
 	}
 	return content, err
-}
-
-func findInlineContent(execution *rpc.InlineExecution, requested requestedBlock) (*buffer.Buffer, error) {
-	if requested.GetLength() > maxInlineLength {
-		return nil, rpc.ErrWouldBlock
-	}
-	if execution.PrefersFile && requested.IsWhole() && requested.GetLength() >= minInlineFileLength {
-		if execution.File = requested.store.OpenWithoutWaiting(requested.Selection); execution.File != nil {
-			return nil, nil
-		}
-	}
-	if content := requested.store.GetCached(requested.Selection); content != nil {
-		return content, nil
-	}
-	return nil, rpc.ErrWouldBlock
 }
 
 func (r requestedBlock) getPointer() block.Pointer { return r.Ranges[0].GetPointer() }

@@ -13,31 +13,13 @@ var ErrWouldBlock = errors.New("the request cannot be executed inline")
 
 type inlineKey struct{}
 
-// InlineExecution is the context of a handler that runs inline.
-type InlineExecution struct {
-	context.Context
-	// PrefersFile means that the connection can send a file without copying it.
-	PrefersFile bool
-	// File is set by a handler, as by Responder.AttachFile.
-	File *buffer.FileRange
-}
-
-// Value implements context.Context.
-func (e *InlineExecution) Value(key any) any {
-	if _, ok := key.(inlineKey); ok {
-		return e
-	}
-	return e.Context.Value(key)
-}
-
-// GetInlineExecution returns nil unless the handler runs inline.
-func GetInlineExecution(ctx context.Context) *InlineExecution {
-	execution, _ := ctx.Value(inlineKey{}).(*InlineExecution)
-	return execution
+// WithInline returns the context of inline executions.
+func WithInline(ctx context.Context) context.Context {
+	return context.WithValue(ctx, inlineKey{}, true)
 }
 
 // IsInline reports whether the handler must return ErrWouldBlock instead of blocking.
-func IsInline(ctx context.Context) bool { return GetInlineExecution(ctx) != nil }
+func IsInline(ctx context.Context) bool { return ctx.Value(inlineKey{}) != nil }
 
 // AllowInline lets the transport execute a registered method in the goroutine that reads the connection, which saves
 // waking a thread. The handler must test IsInline before it blocks or has any effect.

@@ -119,37 +119,26 @@ func (r *blockReader) useCachedRow(selection block.Selection, use func(index.Row
 // is deallocated.
 func (r *blockReader) OpenCached(family block.FamilyID, pointer block.Pointer) (content *buffer.FileRange) {
 	_ = r.disk.runOperation(func() error {
-		selection := block.SelectBlock(family, pointer)
-		row, err := r.findPresentRow(selection.GetKey(), &ReadRequest{Selection: selection})
-		if err == nil {
-			content = r.openCachedRecord(selection.GetKey(), row)
+		key := block.Key{Family: family, ID: pointer.ID}
+		if r.tables.isSuspect(key) {
+			return nil
 		}
-		return err
+		selection := block.SelectBlock(family, pointer)
+		row, err := r.findPresentRow(key, &ReadRequest{Selection: selection})
+		var header [record.HeaderSize]byte
+		if err != nil || !r.disk.files.ReadCached(row.Segment, header[:], row.Offset) || !r.hasValidHeader(header[:], row) {
+			return err
+		}
+		storedLength := int(getLayout(row).GetUsedSize() - record.HeaderSize)
+		if content = r.disk.files.OpenCached(row.Segment, row.Offset+record.HeaderSize, storedLength); content == nil {
+			return nil
+		}
+		if content.Length = int(row.Pointer.Length); row.IsChunked {
+			content.RunLength, content.GapLength = record.ChunkSize, record.TrailerSize
+		}
+		r.countRead(content.Length)
+		return nil
 	})
-	return content
-}
-
-// OpenWithoutWaiting is OpenCached for the selection of a whole block, if its row is in memory.
-func (r *blockReader) OpenWithoutWaiting(selection block.Selection) (content *buffer.FileRange) {
-	r.useCachedRow(selection, func(row index.Row) { content = r.openCachedRecord(selection.GetKey(), row) })
-	return content
-}
-
-func (r *blockReader) openCachedRecord(key block.Key, row index.Row) *buffer.FileRange {
-	var header [record.HeaderSize]byte
-	if r.tables.isSuspect(key) || !r.disk.files.ReadCached(row.Segment, header[:], row.Offset) ||
-		!r.hasValidHeader(header[:], row) {
-		return nil
-	}
-	storedLength := int(getLayout(row).GetUsedSize() - record.HeaderSize)
-	content := r.disk.files.OpenCached(row.Segment, row.Offset+record.HeaderSize, storedLength)
-	if content == nil {
-		return nil
-	}
-	if content.Length = int(row.Pointer.Length); row.IsChunked {
-		content.RunLength, content.GapLength = record.ChunkSize, record.TrailerSize
-	}
-	r.countRead(content.Length)
 	return content
 }
 

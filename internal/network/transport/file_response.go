@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"os"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -44,9 +43,6 @@ func (r *responder) AttachFile(payload *buffer.FileRange) { r.file = payload }
 func (s *stream) sendFileResponse(requestID uint32, body []byte, source buffer.FileRange) error {
 	head := encodeFrameHead(frameHeader{kind: kindResponse, requestID: requestID}, body, source.Length)
 	return s.runExclusiveWrite(context.Background(), func() error {
-		// The head and each run would otherwise end in a short segment.
-		s.socket.setCork(1)
-		defer s.socket.setCork(0)
 		if err := s.writeParts(head); err != nil {
 			return err
 		}
@@ -86,16 +82,16 @@ func readFileRange(source buffer.FileRange, destination []byte, position int) er
 }
 
 // setCork selects whether the socket holds back partial segments. A failure only costs segments.
-func (s *rawSocket) setCork(value int32) {
-	_ = s.raw.Control(func(socket uintptr) {
-		_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, socket, unix.IPPROTO_TCP, unix.TCP_CORK,
-			uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
-	})
+func setCork(socket uintptr, value int) {
+	_ = unix.SetsockoptInt(int(socket), unix.IPPROTO_TCP, unix.TCP_CORK, value)
 }
 
 func (s *rawSocket) sendFile(source buffer.FileRange) (sendError error) {
 	position := 0
 	pollError := s.raw.Write(func(socket uintptr) bool {
+		// Each run would otherwise end in a short segment.
+		setCork(socket, 1)
+		defer setCork(socket, 0)
 		for position < source.Length && sendError == nil {
 			offset, length := source.LocateRun(position)
 			count, err := unix.Sendfile(int(socket), source.Descriptor, &offset, length)

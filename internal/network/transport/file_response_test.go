@@ -30,24 +30,15 @@ func TestFileResponseHasTheRangeOrFails(t *testing.T) {
 	readMethod := rpc.NewMethod[protocol.Attempt, protocol.Empty](9, "Read", rpc.RoleUser)
 	released := make(chan struct{}, 1)
 	attachRange := func(ctx context.Context, length *protocol.Attempt) (*protocol.Empty, error) {
-		payload := &buffer.FileRange{
+		responder, _ := rpc.GetResponder(ctx)
+		responder.AttachFile(&buffer.FileRange{
 			Descriptor: int(file.Fd()), Offset: offset, Length: int(length.Number), Release: func() { released <- struct{}{} },
 			RunLength: runLength, GapLength: gapLength,
-		}
-		if responder, ok := rpc.GetResponder(ctx); ok {
-			responder.AttachFile(payload)
-		} else if execution := rpc.GetInlineExecution(ctx); execution.PrefersFile && payload.Length == fileChunkSize {
-			execution.File = payload
-		} else {
-			return nil, rpc.ErrWouldBlock
-		}
+		})
 		return nil, nil
 	}
 	for _, secure := range []bool{false, true} {
-		server := startServer(t, secure, func(mux *rpc.Mux) {
-			rpc.Handle(mux, readMethod, attachRange)
-			mux.AllowInline(readMethod.Descriptor)
-		})
+		server := startServer(t, secure, func(mux *rpc.Mux) { rpc.Handle(mux, readMethod, attachRange) })
 		client := server.newClient(t, artist, "test")
 		for _, length := range []int{1, 8<<20 + 5, len(content), fileChunkSize} {
 			_, payload, err := readMethod.CallWithPayload(t.Context(), client, server.address,

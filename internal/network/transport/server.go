@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
-	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rlimit"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -201,7 +200,12 @@ func (s *Server) receiveRequest(
 		responder.holdUntilSent()
 		requests.cancelRequest(header.requestID)
 		responder.requestPayload.Release()
-		respondWithFile(client, header, message, responder.file, failure)
+		if responder.file == nil {
+			respond(client, header, message, failure)
+			return
+		}
+		defer responder.file.Release()
+		_ = client.sendFileResponse(header.requestID, message.Body, *responder.file)
 	}, nil
 }
 
@@ -211,12 +215,11 @@ func (s *Server) executeInline(ctx context.Context, client *stream, header frame
 	if request.Payload != nil || !s.mux.AllowsInline(header.method) || client.isWriting() {
 		return false
 	}
-	execution := &rpc.InlineExecution{Context: ctx, PrefersFile: client.secure == nil}
-	message, failure := s.dispatch(execution, header, request)
+	message, failure := s.dispatch(rpc.WithInline(ctx), header, request)
 	if errors.Is(failure, rpc.ErrWouldBlock) {
 		return false
 	}
-	respondWithFile(client, header, message, execution.File, failure)
+	respond(client, header, message, failure)
 	return true
 }
 
@@ -252,14 +255,4 @@ func receiveContent(client *stream, header frameHeader) (rpc.Message, error) {
 func respond(client *stream, header frameHeader, message rpc.Message, failure error) {
 	// A write that fails or exceeds transferTimeout closes the connection, which ends serveSocket.
 	_ = client.sendResponse(context.Background(), header.requestID, message, failure)
-}
-
-// respondWithFile takes ownership of file, which may be nil.
-func respondWithFile(client *stream, header frameHeader, message rpc.Message, file *buffer.FileRange, failure error) {
-	if file == nil {
-		respond(client, header, message, failure)
-		return
-	}
-	defer file.Release()
-	_ = client.sendFileResponse(header.requestID, message.Body, *file)
 }
