@@ -60,6 +60,8 @@ func listPermanentFaults() (list []permanentFault) {
 		serverRole, followerRole, leaderRole)
 	addFault(permanentFault{name: "without servers", effect: loss, matches: matchPeers("server-"), isAlerted: true},
 		leaderRole)
+	addFault(permanentFault{name: "without large messages", effect: loss, matches: isLargeMessage, isAlerted: true},
+		leaderRole)
 	addMethodFaults := func(role string, methods ...*rpc.Descriptor) {
 		for _, method := range methods {
 			addFault(permanentFault{name: "failing " + method.Name, failingMethod: method}, role)

@@ -96,9 +96,12 @@ func (e *linkEvidence) addRound(own result, followers []result) {
 		haveAllTimedOut = haveAllTimedOut && errors.Is(follower.err, errcode.NoResponse)
 		isRefuted = isRefuted && !reachesServers && !losesLargeMessages
 	}
-	if e.serverRoundCount++; isRefuted || len(own.response.GetPeerErrors()) < minPeerErrorCount {
+	hasPeerErrors := len(own.response.GetPeerErrors()) >= minPeerErrorCount
+	// Behind a proxy or a load balancer, the leader's check of itself also crosses its link.
+	hasLostEveryCheck := own.isSilent() && haveAllTimedOut
+	if e.serverRoundCount++; isRefuted || !hasPeerErrors && !hasLostEveryCheck {
 		e.serverRoundCount = 0
-	} else if haveAllTimedOut && len(followers) > 1 {
+	} else if hasPeerErrors && haveAllTimedOut && len(followers) > 1 {
 		// Nothing has been committed for checkTimeout, so a second round would only prolong the outage.
 		e.serverRoundCount = minSuspectRoundCount
 	}

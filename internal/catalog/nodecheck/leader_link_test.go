@@ -24,6 +24,8 @@ func TestLeaderResignsOnlyIfAFollowerHasABetterLink(t *testing.T) {
 	}{
 		"leader cut off from servers":   {isolated, idle, "leader"},
 		"leader loses large messages":   {isolated, silent, "leader"},
+		"leader loses every check":      {silent, silent, "leader"},
+		"leader loses its own check":    {silent, idle, ""},
 		"leader cut off from clients":   {idle, redirecting, "leader"},
 		"only a monitor reaches it":     {result{hasCounts: true, newRequestCount: 1}, redirecting, "leader"},
 		"servers are down":              {isolated, isolated, "follower"},
