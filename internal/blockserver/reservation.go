@@ -1,6 +1,7 @@
 package blockserver
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
@@ -62,7 +63,8 @@ func (s *Server) reservePut(ctx context.Context, request *protocol.PutBlocksRequ
 	if request.Reservation != 0 {
 		return s.waitForMemory(ctx, request.Reservation, put.putDemand)
 	}
-	if err := put.store.CheckRoute(block.PartitionID(put.Partition), put.Generation); err != nil {
+	err = cmp.Or(put.store.Err(), put.store.CheckRoute(block.PartitionID(put.Partition), put.Generation))
+	if err != nil {
 		s.Repair.RequestMapUpdate()
 		return nil, err
 	}

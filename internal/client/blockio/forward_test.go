@@ -6,6 +6,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -187,6 +188,19 @@ func TestRefusedPutSendsNoPayloadAndSuspectsNoServer(t *testing.T) {
 		require.InDelta(t, 30, time.Since(start).Seconds(), 0.01)
 		require.Zero(t, h.countCalls(protocol.PutBlocks.Descriptor)+h.countCalls(protocol.Ping.Descriptor))
 		require.Less(t, h.countCalls(protocol.ReservePut.Descriptor), 200*block.ReplicaCount)
+	})
+}
+
+func TestOfflineStoreRefusesOneReservationInEachRound(t *testing.T) {
+	runOnCluster(t, 6, func(t *testing.T, h *harness) {
+		const offlineCount, maxRoundCount = 4, 40
+		for _, server := range h.Servers[:offlineCount] {
+			server.Store.TakeOffline(syscall.EIO)
+		}
+		_, err := putLargeBlock(h.upload)
+		require.ErrorIs(t, err, errcode.Unavailable)
+		require.Zero(t, h.countCalls(protocol.PutBlocks.Descriptor))
+		require.Less(t, h.client.Statistics().RewriteCount, uint64(offlineCount*maxRoundCount))
 	})
 }
 

@@ -85,15 +85,17 @@ type putFailure struct {
 	probeTimeout time.Duration
 	// sparesServer leaves the other stores of the member's server usable.
 	sparesServer bool
+	// isStoreOffline extends errcode.Unavailable from one partition to all of the member's store.
+	isStoreOffline bool
 }
 
 // excludes reports whether route would probably fail in the same way.
 func (f putFailure) excludes(route *protocol.Route) bool {
 	code := errcode.Classify(f.err)
-	if code == errcode.StaleRoute || code == errcode.Unavailable {
+	if code == errcode.StaleRoute || code == errcode.Unavailable && !f.isStoreOffline {
 		return route.Partition == f.route.Partition && route.Generation == f.route.Generation
 	}
-	affectsServer := code != errcode.NoSpace && code != errcode.Overloaded && !f.sparesServer
+	affectsServer := code != errcode.NoSpace && code != errcode.Overloaded && !f.sparesServer && !f.isStoreOffline
 	return slices.ContainsFunc(route.Members, func(member *protocol.Replica) bool {
 		return member.Store == f.member.Store || affectsServer && member.Address == f.member.Address
 	})

@@ -122,6 +122,9 @@ func (r *replication) requestReservations(ctx context.Context) (calls *memberCal
 		}
 		return nil
 	})
+	for index, failure := range failures {
+		failures[index].isStoreOffline = errors.Is(failure.err, errcode.Unavailable)
+	}
 	for index, err := range refusals {
 		if err != nil {
 			failures = append(failures, putFailure{route: r.route, member: r.route.Members[index], err: err})

@@ -93,7 +93,9 @@ func (m *memberCalls) collectResults() []putFailure {
 			return stragglers
 		}
 		if result.err != nil {
-			return []putFailure{{m.route, m.route.Members[result.index], result.err, defaultProbeTimeout, false}}
+			return []putFailure{
+				{route: m.route, member: m.route.Members[result.index], err: result.err, probeTimeout: defaultProbeTimeout},
+			}
 		}
 	}
 	return nil
@@ -199,7 +201,8 @@ func (m *memberCalls) listStragglers(delay time.Duration) []putFailure {
 	for index, member := range m.route.Members {
 		if m.isStraggler(index) {
 			err := errcode.NoResponse.Errorf("no response after %s", m.getElapsed())
-			stragglers = append(stragglers, putFailure{m.route, member, err, min(delay/2, defaultProbeTimeout), false})
+			stragglers = append(stragglers,
+				putFailure{route: m.route, member: member, err: err, probeTimeout: min(delay/2, defaultProbeTimeout)})
 		}
 	}
 	if !m.hasRouteWithout(stragglers) {
