@@ -61,3 +61,20 @@ on a replica that the highest surviving log did not know yet. The command now na
 
 On real processes at both levels, three rounds of removing one of four voters, with partitions and an erased disk, lost none of 691 and 941
 commits. Packet filters cannot delay a single vote, so only the scripted schedules reach the exact order of events.
+
+## A rollback during a recovery
+
+In seed 401449 of the whole-system simulation, two of three voters committed three entries, which no witness stored, and rebooted. While
+they waited for the third, one got an empty disk and the other an old one. No marker is written before a recovery ends, so the old disk
+counted as intact, and formed a majority with the third voter. That is R14's first undetectable case: a rollback without a marker, and no
+intact majority. But the machine had opened the newer disk in the same boot, so the evidence existed.
+
+| option | result |
+| --- | --- |
+| Write the ordinary marker at the start | unsafe: the next restart would skip the recovery |
+| Reject every disk but the first one opened | an operator who starts an old directory by mistake could not go back to the current one |
+| Compare sequence numbers | they restart on an empty disk |
+| Record the highest (term, commit index, next index), and reject a lower log | chosen: one write of 28 bytes per start |
+
+The record follows the marker's 32 bytes, which stay zero, so v0.1.0 still finds no marker. The order misses an old disk that has the same
+term and commit index, and an uncommitted suffix that is at least as long and was overwritten later.

@@ -151,12 +151,15 @@ probably half wrong. Its exception for removed servers may no longer be needed.
 | A new leader does not wait for the reports of shared locks | 8 | conflicting locks |
 | A commit does not test its required locks | 12 | a commit after its lock was granted again |
 
-The first health check failed 14 of 582 seeds, and was changed twice. Nobody else has reviewed these changes.
+The first health check failed 14 of 582 seeds, and was changed twice.
 
 - Eleven reported a missing copy. In the three that were read, two outages fell on consecutive samples and counted as one. A defect's
   age now restarts whenever a block server stops.
 - Three reported overdue garbage, on replicas that had swept no cycle, in runs in which `trust-disk` had repeatedly paused the collector.
   A server now gets 12 hours after such a pause or its own start. The status does not show that backlog.
+
+A review by a second model accepted the first change: two runs had 4 and 9 stops in 10 hours, so most of the time is still checked.
+It found the second weaker than promise 4, because any restart earns the 12 hours, not only one on an old disk.
 
 ## A second attempt at cheaper seeds
 
@@ -164,14 +167,14 @@ None gained anything. On a 32-core VM, 12 seeds took 82 core-seconds in one run.
 asynchronous preemption 83, and with a shared context polled only once 83. Allocation takes 19% of the profile, polling 8%, and
 decoding the up to 256 routes of each lease renewal 5%.
 
-## Open seeds of bdcdb35
+## Failed seeds of bdcdb35
 
 700 seeds from 401001 passed, in 6.1 s each on average. Two failed, as did one run of `TestPermanentFault`.
 
-- **401449 lost three committed entries without `trust-disk`.** Two voters rebooted. While both were still verifying their disks, one got an
-  empty disk and the other an old one, and the old one then elected the third voter. The fault assumes that a kill leaves a restart
-  marker, but that replica had none. It is not settled whether this is R14's undetectable rollback or a fault of the catalog.
+- **401449 lost three committed entries without `trust-disk`,** through a [rollback during a recovery](catalog-witnesses.md#a-rollback-during-a-recovery).
+  The fault assumed that a kill leaves a restart marker. It now tracks whether the replica has opened its log since the machine booted.
 - **401167: a client sent 60,000 requests in a minute.** An offline store granted each reservation and refused each put, so each of
-  7,000 tries left two copies.
-- **`follower_without_large_messages/401001`:** `OpenLease` timed out on catalog-1. The unconfirmed guess is that it was elected, because
-  the network gives Raft messages no size.
+  7,000 tries left two copies. It now refuses the reservation, which excludes all its partitions until the next backoff has passed.
+- **`follower_without_large_messages/401001`:** the workload transferred leadership three times in 2 s, and a new leader does not yet know
+  which replicas are unfit. The faulty one then led for 40 minutes: its check of itself was lost too, so it had no peer errors to compare.
+  A leader now resigns after two rounds in which every replica's check is lost. Raft messages still have no size in the simulation.

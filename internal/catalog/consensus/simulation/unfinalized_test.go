@@ -39,14 +39,15 @@ func TestNothingNewIsLoggedUntilTheLevelRises(t *testing.T) {
 	require.Equal(t, lastIndex+1, w.history.lastIndex)
 	require.Empty(t, w.history.membership.Witnesses)
 
-	// The recovery of c spans the change, and must end with a generation.
+	// The recovery of c spans the change, and must end with a higher generation.
+	previousGeneration := b.getKnownGeneration(c)
 	w.blockPackets(func(p packet) bool { return p.to == c })
 	c.restartErased()
 	w.level, w.network.observe = feature.Level2, nil
 	w.waitForWitnesses(w.servers...)
 	w.blockPackets(nil)
 	w.requireProgress(a, b, c)
-	require.NotNil(t, b.getKnownGeneration(c))
+	require.True(t, previousGeneration.IsBelow(b.getKnownGeneration(c)))
 }
 
 func TestOldDiskWithoutWitnessesFindsTheRunningMembers(t *testing.T) {
