@@ -46,7 +46,7 @@ Both versions ran side by side, alternating. Milliseconds for each file, v0.1.0 
 | the same with `O_EXCL` | 172 / 207 | 179 / 229 | 129 / 138 |
 | overwrite with unrelated bytes, 16 MiB | 108 / 213 | 148 / 234 | 105 / 215 |
 
-The cause of the last row is unknown. `unlink` and `rename` now trust the kernel's lookup and the commit's precondition. For each file, `rm`
+The last row was [the search for shifts](shifted-saves.md#unrelated-content-of-a-few-blocks). `unlink` and `rename` now trust the kernel's lookup and the commit's precondition. For each file, `rm`
 went from 1.5 lookups to 0.2, and `rsync` from 13 to 10, but `rsync` gained a logged lock for its `mkstemp`.
 
 Roofline: both programs make one call at a time, and each change is durable and visible elsewhere when it returns. `rm` thus needs one

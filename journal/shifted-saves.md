@@ -61,6 +61,23 @@ Through the mount it takes 2.1 to 2.7 s, about as long as writing new data there
 `put` of 512 MiB of new data took 2.00, 1.92 and 1.85 s of client CPU to a new path, where nothing is compared, and 2.19, 2.01 and
 2.02 s over an unrelated file: 8% more, for about 13 failed searches. Their number grows with the logarithm of the size up to there.
 
+## Unrelated content of a few blocks
+
+The back-off hid a fixed cost: overwriting 16 MiB took 1.6 to 2.0 times as long as on v0.1.0. Up to four blocks are compared at the close,
+before any upload, and those are the ones that the back-off does not skip. A profile showed 26 ms of rolling CRC for each save, in four passes
+of 4 MiB, between which two servers in turn each read and hashed a block.
+
+| change | removes, by count; none was timed alone | cost |
+| --- | --- | --- |
+| the search for a slot runs in 8 parallel segments | 7/8 of the duration of two passes | a successful search no longer stops early |
+| before a file's first match, 32 samples decide whether to search for chunks | 97% of a pass | a run under 136 KiB among new bytes can be missed |
+| a first block without a match skips the search for chunks in the next three | one pass and one server's read | up to 3 more blocks uploaded |
+| a base under 128 KiB is not searched | a round trip and a seek | at most 128 KiB uploaded |
+| the rolling CRC's table is kept | 9 CRCs of 4 MiB | none |
+
+Loading the first two slots' signatures at once (b2e5db8) was replaced by the third row. Not built: requesting signatures at the truncation would
+hide the remaining request behind the writes, but double the disk reads of a small file that is saved unchanged.
+
 ## What failed
 
 - After an insertion of more than a block, most of another block was uploaded. The first guess, that the back-off skipped it, was
