@@ -8,8 +8,13 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
-// addressCheckInterval is how long a connection in use may be silent before its local address is checked.
-const addressCheckInterval = time.Second
+const (
+	// addressCheckInterval is how long a connection in use may be silent before its local address is checked.
+	addressCheckInterval = time.Second
+	// maxAddressCheckCount random connections are checked per interval. Overload silences all of them at once, and each
+	// check opens a socket.
+	maxAddressCheckCount = 2
+)
 
 // getSilentAddress returns the local address of a TCP connection that has received nothing recently, or nil.
 func (c *connection) getSilentAddress() net.IP {
@@ -27,12 +32,19 @@ func (c *connection) getSilentAddress() net.IP {
 // failMovedConnections ends the silent connections from an address that the machine no longer uses, as after docking or
 // joining a VPN. TCP would time out on each in turn. It requires the mutex.
 func (c *Client) failMovedConnections(isCurrent func(local net.IP, remote net.Addr) bool) {
+	checkCount := 0
 	for _, checked := range c.connections {
 		if checked.userCount == 0 {
 			continue
 		}
 		local := checked.getSilentAddress()
-		if local == nil || isCurrent(local, checked.socket.Load().RemoteAddr()) {
+		if local == nil {
+			continue
+		}
+		if checkCount++; checkCount > maxAddressCheckCount {
+			return
+		}
+		if isCurrent(local, checked.socket.Load().RemoteAddr()) {
 			continue
 		}
 		for _, pooled := range c.connections {

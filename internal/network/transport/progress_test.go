@@ -68,3 +68,23 @@ func TestAddressChangeEndsAllSilentConnections(t *testing.T) {
 	_, err = echoMethod.Call(t.Context(), client, idle.address, nil)
 	require.NoError(t, err)
 }
+
+func TestAddressChecksAreBoundedWhenEveryConnectionIsSilent(t *testing.T) {
+	client := startServer(t, false).newClient(t, artist, "test")
+	for range 2 * maxAddressCheckCount {
+		server := startServer(t, false)
+		_, err := echoMethod.Call(t.Context(), client, server.address, nil)
+		require.NoError(t, err)
+		pooled := client.acquireConnection(server.address)
+		t.Cleanup(func() { client.releaseConnection(pooled) })
+		pooled.socket.Load().lastReadAt.Add(-int64(addressCheckInterval))
+	}
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	checkCount := 0
+	client.failMovedConnections(func(net.IP, net.Addr) bool {
+		checkCount++
+		return true
+	})
+	require.Equal(t, maxAddressCheckCount, checkCount)
+}
