@@ -43,8 +43,8 @@ sed -n 's/^SKIPPED //p' "$output_directory/python" >>"$skip_list"
 run_go_tests ./...
 
 if has_program gcc "race detector"; then
-	# The detector and Pebble's checks under it are 10 times slower. This leaves out the state machines, which run on
-	# one goroutine, and the tests that exist for their volume of data, cases or virtual time.
+	# The detector and Pebble's checks under it are 10 times slower. This leaves out the packages and tests that exist
+	# mostly for their volume of data, cases or virtual time. The next two runs sample those packages' concurrent services.
 	mapfile -t concurrent_packages < <(go list . ./internal/... |
 		grep -vE '/(model/.*|simulation|policy|namespace|gc|repair)$')
 	volume_tests='MatchesModel|MatchModel|Crash|RandomFaults|SpaceReturns|Scenario1[23]|LeaseRecordIsGone|PagesListEvery'
