@@ -12,6 +12,7 @@
 # An inventory line is "catalog HOST", "block-server HOST RACK SERVER_COUNT", "load HOST" or "catalog-load HOST".
 #
 #   start                  starts the host's nodes, and samples their metrics
+#   boot                   is "start" without the catalog's restart markers, for a power loss that keeps tmpfs
 #   stop [SIGNAL]          signals every process that the steps started
 #   profile NAME SECONDS   saves a CPU profile of the host's first node
 #   collect DIRECTORY      writes the host's logs and results to DIRECTORY/HOST.tar.zst
@@ -83,6 +84,7 @@ run_step() {
   source "$fleet/fleet_load.sh"
   case $2 in
     start) start_nodes ;;
+    boot) remove_restart_markers; start_nodes ;;
     stop) signal_processes "${3:-TERM}" ./*.lock ;;
     profile) save_profile "${@:3}" ;;
     collect) collect_results "$3" ;;
@@ -104,6 +106,10 @@ signal_processes() {
   for lock in "${@:2}"; do
     flock -n "$lock" true || kill -s "$1" "$(cat "${lock%lock}pid")" || true
   done
+}
+
+remove_restart_markers() {
+  [[ $role != catalog ]] || sed -n 's/^marker_directory = //p' "$fleet/nodes/$host-0/node.toml" | xargs rm -rf
 }
 
 start_nodes() {
