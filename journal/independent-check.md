@@ -198,3 +198,55 @@ is indirect: the clean run on 200 servers, and the simulation's power losses. A 
 
 A second reader of the checker's changes confirmed the fix of `clipWrites`, and found that an append after a concurrent truncation would have passed. The
 checker now rejects it. Seeds 607 and 608 then passed, with 91 faults and 155 moved appends.
+
+## The check of the changes since 810c2c5
+
+Its author wrote none of them. The promises and their checks are those of the first table. Each run was made once, at load averages of 20 to 60.
+
+| run | commit | seed | size | result |
+| --- | --- | --- | --- | --- |
+| `faults run`, 5 minutes | dbd6c59 | 801 | 54 faults of 26 kinds, 172,205 events | no violation |
+| the same with 512 KiB blocks and 64 clients, 4 minutes | dbd6c59 | 802 | 43 faults, 88,542 events | no violation |
+| library, CLI, mount and Python, 5 minutes | dbd6c59 | 81 | 47 faults, 12,717 calls | no violation; all 404 failed saves of the mounts were kept |
+
+| promise | what seeds 801 and 802 exercised |
+| --- | --- |
+| 1 | 17,150 lookups during a commit, and 2,326 conflicts |
+| 2 | every size and block read, and 4,878 lookups during a multi-file commit |
+| 3 | 33,437 reads and 338 clones of versions that only a lease protected, and 219 uploads pending over a sweep |
+| 4 | the space returned in 10.5 and 9.5 s of the 30 allowed; 2,090 lookups of retained versions |
+| 5 | 4,609 calls without a quorum; of 570 unknown outcomes, 212 resolved as committed and 358 as refused |
+
+These runs do not cover locks, quotas, backups or feature level 1. Seed 802 has the block size for forwarded puts and relays, but we did not count them.
+
+In seed 81 the mounts failed 788 reads, and the other five clients 53. That is the mount's circuit breaker: after one timeout, of 3 s here, it refuses
+calls at once until its probe succeeds. The refusals went on for up to 2.8 s after another client's first success.
+
+### Directed faults
+
+They ran once each on real processes at 6885c14, and found nothing. The scripts are not in the repository.
+
+| subject | fault | result |
+| --- | --- | --- |
+| Freeing overwritten uploads | 504 transactions of random writes, truncations, flushes, adoptions, merges and `SaveAs`, with 16 KiB and 1 MiB blocks and `cycle_interval=2s` | 15 s later, a new client read each file equal to its model |
+| Stores that open in the background | two of eight stores hang in their recovery, and five nodes are killed in turn | 160 more such transactions were correct; `status` reported the stores |
+| Quarantine | a new block's first page is zeroed on all three copies, for two restarts and 24 s of GC; one page is then restored | reported as unavailable, then read correctly and repaired |
+| A lone survivor's backup | the other two replicas are killed in turn, the second during puts; the survivor restarts | the restored catalog had all 38 acknowledged puts and the 508 earlier files |
+| Recovery at level 1 | a cluster created by v0.1.0 loses every marker, and two of its three disks are rolled back | no leader; with one current disk back, it served the last commit |
+
+The catalog's row cache, write buffer and read groups were only read. A read can join a group only before the group starts, so it stays linearizable.
+
+### Second readings of changed tests
+
+| test | verdict |
+| --- | --- |
+| `testTruncationBeforeLock` | **It has another specification.** A waiter opens with `O_TRUNC` and requests `flock`; the holder then writes `HOLDER-DATA` and syncs; the waiter writes `67`. A local file ends as `67LDER-DATA`, and the old test required the local result. Two mounts give `67`, and every call succeeds |
+| `TestPutsLeaveHungDiskForAnotherOfTheSameServer` | **Weaker.** Publish p99 was 1.8 to 3.3 s in 8 runs, so 2 missed the former limit of 3 s. All 8 met the read limit that 049b782 dropped. Without its fix, the test still fails, at 15 s |
+| `bench studio`'s check of a read | **Slightly weaker.** If a version's commit has returned and an earlier one has not, a read that lacks the earlier one passes. After a mismatch in that case, only the repeated read is judged |
+| `TestOverloadedClusterHoldsItsPeakAndRecovers` | **Below the target.** At dbd6c59 it requires 70% of the peak of publishes, not 90%. Two runs reached 118 and 122% |
+| The simulation's `replaceCatalogDisk` | Narrower: a powered-off machine gets an empty disk where nothing could reveal an old one. consensus.md states that limit |
+| `TestPutsYieldToReadsAndThenRunAlone` | The same assertions, now within one user |
+| `waitUntilLeaderless` | As strict: it only adds a wait. It takes a failed call for "not the leader", which can end the wait early but hides no failure |
+| `TestFailedWriteIsNeverPublished` | As strict: 130 MiB exceeds the write budget of 104 MiB, and the assertions are unchanged |
+| The row cache's equal hashes, and the `AddMissing` stack pattern | As strict. The product has one method of that name |
+| The codec test's two further skipped maps | Both occur only in RPC messages, so their order is never stored |
