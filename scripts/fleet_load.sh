@@ -160,6 +160,8 @@ check_garbage() {
   record_check health is_cluster_ready
   sleep $((sample_interval_s + 1))
   record_result settled_time "$EPOCHSECONDS"
+  # A sample of this second must not include the next step's writes.
+  sleep 2
 }
 
 run_farm() {
