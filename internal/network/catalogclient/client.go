@@ -50,7 +50,7 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 	replicas := &addressList{}
 	replicas.setAddresses(addresses)
 	leader := &leaderTracker{scheduler: scheduler, caller: caller, replicas: replicas, address: addresses[0]}
-	leader.lastResponse = scheduler.Now()
+	leader.searchCursor, leader.lastResponse = leader.address, scheduler.Now()
 	followers := &followerSelector{scheduler: scheduler, replicas: replicas, diversionEnd: scheduler.Now()}
 	return &Client{
 		scheduler: scheduler, caller: caller, timeout: timeout,

@@ -37,6 +37,9 @@ type leaderTracker struct {
 	mutex sync.Mutex
 	// address is the presumed leader. It may be a member that replicas lacks.
 	address string
+	// searchCursor is the last address that answered or that the round-robin search selected. Hints do not move it,
+	// because a stale hint would make every round skip the same replicas.
+	searchCursor string
 	// tries holds each *try in flight, oldest first.
 	tries        list.List
 	lastResponse time.Duration
@@ -80,11 +83,20 @@ func (l *leaderTracker) endTry(ended *try, err error) {
 	case errcode.NotLeader, errcode.NoQuorum, errcode.Unreachable, errcode.NoResponse, errcode.Unavailable:
 		l.address = errcode.Convert(err).LeaderAddress
 		if l.address == "" {
-			l.address = l.getNextAddress(ended.address)
+			l.searchCursor = l.getNextAddressExcept(l.searchCursor, ended.address)
+			l.address = l.searchCursor
 		}
 	default:
-		l.lastResponse = l.scheduler.Now()
+		l.searchCursor, l.lastResponse = l.address, l.scheduler.Now()
 	}
+}
+
+// getNextAddressExcept skips excluded, unless it is the only address.
+func (l *leaderTracker) getNextAddressExcept(address, excluded string) string {
+	if next := l.getNextAddress(address); next != excluded {
+		return next
+	}
+	return l.getNextAddress(excluded)
 }
 
 func (l *leaderTracker) getNextAddress(address string) string {
@@ -105,9 +117,7 @@ func (l *leaderTracker) watchTries() {
 		if delay = silenceThreshold + probeDelay - silence; delay > 0 {
 			continue
 		}
-		if probed = l.getNextAddress(probed); probed == silentAddress {
-			probed = l.getNextAddress(probed)
-		}
+		probed = l.getNextAddressExcept(probed, silentAddress)
 		if leader := l.askForLeader(probed); leader != "" && leader != silentAddress {
 			l.switchLeader(leader)
 		}
