@@ -178,3 +178,22 @@ decoding the up to 256 routes of each lease renewal 5%.
 - **`follower_without_large_messages/401001`:** the workload transferred leadership three times in 2 s, and a new leader does not yet know
   which replicas are unfit. The faulty one then led for 40 minutes: its check of itself was lost too, so it had no peer errors to compare.
   A leader now resigns after two rounds in which every replica's check is lost. Raft messages still have no size in the simulation.
+
+## Failed seeds of c5331fb
+
+Neither lost data.
+
+- **502139, fixed: a new client never asked the leader.** The catalog had shrunk to catalog-2. The removed catalog-0 still ran, and named
+  the former leader catalog-3, probably because of duplicated Raft messages, which arrive up to 10 hours late. The client resumed its
+  search after the hinted address, so it asked replicas 0, 3 and 4 for 30 s. Hints no longer move the search's cursor
+  (`TestStaleHintDoesNotExcludeTheLeaderFromTheSearch`). With the fix enabled only when that client starts, so that the earlier trace is
+  unchanged, its fifth request reaches the leader and the seed passes. Two replicas that name each other would still hold a client until
+  one hint expires, after 460 ms without a message from that leader.
+- **501583, open: the status is healthy while every upload fails.** Server-2's writes failed with `ENOSPC` while its file system reported
+  free space, as with exhausted inodes or a user quota. A store computes `FreeBytes` without regard to failed writes, so the catalog kept
+  its partitions writable, created none and raised no alert. Clients normally fail over, but server-2, one of four servers in three racks,
+  was a member of all 8 partitions. They got `ErrNoSpace`, with the misleading text "the cluster is full".
+  - Proposed, not tried: after `classifyWriteError` sees a full file system, report `FreeBytes` as 0 until a periodic probe can create and
+    write a file in the segment directory. A timer alone would make the status flap.
+  - That would correct only the status in this seed, whose 8 partitions are already the limit for its 4 replicas per store.
+    Below the limit, `keepWritableWithout` would also create partitions without that store.
