@@ -60,7 +60,6 @@ func TestOverloadedClusterHoldsItsPeakAndRecovers(t *testing.T) {
 		c.runBench("farm", overload, cowstore.WithTimeout(timeout))
 		goodput := c.computeGoodput(latencyLog.String(), startTime)
 		assert.Greater(t, goodput["publish"]+goodput["read"], 0.9*peakRate*(1+readsPerPublish))
-		// The lengths of publishes differ by a factor of 100, so their count in a short run varies by 15%.
-		assert.Greater(t, goodput["publish"], 0.7*peakRate)
+		assert.Greater(t, goodput["publish"], 0.9*peakRate)
 	})
 }

@@ -38,6 +38,7 @@ func TestPutsLeaveHungDiskForAnotherOfTheSameServer(t *testing.T) {
 		c.addStores(1)
 		report := c.measureStudioWithHungDisk(deliverUntilCancelled)
 		require.Zero(t, report.ErrorCount)
+		require.Less(t, report.ReadP99Milliseconds, float64(latencyLimits["read"].Milliseconds()))
 		const queueTimeoutMilliseconds = 8000.0
 		require.Less(t, report.PublishMaxMilliseconds, queueTimeoutMilliseconds)
 	})
