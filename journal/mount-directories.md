@@ -1,7 +1,7 @@
 # Large directories and small files on the mount
 
-All timings are from an 8-core machine at load averages of 14 to 25, with the whole cluster on it. The request counts are reliable.
-The timings are not, and have yet to be repeated on a quiet machine.
+Up to the last section, timings are from an 8-core machine at load averages of 14 to 25, with the whole cluster on it. The request counts are reliable.
+The timings are not.
 
 ## Scans
 
@@ -54,4 +54,49 @@ commit for each file, and takes 1.05 to 1.19 times that; 4 times would need a co
 commits, 11 to 14 ms, so even free lookups would give 1.9 to 2.5 times. Only a write-back cache of names, with directory delegations, could
 give 4 times. It was not built, because a returned call would then be lost with its workstation.
 
-Publishes beside 1,485 shared locks a second took 8.69 ms against 8.64 ms, in a single run of 40 each, which proves little.
+## Traces
+
+| for each file | lookups | lock requests | puts | log entries |
+| --- | --- | --- | --- | --- |
+| new | 1 | 2, one after the return | 1 | 1 |
+| with `O_EXCL` | 1 | the same | 1 | 3, one after the return |
+| overwrite | 2 | 0 | 1 | 1 |
+| `rsync -a` | 10 | 2 | 1 | 6: lock, content, unlock, time, mode, name |
+
+An unlogged exclusive lock would lapse with a silent mount, and cached names would be staler, so both stay. Three listings of `/proc` were 51% of
+the mount's CPU time in a small save, among 316 entries. A listing (0.36 ms) is now reused while the fork counter of `/proc/stat` (0.03 ms) is unchanged.
+
+A large write spent 0.22 s of CPU for each GB on reading requests, 0.33 s on the local copy and 0.2 s on staging and buffering, in sequence. The last two now
+overlap, **without a measurable gain**: 222, 700 and 700 MB/s, against 652 to 748 before on another VM. The slow run is unexplained. A local copy made after
+the reply would no longer hold every returned write when the mount dies.
+
+## On a quiet machine
+
+`scripts/benchmark-mount.py` on a 32-core VM with one disk, alternating. Median milliseconds of each run; 256 MiB has one sample a run.
+
+| operation | v0.1.0 | 8236b4e | ratio of medians |
+| --- | --- | --- | --- |
+| 64 KiB, new | 7.15, 6.40, 6.58 | 5.56, 5.93, 6.07 | 0.90 |
+| 64 KiB, `O_EXCL` | 7.23, 6.22, 6.50 | 6.08, 6.58, 6.68 | 1.01 |
+| 64 KiB, overwrite | 7.16, 6.33, 6.56 | 5.69, 6.20, 6.32 | 0.95 |
+| 1 MiB, new | 14.9, 14.3, 13.7 | 16.6, 15.4, 16.4 | 1.15 |
+| 1 MiB, `O_EXCL` | 16.5, 13.8, 12.8 | 15.3, 15.4, 16.6 | 1.12 |
+| 1 MiB, overwrite | 12.4, 12.8, 11.1 | 17.8, 15.8, 18.7 | 1.44 |
+| 16 MiB, new | 187, 103, 91.2 | 105, 100, 87.2 | 0.97 |
+| 16 MiB, `O_EXCL` | 133, 78.6, 68.6 | 164, 115.7, 112 | 1.47 |
+| 16 MiB, overwrite | 102, 58.9, 55.2 | 97.2, 105, 93.9 | 1.65 |
+| 16 MiB, shifted | 154, 64.5, 62.8 | 50.9, 48.6, 50.2 | 0.78 |
+| 16 MiB, `put` | 175, 83.7, 74.7 | 105, 102, 90.2 | 1.22 |
+| 16 MiB, `put --force` | 150, 85.9, 77.9 | 135, 130, 116 | 1.51 |
+| 256 MiB, new | 1573, 403, 396 | 497, 427, 433 | 1.07 |
+| 256 MiB, `O_EXCL` | 795, 368, 361 | 475, 440, 356 | 1.20 |
+| 256 MiB, overwrite | 427, 353, 341 | 435, 364, 383 | 1.08 |
+| 256 MiB, shifted | 784, 343, 325 | 275, 234, 246 | 0.72 |
+| 256 MiB, `put --force` | 476, 404, 346 | 493, 396, 435 | 1.08 |
+| `rsync -a` | 18.3, 15.9, 13.8 | 16.8, 15.1, 14.1 | 0.95 |
+| `rm -rf` | 2.36, 1.88, 1.66 | 1.39, 1.16, 1.14 | 0.62 |
+| 64 KiB, no locks | 6.84, 5.86, 4.48 | 6.62, 5.94, 5.55 | 1.01 |
+| 64 KiB, beside 4 processes that take shared locks | 8.05, 6.81, 5.26 | 7.61, 7.55, 7.25 | 1.11 |
+
+The cluster granted 2,711 to 2,912 shared locks a second, which slowed the saves by 15 to 31%. v0.1.0's locks never leave the kernel, yet
+its saves slowed by 16 to 18%. Why `O_EXCL` costs more than one log entry at 16 MiB is unknown.

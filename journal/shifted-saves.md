@@ -78,6 +78,9 @@ of 4 MiB, between which two servers in turn each read and hashed a block.
 Loading the first two slots' signatures at once (b2e5db8) was replaced by the third row. Not built: requesting signatures at the truncation would
 hide the remaining request behind the writes, but double the disk reads of a small file that is saved unchanged.
 
+**This did not suffice.** On a quiet VM the overwrite [still takes 1.65 times as long](mount-directories.md#on-a-quiet-machine). `put --force` of 16 MiB takes 25 to 29 ms
+more than `put` to a new path, where 9 ms were expected; and that `put`, which compares nothing, is itself 19 ms slower than v0.1.0's. Neither was profiled there.
+
 ## What failed
 
 - After an insertion of more than a block, most of another block was uploaded. The first guess, that the back-off skipped it, was
