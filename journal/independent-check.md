@@ -201,13 +201,15 @@ checker now rejects it. Seeds 607 and 608 then passed, with 91 faults and 155 mo
 
 ## The check of the changes since 810c2c5
 
-Its author wrote none of them. The promises and their checks are those of the first table. Each run was made once, at load averages of 20 to 60.
+Its author wrote none of them. The promises and their checks are those of the first table. Each run was made once, at load averages of about 20 to 60.
 
 | run | commit | seed | size | result |
 | --- | --- | --- | --- | --- |
 | `faults run`, 5 minutes | dbd6c59 | 801 | 54 faults of 26 kinds, 172,205 events | no violation |
 | the same with 512 KiB blocks and 64 clients, 4 minutes | dbd6c59 | 802 | 43 faults, 88,542 events | no violation |
 | library, CLI, mount and Python, 5 minutes | dbd6c59 | 81 | 47 faults, 12,717 calls | no violation; all 404 failed saves of the mounts were kept |
+| `faults run` after the last fix, ffec0e0, 3 minutes | fd79377 | 803 | 33 faults, 106,539 events | no violation; the space returned in 10.0 s |
+| the four interfaces again, 3 minutes | fd79377 | 82 | 34 faults, 9,203 calls | no violation; all 222 failed saves were kept |
 
 | promise | what seeds 801 and 802 exercised |
 | --- | --- |
@@ -250,3 +252,5 @@ The catalog's row cache, write buffer and read groups were only read. A read can
 | `TestFailedWriteIsNeverPublished` | As strict: 130 MiB exceeds the write budget of 104 MiB, and the assertions are unchanged |
 | The row cache's equal hashes, and the `AddMissing` stack pattern | As strict. The product has one method of that name |
 | The codec test's two further skipped maps | Both occur only in RPC messages, so their order is never stored |
+
+044c440 then restored the read limit beside a hung disk, and raised the 70% to 90%. The other verdicts stand.
