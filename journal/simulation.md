@@ -181,7 +181,7 @@ decoding the up to 256 routes of each lease renewal 5%.
 
 ## Failed seeds of c5331fb
 
-Neither lost data.
+None lost data.
 
 - **502139, fixed: a new client never asked the leader.** The catalog had shrunk to catalog-2. The removed catalog-0 still ran, and named
   the former leader catalog-3, probably because of duplicated Raft messages, which arrive up to 10 hours late. The client resumed its
@@ -197,3 +197,22 @@ Neither lost data.
     write a file in the segment directory. A timer alone would make the status flap.
   - That would correct only the status in this seed, whose 8 partitions are already the limit for its 4 replicas per store.
     Below the limit, `keepWritableWithout` would also create partitions without that store.
+- **503293, fixed with 502139: a `ResolveTransaction` did not reach the leader for 30 minutes.** Raft messages that arrived late made the
+  removed catalog-1 keep naming the removed catalog-0, which named no leader. The client alternated between them and skipped catalog-2.
+  With the fix enabled from 12 h 35 min, the operation returns after 1.1 s and the seed passes.
+- **504447, open: the status is healthy while the catalog's log is too slow to publish.** The only replica's log writes took up to 51 s,
+  so `OpenLease` or `Commit` exceeded the timeout of 30 s in four probes. `GetStatus` writes nothing, and a leader counts as slow only in
+  comparison with a follower. The seed still fails with the fix for 502139.
+  - Proposed, not tried: a critical alert in `reportStatus` when the `Health.WriteLatency` of the leader, or of so many voters that no
+    fast majority remains, exceeds a few seconds. The cores' simulated clock runs up to 750 times slower than the disk's, so
+    `runQueue` must report the latency in the world's time for the simulation to test that.
+- **Five seeds, open in the oracle: "healthy, but a reachable block has 2 copies".** No reachable copy was freed, and no put was
+  acknowledged with two. The check reports the defect's age, but the status had been unhealthy or unavailable for nearly all of that time.
+  - In 503183 and 504450, a crashed server returned, and a hung disk took a store with a copy offline 11 s and 33 s before the next
+    sample. Only a stopped process restarts a defect's age, so the two outages counted as one.
+  - In 504935, 505093 and 505381, a server was killed (in 505093, destroyed) while the leader was paused. The leader resumed 233 s, 23 s
+    and 62 s before the sample, and processed that server's queued heartbeats. The server then counted as up for three heartbeat
+    intervals: about 5 minutes here, and 1.5 s with the default interval.
+  - Polled from the failing sample, the status turned unhealthy after 41 to 297 s; the check allows 23 to 55 minutes.
+  - Proposed: restart the age when the number of a block's copies on offline stores changes, and when the leader resumes from a pause.
+    With that, all five pass to the end, and 501583 and 504447 still fail. It relaxes the oracle, and has not been reviewed.
