@@ -112,3 +112,41 @@ puts take 36%, inline gets 23%, and the Go scheduler with its monitor thread 20%
 So the target is at the sustained disk's roofline. We first blamed the 64 workers, but four times as many gain 14% and leave 12 cores idle. The servers spend 4.8 ms on a put and
 25 ms on a merge, so the most popular file's merges are the likely limit of a burst. Nothing was built for either. Fetching a path's nodes in one call would rarely apply,
 because the nodes of one path come from different puts and so lie in different partitions.
+
+## Sustained `studio` again, and `hot-file`, on fd79377
+
+```sh
+BLOCK_SIZE=4MiB DURING_LOAD=scripts/watch-garbage.sh scripts/benchmark.sh "studio --concurrency 16 --duration 60s"
+scripts/benchmark.sh "hot-file --concurrency 200 --duration 5s"
+```
+
+This host was quiet: the virtual CPUs waited at most 2.4 s in a round.
+
+| workload | measure | v0.1.0 | fd79377 |
+| --- | --- | --- | --- |
+| `studio` | publishes/s | 16.9; 18.3; 19.4 | 86.3; 81.5; 77.4 |
+| | publish p50, ms | 556; 504; 475 | 67; 74; 82 |
+| | publish p99, ms | **3,265**; 2,736; 2,789 | 638; 757; 685 |
+| | reads/s | 113; 119; 128 | 568; 535; 511 |
+| | read p99, ms | 282; 153; 183 | 21.4; 21.3; 22.3 |
+| | GC cycles swept | 25; 26; 25 | 28; 28; 28 |
+| | maximum age of garbage, s | 17.5; 17.5; 17 | 17; 17; 17.5 |
+| | from deletion until all space is reclaimed, s | 10; 12; 13 | 11; 11; 11 |
+| | the process of the 16 clients, MiB | 1,788; 1,898; 1,976 | 1,144; 1,084; 1,161 |
+| | largest block server, MiB | 297; 290; 299 | 305; 342; 301 |
+| | largest catalog replica, MiB | 61; 75; 66 | 89; 84; 82 |
+| `hot-file` | commits/s | 3,191; **253**; 4,544 | **284; 255**; 4,048 |
+| | p50, ms | 39; 4.7; 44 | 4.0; 4.6; 40 |
+| | p99, ms | **1,995; 5,009**; 76 | **5,018; 5,022**; 74 |
+| | cores of the clients | 2.4; 0.3; 3.7 | 0.3; 0.4; 3.4 |
+| | cores of the catalog | 2.0; 2.4; 1.8 | 2.4; 2.5; 1.9 |
+
+**The ratio of `studio` is 4.5, not the earlier 6.0.** v0.1.0's median is 24% higher than on the contended host. Ours is 8% lower, within the earlier range.
+The two series had different VMs, so they neither show nor exclude a regression since 2362a8e. The clients' memory is down from 3.2 GiB ([cause](client-memory.md#large-buffers-and-many-processors)).
+
+**`hot-file` has two states, in both versions.** In the slow one, the rate is what one writer makes at 4 ms a commit, and the slowest commits last the whole run.
+v0.1.0's first run seems to have left that state after 2 s. The earlier runs followed other workloads on the same cluster, and none stayed in it. The p99s of 0.8 s
+above and of 1.3 s in [catalog-headroom.md](catalog-headroom.md) may have been short episodes.
+
+The cause is unconfirmed, and nothing was changed. The guess: only a committed batch [marks a version as contended](combiner.md#the-mark-moved-into-the-version). Until then the writer that won
+the first race keeps committing strictly, and each of its commits voids the batch of the other 199, which takes longer than 4 ms to fold. That would explain the catalog's CPU time.
