@@ -5,10 +5,28 @@ import "github.com/hanwen/go-fuse/v2/fuse"
 // serveChange refuses a change that the thread may have directed through an outdated "..". The kernel then releases the
 // directory's lock and resolves the path once more. The other methods of this file implement fuse.RawFileSystem.
 func (f *parentFilter) serveChange(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
-	if f.relocator.getBlockedRelocation(header) != nil {
+	if f.relocator.getBlockedRelocation(header) != nil || f.relocator.overlapsDeparture(header) {
 		return staleStatus
 	}
 	return handle()
+}
+
+// serveRemoval is serveChange for a name that the kernel may have cached, so that no lookup has checked "..".
+func (f *parentFilter) serveRemoval(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
+	if f.relocator.getBlockedRelocation(header) == nil && f.relocator.relocateOrigins(header) {
+		return staleStatus
+	}
+	return f.serveChange(header, handle)
+}
+
+// serveUpdate is serveIfCurrent for a change of attributes.
+func (f *parentFilter) serveUpdate(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
+	return f.serveIfCurrent(header, func() fuse.Status {
+		if f.relocator.overlapsDeparture(header) {
+			return staleStatus
+		}
+		return handle()
+	})
 }
 
 func (f *parentFilter) Create(c cancellation, in *fuse.CreateIn, name string, out *fuse.CreateOut) fuse.Status {
@@ -28,25 +46,25 @@ func (f *parentFilter) Symlink(c cancellation, in *fuse.InHeader, target, name s
 }
 
 func (f *parentFilter) Unlink(c cancellation, in *fuse.InHeader, name string) fuse.Status {
-	return f.serveChange(in, func() fuse.Status { return f.RawFileSystem.Unlink(c, in, name) })
+	return f.serveRemoval(in, func() fuse.Status { return f.RawFileSystem.Unlink(c, in, name) })
 }
 
 func (f *parentFilter) Rmdir(c cancellation, in *fuse.InHeader, name string) fuse.Status {
-	return f.serveChange(in, func() fuse.Status { return f.RawFileSystem.Rmdir(c, in, name) })
+	return f.serveRemoval(in, func() fuse.Status { return f.RawFileSystem.Rmdir(c, in, name) })
 }
 
 func (f *parentFilter) Rename(c cancellation, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	return f.serveChange(&in.InHeader, func() fuse.Status { return f.RawFileSystem.Rename(c, in, oldName, newName) })
+	return f.serveRemoval(&in.InHeader, func() fuse.Status { return f.RawFileSystem.Rename(c, in, oldName, newName) })
 }
 
 func (f *parentFilter) SetAttr(c cancellation, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return f.serveIfCurrent(&in.InHeader, func() fuse.Status { return f.RawFileSystem.SetAttr(c, in, out) })
+	return f.serveUpdate(&in.InHeader, func() fuse.Status { return f.RawFileSystem.SetAttr(c, in, out) })
 }
 
 func (f *parentFilter) SetXAttr(c cancellation, in *fuse.SetXAttrIn, name string, data []byte) fuse.Status {
-	return f.serveIfCurrent(&in.InHeader, func() fuse.Status { return f.RawFileSystem.SetXAttr(c, in, name, data) })
+	return f.serveUpdate(&in.InHeader, func() fuse.Status { return f.RawFileSystem.SetXAttr(c, in, name, data) })
 }
 
 func (f *parentFilter) RemoveXAttr(c cancellation, in *fuse.InHeader, name string) fuse.Status {
-	return f.serveIfCurrent(in, func() fuse.Status { return f.RawFileSystem.RemoveXAttr(c, in, name) })
+	return f.serveUpdate(in, func() fuse.Status { return f.RawFileSystem.RemoveXAttr(c, in, name) })
 }

@@ -44,6 +44,8 @@ type relocator struct {
 	mayHaveOrigins   sched.Signal
 	// blockedRelocations maps a thread ID to its *blockedRelocation.
 	blockedRelocations sync.Map
+	// departures is a set of *departure.
+	departures sync.Map
 }
 
 // blockedRelocation waits for a thread to unlock directory, which it may have reached through an outdated "..".
@@ -145,12 +147,14 @@ func (r *relocator) finishBlockedRelocation(in *fuse.InHeader) {
 // relocateDirectories retries, because the kernel refuses a move while the old parent is locked.
 func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) (hasSucceeded bool) {
 	hasSucceeded = true
-	for _, newPath := range newPaths {
+	for origin, newPath := range newPaths {
 		var err error
+		endDeparture := r.recordDeparture(origin, newPath)
 		relocationBackoff.Retry(r.ctx, sched.System, relocationRetryTimeout, func() bool {
 			err = r.lookUpThroughKernel(newPath)
 			return err == nil
 		})
+		endDeparture()
 		if err != nil {
 			r.logger.Warn(`".." does not follow a moved directory`, "path", newPath, "error", err)
 			hasSucceeded = false

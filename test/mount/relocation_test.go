@@ -39,7 +39,7 @@ func TestChangeNeverAppliesToFormerParent(t *testing.T) {
 	for name, command := range map[string]string{
 		"create": "echo text > ../added", "overwrite": "echo text > ../file", "mkdir": "mkdir ../added",
 		"symlink": "ln -sT target ../added", "unlink": "unlink ../file", "rmdir": "rmdir ../empty",
-		"rename": "mv -T ../file added", "chmod": `python3 -ISc 'import os; os.chmod("..", 0o700)'`,
+		"rename": "mv -T ../file added", "chmod": `/usr/bin/python3 -ISc 'import os; os.chmod("..", 0o700)'`,
 	} {
 		scenarios[name] = func(t *testing.T, m *mount) {
 			t.Parallel()
@@ -47,6 +47,7 @@ func TestChangeNeverAppliesToFormerParent(t *testing.T) {
 				list_entries() { find "$PEER/$1" -name moved -prune -o -printf '%P %m %s\n'; }
 				run_command() { ` + command + `; }
 				mkdir -p {old,new}/empty old/moved; touch {old,new}/file; entries=$(list_entries old)
+				trap 'cat "$LOCAL/error"; echo "$entries"; list_entries old; list_entries new' ERR
 				cd old/moved; mv "$PEER/old/moved" "$PEER/new/"
 				if ! run_command 2> "$LOCAL/error"; then
 					grep 'Stale file handle' "$LOCAL/error"
