@@ -42,3 +42,12 @@ The request after that lookup now gets `ESTALE`, on which every call resolves it
 an ancestor's lookup, and succeeds. `..`, and a name in the mount's root, cause no such lookup, and fail.
 
 A failed revalidation is followed by a second LOOKUP in the same directory, so `ESTALE` must be returned twice.
+
+## Two holes in the check of `..`
+
+`TestChangeNeverAppliesToFormerParent` passed on a loaded machine, and failed on an idle one.
+
+- `rmdir ../empty` removed the former parent's entry in 7 of 30 runs. Only LOOKUP checked `..`, and the kernel sends none for a name that it
+  has cached. Removals and renames now check for themselves: 0 of 30. The cost for `rm -rf` is unmeasured.
+- `chmod ..` then changed the former parent in 1 of 30. The likely cause, from reading the code: the poll relocated the working directory between
+  the kernel's resolution and the request. A change that overlaps a relocation now gets `ESTALE` until the kernel has resolved it again.

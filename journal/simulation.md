@@ -216,3 +216,7 @@ None lost data.
   - Polled from the failing sample, the status turned unhealthy after 41 to 297 s; the check allows 23 to 55 minutes.
   - Proposed: restart the age when the number of a block's copies on offline stores changes, and when the leader resumes from a pause.
     With that, all five pass to the end, and 501583 and 504447 still fail. It relaxes the oracle, and has not been reviewed.
+
+That campaign, seeds 500001 to 510000 on c5331fb, took 31 minutes on a 32-core VM: 9,987 passed and 13 failed. Four were not replayed,
+all with a healthy status while a new client could not publish. 506160 and 509128 have the symptom of 501583, and 505898 that of
+504447. In 509674 no leader answered.
