@@ -50,4 +50,6 @@ A failed revalidation is followed by a second LOOKUP in the same directory, so `
 - `rmdir ../empty` removed the former parent's entry in 7 of 30 runs. Only LOOKUP checked `..`, and the kernel sends none for a name that it
   has cached. Removals and renames now check for themselves: 0 of 30. The cost for `rm -rf` is unmeasured.
 - `chmod ..` then changed the former parent in 1 of 30. The likely cause, from reading the code: the poll relocated the working directory between
-  the kernel's resolution and the request. A change that overlaps a relocation now gets `ESTALE` until the kernel has resolved it again.
+  the kernel's resolution and the request. A change of attributes that overlaps the poll's relocation now gets `ESTALE` until the
+  kernel has resolved it again. Applying that to every change failed: an absolute `mkdir` had already used the kernel's single retry.
+  So the race remains for changes of entries and files, and for origins that are open directories.

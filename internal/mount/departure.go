@@ -11,7 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
-// departure is a running or recent relocation. The kernel may have resolved a request's ".." just before it.
+// departure is a running or recent relocation by the poll, just before which the kernel may have resolved a "..".
 type departure struct {
 	origin           *kernelInode
 	oldPath, newPath string
@@ -32,7 +32,7 @@ func (r *relocator) recordDeparture(origin *kernelInode, newPath string) (endDep
 
 // overlapsDeparture reports whether the thread's working directory may have left the request's directory after the
 // kernel resolved the request's path. It reports false if the thread has that directory open.
-func (r *relocator) overlapsDeparture(in *fuse.InHeader) bool {
+func (r *relocator) overlapsDeparture(in *fuse.InHeader) (overlaps bool) {
 	for key := range r.departures.Range {
 		d, directory := key.(*departure), r.inodes.getInode(in.NodeId)
 		base := r.inodes.getPath(directory)
@@ -42,11 +42,10 @@ func (r *relocator) overlapsDeparture(in *fuse.InHeader) bool {
 			continue
 		}
 		if !d.hasEnded.Load() {
-			return true
-		}
-		if _, hasRetried := d.retriedThreadIDs.LoadOrStore(in.Pid, nil); !hasRetried {
-			return true
+			overlaps = true
+		} else if _, hasRetried := d.retriedThreadIDs.LoadOrStore(in.Pid, nil); !hasRetried {
+			overlaps = true // The loop continues, because the kernel retries only once for all departures.
 		}
 	}
-	return false
+	return overlaps
 }

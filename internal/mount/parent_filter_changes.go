@@ -5,7 +5,7 @@ import "github.com/hanwen/go-fuse/v2/fuse"
 // serveChange refuses a change that the thread may have directed through an outdated "..". The kernel then releases the
 // directory's lock and resolves the path once more. The other methods of this file implement fuse.RawFileSystem.
 func (f *parentFilter) serveChange(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
-	if f.relocator.getBlockedRelocation(header) != nil || f.relocator.overlapsDeparture(header) {
+	if f.relocator.getBlockedRelocation(header) != nil {
 		return staleStatus
 	}
 	return handle()

@@ -61,7 +61,11 @@ func (r *relocator) pollOrigins(ctx context.Context) {
 		hasOrigins := sched.System.Wait(ctx, r.mayHaveOrigins, time.Hour)
 		for count := 0; hasOrigins && sched.Sleep(ctx, sched.System, pollBackoff.ComputeDelay(count)) == nil; count++ {
 			origins := r.listOrigins()
-			r.relocateDirectories(r.findMoves(origins))
+			for origin, newPath := range r.findMoves(origins) {
+				endDeparture := r.recordDeparture(origin, newPath)
+				r.relocateDirectories(map[*kernelInode]string{origin: newPath})
+				endDeparture()
+			}
 			hasOrigins = len(origins) > 0
 		}
 	}
@@ -147,14 +151,12 @@ func (r *relocator) finishBlockedRelocation(in *fuse.InHeader) {
 // relocateDirectories retries, because the kernel refuses a move while the old parent is locked.
 func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) (hasSucceeded bool) {
 	hasSucceeded = true
-	for origin, newPath := range newPaths {
+	for _, newPath := range newPaths {
 		var err error
-		endDeparture := r.recordDeparture(origin, newPath)
 		relocationBackoff.Retry(r.ctx, sched.System, relocationRetryTimeout, func() bool {
 			err = r.lookUpThroughKernel(newPath)
 			return err == nil
 		})
-		endDeparture()
 		if err != nil {
 			r.logger.Warn(`".." does not follow a moved directory`, "path", newPath, "error", err)
 			hasSucceeded = false
