@@ -12,3 +12,12 @@ now uses the logger of a node.
 
 Once the in-memory cluster had real stores, six packages each took over 200 s under the detector on a loaded machine, because Pebble turns on its
 invariant checks in race builds. The run now leaves out the tests that exist for their volume. It reported no data race in what it reached.
+
+## Four intermittent failures
+
+| test | failures | cause | fix |
+| --- | --- | --- | --- |
+| `TestOperatorRebuildsTheCatalogFromOneReplica` | 4 of 8; then 0 of 10 | A new cluster was healthy before its stores had created their partitions. `trust-disk` ended the first generation, so 24 empty partitions counted as lost. The first guess, health during the growth period, was wrong | An empty cluster is healthy only once each partition has a replica. The alert stays, because a store cannot tell a partition that it never created from one that moved |
+| `TestGoingBackUnderLoad` | once | From the logs: a block server fetched incomplete identities from a new replica, and a v0.1.0 replica never updated them, so it refused its peers permanently | It drops the identities while a v0.1.0 replica answers |
+| `TestEmptyingAFollowerSettlesADisputeOfAllReplicas` | once | From the logs: a running comparison had one follower's hash from before the damage, so a majority existed | The test waits until the leader has resigned |
+| `TestInitCreatesAClusterThatCanGrow` | once | A port was in use, probably by a restarted node of another test | The test uses 127.0.0.2 |
