@@ -74,6 +74,9 @@ func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) erro
 		return errNotFetched
 	case method.AllowsNode(kind), hasFetched && identities == nil:
 		return nil
+	case peer.Kind == "" && method.AllowsNode(classifyBlockServer(identities, peer)):
+		// A block server and a catalog replica may have the same name.
+		return nil
 	case kind == rpc.KindUnlisted:
 		// The identities may lack a member that is new, or that a restarted replica has not replayed yet.
 		code = errcode.Unavailable
@@ -83,21 +86,28 @@ func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) erro
 
 // classifyNode goes by the name, because the certificates that v0.1.0 issued state no kind.
 func classifyNode(identities *protocol.IdentityList, peer rpc.Peer) rpc.NodeKind {
-	isListed := func(names []string) bool {
-		_, isFound := slices.BinarySearch(names, peer.Name)
-		return isFound
-	}
 	switch {
-	case peer.Kind != rpc.KindBlockServer && isListed(identities.GetCatalogs()):
+	case peer.Kind != rpc.KindBlockServer && containsName(identities.GetCatalogs(), peer):
 		return rpc.KindCatalog
 	case peer.Kind == rpc.KindCatalog:
 		return rpc.KindUnlisted
-	case isListed(identities.GetRemovedBlockServers()):
+	}
+	return classifyBlockServer(identities, peer)
+}
+
+func classifyBlockServer(identities *protocol.IdentityList, peer rpc.Peer) rpc.NodeKind {
+	switch {
+	case containsName(identities.GetRemovedBlockServers(), peer):
 		return rpc.KindRemoved
-	case peer.Kind == rpc.KindBlockServer || isListed(identities.GetBlockServers()):
+	case peer.Kind == rpc.KindBlockServer || containsName(identities.GetBlockServers(), peer):
 		return rpc.KindBlockServer
 	}
 	return rpc.KindUnlisted
+}
+
+func containsName(sortedNames []string, peer rpc.Peer) bool {
+	_, isFound := slices.BinarySearch(sortedNames, peer.Name)
+	return isFound
 }
 
 // Run keeps the copy current until ctx ends. While the source fails, the last copy stays in force.

@@ -3,6 +3,7 @@ package nodecheck
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -47,6 +48,7 @@ func (m *methodMonitor) wrapHandler(method *rpc.Descriptor, next rpc.Handler) rp
 	return func(ctx context.Context, body, payload []byte) (rpc.Message, error) {
 		response, err := next(ctx, body, payload)
 		switch previous := streak.Load(); {
+		case errors.Is(err, rpc.ErrWouldBlock): // The request is executed again, and that result counts.
 		case errcode.Classify(err) == errcode.Internal && ctx.Err() == nil:
 			streak.Store(&failureStreak{cmp.Or(previous, &failureStreak{}).count + 1, m.scheduler.Now(), err})
 		case previous != nil:
