@@ -41,6 +41,12 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 	permit := t.client.limiter.ForceAcquire()
 	t.reservation.Release()
 	result, err := t.commitOperations(ctx)
+	if errors.Is(err, errcode.PermissionDenied) && slices.ContainsFunc(t.listFiles(), (*File).hasBase) {
+		// A base that has left the user's grants is accepted once the catalog has its pin.
+		if err = t.client.session.SendPins(ctx); err == nil {
+			result, err = t.commitOperations(ctx)
+		}
+	}
 	permit.Finish(targetCommitLatency, err)
 
 	t.mutex.Lock()

@@ -119,17 +119,28 @@ func (f *File) IsModified() (bool, error) {
 }
 
 // SaveAs changes the path and the precondition under which the file is committed, for example to keep the work after a
-// conflict. By default path must not exist. It cancels Merge and Rebase; the other earlier options still apply.
+// conflict. By default path must not exist. It cancels Merge, Rebase and SaveAsDeleted; the other earlier options still
+// apply.
 func (f *File) SaveAs(path string, options ...OperationOption) error {
 	parsed, err := parseOperationOptions("SaveAs", path, fileKinds, options)
 	if err != nil {
 		return err
 	}
-	return f.modify(func() {
-		parsed.kinds |= f.options.kinds & kindKeepOpen
-		parsed.attributeEdits = slices.Concat(f.options.attributeEdits, parsed.attributeEdits)
-		f.options = parsed
-	})
+	return f.modify(func() { f.changeDestination(parsed) })
+}
+
+// changeDestination requires the transaction's mutex.
+func (f *File) changeDestination(options operationOptions) {
+	options.kinds |= f.options.kinds & kindKeepOpen
+	options.attributeEdits = slices.Concat(f.options.attributeEdits, options.attributeEdits)
+	f.options = options
+	f.cancelRemoval()
+}
+
+// cancelRemoval deletes the operation that SaveAsDeleted has added. It requires the transaction's mutex.
+func (f *File) cancelRemoval() {
+	t := f.transaction
+	t.operations = slices.DeleteFunc(t.operations, func(o operation) bool { return o.removedFile == f })
 }
 
 // Discard removes the file from its transaction, if that is open. CommitResult.Files then has no entry for it.
@@ -137,6 +148,7 @@ func (f *File) Discard() {
 	_ = f.modify(func() {
 		f.isDiscarded = true
 		f.releaseResources()
+		f.cancelRemoval()
 		f.transaction.operations = slices.DeleteFunc(f.transaction.operations, func(o operation) bool { return o.file == f })
 	})
 }
@@ -156,6 +168,8 @@ func (f *File) flushRoot() (root *protocol.Root, err error) {
 	})
 	return root, err
 }
+
+func (f *File) hasBase() bool { return f.base != nil }
 
 func (f *File) getContent() (*content.Writer, *session.Pin) {
 	f.transaction.mutex.Lock()

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"path"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/model/filename"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // CheckWriteAccess returns the error with which a grant or a quota would now refuse a commit that adds addedBytes at or
@@ -40,25 +42,46 @@ func (e *KeptUploadError) Error() string {
 func (e *KeptUploadError) Unwrap() error { return e.refusal }
 
 // CommitOrKeep commits a transaction whose only operation is f. If a quota refuses that, it calls SaveAsDeleted with a
-// recovery name in the same directory, commits again, and returns a *KeptUploadError.
+// recovery name in the same directory, commits again, and returns a *KeptUploadError. If that commit fails too, it
+// returns the first refusal, and f has its earlier path and options.
 func (f *File) CommitOrKeep(ctx context.Context) (CommitResult, error) {
 	result, refusal := f.transaction.Commit(ctx)
 	if !errors.Is(refusal, ErrQuotaExceeded) {
 		return result, refusal
 	}
-	var recoveryPath string
-	err := f.modify(func() {
-		directory, name := path.Split(f.options.path)
-		recoveryPath = directory + filename.FormatDiverted(name, "recovered")
-	})
-	if err == nil {
-		err = f.SaveAsDeleted(recoveryPath)
-	}
-	if err == nil {
-		_, err = f.transaction.Commit(ctx)
-	}
+	recoveryPath, err := f.keepUpload(ctx)
 	if err != nil {
 		return CommitResult{}, fmt.Errorf("%w; keeping the upload as %q failed: %s", refusal, recoveryPath, err.Error())
 	}
 	return CommitResult{}, &KeptUploadError{RecoveryPath: recoveryPath, refusal: refusal}
+}
+
+// keepUpload commits f as a deleted entry. A failure leaves the transaction unchanged or finished.
+func (f *File) keepUpload(ctx context.Context) (recoveryPath string, err error) {
+	t := f.transaction
+	t.mutex.Lock()
+	options, operations := f.options, slices.Clone(t.operations)
+	t.mutex.Unlock()
+	filePath := options.path
+	if inode, remainder := limits.CutInodePath(filePath); inode != 0 && remainder == "/" {
+		current, err := t.client.Stat(ctx, filePath)
+		if err != nil {
+			return filePath, err
+		}
+		filePath = current.Path
+	}
+	directory, name := path.Split(filePath)
+	recoveryPath = directory + filename.FormatDiverted(name, filename.RecoveredLabel)
+	if err := f.SaveAsDeleted(recoveryPath); err != nil {
+		return recoveryPath, err
+	}
+	if _, err = t.Commit(ctx); err != nil {
+		// Adopt also reads the options of a transaction that is no longer open.
+		t.mutex.Lock()
+		defer t.mutex.Unlock()
+		if t.state != stateCommitting && t.state != stateAborting && !f.isDiscarded {
+			f.options, t.operations = options, operations
+		}
+	}
+	return recoveryPath, err
 }

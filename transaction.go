@@ -50,10 +50,12 @@ const (
 	stateFinished
 )
 
-// operation has exactly one field set.
+// operation has either file or encoded.
 type operation struct {
 	file    *File
 	encoded *protocol.Operation
+	// removedFile is the file whose SaveAsDeleted has added encoded.
+	removedFile *File
 }
 
 func (o operation) getPath() string {
@@ -159,11 +161,14 @@ func (t *Transaction) modify(change func() error) error {
 }
 
 func (t *Transaction) addOperation(added operation) error {
-	return t.modify(func() error {
-		if len(t.operations) == limits.MaxOperationsPerCommit {
-			return errcode.LimitExceeded.Errorf("a transaction has at most %d operations", limits.MaxOperationsPerCommit)
-		}
-		t.operations = append(t.operations, added)
-		return nil
-	})
+	return t.modify(func() error { return t.appendOperation(added) })
+}
+
+// appendOperation requires the mutex.
+func (t *Transaction) appendOperation(added operation) error {
+	if len(t.operations) == limits.MaxOperationsPerCommit {
+		return errcode.LimitExceeded.Errorf("a transaction has at most %d operations", limits.MaxOperationsPerCommit)
+	}
+	t.operations = append(t.operations, added)
+	return nil
 }

@@ -1,6 +1,7 @@
 package cowstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math"
@@ -42,13 +43,23 @@ func decodeWriteAccess(access *protocol.WriteAccess) WriteAccess {
 // has passed, Restore brings the file back if the quota admits it. Meanwhile its upload counts as uncommitted bytes of
 // the user.
 func (f *File) SaveAsDeleted(path string) error {
-	if err := f.SaveAs(path); err != nil {
+	parsed, err := parseOperationOptions("SaveAsDeleted", path, kindNone, nil)
+	if err != nil {
 		return err
 	}
 	t := f.transaction
 	// This upper bound includes concurrent uploads. The catalog reduces it to the size of the file.
 	keptBytes := t.client.Statistics().UploadedBytes - t.initialUploadedBytes
-	return t.addOperation(operation{encoded: &protocol.Operation{
-		Path: path, Kind: &protocol.Operation_Remove{Remove: &protocol.Remove{KeptBytes: keptBytes}},
-	}})
+	removal := operation{removedFile: f, encoded: &protocol.Operation{
+		Path: parsed.path, Kind: &protocol.Operation_Remove{Remove: &protocol.Remove{KeptBytes: keptBytes}},
+	}}
+	var limitError error
+	err = f.modify(func() {
+		previous := f.options
+		f.changeDestination(parsed)
+		if limitError = t.appendOperation(removal); limitError != nil {
+			f.options = previous
+		}
+	})
+	return cmp.Or(err, limitError)
 }

@@ -60,19 +60,40 @@ func findRefusedPins(reader state.Reader, command *catalogpb.RenewLease) []uint6
 }
 
 // screenPins sets command.RefusedPins. It follows the path of each new pin, which is too long for the state machine.
+// A pin arrives minutes after its open, so the checksum of the version's root replaces a grant that no longer covers it.
 func (s *Service) screenPins(ctx context.Context, command *catalogpb.RenewLease) error {
-	if len(command.Request.PinnedVersions) == 0 {
+	request := command.Request
+	pinChecksums := request.PinChecksums
+	request.PinChecksums = nil
+	if len(request.PinnedVersions) == 0 {
 		return nil
 	}
 	screen := func(reader state.Reader) error {
-		command.RefusedPins = findRefusedPins(reader, command)
+		refusedPins := findRefusedPins(reader, command)
+		var openedVersions []uint64
+		for index, version := range request.PinnedVersions[:min(len(request.PinnedVersions), len(pinChecksums))] {
+			if _, isRefused := slices.BinarySearch(refusedPins, version); !isRefused {
+				continue
+			}
+			if root := GetVersionRoot(reader, version); root != nil && root.ComputeChecksum() == pinChecksums[index] {
+				openedVersions = append(openedVersions, version)
+			}
+		}
+		slices.Sort(openedVersions)
+		command.RefusedPins = subtractSorted(refusedPins, openedVersions)
 		return nil
 	}
-	if err := s.options.Database.ReadLocal(screen); len(command.RefusedPins) == 0 {
-		return err
+	err := s.options.Database.ReadLocal(screen)
+	if len(command.RefusedPins) > 0 {
+		// The local state may lack a recent version or grant.
+		err = s.options.Database.Read(ctx, screen)
 	}
-	// The local state may lack a recent version or grant.
-	return s.options.Database.Read(ctx, screen)
+	if s.options.Database.GetLocalLevel() < feature.Level2 {
+		// Each replica would derive the refusals from the grants alone, unless the caller is an administrator.
+		request.PinnedVersions = subtractSorted(request.PinnedVersions, command.RefusedPins)
+		command.Caller = &catalogpb.Caller{User: command.Caller.User, Admin: true}
+	}
+	return err
 }
 
 // dropResults closes the abandoned transactions and deletes the results that the client no longer needs.

@@ -121,6 +121,8 @@ func (s *Service) RenewLease(
 	if err != nil {
 		return nil, err
 	}
+	// At feature level 1, the logged request lacks the refused pins.
+	response.RejectedPins = append(response.RejectedPins, subtractSorted(command.RefusedPins, response.RejectedPins)...)
 	s.completeGrant(ctx, response.Grant)
 	return response, nil
 }

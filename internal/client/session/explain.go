@@ -33,15 +33,9 @@ func (s *Session) explainMissingBlocks(
 	ctx context.Context, err error, hasLostProtection func() bool, expiryError error,
 ) error {
 	// The session may not have noticed the expiry yet.
-	refreshError := s.refreshing.Acquire(ctx)
-	if refreshError == nil {
-		defer s.refreshing.Release()
-		if s.ctx.Err() != nil {
-			return errClosed
-		}
-		refreshError = s.refreshLeases(ctx, false)
-	}
-	switch {
+	switch refreshError := s.SendPins(ctx); {
+	case errors.Is(refreshError, errClosed):
+		return errClosed
 	case hasLostProtection():
 		return expiryError
 	case refreshError != nil:

@@ -10,7 +10,10 @@ import (
 
 // pinnedVersion is shared by the Pins of one version. It leaves Session.pins with its last reference, or when the
 // catalog rejects it.
-type pinnedVersion struct{ referenceCount int }
+type pinnedVersion struct {
+	referenceCount int
+	root           *protocol.Root
+}
 
 // Pin keeps one version from being purged. It costs no round trip: it travels with the renewals made while it is held.
 type Pin struct {
@@ -59,13 +62,25 @@ func (s *Session) PinVersion(file *protocol.FileInfo) *Pin {
 	defer s.mutex.Unlock()
 	shared := s.pins[file.GetVersion()]
 	if shared == nil {
-		shared = &pinnedVersion{}
+		shared = &pinnedVersion{root: file.GetRoot()}
 		if len(s.pins) < limits.MaxPinsPerLease {
 			s.pins[file.GetVersion()] = shared
 		}
 	}
 	shared.referenceCount++
 	return &Pin{File: file, session: s, shared: shared}
+}
+
+// SendPins renews the leases at once, so that the catalog has every pin.
+func (s *Session) SendPins(ctx context.Context) error {
+	if err := s.refreshing.Acquire(ctx); err != nil {
+		return err
+	}
+	defer s.refreshing.Release()
+	if s.ctx.Err() != nil {
+		return errClosed
+	}
+	return s.refreshLeases(ctx, false)
 }
 
 func (s *Session) endCall(inFlight call) (wasProtected bool) {

@@ -145,11 +145,17 @@ func (s *Session) composeRenewal(held *lease) *protocol.RenewLeaseRequest {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	held.sequence++
+	versions := slices.Sorted(maps.Keys(s.pins))
+	checksums := make([]uint64, len(versions))
+	for index, version := range versions {
+		checksums[index] = s.pins[version].root.ComputeChecksum()
+	}
 	return &protocol.RenewLeaseRequest{
 		Lease:                 uint64(held.id),
 		Sequence:              held.sequence,
 		ObservedEpoch:         held.computeObservedEpoch(),
-		PinnedVersions:        slices.Sorted(maps.Keys(s.pins)),
+		PinnedVersions:        versions,
+		PinChecksums:          checksums,
 		ReceivedTransactions:  held.received[:min(len(held.received), limits.MaxTransactionsPerRenewal)],
 		AbandonedTransactions: held.abandoned[:min(len(held.abandoned), limits.MaxTransactionsPerRenewal)],
 	}

@@ -5,11 +5,20 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
+
+// RecoveredLabel marks the name of a save that was refused or interrupted.
+const RecoveredLabel = "recovered"
+
+var recoveredSuffix = regexp.MustCompile(`\.` + RecoveredLabel + `-[^./]*-\d{8}-\d{6}-[0-9a-f]{6}$`)
+
+// IsRecovered reports whether path ends with a result of FormatDiverted for RecoveredLabel.
+func IsRecovered(path string) bool { return recoveredSuffix.MatchString(path) }
 
 // FormatDiverted turns scene.blend into scene.blend.LABEL-HOST-TIME-RANDOM.
 func FormatDiverted(name, label string) string {

@@ -198,8 +198,10 @@ type RenewLeaseRequest struct {
 	// Committed transactions whose cached results can be dropped.
 	ReceivedTransactions  []uint64 `protobuf:"varint,5,rep,packed,name=received_transactions,json=receivedTransactions,proto3" json:"received_transactions,omitempty"`
 	AbandonedTransactions []uint64 `protobuf:"varint,6,rep,packed,name=abandoned_transactions,json=abandonedTransactions,proto3" json:"abandoned_transactions,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// The root checksum of each of pinned_versions, which proves that the client has opened it. The leader does not log it.
+	PinChecksums  []uint64 `protobuf:"fixed64,7,rep,packed,name=pin_checksums,json=pinChecksums,proto3" json:"pin_checksums,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RenewLeaseRequest) Reset() {
@@ -270,6 +272,13 @@ func (x *RenewLeaseRequest) GetReceivedTransactions() []uint64 {
 func (x *RenewLeaseRequest) GetAbandonedTransactions() []uint64 {
 	if x != nil {
 		return x.AbandonedTransactions
+	}
+	return nil
+}
+
+func (x *RenewLeaseRequest) GetPinChecksums() []uint64 {
+	if x != nil {
+		return x.PinChecksums
 	}
 	return nil
 }
@@ -692,14 +701,15 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x12WritablePartitions\x12'\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\x120\n" +
-	"\x14can_create_partition\x18\x03 \x01(\bR\x12canCreatePartition\"\x81\x02\n" +
+	"\x14can_create_partition\x18\x03 \x01(\bR\x12canCreatePartition\"\xa6\x02\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
 	"\x0eobserved_epoch\x18\x03 \x01(\x04R\robservedEpoch\x12'\n" +
 	"\x0fpinned_versions\x18\x04 \x03(\x04R\x0epinnedVersions\x123\n" +
 	"\x15received_transactions\x18\x05 \x03(\x04R\x14receivedTransactions\x125\n" +
-	"\x16abandoned_transactions\x18\x06 \x03(\x04R\x15abandonedTransactions\"e\n" +
+	"\x16abandoned_transactions\x18\x06 \x03(\x04R\x15abandonedTransactions\x12#\n" +
+	"\rpin_checksums\x18\a \x03(\x06R\fpinChecksums\"e\n" +
 	"\x12RenewLeaseResponse\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.cowstore.LeaseGrantR\x05grant\x12#\n" +
 	"\rrejected_pins\x18\x02 \x03(\x04R\frejectedPins\"+\n" +
