@@ -21,3 +21,15 @@ invariant checks in race builds. The run now leaves out the tests that exist for
 | `TestGoingBackUnderLoad` | once | From the logs: a block server fetched incomplete identities from a new replica, and a v0.1.0 replica never updated them, so it refused its peers permanently | It drops the identities while a v0.1.0 replica answers |
 | `TestEmptyingAFollowerSettlesADisputeOfAllReplicas` | once | From the logs: a running comparison had one follower's hash from before the damage, so a majority existed | The test waits until the leader has resigned |
 | `TestInitCreatesAClusterThatCanGrow` | once | A port was in use, probably by a restarted node of another test | The test uses 127.0.0.2 |
+
+## Tests that count requests
+
+Two tests failed now and then under the race detector. The first guess was hedged reads for both; it was wrong for the second.
+
+| test | cause | fix | afterwards, on a saturated 32-core VM |
+| --- | --- | --- | --- |
+| `TestShiftedFileTakesOneRequestPerBlock` (33 gets for 32) | It ran on the real clock, where a get that waits 1 ms for a core may be hedged | It runs in virtual time, as do the 15 other tests of its package that counted traffic on the real clock | 0 failures in 800 runs |
+| `TestConcurrentGetsShareRequests` (up to 65 for 50) | It already ran in virtual time, and every failing run had 50 downloads and no hedge. Reads of one virtual instant can overlap on a store, which then declines some, and the client asks the next replica | The test counts the declined requests, requires exactly 50 others, and requires that none is a hedge | 0 in 800 |
+
+`TestLifeCycle`'s hangup case waited without limit under `nohup`, because the mount inherited the ignored signal. The test process now
+installs a handler for it, so its children get the default action.

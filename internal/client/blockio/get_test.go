@@ -103,7 +103,9 @@ func TestConcurrentGetsShareRequests(t *testing.T) {
 			group.Go(func() error { return getBlock(client, pointers[i%len(pointers)]) })
 		}
 		require.NoError(t, group.Wait())
-		require.Equal(t, len(pointers), h.countCalls(protocol.GetBlock.Descriptor))
+		// Whether the reads of one instant overlap on a disk depends on the order of goroutines, even in virtual time.
+		require.Equal(t, len(pointers), h.countCalls(protocol.GetBlock.Descriptor)-int(h.declineCount.Load()))
+		require.Zero(t, client.Statistics().HedgeCount)
 		require.LessOrEqual(t, h.countCalls(protocol.GetRoutes.Descriptor), 2)
 	})
 }

@@ -4,17 +4,20 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
 
@@ -34,6 +37,8 @@ type harness struct {
 
 	mutex      sync.Mutex
 	callCounts map[*rpc.Descriptor]int
+	// declineCount counts the gets that a server with a busy disk has answered with its delay instead of the block.
+	declineCount atomic.Int64
 }
 
 func runOnCluster(t *testing.T, serverCount int, test func(*testing.T, *harness)) {
@@ -63,7 +68,15 @@ func (h *harness) Call(
 	if err := sched.Sleep(ctx, sched.System, roundTrip); err != nil {
 		return rpc.Message{}, err
 	}
-	return h.Cluster.Call(ctx, address, method, body, payload)
+	message, err := h.Cluster.Call(ctx, address, method, body, payload)
+	if method == protocol.GetBlock.Descriptor && err == nil {
+		var response protocol.GetBlockResponse
+		blocklayer.PanicOnError(proto.Unmarshal(message.Body, &response))
+		if response.DelayMicroseconds > 0 {
+			h.declineCount.Add(1)
+		}
+	}
+	return message, err
 }
 
 func (h *harness) countCalls(method *rpc.Descriptor) int {

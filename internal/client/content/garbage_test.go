@@ -3,6 +3,7 @@ package content
 import (
 	"math/rand/v2"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -31,25 +32,27 @@ func (p *countingPool) AbandonTransaction(block.TransactionID) {
 
 // The write buffer holds half of the file, so each generation ends with a large flush.
 func TestBufferedRandomWritesProtectAtMostThreeTimesTheSize(t *testing.T) {
-	const blockSize, size = 16 << 10, 50 * 16 << 10
-	limits := defaultMemoryLimits
-	limits.write = size / 2
-	for _, maxLength := range []int{blockSize / 2, 3 * blockSize / 2, 4 * blockSize} {
-		h := newHarness(t, limits)
-		writer, pool := h.openWriter(h.newEmptyRoot(blockSize, tree.DefaultFanout)), &countingPool{harness: h}
-		writer.LimitGarbage(pool)
-		require.NoError(t, writer.Truncate(ctx, size))
-		expected, random := make([]byte, size), rand.New(h.random)
-		var peakBytes uint64
-		for range 24 * size / maxLength {
-			content, offset := h.generateBytes(1+random.IntN(maxLength)), random.IntN(size-maxLength)
-			copy(expected[offset:], content)
-			h.writeAt(writer, content, int64(offset))
-			peakBytes = max(peakBytes, h.blocks.Statistics().UploadedBytes-pool.abandonedBytes)
+	synctest.Test(t, func(t *testing.T) {
+		const blockSize, size = 16 << 10, 50 * 16 << 10
+		limits := defaultMemoryLimits
+		limits.write = size / 2
+		for _, maxLength := range []int{blockSize / 2, 3 * blockSize / 2, 4 * blockSize} {
+			h := newHarness(t, limits)
+			writer, pool := h.openWriter(h.newEmptyRoot(blockSize, tree.DefaultFanout)), &countingPool{harness: h}
+			writer.LimitGarbage(pool)
+			require.NoError(t, writer.Truncate(ctx, size))
+			expected, random := make([]byte, size), rand.New(h.random)
+			var peakBytes uint64
+			for range 24 * size / maxLength {
+				content, offset := h.generateBytes(1+random.IntN(maxLength)), random.IntN(size-maxLength)
+				copy(expected[offset:], content)
+				h.writeAt(writer, content, int64(offset))
+				peakBytes = max(peakBytes, h.blocks.Statistics().UploadedBytes-pool.abandonedBytes)
+			}
+			assert.LessOrEqual(t, int(peakBytes), 3*size, "maxLength=%d", maxLength)
+			root, err := writer.Flush(ctx)
+			require.NoError(t, err)
+			h.requireContent(expected, root)
 		}
-		assert.LessOrEqual(t, int(peakBytes), 3*size, "maxLength=%d", maxLength)
-		root, err := writer.Flush(ctx)
-		require.NoError(t, err)
-		h.requireContent(expected, root)
-	}
+	})
 }

@@ -68,16 +68,18 @@ func TestReadAheadOverlapsRoundTripsAndLoadsEachBlockOnce(t *testing.T) {
 }
 
 func TestRandomBlockReadsAreNeitherPrefetchedNorCached(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	reader := h.openReader(h.createFile(h.generateBytes(64 * testBlockSize)))
-	indexes := []int64{0, 7, 7, 30, 31, 7, 0}
-	traffic := h.measureTraffic(func() {
-		for _, index := range indexes {
-			_, err := reader.ReadAt(ctx, make([]byte, testBlockSize), index*testBlockSize)
-			require.NoError(t, err)
-		}
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		reader := h.openReader(h.createFile(h.generateBytes(64 * testBlockSize)))
+		indexes := []int64{0, 7, 7, 30, 31, 7, 0}
+		traffic := h.measureTraffic(func() {
+			for _, index := range indexes {
+				_, err := reader.ReadAt(ctx, make([]byte, testBlockSize), index*testBlockSize)
+				require.NoError(t, err)
+			}
+		})
+		require.EqualValues(t, len(indexes), traffic.GetCount)
 	})
-	require.EqualValues(t, len(indexes), traffic.GetCount)
 }
 
 func TestReadOfCollectedVersionFails(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -76,88 +77,98 @@ func (h *harness) saveFile(base *protocol.Root, content []byte) (root *protocol.
 }
 
 func TestRepeatedShiftedSavesUploadOnlyTheirChanges(t *testing.T) {
-	h, random := newHarness(t, defaultMemoryLimits), rand.New(rand.NewPCG(1, 2))
-	content := h.generateBytes(40*saveBlockSize + 123)
-	root := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), content, 0)
-	var uploadedBytes uint64
-	for range 20 {
-		content = slices.Insert(content, random.IntN(len(content)), h.generateBytes(1+random.IntN(500))...)
-		offset := random.IntN(len(content) - 500)
-		content = slices.Delete(content, offset, offset+random.IntN(500))
-		var traffic blockio.Statistics
-		root, traffic = h.saveFile(root, content)
-		require.Zero(t, traffic.GetCount)
-		uploadedBytes += traffic.UploadedBytes
-	}
-	require.Less(t, uploadedBytes/20, uint64(24<<10))
+	synctest.Test(t, func(t *testing.T) {
+		h, random := newHarness(t, defaultMemoryLimits), rand.New(rand.NewPCG(1, 2))
+		content := h.generateBytes(40*saveBlockSize + 123)
+		root := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), content, 0)
+		var uploadedBytes uint64
+		for range 20 {
+			content = slices.Insert(content, random.IntN(len(content)), h.generateBytes(1+random.IntN(500))...)
+			offset := random.IntN(len(content) - 500)
+			content = slices.Delete(content, offset, offset+random.IntN(500))
+			var traffic blockio.Statistics
+			root, traffic = h.saveFile(root, content)
+			require.Zero(t, traffic.GetCount)
+			uploadedBytes += traffic.UploadedBytes
+		}
+		require.Less(t, uploadedBytes/20, uint64(24<<10))
+	})
 }
 
 func TestSaveReusesTheBaseAtAnyOffset(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	original, inserted := h.generateBytes(24*saveBlockSize+999), h.generateBytes(saveBlockSize+77)
-	periodic := bytes.Repeat(h.generateBytes(1000), 2000)
-	sparse := slices.Concat(original[:saveBlockSize*3/2], make([]byte, 3*saveBlockSize), original[20*saveBlockSize:])
-	const middle = 9*saveBlockSize + 12345
-	for name, test := range map[string]struct {
-		base, saved []byte
-		newBytes    int
-	}{
-		"longer header":       {original, slices.Concat(inserted[:100], original), 0},
-		"one block":           {original[:200000], slices.Concat(inserted[:100], original[:200000]), 0},
-		"small commit":        {original[:700000], original[33:700000], 0},
-		"long insertion":      {original, slices.Concat(original[:middle], inserted, original[middle:]), len(inserted)},
-		"long deletion":       {original, slices.Concat(original[:middle], original[2*middle:]), 0},
-		"exchanged parts":     {original, slices.Concat(original[middle:], original[:middle]), 0},
-		"every block changed": {original, bytes.Join(slices.Collect(slices.Chunk(original, 200000)), []byte{7}), 32 << 10},
-		"periodic content":    {periodic, slices.Concat(periodic[:300000], inserted[:9], periodic[300000:]), 0},
-		"holes":               {sparse, slices.Concat(inserted[:100], sparse), 0},
-	} {
-		base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), test.base, 0)
-		_, traffic := h.saveFile(base, test.saved)
-		require.Less(t, int(traffic.UploadedBytes), test.newBytes+12<<10, name)
-		require.Zero(t, traffic.GetCount, name)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		original, inserted := h.generateBytes(24*saveBlockSize+999), h.generateBytes(saveBlockSize+77)
+		periodic := bytes.Repeat(h.generateBytes(1000), 2000)
+		sparse := slices.Concat(original[:saveBlockSize*3/2], make([]byte, 3*saveBlockSize), original[20*saveBlockSize:])
+		const middle = 9*saveBlockSize + 12345
+		for name, test := range map[string]struct {
+			base, saved []byte
+			newBytes    int
+		}{
+			"longer header":       {original, slices.Concat(inserted[:100], original), 0},
+			"one block":           {original[:200000], slices.Concat(inserted[:100], original[:200000]), 0},
+			"small commit":        {original[:700000], original[33:700000], 0},
+			"long insertion":      {original, slices.Concat(original[:middle], inserted, original[middle:]), len(inserted)},
+			"long deletion":       {original, slices.Concat(original[:middle], original[2*middle:]), 0},
+			"exchanged parts":     {original, slices.Concat(original[middle:], original[:middle]), 0},
+			"every block changed": {original, bytes.Join(slices.Collect(slices.Chunk(original, 200000)), []byte{7}), 32 << 10},
+			"periodic content":    {periodic, slices.Concat(periodic[:300000], inserted[:9], periodic[300000:]), 0},
+			"holes":               {sparse, slices.Concat(inserted[:100], sparse), 0},
+		} {
+			base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), test.base, 0)
+			_, traffic := h.saveFile(base, test.saved)
+			require.Less(t, int(traffic.UploadedBytes), test.newBytes+12<<10, name)
+			require.Zero(t, traffic.GetCount, name)
+		}
+	})
 }
 
 func TestSaveFindsASlotInEachSegmentOfTheSearch(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	original, inserted := h.generateBytes(12*saveBlockSize), h.generateBytes(saveBlockSize)
-	base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), original, 0)
-	const segmentLength = saveBlockSize / searchSegmentCount
-	for start := 0; start < saveBlockSize; start += segmentLength {
-		for _, offset := range []int{start, start + 1, start + segmentLength - 1} {
-			_, traffic := h.saveFile(base, slices.Concat(inserted[:offset], original[11*saveBlockSize:], inserted[offset:]))
-			require.Less(t, int(traffic.UploadedBytes), len(inserted)+4<<10, "offset %d", offset)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		original, inserted := h.generateBytes(12*saveBlockSize), h.generateBytes(saveBlockSize)
+		base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), original, 0)
+		const segmentLength = saveBlockSize / searchSegmentCount
+		for start := 0; start < saveBlockSize; start += segmentLength {
+			for _, offset := range []int{start, start + 1, start + segmentLength - 1} {
+				_, traffic := h.saveFile(base, slices.Concat(inserted[:offset], original[11*saveBlockSize:], inserted[offset:]))
+				require.Less(t, int(traffic.UploadedBytes), len(inserted)+4<<10, "offset %d", offset)
+			}
 		}
-	}
+	})
 }
 
 func TestSaveFindsAnIsolatedRunAmongNewBytes(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	original := h.generateBytes(saveBlockSize)
-	base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), original, 0)
-	const runLength = saveBlockSize / 24
-	for offset := 0; offset+runLength <= saveBlockSize; offset += 12345 {
-		content := h.generateBytes(saveBlockSize)
-		copy(content[offset:], original[777:][:runLength])
-		_, traffic := h.saveFile(base, content)
-		require.Less(t, int(traffic.UploadedBytes), saveBlockSize-runLength/2, "offset %d", offset)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		original := h.generateBytes(saveBlockSize)
+		base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), original, 0)
+		const runLength = saveBlockSize / 24
+		for offset := 0; offset+runLength <= saveBlockSize; offset += 12345 {
+			content := h.generateBytes(saveBlockSize)
+			copy(content[offset:], original[777:][:runLength])
+			_, traffic := h.saveFile(base, content)
+			require.Less(t, int(traffic.UploadedBytes), saveBlockSize-runLength/2, "offset %d", offset)
+		}
+	})
 }
 
 func TestSaveOfMostlyNewContentUploadsItOnce(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	original := h.generateBytes(64 * saveBlockSize)
-	base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), original, 0)
-	for _, keptLength := range []int{0, 20000} {
-		content := h.generateBytes(len(original))
-		for offset := 0; offset+keptLength < len(content); offset += 50000 {
-			copy(content[offset:], original[offset:][:keptLength])
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		original := h.generateBytes(64 * saveBlockSize)
+		base := h.patchFile(h.newEmptyRoot(saveBlockSize, tree.DefaultFanout), original, 0)
+		for _, keptLength := range []int{0, 20000} {
+			content := h.generateBytes(len(original))
+			for offset := 0; offset+keptLength < len(content); offset += 50000 {
+				copy(content[offset:], original[offset:][:keptLength])
+			}
+			_, traffic := h.saveFile(base, content)
+			require.Less(t, int(traffic.UploadedBytes), len(content)*102/100)
+			require.LessOrEqual(t, traffic.GetCount, uint64(2))
 		}
-		_, traffic := h.saveFile(base, content)
-		require.Less(t, int(traffic.UploadedBytes), len(content)*102/100)
-		require.LessOrEqual(t, traffic.GetCount, uint64(2))
-	}
+	})
 }
 
 func TestShiftedSaveReplacesEachLostBlock(t *testing.T) {

@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -35,43 +36,47 @@ func (h *harness) lookupSlot(file version, index uint64) tree.Slot {
 }
 
 func TestSmallPatchesAndAppendsMoveFewBytes(t *testing.T) {
-	const blockSize, patchCount = 4 << 20, 100
-	h, random := newHarness(t, defaultMemoryLimits), rand.New(rand.NewPCG(1, 1))
-	for _, isAppend := range []bool{false, true} {
-		model := h.generateBytes(blockSize * 3 / 4)
-		root := h.patchFile(h.newEmptyRoot(blockSize, tree.DefaultFanout), model, 0)
-		before := h.blocks.Statistics()
-		for range patchCount {
-			writer, offset, content := h.openWriter(root), random.IntN(len(model)-100), h.generateBytes(100)
-			if isAppend {
-				offset, model = len(model), append(model, content...)
+	synctest.Test(t, func(t *testing.T) {
+		const blockSize, patchCount = 4 << 20, 100
+		h, random := newHarness(t, defaultMemoryLimits), rand.New(rand.NewPCG(1, 1))
+		for _, isAppend := range []bool{false, true} {
+			model := h.generateBytes(blockSize * 3 / 4)
+			root := h.patchFile(h.newEmptyRoot(blockSize, tree.DefaultFanout), model, 0)
+			before := h.blocks.Statistics()
+			for range patchCount {
+				writer, offset, content := h.openWriter(root), random.IntN(len(model)-100), h.generateBytes(100)
+				if isAppend {
+					offset, model = len(model), append(model, content...)
+				}
+				copy(model[offset:], content)
+				h.writeAt(writer, content, int64(offset))
+				var err error
+				root, err = writer.Flush(ctx)
+				require.NoError(t, err)
 			}
-			copy(model[offset:], content)
-			h.writeAt(writer, content, int64(offset))
-			var err error
-			root, err = writer.Flush(ctx)
-			require.NoError(t, err)
+			after := h.blocks.Statistics()
+			require.EqualValues(t, patchCount, after.PutCount-before.PutCount)
+			require.Less(t, after.UploadedBytes-before.UploadedBytes, uint64(patchCount*8<<10))
+			require.Less(t, after.DownloadedBytes-before.DownloadedBytes, uint64(patchCount*2<<10))
+			h.requireContent(model, root)
 		}
-		after := h.blocks.Statistics()
-		require.EqualValues(t, patchCount, after.PutCount-before.PutCount)
-		require.Less(t, after.UploadedBytes-before.UploadedBytes, uint64(patchCount*8<<10))
-		require.Less(t, after.DownloadedBytes-before.DownloadedBytes, uint64(patchCount*2<<10))
-		h.requireContent(model, root)
-	}
+	})
 }
 
 func TestPatchOfManyBlocksIsOnePutWithoutGets(t *testing.T) {
-	const blockSize, blockCount = 512 << 10, 12
-	h := newHarness(t, defaultMemoryLimits)
-	writer := h.openWriter(h.patchFile(h.newEmptyRoot(blockSize, 256), h.generateBytes(blockCount*blockSize), 0))
-	traffic := h.measureTraffic(func() {
-		for index := range int64(blockCount) {
-			h.writeAt(writer, h.generateBytes(100), index*blockSize+50)
-		}
-		require.Len(t, h.listReferences(h.flush(writer)), blockCount+2, "expected one new data block and one leaf")
+	synctest.Test(t, func(t *testing.T) {
+		const blockSize, blockCount = 512 << 10, 12
+		h := newHarness(t, defaultMemoryLimits)
+		writer := h.openWriter(h.patchFile(h.newEmptyRoot(blockSize, 256), h.generateBytes(blockCount*blockSize), 0))
+		traffic := h.measureTraffic(func() {
+			for index := range int64(blockCount) {
+				h.writeAt(writer, h.generateBytes(100), index*blockSize+50)
+			}
+			require.Len(t, h.listReferences(h.flush(writer)), blockCount+2, "expected one new data block and one leaf")
+		})
+		require.EqualValues(t, 1, traffic.PutCount)
+		require.Zero(t, traffic.GetCount)
 	})
-	require.EqualValues(t, 1, traffic.PutCount)
-	require.Zero(t, traffic.GetCount)
 }
 
 func TestLevel1WritesAndFoldsNoSlice(t *testing.T) {

@@ -83,35 +83,40 @@ func TestReadsOfArbitrarySlicesMatchModel(t *testing.T) {
 }
 
 func TestShiftedFileTakesOneRequestPerBlock(t *testing.T) {
-	const blockCount, shift = 32, 100
-	h := newHarness(t, defaultMemoryLimits)
-	file := h.storeFile(testBlockSize, blockCount)
-	slots := make([]tree.Slot, blockCount-1)
-	for index := range slots {
-		slots[index].Slices = []tree.Slice{
-			file.newSlice(0, index, shift, testBlockSize-shift), file.newSlice(testBlockSize-shift, index+1, 0, shift),
+	synctest.Test(t, func(t *testing.T) {
+		const blockCount, shift = 32, 100
+		h := newHarness(t, defaultMemoryLimits)
+		file := h.storeFile(testBlockSize, blockCount)
+		slots := make([]tree.Slot, blockCount-1)
+		for index := range slots {
+			slots[index].Slices = []tree.Slice{
+				file.newSlice(0, index, shift, testBlockSize-shift), file.newSlice(testBlockSize-shift, index+1, 0, shift),
+			}
 		}
-	}
-	actual := make([]byte, len(slots)*testBlockSize)
-	traffic := h.measureTraffic(func() {
-		require.NoError(t, h.newSlotStream(file.Root, slots).readRange(ctx, Extent{0, int64(len(actual))}, newCopier(actual)))
+		actual := make([]byte, len(slots)*testBlockSize)
+		traffic := h.measureTraffic(func() {
+			source := h.newSlotStream(file.Root, slots)
+			require.NoError(t, source.readRange(ctx, Extent{0, int64(len(actual))}, newCopier(actual)))
+		})
+		require.True(t, bytes.HasPrefix(file.content[shift:], actual))
+		require.EqualValues(t, blockCount, traffic.GetCount)
 	})
-	require.True(t, bytes.HasPrefix(file.content[shift:], actual))
-	require.EqualValues(t, blockCount, traffic.GetCount)
 }
 
 func TestScatteredReadsDownloadOnlyTheirBytesOnce(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	file := h.storeFile(1<<20, 1)
-	blocks := h.cluster.NewClient(blockio.Options{CacheSize: 1 << 20})
-	source := NewClient(sched.System, blocks).newSlotStream(file.Root, []tree.Slot{{Pointer: file.pointers[0]}})
-	for _, read := range []Extent{{0, 5000}, {900_000, 10_000}, {300_000, 50_000}, {290_000, 70_000}, {1000, 10}} {
-		actual := make([]byte, read.Length)
-		require.NoError(t, source.readFull(ctx, actual, read.Offset, file.Size))
-		require.True(t, bytes.HasPrefix(file.content[read.Offset:], actual))
-	}
-	require.EqualValues(t, 85_000, blocks.Statistics().DownloadedBytes)
-	require.EqualValues(t, 4, blocks.Statistics().GetCount)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		file := h.storeFile(1<<20, 1)
+		blocks := h.cluster.NewClient(blockio.Options{CacheSize: 1 << 20})
+		source := NewClient(sched.System, blocks).newSlotStream(file.Root, []tree.Slot{{Pointer: file.pointers[0]}})
+		for _, read := range []Extent{{0, 5000}, {900_000, 10_000}, {300_000, 50_000}, {290_000, 70_000}, {1000, 10}} {
+			actual := make([]byte, read.Length)
+			require.NoError(t, source.readFull(ctx, actual, read.Offset, file.Size))
+			require.True(t, bytes.HasPrefix(file.content[read.Offset:], actual))
+		}
+		require.EqualValues(t, 85_000, blocks.Statistics().DownloadedBytes)
+		require.EqualValues(t, 4, blocks.Statistics().GetCount)
+	})
 }
 
 // The pool holds a fifth of a block for each file, and a turn takes longer than readAheadIdleTimeout.

@@ -63,23 +63,27 @@ func TestInterleavedWritersNeedNoTemporaryDirectory(t *testing.T) {
 }
 
 func TestSmallPatchesAreChargedByTheirLength(t *testing.T) {
-	const blockSize, patchCount = 4 << 20, 200
-	h := newHarness(t, defaultMemoryLimits)
-	writer := h.openWriter(h.newEmptyRoot(blockSize, tree.DefaultFanout))
-	for index := range int64(patchCount) {
-		h.writeAt(writer, h.generateBytes(100), index*blockSize+1<<20)
-	}
-	require.Equal(t, patchCount*block.MinSize, defaultMemoryLimits.write-h.writeBudget.available)
-	require.EqualValues(t, 1, h.measureTraffic(func() { h.flush(writer) }).PutCount)
+	synctest.Test(t, func(t *testing.T) {
+		const blockSize, patchCount = 4 << 20, 200
+		h := newHarness(t, defaultMemoryLimits)
+		writer := h.openWriter(h.newEmptyRoot(blockSize, tree.DefaultFanout))
+		for index := range int64(patchCount) {
+			h.writeAt(writer, h.generateBytes(100), index*blockSize+1<<20)
+		}
+		require.Equal(t, patchCount*block.MinSize, defaultMemoryLimits.write-h.writeBudget.available)
+		require.EqualValues(t, 1, h.measureTraffic(func() { h.flush(writer) }).PutCount)
+	})
 }
 
 func TestZerosOfAnyLengthUploadNoData(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	writer := h.openWriter(h.patchFile(h.createFile(h.generateBytes(9*testBlockSize)), []byte{1}, 1<<40))
-	require.ErrorIs(t, writer.WriteZeros(ctx, 0, -1), errcode.InvalidArgument)
-	require.ErrorIs(t, writer.WriteZeros(ctx, 1, tree.MaxFileSize), errcode.LimitExceeded)
-	traffic := h.measureTraffic(func() { require.NoError(t, writer.WriteZeros(ctx, testBlockSize, 1<<40-testBlockSize)) })
-	require.Zero(t, traffic.PutCount)
-	require.Equal(t, extentSet{{0, testBlockSize}, {1 << 40, 1}},
-		collectExtents(t, h.openReader(h.flush(writer)).Extents(ctx, 0)))
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		writer := h.openWriter(h.patchFile(h.createFile(h.generateBytes(9*testBlockSize)), []byte{1}, 1<<40))
+		require.ErrorIs(t, writer.WriteZeros(ctx, 0, -1), errcode.InvalidArgument)
+		require.ErrorIs(t, writer.WriteZeros(ctx, 1, tree.MaxFileSize), errcode.LimitExceeded)
+		traffic := h.measureTraffic(func() { require.NoError(t, writer.WriteZeros(ctx, testBlockSize, 1<<40-testBlockSize)) })
+		require.Zero(t, traffic.PutCount)
+		require.Equal(t, extentSet{{0, testBlockSize}, {1 << 40, 1}},
+			collectExtents(t, h.openReader(h.flush(writer)).Extents(ctx, 0)))
+	})
 }

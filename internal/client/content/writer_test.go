@@ -24,31 +24,35 @@ import (
 )
 
 func TestSmallCommitIsOneBatchAtAnyCloneDepth(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	root := h.createFile(h.generateBytes(64 * testBlockSize))
-	var firstSize uint64
-	for depth := range 50 {
-		writer := h.openWriter(root)
-		traffic := h.measureTraffic(func() {
-			for _, index := range []int64{3, 20, 41, 60} {
-				h.writeAt(writer, h.generateBytes(testBlockSize), index*testBlockSize)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		root := h.createFile(h.generateBytes(64 * testBlockSize))
+		var firstSize uint64
+		for depth := range 50 {
+			writer := h.openWriter(root)
+			traffic := h.measureTraffic(func() {
+				for _, index := range []int64{3, 20, 41, 60} {
+					h.writeAt(writer, h.generateBytes(testBlockSize), index*testBlockSize)
+				}
+				root = h.flush(writer)
+			})
+			if depth == 0 {
+				firstSize = traffic.UploadedBytes
 			}
-			root = h.flush(writer)
-		})
-		if depth == 0 {
-			firstSize = traffic.UploadedBytes
+			require.EqualValues(t, 1, traffic.PutCount)
+			require.Zero(t, traffic.GetCount)
+			require.Equal(t, firstSize, traffic.UploadedBytes)
 		}
-		require.EqualValues(t, 1, traffic.PutCount)
-		require.Zero(t, traffic.GetCount)
-		require.Equal(t, firstSize, traffic.UploadedBytes)
-	}
+	})
 }
 
 func TestLargeWriteSendsBatchesOfFourBlocks(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	content := h.generateBytes(400 * testBlockSize)
-	traffic := h.measureTraffic(func() { h.createFile(content) })
-	require.EqualValues(t, 400/4+1, traffic.PutCount)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		content := h.generateBytes(400 * testBlockSize)
+		traffic := h.measureTraffic(func() { h.createFile(content) })
+		require.EqualValues(t, 400/4+1, traffic.PutCount)
+	})
 }
 
 func TestLargestBlockSizeFitsInRequests(t *testing.T) {
@@ -58,40 +62,44 @@ func TestLargestBlockSizeFitsInRequests(t *testing.T) {
 }
 
 func TestRewriteUploadsOnlyChangedBlocks(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	content := h.generateBytes(300*testBlockSize + 17)
-	base := h.createFile(content)
-	writer := h.openWriter(base)
-	rewriteFile := func() {
-		require.NoError(t, writer.Truncate(ctx, 0))
-		count, err := writer.WriteFrom(ctx, iotest.DataErrReader(bytes.NewReader(content)), 0)
-		require.NoError(t, err)
-		require.EqualValues(t, len(content), count)
-		h.requireContent(content, h.flush(writer))
-	}
-	require.Zero(t, h.measureTraffic(rewriteFile).UploadedBytes)
-	require.Equal(t, base.Pointer, h.flush(writer).Pointer)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		content := h.generateBytes(300*testBlockSize + 17)
+		base := h.createFile(content)
+		writer := h.openWriter(base)
+		rewriteFile := func() {
+			require.NoError(t, writer.Truncate(ctx, 0))
+			count, err := writer.WriteFrom(ctx, iotest.DataErrReader(bytes.NewReader(content)), 0)
+			require.NoError(t, err)
+			require.EqualValues(t, len(content), count)
+			h.requireContent(content, h.flush(writer))
+		}
+		require.Zero(t, h.measureTraffic(rewriteFile).UploadedBytes)
+		require.Equal(t, base.Pointer, h.flush(writer).Pointer)
 
-	content[100*testBlockSize]++
-	require.Less(t, h.measureTraffic(rewriteFile).UploadedBytes, uint64(2*testBlockSize))
+		content[100*testBlockSize]++
+		require.Less(t, h.measureTraffic(rewriteFile).UploadedBytes, uint64(2*testBlockSize))
+	})
 }
 
 func TestRebaseKeepsWholeBlocksOnlyInTheSameFamily(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	base := h.createFile(h.generateBytes(16 * testBlockSize))
-	loser := h.openWriter(base)
-	h.writeAt(loser, h.generateBytes(8*testBlockSize), 0)
-	h.flush(loser)
-	sameFamily, otherFamily := h.patchFile(base, []byte{2}, 15*testBlockSize), h.createFile([]byte{2})
-	measureRebase := func(winner *protocol.Root) int {
-		return int(h.measureTraffic(func() {
-			rebased, err := loser.Rebase(ctx, winner)
-			require.NoError(t, err)
-			h.flush(rebased)
-		}).UploadedBytes)
-	}
-	require.Less(t, measureRebase(sameFamily), testBlockSize)
-	require.Greater(t, measureRebase(otherFamily), 8*testBlockSize)
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		base := h.createFile(h.generateBytes(16 * testBlockSize))
+		loser := h.openWriter(base)
+		h.writeAt(loser, h.generateBytes(8*testBlockSize), 0)
+		h.flush(loser)
+		sameFamily, otherFamily := h.patchFile(base, []byte{2}, 15*testBlockSize), h.createFile([]byte{2})
+		measureRebase := func(winner *protocol.Root) int {
+			return int(h.measureTraffic(func() {
+				rebased, err := loser.Rebase(ctx, winner)
+				require.NoError(t, err)
+				h.flush(rebased)
+			}).UploadedBytes)
+		}
+		require.Less(t, measureRebase(sameFamily), testBlockSize)
+		require.Greater(t, measureRebase(otherFamily), 8*testBlockSize)
+	})
 }
 
 // The loser rewrites a block with the base's content, so its tree has the base's pointer there. The winner replaces
