@@ -9,6 +9,7 @@ import (
 	"sort"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -54,15 +55,20 @@ func AppendRecord(tx *state.Tx, record *protocol.AuditRecord) {
 	}
 }
 
+// SkipToEra skips the sequences that earlier eras may have issued. It requires feature level 2, because the ring buffer
+// of level 1 cannot have a gap.
+func SkipToEra(tx *state.Tx, era uint64) {
+	lastSequence.Set(tx, max(lastSequence.Get(tx), era*block.RevisionStride))
+}
+
 func newRecordKey(sequence uint64) state.Key { return state.NewKey(sequence % capacity) }
 
 func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *protocol.AuditPage {
 	newest := lastSequence.Get(reader)
-	remainingCount := request.NewestCount
-	if request.AfterSequence != nil {
-		remainingCount = newest - min(newest, *request.AfterSequence)
+	first, ringEnd := min(newest, request.GetAfterSequence())+1, findRingEnd(reader)
+	if request.AfterSequence == nil {
+		first = findFirstOfNewest(reader, request.NewestCount, ringEnd)
 	}
-	first, ringEnd := newest-min(remainingCount, newest)+1, findRingEnd(reader)
 	firstInRing := ringEnd - min(capacity, ringEnd-1)
 	page := scanPage(reader, administrativeRecords, first, firstInRing)
 	for sequence := max(first, firstInRing); sequence < ringEnd && len(page) < pageRecordCount; sequence++ {
@@ -73,6 +79,21 @@ func readPage(reader state.Reader, request *protocol.ListAuditRecordsRequest) *p
 		scanPage(reader, administrativeRecords, first, newest+1), scanPage(reader, userRecords, first, newest+1))
 	slices.SortFunc(page, func(a, b *protocol.AuditRecord) int { return cmp.Compare(a.Sequence, b.Sequence) })
 	return &protocol.AuditPage{NewestSequence: newest, Records: page[:min(len(page), pageRecordCount)]}
+}
+
+// findFirstOfNewest returns the first of the count newest sequences, without those that SkipToEra skipped.
+func findFirstOfNewest(reader state.Reader, count, ringEnd uint64) uint64 {
+	last := lastSequence.Get(reader)
+	for last >= block.RevisionStride && count > last%block.RevisionStride {
+		count -= last % block.RevisionStride
+		eraStart := last - last%block.RevisionStride
+		last = uint64(sort.Search(int(eraStart), func(sequence int) bool {
+			next := uint64(sequence) + 1
+			return next >= ringEnd && scanPage(reader, userRecords, next, eraStart) == nil &&
+				scanPage(reader, administrativeRecords, next, eraStart) == nil
+		}))
+	}
+	return last - min(count, last) + 1
 }
 
 // scanPage returns up to a page of table's records with sequences in [first, end).

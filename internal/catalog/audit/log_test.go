@@ -92,3 +92,31 @@ func TestTrimDeletesOnlyTheRecordsOfTheBusiestUsers(t *testing.T) {
 	require.Equal(t,
 		[]string{"1 early", "2 admin", "3 quiet", "4 quiet", "5 admin", "2998 busy", "2999 busy", "3000 busy"}, kept)
 }
+
+func TestNewEraSkipsSequencesAndListsEarlierRecords(t *testing.T) {
+	machine, err := state.Open(state.Options{FS: vfs.NewMem(), Directory: "state"})
+	require.NoError(t, err)
+	defer machine.Close()
+	machine.ApplyAndRewrite(nil, 1, nil, func(tx *state.Tx) {
+		AppendRecord(tx, &protocol.AuditRecord{})
+		tx.RaiseLevel(feature.Level2)
+	})
+	machine.ApplyAndRewrite(nil, 2, nil, func(tx *state.Tx) {
+		for _, era := range []uint64{0, 1, 1, 3} {
+			SkipToEra(tx, era)
+			AppendRecord(tx, &protocol.AuditRecord{})
+		}
+		SkipToEra(tx, 4)
+	})
+	service := NewService(sched.System, state.NewDatabase(machine, state.NewLocalLog(machine)))
+	expected := []uint64{1, 2, 1<<40 + 1, 1<<40 + 2, 3<<40 + 1}
+	for count := 1; count <= len(expected)+1; count++ {
+		page, err := service.listRecords(t.Context(), &protocol.ListAuditRecordsRequest{NewestCount: uint64(count)})
+		require.NoError(t, err)
+		var sequences []uint64
+		for _, record := range page.Records {
+			sequences = append(sequences, record.Sequence)
+		}
+		require.Equal(t, expected[max(0, len(expected)-count):], sequences)
+	}
+}

@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -172,6 +173,9 @@ func (s *Survey) skipEras(machine *state.Machine, commands [][]byte, index uint6
 		// This makes a scheduled backup of the new era due at once.
 		newestTable.Delete(tx, singletonKey)
 		tx.RaiseLevel(s.level)
+		if s.level >= feature.Level2 {
+			audit.SkipToEra(tx, block.GetEra(index))
+		}
 	})
 }
 
