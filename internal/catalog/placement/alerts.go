@@ -33,8 +33,28 @@ func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
 	for _, server := range s.servers {
 		s.addServerAlerts(&alerts, server, current)
 	}
+	s.addSharedAddressAlerts(&alerts)
 	s.addCapacityAlerts(&alerts)
 	return alerts
+}
+
+// addSharedAddressAlerts reports what probes cannot: one of the two servers answers for both.
+func (s *summary) addSharedAddressAlerts(alerts *alertList) {
+	nameByAddress := map[string]string{}
+	for _, server := range s.servers {
+		name, address := server.Registration.Name, server.Registration.Address
+		if !server.Up {
+			continue
+		}
+		if other, isShared := nameByAddress[address]; isShared {
+			*alerts = append(*alerts, &protocol.Alert{
+				Name: "block_server_unreachable", Critical: true,
+				Message: fmt.Sprintf("block servers %q and %q both have the address %s", other, name, address),
+				Remedy:  "correct `address` in the configuration of one of them, then restart it",
+			})
+		}
+		nameByAddress[address] = name
+	}
 }
 
 func (s *summary) addServerAlerts(alerts *alertList, server *protocol.ServerInfo, current settings.Settings) {

@@ -39,6 +39,11 @@ func (s *Service) validateRegistration(
 		return nil, errcode.Conflict.Errorf("block server %q is already running at %s: give each server its own name",
 			registration.Name, server.row.Registration.Address)
 	}
+	if server != nil && server.row.State != protocol.ServerState_SERVER_STATE_REMOVED &&
+		isAnotherMachine(server.row.Registration, registration) {
+		return nil, errcode.Conflict.Errorf("the name %q belongs to the server at %s, and the one at %s has none of its "+
+			"stores: give each server its own name", registration.Name, server.row.Registration.Address, registration.Address)
+	}
 	var response *protocol.ServerHeartbeatResponse
 	for index, registered := range registration.Stores {
 		if slices.ContainsFunc(registration.Stores[:index], matchStore(registered.Id)) {
@@ -55,6 +60,14 @@ func (s *Service) validateRegistration(
 		response.RefusedStores[registered.Id] = reason
 	}
 	return response, nil
+}
+
+// isAnotherMachine reports whether next comes from a new address and would have every store of previous declared lost.
+func isAnotherMachine(previous, next *protocol.ServerRegistration) bool {
+	return previous.Address != next.Address && len(previous.Stores) > 0 &&
+		!slices.ContainsFunc(next.Stores, func(store *protocol.ServerRegistration_Store) bool {
+			return slices.ContainsFunc(previous.Stores, matchStore(store.Id))
+		})
 }
 
 // explainDuplicate returns why server may not register the store with id, or "". A disk that was moved has had the boot

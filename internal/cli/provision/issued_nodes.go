@@ -45,6 +45,11 @@ func (a *Authority) issueNode(node issuedNode, write func() error) error {
 		}
 		others[other.Name] = other
 	}
+	// A block server's name may be issued again for its own address. Only block servers have a machine.
+	if earlier := others[node.Name]; earlier.Machine != "" && earlier.Address != node.Address {
+		return errcode.InvalidArgument.Errorf("node %s: the name was issued for address=%s; give each node its own name, "+
+			"or, if that one never ran, delete its line from %s", node.Name, earlier.Address, file.Name())
+	}
 	delete(others, node.Name)
 	for _, name := range slices.Sorted(maps.Keys(others)) {
 		if err := a.checkConflict(node, others[name]); err != nil {

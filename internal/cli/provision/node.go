@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -28,8 +29,13 @@ func GetNodeConfigPath(directory, name string) string {
 // AddCatalog writes the configuration of a replica that joins a running cluster. Its data directory is not
 // bootstrapped: the replica copies its state from the others. Configurations issued from now on list its address.
 func (a *Authority) AddCatalog(options NodeOptions) error {
+	member := config.Member{Name: options.Name, Address: options.Address}
+	if slices.Contains(a.Members, member) {
+		// The replica has lost its configuration with its disk.
+		return a.writeCatalog(options)
+	}
 	extended := *a
-	extended.Members = append(extended.Members, config.Member{Name: options.Name, Address: options.Address})
+	extended.Members = append(extended.Members, member)
 	if err := extended.writeCatalog(options); err != nil {
 		return err
 	}

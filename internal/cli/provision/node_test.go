@@ -62,3 +62,30 @@ func TestMistypedBlockServerIsRefused(t *testing.T) {
 	require.ErrorContains(t, addServer("b2", "127.0.1.2:7410", "Rack1", 0), "letter case")
 	require.NoError(t, addServer("b2", "127.0.1.1:7410", "rack1", 0), "a replacement at a deployed server's address")
 }
+
+func TestNameIsIssuedAgainOnlyForItsOwnAddress(t *testing.T) {
+	directory := t.TempDir()
+	authority, err := createTestCluster(t, directory, "127.0.0.1:7400")
+	require.NoError(t, err)
+	deployServer := func(address string) error {
+		defer os.RemoveAll(filepath.Join(directory, "b1"))
+		return authority.AddBlockServer(NodeOptions{Name: "b1", Address: address},
+			config.BlockServer{Machine: "b1", Stores: []config.Store{{Directory: "data"}}})
+	}
+	require.NoError(t, deployServer("127.0.1.1:7410"))
+	require.ErrorContains(t, deployServer("127.0.1.2:7410"), "was issued for address=127.0.1.1:7410")
+	require.NoError(t, deployServer("127.0.1.1:7410"))
+}
+
+func TestLostReplicaConfigurationIsIssuedAgain(t *testing.T) {
+	directory, replica := t.TempDir(), NodeOptions{Name: "c1", Address: "127.0.0.1:7400"}
+	authority, err := createTestCluster(t, directory, replica.Address)
+	require.NoError(t, err)
+	require.Error(t, authority.AddCatalog(replica))
+	require.NoError(t, os.RemoveAll(filepath.Join(directory, "c1")))
+	require.NoError(t, authority.AddCatalog(replica))
+	issued, err := config.LoadCatalog(GetNodeConfigPath(directory, "c1"))
+	require.NoError(t, err)
+	require.Len(t, issued.Members, 1)
+	require.NoDirExists(t, issued.DataDirectory)
+}
