@@ -4,6 +4,7 @@ package atomicfile
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"os"
@@ -14,7 +15,7 @@ import (
 )
 
 // Save creates or replaces the file at path, with mode 0600 and the content that write produces. The path never names a
-// partial file.
+// partial file. It replaces no symbolic link, FIFO or device.
 func Save(path string, write func(io.Writer) error) error {
 	return replaceFile(path, func(file *os.File) error { return write(file) })
 }
@@ -36,6 +37,9 @@ func Update(path string, write func(io.Writer) error) error {
 }
 
 func replaceFile(path string, write func(*os.File) error) error {
+	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+		return fmt.Errorf("%s exists and is not a regular file: mode=%s", path, info.Mode())
+	}
 	directory := filepath.Dir(path)
 	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(directory), renameio.WithStaticPermissions(0o600))
 	if err != nil {

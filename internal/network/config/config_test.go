@@ -96,3 +96,15 @@ func TestMissingCertificateDoesNotDisableTLS(t *testing.T) {
 	_, err := Credentials{Name: "mira"}.ClientTLS()
 	require.ErrorContains(t, err, `credentials of "mira"`)
 }
+
+func TestRelativeDirectoryStartsAtTheTargetOfALink(t *testing.T) {
+	target, link := writeText(t, blockServerText), filepath.Join(t.TempDir(), "link.toml")
+	require.NoError(t, os.Symlink(target, link))
+	for _, expectedSibling := range []string{target, link} {
+		server, err := LoadBlockServer(link)
+		require.NoError(t, err)
+		require.Equal(t, filepath.Join(filepath.Dir(expectedSibling), "data"), server.Stores[0].Directory)
+		// Data that is already beside the link stays in use.
+		require.NoError(t, os.MkdirAll(filepath.Join(filepath.Dir(link), "data"), 0o700))
+	}
+}

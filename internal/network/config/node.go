@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
+	"strings"
 )
 
 // TokenKeySize is the length of Node.TokenKey in bytes.
@@ -38,14 +41,14 @@ func (n Node) Validate() error {
 	)
 }
 
-// load reads document, which embeds n, and returns the absolute directory of the file.
+// load reads document, which embeds n, and returns the absolute path of the file.
 func (n *Node) load(path string, document Document) (string, error) {
 	if err := Load(path, document); err != nil {
 		return "", err
 	}
 	n.watchFile(path)
 	n.ListenAddress = cmp.Or(n.ListenAddress, n.Address)
-	return filepath.Abs(filepath.Dir(path))
+	return filepath.Abs(path)
 }
 
 // Catalog configures a catalog replica.
@@ -69,12 +72,12 @@ type Member struct {
 // LoadCatalog reads a catalog replica's configuration. Relative directories start at the file's directory.
 func LoadCatalog(path string) (Catalog, error) {
 	var catalog Catalog
-	base, err := catalog.load(path, &catalog)
+	configPath, err := catalog.load(path, &catalog)
 	if err != nil {
 		return Catalog{}, err
 	}
-	catalog.DataDirectory = resolvePath(base, catalog.DataDirectory)
-	catalog.MarkerDirectory = resolvePath(base, catalog.MarkerDirectory)
+	catalog.DataDirectory = resolvePath(configPath, catalog.DataDirectory)
+	catalog.MarkerDirectory = resolvePath(configPath, catalog.MarkerDirectory)
 	// A marker inside the data directory would be restored together with an old disk, and declare it current.
 	if relative, _ := filepath.Rel(catalog.DataDirectory, catalog.MarkerDirectory); filepath.IsLocal(relative) {
 		return Catalog{}, fmt.Errorf("configuration %s: marker_directory=%q must be on tmpfs, outside data_directory",
@@ -138,12 +141,12 @@ type Store struct {
 // LoadBlockServer reads a block server's configuration. Relative directories start at the file's directory.
 func LoadBlockServer(path string) (BlockServer, error) {
 	var server BlockServer
-	base, err := server.load(path, &server)
+	configPath, err := server.load(path, &server)
 	if err != nil {
 		return BlockServer{}, err
 	}
 	for index, store := range server.Stores {
-		server.Stores[index].Directory = resolvePath(base, store.Directory)
+		server.Stores[index].Directory = resolvePath(configPath, store.Directory)
 	}
 	return server, nil
 }
@@ -170,9 +173,17 @@ func (s BlockServer) Validate() error {
 	return s.Node.Validate()
 }
 
-func resolvePath(base, path string) string {
+// resolvePath starts a relative path at the directory of the file that configPath links to, unless the first component
+// of path exists beside the link.
+func resolvePath(configPath, path string) string {
 	if filepath.IsAbs(path) {
 		return path
 	}
-	return filepath.Join(base, path)
+	firstComponent, _, _ := strings.Cut(filepath.Clean(path), "/")
+	if _, err := os.Lstat(filepath.Join(filepath.Dir(configPath), firstComponent)); errors.Is(err, fs.ErrNotExist) {
+		if target, err := filepath.EvalSymlinks(configPath); err == nil {
+			configPath = target
+		}
+	}
+	return filepath.Join(filepath.Dir(configPath), path)
 }
