@@ -83,8 +83,20 @@ func (c *Cluster) waitUntilServing(ctx context.Context) error {
 			lastFailure = time.Now()
 			return false, nil
 		}
-		return status.Healthy && len(status.Nodes) >= nodeCount || time.Since(lastFailure) > healthTimeout, nil
+		return status.Healthy && haveAllJoined(ctx, admin, status, nodeCount) || time.Since(lastFailure) > healthTimeout, nil
 	})
+}
+
+// haveAllJoined reports whether nodeCount nodes are in status, or are block servers that were removed.
+func haveAllJoined(
+	ctx context.Context, admin *connection.Connection, status *protocol.ClusterStatus, nodeCount int,
+) bool {
+	if len(status.Nodes) >= nodeCount {
+		return true
+	}
+	list, err := catalogclient.Call(ctx, admin.Catalog, protocol.ListRevocations,
+		&protocol.ListRevocationsRequest{IdentitiesFingerprint: new(uint64)})
+	return err == nil && len(status.Nodes)+len(list.GetIdentities().GetRemovedBlockServers()) >= nodeCount
 }
 
 // checkProcesses returns the number of nodes, or an error that quotes the log of one that has exited.
