@@ -28,7 +28,7 @@ Two tests failed now and then under the race detector. The first guess was hedge
 
 | test | cause | fix | afterwards, on a saturated 32-core VM |
 | --- | --- | --- | --- |
-| `TestShiftedFileTakesOneRequestPerBlock` (33 gets for 32) | It ran on the real clock, where a get that waits 1 ms for a core may be hedged | It runs in virtual time, as do the 15 other tests of its package that counted traffic on the real clock | 0 failures in 800 runs |
+| `TestShiftedFileTakesOneRequestPerBlock` (33 gets for 32) | It ran on the real clock, where a get that waits 1 ms for a core may be hedged | It runs in virtual time, as do the 16 other tests of its package that counted traffic on the real clock | 0 failures in 800 runs |
 | `TestConcurrentGetsShareRequests` (up to 65 for 50) | It already ran in virtual time, and every failing run had 50 downloads and no hedge. Reads of one virtual instant can overlap on a store, which then declines some, and the client asks the next replica | The test counts the declined requests, requires exactly 50 others, and requires that none is a hedge | 0 in 800 |
 
 `TestLifeCycle`'s hangup case waited without limit under `nohup`, because the mount inherited the ignored signal. The test process now

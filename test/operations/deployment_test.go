@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,8 +18,13 @@ import (
 var (
 	shellBlockPattern     = regexp.MustCompile("(?s)```sh\n(.*?)```")
 	machineAddressPattern = regexp.MustCompile(`10\.0\.\d+\.\d+`)
+	nodeStartPattern      = regexp.MustCompile(`.*while read.*\n  tar -C studio(?s:.*?)\ndone.*`)
 	namespaceFlags        = []string{"--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
 )
+
+// hostListConversion gives nodes.txt a byte order mark, CRLF line endings and no final line ending.
+const hostListConversion = `printf '\xEF\xBB\xBF%s' "$(sed '$!s/$/\r/' nodes.txt)" > nodes.txt
+`
 
 // deploymentChecks run after the guide.
 const deploymentChecks = `
@@ -28,15 +34,18 @@ ssh -n alice@10.0.2.1 'cat cowstore/show/nodes.txt' | cmp - nodes.txt
 ssh -n root@10.0.0.1 'curl -fs http://127.0.0.1:9400/metrics' | grep 'cowstore_node_info{name="c1"'
 test "$(curl -s http://10.0.0.1:9400/metrics; echo $?)" = 7
 cowstore status | grep '4 of 4 up'
+cowstore catalog ls | grep -w c1
 
 # Every catalog machine loses its directory, and is restored as docs/backup.md describes.
 cowstore catalog backup-schedule --directory /mnt/backup/cowstore
-grep ^catalog nodes.txt | while read -r role name host rack; do
+for name in a b c d e; do cowstore mkdir /lost-$name; done
+exported_sequence=$(cowstore audit --limit 1 | awk 'END {print $1}')
+list_nodes | grep ^catalog | while read -r role name host rack; do
   ssh -n "root@$host" "systemctl stop cowstore-catalog@$name && rm -r /var/lib/cowstore/$name &&
     tar -C /mnt -c backup" | tar -x
 done
 cowstore catalog restore "$(ls backup/cowstore/*.backup | tail -n 1)" --dir studio
-grep ^catalog nodes.txt | while read -r role name host rack; do
+list_nodes | grep ^catalog | while read -r role name host rack; do
   tar -C studio -c "$name" | ssh "root@$host" \
     "tar -C /var/lib/cowstore -x && chown -R cowstore: /var/lib/cowstore &&
     systemctl enable --now cowstore-catalog@$name"
@@ -44,6 +53,8 @@ done
 cowstore status --wait --timeout 2m
 cowstore verify --data
 cowstore gc resume
+cowstore mkdir /after-restore
+cowstore audit --after "$exported_sequence" | grep /after-restore
 ssh -n alice@10.0.2.1 'cat cowstore/show/hello.txt' | grep hello
 `
 
@@ -61,7 +72,12 @@ func TestDeploymentGuide(t *testing.T) {
 	for _, match := range shellBlockPattern.FindAllStringSubmatch(readText(t, repositoryRoot+"/docs/deployment.md"), -1) {
 		script += match[1]
 	}
-	require.NoError(t, os.WriteFile(filepath.Join(directory, "guide.sh"), []byte(script+deploymentChecks), 0o600))
+	script = strings.Replace(script, "\nEOF\n", "\nEOF\n"+hostListConversion, 1)
+	// Step 4 is repeated with another directory for c1, as after a second restore.
+	script += deploymentChecks + "rm -r studio/c[123]/*; touch studio/c1/second\n" +
+		nodeStartPattern.FindString(script) + " || true\n" +
+		"test -e studio/c1/second\nssh -n root@10.0.0.1 'test ! -e /var/lib/cowstore/c1/second'\n"
+	require.NoError(t, os.WriteFile(filepath.Join(directory, "guide.sh"), []byte(script), 0o600))
 	runProgram(t, exec.Command(repositoryRoot+"/scripts/release.sh", directory))
 
 	addresses := slices.Compact(slices.Sorted(slices.Values(machineAddressPattern.FindAllString(script, -1))))
