@@ -37,8 +37,11 @@ type attributeHandler struct {
 // GetAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := h.inodes.getInode(in.NodeId)
-	if n.isDirectory() && n.kind == kindEntry {
-		h.refreshDirectory(n)
+	if n.isDirectory() {
+		ctx, cancel := context.WithTimeout(h.ctx, refreshTimeout)
+		defer cancel()
+		// After an error the old attributes apply, because a mount point must answer during an outage.
+		_ = h.refreshDirectory(ctx, n)
 	}
 	subject := h.getSubject(in.NodeId)
 	if in.Flags()&fuse.FUSE_GETATTR_FH != 0 {
@@ -53,27 +56,10 @@ func (h *attributeHandler) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *f
 }
 
 func (n *kernelInode) getAttributeTimeout() time.Duration {
-	switch {
-	case n.isDirectory():
-		return entryTimeout
-	case n.redirection.Load() != nil:
+	if n.isDirectory() || n.redirection.Load() != nil {
 		return 0
 	}
 	return attributeTimeout
-}
-
-// refreshDirectory serves the directories that get no LOOKUP: the root, working directories and open ones. After an
-// error it keeps the old attributes, because a mount point must answer during an outage.
-func (h *attributeHandler) refreshDirectory(n *kernelInode) {
-	ctx, cancel := context.WithTimeout(h.ctx, refreshTimeout)
-	defer cancel()
-	commitCount := n.getCommitCount()
-	entry, err := h.client.Stat(ctx, h.inodes.getCatalogPath(n))
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if err == nil && n.commitCount == commitCount && n.matchesEntry(entry) {
-		n.setEntry(entry)
-	}
 }
 
 // touchDirectory advances the times of a directory for a change that the catalog does not know of.
@@ -145,10 +131,11 @@ func (h *attributeHandler) setSize(in *fuse.SetAttrIn, size int64) error {
 	return cmp.Or(h.publisher.truncateFile(handle, size), h.publisher.releaseHandle(handle))
 }
 
+// attributeEdit changes info, even if it returns an error because the change is not allowed.
+type attributeEdit func(info *cowstore.FileInfo) error
+
 // changeAttribute commits change, or adds it to n's draft. apply makes the same change to the inode's own attributes.
-func (h *attributeHandler) changeAttribute(
-	n *kernelInode, change cowstore.OperationOption, apply func(*cowstore.FileInfo) error,
-) error {
+func (h *attributeHandler) changeAttribute(n *kernelInode, change cowstore.OperationOption, apply attributeEdit) error {
 	if n.kind != kindEntry {
 		return syscall.EROFS
 	}
@@ -160,16 +147,24 @@ func (h *attributeHandler) changeAttribute(
 	info.ChangedTime = time.Now()
 	if n.draft != nil {
 		n.draft.attributeChanges = append(n.draft.attributeChanges, change)
+		n.attributeEdits = append(n.attributeEdits, apply)
 	} else if !n.isUnlinked {
-		entry, err := h.commitAttribute(n, change)
-		if err != nil {
+		if entry, err := h.commitAttribute(n, change); err == nil {
+			n.commitCount++
+			info.ChangedTime = entry.ChangedTime
+		} else if !h.isConcurrentRemoval(n, err) {
 			return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
 		}
-		n.commitCount++
-		info.ChangedTime = entry.ChangedTime
 	}
 	n.info, n.entriesChangedAt = info, time.Time{}
 	return nil
+}
+
+// isConcurrentRemoval reports whether err means that another machine has removed or replaced n's file just after its
+// lookup. A change of attributes is then ordered before the removal. It requires n's mutex.
+func (h *attributeHandler) isConcurrentRemoval(n *kernelInode, err error) bool {
+	return (errors.Is(err, cowstore.ErrConflict) || errors.Is(err, cowstore.ErrStale)) && !n.isDirectory() &&
+		time.Since(n.refreshedAt) < attributeTimeout && h.inodes.supportsInodePaths()
 }
 
 // commitAttribute applies change to any version of n's file, but not to a file that has replaced it. It requires n's

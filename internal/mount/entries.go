@@ -3,8 +3,8 @@ package mount
 import (
 	"cmp"
 	"errors"
-	"os"
 	"syscall"
+	"time"
 	"unicode/utf8"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -12,6 +12,8 @@ import (
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/filemode"
 )
+
+var errOutdatedOperand = errors.New("another machine has changed the entry since its lookup")
 
 // entryHandler serves the requests that look up, create and remove names.
 type entryHandler struct {
@@ -50,8 +52,14 @@ func (h *entryHandler) Link(<-chan struct{}, *fuse.LinkIn, string, *fuse.EntryOu
 }
 
 // Mknod implements fuse.RawFileSystem. EPERM is the error of mknod(2) for an unsupported type of node.
-func (h *entryHandler) Mknod(<-chan struct{}, *fuse.MknodIn, string, *fuse.EntryOut) fuse.Status {
-	return fuse.EPERM
+func (h *entryHandler) Mknod(_ <-chan struct{}, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	if in.Mode&syscall.S_IFMT != syscall.S_IFREG {
+		return fuse.EPERM
+	}
+	return h.createEntry(in.NodeId, name, out, func(transaction *cowstore.Transaction, path string) error {
+		_, err := transaction.Create(h.ctx, path, cowstore.WithMode(filemode.Decode(in.Mode)))
+		return err
+	})
 }
 
 func (h *entryHandler) createEntry(
@@ -91,20 +99,44 @@ func (h *entryHandler) removeEntry(parent *kernelInode, name string, isDirectory
 	if getChildKind(parent, name) != kindEntry {
 		return syscall.EROFS
 	}
-	h.pathLock.RLock()
-	defer h.pathLock.RUnlock()
-	// The commit's precondition checks the inode that the kernel has resolved.
-	if known := h.inodes.acquireChild(parent, name); known != nil {
-		err := h.removeInode(known, parent, name, isDirectory)
-		if !errors.Is(err, syscall.ESTALE) && !errors.Is(err, os.ErrNotExist) {
+	return h.retryWhileOutdated(func(isRetry bool) error {
+		h.pathLock.RLock()
+		defer h.pathLock.RUnlock()
+		n, err := h.resolver.acquireOperand(parent, name, isRetry)
+		if err != nil {
 			return err
 		}
+		return h.removeInode(n, parent, name, isDirectory)
+	})
+}
+
+// retryWhileOutdated repeats change after errOutdatedOperand. The kernel would repeat a call only once.
+func (v *volume) retryWhileOutdated(change func(isRetry bool) error) error {
+	deadline := time.Now().Add(v.timeout)
+	err := change(false)
+	for errors.Is(err, errOutdatedOperand) && time.Now().Before(deadline) {
+		err = change(true)
 	}
-	n, err := h.resolver.lookUpChild(parent, name)
-	if err != nil {
-		return err
+	return err
+}
+
+// convertConflict converts the error of a commit that removes or replaces n, which may be nil. The kernel must itself
+// resolve the name of a directory again, because after a success it marks the one that it has resolved as deleted.
+func convertConflict(err error, n *kernelInode) error {
+	if errors.Is(err, cowstore.ErrConflict) && !n.isDirectory() {
+		return errOutdatedOperand
 	}
-	return h.removeInode(n, parent, name, isDirectory)
+	return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
+}
+
+// acquireOperand is lookUpChild that, unless isRetry, trusts the kernel's lookup in the same system call.
+func (r *resolver) acquireOperand(parent *kernelInode, name string, isRetry bool) (*kernelInode, error) {
+	if !isRetry {
+		if known := r.inodes.acquireChild(parent, name); known != nil {
+			return known, nil
+		}
+	}
+	return r.lookUpChild(parent, name)
 }
 
 // removeInode releases the caller's reference to n. It requires pathLock.
@@ -125,7 +157,7 @@ func (h *entryHandler) removeInode(n, parent *kernelInode, name string, isDirect
 				transaction.Remove(h.inodes.getChildPath(parent, name), cowstore.IfVersion(version)))
 		})
 		if err = replaceError(err, cowstore.ErrLocked, syscall.ENOTEMPTY); err != nil {
-			return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
+			return convertConflict(err, n)
 		}
 	}
 	h.inodes.markUnlinked(n)

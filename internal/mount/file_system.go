@@ -31,11 +31,12 @@ type defaultHandler struct{ fuse.RawFileSystem }
 
 func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.FileInfo, options Options) *fileSystem {
 	v := &volume{
-		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(),
-		inodes:  newInodeTable(root, newInodePathCheck(ctx, client)),
+		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(), timeout: options.Timeout,
 		fileCtx: client.NewTransferContext(ctx), pathLock: newPathLock(),
 		segmentBudget: semaphore.NewWeighted(maxLoadingSegments),
 	}
+	v.inodes = newInodeTable(root, &v.locks)
+	v.inodes.supportsInodePaths = newInodePathCheck(ctx, client, v.inodes)
 	publisher := &publisher{
 		volume: v, spools: newSpoolDirectory(options),
 		stagingBudget: semaphore.NewWeighted(stagingBudgetSize), stopping: make(chan struct{}),
@@ -44,7 +45,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	opens := &openHandler{volume: v, publisher: publisher, resolver: resolver}
 	directories := &directoryHandler{volume: v, resolver: resolver}
 	relocator := &relocator{
-		volume: v, mountPoint: options.Directory, root: root.Path, directories: &directories.directories,
+		volume: v, mountPoint: options.Directory, directories: &directories.directories,
 		mayHaveOrigins: sched.NewSignal(),
 	}
 	return &fileSystem{

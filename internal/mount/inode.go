@@ -1,10 +1,13 @@
 package mount
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -35,12 +38,6 @@ type kernelInode struct {
 	storeMutex sync.RWMutex
 	// redirection is the inode of the last redirected handle. The cached size then belongs to neither of the two.
 	redirection atomic.Pointer[kernelInode]
-	// move is the last move of this directory, by another machine, that a lookup in it has noticed.
-	move atomic.Pointer[directoryMove]
-	// nameCachedAt is when the kernel last received the name for its cache, or from a scan.
-	nameCachedAt atomic.Pointer[time.Time]
-	// scan is set for a short time after this directory has been listed.
-	scan atomic.Pointer[directoryScan]
 	// hasSubdirectories means that a directory has been attached to this one.
 	hasSubdirectories atomic.Bool
 
@@ -58,8 +55,10 @@ type kernelInode struct {
 	mutex sync.RWMutex
 	// info includes uncommitted changes. info.Version is the precondition of the next commit: 0 for a new file.
 	info cowstore.FileInfo
-	// isFromListing means that info lacks the extended attributes.
-	isFromListing bool
+	// refreshedAt is when info was last read from the catalog.
+	refreshedAt time.Time
+	// attributeEdits have the effect of the draft's attributeChanges.
+	attributeEdits []attributeEdit
 	// commitCount counts this inode's changes to the catalog.
 	commitCount uint64
 	provenance  provenance
@@ -99,7 +98,7 @@ type provenance struct {
 }
 
 func newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {
-	n := &kernelInode{kind: kind, fileType: info.Type, info: info}
+	n := &kernelInode{kind: kind, fileType: info.Type, info: info, refreshedAt: time.Now()}
 	n.identity.Store(info.Identity)
 	return n
 }
@@ -133,9 +132,10 @@ func (n *kernelInode) getCommitCount() uint64 {
 // matchesEntry reports whether the inode represents entry, which is zero for an absent name.
 func (n *kernelInode) matchesEntry(entry cowstore.FileInfo) bool {
 	if n.isDirectory() {
-		return entry.Type == cowstore.TypeDirectory && entry.Inode == n.info.Inode
+		return entry.Type == cowstore.TypeDirectory && (entry.Inode == n.info.Inode || n.id == fuse.FUSE_ROOT_ID)
 	}
-	return n.info.Version == entry.Version
+	return n.info.Version == entry.Version &&
+		(n.kind != kindEntry || entry.Identity == cmp.Or(n.identity.Load(), entry.Identity))
 }
 
 // recordCommit notes that this mount has made entry the current version of the inode.
@@ -171,7 +171,7 @@ func (n *kernelInode) dropDraft() {
 	n.releaseName()
 	if n.draft != nil {
 		n.draft.close()
-		n.draft = nil
+		n.draft, n.attributeEdits = nil, nil
 	}
 	for _, handle := range n.handles {
 		handle.contribution = contribution{}

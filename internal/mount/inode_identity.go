@@ -2,12 +2,13 @@ package mount
 
 import "slices"
 
-// registerIdentity records the identity that the catalog has given to n's file. An inode that uses locks
-// keeps its first one. It requires n's mutex.
+// registerIdentity records the identity that the catalog has given to n's file. An inode keeps the identity under which
+// it has locks, so that they can be released. For a file, it requires n's mutex.
 func (t *inodeTable) registerIdentity(n *kernelInode, identity uint64) {
+	hasLocks := n.usesLocks && (n.diversion != nil || len(t.locks.listHolders(n)) > 0)
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if old := n.identity.Load(); old == 0 || old != identity && !n.usesLocks {
+	if old := n.identity.Load(); old == 0 || old != identity && !hasLocks {
 		t.forgetIdentity(n)
 		n.identity.Store(identity)
 		t.byIdentity[identity] = append(t.byIdentity[identity], n)
@@ -76,12 +77,6 @@ func (t *inodeTable) acquireMovedDirectory(identity uint64, parent *kernelInode,
 	addLink(moved, parent, name)
 	moved.link.referenceCount++
 	return moved
-}
-
-func (t *inodeTable) hasIdentity(identity uint64) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return len(t.byIdentity[identity]) > 0
 }
 
 // markUnlinked records that n was removed or replaced through this mount. The kernel never revives such a directory, so

@@ -4,7 +4,10 @@ import (
 	"context"
 	"path"
 	"slices"
+	"sync"
 	"sync/atomic"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -31,7 +34,7 @@ func (t *inodeTable) getChildPath(parent *kernelInode, name string) string {
 
 // getFilePath is getCatalogPath that also follows a file which another machine has renamed. It requires n's mutex.
 func (t *inodeTable) getFilePath(n *kernelInode) string {
-	if n.info.Inode == 0 || !t.supportsInodePaths() {
+	if n.info.Inode == 0 || n.isDirectory() || !t.supportsInodePaths() {
 		return t.getCatalogPath(n)
 	}
 	return cowstore.JoinInodePath(n.info.Inode, "")
@@ -43,15 +46,13 @@ func (t *inodeTable) findCatalogDirectory(n *kernelInode) uint64 {
 	return directory
 }
 
-// findCachedPath returns the path of the deepest directory at or above n whose name the kernel may have taken from its
-// cache, or "".
-func (t *inodeTable) findCachedPath(n *kernelInode) string {
-	for ; n != nil; n, _ = t.getLocation(n) {
-		if n.mayHaveCachedName() {
-			return t.getPath(n)
-		}
-	}
-	return ""
+func (t *inodeTable) getRoot() *kernelInode { return t.getInode(fuse.FUSE_ROOT_ID) }
+
+// setRootPath follows another machine's rename of the root or of one of its ancestors.
+func (t *inodeTable) setRootPath(absolutePath string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.byID[fuse.FUSE_ROOT_ID].link.name = absolutePath
 }
 
 // splitPath returns the absolute path of n or, if isRelative, its nearest directory and the path below that.
@@ -72,16 +73,30 @@ func (t *inodeTable) splitPath(n *kernelInode, isRelative bool) (directory uint6
 	return directory, path.Join(names...)
 }
 
-// newInodePathCheck returns a function that reports whether the cluster accepts inode paths. If that is unknown, it
-// reports true: a refusal is better than an operation on another directory.
-func newInodePathCheck(ctx context.Context, client *cowstore.Client) func() bool {
+// newInodePathCheck returns a function that reports whether the cluster is known to accept inode paths. Until then, the
+// root of inodes is whichever directory has its path. It stays the one that has the path at the transition.
+func newInodePathCheck(ctx context.Context, client *cowstore.Client, inodes *inodeTable) func() bool {
 	var isConfirmed atomic.Bool
+	var transition sync.Once
 	return func() bool {
 		if isConfirmed.Load() {
 			return true
 		}
-		isSupported, err := client.SupportsInodePaths(ctx)
-		isConfirmed.CompareAndSwap(false, isSupported)
-		return isSupported || err != nil
+		// Absolute paths work at every feature level, so they are used after an error too.
+		if isSupported, _ := client.SupportsInodePaths(ctx); !isSupported {
+			return false
+		}
+		root := inodes.getRoot()
+		entry, err := client.Stat(ctx, inodes.getPath(root))
+		if isTransient(err) {
+			return false
+		}
+		transition.Do(func() {
+			if entry.Type == cowstore.TypeDirectory {
+				inodes.registerIdentity(root, entry.Identity)
+			}
+			isConfirmed.Store(true)
+		})
+		return true
 	}
 }

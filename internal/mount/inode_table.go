@@ -18,8 +18,6 @@ type link struct {
 	parent   *kernelInode
 	name     string
 	children map[string]*kernelInode
-	// removalCount counts the children that were detached or replaced, which outdates earlier listings.
-	removalCount uint64
 	// openedNames are those of the children that were opened last, oldest first.
 	openedNames []string
 	// referenceCount is the kernel's lookup count, plus one for each handle and each operation that uses the inode.
@@ -37,14 +35,15 @@ type inodeTable struct {
 	stranded map[uint64]*kernelInode
 	// supportsInodePaths may make a round trip, so the mutex is not held during a call.
 	supportsInodePaths func() bool
+	locks              *lockTable
 }
 
-func newInodeTable(rootInfo cowstore.FileInfo, supportsInodePaths func() bool) *inodeTable {
+func newInodeTable(rootInfo cowstore.FileInfo, locks *lockTable) *inodeTable {
 	root := newInode(kindEntry, rootInfo)
 	root.id, root.link = fuse.FUSE_ROOT_ID, link{name: rootInfo.Path, referenceCount: 1}
 	t := &inodeTable{
 		byID: map[uint64]*kernelInode{root.id: root}, lastID: root.id, byIdentity: map[uint64][]*kernelInode{},
-		stranded: map[uint64]*kernelInode{}, supportsInodePaths: supportsInodePaths,
+		stranded: map[uint64]*kernelInode{}, locks: locks,
 	}
 	t.numberInode(root)
 	return t
@@ -84,12 +83,6 @@ func (t *inodeTable) listChildren(parent *kernelInode) map[string]*kernelInode {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return maps.Clone(parent.link.children)
-}
-
-func (t *inodeTable) countRemovals(parent *kernelInode) uint64 {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return parent.link.removalCount
 }
 
 // addReference requires that n has a reference already.
@@ -137,7 +130,6 @@ func (t *inodeTable) insertChild(parent *kernelInode, name string, expected, chi
 func (t *inodeTable) detachInode(n *kernelInode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	n.link.parent.link.removalCount++
 	removeLink(n)
 }
 
@@ -145,7 +137,6 @@ func (t *inodeTable) detachInode(n *kernelInode) {
 func (t *inodeTable) moveInode(n, parent *kernelInode, name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	n.link.parent.link.removalCount++
 	removeLink(n)
 	addLink(n, parent, name)
 }
@@ -153,9 +144,6 @@ func (t *inodeTable) moveInode(n, parent *kernelInode, name string) {
 func addLink(n, parent *kernelInode, name string) {
 	if parent.link.children == nil {
 		parent.link.children = map[string]*kernelInode{}
-	}
-	if parent.link.children[name] != nil {
-		parent.link.removalCount++
 	}
 	if n.isDirectory() {
 		parent.hasSubdirectories.Store(true)

@@ -72,7 +72,8 @@ func (v *volume) propagateUnlink(n *kernelInode) {
 	}
 	for _, other := range v.inodes.listFileInodes(n.identity.Load()) {
 		unlock := lockInodes(n, other)
-		if n.isUnlinked && other.diversion == nil && other.kind == kindEntry {
+		// Below feature level 2, the file that replaces n takes its identity, with a newer version.
+		if n.isUnlinked && other.diversion == nil && other.kind == kindEntry && other.info.Version <= n.info.Version {
 			v.inodes.markUnlinked(other)
 		}
 		unlock()

@@ -1,12 +1,9 @@
 package mount
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"os"
-	"path"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -14,10 +11,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 )
-
-// entryTimeout is how long the kernel may use the name of a directory, or of a file that it has just listed, without a
-// LOOKUP. Other names are not cached, and OPEN always asks the catalog.
-const entryTimeout = 100 * time.Millisecond
 
 // resolver maps names to kernel inodes, and keeps them consistent with the catalog.
 type resolver struct {
@@ -30,27 +23,17 @@ func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name str
 	h.pathLock.RLock()
 	defer h.pathLock.RUnlock()
 	parent := h.inodes.getInode(header.NodeId)
+	if err := h.checkDirectoryPath(parent); err != nil {
+		return h.convertError(err)
+	}
 	child := h.opens.acquireReservedInode(header.Pid, parent, name)
 	if child == nil {
-		child = h.resolver.acquireScannedChild(parent, name)
-	}
-	if child == nil {
 		var err error
-		child, err = h.resolver.resolveChild(parent, name, func() (cowstore.FileInfo, error) {
-			cachedPath := h.inodes.findCachedPath(parent)
-			entry, err := h.resolver.statChild(parent, name)
-			return entry, cmp.Or(h.resolver.detectMove(parent, cachedPath, name, entry, err), err)
-		})
-		if err != nil {
+		if child, err = h.resolver.lookUpChild(parent, name); err != nil {
 			return h.convertError(err)
 		}
 	}
-	if h.isOwnLookup(header) {
-		// A cached name would make the directory's next move fail a mkdir of a process that never used that name.
-		h.fillUncachedEntry(child, out)
-	} else {
-		h.fillEntry(child, out)
-	}
+	h.fillEntry(child, out)
 	return fuse.OK
 }
 
@@ -59,29 +42,11 @@ func (h *entryHandler) Forget(id, lookupCount uint64) {
 	h.inodes.releaseInode(h.inodes.getInode(id), lookupCount)
 }
 
-// fillEntry passes one of the caller's references to the kernel.
+// fillEntry passes one of the caller's references to the kernel. The name's timeout stays 0: a request does not show
+// whether a cached name led to its inode, so the mount could not tell that it addresses a renamed one.
 func (v *volume) fillEntry(n *kernelInode, out *fuse.EntryOut) {
-	v.fillUncachedEntry(n, out)
-	if n.isDirectory() {
-		n.allowNameCaching(out)
-	}
-}
-
-func (v *volume) fillUncachedEntry(n *kernelInode, out *fuse.EntryOut) {
 	out.NodeId, out.Attr = n.id, v.encodeAttributes(n)
 	out.SetAttrTimeout(n.getAttributeTimeout())
-}
-
-func (n *kernelInode) allowNameCaching(out *fuse.EntryOut) {
-	out.SetEntryTimeout(entryTimeout)
-	n.nameCachedAt.Store(new(time.Now()))
-}
-
-// mayHaveCachedName reports whether the kernel may have reached n without a lookup in the catalog. The second
-// entryTimeout covers the kernel's rounding and the request's time in the queue.
-func (n *kernelInode) mayHaveCachedName() bool {
-	cachedAt := n.nameCachedAt.Load()
-	return cachedAt != nil && time.Since(*cachedAt) < 2*entryTimeout
 }
 
 // lookUpChild returns the current inode at name with a reference. It requires pathLock.
@@ -96,58 +61,35 @@ func (r *resolver) statChild(parent *kernelInode, name string) (cowstore.FileInf
 	return r.client.Stat(r.ctx, r.inodes.getChildPath(parent, name))
 }
 
-// directoryMove records that a directory which the kernel knows at oldPath has left it.
-type directoryMove struct {
-	oldPath   string
-	noticedAt time.Time
-}
-
-// detectMove is revalidateDirectory for parent, without a round trip if the result of statChild shows parent's path.
-func (r *resolver) detectMove(
-	parent *kernelInode, cachedPath, name string, entry cowstore.FileInfo, statError error,
-) error {
-	switch {
-	case parent.id == fuse.FUSE_ROOT_ID || getChildKind(parent, name) != kindEntry:
-	case statError == nil:
-		return r.checkDirectoryPath(parent, cachedPath, path.Dir(entry.Path))
-	case errors.Is(statError, os.ErrNotExist) &&
-		!strings.Contains(statError.Error(), strconv.Quote(path.Join(r.inodes.getPath(parent), name))):
-		return r.revalidateDirectory(parent, cachedPath)
-	}
-	return nil
-}
-
-// revalidateDirectory returns ESTALE, which makes the kernel resolve its path again, if another machine has deleted the
-// directory or has just moved it. The kernel may have reached it by a cached name that now belongs to another one.
-func (r *resolver) revalidateDirectory(directory *kernelInode, cachedPath string) error {
-	if directory.id == fuse.FUSE_ROOT_ID || directory.kind != kindEntry {
+// checkDirectoryPath returns ESTALE if requests address directory by an absolute path that it no longer has.
+func (v *volume) checkDirectoryPath(directory *kernelInode) error {
+	if directory.id == fuse.FUSE_ROOT_ID || v.inodes.supportsInodePaths() {
 		return nil
 	}
-	entry, err := r.client.Stat(r.ctx, r.inodes.getCatalogPath(directory))
+	return v.refreshDirectory(v.ctx, directory)
+}
+
+// refreshDirectory reads the attributes of a directory that may get no LOOKUP: the root, a working directory or an open
+// one. Its error converts to ESTALE if the directory's catalog path no longer leads to it.
+func (v *volume) refreshDirectory(ctx context.Context, n *kernelInode) error {
+	if n.kind != kindEntry {
+		return nil
+	}
+	commitCount := n.getCommitCount()
+	entry, err := v.client.Stat(ctx, v.inodes.getCatalogPath(n))
 	if err != nil {
-		return err
+		return replaceError(err, os.ErrNotExist, syscall.ESTALE)
 	}
-	return r.checkDirectoryPath(directory, cachedPath, entry.Path)
-}
-
-// checkDirectoryPath returns ESTALE, once the cached names have expired, if the directory has just left its path, and
-// with it cachedPath. It avoids the error otherwise, because mkdir and symlink do not repeat their last lookup.
-func (r *resolver) checkDirectoryPath(directory *kernelInode, cachedPath, newPath string) error {
-	oldPath := r.inodes.getPath(directory)
-	if newPath == oldPath {
-		directory.move.Store(nil)
-		return nil
-	}
-	move := directory.move.Load()
-	if move == nil || move.oldPath != oldPath {
-		move = &directoryMove{oldPath, time.Now()}
-		directory.move.Store(move)
-	}
-	// The second entryTimeout covers the kernel's rounding, and concurrent lookups that notice the same move.
-	remaining := 2*entryTimeout - time.Since(move.noticedAt)
-	if remaining > entryTimeout/2 && (cachedPath == oldPath || !strings.HasPrefix(newPath, cachedPath+"/")) {
-		time.Sleep(remaining)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if !n.matchesEntry(entry) {
 		return syscall.ESTALE
+	}
+	if n.id == fuse.FUSE_ROOT_ID {
+		v.inodes.setRootPath(entry.Path)
+	}
+	if n.commitCount == commitCount {
+		n.setEntry(entry)
 	}
 	return nil
 }
@@ -213,6 +155,8 @@ func (r *resolver) refreshInode(
 		return false, true
 	case n.draft == nil:
 		n.setEntry(entry)
+	case entry.Version != 0:
+		n.mergeEntry(entry)
 	}
 	return true, false
 }
@@ -222,5 +166,20 @@ func (n *kernelInode) setEntry(entry cowstore.FileInfo) {
 	if !entry.ChangedTime.Equal(n.info.ChangedTime) {
 		n.entriesChangedAt = time.Time{}
 	}
-	n.info, n.isFromListing = entry, false
+	n.info, n.refreshedAt = entry, time.Now()
+}
+
+// mergeEntry adopts those attributes of the catalog's entry that the inode's draft has not changed. It requires the
+// mutex.
+func (n *kernelInode) mergeEntry(entry cowstore.FileInfo) {
+	n.info.WriteAccess = entry.WriteAccess
+	// A new file inherits no attribute from the entry that it replaces.
+	if n.identity.Load() == 0 {
+		return
+	}
+	for _, edit := range n.attributeEdits {
+		// The edit's checks applied to the attributes at the time of its system call.
+		_ = edit(&entry)
+	}
+	n.info.Mode, n.info.ExtendedAttributes = entry.Mode, entry.ExtendedAttributes
 }

@@ -51,6 +51,8 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	requestCtx, cancelRequests := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancelRequests()
 	fs := newFileSystem(requestCtx, client, root, options)
+	// From its first call on, the mount follows renames of the root.
+	fs.inodes.supportsInodePaths()
 	recovered := fs.publisher.spools.startRecovery(requestCtx, client, options.Logger)
 	unmounted, err := startServer(fs, options)
 	if err == nil {
@@ -111,6 +113,8 @@ func newMountOptions(logger *slog.Logger) *fuse.MountOptions {
 		Logger:        slog.NewLogLogger(logger.Handler(), slog.LevelWarn),
 		// Replies come from memory, so a pipe would only add a copy.
 		DisableSplice: true,
+		// The kernel caches no name, so it would discard the attributes of a listing.
+		DisableReadDirPlus: true,
 		// An inode's content changes only through the kernel, so its cached pages are never stale.
 		ExplicitDataCacheControl: true,
 		// ATOMIC_O_TRUNC makes O_TRUNC a part of OPEN; a separate SETATTR would look like truncate(2), which commits.

@@ -131,7 +131,9 @@ func (h *openHandler) openInode(header *fuse.InHeader, flags uint32) (*fileHandl
 	if err != nil {
 		return nil, err
 	}
-	access := handle.inode.getInfo().WriteAccess
+	info := handle.inode.getInfo()
+	// No lookup has refreshed the WriteAccess of a file without an entry.
+	access := cowstore.WriteAccess{IsDenied: info.WriteAccess.IsDenied || info.Version == 0}
 	if err := h.checkGrant(h.inodes.getCatalogPath(handle.inode), &access); err != nil {
 		h.publisher.releaseAndLog(handle)
 		return nil, err

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"path"
@@ -94,12 +95,14 @@ func (f *parentFilter) serveIfCurrent(header *fuse.InHeader, handle func() fuse.
 // refuses the request that follows it.
 func (r *relocator) relocateOrigins(header *fuse.InHeader) bool {
 	directory := r.inodes.getInode(header.NodeId)
-	newPaths := r.findMoves(r.listThreadOrigins(header.Pid, directory))
+	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
+	defer cancel()
+	newPaths := r.findMoves(ctx, r.listThreadOrigins(header.Pid, directory)...)
 	if len(newPaths) == 0 {
 		return false
 	}
 	oldBase := r.inodes.getPath(directory)
-	newBase := cmp.Or(r.findMoves([]*kernelInode{directory})[directory], oldBase)
+	newBase := cmp.Or(r.findMoves(ctx, directory)[directory], oldBase)
 	for origin, newPath := range newPaths {
 		for oldPath := r.inodes.getPath(origin); len(oldPath) > len(oldBase); oldPath = path.Dir(oldPath) {
 			newPath = path.Dir(newPath)

@@ -11,14 +11,6 @@ func (f *parentFilter) serveChange(header *fuse.InHeader, handle func() fuse.Sta
 	return handle()
 }
 
-// serveRemoval is serveChange for a name that the kernel may have cached, so that no lookup has checked "..".
-func (f *parentFilter) serveRemoval(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
-	if f.relocator.getBlockedRelocation(header) == nil && f.relocator.relocateOrigins(header) {
-		return staleStatus
-	}
-	return f.serveChange(header, handle)
-}
-
 // serveUpdate is serveIfCurrent for a change of attributes.
 func (f *parentFilter) serveUpdate(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
 	return f.serveIfCurrent(header, func() fuse.Status {
@@ -41,20 +33,24 @@ func (f *parentFilter) Mkdir(c cancellation, in *fuse.MkdirIn, name string, out 
 	return f.serveChange(&in.InHeader, func() fuse.Status { return f.RawFileSystem.Mkdir(c, in, name, out) })
 }
 
+func (f *parentFilter) Mknod(c cancellation, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serveChange(&in.InHeader, func() fuse.Status { return f.RawFileSystem.Mknod(c, in, name, out) })
+}
+
 func (f *parentFilter) Symlink(c cancellation, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
 	return f.serveChange(in, func() fuse.Status { return f.RawFileSystem.Symlink(c, in, target, name, out) })
 }
 
 func (f *parentFilter) Unlink(c cancellation, in *fuse.InHeader, name string) fuse.Status {
-	return f.serveRemoval(in, func() fuse.Status { return f.RawFileSystem.Unlink(c, in, name) })
+	return f.serveChange(in, func() fuse.Status { return f.RawFileSystem.Unlink(c, in, name) })
 }
 
 func (f *parentFilter) Rmdir(c cancellation, in *fuse.InHeader, name string) fuse.Status {
-	return f.serveRemoval(in, func() fuse.Status { return f.RawFileSystem.Rmdir(c, in, name) })
+	return f.serveChange(in, func() fuse.Status { return f.RawFileSystem.Rmdir(c, in, name) })
 }
 
 func (f *parentFilter) Rename(c cancellation, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	return f.serveRemoval(&in.InHeader, func() fuse.Status { return f.RawFileSystem.Rename(c, in, oldName, newName) })
+	return f.serveChange(&in.InHeader, func() fuse.Status { return f.RawFileSystem.Rename(c, in, oldName, newName) })
 }
 
 func (f *parentFilter) SetAttr(c cancellation, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {

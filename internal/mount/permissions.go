@@ -3,6 +3,7 @@ package mount
 import (
 	"strings"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -15,33 +16,62 @@ const (
 	changeEntries = unix.W_OK | unix.X_OK
 	// executeFlag is __FMODE_EXEC, which marks the OPEN of an execve.
 	executeFlag = 0x20
+	// searchPermissionTimeout is how long lookups in a directory rely on its execute bit.
+	searchPermissionTimeout = 100 * time.Millisecond
 )
 
 // permissionFilter enforces the owner's mode bits; the kernel admits no other user. The option default_permissions
 // would do that too, but the kernel would then answer access(2) itself, without regard to grants.
 type permissionFilter struct{ *fileSystem }
 
-// isPermitted reports whether the request's thread has the access in mask to an inode.
-func (f permissionFilter) isPermitted(header *fuse.InHeader, inodeID uint64, mask uint32) bool {
+// checkPermission returns EACCES unless the request's thread has the access in mask to an inode.
+func (f permissionFilter) checkPermission(header *fuse.InHeader, inodeID uint64, mask uint32) error {
 	n := f.inodes.getInode(inodeID)
-	mode := uint32(n.getInfo().Mode.Perm())
-	if mask&^(mode>>6) == 0 {
-		return true
+	if n.needsCurrentMode(mask) && !canOverrideMode(header.Pid) {
+		// The handler reports any other error.
+		if err := f.refreshDirectory(f.ctx, n); isTransient(err) {
+			return err
+		}
 	}
-	if mask&unix.X_OK != 0 && !n.isDirectory() && mode&0o111 == 0 {
+	mode := uint32(n.getInfo().Mode.Perm())
+	isOverridable := mask&unix.X_OK == 0 || n.isDirectory() || mode&0o111 != 0
+	if mask&^(mode>>6) == 0 || isOverridable && canOverrideMode(header.Pid) {
+		return nil
+	}
+	return syscall.EACCES
+}
+
+// needsCurrentMode reports whether a check of mask must first ask the catalog, because a call can reach a directory
+// without a LOOKUP. Only a permitted search relies on a recent mode.
+func (n *kernelInode) needsCurrentMode(mask uint32) bool {
+	if !n.isDirectory() {
 		return false
 	}
+	n.mutex.RLock()
+	defer n.mutex.RUnlock()
+	return mask != unix.X_OK || n.info.Mode&unix.S_IXUSR == 0 || time.Since(n.refreshedAt) > searchPermissionTimeout
+}
+
+func canOverrideMode(threadID uint32) bool {
 	var capabilities [2]unix.CapUserData
-	thread := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(header.Pid)}
+	thread := unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3, Pid: int32(threadID)}
 	return unix.Capget(&thread, &capabilities[0]) == nil && capabilities[0].Effective&(1<<unix.CAP_DAC_OVERRIDE) != 0
 }
 
 // serveIfPermitted runs handle if the thread has the access in mask to the request's inode.
 func (f permissionFilter) serveIfPermitted(header *fuse.InHeader, mask uint32, handle func() fuse.Status) fuse.Status {
-	if !f.isPermitted(header, header.NodeId, mask) {
-		return fuse.EACCES
+	if err := f.checkPermission(header, header.NodeId, mask); err != nil {
+		return f.convertError(err)
 	}
 	return handle()
+}
+
+// checkAttributeAccess is checkPermission for the extended attribute name. An unsupported one is so at any mode.
+func (f permissionFilter) checkAttributeAccess(header *fuse.InHeader, name string, mask uint32) error {
+	if !strings.HasPrefix(name, userNamespace) {
+		return syscall.EOPNOTSUPP
+	}
+	return f.checkPermission(header, header.NodeId, mask)
 }
 
 // The remaining methods implement fuse.RawFileSystem.
@@ -70,17 +100,36 @@ func (f permissionFilter) Open(c cancellation, in *fuse.OpenIn, out *fuse.OpenOu
 }
 
 func (f permissionFilter) Rename(c cancellation, in *fuse.RenameIn, oldName, newName string) fuse.Status {
-	if !f.isPermitted(&in.InHeader, in.NodeId, changeEntries) || !f.isPermitted(&in.InHeader, in.Newdir, changeEntries) {
-		return fuse.EACCES
+	if in.Newdir != in.NodeId {
+		if err := f.checkPermission(&in.InHeader, in.Newdir, changeEntries); err != nil {
+			return f.convertError(err)
+		}
 	}
-	return f.fileSystem.Rename(c, in, oldName, newName)
+	return f.serveIfPermitted(&in.InHeader, changeEntries, func() fuse.Status {
+		return f.fileSystem.Rename(c, in, oldName, newName)
+	})
+}
+
+// SetAttr checks truncate(2). The check of ftruncate was that of its descriptor's open.
+func (f permissionFilter) SetAttr(c cancellation, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	handle := func() fuse.Status { return f.fileSystem.SetAttr(c, in, out) }
+	if in.Valid&(fuse.FATTR_SIZE|fuse.FATTR_FH) == fuse.FATTR_SIZE {
+		return f.serveIfPermitted(&in.InHeader, unix.W_OK, handle)
+	}
+	return handle()
+}
+
+func (f permissionFilter) Mknod(c cancellation, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	return f.serveIfPermitted(&in.InHeader, changeEntries, func() fuse.Status {
+		return f.fileSystem.Mknod(c, in, name, out)
+	})
 }
 
 func (f permissionFilter) GetXAttr(
 	c cancellation, in *fuse.InHeader, name string, buffer []byte,
 ) (uint32, fuse.Status) {
-	if strings.HasPrefix(name, userNamespace) && !f.isPermitted(in, in.NodeId, unix.R_OK) {
-		return 0, fuse.EACCES
+	if err := f.checkAttributeAccess(in, name, unix.R_OK); err != nil {
+		return 0, f.convertError(err)
 	}
 	return f.fileSystem.GetXAttr(c, in, name, buffer)
 }
@@ -122,11 +171,15 @@ func (f permissionFilter) Rmdir(c cancellation, in *fuse.InHeader, name string) 
 }
 
 func (f permissionFilter) SetXAttr(c cancellation, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
-	return f.serveIfPermitted(&in.InHeader, unix.W_OK, func() fuse.Status {
-		return f.fileSystem.SetXAttr(c, in, name, value)
-	})
+	if err := f.checkAttributeAccess(&in.InHeader, name, unix.W_OK); err != nil {
+		return f.convertError(err)
+	}
+	return f.fileSystem.SetXAttr(c, in, name, value)
 }
 
 func (f permissionFilter) RemoveXAttr(c cancellation, in *fuse.InHeader, name string) fuse.Status {
-	return f.serveIfPermitted(in, unix.W_OK, func() fuse.Status { return f.fileSystem.RemoveXAttr(c, in, name) })
+	if err := f.checkAttributeAccess(in, name, unix.W_OK); err != nil {
+		return f.convertError(err)
+	}
+	return f.fileSystem.RemoveXAttr(c, in, name)
 }

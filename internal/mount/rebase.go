@@ -67,14 +67,12 @@ func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err er
 		}
 		oldDraft.close()
 		n.info.Size, n.info.ModifiedTime, n.info.ChangedTime = n.draft.size, time.Now(), time.Now()
-		if len(n.draft.attributeChanges) > 0 {
-			n.info.Mode, n.info.ExtendedAttributes = oldInfo.Mode, oldInfo.ExtendedAttributes
-		}
 	}
 	n.reader = oldReader
 	n.setReader(newest)
 	p.inodes.registerIdentity(n, n.info.Identity)
-	n.isFromListing, n.provenance = false, provenance{openedAt: n.provenance.openedAt}
+	n.mergeEntry(newest.Info())
+	n.provenance = provenance{openedAt: n.provenance.openedAt}
 	n.commitCount++
 	n.cacheGeneration.Add(1)
 	return nil

@@ -14,14 +14,15 @@ import (
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 const (
-	// maxCheckedOriginCount bounds the catalog lookups of one check.
-	maxCheckedOriginCount = 16
+	// maxConcurrentCheckCount bounds the catalog lookups that one search for moves has in flight.
+	maxConcurrentCheckCount = 16
 	// relocationTimeout bounds the wait for a relocation, which the lock of the waiting request may block.
 	relocationTimeout = time.Second
 	// relocationRetryTimeout exceeds the waits of a rename that holds the old parent's lock through its lookups.
@@ -30,7 +31,7 @@ const (
 
 var (
 	// Most origins are short-lived, and each costs one catalog lookup per poll.
-	pollBackoff       = sched.Backoff{Initial: 250 * time.Millisecond, Limit: 3 * time.Second, Factor: 1.3}
+	pollBackoff       = sched.Backoff{Initial: 250 * time.Millisecond, Limit: 2 * time.Second, Factor: 1.3}
 	relocationBackoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: 250 * time.Millisecond}
 )
 
@@ -38,10 +39,9 @@ var (
 // kernel answers both from its own tree without a request, and corrects that only when a process looks up the new name.
 type relocator struct {
 	*volume
-	// mountPoint is the local path of the store's directory root.
-	mountPoint, root string
-	directories      *handleTable[directoryHandle]
-	mayHaveOrigins   sched.Signal
+	mountPoint     string
+	directories    *handleTable[directoryHandle]
+	mayHaveOrigins sched.Signal
 	// blockedRelocations maps a thread ID to its *blockedRelocation.
 	blockedRelocations sync.Map
 	// departures is a set of *departure.
@@ -61,7 +61,7 @@ func (r *relocator) pollOrigins(ctx context.Context) {
 		hasOrigins := sched.System.Wait(ctx, r.mayHaveOrigins, time.Hour)
 		for count := 0; hasOrigins && sched.Sleep(ctx, sched.System, pollBackoff.ComputeDelay(count)) == nil; count++ {
 			origins := r.listOrigins()
-			for origin, newPath := range r.findMoves(origins) {
+			for origin, newPath := range r.findMoves(ctx, origins...) {
 				endDeparture := r.recordDeparture(origin, newPath)
 				r.relocateDirectories(map[*kernelInode]string{origin: newPath})
 				endDeparture()
@@ -83,7 +83,7 @@ func (r *relocator) listOrigins() []*kernelInode {
 			origins[r.findDirectory(getProcPath(processID, "cwd"))] = true
 		}
 	}
-	return r.inodes.filterDescendants(slices.Collect(maps.Keys(origins)), r.inodes.getInode(fuse.FUSE_ROOT_ID))
+	return r.inodes.filterDescendants(slices.Collect(maps.Keys(origins)), r.inodes.getRoot())
 }
 
 // findDirectory returns the directory of this mount to which a link in /proc refers, or nil.
@@ -97,17 +97,29 @@ func (r *relocator) findDirectory(link string) *kernelInode {
 }
 
 // findMoves returns the new paths of those directories that have moved within the mount.
-func (r *relocator) findMoves(directories []*kernelInode) map[*kernelInode]string {
+func (r *relocator) findMoves(ctx context.Context, directories ...*kernelInode) map[*kernelInode]string {
 	if len(directories) == 0 || !r.inodes.supportsInodePaths() {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
-	defer cancel()
-	newPaths := map[*kernelInode]string{}
-	for _, n := range directories[:min(len(directories), maxCheckedOriginCount)] {
-		entry, err := r.client.Stat(ctx, r.inodes.getCatalogPath(n))
-		if err == nil && entry.Path != r.inodes.getPath(n) && limits.ContainsPath(r.root, entry.Path) {
-			newPaths[n] = entry.Path
+	paths := make([]string, len(directories))
+	var lookups errgroup.Group
+	lookups.SetLimit(maxConcurrentCheckCount)
+	for index, n := range directories {
+		lookups.Go(func() error {
+			entry, err := r.client.Stat(ctx, r.inodes.getCatalogPath(n))
+			paths[index] = entry.Path
+			return err
+		})
+	}
+	// A directory whose lookup has failed stays where it is.
+	_ = lookups.Wait()
+	root, newPaths := r.inodes.getRoot(), map[*kernelInode]string{}
+	refreshRoot := sync.OnceValue(func() error { return r.refreshDirectory(ctx, root) })
+	for index, n := range directories {
+		hasMoved := func() bool { return paths[index] != "" && paths[index] != r.inodes.getPath(n) }
+		// A rename of the root changes every path, and moves nothing within the mount.
+		if hasMoved() && refreshRoot() == nil && hasMoved() && limits.ContainsPath(r.inodes.getPath(root), paths[index]) {
+			newPaths[n] = paths[index]
 		}
 	}
 	return newPaths
@@ -167,16 +179,10 @@ func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) (hasSu
 
 // lookUpThroughKernel uses another process: one that is killed while it waits for its own reply never ends.
 func (r *relocator) lookUpThroughKernel(storePath string) error {
-	command := exec.CommandContext(r.ctx, "test", "-e", path.Join(r.mountPoint, strings.TrimPrefix(storePath, r.root)))
+	relativePath := strings.TrimPrefix(storePath, r.inodes.getPath(r.inodes.getRoot()))
+	command := exec.CommandContext(r.ctx, "test", "-e", path.Join(r.mountPoint, relativePath))
 	command.Dir = "/"
-	r.ownLookupCount.Add(1)
-	defer r.ownLookupCount.Add(-1)
 	return command.Run()
-}
-
-// isOwnLookup reports whether a request comes from lookUpThroughKernel.
-func (v *volume) isOwnLookup(header *fuse.InHeader) bool {
-	return v.ownLookupCount.Load() > 0 && inspectProcess(int(header.Pid)).parentID == os.Getpid()
 }
 
 // filterDescendants returns those of directories, which may include nil, that this mount last saw below ancestor.

@@ -48,46 +48,53 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
+	return h.convertError(h.retryWhileOutdated(func(isRetry bool) error {
+		return h.tryRename(source, target, in.Flags, isRetry)
+	}))
+}
+
+func (h *renameHandler) tryRename(source, target operand, flags uint32, isRetry bool) error {
 	lock, unlock := h.pathLock.RLock, h.pathLock.RUnlock
-	if h.inodes.getChild(source.parent, oldName).isDirectory() || h.inodes.getChild(target.parent, newName).isDirectory() {
+	if h.inodes.getChild(source.parent, source.name).isDirectory() ||
+		h.inodes.getChild(target.parent, target.name).isDirectory() {
 		lock, unlock = h.pathLock.Lock, h.pathLock.Unlock
 	}
 	lock()
 	defer unlock()
-	err := cmp.Or(h.resolveOperand(&source, false), h.resolveOperand(&target, in.Flags != unix.RENAME_EXCHANGE))
+	err := cmp.Or(h.resolveOperand(&source, isRetry), h.resolveOperand(&target, isRetry))
 	defer h.inodes.releaseInode(source.inode, 1)
 	defer h.inodes.releaseInode(target.inode, 1)
 	defer h.propagateUnlink(target.inode)
-	if err == nil {
-		err = h.renameEntry(source, target, in.Flags)
+	if err != nil {
+		return err
 	}
-	return h.convertError(err)
+	if source.inode == nil || flags&unix.RENAME_EXCHANGE != 0 && target.inode == nil {
+		if isRetry {
+			return syscall.ENOENT
+		}
+		return errOutdatedOperand
+	}
+	return h.renameEntry(source, target, flags)
 }
 
-// resolveOperand sets the operand's path, and its inode with a reference. It trusts the kernel's lookup in the same
-// system call, unless a cache may have answered that.
-func (h *renameHandler) resolveOperand(o *operand, mayBeAbsent bool) (err error) {
+// resolveOperand sets the operand's path, and its inode with a reference. Unless isRetry, it trusts the kernel's lookup
+// in the same system call.
+func (h *renameHandler) resolveOperand(o *operand, isRetry bool) (err error) {
 	if getChildKind(o.parent, o.name) != kindEntry {
 		return syscall.EROFS
 	}
 	o.path = h.inodes.getChildPath(o.parent, o.name)
-	o.inode = h.inodes.acquireChild(o.parent, o.name)
-	if o.inode == nil && mayBeAbsent || o.inode != nil && !o.inode.mayHaveCachedName() {
-		return nil
-	}
-	h.inodes.releaseInode(o.inode, 1)
-	if o.inode, err = h.resolver.lookUpChild(o.parent, o.name); errors.Is(err, os.ErrNotExist) {
+	if !isRetry {
+		o.inode = h.inodes.acquireChild(o.parent, o.name)
+	} else if o.inode, err = h.resolver.lookUpChild(o.parent, o.name); errors.Is(err, os.ErrNotExist) {
 		return nil
 	}
 	return err
 }
 
-// renameEntry returns ESTALE, which makes the kernel repeat the call, if an operand has changed since its lookup.
 func (h *renameHandler) renameEntry(source, target operand, flags uint32) error {
-	switch isExchange := flags&unix.RENAME_EXCHANGE != 0; {
-	case source.inode == nil || isExchange && target.inode == nil:
-		return syscall.ENOENT
-	case isExchange:
+	switch {
+	case flags&unix.RENAME_EXCHANGE != 0:
 		return h.exchangeEntries(source, target)
 	case target.inode != nil && target.mustBeAbsent:
 		return syscall.EEXIST
@@ -102,7 +109,7 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 	}
 	defer lockInodes(source.inode, target.inode)()
 	if !h.isAttached(source) || !h.isAttached(target) {
-		return syscall.ESTALE
+		return errOutdatedOperand
 	}
 	if _, wasOverwritten := source.parent.overwrites.LoadAndDelete(source.getVersion()); wasOverwritten {
 		return errTemporaryReplaced
@@ -174,7 +181,7 @@ func (h *renameHandler) renameCommittedEntry(source, target operand, isBackup bo
 		err = replaceError(err, cowstore.ErrLocked, syscall.ENOTDIR)
 	}
 	if err = replaceError(err, cowstore.ErrLocked, syscall.EEXIST); err != nil {
-		return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
+		return convertConflict(err, target.inode)
 	}
 	source.inode.recordCommit(moved)
 	h.inodes.registerIdentity(source.inode, moved.Identity)
@@ -211,7 +218,7 @@ func (h *renameHandler) exchangeEntries(first, second operand) error {
 			transaction.Rename(temporaryPath, second.path))
 	})
 	if err != nil {
-		return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)
+		return convertConflict(err, nil)
 	}
 	h.inodes.moveInode(first.inode, second.parent, second.name)
 	h.inodes.moveInode(second.inode, first.parent, first.name)

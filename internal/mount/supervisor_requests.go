@@ -21,6 +21,11 @@ func (s *supervisor) Mkdir(c cancellation, in *fuse.MkdirIn, name string, out *f
 	return s.serveName(&in.InHeader, handle, func() { s.Forget(out.NodeId, 1) })
 }
 
+func (s *supervisor) Mknod(c cancellation, in *fuse.MknodIn, name string, out *fuse.EntryOut) fuse.Status {
+	handle := func() fuse.Status { return s.RawFileSystem.Mknod(c, in, name, out) }
+	return s.serveName(&in.InHeader, handle, func() { s.Forget(out.NodeId, 1) })
+}
+
 func (s *supervisor) Symlink(c cancellation, in *fuse.InHeader, target, name string, out *fuse.EntryOut) fuse.Status {
 	handle := func() fuse.Status { return s.RawFileSystem.Symlink(c, in, target, name, out) }
 	return s.serveName(in, handle, func() { s.Forget(out.NodeId, 1) })
@@ -100,8 +105,8 @@ func (s *supervisor) OpenDir(c cancellation, in *fuse.OpenIn, out *fuse.OpenOut)
 	return s.serveName(&in.InHeader, handle, func() { s.ReleaseDir(&fuse.ReleaseIn{Fh: out.Fh}) })
 }
 
-func (s *supervisor) ReadDirPlus(c cancellation, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
-	return s.serveName(&in.InHeader, func() fuse.Status { return s.RawFileSystem.ReadDirPlus(c, in, out) }, nil)
+func (s *supervisor) ReadDir(c cancellation, in *fuse.ReadIn, out *fuse.DirEntryList) fuse.Status {
+	return s.serveName(&in.InHeader, func() fuse.Status { return s.RawFileSystem.ReadDir(c, in, out) }, nil)
 }
 
 func (s *supervisor) Open(c cancellation, in *fuse.OpenIn, out *fuse.OpenOut) fuse.Status {

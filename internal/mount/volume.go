@@ -4,7 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"sync/atomic"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -20,6 +20,8 @@ type volume struct {
 	logger       *slog.Logger
 	owner        fuse.Owner
 	server       *fuse.Server
+	// timeout bounds the repetitions of a change that loses races against other machines.
+	timeout time.Duration
 	// device is the st_dev of the mounted files.
 	device uint64
 	// segmentBudget counts the segments of read-ahead that are in memory.
@@ -31,8 +33,6 @@ type volume struct {
 	inodes      *inodeTable
 	files       handleTable[fileHandle]
 	locks       lockTable
-	// ownLookupCount counts the running processes of lookUpThroughKernel.
-	ownLookupCount atomic.Int64
 }
 
 // lockPathAndInode takes the locks that a commit of n requires, and returns the function that releases them.

@@ -22,13 +22,7 @@ const userNamespace = "user."
 func (h *attributeHandler) GetXAttr(
 	_ <-chan struct{}, header *fuse.InHeader, name string, buffer []byte,
 ) (uint32, fuse.Status) {
-	if !strings.HasPrefix(name, userNamespace) {
-		return 0, fuse.ENOTSUP
-	}
-	attributes, err := h.loadExtendedAttributes(h.getSubject(header.NodeId))
-	if err != nil {
-		return 0, h.convertError(err)
-	}
+	attributes := h.getSubject(header.NodeId).getInfo().ExtendedAttributes
 	value, ok := attributes[name]
 	if !ok {
 		return 0, fuse.ENOATTR
@@ -38,10 +32,7 @@ func (h *attributeHandler) GetXAttr(
 
 // ListXAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) ListXAttr(_ <-chan struct{}, header *fuse.InHeader, buffer []byte) (uint32, fuse.Status) {
-	attributes, err := h.loadExtendedAttributes(h.getSubject(header.NodeId))
-	if err != nil {
-		return 0, h.convertError(err)
-	}
+	attributes := h.getSubject(header.NodeId).getInfo().ExtendedAttributes
 	var names []byte
 	for _, name := range slices.Sorted(maps.Keys(attributes)) {
 		if strings.HasPrefix(name, userNamespace) {
@@ -60,15 +51,17 @@ func copyReply(buffer, reply []byte) (uint32, fuse.Status) {
 
 // SetXAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
+	value, flags := bytes.Clone(value), in.Flags // The edit outlives the request's buffers.
 	return h.editExtendedAttributes(in.NodeId, name, cowstore.WithExtendedAttribute(name, value),
 		func(attributes map[string][]byte) error {
-			switch _, exists := attributes[name]; {
-			case exists && in.Flags&unix.XATTR_CREATE != 0:
+			_, exists := attributes[name]
+			attributes[name] = value
+			switch {
+			case exists && flags&unix.XATTR_CREATE != 0:
 				return syscall.EEXIST
-			case !exists && in.Flags&unix.XATTR_REPLACE != 0:
+			case !exists && flags&unix.XATTR_REPLACE != 0:
 				return syscall.ENODATA
 			}
-			attributes[name] = bytes.Clone(value)
 			return checkExtendedAttributes(attributes)
 		})
 }
@@ -104,30 +97,10 @@ func (h *attributeHandler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader,
 func (h *attributeHandler) editExtendedAttributes(
 	id uint64, name string, change cowstore.OperationOption, edit func(map[string][]byte) error,
 ) fuse.Status {
-	if !strings.HasPrefix(name, userNamespace) {
-		return fuse.ENOTSUP
-	}
-	n := h.getSubject(id)
-	if _, err := h.loadExtendedAttributes(n); err != nil {
-		return h.convertError(err)
-	}
-	return h.convertError(h.changeAttribute(n, change, func(info *cowstore.FileInfo) error {
+	return h.convertError(h.changeAttribute(h.getSubject(id), change, func(info *cowstore.FileInfo) error {
 		attributes := map[string][]byte{}
 		maps.Copy(attributes, info.ExtendedAttributes)
 		info.ExtendedAttributes = attributes
 		return edit(attributes)
 	}))
-}
-
-// loadExtendedAttributes asks the catalog if n comes from a listing, which omits them.
-func (h *attributeHandler) loadExtendedAttributes(n *kernelInode) (map[string][]byte, error) {
-	defer h.lockPathAndInode(n)()
-	if n.isFromListing {
-		entry, err := h.client.StatVersion(h.ctx, h.inodes.getFilePath(n), n.info.Version)
-		if err != nil {
-			return nil, err
-		}
-		n.info.ExtendedAttributes, n.isFromListing = entry.ExtendedAttributes, false
-	}
-	return n.info.ExtendedAttributes, nil
 }

@@ -23,9 +23,15 @@ const Timeout = 3 * time.Minute
 // Executable is the path of the binary that Main built.
 var Executable string
 
+// buildDirectory holds the binaries until Main returns.
+var buildDirectory string
+
+// Runner runs tests and returns their exit code, as testing.M does.
+type Runner interface{ Run() int }
+
 // Main builds the cowstore binary, runs the tests and removes the binary. Call it from TestMain.
 // Under `go test -race`, the binary has the race detector too.
-func Main(m *testing.M) {
+func Main(m Runner) {
 	exitCode, err := buildAndRun(m)
 	if err != nil {
 		fmt.Fprintln(os.Stderr, err)
@@ -47,12 +53,13 @@ func buildExecutable(directory string) error {
 	return nil
 }
 
-func buildAndRun(m *testing.M) (exitCode int, err error) {
+func buildAndRun(m Runner) (exitCode int, err error) {
 	directory, err := os.MkdirTemp("", "cowstore-test-")
 	if err != nil {
 		return 1, err
 	}
 	defer os.RemoveAll(directory)
+	buildDirectory = directory
 	if err := buildExecutable(directory); err != nil {
 		return 1, err
 	}

@@ -43,6 +43,7 @@ func (m *mount) statName(name string) (attributes unix.Stat_t) {
 }
 
 func testDirectoryIdentity(t *testing.T, m *mount) {
+	requireLevel2(t)
 	m.putContent("current/frame", "old")
 	m.putContent("next/frame", "new")
 	directory := int(m.openFile("current", os.O_RDONLY).Fd())
@@ -58,6 +59,7 @@ func testDirectoryIdentity(t *testing.T, m *mount) {
 }
 
 func testOpenFileIdentity(t *testing.T, m *mount) {
+	requireLevel2(t)
 	m.putContent("take/existing", "old")
 	created, existing := m.beginSave("take/created", "first"), m.beginSave("take/existing", "second")
 	m.renameEntries("take", "final", "final/existing", "moved")
@@ -68,6 +70,7 @@ func testOpenFileIdentity(t *testing.T, m *mount) {
 }
 
 func testInodeNumbers(t *testing.T, m *mount) {
+	requireLevel2(t)
 	m.writeFile("log", "first")
 	m.openFile("log", os.O_RDWR)
 	number := m.statName("log").Ino
@@ -79,6 +82,7 @@ func testInodeNumbers(t *testing.T, m *mount) {
 }
 
 func testTimes(t *testing.T, m *mount) {
+	requireLevel2(t)
 	peer := m.startPeer()
 	m.putContent("shot/file", "old")
 	directory, file := m.statName("shot"), m.statName("shot/file")
@@ -86,9 +90,8 @@ func testTimes(t *testing.T, m *mount) {
 		chmod 700 .`)
 	require.Equal(t, file.Mtim, m.statName("shot/file").Mtim)
 	require.Greater(t, unix.TimespecToNsec(m.statName("shot/file").Ctim), file.Ctim.Nano())
-	// The kernel caches the attributes of a directory for 100 ms.
-	waitUntil(t, func() bool { return unix.TimespecToNsec(m.statName("shot").Mtim) > directory.Mtim.Nano() })
-	waitUntil(t, func() bool { return m.statName(".").Mode&0o777 == 0o700 })
+	require.Greater(t, unix.TimespecToNsec(m.statName("shot").Mtim), directory.Mtim.Nano())
+	require.EqualValues(t, 0o700, m.statName(".").Mode&0o777)
 
 	root := m.statName(".")
 	m.beginSave("uncommitted", "")
@@ -128,6 +131,7 @@ func testListingAfterSwap(t *testing.T, m *mount) {
 }
 
 func testVanishedFile(t *testing.T, m *mount) {
+	requireLevel2(t)
 	m.putContent("removed", "old")
 	m.putContent("replaced", "old")
 	removed, replaced := m.beginSave("removed", "work"), m.openFile("replaced", os.O_WRONLY|os.O_APPEND)

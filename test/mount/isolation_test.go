@@ -76,6 +76,7 @@ func testOpenSeesRemoteCommit(t *testing.T, m *mount) {
 }
 
 func testWritersShareInode(t *testing.T, m *mount) {
+	requireLevel2(t)
 	m.putContent("a", "old")
 	earlyReader := m.openFile("a", os.O_RDONLY)
 	first := m.beginSave("a", "first")

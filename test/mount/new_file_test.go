@@ -14,6 +14,7 @@ import (
 const exclusiveFlags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
 
 func TestUncommittedNames(t *testing.T) {
+	requireLevel2(t)
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"a rename moves the reservation": testRenamedNewFile,
 		"one of two racing calls fails":  testCreationRaces,
@@ -37,6 +38,7 @@ func (m *mount) requireNameTaken(name string) {
 }
 
 func TestUncommittedNamesSurviveLeaderKill(t *testing.T) {
+	requireLevel2(t)
 	m := startMount(t, startCluster(t, "retention=1h"))
 	peer := m.startPeer()
 	m.runScript(`mkdir shot`)

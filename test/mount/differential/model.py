@@ -4,15 +4,9 @@ The local file system supplies every expected result. This model only tells whic
 """
 
 import os
-import time
 from dataclasses import dataclass, field
 
 import calls
-
-
-def wait_for_name_expiry():
-    """Cached names can affect a call for 200 ms."""
-    time.sleep(0.2)
 
 
 @dataclass(eq=False)

@@ -10,7 +10,6 @@ from pathlib import Path
 from random import Random
 
 import calls
-from model import wait_for_name_expiry
 from process import TIMEOUT_SECONDS
 
 WORKER_COUNT, COUNTER_COUNT, COUNTER_SIZE = 4, 3, 8
@@ -42,7 +41,6 @@ class Worker:
 
     def run_steps(self, step_count, barrier):
         os.chdir(self.root / self.directory_name)
-        wait_for_name_expiry()
         barrier.wait()
         transactions = [
             self.increment_range, self.increment_range, self.increment_after_upgrade, self.increment_under_lock_file,

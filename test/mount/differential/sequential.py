@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import calls
-from model import FileTable, Handle, wait_for_name_expiry
+from model import FileTable, Handle
 from process import ROOT_DESCRIPTOR, TIMEOUT_SECONDS, Process, start_process
 
 FILE_NAMES, DIRECTORY_NAMES = ["f", "f.1", "g"], ["d", "e"]
@@ -249,9 +249,7 @@ class SequentialProgram:
             return
         if self.compare_call(actor, calls.rename_entry, *source, *target, flags) is not None:
             return
-        if not moved:
-            wait_for_name_expiry()
-        elif replaced and replaced is not moved and flags != calls.RENAME_EXCHANGE:
+        if moved and replaced and replaced is not moved and flags != calls.RENAME_EXCHANGE:
             replaced.removing_mount = actor.mount_index
             moved.changing_mounts.add(actor.mount_index)
 
@@ -259,11 +257,9 @@ class SequentialProgram:
         directory, name, file = self.draw_entry(actor, FILE_NAMES + DIRECTORY_NAMES)
         if not self.can_remove(actor, file):
             return
-        error = self.compare_call(actor, os.unlink if name in FILE_NAMES else os.rmdir, name, dir_fd=directory)
+        self.compare_call(actor, os.unlink if name in FILE_NAMES else os.rmdir, name, dir_fd=directory)
         if file:
             file.removing_mount = actor.mount_index
-        elif not error:
-            wait_for_name_expiry()
 
     def make_directory(self, actor):
         directory, name, file = self.draw_entry(actor, DIRECTORY_NAMES + self.file_names[:1])
@@ -282,7 +278,6 @@ class SequentialProgram:
         directory = self.draw_directory(actor)
         hidden_names = self.files.list_hidden_names(actor.get_local_path(directory), actor.mount_index)
         self.compare_call(actor, calls.list_names, directory, hidden_names)
-        wait_for_name_expiry()
 
     def fork_actor(self, actor):
         if len(self.actors) < MAX_ACTOR_COUNT:
@@ -313,7 +308,6 @@ class SequentialProgram:
         (recovered,) = wait_until(lambda: list(self.mount_roots[actor.mount_index].glob(name + ".recovered-*")))
         require_equal(data, recovered.read_bytes())
         recovered.unlink()
-        wait_for_name_expiry()
 
 
 def run_sequential(random, local_root, mount_roots, step_count):
