@@ -53,3 +53,14 @@ func TestLocksExcludeOnAFileThatWasRenamedBeforeFinalize(t *testing.T) {
 	defer lock.Close()
 	require.ErrorIs(t, unix.Flock(int(file.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EAGAIN)
 }
+
+func TestSharedLocksFromBeforeFinalizeExcludeAtOnce(t *testing.T) {
+	m := newMount(t, startCluster(t))
+	m.putContent("file", "")
+	// The holder's first report follows its lock by 2 s.
+	_, err := m.cluster.Dial(t).TryLock(t.Context(), m.root+"/file", cowstore.LockShared)
+	require.NoError(t, err)
+	m.cluster.MustRun(t, "upgrade", "finalize", "--ignore-clients")
+	_, err = m.client.TryLock(t.Context(), m.root+"/file", cowstore.LockExclusive)
+	require.ErrorIs(t, err, cowstore.ErrLocked)
+}

@@ -32,15 +32,16 @@ func (s *Service) SetLocks(ctx context.Context, request *protocol.SetLocksReques
 	if err != nil {
 		return nil, err
 	}
-	status, found, err := t.replaceSet(request, denial)
+	result, err := t.replaceSet(request, denial)
 	if err != nil {
 		return nil, err
 	}
-	if hasEvicted, err := t.evictHolders(found.leases, true); hasEvicted || err != nil {
+	status, found := result.status, result.blockers
+	if hasEvicted, err := t.evictHolders(found.leases, set); hasEvicted || err != nil {
 		return &protocol.SetLocksResponse{Status: protocol.SetLocksResponse_STALE}, err
 	}
 	if status == protocol.SetLocksResponse_APPLIED && lockrange.GetName(set) != "" {
-		return t.lookUpLockedName(ctx, set)
+		return t.lookUpLockedName(ctx, set, result.wasLogged)
 	}
 	response := &protocol.SetLocksResponse{Status: status}
 	// This replica has applied the commits of the previous holder, because it has acknowledged them.
@@ -51,14 +52,14 @@ func (s *Service) SetLocks(ctx context.Context, request *protocol.SetLocksReques
 		return nil
 	}
 	if status == protocol.SetLocksResponse_APPLIED {
-		return response, t.readAfterGrant(ctx, set, describeFile)
+		return response, t.readAfterGrant(ctx, result.wasLogged || len(set.Ranges) == 0, describeFile)
 	}
 	return response, s.database.Read(ctx, describeFile)
 }
 
-// readAfterGrant confirms the leadership, unless set has only logged ranges.
-func (t *term) readAfterGrant(ctx context.Context, set *protocol.LockSet, read func(state.Reader) error) error {
-	if len(lockrange.FilterExclusive(set.Ranges)) == len(set.Ranges) {
+// readAfterGrant confirms the leadership, unless skipsBarrier: a log entry has confirmed it, or nothing is held.
+func (t *term) readAfterGrant(ctx context.Context, skipsBarrier bool, read func(state.Reader) error) error {
+	if skipsBarrier {
 		return t.database.ReadLocal(read)
 	}
 	return t.database.Read(ctx, read)
@@ -135,8 +136,10 @@ func (t *term) findBlockers(requested *protocol.LockSet) (found blockers) {
 		found.conflict, found.changed = conflicts[0], t.files[requested.Identity].changed
 	case isName:
 		found.leases = t.listAwaitedNameHolders()
-	case t.isRecovering(requested):
-		found.leases = slices.Sorted(maps.Keys(t.unreported))
+	case t.awaitsReports(requested):
+		if found.leases = slices.Sorted(maps.Keys(t.unreported)); t.scheduler.Now() < t.level1ReportDeadline {
+			found.leases = append(found.leases, t.level1Leases...)
+		}
 	}
 	return found
 }
@@ -151,35 +154,41 @@ func (t *term) lockAndFindBlockers(requested *protocol.LockSet) blockers {
 func (t *term) testSet(requested *protocol.LockSet) (blockers, error) {
 	for {
 		found := t.lockAndFindBlockers(requested)
-		if hasEvicted, err := t.evictHolders(found.leases, true); !hasEvicted {
+		if hasEvicted, err := t.evictHolders(found.leases, requested); !hasEvicted {
 			return found, err
 		}
 	}
 }
 
+// decision is the result of a SetLocksRequest.
+type decision struct {
+	status    protocol.SetLocksResponse_Status
+	blockers  blockers
+	wasLogged bool
+}
+
 // replaceSet decides request. It returns denial, if that is not nil, unless the request only releases locks.
-func (t *term) replaceSet(
-	request *protocol.SetLocksRequest, denial error,
-) (protocol.SetLocksResponse_Status, blockers, error) {
+func (t *term) replaceSet(request *protocol.SetLocksRequest, denial error) (decision, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	set := request.Set
 	current := t.acceptSequence(request)
 	if current == nil {
-		return protocol.SetLocksResponse_STALE, blockers{}, nil
+		return decision{status: protocol.SetLocksResponse_STALE}, nil
 	}
 	previous := current.set
 	added := lockrange.Filter(set.Ranges, func(r *lockrange.Range) bool { return !lockrange.Covers(previous.Ranges, r) })
 	if len(added) > 0 {
 		rangeCount := t.holders[set.Lease].rangeCount + len(set.Ranges) - len(previous.Ranges)
-		if err := cmp.Or(denial, checkRangeCount(rangeCount)); err != nil {
-			return 0, blockers{}, err
+		if err := cmp.Or(denial, limits.CheckLockCounts(len(set.Ranges), rangeCount)); err != nil {
+			return decision{}, err
 		}
 		if found := t.findBlockers(replaceRanges(set, added)); len(found.leases) > 0 {
-			return protocol.SetLocksResponse_BLOCKED, found, nil
+			return decision{status: protocol.SetLocksResponse_BLOCKED, blockers: found}, nil
 		}
 	}
-	return protocol.SetLocksResponse_APPLIED, blockers{}, t.commitSet(current, set)
+	wasLogged, err := t.commitSet(current, set)
+	return decision{status: protocol.SetLocksResponse_APPLIED, wasLogged: wasLogged}, err
 }
 
 // acceptSequence returns the entry that request changes, or nil if the request is stale. It requires the mutex.
@@ -198,14 +207,14 @@ func (t *term) acceptSequence(request *protocol.SetLocksRequest) *entry {
 }
 
 // commitSet stores set in current. It requires the mutex, which it releases while it logs changed exclusive ranges.
-func (t *term) commitSet(current *entry, set *protocol.LockSet) (err error) {
+func (t *term) commitSet(current *entry, set *protocol.LockSet) (wasLogged bool, err error) {
 	previous, exclusive := current.set, lockrange.FilterExclusive(set.Ranges)
 	areEqual := func(a, b *lockrange.Range) bool { return proto.Equal(a, b) }
 	if !slices.EqualFunc(exclusive, lockrange.FilterExclusive(previous.Ranges), areEqual) {
 		t.storeSet(replaceRanges(set, slices.Concat(previous.Ranges, set.Ranges)))
 		current.isProposing = true
 		_, err = t.proposeWithoutMutex(&lockspb.ChangeLocks{ExclusiveSet: replaceRanges(set, exclusive)})
-		current.isProposing = false
+		current.isProposing, wasLogged = false, true
 	}
 	switch {
 	case err == nil:
@@ -213,5 +222,5 @@ func (t *term) commitSet(current *entry, set *protocol.LockSet) (err error) {
 	case t.isActive():
 		t.storeSet(previous)
 	}
-	return err
+	return wasLogged, err
 }

@@ -44,7 +44,7 @@ func (s *Service) GateNames(
 		if done != nil {
 			return done, nil, nil
 		}
-		hasEvicted, err := t.evictHolders(found.leases, false)
+		hasEvicted, err := t.evictHolders(found.leases, nil)
 		switch {
 		case err != nil:
 			return nil, nil, err
@@ -88,14 +88,16 @@ func (t *term) tryGateNames(lease uint64, names []*protocol.DirectoryName) (done
 }
 
 // lookUpLockedName describes the name that set locks, after the commits that GateNames admitted before the lock.
-func (t *term) lookUpLockedName(ctx context.Context, set *protocol.LockSet) (*protocol.SetLocksResponse, error) {
+func (t *term) lookUpLockedName(
+	ctx context.Context, set *protocol.LockSet, wasLogged bool,
+) (*protocol.SetLocksResponse, error) {
 	for ended := t.findGatedCommit(set); ended != nil; ended = t.findGatedCommit(set) {
 		if t.scheduler.Wait(ctx, ended, waitTimeout); ctx.Err() != nil {
 			return nil, ctx.Err()
 		}
 	}
 	response := &protocol.SetLocksResponse{}
-	return response, t.readAfterGrant(ctx, set, func(reader state.Reader) (err error) {
+	return response, t.readAfterGrant(ctx, wasLogged, func(reader state.Reader) (err error) {
 		response.Name, err = lookUpName(ctx, reader, set)
 		return err
 	})

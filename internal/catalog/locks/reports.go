@@ -37,15 +37,18 @@ func (s *Service) ReportLocks(
 	if err != nil {
 		return nil, err
 	}
+	request.Sets = slices.DeleteFunc(request.Sets, func(set *protocol.LockSet) bool { return set.Lease != request.Lease })
+	isDenied := map[*protocol.LockSet]bool{}
 	var epoch uint64
 	var epochInterval time.Duration
 	// A former leader must not answer, or the client would not report to the current one.
 	err = s.database.Read(ctx, func(reader state.Reader) error {
 		epoch, epochInterval = namespace.GetEpoch(reader), namespace.GetSettings(reader).EpochInterval
-		request.Sets = slices.DeleteFunc(request.Sets, func(set *protocol.LockSet) bool {
-			_, _, err := findFile(ctx, reader, set)
-			return err != nil || set.Lease != request.Lease
-		})
+		for _, set := range request.Sets {
+			// The purge of a file that was renamed over another one leaves its locks without a path to check.
+			path, _, err := findFile(ctx, reader, set)
+			isDenied[set] = err != nil && (path != "" || lockrange.GetName(set) != "")
+		}
 		return checkLease(ctx, reader, request.Lease)
 	})
 	if err == nil {
@@ -54,7 +57,7 @@ func (s *Service) ReportLocks(
 	if err != nil {
 		return nil, err
 	}
-	return t.applyReport(request, epochInterval), nil
+	return t.applyReport(request, isDenied, epochInterval), nil
 }
 
 // getReportInterval requires the mutex.
@@ -75,6 +78,9 @@ func (t *term) registerHolder(lease, epoch uint64) error {
 		return errcode.Unavailable.Errorf("lease %d is being registered for locks", lease)
 	}
 	h.isRegistering = true
+	if h.wasRestored {
+		t.waitForEviction()
+	}
 	registration, err := t.proposeWithoutMutex(&lockspb.ChangeLocks{RegisteredLease: lease})
 	h.registration, h.isRegistering, h.hasReported = registration, false, false
 	return err
@@ -82,89 +88,58 @@ func (t *term) registerHolder(lease, epoch uint64) error {
 
 // applyReport returns the lease's current view.
 func (t *term) applyReport(
-	request *protocol.ReportLocksRequest, epochInterval time.Duration,
+	request *protocol.ReportLocksRequest, isDenied map[*protocol.LockSet]bool, epochInterval time.Duration,
 ) *protocol.ReportLocksResponse {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	h := t.ensureHolder(request.Lease)
 	view, interval := t.getView(h), t.getReportInterval(epochInterval)
 	t.markResponsive(h, interval)
-	if !h.hasReported && h.registration != 0 && proto.Equal(view, request.View) {
+	switch {
+	case h.registration == 0 || !proto.Equal(view, request.View):
+	case !h.hasReported:
 		for _, set := range request.Sets {
-			shared := lockrange.Filter(set.Ranges, func(r *lockrange.Range) bool { return !r.IsExclusive })
-			t.storeSet(replaceRanges(set, append(shared, t.ensureEntry(set).set.Ranges...)))
+			t.restoreSet(set, isDenied[set])
 		}
-		h.hasReported = true
+		h.hasReported, h.wasRestored = true, true
 		delete(t.unreported, request.Lease)
+		t.level1Leases = slices.DeleteFunc(t.level1Leases, func(lease uint64) bool { return lease == request.Lease })
+	case len(request.Sets) == 0:
+		// The client has received a response in this view.
+		h.lapsedOwners = nil
 	}
 	h.oldestSequence = max(h.oldestSequence, request.OldestSequence)
 	maps.DeleteFunc(h.entries, func(_ uint64, e *entry) bool {
 		return len(e.set.Ranges) == 0 && e.sequence < h.oldestSequence
 	})
-	return &protocol.ReportLocksResponse{View: view, Interval: int64(interval)}
+	return &protocol.ReportLocksResponse{
+		View: view, Interval: int64(interval), LapsedOwners: slices.Clone(h.lapsedOwners), ListsAllLapses: h.wasRestored,
+	}
+}
+
+// restoreSet adds the reported ranges that the term lacks. An exclusive one without a row was downgraded by a request
+// whose response was lost. It requires the mutex.
+func (t *term) restoreSet(reported *protocol.LockSet, isDenied bool) {
+	h, known := t.holders[reported.Lease], t.ensureEntry(reported).set.Ranges
+	isOfOtherLease := func(conflict *protocol.LockInfo) bool { return conflict.Lease != reported.Lease }
+	var restored []*lockrange.Range
+	for _, r := range reported.Ranges {
+		shared := proto.CloneOf(r)
+		shared.IsExclusive = false
+		conflicts := t.files.findConflicts(replaceRanges(reported, []*lockrange.Range{shared}))
+		if isDenied && !lockrange.Covers(known, shared) || slices.ContainsFunc(conflicts, isOfOtherLease) {
+			h.lapsedOwners = append(h.lapsedOwners, r.Owner)
+		} else {
+			restored = append(restored, shared)
+		}
+	}
+	for _, exclusive := range lockrange.FilterExclusive(known) {
+		restored = append(lockrange.Remove(restored, exclusive), exclusive)
+	}
+	t.storeSet(replaceRanges(reported, restored))
 }
 
 // getView requires the mutex.
 func (t *term) getView(h *holder) *protocol.LockView {
 	return &protocol.LockView{Term: t.id, Registration: h.registration}
-}
-
-// evictHolders frees all locks of those leases that have ended. With includesSilent, it also frees the shared locks of
-// the silent ones. It reports whether it evicted any.
-func (t *term) evictHolders(leases []uint64, includesSilent bool) (hasEvicted bool, err error) {
-	if len(leases) == 0 {
-		return false, nil
-	}
-	if t.evicting.Acquire(t.ctx) != nil {
-		return false, errNoTerm
-	}
-	defer t.evicting.Release()
-	hasEnded := t.selectEvictions(leases, includesSilent)
-	for batch := range slices.Chunk(slices.Sorted(maps.Keys(hasEnded)), evictionBatchSize) {
-		if _, err := t.proposeChange(&lockspb.ChangeLocks{EvictedLeases: batch}); err != nil {
-			return false, err
-		}
-		for _, lease := range batch {
-			t.dropLocks(lease, hasEnded[lease])
-		}
-	}
-	return len(hasEnded) > 0, nil
-}
-
-// selectEvictions maps each lease to evict to whether it has ended.
-func (t *term) selectEvictions(leases []uint64, includesSilent bool) map[uint64]bool {
-	hasEnded := map[uint64]bool{}
-	// ReadLocal returns only its callback's error.
-	_ = t.database.ReadLocal(func(reader state.Reader) error {
-		epoch := namespace.GetEpoch(reader)
-		limit := max(silenceEpochCount, namespace.GetSettings(reader).CountEpochs(silenceEpochCount*minimumReportInterval))
-		for _, lease := range leases {
-			isLive := namespace.GetLiveLease(reader, lease) != nil
-			t.mutex.Lock()
-			h := t.holders[lease]
-			if h != nil && (!isLive || includesSilent && h.registration != 0 && h.contactEpoch+limit < epoch) {
-				hasEnded[lease] = !isLive
-			}
-			t.mutex.Unlock()
-		}
-		return nil
-	})
-	return hasEnded
-}
-
-func (t *term) dropLocks(lease uint64, hasEnded bool) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	h := t.holders[lease]
-	for _, identity := range slices.Sorted(maps.Keys(h.entries)) {
-		set := h.entries[identity].set
-		t.storeSet(replaceRanges(set, lockrange.Filter(set.Ranges, func(r *lockrange.Range) bool {
-			return r.IsExclusive && !hasEnded
-		})))
-	}
-	h.registration, h.hasReported = 0, false
-	delete(t.unreported, lease)
-	if hasEnded {
-		delete(t.holders, lease)
-	}
 }

@@ -6,7 +6,6 @@
 package locks
 
 import (
-	"cmp"
 	"context"
 	"log/slog"
 	"maps"
@@ -86,11 +85,11 @@ func (s *Service) evictEndedLeases(ctx context.Context) error {
 	leases := slices.Sorted(maps.Keys(t.holders))
 	// A silent lease without locks loses nothing, and would delay the next term's exclusive locks.
 	idleLeases := slices.DeleteFunc(slices.Clone(leases), func(lease uint64) bool {
-		return t.holders[lease].rangeCount > 0
+		return t.holders[lease].rangeCount > 0 || t.unreported[lease] != nil
 	})
 	t.mutex.Unlock()
-	if _, err = t.evictHolders(leases, false); err == nil {
-		_, err = t.evictHolders(idleLeases, true)
+	if _, err = t.evictHolders(leases, nil); err == nil {
+		_, err = t.evictHolders(idleLeases, &protocol.LockSet{})
 	}
 	return err
 }
@@ -164,14 +163,9 @@ func validateSets(sets ...*protocol.LockSet) error {
 			}
 		}
 		rangeCount += max(len(set.Ranges), 1)
-		if err := cmp.Or(checkRangeCount(rangeCount),
-			limits.Check("number of one client's locks on a file", len(set.Ranges), limits.MaxLocksPerFile)); err != nil {
+		if err := limits.CheckLockCounts(len(set.Ranges), rangeCount); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-func checkRangeCount(rangeCount int) error {
-	return limits.Check("number of one client's locks", rangeCount, limits.MaxLocksPerLease)
 }

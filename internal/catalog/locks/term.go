@@ -15,6 +15,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// level1ReportTimeout exceeds two of the intervals at which a client reports below feature level 2.
+const level1ReportTimeout = 5 * time.Second
+
 // term is one leader's memory of all locks. It starts from the rows, and no other term can change them until it ends.
 type term struct {
 	// ctx ends with the term.
@@ -34,6 +37,10 @@ type term struct {
 	directories map[uint64]lockedDirectory
 	// holders is indexed by lease. unreported has the registered holders whose shared locks are not known yet.
 	holders, unreported map[uint64]*holder
+	// level1Leases may have granted themselves shared locks before the upgrade was finalized. The first term awaits their
+	// reports until level1ReportDeadline.
+	level1Leases         []uint64
+	level1ReportDeadline time.Duration
 }
 
 // holder is a lease that uses locks.
@@ -42,7 +49,11 @@ type holder struct {
 	registration  uint64
 	isRegistering bool
 	hasReported   bool
-	contactEpoch  uint64
+	// wasRestored means that this term has applied a report, so that lapsedOwners has every later lapse.
+	wasRestored bool
+	// lapsedOwners have lost a shared range, which the client may not know yet.
+	lapsedOwners []uint64
+	contactEpoch uint64
 	// responsiveUntil is when the shared name locks stop counting, unless the holder reports.
 	responsiveUntil time.Duration
 	rangeCount      int
@@ -62,6 +73,15 @@ type entry struct {
 
 // beginTerm invalidates the proposals of earlier terms, and loads the rows.
 func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.Database) (*term, error) {
+	var level1Leases []uint64
+	if err := database.ReadLocal(func(reader state.Reader) error {
+		if currentTerm.Get(reader) == 0 {
+			level1Leases = namespace.ListLevel1Leases(reader)
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
 	id, err := beginTermCommand.Propose(ctx, database, &protocol.Empty{})
 	if err != nil {
 		return nil, err
@@ -69,7 +89,8 @@ func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.D
 	t := &term{
 		scheduler: scheduler, database: database, id: *id, evicting: sched.NewSemaphore(scheduler, 1),
 		files: lockTable{}, holders: map[uint64]*holder{}, unreported: map[uint64]*holder{},
-		directories: map[uint64]lockedDirectory{},
+		directories:  map[uint64]lockedDirectory{},
+		level1Leases: level1Leases, level1ReportDeadline: scheduler.Now() + level1ReportTimeout,
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	return t, database.ReadLocal(func(reader state.Reader) error {
@@ -143,8 +164,8 @@ func (t *term) storeSet(set *protocol.LockSet) {
 	t.indexName(set)
 }
 
-// isRecovering reports whether an unreported shared lock may conflict with requested.
-func (t *term) isRecovering(requested *protocol.LockSet) bool {
+// awaitsReports reports whether an unreported shared lock may conflict with requested.
+func (t *term) awaitsReports(requested *protocol.LockSet) bool {
 	isNew := requested.Identity > t.lastOldIdentity && requested.Identity < lockrange.MinPrivateIdentity
-	return len(t.unreported) > 0 && !isNew && hasExclusiveRange(requested.Ranges)
+	return !isNew && hasExclusiveRange(requested.Ranges)
 }

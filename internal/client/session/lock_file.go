@@ -7,6 +7,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -24,8 +25,9 @@ type lockedFile struct {
 	ranges []*lockrange.Range
 	// isDirty means that the catalog may have more than ranges.
 	isDirty bool
-	// pendingSequence is that of the request in flight, or 0.
+	// pendingSequence is that of the request in flight, or 0. pendingRange is the range that it adds, or nil.
 	pendingSequence uint64
+	pendingRange    *lockrange.Range
 }
 
 func (f *lockedFile) encodeSet(ranges []*lockrange.Range) *protocol.LockSet {
@@ -43,9 +45,9 @@ func (f *lockedFile) sendRanges(ctx context.Context, added *lockrange.Range) (*p
 	}
 	defer f.sending.Release()
 	for {
-		request := f.composeRequest(added)
+		request, err := f.composeRequest(added)
 		if request == nil {
-			return &protocol.SetLocksResponse{}, nil
+			return &protocol.SetLocksResponse{}, err
 		}
 		response, err := catalogclient.Call(ctx, s.options.Catalog, protocol.SetLocks, request.SetLocksRequest)
 		if errors.Is(err, errcode.UnsupportedVersion) && !added.GetIsExclusive() {
@@ -68,22 +70,43 @@ type lockRequest struct {
 }
 
 // composeRequest returns nil if there is nothing to send.
-func (f *lockedFile) composeRequest(added *lockrange.Range) *lockRequest {
+func (f *lockedFile) composeRequest(added *lockrange.Range) (*lockRequest, error) {
 	t := f.table
 	t.session.mutex.Lock()
 	defer t.session.mutex.Unlock()
 	ranges := f.ranges
 	if added != nil {
 		ranges = lockrange.Add(ranges, added)
+		if err := f.checkLimits(ranges); err != nil {
+			return nil, err
+		}
 	} else if !f.isDirty {
-		return nil
+		return nil, nil
 	}
 	t.lastID++
 	request := &lockRequest{
 		&protocol.SetLocksRequest{View: t.view, Sequence: t.lastID, Set: f.encodeSet(ranges)}, added, f.isDirty,
 	}
-	f.pendingSequence, f.isDirty = t.lastID, false
-	return request
+	f.pendingSequence, f.pendingRange, f.isDirty = t.lastID, added, false
+	return request, nil
+}
+
+// checkLimits fails if the catalog would refuse the lease's reports once the file has ranges. It requires the mutex.
+func (f *lockedFile) checkLimits(ranges []*lockrange.Range) error {
+	if f.pendingRange != nil {
+		ranges = lockrange.Add(ranges, f.pendingRange)
+	}
+	// The catalog checks a file's first range, which cannot result from a split.
+	if len(ranges) <= len(f.ranges) || len(f.ranges) == 0 {
+		return nil
+	}
+	totalCount := len(ranges) - len(f.ranges)
+	for _, file := range f.table.files {
+		if totalCount += len(file.ranges); file != f && file.pendingRange != nil {
+			totalCount += 2 // The new range may split another one.
+		}
+	}
+	return limits.CheckLockCounts(len(ranges), totalCount)
 }
 
 // recordResponse reports whether response, which is nil after an error, decides the request.
@@ -91,7 +114,7 @@ func (f *lockedFile) recordResponse(request *lockRequest, response *protocol.Set
 	f.table.session.mutex.Lock()
 	defer f.table.session.mutex.Unlock()
 	defer f.removeIfUnused()
-	f.pendingSequence = 0
+	f.pendingSequence, f.pendingRange = 0, nil
 	added := request.added
 	switch {
 	case response == nil || response.Status == protocol.SetLocksResponse_STALE || request.View != f.table.view:

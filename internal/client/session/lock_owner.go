@@ -140,12 +140,13 @@ func (o *LockOwner) endCall() error {
 	return o.checkHeld()
 }
 
-// ReleaseRange releases the bytes from start up to end. They are released even after an error: the session then tells
-// the catalog in the background. A release of all bytes makes an owner that has lost its ranges usable again.
+// ReleaseRange releases the bytes from start up to end. After any error but errcode.LimitExceeded they are released
+// too, and the session tells the catalog in the background. A release of all bytes makes an owner that has lost its
+// ranges usable again.
 func (o *LockOwner) ReleaseRange(ctx context.Context, start, end uint64) error {
-	file := o.removeRange(start, end)
+	file, err := o.removeRange(start, end)
 	if file == nil {
-		return nil
+		return err
 	}
 	if _, err := file.sendRanges(ctx, nil); !errors.Is(err, errcode.LeaseExpired) {
 		return err
@@ -154,20 +155,26 @@ func (o *LockOwner) ReleaseRange(ctx context.Context, start, end uint64) error {
 }
 
 // removeRange returns the file whose ranges must be sent, or nil.
-func (o *LockOwner) removeRange(start, end uint64) *lockedFile {
+func (o *LockOwner) removeRange(start, end uint64) (*lockedFile, error) {
 	o.session.mutex.Lock()
 	defer o.session.mutex.Unlock()
 	file := o.file
 	if file == nil {
-		return nil
+		return nil, nil
 	}
-	file.ranges, file.isDirty = lockrange.Remove(file.ranges, &lockrange.Range{Owner: o.id, Start: start, End: end}), true
+	remaining := lockrange.Remove(file.ranges, &lockrange.Range{Owner: o.id, Start: start, End: end})
+	if len(remaining) > len(file.ranges) {
+		if err := file.checkLimits(remaining); err != nil {
+			return nil, err
+		}
+	}
+	file.ranges, file.isDirty = remaining, true
 	o.hasLapsed = o.hasLapsed && end-start < lockrange.MaxEnd
 	o.detachIfUnused()
 	if file.table.lease.hasEnded {
-		return nil
+		return nil, nil
 	}
-	return file
+	return file, nil
 }
 
 // GetSet returns the owner's ranges. It returns errcode.LockLost if the session knows that they have lapsed.
@@ -188,7 +195,8 @@ func (o *LockOwner) listRanges() []*lockrange.Range {
 
 func (o *LockOwner) checkHeld() error {
 	if o.hasLapsed || o.file != nil && o.file.table.lease.hasEnded && len(o.listRanges()) > 0 {
-		return errcode.LockLost.Errorf("the lock on inode %d has lapsed: lease %d was out of contact or has ended",
+		return errcode.LockLost.Errorf(
+			"the lock on inode %d has lapsed: lease %d was out of contact, has ended or has lost its read grant",
 			o.inode, o.file.table.lease.id)
 	}
 	return nil

@@ -130,29 +130,40 @@ func (t *lockTable) acknowledgeReport(
 		return false
 	}
 	t.reportInterval, t.isReported = time.Duration(response.Interval), proto.Equal(t.view, response.View)
-	if t.isReported {
-		return true
-	}
-	if t.view != nil && t.view.Registration != response.View.GetRegistration() {
-		t.session.options.Logger.Warn("shared locks lapsed while the client was out of contact", "lease", t.lease.id)
-		for _, file := range t.files {
-			file.dropSharedOwners()
+	haveAllLapsed := t.view != nil && t.view.Registration != response.View.GetRegistration() && !response.ListsAllLapses
+	if haveAllLapsed || len(response.LapsedOwners) > 0 {
+		slices.Sort(response.LapsedOwners)
+		for _, file := range t.listFiles() {
+			file.dropSharedRanges(func(owner uint64) bool {
+				_, isListed := slices.BinarySearch(response.LapsedOwners, owner)
+				return haveAllLapsed || isListed
+			})
 		}
 	}
-	t.view = response.View
-	return false
+	if !t.isReported {
+		t.view = response.View
+	}
+	return t.isReported
 }
 
-// dropSharedOwners removes every range of the owners that have a shared one. The caller holds the mutex.
-func (f *lockedFile) dropSharedOwners() {
-	isLost := map[uint64]bool{}
-	for _, r := range f.ranges {
-		isLost[r.Owner] = isLost[r.Owner] || !r.IsExclusive
+// dropSharedRanges removes the shared ranges of the owners that satisfy hasLapsed. Their exclusive ranges last until
+// they are released. The caller holds the mutex.
+func (f *lockedFile) dropSharedRanges(hasLapsed func(owner uint64) bool) {
+	// The catalog may have applied a downgrade in flight, and then dropped its range.
+	if pending := f.pendingRange; pending != nil && !pending.IsExclusive && hasLapsed(pending.Owner) {
+		f.ranges = lockrange.Downgrade(f.ranges, pending)
 	}
-	f.ranges, f.isDirty = lockrange.Filter(f.ranges, func(r *lockrange.Range) bool { return !isLost[r.Owner] }), true
-	for id, owner := range f.owners {
-		owner.hasLapsed = owner.hasLapsed || isLost[id]
-	}
+	f.ranges = lockrange.Filter(f.ranges, func(r *lockrange.Range) bool {
+		if r.IsExclusive || !hasLapsed(r.Owner) {
+			return true
+		}
+		if owner := f.owners[r.Owner]; !owner.hasLapsed {
+			owner.hasLapsed = true
+			f.table.session.options.Logger.Warn("a shared lock has lapsed", "lease", f.table.lease.id, "inode", f.inode)
+		}
+		f.isDirty = true
+		return false
+	})
 }
 
 // observeError returns err as the caller should see it, and drops the lease if err says that it has ended.

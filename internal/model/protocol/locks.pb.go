@@ -350,7 +350,7 @@ type LockView struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes with the leader. The client then reports its shared locks.
 	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
-	// Changes when the lease's shared locks lapse.
+	// Changes when shared locks of the lease may have lapsed.
 	Registration  uint64 `protobuf:"varint,2,opt,name=registration,proto3" json:"registration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -476,9 +476,13 @@ type ReportLocksResponse struct {
 	// If it differs from the request's view, the report was ignored.
 	View *LockView `protobuf:"bytes,1,opt,name=view,proto3" json:"view,omitempty"`
 	// Nanoseconds until the next report.
-	Interval      int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Interval int64 `protobuf:"varint,2,opt,name=interval,proto3" json:"interval,omitempty"`
+	// The owners of shared ranges that the leader has dropped or has not restored.
+	LapsedOwners []uint64 `protobuf:"varint,3,rep,packed,name=lapsed_owners,json=lapsedOwners,proto3" json:"lapsed_owners,omitempty"`
+	// If it is false, a change of the registration means that all shared ranges have lapsed.
+	ListsAllLapses bool `protobuf:"varint,4,opt,name=lists_all_lapses,json=listsAllLapses,proto3" json:"lists_all_lapses,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ReportLocksResponse) Reset() {
@@ -523,6 +527,20 @@ func (x *ReportLocksResponse) GetInterval() int64 {
 		return x.Interval
 	}
 	return 0
+}
+
+func (x *ReportLocksResponse) GetLapsedOwners() []uint64 {
+	if x != nil {
+		return x.LapsedOwners
+	}
+	return nil
+}
+
+func (x *ReportLocksResponse) GetListsAllLapses() bool {
+	if x != nil {
+		return x.ListsAllLapses
+	}
+	return false
 }
 
 // SetLocksRequest replaces a lease's locks on a file, unless a new range conflicts.
@@ -927,10 +945,12 @@ const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12&\n" +
 	"\x04view\x18\x02 \x01(\v2\x12.cowstore.LockViewR\x04view\x12%\n" +
 	"\x04sets\x18\x03 \x03(\v2\x11.cowstore.LockSetR\x04sets\x12'\n" +
-	"\x0foldest_sequence\x18\x04 \x01(\x04R\x0eoldestSequence\"Y\n" +
+	"\x0foldest_sequence\x18\x04 \x01(\x04R\x0eoldestSequence\"\xa8\x01\n" +
 	"\x13ReportLocksResponse\x12&\n" +
 	"\x04view\x18\x01 \x01(\v2\x12.cowstore.LockViewR\x04view\x12\x1a\n" +
-	"\binterval\x18\x02 \x01(\x03R\binterval\"z\n" +
+	"\binterval\x18\x02 \x01(\x03R\binterval\x12#\n" +
+	"\rlapsed_owners\x18\x03 \x03(\x04R\flapsedOwners\x12(\n" +
+	"\x10lists_all_lapses\x18\x04 \x01(\bR\x0elistsAllLapses\"z\n" +
 	"\x0fSetLocksRequest\x12&\n" +
 	"\x04view\x18\x01 \x01(\v2\x12.cowstore.LockViewR\x04view\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +

@@ -104,6 +104,9 @@ func callWithRetries[Request, Response any](
 			// The replica is at fault, and resigns if it leads.
 			err = errcode.NoResponse.Errorf("catalog replica at %s failed: %s", address, err.Error())
 		}
+		if errors.Is(err, errcode.UnsupportedVersion) && !protocol.IsServedByFollowers(method.Descriptor) {
+			err = client.confirmRefusal(ctx, address, err)
+		}
 		return refusals.classifyResult(client, address, err)
 	}
 	start, isRead := client.scheduler.Now(), protocol.IsServedByFollowers(method.Descriptor)
@@ -128,6 +131,18 @@ func callWithRetries[Request, Response any](
 			start = client.scheduler.Now()
 		}
 	}
+}
+
+// confirmRefusal returns refusal if the replica at address leads, and otherwise errcode.NotLeader. A replica of an
+// earlier release refuses an unknown method whatever its role.
+func (c *Client) confirmRefusal(ctx context.Context, address string, refusal error) error {
+	_, err := protocol.GetSettings.Call(ctx, c.caller, address, &protocol.Empty{})
+	if isAnswer(err) {
+		return refusal
+	}
+	redirection := errcode.Convert(errcode.NotLeader.Errorf("replica at %s does not lead: %s", address, err.Error()))
+	redirection.LeaderAddress = errcode.Convert(err).LeaderAddress
+	return redirection
 }
 
 // isAnswer reports whether err is a result that another try would not change.

@@ -1,0 +1,27 @@
+package catalogclient
+
+import (
+	"context"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func TestOnlyTheLeadersLackOfAMethodIsAnAnswer(t *testing.T) {
+	for roleError, expected := range map[error]error{nil: errcode.UnsupportedVersion, errcode.NoQuorum: nil} {
+		_, err := sendCommit(t, func(_ context.Context, address string, method *rpc.Descriptor) error {
+			switch {
+			case address != "a":
+				return nil
+			case method == protocol.Commit.Descriptor:
+				return errcode.UnsupportedVersion
+			}
+			return roleError
+		})
+		require.ErrorIs(t, err, expected)
+	}
+}
