@@ -1,6 +1,7 @@
 package bridge
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"sync"
@@ -30,12 +31,19 @@ func (s *server) lockRange(ctx context.Context, call *request) (*cowstore.Lock, 
 		return lockFile(ctx, call.Path, call.LockMode)
 	}
 	file, err := s.client.Stat(ctx, call.Path)
-	if err != nil {
-		return nil, err
+	for err == nil {
+		lock, locked := s.client.NewLock(file, cowstore.LockOptions{}), file
+		file, err = acquireRange(lock, ctx, call.LockMode, cowstore.Range{Offset: call.Offset, Length: call.Size})
+		if err == nil && file.Path != locked.Path {
+			// The previous holder has renamed, removed or replaced the file.
+			file, err = s.client.Stat(ctx, call.Path)
+		}
+		if err == nil && file.Identity == locked.Identity {
+			return lock, nil
+		}
+		err = cmp.Or(err, lock.Release(ctx, cowstore.Range{}))
 	}
-	lock := s.client.NewLock(file, cowstore.LockOptions{})
-	_, err = acquireRange(lock, ctx, call.LockMode, cowstore.Range{Offset: call.Offset, Length: call.Size})
-	return lock, err
+	return nil, err
 }
 
 func (s *server) requireLocks(transaction *cowstore.Transaction, handles []handle) error {

@@ -84,7 +84,7 @@ func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Tran
 		if err != nil {
 			return nil, err
 		}
-		s.objects.Store(call.NewHandle, openFile{file, transaction.ID()})
+		s.objects.Store(call.NewHandle, openFile{file, transaction})
 		return file.Size(), nil
 	}
 	switch options := call.listOptions(); call.Method {
@@ -114,43 +114,18 @@ func (s *server) callTransaction(ctx context.Context, transaction *cowstore.Tran
 	case "set_attributes":
 		return nil, transaction.SetAttributes(call.Path, options...)
 	case "commit":
-		return s.commitTransaction(ctx, transaction.ID(), transaction.Commit, call)
+		return s.commitTransaction(ctx, transaction, transaction.Commit, call)
+	case "commit_directory_clone":
+		return s.commitTransaction(ctx, transaction, func(ctx context.Context) (cowstore.CommitResult, error) {
+			return transaction.CommitDirectoryClone(ctx, call.Source, call.Path)
+		}, call)
 	}
 	return nil, newMethodError(call)
 }
 
-// commitRecord is a result that the parent may not have read, because it was interrupted. The catalog forgets a result
-// once this process has received it.
-type commitRecord struct {
-	transaction cowstore.TransactionID
-	result      cowstore.CommitResult
-}
-
-func (s *server) commitTransaction(
-	ctx context.Context, transaction cowstore.TransactionID,
-	commit func(context.Context) (cowstore.CommitResult, error), call *request,
-) (any, error) {
-	result, err := commit(ctx)
-	if err == nil {
-		s.objects.Store(call.NewHandle, commitRecord{transaction, result})
-	}
-	return encodeCommitResult(result, err)
-}
-
-func (s *server) resolveTransaction(
-	ctx context.Context, transaction cowstore.TransactionID,
-) (cowstore.CommitResult, error) {
-	for _, object := range s.objects.Range {
-		if record, ok := object.(commitRecord); ok && record.transaction == transaction {
-			return record.result, nil
-		}
-	}
-	return s.client.Resolve(ctx, transaction)
-}
-
 type openFile struct {
 	*cowstore.File
-	transaction cowstore.TransactionID
+	transaction *cowstore.Transaction
 }
 
 func (s *server) callFile(ctx context.Context, file openFile, call *request) (any, error) {

@@ -25,8 +25,10 @@ const (
 
 type server struct {
 	client *cowstore.Client
-	// objects maps each handle to a *cowstore.Reader, openFile, *cowstore.Lock, *cowstore.Transaction or commitRecord.
+	// objects maps each handle to a *cowstore.Reader, openFile, *cowstore.Lock, *cowstore.Transaction or *commitRecord.
 	objects sync.Map
+	// lastCommits maps a transaction's ID to the *commitRecord of its last attempt, while that is in objects.
+	lastCommits sync.Map
 }
 
 // Serve runs one client until ctx ends or the parent closes controlSocket, which it also does by exiting.
@@ -135,7 +137,7 @@ func (s *server) serveChannel(ctx context.Context, socket net.Conn, buffer []byt
 		if sendResponse(socket, result, err) != nil {
 			// The caller was interrupted, and its release message may have arrived before the object existed.
 			// A commit's record is the exception: it exists for this case.
-			if call.Method != "commit" {
+			if call.Method != "commit" && call.Method != "commit_directory_clone" {
 				s.releaseObject(call.NewHandle)
 			}
 			return
@@ -152,6 +154,8 @@ func (s *server) releaseObject(released handle) {
 		object.Abort()
 	case *cowstore.Lock:
 		go object.Close()
+	case *commitRecord:
+		s.lastCommits.CompareAndDelete(object.transaction.ID(), object)
 	}
 }
 

@@ -26,6 +26,9 @@ type application struct {
 	// hasTimeout means that --timeout was given.
 	hasTimeout bool
 
+	// signals keeps the first of interruptSignals that the process has received.
+	signals chan os.Signal
+
 	stdin  io.Reader
 	stdout io.Writer
 	stderr *os.File

@@ -113,7 +113,7 @@ func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
 			return newUsageError("a schedule needs --directory DIRECTORY")
 		}
 		if isEnabling || disable {
-			if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetBackupSchedule, schedule); err != nil {
+			if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetBackupSchedule, schedule); err != nil {
 				return err
 			}
 		}

@@ -3,7 +3,6 @@ package cli
 import (
 	"context"
 	"fmt"
-	"io"
 
 	"github.com/spf13/cobra"
 
@@ -68,15 +67,4 @@ func (a *application) printFile(info cowstore.FileInfo) error {
 		description = units.FormatSize(info.Size)
 	}
 	return a.printMessage(info, "%s: version %d, %s", info.Path, info.Version, description)
-}
-
-// openStdin returns a reader of stdin whose blocked reads return when ctx ends.
-func (a *application) openStdin(ctx context.Context) io.ReadCloser {
-	reader, writer := io.Pipe()
-	context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })
-	go func() {
-		_, err := io.Copy(writer, a.stdin)
-		writer.CloseWithError(err)
-	}()
-	return reader
 }

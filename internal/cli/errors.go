@@ -89,7 +89,7 @@ func classifyFailure(ctx context.Context, command *cobra.Command, err error) fai
 	unknown, isResolvable := errors.AsType[*cowstore.OutcomeUnknownError](err)
 	conflict, _ := errors.AsType[*cowstore.ConflictError](err)
 	switch {
-	case isResolvable:
+	case isResolvable && !errors.Is(err, transfer.ErrPartialUpload):
 		return failure{
 			exitOutcomeUnknown,
 			fmt.Sprintf("The commit may still take effect. To settle it, run: cowstore resolve %d", unknown.Transaction),

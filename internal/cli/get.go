@@ -3,7 +3,9 @@ package cli
 import (
 	"cmp"
 	"context"
+	"io"
 	"math"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -72,11 +74,16 @@ func (a *application) getFile(
 	}
 	defer reader.Close()
 	copier, stopProgress := a.startTransfer(client)
-	if local == streamArgument {
+	download := func(output io.Writer) error { return copier.GetStream(reader, options.selection, output) }
+	switch _, isDescriptor := findDescriptor(local); {
+	case local == streamArgument:
 		defer stopProgress()
-		return copier.GetStream(reader, options.selection, a.stdout)
+		return writeOutput(ctx, download, func(content io.Reader) error { return copyStream(a.stdout, content) })
+	case isDescriptor || isSpecialFile(local):
+		err = writeOutput(ctx, download, func(content io.Reader) error { return writeSpecialFile(local, content) })
+	default:
+		err = copier.GetFile(reader, options.selection, local)
 	}
-	err = writeLocalFile(copier, reader, options.selection, local)
 	stopProgress()
 	if err != nil {
 		return err
@@ -84,14 +91,15 @@ func (a *application) getFile(
 	return a.printFile(reader.Info())
 }
 
-func writeLocalFile(copier *transfer.Copier, reader *cowstore.Reader, selection cowstore.Range, local string) error {
-	descriptor, isDescriptor := findDescriptor(local)
-	if !isDescriptor {
-		return copier.GetFile(reader, selection, local)
+func writeSpecialFile(local string, content io.Reader) (err error) {
+	var output *os.File
+	if descriptor, isDescriptor := findDescriptor(local); isDescriptor {
+		output, err = duplicateInheritedDescriptor(descriptor, local)
+	} else {
+		output, err = os.OpenFile(local, os.O_WRONLY, 0)
 	}
-	output, err := duplicateInheritedDescriptor(descriptor, local)
 	if err != nil {
 		return err
 	}
-	return cmp.Or(copier.GetStream(reader, selection, output), output.Close())
+	return cmp.Or(copyStream(output, content), output.Close())
 }

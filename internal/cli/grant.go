@@ -20,15 +20,18 @@ func newGrantCommand(app *application) *cobra.Command {
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			name := arguments[0]
 			levelName := arguments[1]
-			path := arguments[2]
 			level, ok := protocol.Grant_Level_value[strings.ToUpper(levelName)]
 			if !ok {
 				return newUsageError("level %q is not read, write or none", levelName)
 			}
+			path, err := app.resolvePath(ctx, arguments[2], false)
+			if err != nil {
+				return err
+			}
 			request := &protocol.SetGrantRequest{
 				Name: name, Grant: &protocol.Grant{Path: path, Level: protocol.Grant_Level(level)},
 			}
-			if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetGrant, request); err != nil {
+			if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetGrant, request); err != nil {
 				return err
 			}
 			return app.printMessage(map[string]string{"name": name, "level": levelName, "path": path},

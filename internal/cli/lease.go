@@ -52,7 +52,7 @@ func (a *application) endLease(ctx context.Context, cluster *connection.Connecti
 		return newUsageError("ID=%q is not a number from `cowstore lease ls`", arguments[0])
 	}
 	request := &protocol.ReleaseLeaseRequest{Lease: id}
-	if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.EndLease, request); err != nil {
+	if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.EndLease, request); err != nil {
 		return err
 	}
 	return a.printMessage(map[string]uint64{"id": id}, "Ended lease %d.", id)

@@ -132,8 +132,8 @@ func (a *application) applyWrite(
 	ctx context.Context, copier *transfer.Copier, file *cowstore.File, write patchWrite,
 ) (err error) {
 	var source io.ReadCloser
-	if write.local == streamArgument {
-		source = a.openStdin(ctx)
+	if write.local == streamArgument || isSpecialFile(write.local) {
+		source = a.openInput(ctx, write.local)
 	} else if source, err = os.Open(write.local); err != nil {
 		return err
 	}

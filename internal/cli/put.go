@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -25,6 +27,9 @@ With -r, PATH is the copy itself, and running the command again skips identical 
 			local, path := arguments[0], arguments[1]
 			if err := tree.validate(); err != nil {
 				return err
+			}
+			if local == streamArgument && precondition != (preconditionFlags{}) && mayHaveClosedStdin() {
+				return fmt.Errorf("stdin is closed or detached; to empty %q, give %s as LOCAL", path, os.DevNull)
 			}
 			if !tree.isRecursive {
 				return app.putFile(ctx, client, local, path, precondition.buildOption())
@@ -51,8 +56,8 @@ func (a *application) putFile(
 	}
 	var info cowstore.FileInfo
 	copier, stopProgress := a.startTransfer(client)
-	if local == streamArgument {
-		info, err = copier.PutStream(ctx, a.openStdin(ctx), path, precondition)
+	if local == streamArgument || isSpecialFile(local) {
+		info, err = copier.PutStream(ctx, a.openInput(ctx, local), path, precondition)
 	} else {
 		info, err = copier.PutFile(ctx, local, path, precondition)
 	}

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
@@ -32,7 +34,7 @@ func newQuotaCommand(app *application) *cobra.Command {
 }
 
 func (a *application) setQuota(ctx context.Context, cluster *connection.Connection, arguments []string) error {
-	quota, limit := &protocol.Quota{Path: arguments[0]}, arguments[1]
+	quota, limit := &protocol.Quota{}, arguments[1]
 	if !strings.EqualFold(limit, "none") {
 		size, err := units.ParseSize(limit)
 		if err != nil {
@@ -40,11 +42,32 @@ func (a *application) setQuota(ctx context.Context, cluster *connection.Connecti
 		}
 		quota.LimitBytes = new(uint64(size))
 	}
-	if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetQuota, quota); err != nil {
+	var err error
+	if quota.Path, err = a.resolveQuotaPath(ctx, cluster, arguments[0], quota.LimitBytes == nil); err != nil {
+		return err
+	}
+	if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetQuota, quota); err != nil {
 		return err
 	}
 	return a.printMessage(map[string]any{"path": quota.Path, "limit_bytes": quota.LimitBytes},
 		"%s: quota %s", quota.Path, limit)
+}
+
+// resolveQuotaPath follows symbolic links, except to remove a quota whose own path has come to contain one.
+func (a *application) resolveQuotaPath(
+	ctx context.Context, cluster *connection.Connection, path string, isRemoval bool,
+) (string, error) {
+	path, err := limits.CleanPath(path)
+	if err != nil {
+		return "", err
+	}
+	if isRemoval {
+		list, err := catalogclient.Call(ctx, cluster.Catalog, protocol.ListQuotas, &protocol.Empty{})
+		if err != nil || slices.ContainsFunc(list.Quotas, func(quota *protocol.Quota) bool { return quota.Path == path }) {
+			return path, err
+		}
+	}
+	return a.resolvePath(ctx, path, true)
 }
 
 func (a *application) listQuotas(ctx context.Context, cluster *connection.Connection, _ []string) error {

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -29,6 +31,12 @@ The exit code is 0 if it committed, 5 if it did not and never will, and 6 if the
 			}
 			transaction := cowstore.TransactionID(number)
 			result, err := client.Resolve(ctx, transaction)
+			if errors.Is(err, fs.ErrPermission) {
+				// The exit code of a refusal would say that the transaction did not commit.
+				return &cowstore.OutcomeUnknownError{
+					Transaction: transaction, Message: err.Error() + "; pass the --config of its user or of an administrator",
+				}
+			}
 			if err != nil {
 				return err
 			}

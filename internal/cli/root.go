@@ -18,14 +18,22 @@ const fileSection = "File commands:"
 
 // Run executes one command line and returns its exit code.
 func Run(arguments []string) int {
-	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, interruptSignals...)
+	ctx, stop := signal.NotifyContext(context.Background(), interruptSignals...)
 	defer stop()
+	if len(signals) > 0 {
+		stop()
+	}
 	// The first signal cancels the command, and a second one ends the process.
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() {
+		stop()
+		signal.Stop(signals)
+	})
 	// A closed output pipe must not end the process before it has released its lease.
 	signal.Ignore(syscall.SIGPIPE)
 
-	app := &application{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr, timeout: defaultTimeout}
+	app := &application{stdin: os.Stdin, stdout: os.Stdout, stderr: os.Stderr, timeout: defaultTimeout, signals: signals}
 	root := newRootCommand(app)
 	root.SetArgs(arguments)
 	isCommandLineValid := false

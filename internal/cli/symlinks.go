@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"slices"
 	"strings"
 
@@ -26,6 +27,16 @@ func resolveArguments(command *cobra.Command, client *cowstore.Client, arguments
 		arguments[index] = resolved
 	}
 	return nil
+}
+
+// resolvePath follows the symbolic links in the argument of an administrative command.
+func (a *application) resolvePath(ctx context.Context, path string, followLast bool) (string, error) {
+	client, err := a.dialClient(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer client.Close()
+	return client.EvalSymlinks(ctx, path, followLast)
 }
 
 // followsLastSymlink reports whether command acts on the target of a link that argument names, and not on the link.

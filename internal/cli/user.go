@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/cli/provision"
@@ -47,7 +48,7 @@ func newUserCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			request := &protocol.RevokeUserRequest{Name: arguments[0]}
-			if _, err := catalogclient.Call(ctx, cluster.Catalog, protocol.RevokeUser, request); err != nil {
+			if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.RevokeUser, request); err != nil {
 				return err
 			}
 			return app.printMessage(map[string]string{"name": request.Name}, "Revoked user %s.", request.Name)
@@ -113,7 +114,10 @@ func (a *application) openAsAdministrator(authorityDirectory string) (*connectio
 }
 
 func addUser(ctx context.Context, cluster *connection.Connection, user *protocol.User, outputPath string) error {
-	issued, err := catalogclient.Call(ctx, cluster.Catalog, protocol.AddUser, user)
+	issued, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.AddUser, user)
+	if errors.Is(err, errcode.OutcomeUnknown) {
+		return fmt.Errorf("%w; no key was received, so if this adds user %q, revoke and add the user again", err, user.Name)
+	}
 	if err != nil {
 		return err
 	}

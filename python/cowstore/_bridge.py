@@ -59,11 +59,13 @@ class _Channel:
     """A socket and a shared memory buffer, which carry one call at a time."""
 
     def __init__(self, control: socket.socket) -> None:
-        self.socket, remote_socket = socket.socketpair()
-        self.socket.settimeout(None)
-        weakref.finalize(self, self.socket.close)
-        with remote_socket:
-            socket.send_fds(control, [_encode_message({"buffer_size": BUFFER_SIZE})], [remote_socket.fileno()])
+        # A forked child that inherited remote_socket would hide the exit of the bridge.
+        with _start_lock:
+            self.socket, remote_socket = socket.socketpair()
+            self.socket.settimeout(None)
+            weakref.finalize(self, self.socket.close)
+            with remote_socket:
+                socket.send_fds(control, [_encode_message({"buffer_size": BUFFER_SIZE})], [remote_socket.fileno()])
         # The bridge creates the memory file, because some builds of Python, such as conda's, lack os.memfd_create.
         _, descriptors, _, _ = socket.recv_fds(self.socket, 1, 1)
         if not descriptors:
@@ -98,6 +100,7 @@ class Bridge:
             )
         self._finalizer = weakref.finalize(self, _stop_process, process, self._control, os.getpid())
         self.pid = process.pid
+        self.parent_pid = os.getpid()
         _bridges.add(self)
         try:
             hello = _encode_message({"protocol_version": PROTOCOL_VERSION, **settings})

@@ -8,8 +8,8 @@ from collections.abc import Mapping
 from typing import Any, Literal, overload
 
 from ._bridge import Handle, Launcher
-from ._commit import PendingCommit
-from ._errors import BridgeError, NotDirectoryError, NotFoundError, OutcomeUnknownError
+from ._commit import PendingCommit, build_unknown_error
+from ._errors import BridgeError, NotDirectoryError, NotFoundError
 from ._files import BinaryReader, BinaryWriteMode, BinaryWriter, TextWriteMode, TextWriter, parse_mode
 from ._info import FileInfo, StrPath
 from ._lock import Lock, LockInfo
@@ -194,14 +194,16 @@ class Client(Operations[FileInfo]):
 
     def clone_directory(self, source: StrPath, path: StrPath) -> FileInfo:
         """Make `path`, which must be absent, a copy of the directory `source` as of one instant."""
-        try:
-            return FileInfo(**self._call_method("clone_directory", source=source, path=path))
-        except BridgeError as error:
-            raise OutcomeUnknownError(error.errno, f"{error.strerror}; check whether {path!r} exists") from error
+        pending = PendingCommit(self._launcher.get_bridge())
+        with pending.abort_on_error():
+            return pending.commit(method="commit_directory_clone", source=source, path=path)[0]
 
     def resolve(self, transaction_id: int) -> list[FileInfo]:
         """Settle a commit whose outcome is unknown: return its result, or raise AbortedError if it did not commit."""
-        return [FileInfo(**entry) for entry in self._call_method("resolve", transaction=transaction_id)["files"]]
+        try:
+            return [FileInfo(**entry) for entry in self._call_method("resolve", transaction=transaction_id)["files"]]
+        except BridgeError as error:
+            raise build_unknown_error(transaction_id) from error
 
     def _call_method(self, method: str, **arguments: Any) -> Any:
         return self._launcher.get_bridge().call_method(method, **arguments)

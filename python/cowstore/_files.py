@@ -1,11 +1,16 @@
 """File objects, and the rules for when closing one commits it."""
 
+import enum
 import io
+import os
 import sys
+import traceback
 import warnings
 from typing import Any, Literal
 
+from ._errors import ConflictError
 from ._info import FileInfo, StrPath
+from ._interruptions import RepeatableReads, WriteMonitor
 from ._raw import RawReader, RawWriter
 
 BinaryWriteMode = Literal["wb", "xb", "ab", "r+b", "w+b", "x+b", "a+b", "rb+", "wb+", "xb+", "ab+"]
@@ -25,7 +30,7 @@ def parse_mode(mode: str) -> str:
     return "r+" if letters >= set("r+") else access
 
 
-class BinaryReader(io.BufferedReader):
+class BinaryReader(RepeatableReads, io.BufferedReader):  # type: ignore[misc]  # The stubs of io conflict.
     """Reads the version that `info` describes until it is closed, even if the file is replaced or deleted."""
 
     def __init__(self, raw: RawReader) -> None:
@@ -44,10 +49,29 @@ class BinaryReader(io.BufferedReader):
 
     def read1(self, size: int = -1) -> bytes:
         # The inherited method bypasses the buffer, so text mode would call the bridge for every 8 KiB.
-        return self.read(size if size >= 0 else _READ_BUFFER_SIZE)
+        return self._read_text_chunk(size if size >= 0 else _READ_BUFFER_SIZE)
 
 
-class BinaryWriter(io.BufferedRandom):
+class _State(enum.Enum):
+    """What the next close() of a writer has to do."""
+
+    NORMAL = enum.auto()  # Finish the file, unless it is closed.
+    FINALIZING = enum.auto()  # Return, because the caller is the finalizer of a wrapper.
+    ABORTED_IMPLICITLY = enum.auto()  # Raise, as does the end of a `with` block.
+    CLOSE_FAILED = enum.auto()  # Raise. The end of a `with` block does not report the failure again.
+    REDIRECTED = enum.auto()  # Commit again, because save_as has followed a conflict.
+
+
+def _is_in_finalizer() -> bool:
+    """Report whether a caller is a __del__ method, or a close() that the finalizer of io.IOBase has called."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        name = frame.f_code.co_name
+        if name == "__del__" or (name == "close" and getattr(frame.f_locals.get("self"), "_finalizing", False) is True):
+            return True
+    return False
+
+
+class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  # The stubs of io conflict.
     """The next version of a file. flush() publishes nothing.
 
     A file from Client.open commits when it is closed, and one from a Transaction commits with that.
@@ -59,8 +83,21 @@ class BinaryWriter(io.BufferedRandom):
         self._commits_on_close = commits_on_close
         raw.needs_access_check = commits_on_close
         self._exception_at_open = sys.exc_info()[1]
-        self._is_aborted_implicitly = False
+        self._state = _State.NORMAL
+        self._was_opened_in_finalizer = _is_in_finalizer()
+        self._monitors: list[WriteMonitor] = []
         super().__init__(raw, _WRITE_BUFFER_SIZE)
+        self._monitor_method(self, "write")
+
+    def _monitor_method(self, file: io.IOBase, name: str) -> None:
+        """Make an interrupted call of a method of `file` abort the transaction."""
+        monitor = WriteMonitor(file, getattr(type(file), name))
+        setattr(file, name, monitor.call)
+        self._monitors.append(monitor)
+        self._pending.write_monitors.append(monitor)
+
+    def read1(self, size: int = -1) -> bytes:
+        return self._read_text_chunk(size if size >= 0 else _WRITE_BUFFER_SIZE)
 
     @property
     def transaction_id(self) -> int:
@@ -73,11 +110,17 @@ class BinaryWriter(io.BufferedRandom):
         return self._pending.result[0] if self._commits_on_close and self._pending.result else None
 
     def save_as(self, path: StrPath) -> None:
-        """Change the destination to `path`, which must be absent. It keeps the work after a ConflictError."""
+        """Change the destination to `path`, which must be absent. After a ConflictError, close or commit again."""
         self._writer.save_as(path)
+        if self._state is _State.CLOSE_FAILED:
+            self._state = _State.REDIRECTED
 
     def abort(self) -> None:
         """Close the file and abort its transaction."""
+        self._abort_file(_State.NORMAL)
+
+    def _abort_file(self, state: _State) -> None:
+        self._state = state
         self._pending.abort()
         self._writer.close()
 
@@ -88,45 +131,55 @@ class BinaryWriter(io.BufferedRandom):
         same exception changes nothing. For an `except` clause, it prevents a silent loss of the file.
         """
         exception = sys.exc_info()[1]
-        if self._is_aborted_implicitly:
-            self.abort()
-        if self.closed:
+        if self._state is _State.FINALIZING:
+            return self._abort_file(_State.ABORTED_IMPLICITLY)
+        if self.closed and (self._state is _State.NORMAL or self._pending.result is not None):
             return
-        if exception is not None and exception is not self._exception_at_open:
-            self._is_aborted_implicitly = True
-            self.abort()
+        if self._state is not _State.REDIRECTED and exception is not None and exception is not self._exception_at_open:
+            self._abort_file(_State.ABORTED_IMPLICITLY)
             raise exception
+        if not self.closed and not self._was_opened_in_finalizer and _is_in_finalizer():
+            self._dealloc_warn(self)
+            self._abort_file(_State.ABORTED_IMPLICITLY)
         self._finish_file()
 
     def _finish_file(self) -> None:
-        if self.closed and not self._is_aborted_implicitly:
-            return
+        if self._state not in (_State.NORMAL, _State.REDIRECTED):
+            self._abort_file(self._state)
+            self._pending.check_open()  # Raises.
+        self._state = _State.CLOSE_FAILED
         try:
             with self._pending.abort_on_error():
+                self._pending.check_writes(self._monitors)
                 super().close()  # Flushes the buffer and frees it.
         finally:
             self._writer.close()
         if self._commits_on_close:
-            with self._pending.abort_on_error():
+            try:
                 self._writer.commit()
+            except BaseException as error:
+                if not isinstance(error, ConflictError):
+                    self._pending.abort()
+                raise
+        self._state = _State.NORMAL
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: Any) -> None:
-        if exception_type is None:
-            self._finish_file()
-        else:
+        if exception_type is not None:
             self.abort()
+        elif not self.closed or self._state not in (_State.NORMAL, _State.CLOSE_FAILED):
+            self._finish_file()
 
     def __del__(self) -> None:
         self._dealloc_warn(self)
 
     def _dealloc_warn(self, source: object) -> None:
         """Abort. The wrappers of module io call this hook before close() when they are garbage collected."""
-        if self.closed:
+        if self.closed and self._state is not _State.REDIRECTED:
             return
-        is_data_lost = self._pending.is_open and self._pending.handle.bridge.is_open
+        is_data_lost = self._pending.is_open and self._pending.handle.bridge.parent_pid == os.getpid()
         self._pending.abort()
-        # The wrapper flushes next, and an exception in its finalizer would be printed.
-        self._is_aborted_implicitly = self._writer.ignores_writes = True
+        # The wrapper flushes and closes next, and an exception in its finalizer would be printed.
+        self._state, self._writer.ignores_writes = _State.FINALIZING, True
         if is_data_lost:
             warnings.warn(f"{self.name!r} was not closed, so it was not committed", RuntimeWarning, source=source)
 
@@ -136,21 +189,41 @@ class TextWriter(io.TextIOWrapper):
 
     buffer: BinaryWriter
 
+    def __init__(self, buffer: BinaryWriter, encoding: str, errors: str | None, newline: str | None) -> None:
+        super().__init__(buffer, encoding, errors, newline)
+        # The encoder is Python code for most encodings, so it can be interrupted too.
+        buffer._monitor_method(self, "write")
+
+    @property
+    def transaction_id(self) -> int:
+        """The argument for Client.resolve."""
+        return self.buffer.transaction_id
+
+    @property
+    def committed(self) -> FileInfo | None:
+        """The version that close() committed, for a file from Client.open."""
+        return self.buffer.committed
+
+    def save_as(self, path: StrPath) -> None:
+        """Change the destination to `path`, which must be absent. After a ConflictError, close or commit again."""
+        self.buffer.save_as(path)
+
     def __del__(self) -> None:
         """Do nothing. The inherited finalizer would call close(), whereas that of the buffer aborts."""
 
     def close(self) -> None:
-        if self.closed:
-            return
         # TextIOWrapper.close hides a failed flush from the buffer, which would then commit without the last lines.
         try:
-            self.flush()
+            if not self.closed:
+                self.flush()
         finally:
             self.buffer.close()
 
     def __exit__(self, exception_type: type[BaseException] | None, *_: Any) -> None:
-        with self.buffer:
-            if exception_type is not None:
-                self.buffer.abort()
-            elif not self.closed:
+        try:
+            if exception_type is None and not self.closed:
                 self.flush()
+        except BaseException:
+            self.buffer.abort()
+            raise
+        self.buffer.__exit__(exception_type)

@@ -1,11 +1,12 @@
 """Advisory locks, which also exclude flock and POSIX locks on every mount."""
 
+import contextlib
 import dataclasses
 import errno
 from typing import Literal
 
 from ._bridge import Bridge, Handle
-from ._errors import LockLostError
+from ._errors import Error, LockLostError
 
 
 @dataclasses.dataclass(frozen=True)
@@ -28,6 +29,8 @@ class Lock:
 
     def __init__(self, handle: Handle) -> None:
         self._handle = handle
+        self._is_held = True
+        handle.release.detach()  # Garbage collection must not unlock.
 
     def __enter__(self) -> "Lock":
         return self
@@ -36,14 +39,20 @@ class Lock:
         self.release()
 
     def release(self) -> None:
-        """Unlock. It is idempotent, and has no effect in a forked child."""
-        try:
-            if self._handle.release.alive and self._handle.bridge.is_open:
-                self._handle.call_method("unlock")
-        finally:
-            self._handle.release()
+        """Unlock. It is idempotent, and has no effect in a forked child.
+
+        It raises no Error, which would misreport a commit under the lock. The client completes an unanswered release in
+        the background.
+        """
+        was_held, self._is_held = self._is_held, False
+        if was_held and self._handle.bridge.is_open:
+            try:
+                with contextlib.suppress(Error):
+                    self._handle.call_method("unlock")
+            finally:
+                self._handle.bridge.release_handle(self._handle.number)
 
     def _get_handle_number(self, bridge: Bridge) -> int:
-        if not self._handle.release.alive or self._handle.bridge is not bridge:
+        if not self._is_held or self._handle.bridge is not bridge:
             raise LockLostError(errno.ENOLCK, "the lock was released, or belongs to another client or process")
         return self._handle.number

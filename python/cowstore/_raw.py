@@ -9,7 +9,7 @@ from typing import Any
 
 from ._bridge import BUFFER_SIZE, Handle, Launcher
 from ._commit import PendingCommit
-from ._errors import InvalidArgumentError
+from ._errors import BridgeError, InvalidArgumentError
 from ._info import FileInfo, StrPath
 
 _MIN_READ_SIZE = 4 << 10
@@ -93,6 +93,12 @@ class RawReader(_RawFile):
             self._open_version(self.name, self.info.version)
         return self._handle
 
+    def _fill_buffer(self, buffer: memoryview) -> int:
+        try:
+            return super()._fill_buffer(buffer)
+        except BridgeError:
+            return super()._fill_buffer(buffer)  # Starts another bridge.
+
     def close(self) -> None:
         self._handle.release()
         super().close()
@@ -142,5 +148,6 @@ class RawWriter(_RawFile):
         self.pending.commit(self._handle)
 
     def save_as(self, path: StrPath) -> None:
+        self.pending.check_open()
         self._handle.call_method("save_as", path=path)
         self.name = os.fspath(path)

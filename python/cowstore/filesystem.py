@@ -1,19 +1,22 @@
 """The fsspec file system for cowstore:// URLs. Only this module needs fsspec."""
 
 import contextlib
+import contextvars
 import dataclasses
 import datetime
 import errno
 import functools
 import os
 import posixpath
+import threading
 import time
 from collections.abc import Callable, Iterator
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 from fsspec import AbstractFileSystem
 from fsspec.callbacks import NoOpCallback
 from fsspec.core import get_compression
+from fsspec.implementations.local import LocalFileSystem
 from fsspec.utils import isfilelike
 
 from ._client import Client
@@ -21,6 +24,8 @@ from ._errors import InvalidArgumentError, NotDirectoryError, NotFoundError
 from ._files import parse_mode
 from ._fsspec_files import CacheableReader, open_deferred_writer
 from ._fsspec_moves import check_renames, drop_descendants, pair_paths
+from ._fsspec_transaction import PlanningTransaction
+from ._fsspec_trees import list_parents_below, remove_local_symlinks
 from ._info import FileInfo, StrPath
 from ._transaction import Transaction
 
@@ -29,11 +34,35 @@ _OPEN_OPTIONS = ("version", "if_version", "force", "encoding", "errors", "newlin
 _ABSENCE_ERRORS = (NotFoundError, NotDirectoryError)
 
 Result = TypeVar("Result")
+Method = TypeVar("Method", bound=Callable[..., Any])
+
+# The client of the file system that is planning a change in this thread.
+_planner: contextvars.ContextVar[object] = contextvars.ContextVar("planner", default=None)
+
+
+def _plan_changes(method: Method) -> Method:
+    """Make the lookups of `method` see the operations that an open transaction has staged."""
+
+    @functools.wraps(method)
+    def call_method(filesystem: Any, *arguments: Any, **options: Any) -> Any:
+        # A caching wrapper passes itself as `filesystem`, and shares the client.
+        token = _planner.set(filesystem.client)
+        try:
+            return method(filesystem, *arguments, **options)
+        finally:
+            _planner.reset(token)
+
+    return cast(Method, call_method)
 
 
 def _select_options(options: dict[str, Any], names: tuple[str, ...]) -> dict[str, Any]:
     """Drop the options, such as block_size, that fsspec's callers pass to every file system."""
     return {name: options[name] for name in names if options.get(name) is not None}
+
+
+def _get_destination_root(filesystem: Any, path: Any, recursive: bool) -> str | None:
+    """Return the destination of a recursive copy, or None if the caller has named each destination."""
+    return filesystem._strip_protocol(path) if recursive and isinstance(path, (str, os.PathLike)) else None
 
 
 def _describe_entry(info: FileInfo, name: str) -> dict[str, Any]:
@@ -71,8 +100,18 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     def start_transaction(self) -> Transaction:
         if self._target is not self.client:
             raise ValueError("this file system already has an open transaction")
-        self._target = self.client.begin()
+        self._target = PlanningTransaction(self.client)
         return self._target
+
+    def _get_target(self) -> Client | Transaction:
+        target = self._target
+        if isinstance(target, PlanningTransaction) and target.thread is not threading.current_thread():
+            # The change may or may not be meant as a part of the transaction, and either guess can lose data.
+            raise ValueError(
+                "another thread has a transaction open on this file system: use that Transaction object, or create the "
+                "transaction's file system with skip_instance_cache=True"
+            )
+        return target
 
     def end_transaction(self) -> None:
         transaction, self._target = self._target, self.client
@@ -105,13 +144,21 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         options = _select_options(options, _OPEN_OPTIONS)
         if parse_mode(mode) == "r":
             return self._read_path(path, functools.partial(self.client.open, mode=mode, **options))
+        return self._open_writer(path, mode, autocommit, **options)
+
+    @_plan_changes
+    def _open_writer(self, path: str, mode: Any, autocommit: bool, **options: Any) -> Any:
         path = self._resolve_path(path, follow_last=parse_mode(mode) != "x")
         if autocommit or self._target is not self.client:
-            return self._target.open(path, mode, **options)
+            return self._get_target().open(path, mode, **options)
         return open_deferred_writer(self.client.begin(), path, mode, **options)
 
+    def _get_namespace(self) -> Client | PlanningTransaction:
+        target = self._target
+        return target if isinstance(target, PlanningTransaction) and _planner.get() is self.client else self.client
+
     def _resolve_path(self, path: str, follow_last: bool = False) -> str:
-        return self.client.resolve_symlinks(self._strip_protocol(path), follow_last=follow_last)
+        return self._get_namespace().resolve_symlinks(self._strip_protocol(path), follow_last=follow_last)
 
     def _read_path(self, path: str, read: Callable[[str], Result], follow_last: bool = True) -> Result:
         """Call `read` with `path`, and after a failure that a symlink explains, with the resolved path."""
@@ -125,7 +172,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         return read(resolved)
 
     def _stat_link(self, path: str, version: int | None = None) -> FileInfo:
-        return self._read_path(path, lambda target: self.client.stat(target, version=version), follow_last=False)
+        return self._read_path(path, functools.partial(self._get_namespace().stat, version=version), follow_last=False)
 
     def info(self, path: str, version: int | None = None, **_: Any) -> dict[str, Any]:
         """Describe the target of a symlink, or the link itself if it is dangling or part of a loop."""
@@ -133,7 +180,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         if link.type != "symlink":
             return _describe_entry(link, self._strip_protocol(path))
         with contextlib.suppress(*_ABSENCE_ERRORS, InvalidArgumentError):
-            target = self.client.stat(self._resolve_path(path, follow_last=True))
+            target = self._get_namespace().stat(self._resolve_path(path, follow_last=True))
         description = _describe_entry(target, self._strip_protocol(path))
         return {**description, "islink": True, "symlink_target": link.symlink_target}
 
@@ -177,7 +224,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
 
     def _list_entries(self, path: str) -> list[dict[str, Any]]:
         try:
-            entries = self._read_path(path, self.client.list_directory)
+            entries = self._read_path(path, self._get_namespace().list_directory)
         except NotDirectoryError:
             return [self.info(path)]
         return [_describe_entry(entry, posixpath.join(path, posixpath.basename(entry.path))) for entry in entries]
@@ -189,28 +236,50 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         if errors and "on_error" not in options:
             raise errors[0]
 
+    @_plan_changes
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
         if not create_parents:
             self.info(self._parent(path))
         self.makedirs(path)
 
+    @_plan_changes
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
         if not self.lexists(path):
-            self._target.mkdir(self._resolve_path(path), exist_ok=exist_ok)
+            self._get_target().mkdir(self._resolve_path(path), exist_ok=exist_ok)
         elif not (exist_ok and self.isdir(path)):
-            self._target.mkdir(self._resolve_path(path))  # Raises, unless the transaction has removed the entry.
+            self._get_target().mkdir(self._resolve_path(path))  # Raises, unless the transaction has removed the entry.
 
+    @_plan_changes
     def touch(self, path: str, truncate: bool = True, **options: Any) -> None:
         if truncate or not self.exists(path):
             self.pipe_file(path, b"", mode="overwrite" if truncate else "create", **options)
         else:
-            self._target.set_attributes(self._resolve_path(path, follow_last=True), modified_time_ns=time.time_ns())
+            self._get_target().set_attributes(
+                self._resolve_path(path, follow_last=True), modified_time_ns=time.time_ns()
+            )
 
     def pipe_file(self, path: str, value: bytes, mode: str = "overwrite", **options: Any) -> None:
         with self.open(path, "xb" if mode == "create" else "wb", **options) as file:
             file.write(value)
 
+    @_plan_changes
+    def put(self, lpath: Any, rpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        options["destination_root"] = _get_destination_root(self, rpath, recursive)
+        super().put(lpath, rpath, recursive, *arguments, **options)
+
+    def _remove_symlinks(self, paths: list[str]) -> None:
+        """Remove the first symlink among `paths`, each of which is the parent of the next."""
+        if paths and (self.islink(paths[-1]) or self._resolve_path(paths[-1]) != paths[-1]):
+            for path in paths:
+                if self.islink(path):
+                    return self.rm_file(path)
+
+    @_plan_changes
     def put_file(self, lpath: str, rpath: str, callback: Any = None, mode: str = "overwrite", **options: Any) -> None:
+        rpath = self._strip_protocol(rpath)
+        parents = list_parents_below(options.get("destination_root"), rpath)
+        if parents is not None:
+            self._remove_symlinks(parents if mode == "create" else [*parents, rpath])
         if os.path.isdir(lpath):
             self.makedirs(rpath, exist_ok=True)
             return
@@ -229,6 +298,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         return set(self.expand_path(self._strip_protocol(path))) if recursive else None
 
     def get(self, rpath: Any, lpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        options["destination_root"] = _get_destination_root(LocalFileSystem, lpath, recursive)
         super().get(rpath, lpath, recursive, *arguments, roots=self._list_roots(rpath, recursive), **options)
 
     def get_file(
@@ -244,6 +314,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         outfile = lpath if isfilelike(lpath) else outfile
         if outfile is None:
             entry = self.info(rpath, **options)
+            remove_local_symlinks(options.get("destination_root"), lpath)
             os.makedirs(os.path.dirname(lpath) or ".", exist_ok=True)
             if entry["islink"] and entry["type"] != "file" and roots is not None and rpath not in roots:
                 if os.path.islink(lpath):
@@ -255,37 +326,48 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             output = stack.enter_context(open(lpath, "wb")) if outfile is None else outfile
             self._copy_stream(source, output, getattr(source, "size", None), callback)
 
+    @_plan_changes
     def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
+        options["destination_root"] = _get_destination_root(self, path2, recursive)
         super().copy(path1, path2, recursive, *arguments, roots=self._list_roots(path1, recursive), **options)
 
-    def cp_file(self, path1: str, path2: str, roots: set[str] | None = None, **_: Any) -> None:
-        """Below `roots`, copy a symlink and not its target."""
-        entry = self.info(path1)
-        if entry["islink"] and roots is not None and path1 not in roots:
-            self._target.symlink(entry["symlink_target"], self._resolve_path(path2), force=True)
+    @_plan_changes
+    def cp_file(self, path1: str, path2: str, roots: set[str] | None = None, **options: Any) -> None:
+        """Below `roots`, copy a symlink and not its target. Replace one below the destination of a recursive copy."""
+        entry, path2 = self.info(path1), self._strip_protocol(path2)
+        is_link = entry["islink"] and roots is not None and path1 not in roots
+        parents = list_parents_below(options.get("destination_root"), path2)
+        if parents is not None:
+            self._remove_symlinks([*parents, path2] if entry["type"] == "directory" and not is_link else parents)
+        if is_link:
+            self._get_target().symlink(entry["symlink_target"], self._resolve_path(path2), force=True)
         elif entry["type"] == "directory":
             self.makedirs(path2, exist_ok=True)
         else:
-            self._target.clone(entry["path"], self._resolve_path(path2, follow_last=True), force=True)
+            self._get_target().clone(entry["path"], self._resolve_path(path2, follow_last=parents is None), force=True)
 
+    @_plan_changes
     def rmdir(self, path: str) -> None:
         if self._stat_link(path).type != "directory":
             raise NotDirectoryError(errno.ENOTDIR, f"{path!r} is not a directory")
         self.rm_file(path)
 
+    @_plan_changes
     def rm_file(self, path: str) -> None:
-        self._target.remove(self._resolve_path(path))
+        self._get_target().remove(self._resolve_path(path))
 
+    @_plan_changes
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Remove a symlink and not its target. Each directory tree is one commit, which a recursive restore undoes."""
         paths = [self._resolve_path(match) for match in self.expand_path(self._strip_protocol(path))]
         for root in drop_descendants(paths) if recursive else paths[::-1]:
             if recursive and maxdepth is not None and self.is_real_directory(root):
                 for entry in sorted({root, *self.find(root, maxdepth, withdirs=True)}, reverse=True):
-                    self._target.remove(entry)
+                    self._get_target().remove(entry)
             else:
-                self._target.remove(root, recursive=recursive)
+                self._get_target().remove(root, recursive=recursive)
 
+    @_plan_changes
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Rename each source. With `maxdepth`, rename only the files of a directory down to that depth."""
         renames = []
@@ -295,7 +377,11 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             renames += [(path, destination + path.removeprefix(source)) for path in paths]
         check_renames(renames)
         for source, destination in renames:
+            if source != destination and self.islink(source) and self.exists(source):
+                if self._resolve_path(source, follow_last=True) == destination:
+                    raise ValueError(f"moving the symlink {source!r} would replace its target {destination!r}")
+        for source, destination in renames:
             if source == destination:
                 self._stat_link(source)  # Raises if it is absent.
             else:
-                self._target.rename(source, destination, force=True)
+                self._get_target().rename(source, destination, force=True)

@@ -20,12 +20,15 @@ type entryError struct{ error }
 
 func (e entryError) Unwrap() error { return e.error }
 
-// markUnreadable marks the error of a stored entry that is damaged, or was removed since it was listed.
+// markUnreadable marks the error of a stored entry that is damaged, or was removed or changed its type since it was
+// listed. Opening a symlink gives errcode.InvalidArgument.
 func markUnreadable(err error) error {
-	if code := errcode.Classify(err); code == errcode.Corrupt || code == errcode.NotFound {
+	switch errcode.Classify(err) {
+	case errcode.Corrupt, errcode.NotFound, errcode.IsDirectory, errcode.NotDirectory, errcode.InvalidArgument:
 		return entryError{err}
+	default:
+		return err
 	}
-	return err
 }
 
 // exhaustionErrors would make every other local entry fail too.

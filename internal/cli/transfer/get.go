@@ -1,7 +1,6 @@
 package transfer
 
 import (
-	"cmp"
 	"errors"
 	"io"
 	"io/fs"
@@ -23,7 +22,7 @@ func (c *Copier) GetStream(reader *cowstore.Reader, selection cowstore.Range, de
 }
 
 // GetFile atomically replaces localPath with the bytes of selection that exist in reader. As with cp, a symlink is
-// followed, an existing file keeps its permissions, and a pipe or a device is written to.
+// followed, and an existing file keeps its permissions.
 func (c *Copier) GetFile(reader *cowstore.Reader, selection cowstore.Range, localPath string) error {
 	existing, err := os.Stat(localPath)
 	switch {
@@ -33,14 +32,14 @@ func (c *Copier) GetFile(reader *cowstore.Reader, selection cowstore.Range, loca
 	case existing.IsDir():
 		return errcode.InvalidArgument.Errorf("%q is a directory; name the local file itself", localPath)
 	case !existing.Mode().IsRegular():
-		return c.writeSpecialFile(reader, selection, localPath)
+		return errcode.InvalidArgument.Errorf("%q is not a regular file", localPath)
 	}
 	mode := reader.Info().Mode.Perm()
 	if existing != nil {
 		mode = existing.Mode().Perm()
-		if localPath, err = filepath.EvalSymlinks(localPath); err != nil {
-			return err
-		}
+	}
+	if localPath, err = resolveLocalPath(localPath); err != nil {
+		return err
 	}
 	selection = clipRange(selection, reader.Size())
 	c.progress.AddTotal(selection.Length)
@@ -58,14 +57,6 @@ func (c *Copier) GetFile(reader *cowstore.Reader, selection cowstore.Range, loca
 		}
 		return file.Chmod(mode)
 	})
-}
-
-func (c *Copier) writeSpecialFile(reader *cowstore.Reader, selection cowstore.Range, localPath string) error {
-	file, err := os.OpenFile(localPath, os.O_WRONLY, 0)
-	if err != nil {
-		return err
-	}
-	return cmp.Or(c.GetStream(reader, selection, file), file.Close())
 }
 
 // downloadContent makes file a copy of selection, with its holes and modification time.

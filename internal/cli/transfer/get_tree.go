@@ -30,7 +30,7 @@ func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, 
 		err := c.downloadFiles(ctx, &plan)
 		return plan.summary, err
 	}
-	ancestors := listChangingAncestors(localRoot)
+	ancestors := listChangingAncestors(plan.localRoot)
 	if err := forEachDirectory(ctx, &plan.preorder, prepareDirectory); err != nil {
 		return Summary{}, err
 	}
@@ -39,8 +39,12 @@ func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, 
 	}
 	// Children come first, because a parent's final mode may deny access to them.
 	err = forEachDirectory(ctx, &plan.postorder, func(directory *entry) error {
-		removeAbandonedFiles(directory.LocalPath)
-		return setAttributes(directory.LocalPath, directory.Info)
+		err := setAttributes(directory.LocalPath, directory.Info)
+		if plan.hasExistingRoot && directory.LocalPath == plan.localRoot && errors.Is(err, fs.ErrPermission) {
+			// A shared directory of another user keeps its attributes.
+			return nil
+		}
+		return plan.recordFailure(directory.LocalPath, err)
 	})
 	return plan.summary, cmp.Or(err, syncDirectories(ctx, ancestors, &plan.postorder))
 }
@@ -52,7 +56,7 @@ func (c *Copier) planDownload(ctx context.Context, plan *listing, root, localRoo
 	}
 	if existing, err := os.Stat(localRoot); err == nil && existing.IsDir() && rootInfo.Type == cowstore.TypeDirectory {
 		// An existing destination, such as a home directory, must not become accessible to more or fewer users.
-		rootInfo.Mode = existing.Mode() & storedModeBits
+		rootInfo.Mode, plan.hasExistingRoot = existing.Mode()&storedModeBits, true
 		if localRoot, err = filepath.EvalSymlinks(localRoot); err != nil {
 			return err
 		}
@@ -60,7 +64,9 @@ func (c *Copier) planDownload(ctx context.Context, plan *listing, root, localRoo
 	if existing, err := os.Lstat(localRoot); err == nil && existing.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 		return errcode.InvalidArgument.Errorf("%q is a socket, FIFO or device, which a tree cannot replace", localRoot)
 	}
-	plan.localRoot = filepath.Clean(localRoot)
+	if plan.localRoot, err = resolveLocalParents(localRoot); err != nil {
+		return err
+	}
 	return c.listStoredTree(ctx, plan, &entry{LocalPath: plan.localRoot, Info: rootInfo})
 }
 
@@ -100,7 +106,7 @@ func forEachDirectory(ctx context.Context, directories *spool, visit func(*entry
 	return nil
 }
 
-// prepareDirectory makes directory exist and be writable by its owner.
+// prepareDirectory makes directory exist, be writable by its owner, and have no useless partial file.
 func prepareDirectory(directory *entry) error {
 	const ownerAccess = 0o700
 	existing, err := os.Lstat(directory.LocalPath)
@@ -115,6 +121,8 @@ func prepareDirectory(directory *entry) error {
 	case existing.Mode()&ownerAccess != ownerAccess:
 		err = os.Chmod(directory.LocalPath, existing.Mode()|ownerAccess)
 	}
+	// This precedes the downloads, because a stored file may have the name of a partial one.
+	removeAbandonedFiles(directory.LocalPath)
 	return err
 }
 
@@ -123,8 +131,16 @@ func setAttributes(localPath string, info cowstore.FileInfo) error {
 		// The copy belongs to the local user, whose privileges the file's author must not gain.
 		info.Mode &^= fs.ModeSetuid | fs.ModeSetgid
 	}
+	// Only the owner may set attributes, even to their current values.
+	if local, err := os.Lstat(localPath); err == nil && hasAttributes(local, info) {
+		return nil
+	}
 	if err := os.Chmod(localPath, info.Mode); err != nil {
 		return err
 	}
 	return setModifiedTime(localPath, info.ModifiedTime)
+}
+
+func hasAttributes(local fs.FileInfo, info cowstore.FileInfo) bool {
+	return local.Mode()&storedModeBits == info.Mode&storedModeBits && local.ModTime().Equal(info.ModifiedTime)
 }

@@ -54,6 +54,8 @@ type entry struct {
 // listing holds the entries of a tree that a transfer has to process. The zero value is empty.
 type listing struct {
 	localRoot string
+	// hasExistingRoot means that a download found a directory at localRoot.
+	hasExistingRoot bool
 	// preorder has each directory after its parent. postorder has it before its parent.
 	preorder, postorder spool
 	// files includes symlinks.

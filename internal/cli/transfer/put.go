@@ -14,8 +14,7 @@ import (
 // storedModeBits are the bits of a local mode that the catalog keeps.
 const storedModeBits = fs.ModePerm | fs.ModeSetuid | fs.ModeSetgid | fs.ModeSticky
 
-// PutFile commits the file at localPath to path, with its mode and modification time. It follows a symlink, and
-// streams a pipe or a device.
+// PutFile commits the regular file at localPath to path, with its mode and modification time. It follows a symlink.
 func (c *Copier) PutFile(
 	ctx context.Context, localPath, path string, precondition cowstore.OperationOption,
 ) (cowstore.FileInfo, error) {
@@ -31,12 +30,15 @@ func (c *Copier) PutFile(
 	case local.IsDir():
 		return cowstore.FileInfo{}, errcode.IsDirectory.Errorf("%q is a directory", localPath)
 	case !local.Mode().IsRegular():
-		return c.PutStream(ctx, source, path, precondition)
+		return cowstore.FileInfo{}, errcode.InvalidArgument.Errorf("%q is not a regular file", localPath)
 	}
-	c.progress.AddTotal(local.Size())
-	return c.replaceFile(ctx, path, local.Size(),
-		func(file *cowstore.File) error { return c.uploadContent(file, source) },
-		precondition, cowstore.WithMode(local.Mode()&storedModeBits), cowstore.WithModifiedTime(local.ModTime()))
+	snapshot, err := takeSnapshot(source)
+	if err != nil {
+		return cowstore.FileInfo{}, err
+	}
+	c.progress.AddTotal(snapshot.info.Size())
+	return c.replaceFile(ctx, path, snapshot.info.Size(),
+		func(file *cowstore.File) error { return c.uploadContent(file, snapshot) }, snapshot.listOptions(precondition)...)
 }
 
 // PutStream commits everything that source yields to path.
@@ -85,22 +87,18 @@ func (c *Copier) replaceFile(
 	return result.Files[0], nil
 }
 
-// uploadContent writes a regular file to the empty file. It fails if source changes meanwhile, because the upload
+// uploadContent writes a regular file to the empty file. It fails if that changes meanwhile, because the upload
 // could then mix two states of it.
-func (c *Copier) uploadContent(file *cowstore.File, source *os.File) error {
-	snapshot, err := takeSnapshot(source)
-	if err != nil {
-		return err
-	}
+func (c *Copier) uploadContent(file *cowstore.File, snapshot *sourceSnapshot) error {
 	size := snapshot.info.Size()
 	if size == 0 {
 		// Files in /proc have content although their size is 0.
-		if _, err := c.WriteStream(file, 0, source); err != nil {
+		if _, err := c.WriteStream(file, 0, snapshot.file); err != nil {
 			return err
 		}
 		return snapshot.checkUnchanged()
 	}
-	err = c.copyExtents(snapshot.extents, size, func(extent cowstore.Range) error {
+	err := c.copyExtents(snapshot.extents, size, func(extent cowstore.Range) error {
 		length, err := c.WriteStream(file, extent.Offset, snapshot.openExtent(extent))
 		if err == nil && length != extent.Length {
 			return snapshot.newChangeError()

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"syscall"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -134,23 +135,32 @@ func (c *Copier) stageFile(ctx context.Context, transaction *cowstore.Transactio
 	if staged.IsIdentical {
 		return stageAttributes(transaction, staged)
 	}
-	openFile, options := transaction.Create, staged.listOptions()
+	openFile, precondition := transaction.Create, cowstore.IfAbsent()
 	if staged.Exists {
-		openFile, options = transaction.Replace, staged.listOptions(cowstore.Force())
+		openFile, precondition = transaction.Replace, cowstore.Force()
 	}
 	if staged.Info.Type == cowstore.TypeSymlink {
-		return transaction.Symlink(staged.Info.SymlinkTarget, staged.Info.Path, options...)
+		return transaction.Symlink(staged.Info.SymlinkTarget, staged.Info.Path, staged.listOptions(precondition)...)
 	}
-	source, err := os.Open(staged.LocalPath)
+	// Since the listing, the file may have been changed, or replaced by a symlink or a FIFO.
+	source, err := os.OpenFile(staged.LocalPath, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, syscall.EWOULDBLOCK) {
+		// A file server has a lease on the file, which a blocking open recalls.
+		source, err = os.OpenFile(staged.LocalPath, os.O_RDONLY|syscall.O_NOFOLLOW, 0)
+	}
 	if err != nil {
 		return err
 	}
 	defer source.Close()
-	file, err := openFile(ctx, staged.Info.Path, options...)
+	snapshot, err := takeSnapshot(source)
 	if err != nil {
 		return err
 	}
-	if err := c.uploadContent(file, source); err != nil {
+	file, err := openFile(ctx, staged.Info.Path, snapshot.listOptions(precondition)...)
+	if err != nil {
+		return err
+	}
+	if err := c.uploadContent(file, snapshot); err != nil {
 		file.Discard()
 		return err
 	}

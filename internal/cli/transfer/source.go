@@ -36,8 +36,18 @@ func takeSnapshot(file *os.File) (snapshot *sourceSnapshot, err error) {
 	if snapshot.info, err = file.Stat(); err != nil {
 		return nil, err
 	}
+	if !snapshot.info.Mode().IsRegular() {
+		return nil, snapshot.newChangeError()
+	}
 	snapshot.extents, err = listLocalExtents(file, snapshot.info.Size())
 	return snapshot, err
+}
+
+// listOptions returns the options of an operation that gives the destination the attributes of the snapshot.
+func (s *sourceSnapshot) listOptions(precondition cowstore.OperationOption) []cowstore.OperationOption {
+	return []cowstore.OperationOption{
+		precondition, cowstore.WithMode(s.info.Mode() & storedModeBits), cowstore.WithModifiedTime(s.info.ModTime()),
+	}
 }
 
 // mayBeOpenForWriting reports false only if the kernel grants a read lease, which it refuses while any process has the

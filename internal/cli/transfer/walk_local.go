@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"syscall"
+	"unicode/utf8"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -101,6 +102,9 @@ func describeLocalFile(local fs.FileInfo, localPath, path string) (cowstore.File
 	case fs.ModeSymlink:
 		info.Type = cowstore.TypeSymlink
 		info.SymlinkTarget, err = os.Readlink(localPath)
+		if !utf8.ValidString(info.SymlinkTarget) {
+			err = entryError{fmt.Errorf("cannot store %q: its target %q is not UTF-8", localPath, info.SymlinkTarget)}
+		}
 	}
 	return info, err
 }

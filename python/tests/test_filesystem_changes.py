@@ -1,0 +1,107 @@
+"""Operations of fsspec on paths that earlier operations have changed."""
+
+import concurrent.futures
+import contextlib
+import pathlib
+from typing import Any
+
+import fsspec
+import pytest
+
+from cowstore.filesystem import CowstoreFileSystem
+
+
+@pytest.fixture
+def filesystem(path: str) -> CowstoreFileSystem:
+    """A file system with a shot that has symlinks to a library."""
+    fsspec.register_implementation("cowstore", CowstoreFileSystem, clobber=True)
+    filesystem = CowstoreFileSystem()
+    filesystem.pipe({path + "/library/wood": b"approved", path + "/shot/scene": b"scene"})
+    filesystem.client.symlink("../library/wood", path + "/shot/wood")
+    filesystem.client.symlink("../library", path + "/shot/textures")
+    return filesystem
+
+
+def read_files(filesystem: CowstoreFileSystem, root: str) -> dict[str, bytes]:
+    names = [name for name in filesystem.find(root) if not filesystem.islink(name)]
+    return {name.removeprefix(root): filesystem.cat_file(name) for name in names}
+
+
+def override_library(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.rm([path + "/shot/wood", path + "/shot/textures"])
+    filesystem.pipe({path + "/shot/wood": b"override", path + "/shot/textures/wood": b"override"})
+
+
+OVERRIDDEN_SHOT = {"/scene": b"scene", "/wood": b"override", "/textures/wood": b"override"}
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+def test_operations_see_earlier_ones(filesystem: CowstoreFileSystem, path: str, is_transaction: bool) -> None:
+    context: Any = filesystem.transaction if is_transaction else contextlib.nullcontext()
+    with context:
+        filesystem.copy(path + "/shot", path + "/next", recursive=True)
+        override_library(filesystem, path)
+        filesystem.mv(path + "/shot", path + "/previous", recursive=True)
+        filesystem.mv(path + "/next", path + "/shot", recursive=True)
+        filesystem.pipe({path + "/shot/textures/oak": b"oak", path + "/shot/a.tmp": b""})
+        filesystem.rm(path + "/shot/*.tmp")
+    assert read_files(filesystem, path + "/library") == {"/wood": b"approved", "/oak": b"oak"}
+    assert read_files(filesystem, path + "/previous") == OVERRIDDEN_SHOT
+    assert read_files(filesystem, path + "/shot") == {"/scene": b"scene"}
+
+
+def test_transaction_recreates_a_removed_directory(filesystem: CowstoreFileSystem, path: str) -> None:
+    with filesystem.transaction:
+        filesystem.rm(path + "/shot", recursive=True)
+        filesystem.makedirs(path + "/shot", exist_ok=True)
+        assert filesystem.exists(path + "/shot/scene")
+    assert filesystem.ls(path + "/shot") == []
+
+
+def test_recursive_copies_stay_in_their_destinations(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path
+) -> None:
+    (tmp_path / "library").mkdir()
+    for name in "/copy", "/upload":
+        filesystem.copy(path + "/shot/", path + name + "/", recursive=True)
+    filesystem.get(path + "/shot/", f"{tmp_path}/shot/", recursive=True)
+    override_library(filesystem, path)
+    filesystem.copy(path + "/shot/", path + "/copy/", recursive=True)
+    filesystem.get(path + "/shot/", f"{tmp_path}/shot/", recursive=True)
+    assert (filesystem.cat(path + "/library/wood"), list((tmp_path / "library").iterdir())) == (b"approved", [])
+    assert read_files(filesystem, path + "/copy") == OVERRIDDEN_SHOT
+
+    (tmp_path / "shot").rename(tmp_path / "upload")
+    filesystem.put(f"{tmp_path}/upload", path + "/", recursive=True)
+    assert read_files(filesystem, path + "/upload") == OVERRIDDEN_SHOT
+    assert filesystem.cat(path + "/library/wood") == b"approved"
+
+
+def test_block_cache_serves_the_current_version(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def read_cached(length: int) -> Any:
+        with fsspec.open(f"blockcache::cowstore://{path}/cache", blockcache={"cache_storage": str(tmp_path)}) as file:
+            return file.read(length)
+
+    for value, size in enumerate([6 << 20, 11 << 20, 0, 100]):
+        filesystem.pipe(path + "/cache", b"x" * size)
+        read_cached(16)
+        filesystem.pipe(path + "/cache", bytes([value]) * size)
+        content = read_cached(-1)
+        assert (content.count(value), len(content)) == (size, size)
+    monkeypatch.delattr("cowstore._raw._RawFile._fill_buffer")
+    assert read_cached(-1) == content
+
+
+def test_other_thread_does_not_join_a_transaction(filesystem: CowstoreFileSystem, path: str) -> None:
+    with concurrent.futures.ThreadPoolExecutor() as pool, filesystem.transaction:
+        assert pool.submit(filesystem.cat, path + "/shot/scene").result() == b"scene"
+        with pytest.raises(ValueError, match="another thread"):
+            pool.submit(filesystem.pipe, path + "/frame", b"pixels").result()
+
+
+def test_move_of_a_symlink_keeps_its_target(filesystem: CowstoreFileSystem, path: str) -> None:
+    with pytest.raises(ValueError, match="its target"):
+        filesystem.mv(path + "/shot/wood", path + "/library/wood")
+    assert filesystem.cat(path + "/library/wood") == b"approved"
