@@ -62,7 +62,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
-	rpc.Handle(&mux, protocol.SyncWitness, openWitness(node.Name, directories).Sync)
+	rpc.Handle(&mux, protocol.SyncWitness, followWitness(options.Catalog, openWitness(node.Name, directories)))
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
 	registerCheckHandler(&mux, node.Node, caller, new(nodecheck.ClientCounters))
 	registerProgramHandler(&mux, server.GetLevel)

@@ -16,6 +16,9 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
@@ -52,6 +55,26 @@ func followCatalog(ctx context.Context, client *catalogclient.Client, directorie
 		savers.Go(func() { runAddressSaver(ctx, client, filepath.Join(directory, catalogAddressFileName)) })
 	}
 	client.FollowMembership(ctx, membershipPollInterval)
+}
+
+// followWitness returns a handler of protocol.SyncWitness that gives client the members of each new record. A server
+// thus finds a catalog that was restored on other machines, or whose replicas were all replaced during its absence.
+func followWitness(
+	client *catalogclient.Client, local *witness.Witness,
+) func(context.Context, *protocol.SyncWitnessRequest) (*protocol.WitnessState, error) {
+	var mutex sync.Mutex
+	var known *consensuspb.Membership
+	return func(ctx context.Context, request *protocol.SyncWitnessRequest) (*protocol.WitnessState, error) {
+		mutex.Lock()
+		if newest, err := known.SelectNewest(request.Record); err == nil && newest != known {
+			known = newest
+			for _, member := range newest.Members {
+				client.AddAddress(member.Address)
+			}
+		}
+		mutex.Unlock()
+		return local.Sync(ctx, request)
+	}
 }
 
 func runAddressSaver(ctx context.Context, client *catalogclient.Client, path string) {

@@ -50,3 +50,25 @@ func TestClientsAndBlockServersOutliveEveryCatalogReplica(t *testing.T) {
 	_, err = idleClient.Stat(t.Context(), "/later")
 	require.NoError(t, err)
 }
+
+func TestBlockServerFindsACatalogThatWasReplacedInItsAbsence(t *testing.T) {
+	t.Parallel()
+	options := clustertest.NewOptions()
+	options.CatalogCount, options.BlockServerCount = 1, 4
+	cluster := clustertest.Start(t, options)
+	require.NoError(t, cluster.StopNode(t.Context(), "block-server-4"))
+	site := installation{t, filepath.Dir(cluster.AdminConfigPath()), devcluster.AddressSet{}}
+	address := site.allocateAddress()
+	runWithoutConfig(t, 0, "init", "catalog", "new", "--dir", site.directory, "--address", address,
+		"--metrics-address", site.allocateAddress())
+	site.startNode("catalog", "new")
+	cluster.MustRun(t, "catalog", "add", "new", address)
+	// The removal is refused until the new replica votes.
+	testwait.Until(t, clustertest.Timeout, 200*time.Millisecond, func() bool {
+		exitCode := cluster.Run(t, "catalog", "remove", "catalog-1").ExitCode
+		return exitCode == 0 || exitCode == exitNotFound
+	}, func() any { return "expected that catalog-1 is removed" })
+	require.NoError(t, cluster.StopNode(t.Context(), "catalog-1"))
+	require.NoError(t, cluster.StartNode(t.Context(), "block-server-4"))
+	cluster.MustRun(t, "status", "--wait", "--timeout", "2m")
+}

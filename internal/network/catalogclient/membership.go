@@ -27,6 +27,13 @@ func (l *addressList) setAddresses(addresses []string) { l.current.Store(&addres
 // ListAddresses returns the addresses of the replicas, which the caller must not modify.
 func (c *Client) ListAddresses() []string { return c.replicas.getAddresses() }
 
+// AddAddress adds the address of a replica, until the leader's list of members replaces it.
+func (c *Client) AddAddress(address string) {
+	if addresses := c.ListAddresses(); !slices.Contains(addresses, address) {
+		c.replicas.setAddresses(append(slices.Clip(addresses), address))
+	}
+}
+
 // FollowMembership replaces the addresses given to New with the leader's list of members, until ctx ends. It also polls
 // while the Client is idle, because every replica that it knows may be replaced between two requests.
 func (c *Client) FollowMembership(ctx context.Context, maxInterval time.Duration) {

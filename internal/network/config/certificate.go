@@ -1,12 +1,14 @@
 package config
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/BurntSushi/toml"
@@ -14,26 +16,49 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
+// reloadTimeout bounds a handshake's wait for the file system of the configuration.
+const reloadTimeout = 500 * time.Millisecond
+
 // CertificateFile caches the certificate in a configuration file.
 type CertificateFile struct {
-	path, name, initialCertificate string
+	path, clusterID, name, initialCertificate string
 
-	mutex        sync.Mutex
+	certificate atomic.Pointer[tls.Certificate]
+	// modifiedTime belongs to the running reload.
 	modifiedTime time.Time
-	certificate  *tls.Certificate
+
+	mutex sync.Mutex
+	// reload is not nil while a reload runs. It is done at the reload's end or timeout.
+	reload context.Context
 }
 
-// getCertificate rereads the file if it has changed. An invalid file leaves the previous certificate in use.
+// getCertificate rereads the file if it has changed. An invalid or stalled file leaves the previous certificate in use.
 func (f *CertificateFile) getCertificate() *tls.Certificate {
+	<-f.startReload().Done()
+	return f.certificate.Load()
+}
+
+func (f *CertificateFile) startReload() context.Context {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if info, err := os.Stat(f.path); err == nil && !info.ModTime().Equal(f.modifiedTime) {
-		f.modifiedTime = info.ModTime()
-		if err := f.loadCertificate(); err != nil {
-			slog.Warn("certificate was not reloaded", "path", f.path, "error", err)
-		}
+	if f.reload != nil {
+		return f.reload
 	}
-	return f.certificate
+	var finish context.CancelFunc
+	f.reload, finish = context.WithTimeout(context.Background(), reloadTimeout)
+	go func() {
+		defer finish()
+		if info, err := os.Stat(f.path); err == nil && info.Mode().IsRegular() && !info.ModTime().Equal(f.modifiedTime) {
+			f.modifiedTime = info.ModTime()
+			if err := f.loadCertificate(); err != nil {
+				slog.Warn("certificate was not reloaded", "path", f.path, "error", err)
+			}
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		f.reload = nil
+	}()
+	return f.reload
 }
 
 func (f *CertificateFile) loadCertificate() error {
@@ -42,19 +67,25 @@ func (f *CertificateFile) loadCertificate() error {
 		// A syntax error can quote the private key.
 		return errors.New("the file is unreadable or is not valid TOML")
 	}
-	if credentials.Name != f.name {
-		return fmt.Errorf("the file has name=%q, expected %q", credentials.Name, f.name)
+	if credentials.Name != f.name || credentials.ClusterID != f.clusterID {
+		return fmt.Errorf("the file has name=%q and cluster_id=%q, expected %q and %q",
+			credentials.Name, credentials.ClusterID, f.name, f.clusterID)
 	}
+	return f.setCertificate(credentials)
+}
+
+func (f *CertificateFile) setCertificate(credentials Credentials) error {
 	certificate, err := tls.X509KeyPair([]byte(credentials.Certificate), []byte(credentials.Key))
 	if err == nil {
-		f.certificate = &certificate
+		f.certificate.Store(&certificate)
 	}
 	return err
 }
 
 func (c *Credentials) watchFile(path string) {
 	if !c.Insecure {
-		c.Source = &CertificateFile{path: path, name: c.Name, initialCertificate: c.Certificate}
+		c.Source = &CertificateFile{path: path, clusterID: c.ClusterID, name: c.Name, initialCertificate: c.Certificate}
+		_ = c.Source.setCertificate(*c) // Building a TLS configuration reports an invalid key pair.
 	}
 }
 

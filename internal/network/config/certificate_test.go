@@ -81,3 +81,34 @@ func TestClientPresentsTheRenewedCertificateOfItsOwnNameOnly(t *testing.T) {
 		saveCertificate("bob")
 	}
 }
+
+// saveClientOfCluster writes the configuration of a user of a new cluster.
+func saveClientOfCluster(t *testing.T, path, clusterID string) {
+	authority, err := auth.NewAuthority(clusterID)
+	require.NoError(t, err)
+	issued, err := auth.IssueCertificate(authority, rpc.Peer{Name: "alice"})
+	require.NoError(t, err)
+	require.NoError(t, Save(path, Client{FormatVersion, []string{"127.0.0.1:1"}, Credentials{
+		ClusterID: clusterID, Name: "alice", Role: "user", CA: authority.Certificate,
+		Certificate: issued.Certificate, Key: issued.Key,
+	}}))
+}
+
+func TestCertificateOfAnotherClusterIsNotLoaded(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "alice.toml")
+	saveClientOfCluster(t, path, "first")
+	client, err := LoadClient(path)
+	require.NoError(t, err)
+	expected := client.GetCertificate().Certificate
+	saveClientOfCluster(t, path, "second")
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Now().Add(time.Minute)))
+	require.Equal(t, expected, client.GetCertificate().Certificate)
+}
+
+func TestFileThatBlocksReadersDelaysNoHandshake(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "alice.toml")
+	saveClientOfCluster(t, path, "test")
+	client, err := LoadClient(path)
+	require.NoError(t, errors.Join(err, os.Remove(path), syscall.Mkfifo(path, 0o600)))
+	require.Eventually(t, func() bool { return client.GetCertificate() != nil }, 30*time.Second, time.Millisecond)
+}

@@ -108,3 +108,12 @@ func TestRelativeDirectoryStartsAtTheTargetOfALink(t *testing.T) {
 		require.NoError(t, os.MkdirAll(filepath.Join(filepath.Dir(link), "data"), 0o700))
 	}
 }
+
+func TestNodeWithItsOwnHostNameListensOnEveryInterface(t *testing.T) {
+	hosts := map[string]string{"own": "127.0.1.1", "127.0.1.1": "127.0.1.1", "localhost": "127.0.0.1", "b1": "10.0.0.1"}
+	lookUpHost := func(host string) ([]string, error) { return []string{hosts[host]}, nil }
+	require.Equal(t, ":1", chooseListenAddress("own:1", lookUpHost))
+	for _, address := range []string{"127.0.1.1:1", "localhost:1", "b1:1"} {
+		require.Equal(t, address, chooseListenAddress(address, lookUpHost))
+	}
+}

@@ -5,8 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -47,8 +49,21 @@ func (n *Node) load(path string, document Document) (string, error) {
 		return "", err
 	}
 	n.watchFile(path)
-	n.ListenAddress = cmp.Or(n.ListenAddress, n.Address)
+	if n.ListenAddress == "" {
+		n.ListenAddress = chooseListenAddress(n.Address, net.LookupHost)
+	}
 	return filepath.Abs(path)
+}
+
+// chooseListenAddress returns address, without its host if that is a name of 127.0.1.1. Debian and Ubuntu give a
+// machine's own name that address, while other machines resolve it to a real one.
+func chooseListenAddress(address string, lookUpHost func(string) ([]string, error)) string {
+	host, port, _ := net.SplitHostPort(address)
+	// Listening reports a name that does not resolve.
+	if addresses, _ := lookUpHost(host); net.ParseIP(host) == nil && slices.Contains(addresses, "127.0.1.1") {
+		return ":" + port
+	}
+	return address
 }
 
 // Catalog configures a catalog replica.
