@@ -1,9 +1,12 @@
 package mount
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"math/rand/v2"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -21,24 +24,37 @@ const (
 
 // hasOnlyAppends requires the mutex. A new file that was renamed onto another one must replace it, so it has not.
 func (n *kernelInode) hasOnlyAppends() bool {
-	return n.draft != nil && n.diversion == nil && n.draft.baseVersion == n.info.Version && len(n.listDirtyHandles()) == 0
+	return n.draft != nil && n.diversion == nil && n.draft.baseVersion == n.info.Version && !n.draft.changes.hasEdits &&
+		!n.draft.isInterrupted && len(n.listDirtyHandles()) == 0
 }
 
-// appendData writes data at the end of the handle's file, which is beyond the kernel's offset after a rebase.
-func (p *publisher) appendData(handle *fileHandle, data []byte) (offset int64, err error) {
+// isOpenAppender requires the inode's mutex.
+func (h *fileHandle) isOpenAppender() bool { return h.opener.isAppending && !h.isClosed }
+
+// appendData calls write with the end of the handle's file, which is beyond the kernel's offset after a rebase. write
+// adds length bytes there.
+func (p *publisher) appendData(handle *fileHandle, length int64, write func(d *draft, offset int64) error) error {
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	offset, wasDirty := n.info.Size, handle.isDirty
 	// A refusal leaves the earlier appends intact.
-	if err := p.checkQuota(n, offset+int64(len(data))); err != nil && !wasDirty {
-		return offset, err
+	err := p.checkQuota(n, n.info.Size+length)
+	if err == nil && n.hasOnlyAppends() && n.draft.file != nil {
+		err = n.draft.renewTransaction()
 	}
-	return offset, p.modifyDraft(handle, func(d *draft) error {
-		if err := d.writeAt(data, offset); err != nil {
+	if failure := handle.getFailure(); failure != nil || err != nil && !handle.isDirty {
+		return cmp.Or(failure, err)
+	}
+	return p.changeDraft(n, func(d *draft) error {
+		offset := d.size
+		if handle.isClosed = false; n.diversion != nil && !n.diversion.keepsAppends {
+			handle.joinDiversion()
+		}
+		if err := write(d, offset); err != nil {
+			handle.isDirty = handle.isDirty || !errors.Is(err, syscall.EFBIG)
 			return err
 		}
-		handle.isDirty = wasDirty
+		d.changes.addAppend(offset, length)
 		p.scheduleAppendCommit(n)
 		return nil
 	})
@@ -76,13 +92,11 @@ func (p *publisher) publishAppends(n *kernelInode) error {
 // newer file. It requires n's mutex.
 func (p *publisher) rebaseAppends(n *kernelInode, filePath string, attemptIndex int, conflict error) error {
 	time.Sleep(rand.N(1 + min(time.Duration(attemptIndex)*appendBackoffStep, maxAppendBackoff)))
-	newest, err := p.client.Open(p.fileCtx, filePath)
-	switch {
-	case isTransient(err):
+	newest, err := p.openSameFile(p.fileCtx, n, filePath, conflict)
+	if err != nil {
 		return err
-	case err != nil:
-		return conflict
-	case newest.Info().Version == n.info.Version, n.info.Version != 0 && newest.Info().Identity != n.identity.Load():
+	}
+	if newest.Info().Version == n.info.Version {
 		return errors.Join(conflict, newest.Close())
 	}
 	return p.rebaseInode(n, newest)
@@ -92,7 +106,7 @@ func (p *publisher) rebaseAppends(n *kernelInode, filePath string, attemptIndex 
 // whether it did. On two inodes, the appends of one process could change their order. It requires n's mutex.
 func (p *publisher) followAppends(n *kernelInode, entry cowstore.FileInfo) bool {
 	if entry.Version <= n.info.Version || entry.Identity != cmp.Or(n.identity.Load(), entry.Identity) ||
-		n.draft != nil && (!n.hasOnlyAppends() || n.draft.unresolvedSize != 0) {
+		n.draft != nil && (!n.hasOnlyAppends() || n.draft.isUnresolved) {
 		return false
 	}
 	hasAppender := false
@@ -100,33 +114,39 @@ func (p *publisher) followAppends(n *kernelInode, entry cowstore.FileInfo) bool 
 		if handle.keepsVersion() || handle.isWriter && !handle.isClosed && !handle.opener.isAppending {
 			return false
 		}
-		hasAppender = hasAppender || handle.opener.isAppending && !handle.isClosed
+		hasAppender = hasAppender || handle.isOpenAppender()
 	}
-	if !hasAppender || p.advanceInode(n, p.inodes.getFilePath(n)) != nil {
+	if !hasAppender {
 		return false
 	}
-	go p.invalidateCache(n)
-	return true
+	newest, err := p.openSameFile(p.ctx, n, p.inodes.getFilePath(n), cowstore.ErrConflict)
+	if err != nil {
+		return false
+	}
+	// A reader must not get parts of two versions.
+	canRead := func(h *fileHandle) bool { return !h.isWriter || h.opener.canMap }
+	if slices.ContainsFunc(n.handles, canRead) && n.reader != nil && !isPrefixOf(n.reader, newest) {
+		newest.Close()
+		return false
+	}
+	return p.rebaseInode(n, newest) == nil
 }
 
-// dropCommittedAppends learns the outcome of the last commit, if that is unknown, so that no append is repeated.
-func (d *draft) dropCommittedAppends() error {
-	if d.unresolvedSize == 0 || !d.inode.hasOnlyAppends() {
-		return nil
+// isPrefixOf reports whether newer is known to begin with the content of older.
+func isPrefixOf(older, newer *cowstore.Reader) bool {
+	if newer.Size() < older.Size() {
+		return false
 	}
-	switch _, err := d.volume.client.Resolve(d.volume.fileCtx, d.transaction.ID()); {
-	case errors.Is(err, cowstore.ErrOutcomeUnknown):
-		return err
-	case err == nil:
-		d.markAppendsCommitted()
+	differences, err := older.Diff(newer)
+	for _, different := range clipRanges(differences, 0, older.Size()) {
+		for offset, end := different.Offset, different.Offset+different.Length; offset < end; offset += maxRequestSize {
+			length := int(min(end-offset, maxRequestSize))
+			expected, olderError := readPadded(older, offset, length)
+			actual, newerError := readPadded(newer, offset, length)
+			if olderError != nil || newerError != nil || !bytes.Equal(expected, actual) {
+				return false
+			}
+		}
 	}
-	d.unresolvedSize = 0
-	return nil
-}
-
-// markAppendsCommitted keeps the first unresolvedSize bytes out of the next rebase.
-func (d *draft) markAppendsCommitted() {
-	d.changes = changeSet{baseSize: d.unresolvedSize}
-	d.changes.addWrite(d.unresolvedSize, d.size-d.unresolvedSize)
-	d.unresolvedSize = 0
+	return err == nil
 }

@@ -36,6 +36,11 @@ type attributeHandler struct {
 
 // GetAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) GetAttr(_ <-chan struct{}, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
+	h.invalidateCache(h.inodes.getInode(in.NodeId))
+	return h.fillAttributes(in, out)
+}
+
+func (h *attributeHandler) fillAttributes(in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
 	n := h.inodes.getInode(in.NodeId)
 	if n.isDirectory() {
 		ctx, cancel := context.WithTimeout(h.ctx, refreshTimeout)
@@ -72,7 +77,7 @@ func (n *kernelInode) touchDirectory() {
 func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	size := uint64(n.info.Size) + uint64(len(n.info.SymlinkTarget))
+	size := uint64(n.getReportedSize()) + uint64(len(n.info.SymlinkTarget))
 	attributes := fuse.Attr{
 		Ino: n.inodeNumber, Size: size, Blocks: (n.getAllocatedSize(size) + sectorSize - 1) / sectorSize,
 		Blksize: maxRequestSize, Mode: typeBits[n.fileType] | filemode.Encode(n.info.Mode), Owner: v.owner,
@@ -90,6 +95,11 @@ func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
 func (h *attributeHandler) SetAttr(cancel <-chan struct{}, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
 	if err := h.setAttributes(in); err != nil {
 		return h.convertError(err)
+	}
+	if size, ok := in.GetSize(); ok {
+		// The kernel suspends writebacks until the reply, so an invalidation would not return.
+		defer func() { out.Size = size }()
+		return h.fillAttributes(&fuse.GetAttrIn{InHeader: in.InHeader}, out)
 	}
 	return h.GetAttr(cancel, &fuse.GetAttrIn{InHeader: in.InHeader}, out)
 }
@@ -111,6 +121,7 @@ func (h *attributeHandler) setAttributes(in *fuse.SetAttrIn) error {
 		})
 	}
 	if modified, ok := in.GetMTime(); ok {
+		h.writeBackMappings(n)
 		return h.changeAttribute(n, cowstore.WithModifiedTime(modified), func(info *cowstore.FileInfo) error {
 			info.ModifiedTime = modified
 			return nil

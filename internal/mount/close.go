@@ -3,6 +3,7 @@ package mount
 import (
 	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
@@ -31,10 +32,14 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	defer n.closeMutex.Unlock()
 	isLast := detectLastClose(handle, closer, h.device)
 	defer h.lockPathAndInode(n)()
-	if !isLast {
-		return h.convertError(n.getPendingError())
+	hasWritten, err := handle.isDirty || handle.opener.isAppending, n.getPendingError()
+	if isLast {
+		err = h.publisher.closeDraft(n)
 	}
-	return h.convertError(h.publisher.closeDraft(n))
+	if errors.Is(err, errWriterKilled) && !hasWritten && handle.diversion == nil {
+		return fuse.OK
+	}
+	return h.convertError(handle.selectError(err))
 }
 
 // closingThread is the sender of a FLUSH.
@@ -109,6 +114,10 @@ func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 		s.knownIDs = slices.Concat(s.knownIDs, []int{handle.opener.processID}, handle.listWriters())
 	}
 	s.includesRecipients = flushed.hasOnlyEmptiedFile()
+	if slices.ContainsFunc(n.handles, (*fileHandle).isOpenAppender) &&
+		!slices.ContainsFunc(s.openers, func(o opener) bool { return o.isAppending }) {
+		s.ignoredFlags = syscall.O_APPEND
+	}
 	return handles
 }
 
@@ -159,13 +168,15 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 
 // closeDraft commits n's draft if every handle that contributed to it is closed. It requires the locks of commitDraft.
 func (p *publisher) closeDraft(n *kernelInode) error {
-	if n.isInterrupted() {
-		// The remaining writers take the draft over: they share its inode and locks, and may repair it.
-		for _, handle := range n.handles {
-			handle.isDirty = handle.isWriter
+	for _, handle := range n.handles {
+		if handle.isClosed {
+			handle.finalizeKills()
 		}
 	}
-	if slices.ContainsFunc(n.listDirtyHandles(), func(h *fileHandle) bool { return !h.isClosed }) {
+	// The remaining writers take an interrupted draft over: they share its inode, and may repair it. Appenders cannot.
+	mayBeRepaired := n.isInterrupted() && !slices.ContainsFunc(n.handles, (*fileHandle).isOpenAppender)
+	isPending := func(h *fileHandle) bool { return !h.isClosed && (h.isDirty || h.isWriter && mayBeRepaired) }
+	if slices.ContainsFunc(n.handles, isPending) {
 		return n.getPendingError()
 	}
 	return p.finishDraft(n)
@@ -174,7 +185,12 @@ func (p *publisher) closeDraft(n *kernelInode) error {
 // divertInterruptedDraft lets a new save start from the committed version, although other writers keep n open.
 func (p *publisher) divertInterruptedDraft(n *kernelInode) {
 	defer p.lockPathAndInode(n)()
-	if n.isInterrupted() {
+	for _, handle := range n.handles {
+		if handle.hasOpenerEnded {
+			handle.finalizeKills()
+		}
+	}
+	if n.draft != nil && n.draft.isInterrupted && n.draft.size > 0 {
 		// The inode keeps the error for its writers.
 		_ = p.finishDraft(n)
 		p.inodes.markStranded(n)
@@ -209,6 +225,7 @@ func (p *publisher) shutDown() error {
 	for _, handle := range p.files.listHandles() {
 		group.Go(func() (err error) {
 			n := handle.inode
+			p.writeBackMappings(n)
 			defer p.lockPathAndInode(n)()
 			if n.draft != nil {
 				p.divertUnlessAppending(n, errUnmounted)

@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // publisher creates drafts, and decides when and under which name each is committed.
@@ -29,10 +30,13 @@ func (h *fileHandler) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
 func (p *publisher) syncFile(handle *fileHandle, threadID int) error {
 	n := handle.inode
 	defer p.lockPathAndInode(n)()
-	if n.isInterrupted() && !handle.canRepair(threadID) {
+	if err := handle.getFailure(); err != nil {
+		return err
+	}
+	if n.dismissKills(threadID); n.isInterrupted() && !handle.canRepair(threadID) {
 		return errWriterKilled
 	}
-	return p.publishDraft(n)
+	return handle.selectError(p.publishDraft(n))
 }
 
 // publishDraft is commitDraft, but returns nil only if all writes to n are stored under the name that the
@@ -41,6 +45,7 @@ func (p *publisher) publishDraft(n *kernelInode) error {
 	if err := p.commitDraft(n); err != nil || n.diversion == nil {
 		return err
 	}
+	defer p.resumeAppenders(n)
 	return n.diversion.cause
 }
 
@@ -67,30 +72,45 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 	case errors.Is(err, cowstore.ErrConflict) && n.diversion == nil:
 		p.divertInode(n, conflictLabel, err)
 		return p.commitDraft(n)
-	case errors.Is(err, errRequestAbandoned):
+	case errors.Is(err, errRequestAbandoned), protocol.IsResultDropped(err) && n.diversion == nil:
 		p.divertInode(n, recoveryLabel, err)
 		return p.commitDraft(n)
-	case isTransient(err):
+	case isTransient(err) && !protocol.IsResultDropped(err):
 		return err
 	case err != nil:
 		p.failInode(n, err)
 		return err
 	}
-	n.info.WriteAccess.RemainingBytes = max(0, n.info.WriteAccess.RemainingBytes+n.draft.changes.baseSize-n.draft.size)
+	p.recordDraftCommit(n, reader.Info())
 	n.dropDraft()
 	n.setReader(reader)
-	n.recordCommit(reader.Info())
-	p.inodes.registerIdentity(n, reader.Info().Identity)
 	if n.diversion != nil {
 		p.logDiversion(p.inodes.getPath(n), reader.Info().Path, n.diversion.cause)
 	}
 	return nil
 }
 
+// recordDraftCommit notes that n's draft has become the version entry. A diverted inode keeps the identity of its file,
+// and so its locks. It requires n's mutex.
+func (v *volume) recordDraftCommit(n *kernelInode, entry cowstore.FileInfo) {
+	n.info.WriteAccess.RemainingBytes = max(0, n.info.WriteAccess.RemainingBytes+n.draft.changes.baseSize-n.draft.size)
+	if n.draft.writeLog != nil {
+		n.info.ExtendedAttributes = addWriteLog(n.info, n.draft.writeLog)
+	}
+	if n.recordCommit(entry); n.diversion == nil {
+		v.inodes.registerIdentity(n, entry.Identity)
+	} else {
+		n.diversion.appends = append(n.diversion.appends, n.draft.changes.appends...)
+	}
+}
+
 // failInode moves n's draft to the local disk. The kernel's pages of n then match no version, so its name gets a new
 // inode. It requires n's mutex.
 func (p *publisher) failInode(n *kernelInode, cause error) {
 	n.failure = cmp.Or(n.failure, cause)
+	if n.diversion != nil && n.draft != nil && len(n.draft.changes.appends) > 0 {
+		n.failAppenders(n.diversion)
+	}
 	if d := n.draft; d != nil && d.size > 0 && !n.isUnlinked && !d.spool.isUnused() {
 		if errors.Is(cause, cowstore.ErrQuotaExceeded) {
 			p.keepRefusedDraft(n)

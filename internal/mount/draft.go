@@ -34,8 +34,8 @@ type draft struct {
 	// hasLostTransaction means that a commit has ended transaction, and file still has the content.
 	hasLostTransaction bool
 
-	// unresolvedSize is the size at the last commit while its outcome is unknown, and otherwise 0.
-	unresolvedSize int64
+	// isUnresolved means that the outcome of transaction's commit is unknown. The draft does not change meanwhile.
+	isUnresolved bool
 
 	baseVersion cowstore.Version
 	changes     changeSet
@@ -43,7 +43,10 @@ type draft struct {
 	requiredLocks []*cowstore.Lock
 	// attributeChanges are committed together with the content.
 	attributeChanges []cowstore.OperationOption
-	interruption     interruption
+	// writeLog is the value of writeLogAttribute in the next commit, or nil.
+	writeLog []byte
+	// isInterrupted means that a producer was killed, or may have been. A close does not publish such a draft.
+	isInterrupted bool
 }
 
 // newDraft returns a draft with the content of n.
@@ -117,7 +120,7 @@ func (d *draft) renewTransaction() error {
 			return err
 		}
 	}
-	if err := d.dropCommittedAppends(); err != nil {
+	if err := d.resolveCommit(); err != nil {
 		return err
 	}
 	return d.replaceFile(func(transaction *cowstore.Transaction) (*cowstore.File, error) {
@@ -165,12 +168,31 @@ func (d *draft) ReadAt(p []byte, offset int64) (int, error) {
 }
 
 func (d *draft) writeAt(p []byte, offset int64) error {
-	end := offset + int64(len(p))
-	if end > limits.MaxFileSize {
+	if offset+int64(len(p)) > limits.MaxFileSize {
 		return syscall.EFBIG
 	}
 	d.restageReplacement()
 	d.recordWrite(offset, int64(len(p)))
+	return d.storeBytes(p, offset)
+}
+
+// copyRange writes the range bytes of source at offset.
+func (d *draft) copyRange(source io.ReaderAt, bytes cowstore.Range, offset int64) error {
+	for copied := int64(0); copied < bytes.Length; copied += maxRequestSize {
+		buffer := make([]byte, min(bytes.Length-copied, maxRequestSize))
+		if _, err := io.ReadFull(io.NewSectionReader(source, bytes.Offset+copied, bytes.Length), buffer); err != nil {
+			return err
+		}
+		if err := d.writeAt(buffer, offset+copied); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// storeBytes is writeAt for a caller that has recorded the change.
+func (d *draft) storeBytes(p []byte, offset int64) error {
+	end := offset + int64(len(p))
 	if len(p) < minConcurrentSpoolSize {
 		d.spool.writeAt(p, offset)
 	} else {
@@ -235,7 +257,7 @@ func (d *draft) truncate(size int64) error {
 		return syscall.EFBIG
 	}
 	d.spool.truncate(size)
-	d.changes.addTruncation(d.size, size)
+	d.changes.addTruncation(d.baseVersion, d.size, size)
 	if d.file == nil {
 		d.staged.truncate(size)
 		d.size = size
@@ -280,32 +302,64 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if d.inode.hasAbandonedRequest.Load() && d.inode.diversion == nil && !d.inode.hasOnlyAppends() {
 		return nil, errRequestAbandoned
 	}
+	var err error
+	if d.writeLog, err = d.encodeWriteLog(); isTransient(err) {
+		return nil, err
+	}
 	if err := cmp.Or(d.file.SaveAs(path, d.listOptions()...), d.transaction.RequireLocks(d.requiredLocks...)); err != nil {
 		return nil, err
 	}
-	_, err := d.transaction.Commit(d.volume.fileCtx)
+	_, err = d.transaction.Commit(d.volume.fileCtx)
 	isUnknown := errors.Is(err, cowstore.ErrOutcomeUnknown)
 	d.hasLostTransaction = isUnknown || isTransactionClosed(err)
 	if !isUnknown {
 		return d.file.Committed(), err
 	}
-	d.unresolvedSize = d.size
 	result, err := d.volume.client.Resolve(d.volume.fileCtx, d.transaction.ID())
-	if err != nil {
+	if d.isUnresolved = errors.Is(err, cowstore.ErrOutcomeUnknown); err != nil {
 		return nil, err
 	}
-	if d.inode.hasOnlyAppends() {
-		// Other appends may have superseded the version, so the draft's empty remainder moves to the newest one.
-		d.markAppendsCommitted()
+	d.recordResolvedCommit(result)
+	reader, err := d.volume.client.OpenVersion(d.volume.fileCtx, path, d.baseVersion)
+	if err != nil && !isTransient(err) && d.inode.hasOnlyAppends() {
+		// Other appends have superseded the version, so the draft's empty remainder moves to the newest one.
 		return nil, cowstore.ErrConflict
 	}
-	return d.volume.client.OpenVersion(d.volume.fileCtx, path, result.Files[0].Version)
+	return reader, err
+}
+
+// resolveCommit learns the outcome of the last commit, if that is unknown, so that none of its changes is repeated. It
+// precedes every change, commit and rebase. It accepts a nil draft.
+func (d *draft) resolveCommit() error {
+	if d == nil || !d.isUnresolved {
+		return nil
+	}
+	switch result, err := d.volume.client.Resolve(d.volume.fileCtx, d.transaction.ID()); {
+	case errors.Is(err, cowstore.ErrOutcomeUnknown):
+		return err
+	case err == nil:
+		d.recordResolvedCommit(result)
+	}
+	d.isUnresolved = false
+	return nil
+}
+
+// recordResolvedCommit makes the version in result, which has the draft's content, its base.
+func (d *draft) recordResolvedCommit(result cowstore.CommitResult) {
+	committed := result.Files[len(result.Files)-1]
+	d.volume.recordDraftCommit(d.inode, committed)
+	d.baseVersion, d.changes = committed.Version, changeSet{baseSize: d.size}
 }
 
 // listOptions returns the precondition and the attributes of the commit.
 func (d *draft) listOptions() []cowstore.OperationOption {
 	info := d.inode.info
 	options := []cowstore.OperationOption{cowstore.IfVersion(info.Version), cowstore.WithModifiedTime(info.ModifiedTime)}
+	if d.writeLog != nil {
+		options = append(options, cowstore.WithExtendedAttribute(writeLogAttribute, d.writeLog))
+	} else if info.ExtendedAttributes[writeLogAttribute] != nil {
+		options = append(options, cowstore.WithoutExtendedAttribute(writeLogAttribute))
+	}
 	if info.Version != 0 {
 		return slices.Concat(d.attributeChanges, options)
 	}

@@ -12,10 +12,12 @@ import (
 type fileHandle struct {
 	inode    *kernelInode
 	isWriter bool
-	// isDirect means that writes bypass the page cache, which saves a copy.
+	// isDirect means that reads and writes bypass the page cache.
 	isDirect bool
 	// isRedirected means that the kernel has opened an earlier inode of the file (reopen.go).
 	isRedirected bool
+	// isReopened marks a reader whose program may also open redirected handles (reopen.go).
+	isReopened atomic.Bool
 	// sharesWrites means that a writer had the inode open when the handle was opened.
 	sharesWrites bool
 	// usesLocks means that a lock has been requested through the handle.
@@ -25,6 +27,8 @@ type fileHandle struct {
 	// The inode's mutex guards the remaining fields, which only writers use.
 	opener opener
 	contribution
+	// diversion has taken writes of the handle.
+	diversion *diversion
 	// hasWrittenBack means that the kernel has written pages of a shared mapping to the inode.
 	hasWrittenBack bool
 	// mapper is nil unless a mapping has outlived the descriptors.
@@ -42,9 +46,26 @@ type contribution struct {
 	isDirty bool
 	// writers maps the threads that wrote data to the draft through the handle to their processes.
 	writers map[int]int
-	kills   []killedProcess
+	// hasEmptied means that the handle has truncated the file to size 0.
+	hasEmptied bool
+	// producerParents maps the processes of writers, and their ancestors below the opener, to their parents.
+	producerParents map[int]int
+	// lastChildren maps a process to the newest of its children that have closed a descriptor normally.
+	lastChildren map[int]int
+	// isOutlived marks the producers after whose start or death a sibling has closed a descriptor normally.
+	isOutlived map[int]bool
+	kills      []killedProcess
+	// isDismissed marks the killed processes without which the save has continued or finished.
+	isDismissed map[int]bool
 	// uninspectedClosers are the threads that closed a descriptor, and of which it is unknown whether they were killed.
 	uninspectedClosers []int
+}
+
+func (c *contribution) allocateMaps() {
+	if c.writers == nil {
+		c.writers, c.producerParents, c.lastChildren = map[int]int{}, map[int]int{}, map[int]int{}
+		c.isOutlived, c.isDismissed = map[int]bool{}, map[int]bool{}
+	}
 }
 
 // attachHandle requires n's mutex.
@@ -59,6 +80,11 @@ func (v *volume) attachHandle(n *kernelInode, isWriter bool) *fileHandle {
 // listWriters returns the IDs of the processes that wrote through the handle.
 func (h *fileHandle) listWriters() []int {
 	return slices.Compact(slices.Sorted(maps.Values(h.writers)))
+}
+
+// listProducers returns the IDs of the opener, the writers and the ancestors between them.
+func (h *fileHandle) listProducers() []int {
+	return slices.AppendSeq([]int{h.opener.processID}, maps.Keys(h.producerParents))
 }
 
 // handleTable numbers the open handles for the kernel. The zero value is empty.

@@ -53,6 +53,8 @@ type holderSearch struct {
 	timeout      time.Duration
 	// includesRecipients extends the search to all descriptors of all processes, which is too slow for every close.
 	includesRecipients bool
+	// ignoredFlags marks the descriptors of other handles.
+	ignoredFlags int
 }
 
 // searchResult is zero if the file has no holder.
@@ -130,7 +132,7 @@ func (s *holderSearch) hasRecipient() bool {
 		if hasQueuedDescriptor(processID) {
 			return true
 		}
-		if flags, _ := findWritableDescriptor(processID, s.file); flags != 0 {
+		if flags, _ := findWritableDescriptor(processID, s.file, s.ignoredFlags); flags != 0 {
 			return true
 		}
 	}
@@ -162,7 +164,7 @@ func (s *holderSearch) mayHaveInherited(processID int) bool {
 }
 
 func (s *holderSearch) scanProcess(processID int) (searchResult, error) {
-	flags, err := findWritableDescriptor(processID, s.file)
+	flags, err := findWritableDescriptor(processID, s.file, s.ignoredFlags)
 	if flags != 0 || err != nil || !s.canMap() {
 		return searchResult{isHeld: flags != 0, isCloseOnExec: flags&syscall.O_CLOEXEC != 0}, err
 	}

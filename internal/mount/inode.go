@@ -66,6 +66,8 @@ type kernelInode struct {
 	// reader has the content of info.Version while the inode has handles, and extents caches its data extents.
 	reader  *cowstore.Reader
 	extents []cowstore.Range
+	// cacheUpdates are the changes that await an invalidation.
+	cacheUpdates []*cacheUpdate
 	// holeSize is the part of reader's size that st_blocks omits.
 	holeSize atomic.Int64
 	// draft is nil if the inode has no uncommitted changes.
@@ -160,9 +162,7 @@ func (n *kernelInode) listDirtyHandles() []*fileHandle {
 
 // setReader takes ownership of reader, which may be nil.
 func (n *kernelInode) setReader(reader *cowstore.Reader) {
-	if n.reader != nil {
-		n.reader.Close()
-	}
+	defer n.closeUnusedReader(n.reader)
 	n.reader, n.extents = reader, nil
 	n.holeSize.Store(0)
 }

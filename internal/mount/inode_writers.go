@@ -39,21 +39,24 @@ func (p *publisher) followWriters(n *kernelInode, entry cowstore.FileInfo) bool 
 		return true
 	}
 	if entry.Version <= n.info.Version || entry.Identity != n.identity.Load() || !n.hasWriters() || n.isInterrupted() ||
-		n.draft != nil && n.draft.unresolvedSize != 0 || slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion) {
+		n.draft != nil && n.draft.isUnresolved || slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion) {
 		return false
 	}
 	mayMerge := entry.Inode != n.info.Inode || p.locks.hasPartialLock(n)
-	return mayMerge && p.rebaseAfterConflict(n, p.inodes.getFilePath(n))
+	return mayMerge && p.rebaseAfterConflict(p.ctx, n, p.inodes.getFilePath(n), cowstore.ErrConflict) == nil
 }
 
-// hasOnlyMoved reports whether newest has the content of n's version, and results from a rename over another file. It
-// requires the mutex.
-func (n *kernelInode) hasOnlyMoved(newest *cowstore.Reader) bool {
-	if n.reader == nil || newest.Info().Inode == n.info.Inode {
-		return false
+// hasOnlyMoved reports whether newest has the content of base, which may be nil, and results from a rename over another
+// file. It returns only a transient error.
+func hasOnlyMoved(base, newest *cowstore.Reader) (bool, error) {
+	if base == nil || newest.Info().Inode == base.Info().Inode || base.Size() != newest.Size() {
+		return false, nil
 	}
-	differences, err := n.reader.Diff(newest)
-	return err == nil && len(differences) == 0 && n.reader.Size() == newest.Size()
+	differences, err := base.Diff(newest)
+	if isTransient(err) {
+		return false, err
+	}
+	return err == nil && len(differences) == 0, nil
 }
 
 // hasDraftOnOtherInode reports whether another inode of n's file has uncommitted writes. The caller holds no mutex.

@@ -1,115 +1,229 @@
 package mount
 
-import "slices"
-
-// interruption records that a process was killed while it was producing a draft, or may have been. A close does not
-// publish such a draft. The functions of this file require the inode's mutex.
-type interruption uint8
-
-const (
-	notInterrupted interruption = iota
-	// interruptedBeforeWrite means that a holder of the descriptor was killed when nobody had written data, as in
-	// `command > file`. A later write shows that it was not the producer.
-	interruptedBeforeWrite
-	// interruptedInChild means that a writer other than the opener was killed. Its supervisor can still finish the save.
-	interruptedInChild
-	interruptedInWrite
+import (
+	"errors"
+	"slices"
 )
+
+// One rule decides whether a kill keeps a draft from its name: a killed producer interrupts the save, unless a
+// supervisor that is no wrapper later closes the handle normally.
+//
+//   - The producers are the opener, the writers and their ancestors. Until data is written, every holder may be one.
+//   - The supervisors of a process are the opener and its ancestors.
+//   - A wrapper has only run the killed command and reports its failure, as timeout does, or dash in `command > file`.
+//
+// The functions of this file require the inode's mutex.
 
 // unknownProcessID stands for a writer that could not be inspected, and so for any process.
 const unknownProcessID = -1
 
-// killedProcess is a process whose death has interrupted a draft.
+var errWriterKilled = errors.New("a process that was writing the file was killed, or its exit could not be inspected")
+
+// killedProcess is a killed producer whose supervisors may still finish the save.
 type killedProcess struct {
-	processID   int
-	ancestorIDs []int
-	// hasSuccessor means that another process has begun to write since, as the next step of a job does.
-	hasSuccessor bool
+	// lineage is the ID of the process, followed by those of its ancestors.
+	lineage  []int
+	isWriter bool
+	// isPresumed means that it is a producer only because no data had been written.
+	isPresumed bool
+	// sharesMappings means that it has not called execve, so it has the mappings of its parent.
+	sharesMappings bool
 }
 
+// findChildOf returns the child of ancestorID that is the killed process or one of its ancestors, or 0.
+func (k killedProcess) findChildOf(ancestorID int) int {
+	if index := slices.Index(k.lineage, ancestorID); index > 0 {
+		return k.lineage[index-1]
+	}
+	return 0
+}
+
+// isInterrupted reports whether a producer of n's draft was killed, and no supervisor has finished the save.
 func (n *kernelInode) isInterrupted() bool {
-	return n.draft != nil && n.draft.interruption != notInterrupted
+	return n.draft != nil && (n.draft.isInterrupted || slices.ContainsFunc(n.handles, func(h *fileHandle) bool {
+		return slices.ContainsFunc(h.kills, func(k killedProcess) bool { return !k.isPresumed }) && !h.isRedundant()
+	}))
+}
+
+// clearInterruption precedes an edit of an empty draft, which has no data of a killed process.
+func (n *kernelInode) clearInterruption() {
+	n.draft.isInterrupted = false
+	for _, handle := range n.handles {
+		handle.kills = nil
+	}
+}
+
+// dismissKills precedes an fsync, an unlock or a rename, by which a supervisor declares the content complete.
+func (n *kernelInode) dismissKills(threadID int) {
+	if !n.isInterrupted() {
+		return
+	}
+	if caller, err := inspectThread(threadID); err == nil && !caller.isKilled {
+		for _, h := range n.handles {
+			h.removeKills(func(k killedProcess) bool { return h.isSupervisor(caller.processID, k) })
+		}
+	}
 }
 
 // getPendingError returns the error for a close that is not the last, if the last one is known not to publish.
 func (n *kernelInode) getPendingError() error {
-	if n.isInterrupted() && n.draft.interruption == interruptedInWrite {
+	if n.draft != nil && n.draft.isInterrupted {
 		return errWriterKilled
 	}
 	return n.failure
 }
 
-// recordWriter notes that a thread writes data through the handle.
+// recordWriter notes that a thread writes data through the handle, and so continues without the killed non-writers.
 func (h *fileHandle) recordWriter(threadID int) {
-	if d := h.inode.draft; d.interruption == interruptedBeforeWrite {
-		d.interruption = notInterrupted
-	}
+	h.removeKills(func(k killedProcess) bool { return !k.isWriter })
 	if _, ok := h.writers[threadID]; ok {
 		return
 	}
-	if h.writers == nil {
-		h.writers = map[int]int{}
-	}
-	processID := unknownProcessID
+	h.allocateMaps()
+	h.writers[threadID] = unknownProcessID
 	if threadID == h.opener.processID {
-		processID = threadID
+		h.writers[threadID] = threadID
 	} else if state, err := inspectThread(threadID); err == nil {
-		processID = state.processID
-	}
-	if processID != unknownProcessID && !slices.Contains(h.listWriters(), processID) {
-		for index := range h.kills {
-			h.kills[index].hasSuccessor = true
+		h.writers[threadID] = state.processID
+		h.producerParents[state.processID] = state.parentID
+		for state.parentID != 0 && !h.isProducer(state.parentID) {
+			state = inspectProcess(state.parentID)
+			h.producerParents[state.processID] = state.parentID
 		}
 	}
-	h.writers[threadID] = processID
 }
 
 // recordClose notes how the thread that closes one of the dirty handle's descriptors ends.
 func (h *fileHandle) recordClose(closer threadState) {
 	if closer.isKilled {
 		h.recordKill(closer)
-	} else if d := h.inode.draft; d.interruption != interruptedInWrite && h.isFinishedBy(closer) {
-		d.interruption = notInterrupted
+		return
 	}
-}
-
-// isFinishedBy reports whether closer supervises the killed processes and regards the file as complete, as a program
-// does that has terminated its pool of workers, or a job that has survived a step. A shell that only ends the
-// redirection of `killed > file` does not, and neither does a process whose exit status reports the kill.
-func (h *fileHandle) isFinishedBy(closer threadState) bool {
-	isOpener := closer.processID == h.opener.processID
-	isSupervisor := slices.ContainsFunc(h.kills, func(k killedProcess) bool {
-		return isOpener || slices.Contains(k.ancestorIDs, closer.processID)
+	h.recordSibling(closer)
+	h.dismissDyingChildren(closer)
+	h.removeKills(func(k killedProcess) bool {
+		if h.isSupervisor(closer.processID, k) {
+			return !h.isWrapper(closer, k)
+		}
+		// A job that has succeeded does not depend on its launcher.
+		return !k.isWriter && h.isProducer(closer.processID) && closer.exitStatus == 0
 	})
-	return isSupervisor && (closer.hasOrdinaryStatus() || isOpener && !h.wasFlushedByOpener ||
-		h.kills[len(h.kills)-1].hasSuccessor || slices.Contains(h.listWriters(), closer.processID))
 }
 
-// recordKill notes that a process which held the handle was killed. One that merely inherited the descriptor of another
-// writer interrupts nothing.
-func (h *fileHandle) recordKill(killed threadState) {
-	if slices.ContainsFunc(h.kills, func(k killedProcess) bool { return k.processID == killed.processID }) {
+func (h *fileHandle) removeKills(isDismissed func(killedProcess) bool) {
+	h.kills = slices.DeleteFunc(h.kills, func(k killedProcess) bool {
+		h.isDismissed[k.lineage[0]] = isDismissed(k)
+		return h.isDismissed[k.lineage[0]]
+	})
+}
+
+// dismissDyingChildren serves a supervisor that has sent its signals, and closes without waiting for their effect.
+func (h *fileHandle) dismissDyingChildren(closer threadState) {
+	for processID, parentID := range h.producerParents {
+		if parentID != closer.processID && closer.processID != h.opener.processID || isReaped(processID) {
+			continue
+		}
+		if state, err := inspectThread(processID); err == nil && (state.isKilled || state.hasTerminatingSignal) &&
+			processID != closer.processID && !h.isWrapper(closer, h.describeKill(state)) {
+			h.isDismissed[processID] = true
+		}
+	}
+}
+
+// recordSibling notes which children of closer's parent were not its last command, because closer ran after or beside
+// them.
+func (h *fileHandle) recordSibling(closer threadState) {
+	h.allocateMaps()
+	if lastID, ok := h.lastChildren[closer.parentID]; !ok || isStartedAfter(closer.processID, lastID) {
+		h.lastChildren[closer.parentID] = closer.processID
+	}
+	wasOutlived := h.isOutlived[closer.processID]
+	for _, killed := range h.kills {
+		h.isOutlived[killed.findChildOf(closer.parentID)] = true
+	}
+	if h.isProducer(closer.processID) {
+		for processID, parentID := range h.producerParents {
+			if parentID == closer.parentID {
+				h.isOutlived[processID] = true
+			}
+		}
+	}
+	if !wasOutlived {
+		delete(h.isOutlived, closer.processID)
+	}
+}
+
+func (h *fileHandle) isProducer(processID int) bool {
+	_, ok := h.producerParents[processID]
+	return ok || processID == h.opener.processID
+}
+
+func (h *fileHandle) isSupervisor(processID int, killed killedProcess) bool {
+	return processID == h.opener.processID || killed.findChildOf(processID) != 0
+}
+
+// isWrapper reports whether closer has written nothing, has run killed as its last command, and shows no exit status of
+// its own. A shell closes the descriptor of a redirection once before it runs the command.
+func (h *fileHandle) isWrapper(closer threadState, killed killedProcess) bool {
+	childID := killed.findChildOf(closer.processID)
+	lastID, hasChild := h.lastChildren[closer.processID]
+	isLastCommand := !h.isOutlived[childID] && (!hasChild || childID != 0 && !isStartedAfter(lastID, childID))
+	hasWritten := slices.Contains(h.listWriters(), closer.processID) || h.hasWrittenBack && killed.sharesMappings
+	isFirstClose := closer.processID == h.opener.processID && !h.wasFlushedByOpener
+	return isLastCommand && !hasWritten && !isFirstClose && !closer.hasOrdinaryStatus()
+}
+
+// recordKill notes that a process which held the handle was killed.
+func (h *fileHandle) recordKill(state threadState) {
+	killed := h.describeKill(state)
+	if killed.isPresumed && len(h.writers) > 0 || h.isKilled(state.processID) || h.isDismissed[state.processID] {
 		return
 	}
-	var level interruption
-	switch isWriter := h.isWrittenBy(killed.processID); {
-	case isWriter && killed.processID == h.opener.processID:
-		level = interruptedInWrite
-	case isWriter:
-		level = interruptedInChild
-	case len(h.writers) == 0:
-		level = interruptedBeforeWrite
-	default:
-		return
+	h.allocateMaps()
+	if h.kills = append(h.kills, killed); killed.isWriter && state.processID == h.opener.processID {
+		h.inode.draft.isInterrupted = true
 	}
-	h.kills = append(h.kills, killedProcess{processID: killed.processID, ancestorIDs: listAncestors(killed)})
-	h.inode.draft.interruption = max(h.inode.draft.interruption, level)
+}
+
+func (h *fileHandle) describeKill(state threadState) killedProcess {
+	isWriter := h.isWrittenBy(state.processID)
+	return killedProcess{
+		lineage:  append([]int{state.processID}, listAncestors(state)...),
+		isWriter: isWriter, isPresumed: !isWriter && !h.isProducer(state.processID),
+		sharesMappings: state.isExiting && isForkWithoutExec(state.processID),
+	}
+}
+
+func (h *fileHandle) isKilled(processID int) bool {
+	return slices.ContainsFunc(h.kills, func(k killedProcess) bool { return k.lineage[0] == processID })
+}
+
+// hasSurvivingWriter reports whether a process that wrote through the handle has not been killed.
+func (h *fileHandle) hasSurvivingWriter() bool {
+	return slices.ContainsFunc(h.listWriters(), func(processID int) bool { return !h.isKilled(processID) })
+}
+
+// finalizeKills interrupts the draft if the handle has kills, which no supervisor can dismiss any more.
+func (h *fileHandle) finalizeKills() {
+	if len(h.kills) > 0 {
+		h.inode.draft.isInterrupted = h.inode.draft.isInterrupted || !h.isRedundant()
+		h.kills, h.hasEmptied = nil, false
+	}
+}
+
+// isRedundant reports whether the handle has changed nothing for another open writer, as that of a killed waiter for a
+// lock file: it has at most emptied a file that was empty, or that the other has emptied too.
+func (h *fileHandle) isRedundant() bool {
+	wasEmpty := h.inode.draft.changes.baseSize == 0
+	return !h.hasEdited() && slices.ContainsFunc(h.inode.handles, func(other *fileHandle) bool {
+		return other.isWriter && !other.isClosed && len(other.kills) == 0 && (other.hasEmptied || wasEmpty)
+	})
 }
 
 // detectKills finds the killed processes whose FLUSH has not been served yet. inspectedID needs no second inspection.
 func (h *fileHandle) detectKills(inspectedID int) {
 	h.detectKilledMapper()
-	for _, processID := range append(h.listWriters(), h.opener.processID) {
+	for _, processID := range h.listProducers() {
 		if processID == inspectedID {
 			continue
 		}
@@ -124,7 +238,7 @@ func (h *fileHandle) detectKills(inspectedID int) {
 func (h *fileHandle) recordRelease() {
 	for _, threadID := range h.uninspectedClosers {
 		if state, err := inspectThread(threadID); state.isKilled || err != nil {
-			h.inode.draft.interruption = interruptedInWrite
+			h.inode.draft.isInterrupted = true
 		}
 	}
 }
@@ -132,7 +246,7 @@ func (h *fileHandle) recordRelease() {
 // canRepair reports whether an fsync by the thread may publish an interrupted draft.
 func (h *fileHandle) canRepair(threadID int) bool {
 	state, err := inspectThread(threadID)
-	return err == nil && (h.isWrittenBy(state.processID) || h.isFinishedBy(state))
+	return err == nil && h.isWrittenBy(state.processID)
 }
 
 func (h *fileHandle) isWrittenBy(processID int) bool {

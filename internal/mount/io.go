@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"os"
+	"slices"
 	"sort"
 	"syscall"
 	"time"
@@ -30,8 +31,8 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	n := handle.inode
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	if n.failure != nil {
-		return nil, h.convertError(n.failure)
+	if err := cmp.Or(n.failure, handle.getFailure()); err != nil {
+		return nil, h.convertError(err)
 	}
 	readAt := n.getContent().ReadAt
 	if n.canReadAhead() && in.Flags&syscall.O_DIRECT == 0 {
@@ -48,18 +49,16 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 // Write implements fuse.RawFileSystem.
 func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (uint32, fuse.Status) {
 	handle := h.files.getHandle(in.Fh)
-	offset, err := h.writeData(handle, in, data)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		// An invalidation would wait for the end of this writeback.
-		return in.Size, h.convertError(err)
+		return in.Size, h.convertError(h.writeBack(handle.inode, data, int64(in.Offset)))
 	}
-	if handle.isRedirected {
-		// With a larger size, the kernel would extend the readers' last page with zeros.
-		h.server.InodeNotify(in.NodeId, h.inodes.getInode(in.NodeId).getInfo().Size, 0)
-	} else if handle.isDirect {
-		// The kernel drops the range's pages before the write, but a concurrent read may have cached them again.
-		h.server.InodeNotify(in.NodeId, offset, int64(in.Size))
-	} else if offset != int64(in.Offset) {
+	update, err := h.writeData(handle, in, data)
+	switch {
+	case update == nil:
+	case handle.isDirect:
+		h.invalidateWrite(handle, in.NodeId, update)
+	case update.written.Offset != int64(in.Offset):
 		// The kernel has cached data at the wrong offset, and keeps that page locked until the reply.
 		go h.server.InodeNotify(in.NodeId, 0, 0)
 	}
@@ -70,22 +69,52 @@ func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	return in.Size, h.convertError(err)
 }
 
-// writeData returns the offset at which it wrote.
-func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byte) (int64, error) {
-	isWriteback := in.WriteFlags&fuse.WRITE_CACHE != 0
-	if isWriteback {
-		handle.inode.followMappers(h.device)
-	} else if in.Flags&syscall.O_APPEND != 0 {
-		return h.publisher.appendData(handle, data)
+// invalidateWrite drops the pages of the kernel's inode nodeID that a direct write has outdated.
+func (h *fileHandler) invalidateWrite(handle *fileHandle, nodeID uint64, update *cacheUpdate) {
+	defer handle.inode.removeCacheUpdates(func(other *cacheUpdate) bool { return other == update })
+	if handle.isRedirected {
+		// With a larger size, the kernel would extend the readers' last page with zeros.
+		h.server.InodeNotify(nodeID, h.inodes.getInode(nodeID).getInfo().Size, 0)
 	}
-	return int64(in.Offset), h.publisher.modifyFile(handle, func(d *draft) error {
-		if isWriteback {
-			handle.inode.recordWriteback()
-		} else {
-			handle.recordWriter(int(in.Pid))
-		}
-		return d.writeAt(data, int64(in.Offset))
+	// The reply extends the cached size, which an earlier rebase may not have reached yet.
+	h.invalidateCache(handle.inode)
+	// The kernel drops the range's pages before the write, but a concurrent read may have cached them again.
+	h.server.InodeNotify(handle.inode.id, update.written.Offset, update.written.Length)
+}
+
+func (h *fileHandler) writeBack(n *kernelInode, pages []byte, offset int64) error {
+	n.followMappers(h.device)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return h.publisher.changeDraft(n, func(d *draft) error {
+		n.recordWriteback(h.locks.listHolders(n))
+		return d.writePages(pages, offset)
 	})
+}
+
+// writeData returns nil if the write has not reached the draft. It adds the update of a direct write to the inode.
+func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byte) (update *cacheUpdate, err error) {
+	write := func(d *draft, offset int64) error {
+		update = &cacheUpdate{oldSize: d.size, written: cowstore.Range{Offset: offset, Length: int64(len(data))}}
+		if handle.isDirect {
+			d.inode.cacheUpdates = append(d.inode.cacheUpdates, update)
+		}
+		return d.writeAt(data, offset)
+	}
+	if in.Flags&syscall.O_APPEND != 0 {
+		err = h.publisher.appendData(handle, int64(len(data)), func(d *draft, offset int64) error {
+			if handle.isDirty {
+				handle.recordWriter(int(in.Pid))
+			}
+			return write(d, offset)
+		})
+	} else {
+		err = h.publisher.modifyFile(handle, func(d *draft) error {
+			handle.recordWriter(int(in.Pid))
+			return write(d, int64(in.Offset))
+		})
+	}
+	return update, err
 }
 
 // Fallocate implements fuse.RawFileSystem. It reserves no space, because every write goes to new blocks.
@@ -95,7 +124,11 @@ func (h *fileHandler) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 		return fuse.ENOTSUP
 	}
 	start, end := int64(in.Offset), int64(in.Offset+in.Length)
-	return h.convertError(h.publisher.modifyFile(h.files.getHandle(in.Fh), func(d *draft) (err error) {
+	handle := h.files.getHandle(in.Fh)
+	if in.Mode == unix.FALLOC_FL_KEEP_SIZE || in.Mode == 0 && end <= handle.inode.getInfo().Size {
+		return fuse.OK
+	}
+	return h.convertError(h.publisher.modifyFile(handle, func(d *draft) (err error) {
 		oldSize := d.size
 		if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > oldSize {
 			err = d.truncate(end)
@@ -134,6 +167,7 @@ func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 // Lseek implements fuse.RawFileSystem, for SEEK_DATA and SEEK_HOLE.
 func (h *fileHandler) Lseek(_ <-chan struct{}, in *fuse.LseekIn, out *fuse.LseekOut) fuse.Status {
 	n, offset := h.files.getHandle(in.Fh).inode, int64(in.Offset)
+	h.writeBackMappings(n)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	extents, err := n.listExtents()
@@ -170,7 +204,11 @@ func (p *publisher) truncateFile(handle *fileHandle, size int64) error {
 
 // truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.
 func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
-	if err := p.truncateFile(handle, 0); err != nil || flags&syscall.O_APPEND == 0 {
+	err := p.modifyFile(handle, func(d *draft) error {
+		defer func() { d.changes.isTruncatedAtOpen = true }()
+		return d.truncate(0)
+	})
+	if err != nil || flags&syscall.O_APPEND == 0 {
 		return err
 	}
 	return p.syncFile(handle, handle.opener.processID)
@@ -182,10 +220,30 @@ func (p *publisher) modifyFile(handle *fileHandle, modify func(*draft) error) er
 	return p.modifyDraft(handle, modify)
 }
 
-// modifyDraft runs modify on the draft of the handle's inode, whose mutex it requires. A failure diverts or discards
-// the draft, so that a program which ignores the error cannot publish a file with a gap.
-func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) (err error) {
-	n := handle.inode
+// modifyDraft is changeDraft for an edit through the handle. It requires the mutex of the handle's inode.
+func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) error {
+	if err := handle.getFailure(); err != nil {
+		return err
+	}
+	return p.changeDraft(handle.inode, func(d *draft) error {
+		if d.size == 0 {
+			d.inode.clearInterruption()
+		}
+		handle.isDirty, handle.isClosed, d.changes.hasEdits = true, false, true
+		handle.joinDiversion()
+		err := modify(d)
+		if d.size == 0 {
+			handle.hasEmptied, d.changes.editors, d.changes.hasWriteback = true, nil, false
+		} else if !slices.Contains(d.changes.editors, handle) {
+			d.changes.editors = append(d.changes.editors, handle)
+		}
+		return err
+	})
+}
+
+// changeDraft runs modify on the draft of n, whose mutex it requires. A failure diverts or discards the draft, so that
+// a program which ignores the error cannot publish a file with a gap.
+func (p *publisher) changeDraft(n *kernelInode, modify func(*draft) error) (err error) {
 	if _, err := p.locks.listRequiredLocks(n); err != nil {
 		if n.draft != nil {
 			p.divertInode(n, conflictLabel, err)
@@ -196,7 +254,9 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) (
 		n.draft, err = p.newDraft(n)
 	}
 	if err = cmp.Or(n.failure, err); err == nil {
-		handle.isDirty, handle.isClosed = true, false
+		err = n.draft.resolveCommit()
+	}
+	if err == nil {
 		err = modify(n.draft)
 	}
 	if err == nil {

@@ -24,6 +24,8 @@ type lockHolder struct {
 	processID uint32
 	// isOwnedByHandle is set for flock, and once the locks have outlived a close by their process.
 	isOwnedByHandle atomic.Bool
+	// orderMutex is held by the requests that the watchdog may answer, so that no later request overtakes their handlers.
+	orderMutex sync.Mutex
 	// requestCount counts the requests in progress. The table's mutex guards it.
 	requestCount int
 }
@@ -39,6 +41,26 @@ func (h *lockHolder) matchesRequest(request *lockHolder) bool {
 func (h *lockHolder) listExclusiveRanges() []cowstore.LockInfo {
 	ranges, _ := h.ListRanges()
 	return slices.DeleteFunc(ranges, func(r cowstore.LockInfo) bool { return r.Mode != cowstore.LockExclusive })
+}
+
+func (h *lockHolder) hasPartialLock() bool {
+	ranges := h.listExclusiveRanges()
+	return len(ranges) > 0 && ranges[0].Range != cowstore.Range{}
+}
+
+func (h *lockHolder) hasWholeLock() bool {
+	return len(h.listExclusiveRanges()) > 0 && !h.hasPartialLock()
+}
+
+// ownsHandle reports whether the holder has locked through handle, or its process has opened handle or written through
+// it. It requires the mutex of the handle's inode.
+func (h *lockHolder) ownsHandle(handle *fileHandle) bool {
+	return h.handle == handle || handle.opener.processID == int(h.processID) ||
+		slices.Contains(handle.listWriters(), int(h.processID))
+}
+
+func (h *fileHandle) isOwnedByAny(holders []*lockHolder) bool {
+	return slices.ContainsFunc(holders, func(holder *lockHolder) bool { return holder.ownsHandle(h) })
 }
 
 // lockTable indexes the holders by their file's identity, which all kernel inodes of the file share. The zero value is
@@ -107,10 +129,18 @@ func (t *lockTable) listRequiredLocks(n *kernelInode) (locks []*cowstore.Lock, e
 
 // hasPartialLock reports whether this mount has an exclusive lock on only a part of n's file.
 func (t *lockTable) hasPartialLock(n *kernelInode) bool {
-	return slices.ContainsFunc(t.listHolders(n), func(holder *lockHolder) bool {
-		ranges := holder.listExclusiveRanges()
-		return len(ranges) > 0 && ranges[0].Range != cowstore.Range{}
-	})
+	return slices.ContainsFunc(t.listHolders(n), (*lockHolder).hasPartialLock)
+}
+
+// guardsEdits reports whether each edit in n's draft belongs to a holder that matches. It requires n's mutex.
+func (t *lockTable) guardsEdits(n *kernelInode, matches func(*lockHolder) bool) bool {
+	if n.draft == nil {
+		return true
+	}
+	holders := slices.DeleteFunc(t.listHolders(n), func(holder *lockHolder) bool { return !matches(holder) })
+	isGuardedMapper := func(h *fileHandle) bool { return h.hasWrittenBack && h.isOwnedByAny(holders) }
+	return (!n.draft.changes.hasWriteback || slices.ContainsFunc(n.handles, isGuardedMapper)) &&
+		!slices.ContainsFunc(n.draft.changes.editors, func(h *fileHandle) bool { return !h.isOwnedByAny(holders) })
 }
 
 // beginRelease counts a release as in progress until the call of finish.

@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -67,34 +68,51 @@ func (h *lockHandler) SetLkw(cancel <-chan struct{}, in *fuse.LkIn) fuse.Status 
 }
 
 func (h *lockHandler) setLock(cancel <-chan struct{}, in *fuse.LkIn, waits bool) fuse.Status {
-	mode, bytes := decodeLockMode(in.Lk), decodeLockRange(in.Lk)
-	return h.serveRequest(cancel, in, func(ctx context.Context, holder *lockHolder) (err error) {
+	return h.serveRequest(cancel, in, func(ctx context.Context, holder *lockHolder) error {
+		holder.orderMutex.Lock()
+		unlock := sync.OnceFunc(holder.orderMutex.Unlock)
+		defer unlock()
 		if in.Lk.Typ == syscall.F_UNLCK {
-			return h.releaseRange(holder, bytes)
+			return h.unlockRange(holder, decodeLockRange(in.Lk), int(in.Pid))
 		}
-		handle := h.files.getHandle(in.Fh)
-		handle.usesLocks.Store(true)
-		if bytes == (cowstore.Range{}) {
-			handle.inode.deferTruncation()
-		}
-		if err := h.prepareConversion(holder, mode); err != nil {
-			return err
-		}
-		previous, _ := holder.ListRanges()
-		var newest cowstore.FileInfo
 		if waits {
-			newest, err = holder.Acquire(ctx, mode, bytes)
-		} else {
-			newest, err = h.tryLock(ctx, holder.Lock, holder.kind, mode, bytes)
+			unlock()
 		}
-		if err != nil {
-			return err
-		}
-		if err = h.refreshHandles(handle, int(in.Lk.Pid), newest); err != nil && len(previous) == 0 {
-			return cmp.Or(err, h.releaseRange(holder, bytes))
-		}
-		return err
+		return h.lockRange(ctx, holder, in, waits)
 	})
+}
+
+// lockRange leaves holder with its previous ranges, unless the process is told that it has got the requested one.
+func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fuse.LkIn, waits bool) (err error) {
+	handle, mode, bytes := h.files.getHandle(in.Fh), decodeLockMode(in.Lk), decodeLockRange(in.Lk)
+	if handle == nil {
+		// The watchdog has answered, and the process has closed the file.
+		return errRequestAbandoned
+	}
+	handle.usesLocks.Store(true)
+	if bytes == (cowstore.Range{}) {
+		handle.inode.deferTruncation()
+	}
+	if err := h.prepareConversion(holder, mode); err != nil {
+		return err
+	}
+	previous, _ := holder.ListRanges()
+	var newest cowstore.FileInfo
+	if waits {
+		newest, err = holder.Acquire(ctx, mode, bytes)
+	} else {
+		newest, err = h.tryLock(ctx, holder.Lock, holder.kind, mode, bytes)
+	}
+	if err != nil {
+		return err
+	}
+	if err = h.refreshHandles(holder, handle, int(in.Lk.Pid), newest); err == nil {
+		if h.watchdog.reserveReply(in.Unique) {
+			return nil
+		}
+		err = errRequestAbandoned
+	}
+	return cmp.Or(err, h.restoreRanges(holder, previous, mode, bytes))
 }
 
 // prepareConversion precedes a request for mode. A downgrade commits as a release does. As on Linux, a flock is
@@ -105,7 +123,7 @@ func (h *lockHandler) prepareConversion(holder *lockHolder, mode cowstore.LockMo
 	case err != nil || len(held) == 0:
 		return err
 	case mode == cowstore.LockShared && isExclusive:
-		return h.publishWrites(holder)
+		return h.publishWrites(holder, h.publisher.publishDraft)
 	case mode == cowstore.LockExclusive && !isExclusive && holder.kind == cowstore.LockKindFlock:
 		return h.releaseRange(holder, cowstore.Range{})
 	}
@@ -113,14 +131,16 @@ func (h *lockHandler) prepareConversion(holder *lockHolder, mode cowstore.LockMo
 }
 
 // refreshHandles brings locked up to newest, and the other handles through which the process can write to the file.
-func (h *lockHandler) refreshHandles(locked *fileHandle, processID int, newest cowstore.FileInfo) error {
+func (h *lockHandler) refreshHandles(
+	holder *lockHolder, locked *fileHandle, processID int, newest cowstore.FileInfo,
+) error {
 	for _, n := range h.inodes.listFileInodes(locked.inode.identity.Load()) {
 		if writer := n.findWriter(processID); writer != nil && n != locked.inode {
 			// After an error, that handle's writes are a conflict.
-			_ = h.publisher.refreshLockedHandle(writer, newest)
+			_ = h.publisher.refreshLockedHandle(holder, writer, newest)
 		}
 	}
-	return h.publisher.refreshLockedHandle(locked, newest)
+	return h.publisher.refreshLockedHandle(holder, locked, newest)
 }
 
 // tryLock is Lock.TryAcquire that waits for the locks of closed handles.
@@ -163,7 +183,9 @@ func (h *lockHandler) serveRequest(
 	holder.isOwnedByHandle.Store(kind == cowstore.LockKindFlock)
 	holder = h.locks.acquireHolder(holder)
 	defer h.locks.releaseHolder(holder)
-	ctx := &fuse.Context{Cancel: cancel}
+	ctx, stop := context.WithCancel(h.client.NewTransferContext(&fuse.Context{Cancel: cancel}))
+	defer stop()
+	h.watchdog.setAnswerHook(in.Unique, stop)
 	switch err = serve(ctx, holder); {
 	case err != nil && ctx.Err() != nil && in.Lk.Typ != syscall.F_UNLCK:
 		return fuse.EINTR
@@ -193,59 +215,19 @@ func (h *lockHandler) prepareHandle(handle *fileHandle, kind cowstore.LockKind) 
 		n.identity.Store(versionIdentityBase + uint64(n.info.Version))
 	case n.isUnlinked:
 		n.identity.Store(localIdentityBase + rand.Uint64N(identityRangeSize))
+	case n.draft != nil && n.draft.isInterrupted && n.draft.size > 0:
+		err = errWriterKilled
 	default:
 		err = h.publisher.publishDraft(n)
 	}
 	file = cowstore.FileInfo{Inode: n.info.Inode, Identity: n.identity.Load()}
+	if n.diversion != nil {
+		file.Inode = n.diversion.file.Inode
+	}
 	if file.Inode == 0 {
 		file.Inode = h.inodes.findCatalogDirectory(n)
 	}
 	return file, err
-}
-
-// releaseRange commits what was written under holder's locks, and then releases bytes even if that failed.
-func (h *lockHandler) releaseRange(holder *lockHolder, bytes cowstore.Range) error {
-	err := h.publishWrites(holder)
-	defer h.locks.beginRelease()()
-	return cmp.Or(err, holder.Release(h.ctx, bytes))
-}
-
-func (h *lockHandler) publishWrites(holder *lockHolder) (err error) {
-	inodes, isExclusive := map[*kernelInode]bool{}, len(holder.listExclusiveRanges()) > 0
-	if held, _ := holder.ListRanges(); isExclusive {
-		for _, handle := range h.files.listHandles() {
-			if handle.isWriter && handle.inode.identity.Load() == holder.identity {
-				inodes[handle.inode] = true
-			}
-		}
-	} else if len(held) > 0 && holder.handle.isWriter {
-		inodes[holder.handle.inode] = true
-	}
-	for n := range inodes {
-		err = cmp.Or(err, h.publishBeforeRelease(n, holder, isExclusive))
-	}
-	return err
-}
-
-// publishBeforeRelease leaves a draft that holder has had no part in, and one whose writer was killed.
-func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, isExclusive bool) error {
-	if isExclusive {
-		// The kernel writes back the dirty pages of mappings before it drops them.
-		h.server.InodeNotify(n.id, 0, 0)
-	}
-	defer h.lockPathAndInode(n)()
-	locked := holder.handle
-	hasWritten := locked.inode == n && (locked.isDirty || locked.opener.isAppending && n.draft != nil)
-	if !hasWritten && (!isExclusive || n.draft == nil || n.info.ChangedTime.Before(holder.createdAt)) {
-		return nil
-	}
-	for _, handle := range n.listDirtyHandles() {
-		handle.detectKills(0)
-	}
-	if n.isInterrupted() {
-		return nil
-	}
-	return h.publisher.publishDraft(n)
 }
 
 // closeHandle calls serve, and then releases all locks of the holders of handle's file that match.

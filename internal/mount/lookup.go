@@ -33,6 +33,8 @@ func (h *entryHandler) Lookup(_ <-chan struct{}, header *fuse.InHeader, name str
 			return h.convertError(err)
 		}
 	}
+	h.opens.getLastLookup(header).Store(child.id)
+	h.invalidateCache(child)
 	h.fillEntry(child, out)
 	return fuse.OK
 }

@@ -60,7 +60,7 @@ func (h *fileHandle) setMapper(result searchResult) {
 func (h *fileHandle) detectKilledMapper() {
 	if m := h.mapper; m != nil && h.isDirty && h.inode.draft != nil && (h.hasWrittenBack || !m.isPresumed) &&
 		m.mayBeKilled() {
-		h.inode.draft.interruption = interruptedInWrite
+		h.inode.draft.isInterrupted = true
 	}
 }
 
@@ -116,15 +116,20 @@ func (s *holderSearch) findDyingChild(parentID int) searchResult {
 }
 
 // recordWriteback notes a write of mapped pages. The request names no process and an arbitrary handle, so it counts for
-// every handle that can be mapped. An exiting process usually waits for it. It requires the mutex.
-func (n *kernelInode) recordWriteback() {
-	for _, handle := range n.handles {
-		if !handle.opener.canMap {
-			continue
-		}
+// every handle that can be mapped or, if some of those have exclusive locks among holders, for these. An exiting
+// process usually waits for it. It requires the mutex.
+func (n *kernelInode) recordWriteback(holders []*lockHolder) {
+	handles := slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool { return !h.opener.canMap })
+	holders = slices.DeleteFunc(holders, func(h *lockHolder) bool { return len(h.listExclusiveRanges()) == 0 })
+	if slices.ContainsFunc(handles, func(h *fileHandle) bool { return h.isOwnedByAny(holders) }) {
+		handles = slices.DeleteFunc(handles, func(h *fileHandle) bool { return !h.isOwnedByAny(holders) })
+	}
+	n.draft.changes.hasEdits, n.draft.changes.hasWriteback = true, true
+	for _, handle := range handles {
 		handle.isDirty, handle.hasWrittenBack = true, true
+		handle.joinDiversion()
 		if handle.inspectMapper() {
-			n.draft.interruption = interruptedInWrite
+			n.draft.isInterrupted = true
 		}
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -20,6 +21,8 @@ type openHandler struct {
 	publisher *publisher
 	resolver  *resolver
 	retries   retryTable
+	// lastLookups has the node ID that each thread has looked up last, by thread ID modulo its length.
+	lastLookups [4096]atomic.Uint64
 }
 
 // Open implements fuse.RawFileSystem.
@@ -41,7 +44,7 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if !handle.isWriter {
 		h.inspectForReading(handle.inode)
 	}
-	h.fillOpen(handle, in.Flags, out)
+	h.fillOpen(handle, out)
 	return fuse.OK
 }
 
@@ -52,14 +55,13 @@ func (h *openHandler) Create(_ <-chan struct{}, in *fuse.CreateIn, name string, 
 		return h.convertError(err)
 	}
 	h.fillEntry(handle.inode, &out.EntryOut)
-	h.fillOpen(handle, in.Flags, &out.OpenOut)
+	h.fillOpen(handle, &out.OpenOut)
 	return fuse.OK
 }
 
-func (h *openHandler) fillOpen(handle *fileHandle, flags uint32, out *fuse.OpenOut) {
+func (h *openHandler) fillOpen(handle *fileHandle, out *fuse.OpenOut) {
 	// Kernels with DIRECT_IO_ALLOW_MMAP write back the pages of other handles' mappings before a direct write.
-	handle.isDirect = handle.isRedirected || prefersDirectIO(flags) &&
-		h.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	handle.isDirect = handle.isRedirected || handle.prefersDirectIO() && h.canMapDirectHandles()
 	out.Fh, out.OpenFlags = h.files.addHandle(handle), fuse.FOPEN_KEEP_CACHE
 	if n := handle.inode; n.invalidatedGeneration.Load() != n.cacheGeneration.Load() {
 		out.OpenFlags &^= fuse.FOPEN_KEEP_CACHE
@@ -69,10 +71,16 @@ func (h *openHandler) fillOpen(handle *fileHandle, flags uint32, out *fuse.OpenO
 	}
 }
 
-// prefersDirectIO includes appends, which the page cache would split into requests that a commit could separate.
-func prefersDirectIO(flags uint32) bool {
-	access := flags & syscall.O_ACCMODE
-	return access == syscall.O_WRONLY || access == syscall.O_RDWR && flags&syscall.O_APPEND != 0
+// canMapDirectHandles is true from Linux 6.6 on.
+func (v *volume) canMapDirectHandles() bool {
+	return v.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+}
+
+// prefersDirectIO includes the handles that share uncommitted writes. The page cache would split an append into
+// requests that a commit could separate. It also orders no invalidation with the calls in progress: a write can
+// continue on a dropped page, and a read can apply a newer size to one.
+func (h *fileHandle) prefersDirectIO() bool {
+	return h.isWriter || h.sharesWrites || h.isReopened.Load()
 }
 
 func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, error) {
@@ -118,7 +126,12 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 // ESTALE (retry.go).
 func (h *openHandler) openInode(header *fuse.InHeader, flags uint32) (*fileHandle, error) {
 	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY {
-		return h.acquireHandle(header, false)
+		isReopened := h.isReopen(header)
+		handle, err := h.acquireHandle(header, false)
+		if err == nil {
+			handle.isReopened.Store(isReopened)
+		}
+		return handle, err
 	}
 	if h.inodes.getInode(header.NodeId).kind != kindEntry {
 		return nil, syscall.EROFS

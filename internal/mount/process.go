@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"github.com/prometheus/procfs"
@@ -20,6 +21,8 @@ const (
 	flagsIndex, exitCodeIndex = 6, 49
 	// signaledFlag is PF_SIGNALED: the thread has not called exit itself.
 	signaledFlag = 0x400
+	// forkWithoutExecFlag is PF_FORKNOEXEC.
+	forkWithoutExecFlag = 0x40
 	// A shell or a runtime that catches a fatal signal exits with signalExitBase plus the signal's number.
 	signalExitBase = 128
 	// timeoutExitStatus is how timeout(1) reports that it has killed its command.
@@ -38,7 +41,8 @@ func getProcPath(threadID int, name string) string {
 // threadState describes a thread at one moment.
 type threadState struct {
 	processID, parentID, userID int
-	hasTerminatingSignal        bool
+	// hasTerminatingSignal means that one of terminatingSignals is pending and not blocked.
+	hasTerminatingSignal bool
 	// isKilled implies isExiting.
 	isExiting, isKilled bool
 	exitStatus          syscall.WaitStatus
@@ -63,8 +67,9 @@ func inspectThread(threadID int) (state threadState, err error) {
 	}
 	state = threadState{
 		processID: int(parseField("Tgid", 10)), parentID: int(parseField("PPid", 10)), userID: int(parseField("Uid", 10)),
-		hasTerminatingSignal: (parseField("SigPnd", 16)|parseField("ShdPnd", 16))&terminatingSignals != 0,
 	}
+	deliverableSignals := (parseField("SigPnd", 16) | parseField("ShdPnd", 16)) &^ parseField("SigBlk", 16)
+	state.hasTerminatingSignal = deliverableSignals&terminatingSignals != 0
 	if err != nil || bytes.Contains(status, []byte("\nVmSize:")) {
 		// Unlike status, stat waits for an execve, which may be waiting for the FLUSH of a close-on-exec descriptor.
 		return state, err
@@ -75,12 +80,43 @@ func inspectThread(threadID int) (state threadState, err error) {
 	return state, err
 }
 
-func inspectExit(threadID int) (isKilled bool, status syscall.WaitStatus, err error) {
+// readStatFields returns the fields that follow the command name in /proc/PID/stat. It waits for an execve.
+func readStatFields(threadID int) ([][]byte, error) {
 	stat, err := os.ReadFile(getProcPath(threadID, "stat"))
+	return bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]), err
+}
+
+// isForkWithoutExec reports whether an exiting process has run the program of its parent.
+func isForkWithoutExec(processID int) bool {
+	fields, err := readStatFields(processID)
+	if err != nil {
+		return false
+	}
+	flags, _ := strconv.Atoi(string(fields[flagsIndex]))
+	return flags&forkWithoutExecFlag != 0
+}
+
+// getMaxProcessID returns the value at which process IDs wrap around, or 0.
+var getMaxProcessID = sync.OnceValue(func() int {
+	content, _ := os.ReadFile(procfs.DefaultMountPoint + "/sys/kernel/pid_max")
+	maxID, _ := strconv.Atoi(string(bytes.TrimSpace(content)))
+	return maxID
+})
+
+// isStartedAfter compares two processes by their IDs, which must be less than half of the ID space apart.
+func isStartedAfter(processID, otherID int) bool {
+	distance, maxID := processID-otherID, getMaxProcessID()
+	if maxID > 0 && max(distance, -distance) > maxID/2 {
+		return distance < 0
+	}
+	return distance > 0
+}
+
+func inspectExit(threadID int) (isKilled bool, status syscall.WaitStatus, err error) {
+	fields, err := readStatFields(threadID)
 	if err != nil {
 		return false, 0, err
 	}
-	fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:])
 	// Without ptrace access, as to a non-dumpable process, exit_code reads as 0. The cwd link has the same access check.
 	if _, err := os.Readlink(getProcPath(threadID, "cwd")); errors.Is(err, os.ErrPermission) {
 		flags, err := strconv.Atoi(string(fields[flagsIndex]))
@@ -131,18 +167,28 @@ func identifyFile(path string) (fileIdentity, error) {
 	return fileIdentity{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, err
 }
 
-// findWritableDescriptor returns the open flags of a descriptor through which the process can write to file, or 0.
-func findWritableDescriptor(processID int, file fileIdentity) (flags int, err error) {
+// findWritableDescriptor returns the open flags of a descriptor through which the process can write to file, or 0. It
+// skips those that have one of ignoredFlags.
+func findWritableDescriptor(processID int, file fileIdentity, ignoredFlags int) (flags int, err error) {
 	descriptors, err := os.ReadDir(getProcPath(processID, "fd"))
 	for _, descriptor := range descriptors {
 		switch flags, err := readOpenFlags(processID, descriptor.Name(), file); {
 		case errors.Is(err, os.ErrNotExist):
 			// The descriptor has just been closed.
-		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY:
+		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY && flags&ignoredFlags == 0:
 			return flags, err
 		}
 	}
 	return 0, err
+}
+
+// hasPathDescriptor reports whether the process is known to have opened file with O_PATH.
+func hasPathDescriptor(processID int, file fileIdentity) bool {
+	descriptors, _ := os.ReadDir(getProcPath(processID, "fd"))
+	return slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
+		flags, _ := readOpenFlags(processID, descriptor.Name(), file)
+		return flags&unix.O_PATH != 0
+	})
 }
 
 var queuedDescriptorPattern = regexp.MustCompile(`\nscm_fds:\s+[1-9]`)

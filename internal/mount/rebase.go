@@ -2,49 +2,22 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
-	"io"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
-const (
-	// maxChangedRangeCount bounds the memory of a changeSet at 16 MiB.
-	maxChangedRangeCount = 1 << 20
-	// maxLockRequestDelay is how soon after its truncation a program locks a file that it is about to replace.
-	maxLockRequestDelay = time.Second
-)
+// maxLockRequestDelay is how soon after its truncation a program locks a file that it is about to replace.
+const maxLockRequestDelay = time.Second
 
 var errWrittenAfterTruncation = errcode.Conflict.Errorf(
 	"another machine has written the file after this mount's uncommitted truncation: truncate it while holding the lock")
 
-// changeSet records which bytes of its base a draft has replaced.
-type changeSet struct {
-	baseSize int64
-	// ranges is incomplete if its length is maxChangedRangeCount.
-	ranges []cowstore.Range
-	// Unless truncatedAt is zero, the bytes of the base from keptSize on were removed then.
-	truncatedAt time.Time
-	keptSize    int64
-	// isTruncationDeferred means that the truncation is ordered after the writes of a lock's earlier holders.
-	isTruncationDeferred bool
-}
-
-func (c *changeSet) addWrite(offset, length int64) {
-	if len(c.ranges) < maxChangedRangeCount {
-		c.ranges = appendRange(c.ranges, cowstore.Range{Offset: offset, Length: length})
-	}
-}
-
-func (c *changeSet) addTruncation(oldSize, size int64) {
-	if (size < oldSize || size == 0) && (!c.isTruncated() || size <= c.keptSize) {
-		c.truncatedAt, c.keptSize = time.Now(), size
-	}
-}
-
-func (c *changeSet) isTruncated() bool { return !c.truncatedAt.IsZero() }
+var errBaseVersionLost = errcode.Conflict.Errorf(
+	"the uncommitted writes apply to a version that a restore of the catalog has removed")
 
 // deferTruncation precedes a request to lock all of n's file.
 func (n *kernelInode) deferTruncation() {
@@ -59,27 +32,35 @@ func (n *kernelInode) deferTruncation() {
 // A failure changes nothing. It requires n's mutex.
 func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err error) {
 	oldInfo, oldReader, oldDraft := n.info, n.reader, n.draft
+	if oldDraft != nil && !n.hasOnlyAppends() && newest.Info().Version < oldInfo.Version {
+		return errors.Join(errBaseVersionLost, newest.Close())
+	}
+	update := &cacheUpdate{oldSize: oldInfo.Size, oldReader: oldReader, newReader: newest}
 	n.info, n.reader = newest.Info(), newest
 	if oldDraft != nil {
-		if n.draft, err = p.replayDraft(n, oldDraft); err != nil {
+		if n.draft, err = p.replayDraft(n, oldDraft, oldReader); err != nil {
 			n.info, n.reader, n.draft = oldInfo, oldReader, oldDraft
 			return errors.Join(err, newest.Close())
 		}
 		oldDraft.close()
+		if start := oldDraft.changes.baseSize; len(oldDraft.changes.appends) > 0 && newest.Size() != start {
+			update.written = cowstore.Range{Offset: start, Length: oldInfo.Size - start}
+		}
 		n.info.Size, n.info.ModifiedTime, n.info.ChangedTime = n.draft.size, time.Now(), time.Now()
 	}
-	n.reader = oldReader
+	update.generation = n.cacheGeneration.Add(1)
+	n.reader, n.cacheUpdates = oldReader, append(n.cacheUpdates, update)
 	n.setReader(newest)
 	p.inodes.registerIdentity(n, n.info.Identity)
 	n.mergeEntry(newest.Info())
 	n.provenance = provenance{openedAt: n.provenance.openedAt}
 	n.commitCount++
-	n.cacheGeneration.Add(1)
+	go p.invalidateCache(n)
 	return nil
 }
 
-// replayDraft returns a new draft of n with the changes of old.
-func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
+// replayDraft returns a new draft of n with the changes of old, whose base is oldBase or nil.
+func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Reader) (*draft, error) {
 	if len(old.changes.ranges) == maxChangedRangeCount {
 		return nil, errcode.Conflict.Errorf("%d scattered writes cannot be moved to a newer version", maxChangedRangeCount)
 	}
@@ -88,26 +69,19 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 		return nil, err
 	}
 	d.attributeChanges = old.attributeChanges
-	var shift int64
-	if len(n.listDirtyHandles()) == 0 {
-		// The draft consists of appends.
-		shift = d.size - old.changes.baseSize
-	}
+	d.isInterrupted = old.isInterrupted
+	d.changes.hasEdits, d.changes.editors = old.changes.hasEdits, old.changes.editors
+	d.changes.hasWriteback = old.changes.hasWriteback
 	if old.changes.isTruncated() {
-		err = d.replayTruncation(old.changes)
-	}
-	for _, written := range old.changes.ranges {
-		end := min(written.Offset+written.Length, old.size)
-		for offset := written.Offset; offset < end && err == nil; offset += maxRequestSize {
-			buffer := make([]byte, min(end-offset, maxRequestSize))
-			if _, err = io.ReadFull(io.NewSectionReader(old, offset, end), buffer); err == nil {
-				err = d.writeAt(buffer, offset+shift)
-			}
+		err = d.replayTruncation(old.changes, oldBase)
+		if d.changes.truncation, d.changes.ranges = old.changes.truncation, nil; d.size > old.changes.keptSize {
+			d.changes.survivingSize = d.size
 		}
 	}
-	if err == nil && old.size+shift > d.size && (old.changes.isTruncated() || old.size > old.changes.baseSize) {
-		err = d.truncate(old.size)
+	if err == nil {
+		err = d.replayWrites(old)
 	}
+	d.changes.changedAt = old.changes.changedAt
 	if err != nil {
 		d.close()
 		return nil, err
@@ -115,39 +89,99 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft) (*draft, error) {
 	return d, nil
 }
 
-// replayTruncation applies the truncation in changes to the unmodified draft of a newer version. A version does not
-// show which of its bytes were written, so the truncation precedes all of those writes or follows them all.
-func (d *draft) replayTruncation(changes changeSet) error {
-	isWrittenLater := !d.inode.reader.Info().ModifiedTime.Before(changes.truncatedAt)
-	switch {
-	case d.size <= changes.keptSize, isWrittenLater && changes.baseSize <= changes.keptSize:
-		// The truncation removes nothing.
+// replayWrites repeats the edits of old at their offsets, and its appends at the end of the draft.
+func (d *draft) replayWrites(old *draft) error {
+	oldEnd, appendedSize := old.changes.getRemainingBaseSize(), int64(0)
+	for _, appended := range old.changes.appends {
+		appendedSize += appended.Length
+	}
+	var shift int64
+	if appendedSize > 0 {
+		if shift = d.size - oldEnd; shift != 0 && oldEnd+appendedSize != old.size {
+			return errcode.Conflict.Errorf("appends cannot move behind a newer version: other writes have extended the file")
+		}
+	}
+	for _, written := range clipRanges(old.changes.ranges, 0, oldEnd) {
+		if err := d.copyRange(old, written, written.Offset); err != nil {
+			return err
+		}
+	}
+	for _, written := range clipRanges(old.changes.ranges, oldEnd, old.size) {
+		if err := d.copyRange(old, written, written.Offset+shift); err != nil {
+			return err
+		}
+	}
+	for _, appended := range old.changes.appends {
+		d.changes.addAppend(appended.Offset+shift, appended.Length)
+	}
+	if old.size+shift > d.size && (old.changes.isTruncated() || old.size > old.changes.baseSize) {
+		return d.truncate(old.size)
+	}
+	return nil
+}
+
+// replayTruncation applies the truncation in changes to the unmodified draft of a newer version than oldBase. It
+// removes no byte that another machine has written after the truncation.
+func (d *draft) replayTruncation(changes changeSet, oldBase *cowstore.Reader) error {
+	newest := d.inode.reader
+	if d.size <= changes.keptSize {
 		return nil
-	case isWrittenLater && !changes.isTruncationDeferred:
-		return errWrittenAfterTruncation
+	}
+	if !changes.isTruncatedAtOpen && newest.Info().CommitTime.Before(changes.truncatedAt) {
+		return d.truncate(changes.keptSize)
+	}
+	log, err := readWriteLog(newest, newest.Info().ExtendedAttributes)
+	switch {
+	case err != nil:
+		return err
+	case changes.isTruncationDeferred && log.Since <= changes.truncatedVersion:
+		return d.truncateBeforeWrites(changes, log)
+	case !changes.hasRemovedBytes:
+		return nil
+	}
+	if hasMoved, err := hasOnlyMoved(oldBase, newest); !hasMoved || changes.survivingSize > 0 {
+		return cmp.Or(err, errWrittenAfterTruncation)
 	}
 	return d.truncate(changes.keptSize)
 }
 
+// openSameFile opens the current version at filePath. It returns conflict if that is no version of n's file.
+func (p *publisher) openSameFile(
+	ctx context.Context, n *kernelInode, filePath string, conflict error,
+) (*cowstore.Reader, error) {
+	newest, err := p.client.Open(ctx, filePath)
+	switch identity := n.identity.Load(); {
+	case isTransient(err):
+		return nil, err
+	case err != nil:
+		return nil, conflict
+	case identity != 0 && newest.Info().Identity != identity:
+		return nil, errors.Join(conflict, newest.Close())
+	}
+	return newest, nil
+}
+
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:
 // they hold different ranges, or one has only created or emptied a lock file. It also does if both have created the
-// file and one left it empty, as touch does, or if the file has only been moved. It reports whether it did.
-func (p *publisher) rebaseAfterConflict(n *kernelInode, filePath string) bool {
-	newest, err := p.client.Open(p.ctx, filePath)
+// file and one left it empty, as touch does, or if the file has only been moved. Otherwise it returns conflict.
+func (p *publisher) rebaseAfterConflict(ctx context.Context, n *kernelInode, filePath string, conflict error) error {
+	newest, err := p.openSameFile(ctx, n, filePath, conflict)
 	if err != nil {
-		return false
+		return err
 	}
-	identity := newest.Info().Identity
-	canMerge := (n.usesLocks || n.info.Version == 0) && min(n.info.Size, newest.Size()) == 0 || p.locks.hasPartialLock(n)
-	if identity != cmp.Or(n.identity.Load(), identity) || !canMerge && !n.hasOnlyMoved(newest) {
-		newest.Close()
-		return false
+	mayMerge := p.locks.hasPartialLock(n) && p.locks.guardsEdits(n, (*lockHolder).hasPartialLock)
+	if min(n.info.Size, newest.Size()) == 0 {
+		mayMerge = n.info.Version == 0 || n.usesLocks && p.locks.guardsEdits(n, func(*lockHolder) bool { return true })
 	}
-	if p.rebaseInode(n, newest) != nil {
-		return false
+	if !mayMerge {
+		if hasMoved, err := hasOnlyMoved(n.reader, newest); !hasMoved {
+			return errors.Join(cmp.Or(err, conflict), newest.Close())
+		}
 	}
-	go p.invalidateCache(n)
-	return true
+	if err := p.rebaseInode(n, newest); err == nil || isTransient(err) {
+		return err
+	}
+	return conflict
 }
 
 // commitUnderLocks commits n's draft at filePath, provided that this mount still holds its locks on the file. If they
@@ -166,12 +200,16 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 		if errors.Is(err, cowstore.ErrLockLost) || errors.Is(err, cowstore.ErrStale) {
 			return nil, errcode.Conflict.Errorf("%s", err.Error())
 		}
-		if errors.Is(err, cowstore.ErrConflict) && n.hasOnlyAppends() {
-			if err := p.rebaseAppends(n, filePath, attemptIndex, err); err != nil {
-				return nil, err
-			}
-		} else if !errors.Is(err, cowstore.ErrConflict) || !p.rebaseAfterConflict(n, filePath) {
+		switch {
+		case !errors.Is(err, cowstore.ErrConflict):
 			return reader, err
+		case n.hasOnlyAppends():
+			err = p.rebaseAppends(n, filePath, attemptIndex, err)
+		default:
+			err = p.rebaseAfterConflict(p.fileCtx, n, filePath, err)
+		}
+		if err != nil {
+			return nil, err
 		}
 	}
 }

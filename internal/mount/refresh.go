@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"cmp"
 	"errors"
 	"io"
 	"path"
@@ -15,21 +16,28 @@ import (
 // unlockedReaderTimeout is how long a lock waits for the other readers of its inode to close it or to request a lock.
 const unlockedReaderTimeout = 3 * time.Second
 
-var errUnlockedReader = errcode.Stale.Errorf(
-	"the descriptor shares an old version with a reader that takes no lock: open the file again")
+var (
+	errUnlockedReader = errcode.Stale.Errorf(
+		"the descriptor shares an old version with a reader that takes no lock: open the file again")
+	errUnlockedWriter = errcode.Stale.Errorf(
+		"the descriptor shares an old version with the uncommitted writes of a process without a lock: open the file again")
+)
 
-// refreshLockedHandle brings the inode of a handle that has just got a lock up to newest, the file's current version.
-func (p *publisher) refreshLockedHandle(handle *fileHandle, newest cowstore.FileInfo) (err error) {
+// refreshLockedHandle brings the inode of a handle up to newest, the file's current version, after a grant to locker.
+func (p *publisher) refreshLockedHandle(locker *lockHolder, handle *fileHandle, newest cowstore.FileInfo) (err error) {
 	n := handle.inode
+	if n.getInfo().Version != newest.Version {
+		p.writeBackMappings(n)
+	}
 	closeBackoff.Retry(p.ctx, sched.System, unlockedReaderTimeout, func() bool {
-		err = p.refreshLockedInode(handle, newest)
+		err = p.refreshLockedInode(locker, handle, newest)
 		return !errors.Is(err, errUnlockedReader)
 	})
 	p.invalidateCache(n)
 	return err
 }
 
-func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileInfo) error {
+func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, newest cowstore.FileInfo) error {
 	n := handle.inode
 	takesName := handle.isWriter && !p.hasDraftOnOtherInode(n)
 	defer p.lockPathAndInode(n)()
@@ -44,22 +52,27 @@ func (p *publisher) refreshLockedInode(handle *fileHandle, newest cowstore.FileI
 			return err
 		}
 	}
+	if n.draft != nil && n.draft.isInterrupted && n.diversion == nil {
+		p.revertInterruptedDraft(n)
+	}
+	if d := n.diversion; d != nil && (handle.diversion == nil || slices.Contains(d.truncators, handle)) {
+		if err := p.resumeInode(p.ctx, n, newestPath); err != nil {
+			return err
+		}
+	}
 	switch {
 	case n.failure != nil:
 		return n.failure
-	case n.diversion != nil:
-		return n.diversion.cause
+	case handle.diversion != nil:
+		return handle.diversion.cause
 	case newest.Version == 0 || n.isUnlinked:
 		// Programs check st_nlink to learn whether the previous holder has removed a lock file.
 		n.isRemoved = n.kind == kindEntry
 		n.cacheGeneration.Add(1)
 		return nil
-	case newest.Version > n.info.Version:
-		// One page cache cannot hold two versions.
-		if slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion) {
-			return errUnlockedReader
-		}
-		if err := p.advanceInode(n, newestPath); err != nil {
+	case newest.Version != n.info.Version:
+		// A restore of the catalog lowers the version.
+		if err := p.advanceInode(n, newestPath, locker); err != nil {
 			return err
 		}
 	}
@@ -87,51 +100,27 @@ func (h *fileHandle) keepsVersion() bool {
 	return !h.isWriter && !h.usesLocks.Load() && !h.sharesWrites
 }
 
-// advanceInode moves n to the current version at filePath. It requires pathLock and n's mutex.
-func (p *publisher) advanceInode(n *kernelInode, filePath string) error {
-	newest, err := p.client.Open(p.ctx, filePath)
-	if err != nil {
+// advanceInode moves n to the current version at filePath, with the uncommitted writes of locker, which may be nil. It
+// requires pathLock and n's mutex.
+func (p *publisher) advanceInode(n *kernelInode, filePath string, locker *lockHolder) error {
+	if err := n.draft.resolveCommit(); err != nil {
 		return err
 	}
-	if n.isInterrupted() {
-		// The killed writer's work goes to a recovery name, and the other holders of the inode continue.
-		p.divertInode(n, recoveryLabel, errWriterKilled)
-		if err := p.commitDraft(n); err != nil {
-			return errors.Join(err, newest.Close())
+	newest, err := p.client.Open(p.ctx, filePath)
+	switch {
+	case err != nil:
+		return err
+	case len(n.handles) > 0 && n.matchesEntry(newest.Info()):
+		return newest.Close()
+	case slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion):
+		// One page cache cannot hold two versions.
+		return errors.Join(errUnlockedReader, newest.Close())
+	case !p.locks.guardsEdits(n, func(h *lockHolder) bool { return h == locker || h.hasPartialLock() }):
+		if hasMoved, err := hasOnlyMoved(n.reader, newest); !hasMoved {
+			return errors.Join(cmp.Or(err, errUnlockedWriter), newest.Close())
 		}
-		n.diversion, n.failure = nil, nil
 	}
 	return p.rebaseInode(n, newest)
-}
-
-// invalidateCache drops the kernel's pages and attributes of n if they are outdated. The kernel first waits for the
-// reads in progress, so the caller must not hold n's mutex.
-func (v *volume) invalidateCache(n *kernelInode) {
-	generation := n.cacheGeneration.Load()
-	if n.invalidatedGeneration.Load() == generation {
-		return
-	}
-	// Read-ahead may be storing pages of an earlier generation.
-	n.storeMutex.Lock()
-	defer n.storeMutex.Unlock()
-	// The kernel takes the offset of an append from its cached size, even an invalid one. Storing a byte extends that.
-	var lastByte [1]byte
-	if offset, ok := n.readLastByte(lastByte[:]); ok {
-		v.server.InodeNotifyStoreCache(n.id, offset, lastByte[:])
-	}
-	v.server.InodeNotify(n.id, 0, 0)
-	n.invalidatedGeneration.Store(generation)
-}
-
-// readLastByte reads nothing unless n has a writer.
-func (n *kernelInode) readLastByte(buffer []byte) (offset int64, ok bool) {
-	n.mutex.RLock()
-	defer n.mutex.RUnlock()
-	if n.info.Size == 0 || n.failure != nil || !n.hasWriters() {
-		return 0, false
-	}
-	count, _ := n.getContent().ReadAt(buffer, n.info.Size-1)
-	return n.info.Size - 1, count == 1
 }
 
 // getContent requires the mutex and a handle.

@@ -48,6 +48,10 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 	if in.Flags&^(unix.RENAME_NOREPLACE|unix.RENAME_EXCHANGE) != 0 {
 		return fuse.EINVAL
 	}
+	h.completeDraft(h.inodes.getChild(source.parent, oldName), int(in.Pid))
+	if in.Flags == unix.RENAME_EXCHANGE {
+		h.completeDraft(h.inodes.getChild(target.parent, newName), int(in.Pid))
+	}
 	return h.convertError(h.retryWhileOutdated(func(isRetry bool) error {
 		return h.tryRename(source, target, in.Flags, isRetry)
 	}))
@@ -194,6 +198,16 @@ func protectNewFiles(transaction *cowstore.Transaction, source, target operand) 
 		return transaction.RequireUnlockedName(target.parent.identity.Load(), target.name)
 	}
 	return requireNoNewFiles(transaction, target.inode)
+}
+
+// completeDraft precedes a rename of n, which may be nil, by the thread.
+func (h *renameHandler) completeDraft(n *kernelInode, threadID int) {
+	if n != nil {
+		h.writeBackMappings(n)
+		n.mutex.Lock()
+		defer n.mutex.Unlock()
+		n.dismissKills(threadID)
+	}
 }
 
 // publishBeforeRename commits n's draft, because the rename would otherwise publish older content under the new name.

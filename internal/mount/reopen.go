@@ -1,8 +1,22 @@
 package mount
 
 import (
+	"sync/atomic"
 	"syscall"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
+
+func (h *openHandler) getLastLookup(header *fuse.InHeader) *atomic.Uint64 {
+	return &h.lastLookups[int(header.Pid)%len(h.lastLookups)]
+}
+
+// isReopen reports whether an OPEN may come from a bind mount, or from /proc/self/fd/N for an O_PATH descriptor, as all
+// of Samba's do. A redirected writer sets the kernel's size of the inode, which would end such a reader's cached reads.
+func (h *openHandler) isReopen(header *fuse.InHeader) bool {
+	return h.getLastLookup(header).Swap(0) != header.NodeId ||
+		hasPathDescriptor(int(header.Pid), fileIdentity{h.device, h.inodes.getInode(header.NodeId).inodeNumber})
+}
 
 // reopenInode serves an open that reaches a superseded inode without a lookup, through /proc/self/fd/N or a bind mount.
 // It takes over pending, whose handle is on the current inode.
@@ -20,7 +34,7 @@ func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, 
 	defer h.lockPathAndInode(n)()
 	switch {
 	case len(n.handles) == 0:
-		if n.kind != kindEntry || h.publisher.advanceInode(n, h.inodes.getFilePath(n)) != nil {
+		if n.kind != kindEntry || h.publisher.advanceInode(n, h.inodes.getFilePath(n), nil) != nil {
 			return nil, syscall.ESTALE
 		}
 		n.isUnlinked, n.isRemoved, n.diversion, n.failure = false, false, nil, nil

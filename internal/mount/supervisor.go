@@ -17,13 +17,14 @@ type supervisor struct {
 	volume *volume
 	// fileTimeout applies to the requests on open files, and timeout to the others.
 	timeout, fileTimeout time.Duration
-	watchdog             watchdog
+	watchdog             *watchdog
 	breaker              circuitBreaker
 }
 
 func newSupervisor(handlers fuse.RawFileSystem, v *volume, options Options) *supervisor {
 	s := &supervisor{RawFileSystem: handlers, volume: v, timeout: options.Timeout, fileTimeout: options.FileTimeout}
-	s.watchdog.logger, s.watchdog.requests = v.logger, map[*watchedRequest]struct{}{}
+	s.watchdog = &v.watchdog
+	s.watchdog.logger, s.watchdog.requests = v.logger, map[uint64]*watchedRequest{}
 	s.breaker.probe = func() {
 		for {
 			if _, err := v.client.Stat(v.ctx, options.Root); !isTransient(err) {
@@ -66,6 +67,8 @@ const (
 	// If a writeRequest or a closeRequest does not complete, the draft is not published under its name.
 	writeRequest
 	closeRequest
+	// An unlockRequest always runs, because the process does not repeat it.
+	unlockRequest
 )
 
 // serveFile runs the handler of a request on the open file handleID.
@@ -78,7 +81,7 @@ func (s *supervisor) serveFile(
 		return fuse.EIO
 	}
 	abandonDraft := func() {
-		if file.isWriter && kind != repeatableRequest {
+		if file.isWriter && (kind == writeRequest || kind == closeRequest) {
 			n.hasAbandonedRequest.Store(true)
 		}
 	}
@@ -92,7 +95,7 @@ func (s *supervisor) serveFile(
 		switch {
 		case cause == syscall.ETIMEDOUT:
 			n.timedOutAt.Store(new(time.Now()))
-		case kind == repeatableRequest || kind == closeRequest && cause == syscall.ESRCH:
+		case kind == repeatableRequest || kind == unlockRequest || kind == closeRequest && cause == syscall.ESRCH:
 			// What the close of a killed process means is for the handler to decide.
 			return syscall.EINTR
 		}

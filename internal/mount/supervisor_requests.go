@@ -174,7 +174,11 @@ func (s *supervisor) GetLk(c cancellation, in *fuse.LkIn, out *fuse.LkOut) fuse.
 }
 
 func (s *supervisor) SetLk(c cancellation, in *fuse.LkIn) fuse.Status {
-	return s.serveFile(&in.InHeader, in.Fh, repeatableRequest, func() fuse.Status { return s.RawFileSystem.SetLk(c, in) })
+	kind := repeatableRequest
+	if in.Lk.Typ == syscall.F_UNLCK {
+		kind = unlockRequest
+	}
+	return s.serveFile(&in.InHeader, in.Fh, kind, func() fuse.Status { return s.RawFileSystem.SetLk(c, in) })
 }
 
 // SetLkw may wait for another holder without a limit, unless it unlocks.

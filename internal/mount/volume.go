@@ -33,6 +33,7 @@ type volume struct {
 	inodes      *inodeTable
 	files       handleTable[fileHandle]
 	locks       lockTable
+	watchdog    watchdog
 }
 
 // lockPathAndInode takes the locks that a commit of n requires, and returns the function that releases them.

@@ -32,8 +32,9 @@ type watchdog struct {
 	logger *slog.Logger
 
 	mutex sync.Mutex
-	// requests have not been answered. They share one timer, because setting one for each would slow small writes.
-	requests   map[*watchedRequest]struct{}
+	// requests holds the running handlers by their request's Unique. They share one timer, because setting one for each
+	// would slow small writes.
+	requests   map[uint64]*watchedRequest
 	isTimerSet bool
 }
 
@@ -43,21 +44,25 @@ type watchedRequest struct {
 	timeout time.Duration
 	// abandon is called with ETIMEDOUT, EINTR or, for a killed process, ESRCH. It returns the error for the process.
 	abandon func(cause syscall.Errno) syscall.Errno
+	// The watchdog's mutex guards the remaining fields. answerHook may be nil.
+	isAnswered bool
+	answerHook func()
 }
 
 // runHandler runs handle for the request with header. isLate means that the kernel will discard status.
 func (w *watchdog) runHandler(
 	header *fuse.InHeader, timeout time.Duration, handle func() fuse.Status, abandon func(syscall.Errno) syscall.Errno,
 ) (status fuse.Status, isLate bool) {
-	request := &watchedRequest{*header, time.Now(), timeout, abandon}
+	request := &watchedRequest{header: *header, start: time.Now(), timeout: timeout, abandon: abandon}
 	w.mutex.Lock()
-	w.requests[request] = struct{}{}
+	w.requests[header.Unique] = request
 	w.setTimer()
 	w.mutex.Unlock()
 	defer func() {
 		w.mutex.Lock()
 		defer w.mutex.Unlock()
-		isLate = !w.takeRequest(request)
+		delete(w.requests, request.header.Unique)
+		isLate = request.isAnswered
 	}()
 	return handle(), false
 }
@@ -70,11 +75,24 @@ func (w *watchdog) setTimer() {
 	}
 }
 
-// takeRequest reports whether the caller is the one to answer request. It requires the mutex.
-func (w *watchdog) takeRequest(request *watchedRequest) bool {
-	_, isUnanswered := w.requests[request]
-	delete(w.requests, request)
-	return isUnanswered
+// reserveReply reports whether the kernel will receive the reply of the calling handler, and then keeps it so.
+func (w *watchdog) reserveReply(unique uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	request := w.requests[unique]
+	delete(w.requests, unique)
+	return request == nil || !request.isAnswered
+}
+
+// setAnswerHook calls hook once the watchdog has answered the request.
+func (w *watchdog) setAnswerHook(unique uint64, hook func()) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if request := w.requests[unique]; request != nil {
+		if request.answerHook = hook; request.isAnswered {
+			hook()
+		}
+	}
 }
 
 // checkRequests polls the threads. INTERRUPT would not do: it arrives only for the first signal, which may be a
@@ -82,8 +100,9 @@ func (w *watchdog) takeRequest(request *watchedRequest) bool {
 func (w *watchdog) checkRequests() {
 	w.mutex.Lock()
 	requests := maps.Clone(w.requests)
+	maps.DeleteFunc(requests, func(_ uint64, request *watchedRequest) bool { return request.isAnswered })
 	w.mutex.Unlock()
-	for request := range requests {
+	for _, request := range requests {
 		var thread threadState
 		if time.Since(request.start) > interruptDelay {
 			thread, _ = inspectThread(int(request.header.Pid))
@@ -106,10 +125,13 @@ func (w *watchdog) checkRequests() {
 func (w *watchdog) answerRequest(request *watchedRequest, cause syscall.Errno) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	if !w.takeRequest(request) {
+	if w.requests[request.header.Unique] != request {
 		return
 	}
 	w.logger.Warn("a call stopped waiting for the cluster", "thread", request.header.Pid, "cause", cause)
+	if request.isAnswered = true; request.answerHook != nil {
+		request.answerHook()
+	}
 	header := fuse.OutHeader{Status: -int32(request.abandon(cause)), Unique: request.header.Unique}
 	header.Length = uint32(binary.Size(header))
 	// A struct of integers always encodes, and the write fails only if the kernel has aborted the request.

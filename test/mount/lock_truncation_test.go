@@ -36,7 +36,7 @@ func listHolderEdits(t *testing.T, old string) map[string]func(holder *os.File) 
 	}
 }
 
-// The expected content is that of a local directory, where the waiter opens with O_TRUNC after the holder's edit.
+// The waiter opens with O_TRUNC before it has the lock. A local directory supplies the expected content.
 func testTruncationBeforeLock(t *testing.T, m *mount) {
 	peer, local := m.startPeer(), &mount{t: t, directory: t.TempDir()}
 	for _, textCount := range []int{1, 1000, 10_000} {
@@ -64,10 +64,10 @@ func testTruncationBeforeLock(t *testing.T, m *mount) {
 				require.NoError(t, waiter.Close())
 				return holderMount.readFile(name)
 			}
-			expected := runSaves(local, local, true)
 			for _, isEditFirst := range []bool{false, true} {
-				if actual := runSaves(m, peer, isEditFirst); actual != expected {
-					t.Errorf("%s, textCount=%d, isEditFirst=%t: actual %.40q", kind, textCount, isEditFirst, actual)
+				if expected, actual := runSaves(local, local, isEditFirst), runSaves(m, peer, isEditFirst); actual != expected {
+					t.Errorf("%s, textCount=%d, isEditFirst=%t: expected %.40q, actual %.40q",
+						kind, textCount, isEditFirst, expected, actual)
 				}
 			}
 		}
@@ -95,4 +95,34 @@ func testTruncationBeforeRangeLock(t *testing.T, m *mount) {
 	require.ErrorIs(t, err, unix.EBUSY)
 	require.ErrorIs(t, second.Close(), unix.EBUSY)
 	require.Equal(t, "one", m.getSingleMatch("*"))
+}
+
+// A writer without a lock does not list its writes, so the truncation cannot be ordered before them.
+func testTruncationBeforeUnlockedSave(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	waiter := m.beginSave("file", "")
+	m.putContent("file", "later save")
+	require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX), unix.EBUSY)
+	require.ErrorIs(t, waiter.Close(), unix.EBUSY)
+	require.Equal(t, "later save", m.getSingleMatch("*"))
+}
+
+// Each job of a queue opens the lock file with O_TRUNC before the first has written its process ID.
+func testQueueOfTruncators(t *testing.T, m *mount) {
+	runQueue := func(mounts ...*mount) (contents []string) {
+		mounts[0].writeFile("lock", "previous job")
+		var files []*os.File
+		for index := range 6 {
+			files = append(files, mounts[index%len(mounts)].beginSave("lock", ""))
+			require.NoError(t, setRangeLock(files[index], unix.F_OFD_SETLK, unix.F_RDLCK, 0, 0))
+		}
+		for index, file := range files {
+			require.NoError(t, setFlock(file, unix.LOCK_EX))
+			writeAt(t, file, strings.Repeat(fmt.Sprint(index), len(files)-index), 0)
+			contents = append(contents, readContent(t, file))
+			require.NoError(t, setFlock(file, unix.LOCK_UN))
+		}
+		return contents
+	}
+	require.Equal(t, runQueue(&mount{t: t, directory: t.TempDir()}), runQueue(m, m.startPeer(), m.startPeer()))
 }

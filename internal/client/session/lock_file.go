@@ -6,6 +6,7 @@ import (
 	"errors"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
@@ -37,11 +38,8 @@ func (f *lockedFile) encodeSet(ranges []*lockrange.Range) *protocol.LockSet {
 // sendRanges sends the file's ranges together with added, which may be nil, until the catalog applies or blocks them.
 func (f *lockedFile) sendRanges(ctx context.Context, added *lockrange.Range) (*protocol.SetLocksResponse, error) {
 	s := f.table.session
-	waitContext, cancel := s.options.Scheduler.WithTimeout(ctx, s.options.Timeout)
-	defer cancel()
-	if f.sending.Acquire(waitContext) != nil {
-		return nil, cmp.Or(ctx.Err(),
-			errcode.NoQuorum.Errorf("the catalog answered no lock request within timeout=%s", s.options.Timeout))
+	if err := f.acquireSending(ctx); err != nil {
+		return nil, err
 	}
 	defer f.sending.Release()
 	for {
@@ -59,6 +57,22 @@ func (f *lockedFile) sendRanges(ctx context.Context, added *lockrange.Range) (*p
 		}
 		if err := f.table.sendReport(ctx); err != nil {
 			return nil, err
+		}
+	}
+}
+
+// acquireSending waits for the file's request in flight for as long as a request with ctx would wait for the catalog.
+func (f *lockedFile) acquireSending(ctx context.Context) error {
+	options := f.table.session.options
+	for start := options.Scheduler.Now(); ; {
+		waitContext, cancel := options.Scheduler.WithTimeout(ctx, options.Timeout)
+		err := f.sending.Acquire(waitContext)
+		if cancel(); err == nil {
+			return nil
+		}
+		err = errcode.NoQuorum.Errorf("the catalog answered no lock request within timeout=%s", options.Timeout)
+		if !outage.FromContext(ctx).WaitForRetry(ctx, start, err) {
+			return cmp.Or(ctx.Err(), err)
 		}
 	}
 }

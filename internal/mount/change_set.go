@@ -1,0 +1,87 @@
+package mount
+
+import (
+	"slices"
+	"time"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// maxChangedRangeCount bounds the memory of a changeSet's ranges at 16 MiB.
+const maxChangedRangeCount = 1 << 20
+
+// changeSet records how a draft differs from its base. An edit is any change but a write with O_APPEND.
+type changeSet struct {
+	baseSize int64
+	// ranges has all writes, and appends those with O_APPEND. Both are incomplete if the length of ranges is
+	// maxChangedRangeCount.
+	ranges, appends []cowstore.Range
+	hasEdits        bool
+	// editors have edited the draft since it was last empty. The writeback of a mapping has no known handle.
+	editors      []*fileHandle
+	hasWriteback bool
+	changedAt    time.Time
+	truncation
+	// survivingSize is the end of the base's bytes that other machines have written after the truncation.
+	survivingSize int64
+}
+
+// truncation is the removal of the bytes of truncatedVersion from keptSize on, unless truncatedAt is zero.
+type truncation struct {
+	truncatedAt      time.Time
+	truncatedVersion cowstore.Version
+	keptSize         int64
+	hasRemovedBytes  bool
+	// isTruncatedAtOpen means that truncatedVersion was current at truncatedAt.
+	isTruncatedAtOpen bool
+	// isTruncationDeferred means that a lock was requested at once, so the writes of its holders are no conflict.
+	isTruncationDeferred bool
+}
+
+func (c *changeSet) addWrite(offset, length int64) {
+	c.changedAt = time.Now()
+	if len(c.ranges) < maxChangedRangeCount {
+		c.ranges = appendRange(c.ranges, cowstore.Range{Offset: offset, Length: length})
+	}
+}
+
+func (c *changeSet) addAppend(offset, length int64) {
+	c.appends = appendRange(c.appends, cowstore.Range{Offset: offset, Length: length})
+}
+
+func (c *changeSet) addTruncation(base cowstore.Version, oldSize, size int64) {
+	c.changedAt, c.appends = time.Now(), clipRanges(c.appends, 0, size)
+	if (size < oldSize || size == 0) && (!c.isTruncated() || size <= c.keptSize) {
+		c.truncatedAt, c.truncatedVersion, c.keptSize, c.isTruncatedAtOpen = c.changedAt, base, size, false
+		c.survivingSize, c.hasRemovedBytes = 0, size < c.baseSize
+	} else if size < c.survivingSize {
+		// Two truncations with other machines' writes between them cannot move to another version.
+		c.survivingSize, c.isTruncationDeferred = size, false
+	}
+}
+
+func (c *changeSet) isTruncated() bool { return !c.truncatedAt.IsZero() }
+
+// getRemainingBaseSize returns the size of the base after the truncation, if there is one.
+func (c *changeSet) getRemainingBaseSize() int64 {
+	if c.isTruncated() {
+		return max(min(c.baseSize, c.keptSize), c.survivingSize)
+	}
+	return c.baseSize
+}
+
+// clipRanges returns the parts of ranges from start up to end.
+func clipRanges(ranges []cowstore.Range, start, end int64) (clipped []cowstore.Range) {
+	for _, r := range ranges {
+		if offset := max(r.Offset, start); offset < min(r.Offset+r.Length, end) {
+			clipped = append(clipped, cowstore.Range{Offset: offset, Length: min(r.Offset+r.Length, end) - offset})
+		}
+	}
+	return clipped
+}
+
+// hasEdited reports whether the inode's draft may have an edit of the handle. It requires the inode's mutex.
+func (h *fileHandle) hasEdited() bool {
+	changes := &h.inode.draft.changes
+	return h.hasWrittenBack && changes.hasWriteback || slices.Contains(changes.editors, h)
+}

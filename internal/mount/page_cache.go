@@ -1,0 +1,173 @@
+package mount
+
+import (
+	"errors"
+	"io"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore"
+)
+
+// cacheUpdate is a change of an inode's content that the kernel's pages do not show until they have been invalidated.
+// Meanwhile the kernel must not learn of a larger size, for which it would serve the zeros of its last page, and a
+// writeback must not restore the earlier bytes.
+type cacheUpdate struct {
+	oldSize int64
+	// written is the range that has been replaced regardless of its content.
+	written cowstore.Range
+	// generation is the cacheGeneration at which the inode moved from oldReader to newReader, or 0 for a direct write.
+	generation           uint64
+	oldReader, newReader *cowstore.Reader
+}
+
+// getReportedSize returns the size for the kernel. It requires the mutex, at least for reading.
+func (n *kernelInode) getReportedSize() int64 {
+	size := n.info.Size
+	for _, update := range n.cacheUpdates {
+		size = min(size, update.oldSize)
+	}
+	return size
+}
+
+// removeCacheUpdates follows an invalidation. It reports whether that has raised getReportedSize.
+func (n *kernelInode) removeCacheUpdates(isApplied func(*cacheUpdate) bool) (hasGrown bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	updates, oldSize := n.cacheUpdates, n.getReportedSize()
+	n.cacheUpdates = slices.DeleteFunc(slices.Clone(updates), isApplied)
+	for _, update := range updates {
+		n.closeUnusedReader(update.oldReader)
+		n.closeUnusedReader(update.newReader)
+	}
+	return n.getReportedSize() > oldSize
+}
+
+// closeUnusedReader accepts nil. It requires the mutex.
+func (n *kernelInode) closeUnusedReader(reader *cowstore.Reader) {
+	usesReader := func(update *cacheUpdate) bool { return update.oldReader == reader || update.newReader == reader }
+	if reader != nil && reader != n.reader && !slices.ContainsFunc(n.cacheUpdates, usesReader) {
+		reader.Close()
+	}
+}
+
+// invalidateCache drops the kernel's pages and attributes of n if they are outdated. The kernel first waits for the
+// reads in progress and writes back dirty pages, so the caller must not hold n's mutex, nor serve a truncation.
+func (v *volume) invalidateCache(n *kernelInode) {
+	if n.invalidatedGeneration.Load() == n.cacheGeneration.Load() {
+		return
+	}
+	// Read-ahead may be storing pages of an earlier generation.
+	n.storeMutex.Lock()
+	defer n.storeMutex.Unlock()
+	generation := n.cacheGeneration.Load()
+	if n.invalidatedGeneration.Load() == generation {
+		return
+	}
+	v.server.InodeNotify(n.id, 0, 0)
+	if n.removeCacheUpdates(func(u *cacheUpdate) bool { return u.generation != 0 && u.generation <= generation }) {
+		v.extendCachedSize(n)
+	}
+	n.invalidatedGeneration.Store(generation)
+}
+
+// extendCachedSize stores the last byte of n in the page cache, and drops it again. The kernel takes the offset of an
+// append and the end of a copy from its cached size, even an invalid one.
+func (v *volume) extendCachedSize(n *kernelInode) {
+	var lastByte [1]byte
+	n.mutex.RLock()
+	offset := n.getReportedSize() - 1
+	if offset >= 0 && n.reader != nil {
+		// After an error, the reads of that page fail too.
+		_, _ = n.getContent().ReadAt(lastByte[:], offset)
+	}
+	n.mutex.RUnlock()
+	if offset >= 0 {
+		v.server.InodeNotifyStoreCache(n.id, offset, lastByte[:])
+	}
+	v.server.InodeNotify(n.id, offset, 1)
+}
+
+// mayBeMapped reports whether n can have a writable shared mapping. It requires the mutex, at least for reading.
+func (n *kernelInode) mayBeMapped() bool {
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.opener.canMap })
+}
+
+// writeBackMappings adds the dirty pages of n's mappings to its draft: the kernel writes a page back before it drops
+// it. It has the requirements of invalidateCache.
+func (v *volume) writeBackMappings(n *kernelInode) {
+	n.mutex.RLock()
+	mayBeMapped := n.mayBeMapped()
+	n.mutex.RUnlock()
+	if mayBeMapped {
+		v.server.InodeNotify(n.id, 0, 0)
+	}
+}
+
+// writePages adds a writeback to the draft. A page does not show which of its bytes were stored, so in a file that uses
+// locks only those that differ, or that this mount has locked exclusively, count as changes for a merge.
+func (d *draft) writePages(pages []byte, offset int64) error {
+	n := d.inode
+	if pages = pages[:max(0, min(int64(len(pages)), d.size-offset))]; len(pages) == 0 {
+		return nil
+	}
+	if !n.usesLocks && len(n.cacheUpdates) == 0 {
+		return d.writeAt(pages, offset)
+	}
+	current, err := readPadded(d, offset, len(pages))
+	if err != nil {
+		return err
+	}
+	for _, update := range n.cacheUpdates {
+		if err := update.replaceStaleBytes(pages, current, offset); err != nil {
+			return err
+		}
+	}
+	var locked []cowstore.LockInfo
+	for _, holder := range d.volume.locks.listHolders(n) {
+		locked = append(locked, holder.listExclusiveRanges()...)
+	}
+	var changed []cowstore.Range
+	for index := range pages {
+		position := offset + int64(index)
+		if pages[index] != current[index] || !n.usesLocks || slices.ContainsFunc(locked, func(l cowstore.LockInfo) bool {
+			return position >= l.Offset && position < getLockEnd(l.Range)
+		}) {
+			changed = appendRange(changed, cowstore.Range{Offset: position, Length: 1})
+		}
+	}
+	for _, written := range changed {
+		d.recordWrite(written.Offset, written.Length)
+	}
+	return d.storeBytes(pages, offset)
+}
+
+// replaceStaleBytes copies from current those bytes of pages that may have been cached before the update.
+func (u *cacheUpdate) replaceStaleBytes(pages, current []byte, offset int64) error {
+	start, end := max(0, u.written.Offset-offset), min(int64(len(pages)), u.written.Offset+u.written.Length-offset)
+	if start < end {
+		copy(pages[start:end], current[start:end])
+	}
+	if u.oldReader == nil {
+		return nil
+	}
+	oldBytes, err := readPadded(u.oldReader, offset, len(pages))
+	if err != nil {
+		return err
+	}
+	newBytes, err := readPadded(u.newReader, offset, len(pages))
+	for index, oldByte := range oldBytes {
+		if pages[index] == oldByte && newBytes[index] != oldByte {
+			pages[index] = current[index]
+		}
+	}
+	return err
+}
+
+// readPadded returns length bytes, of which those beyond the end of content are zeros.
+func readPadded(content io.ReaderAt, offset int64, length int) ([]byte, error) {
+	buffer := make([]byte, length)
+	if _, err := content.ReadAt(buffer, offset); !errors.Is(err, io.EOF) {
+		return buffer, err
+	}
+	return buffer, nil
+}

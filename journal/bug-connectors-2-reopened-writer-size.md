@@ -1,0 +1,17 @@
+# connectors-2: Through Samba, a reader gets NUL bytes or an early end of file during a save
+
+Status: open
+
+The connectors tester, a model, read a file while another workstation saved it through the same gateway. Samba opens
+through `O_PATH` and `/proc/self/fd`, so both share one inode of the kernel. The writer sets its size, which bounds
+every read from the page cache.
+
+Direct I/O ignores that size, but is chosen at the open, and for all readers it would end the use of the page cache. A
+reader gets it if its thread has not just looked the file up, or if its process has an `O_PATH` descriptor of it.
+
+The race remains for a program on the gateway that has opened the file by its name, and before Linux 6.6, where a
+descriptor with direct I/O cannot be mapped. We tried to refuse the writer beside such a reader. That failed the Samba
+test, which requires that save to succeed.
+
+`testReaderBesideReopenedWriter` failed on the code without the fix, and passes with it. Its script passes. Cost: each
+read-only `open` examines the descriptors of its process, and Samba's reads bypass the page cache.

@@ -1,0 +1,128 @@
+package mount_test
+
+import (
+	"cmp"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+)
+
+func TestFailureOfOneLockHolder(t *testing.T) {
+	requireLevel2(t)
+	runScenarios(t, map[string]func(*testing.T, *mount){
+		"the next holder continues after a kill":      testHolderAfterKilledHolder,
+		"a concurrent holder learns of its lost data": testHolderBesideKilledHolder,
+		"a killed waiter fails no other":              testKilledWaiter,
+		"a waiter keeps its truncation after a kill":  testWaiterAfterKilledHolder,
+		"a lapsed lock's write returns at no lock":    testLockAfterLapse,
+	})
+}
+
+// killLockHolder runs a process that locks the first two bytes of the file "file", writes them and is killed.
+func (m *mount) killLockHolder() {
+	m.runScript(`python3 -c '
+import fcntl, os
+descriptor = os.open("file", os.O_RDWR)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 2); os.write(descriptor, b"kk"); os.kill(os.getpid(), 9)' || [ $? = 137 ]`)
+}
+
+func testHolderAfterKilledHolder(t *testing.T, m *mount) {
+	m.putContent("file", "...")
+	survivor := m.openFile("file", os.O_RDWR)
+	m.killLockHolder()
+	require.NoError(t, setRangeLock(survivor, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
+	require.Equal(t, "...", readContent(t, survivor))
+	writeAt(t, survivor, "s", 2)
+	require.NoError(t, setRangeLock(survivor, unix.F_SETLK, unix.F_UNLCK, 0, 0))
+	require.Equal(t, "..s", m.getContent("file"))
+	require.Equal(t, "kk.", m.getSingleMatch("*recovered*"))
+}
+
+func testHolderBesideKilledHolder(t *testing.T, m *mount) {
+	m.putContent("file", "...")
+	survivor := m.openFile("file", os.O_RDWR)
+	require.NoError(t, setRangeLock(survivor, unix.F_SETLK, unix.F_WRLCK, 2, 1))
+	writeAt(t, survivor, "1", 2)
+	m.killLockHolder()
+	require.ErrorIs(t, setRangeLock(survivor, unix.F_SETLK, unix.F_UNLCK, 0, 0), unix.EIO)
+	require.Equal(t, "kk1", m.getSingleMatch("*recovered*"))
+	require.NoError(t, setRangeLock(survivor, unix.F_SETLK, unix.F_WRLCK, 2, 1))
+	writeAt(t, survivor, "2", 2)
+	require.NoError(t, survivor.Close())
+	require.Equal(t, "..2", m.getContent("file"))
+}
+
+func testKilledWaiter(t *testing.T, m *mount) {
+	for _, old := range []string{"", "123"} {
+		name := "lock" + old
+		m.putContent(name, old)
+		first := m.beginSave(name, "")
+		m.runScript(`sh -c 'exec 9> $0; kill -TERM $$' ` + name + ` || true`)
+		for _, waiter := range []*os.File{first, m.beginSave(name, "")} {
+			require.NoError(t, setFlock(waiter, unix.LOCK_EX))
+			writeAt(t, waiter, "45", 0)
+			require.NoError(t, setFlock(waiter, unix.LOCK_UN))
+			require.Equal(t, "45", m.getContent(name))
+		}
+	}
+}
+
+func testWaiterAfterKilledHolder(t *testing.T, m *mount) {
+	m.putContent("file", "123")
+	waiter := m.beginSave("file", "")
+	m.killLockHolder()
+	require.NoError(t, setRangeLock(waiter, unix.F_SETLKW, unix.F_WRLCK, 0, 0))
+	writeAt(t, waiter, "4", 0)
+	require.NoError(t, waiter.Close())
+	require.Equal(t, "4", m.getContent("file"))
+}
+
+func testLockAfterLapse(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	lapsed := m.openFile("file", os.O_RDWR)
+	require.NoError(t, setRangeLock(lapsed, unix.F_SETLK, unix.F_RDLCK, 0, 3))
+	writeAt(t, lapsed, "bad", 0)
+	require.NoError(t, m.process.Process.Signal(unix.SIGSTOP))
+	lock, err := m.client.Lock(t.Context(), m.root+"/file", cowstore.LockExclusive)
+	require.NoError(t, cmp.Or(m.process.Process.Signal(unix.SIGCONT), err))
+	m.putContent("file", "new")
+	waitUntil(t, func() bool {
+		return unix.FcntlFlock(lapsed.Fd(), unix.F_GETLK, &unix.Flock_t{Type: unix.F_RDLCK}) != nil
+	})
+	require.NoError(t, lock.Close())
+	require.ErrorIs(t, setRangeLock(lapsed, unix.F_SETLK, unix.F_UNLCK, 0, 0), unix.EBUSY)
+	require.NoError(t, setRangeLock(lapsed, unix.F_SETLKW, unix.F_RDLCK, 0, 3))
+	require.Equal(t, "new", readContent(t, lapsed))
+	require.NoError(t, lapsed.Close())
+	require.Equal(t, "new", m.getContent("file"))
+	require.Equal(t, "bad", m.getSingleMatch("*conflict*"))
+}
+
+func TestUnlocksDuringBlockServerOutage(t *testing.T) {
+	requireLevel2(t)
+	m := startMount(t, startCluster(t, "lease_ttl=5m"), "--timeout=4s")
+	m.putContent("written", "0")
+	m.putContent("read", "content")
+	writer, reader := m.openFile("written", os.O_RDWR), m.openFile("read", os.O_RDONLY)
+	require.NoError(t, cmp.Or(setFlock(writer, unix.LOCK_EX), setFlock(reader, unix.LOCK_SH)))
+	writeAt(t, writer, "1", 0)
+	m.runDuringOutage(devcluster.RoleBlockServer, func() {
+		require.ErrorIs(t, setFlock(writer, unix.LOCK_UN), unix.EIO)
+		_, err := reader.Read(make([]byte, 1))
+		require.ErrorIs(t, err, unix.EIO)
+		require.NoError(t, setFlock(reader, unix.LOCK_UN), "an unlock does not fail with the preceding timeout")
+		waitUntil(t, func() bool { return len(m.listLocks()) == 0 })
+	})
+	m.putContent("written", "5")
+	require.Equal(t, "1", m.waitForSingleMatch("written.recovered-*"))
+	require.NoError(t, setFlock(writer, unix.LOCK_EX))
+	require.Equal(t, "5", readContent(t, writer))
+	writeAt(t, writer, "6", 0)
+	require.NoError(t, setFlock(writer, unix.LOCK_UN))
+	require.Equal(t, "6", m.getContent("written"))
+}
