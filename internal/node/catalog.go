@@ -127,6 +127,7 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		Authority: auth.KeyPair{Certificate: node.CA, Key: node.CAKey},
 
 		SetUnfitReplicas:     replica.SetUnfitReplicas,
+		ListOtherVoters:      replica.ListOtherVoters,
 		ListCommands:         replica.ListCommands,
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
 		HasQuarantinedState:  getQuarantine(node).hasState,

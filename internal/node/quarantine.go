@@ -28,6 +28,8 @@ func (q quarantine) beginMove() error { return os.Mkdir(q.getPendingPath(), 0o70
 func (q quarantine) finishMove() error {
 	if _, err := os.Stat(q.getPendingPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil {
+		return err
 	}
 	for _, name := range []string{stateDirectoryName, logDirectoryName} {
 		err := os.Rename(filepath.Join(filepath.Dir(string(q)), name), filepath.Join(q.getPendingPath(), name))
@@ -44,5 +46,5 @@ func (q quarantine) finishMove() error {
 
 func (q quarantine) hasState() bool {
 	_, err := os.Stat(string(q))
-	return err == nil
+	return !errors.Is(err, fs.ErrNotExist)
 }

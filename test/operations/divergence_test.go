@@ -150,7 +150,7 @@ func TestDivergentLeaderSuppliesNoRootsAndReplacesItsState(t *testing.T) {
 	f.requireContent("/file")
 }
 
-func TestEmptyingAFollowerSettlesADisputeOfAllReplicas(t *testing.T) {
+func TestEmptyingTheFollowersSettlesADisputeOfAllReplicas(t *testing.T) {
 	f := startFixture(t, 3)
 	f.putFile("/first", 20)
 	f.putFile("/second", 20)
@@ -177,7 +177,16 @@ func TestEmptyingAFollowerSettlesADisputeOfAllReplicas(t *testing.T) {
 		f.startNodes(devcluster.Node{Name: status.Leader})
 	}
 
-	f.replaceDisk(followers[0])
+	// The leader and its copy do not outvote the other follower.
+	f.killNodes(followers[0])
+	require.NoError(t, os.RemoveAll(followers[0].DataDirectory))
+	f.startNodes(followers[0])
+	waitUntil(t, "the follower has copied the state", func() bool {
+		_, err := os.Stat(filepath.Join(followers[0].DataDirectory, "state", "UNCONFIRMED"))
+		return err == nil
+	})
+	f.openLease()
+	f.replaceDisk(followers[1])
 	f.MustRun(t, "gc", "run", "--full", "--wait")
 	f.requireContent("/first")
 	f.requireContent("/second")

@@ -100,12 +100,15 @@ func loadContent(machine *state.Machine, content *bufio.Reader, version byte) er
 	if _, err := io.Copy(io.Discard, content); err != nil {
 		return errcode.Corrupt.Errorf("read the end of the backup: %w", err)
 	}
-	err := machine.InstallSnapshot()
-	if err == nil && len(logged.Commands) > 0 {
+	if err := machine.InstallSnapshot(); err != nil {
+		return err
+	}
+	if len(logged.Commands) > 0 {
 		appliedIndex, _ := machine.GetApplied()
 		machine.Apply(appliedIndex+1, logged.Commands, nil)
 	}
-	return err
+	// No other state remains to compare it with.
+	return machine.ConfirmCopy(machine.GetCopyIndex())
 }
 
 func readHeader(input *bufio.Reader) (*protocol.BackupHeader, byte, error) {

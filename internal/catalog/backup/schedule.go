@@ -40,7 +40,8 @@ func (s *Service) RunLeader(ctx context.Context) {
 }
 
 func (s *Service) readSchedule() (directory string, pollInterval time.Duration) {
-	_ = s.options.Database.ReadLocal(func(reader state.Reader) error { // It returns only its callback's error.
+	pollInterval = minPollInterval
+	_ = s.options.Database.ReadLocal(func(reader state.Reader) error { // The next poll repeats a failed read.
 		directory = s.GetStatus(reader).Schedule.GetDirectory()
 		pollInterval = max(namespace.GetSettings(reader).EpochInterval, minPollInterval)
 		return nil

@@ -52,7 +52,11 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 	if err != nil && !isPathFailure(err) {
 		return err
 	}
-	if err := b.foldPatches(b.readCatalog(patches)); err != nil {
+	undecided, inputs, err := b.readCatalog(patches)
+	if err != nil {
+		return err
+	}
+	if err := b.foldPatches(undecided, inputs); err != nil {
 		return err
 	}
 	// A refusal that the end of the term caused must not be logged.
@@ -61,8 +65,8 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 
 // readCatalog answers the patches that already have an outcome, or whose sender does not own their transaction. It
 // refuses those that lack a grant, and returns the others that are not refused yet, with their input to the fold.
-func (b *batch) readCatalog(patches []*patch) (undecided []*patch, inputs []*protocol.FoldRequest_Patch) {
-	_ = b.options.Database.ReadLocal(func(reader state.Reader) error {
+func (b *batch) readCatalog(patches []*patch) (undecided []*patch, inputs []*protocol.FoldRequest_Patch, err error) {
+	err = b.options.Database.ReadLocal(func(reader state.Reader) error {
 		for _, next := range patches {
 			next.setOutcome(namespace.GetOutcome(reader, next.sender.GetPrincipal(), next.request.Attempt))
 			if next.isAnswered() {
@@ -83,7 +87,7 @@ func (b *batch) readCatalog(patches []*patch) (undecided []*patch, inputs []*pro
 		}
 		return nil
 	})
-	return undecided, inputs
+	return undecided, inputs, err
 }
 
 func (b *batch) foldPatches(patches []*patch, inputs []*protocol.FoldRequest_Patch) error {

@@ -176,6 +176,13 @@ func (r *Replica) Statistics() Statistics {
 	return r.node.Statistics()
 }
 
+// ListOtherVoters is core.Engine.ListOtherVoters.
+func (r *Replica) ListOtherVoters() []*protocol.CatalogReplica {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.ListOtherVoters()
+}
+
 // ListCommands is core.Engine.ListCommands.
 func (r *Replica) ListCommands(baseIndex uint64) ([][]byte, error) {
 	r.mutex.Lock()

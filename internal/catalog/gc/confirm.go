@@ -87,6 +87,9 @@ func (s *Service) handleHashInput(_ context.Context, input *protocol.GCInput) (h
 		}
 		return err
 	})
+	if err == nil && input.IncludesCopyFlag {
+		hash.IsUnconfirmedCopy = s.options.Database.IsUnconfirmedCopy()
+	}
 	return hash, err
 }
 

@@ -41,7 +41,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 	startTime := scheduler.Now()
 	s.earliestBeginTime.Store(int64(startTime))
 	for ctx.Err() == nil {
-		var pollInterval time.Duration
+		pollInterval := time.Second // unless the settings are readable
 		err := s.options.Database.ReadLocal(func(reader state.Reader) error {
 			pollInterval = s.getPollInterval(reader)
 			return errors.Join(s.proposeFreedTotals(ctx, reader), s.proposeRelease(ctx, reader))

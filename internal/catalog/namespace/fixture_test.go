@@ -93,6 +93,8 @@ func openFixture(t testingT, level feature.Level, options state.Options, assignm
 	})}
 }
 
+func (f *fixture) readLocal(read func(state.Reader)) { require.NoError(f.t, f.Service.readLocal(read)) }
+
 // query returns the result of read on the fixture's state.
 func query[Result any](f *fixture, read func(state.Reader) Result) (result Result) {
 	f.readLocal(func(reader state.Reader) { result = read(reader) })

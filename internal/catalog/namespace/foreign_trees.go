@@ -50,7 +50,11 @@ func (s *Service) verifyForeignTrees(ctx context.Context, command *catalogpb.Com
 	if command.Caller.Admin || s.options.VerifyTree == nil {
 		return nil, nil
 	}
-	for index, base := range s.findForeignBases(command) {
+	bases, err := s.findForeignBases(command)
+	if err != nil {
+		return nil, err
+	}
+	for index, base := range bases {
 		if base == nil {
 			continue
 		}
@@ -68,8 +72,8 @@ func (s *Service) verifyForeignTrees(ctx context.Context, command *catalogpb.Com
 }
 
 // findForeignBases returns, by operation, the base of each foreign write of an undecided attempt.
-func (s *Service) findForeignBases(command *catalogpb.Commit) (bases []*protocol.Root) {
-	s.readLocal(func(reader state.Reader) {
+func (s *Service) findForeignBases(command *catalogpb.Commit) (bases []*protocol.Root, err error) {
+	err = s.readLocal(func(reader state.Reader) {
 		permissions := loadCallerPermissions(reader, command.Caller)
 		if permissions.CheckTree(writeLevel, "/") == nil ||
 			!GetOutcome(reader, command.Caller.User, command.Request.Attempt).isUndecided() {
@@ -79,7 +83,7 @@ func (s *Service) findForeignBases(command *catalogpb.Commit) (bases []*protocol
 			bases = append(bases, s.findForeignBase(reader, permissions, operation.GetWrite().GetBaseVersion()))
 		}
 	})
-	return bases
+	return bases, err
 }
 
 func (s *Service) findForeignBase(reader state.Reader, permissions access.Permissions, version uint64) *protocol.Root {

@@ -24,9 +24,11 @@ func (s *Service) RunLeader(ctx context.Context) {
 	for ctx.Err() == nil {
 		// The epoch is read before the wait, so it has lasted a whole interval when the proposal ends it (R3).
 		var epoch uint64
-		var interval time.Duration
-		s.readLocal(func(reader state.Reader) { epoch, interval = GetEpoch(reader), GetSettings(reader).EpochInterval })
-		if sched.Sleep(ctx, scheduler, interval) == nil {
+		interval := time.Second
+		err := s.readLocal(func(reader state.Reader) {
+			epoch, interval = GetEpoch(reader), GetSettings(reader).EpochInterval
+		})
+		if sched.Sleep(ctx, scheduler, interval) == nil && err == nil {
 			s.logFailure(ctx, "advance epoch", s.advanceEpoch(ctx, epoch))
 			epochAdvanced.Notify()
 		}
@@ -37,7 +39,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 // advanceEpoch proposes the end of fromEpoch, with the results of a scan of the leases and directory clones.
 func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
 	command := &catalogpb.AdvanceEpoch{FromEpoch: fromEpoch, MinimumObservedEpoch: fromEpoch}
-	s.readLocal(func(reader state.Reader) {
+	err := s.readLocal(func(reader state.Reader) {
 		var leaseCount uint64
 		for key, row := range liveLeases.Scan(reader, nil, nil) {
 			leaseCount++
@@ -55,7 +57,10 @@ func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
 			}
 		}
 	})
-	_, err := advanceEpochCommand.Propose(ctx, s.options.Database, command)
+	if err != nil {
+		return err
+	}
+	_, err = advanceEpochCommand.Propose(ctx, s.options.Database, command)
 	return err
 }
 
@@ -65,9 +70,8 @@ func (s *Service) advanceEpoch(ctx context.Context, fromEpoch uint64) error {
 func (s *Service) runDueTasks(ctx context.Context) error {
 	for batchCount := uint64(1); ctx.Err() == nil; {
 		var isDue bool
-		s.readLocal(func(reader state.Reader) { isDue = hasDueTasks(reader) })
-		if !isDue {
-			break
+		if err := s.readLocal(func(reader state.Reader) { isDue = hasDueTasks(reader) }); !isDue {
+			return err
 		}
 		previousCommitCount := s.counters.commits.Load()
 		group := sched.NewGroup(s.options.Scheduler, 0)
@@ -87,9 +91,8 @@ func (s *Service) runDueTasks(ctx context.Context) error {
 }
 
 // readLocal reads this replica's state, which may be stale.
-func (s *Service) readLocal(read func(state.Reader)) {
-	// ReadLocal returns only its callback's error.
-	_ = s.options.Database.ReadLocal(func(reader state.Reader) error {
+func (s *Service) readLocal(read func(state.Reader)) error {
+	return s.options.Database.ReadLocal(func(reader state.Reader) error {
 		read(reader)
 		return nil
 	})

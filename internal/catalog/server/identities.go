@@ -24,11 +24,14 @@ func (s *Server) RefreshRevocations(
 		names = append(names, replica.Name)
 	}
 	identities := &protocol.IdentityList{Catalogs: slices.Compact(slices.Sorted(slices.Values(names)))}
-	_ = s.Database.ReadLocal(func(reader state.Reader) error { // It returns only its callback's error.
+	err := s.Database.ReadLocal(func(reader state.Reader) error {
 		identities.BlockServers, identities.RemovedBlockServers = placement.ListServerNames(reader)
 		identities.KeptBytesByWriter = computeKeptBytesByWriter(reader)
 		return nil
 	})
+	if err != nil {
+		return nil, err
+	}
 	s.Access.SetIdentities(identities)
 	return s.Access.ListLocalRevocations(ctx, request)
 }

@@ -55,7 +55,8 @@ type Options struct {
 	LocalBackupDirectory string
 	// ListCommands is that of backup.Options.
 	ListCommands func(baseIndex uint64) ([][]byte, error)
-	// HasQuarantinedState is that of statecheck.Options.
+	// ListOtherVoters and HasQuarantinedState are those of statecheck.Options.
+	ListOtherVoters     func() []*protocol.CatalogReplica
 	HasQuarantinedState func() bool
 	// SetUnfitReplicas is that of nodecheck.Options. It is nil without replication.
 	SetUnfitReplicas func(addresses []string)
@@ -163,9 +164,13 @@ func New(options Options) *Server {
 		Name:                options.Identity.Name,
 		ReportReplicas:      options.Log.ReportStatus,
 		HasQuarantinedState: options.HasQuarantinedState,
+		ListOtherVoters:     options.ListOtherVoters,
 		Interval:            options.StateCheckInterval,
 		GetSettings:         namespace.GetSettings,
 	})
+	if options.ListOtherVoters != nil {
+		options.Machine.SetPanicCheck(server.StateCheck.IsAppliedElsewhere)
+	}
 	if options.ConfirmGCInput == nil {
 		options.ConfirmGCInput = server.StateCheck.ConfirmGCInput
 	}

@@ -36,14 +36,15 @@ func (d *Database) Read(ctx context.Context, read func(Reader) error) error {
 	if err := d.machine.checkSuspension(errcode.Unavailable); err != nil {
 		return err
 	}
-	return d.machine.catchDamage(errcode.Unavailable, func() error { return d.ReadLocal(read) })
+	return d.ReadLocal(read)
 }
 
-// ReadLocal calls read with a snapshot of this replica, which may be stale. A damaged row panics.
+// ReadLocal calls read with a snapshot of this replica, which may be stale. It fails, in the middle of read, if
+// that comes upon a damaged row.
 func (d *Database) ReadLocal(read func(Reader) error) error {
 	snapshot := d.machine.storage.acquireView()
 	defer snapshot.release()
-	return read(snapshot)
+	return d.machine.catchDamage(errcode.Unavailable, func() error { return read(snapshot) })
 }
 
 // NewLocalLog returns an unreplicated Log that applies each command at once. It prepares the state of a new replica.

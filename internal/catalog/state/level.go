@@ -3,6 +3,7 @@ package state
 import (
 	"context"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -27,7 +28,11 @@ func (d *Database) SimulateCommand(level feature.Level, apply func(*Tx)) {
 	snapshot := d.machine.storage.acquireView()
 	defer snapshot.release()
 	snapshot.private = newWriteBuffer(0, 0)
-	apply(&Tx{view: snapshot, level: level, output: snapshot.private, references: map[byte]referenceCounts{}})
+	// The command itself will fail at the same damaged row.
+	_ = d.machine.catchDamage(errcode.Unavailable, func() error {
+		apply(&Tx{view: snapshot, level: level, output: snapshot.private, references: map[byte]referenceCounts{}})
+		return nil
+	})
 }
 
 // RaiseLevel sets the cluster's feature level, unless it is higher already.

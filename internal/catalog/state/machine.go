@@ -11,7 +11,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -58,6 +61,12 @@ type Machine struct {
 	checkpoint  atomic.Pointer[Checkpoint]
 	damage      sched.Signal
 	isSuspended atomic.Bool
+	// isAppliedElsewhere is nil until SetPanicCheck is called.
+	isAppliedElsewhere func(index uint64) bool
+
+	// copyMutex orders the changes of copyIndex and of its file.
+	copyMutex sync.Mutex
+	copyIndex atomic.Uint64
 }
 
 // Open opens or creates the state in options.Directory.
@@ -69,6 +78,12 @@ func Open(options Options) (*Machine, error) {
 		options.CacheSize = defaultCacheSize
 	}
 	dbOptions := newPebbleOptions(options)
+	fileNames, err := options.FS.List(options.Directory)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("open catalog state: %w", err)
+	}
+	// A new database would delete the tables as obsolete.
+	dbOptions.ErrorIfNotExists = slices.ContainsFunc(fileNames, isTableFile)
 	flushErrors := make(chan error, 1)
 	dbOptions.AddEventListener(pebble.EventListener{FlushEnd: func(info pebble.FlushInfo) {
 		// A flush without output also has an error, which is not an errno.
@@ -100,6 +115,9 @@ func Open(options Options) (*Machine, error) {
 		damage:      sched.NewSignal(),
 		prefetcher:  startPrefetcher(),
 	}
+	if slices.Contains(fileNames, copyFileName) {
+		machine.updateCopyIndex()
+	}
 	raiseLevelCommand.Register(machine, applyRaiseLevel)
 	machine.adjustPrefetch()
 	return machine, nil
@@ -107,9 +125,9 @@ func Open(options Options) (*Machine, error) {
 
 func newPebbleOptions(options Options) *pebble.Options {
 	dbOptions := &pebble.Options{
-		FS:                 options.FS,
+		FS:                 tableCheckingFS{options.FS},
 		Logger:             pebblelog.New(options.Logger),
-		FormatMajorVersion: pebble.FormatColumnarBlocks,
+		FormatMajorVersion: pebble.FormatTableFormatV6, // Its table footers have a checksum.
 		DisableWAL:         true,
 		CacheSize:          options.CacheSize,
 		// A full write buffer exceeds the memtable, so Pebble flushes it as it is, without building a skip list.

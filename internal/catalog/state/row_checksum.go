@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"runtime"
+	"runtime/debug"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -71,10 +73,23 @@ func (m *Machine) catchDamage(code errcode.Code, read func() error) (err error) 
 
 // applyChecked runs a command's apply function. A command that reads a damaged row fails on this replica alone, so it
 // suspends the machine's reads and results.
-func (m *Machine) applyChecked(apply func() error) error {
-	err := m.catchDamage(errcode.OutcomeUnknown, apply)
+func (m *Machine) applyChecked(apply func() error) (err error) {
+	defer func() {
+		failure := recover()
+		cause, isDefect := failure.(runtime.Error)
+		if isDefect && m.isAppliedElsewhere != nil && (m.IsSuspended() || m.isAppliedElsewhere(m.tx.revision)) {
+			m.isSuspended.Store(true)
+			m.damage.Notify()
+			err = errcode.OutcomeUnknown.Errorf("apply log entry index=%d: %w", m.tx.revision, cause)
+			m.dbOptions.Logger.Errorf("%v\n%s", err, debug.Stack())
+		} else if failure != nil {
+			panic(failure)
+		}
+	}()
+	err = m.catchDamage(errcode.OutcomeUnknown, apply)
 	if _, isDamaged := errors.AsType[damagedRowError](err); isDamaged {
 		m.isSuspended.Store(true)
+		m.damage.Notify() // A Resume may have answered the first notification already.
 	}
 	return err
 }
@@ -85,6 +100,15 @@ func (m *Machine) checkSuspension(code errcode.Code) error {
 	}
 	return nil
 }
+
+// SetPanicCheck makes a runtime error in a command count as a damaged row if isAppliedElsewhere, which may block,
+// reports that another replica has applied that entry. It precedes the first Apply.
+func (m *Machine) SetPanicCheck(isAppliedElsewhere func(index uint64) bool) {
+	m.isAppliedElsewhere = isAppliedElsewhere
+}
+
+// IsSuspended reports whether a command has failed at a damaged row since the last Resume.
+func (m *Machine) IsSuspended() bool { return m.isSuspended.Load() }
 
 // Damage is notified when a damaged row has been found.
 func (m *Machine) Damage() sched.Signal { return m.damage }

@@ -8,6 +8,7 @@ import (
 	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
@@ -86,11 +87,26 @@ func (m *Machine) InstallSnapshot() error {
 	m.stagedFiles = nil
 	clear(m.tx.references)
 	defer m.adjustPrefetch()
-	return m.ingestFiles(paths)
+	return m.installCopy(func() error { return m.ingestFiles(paths) })
 }
 
+// ingestFiles panics if the disk has failed, because an ingestion waits for a flush that Pebble repeats without end.
 func (m *Machine) ingestFiles(paths []string) error {
-	return m.storage.changeDirectly(func() error { return m.db.Ingest(context.Background(), paths) })
+	const maxFlushFailureCount = 10
+	result := make(chan error, 1)
+	go func() {
+		result <- m.storage.changeDirectly(func() error { return m.db.Ingest(context.Background(), paths) })
+	}()
+	for failureCount := 0; ; {
+		select {
+		case err := <-result:
+			return err
+		case err := <-m.flushErrors:
+			if failureCount++; failureCount >= maxFlushFailureCount && !fulldisk.IsNoSpace(err) {
+				checkStorage(err)
+			}
+		}
+	}
 }
 
 // Import replaces the table's rows from the first key of rows to the last. The keys must ascend. It bypasses the log,

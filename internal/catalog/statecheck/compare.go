@@ -1,12 +1,12 @@
 package statecheck
 
 import (
+	"bytes"
 	"cmp"
 	"context"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
-
-	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -35,8 +35,9 @@ var backoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: time.Second}
 func (s *Service) RunLeader(ctx context.Context) {
 	defer s.results.Store(nil)
 	var startKey []byte
-	var interval, hashingTime time.Duration
-	_ = s.options.Database.ReadLocal(func(reader state.Reader) error { // It returns only its callback's error.
+	var hashingTime time.Duration
+	interval := minInterval
+	_ = s.options.Database.ReadLocal(func(reader state.Reader) error { // After an error, the defaults apply.
 		startKey = cursorTable.Get(reader, cursorKey).GetStartKey()
 		interval = max(intervalEpochCount*s.options.GetSettings(reader).EpochInterval, minInterval)
 		return nil
@@ -70,6 +71,7 @@ func (s *Service) compareRange(ctx context.Context, startKey []byte) (nextKey []
 			})
 		}
 		_ = group.Wait() // The tasks return no errors.
+		s.reportAgreement(ctx, compared, replicas, hashes)
 	}
 	agreed := s.recordResults(replicas, hashes)
 	if agreed == nil {
@@ -112,17 +114,22 @@ func classifyHash(hash *protocol.StateHash, hashes []*protocol.StateHash) string
 	if hash == nil {
 		return Unknown
 	}
-	countByDigest, highestCount := map[string]int{}, 0
+	countByDigest, commonest := map[string]int{}, hash
 	for _, other := range hashes {
 		if other != nil {
 			countByDigest[string(other.Digest)]++
-			highestCount = max(highestCount, countByDigest[string(other.Digest)])
+			if countByDigest[string(other.Digest)] > countByDigest[string(commonest.Digest)] {
+				commonest = other
+			}
 		}
 	}
-	switch majority := len(hashes)/2 + 1; {
-	case countByDigest[string(hash.Digest)] >= majority:
+	// A majority that consists of one replica and its copies outvotes nobody.
+	isDecided := countByDigest[string(commonest.Digest)] > len(hashes)/2 &&
+		(len(countByDigest) == 1 || isConfirmed(commonest, hashes))
+	switch {
+	case isDecided && bytes.Equal(hash.Digest, commonest.Digest):
 		return Match
-	case highestCount >= majority:
+	case isDecided:
 		return Divergent
 	case len(countByDigest) > 1:
 		return Disputed
@@ -152,9 +159,9 @@ func requestHash[Request any](
 	return hash
 }
 
-// ConfirmGCInput returns nil once another replica has derived the expected hash for input, or if the catalog has no
-// other replica. It returns errcode.Corrupt if the states differ, and errcode.Unavailable if no replica answers. It is
-// called on the leader.
+// ConfirmGCInput returns nil once two replicas that are not unconfirmed copies, or all replicas, have derived the
+// expected hash for input. It returns errcode.Corrupt if the states differ, and errcode.Unavailable if too few replicas
+// answer. It is called on the leader.
 func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, expected *protocol.StateHash) error {
 	replicas := s.listReplicas()
 	if isMismatch(s.getResult(s.options.Name)) {
@@ -167,30 +174,34 @@ func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, e
 	// All are asked at once, so that a slow follower costs nothing.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var isConfirmed, isContradicted atomic.Bool
-	group := sched.NewGroup(s.options.Scheduler, 0)
-	for _, replica := range replicas {
+	input.IncludesCopyFlag = true
+	var mutex sync.Mutex // guards hashes
+	hashes, group := make([]*protocol.StateHash, len(replicas)), sched.NewGroup(s.options.Scheduler, 0)
+	for index, replica := range replicas {
 		group.Go(func() error {
-			if replica.Name == s.options.Name {
-				return nil
+			hash := &protocol.StateHash{Digest: expected.Digest, IsUnconfirmedCopy: s.options.Database.IsUnconfirmedCopy()}
+			if replica.Name != s.options.Name {
+				hash = requestHash(ctx, s, protocol.HashGCInput, replica, input)
 			}
-			if hash := requestHash(ctx, s, protocol.HashGCInput, replica, input); proto.Equal(hash, expected) {
-				isConfirmed.Store(true)
+			mutex.Lock()
+			hashes[index] = hash
+			isComplete := isConfirmed(expected, hashes)
+			mutex.Unlock()
+			if isComplete {
 				cancel()
-			} else if hash != nil {
-				isContradicted.Store(true)
 			}
 			return nil
 		})
 	}
 	_ = group.Wait() // The tasks return no errors.
+	isDifferent := func(hash *protocol.StateHash) bool { return hash != nil && !bytes.Equal(hash.Digest, expected.Digest) }
 	switch {
-	case isConfirmed.Load():
+	case isConfirmed(expected, hashes):
 		return nil
-	case isContradicted.Load():
+	case slices.ContainsFunc(hashes, isDifferent):
 		return errcode.Corrupt.Errorf("the garbage collection input of catalog leader %s differs from another replica's",
 			s.options.Name)
 	}
-	return errcode.Unavailable.Errorf("no other catalog replica confirms the garbage collection input of leader %s",
-		s.options.Name)
+	return errcode.Unavailable.Errorf("no independent catalog replica confirms the garbage collection input of "+
+		"leader %s: start every replica, or remove those that will not return", s.options.Name)
 }

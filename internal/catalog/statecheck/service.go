@@ -64,7 +64,9 @@ type Options struct {
 	Name string
 	// ReportReplicas adds the catalog replicas to a status.
 	ReportReplicas func(*protocol.ClusterStatus)
-	GetSettings    func(state.Reader) settings.Settings
+	// ListOtherVoters is that of consensus.Replica. It is nil without replication.
+	ListOtherVoters func() []*protocol.CatalogReplica
+	GetSettings     func(state.Reader) settings.Settings
 	// HasQuarantinedState reports whether this replica keeps a divergent state that it has replaced. It may be nil.
 	HasQuarantinedState func() bool
 	// RangeSize is the number of bytes in one comparison, and must be equal on all replicas. 0 selects 64 MiB.
@@ -88,6 +90,8 @@ type Service struct {
 	// hashedIndex is that of the last checkpoint that this process hashed.
 	hashedIndex atomic.Uint64
 	diverged    sched.Signal
+	isOutvoted  atomic.Bool
+	coverage    copyCoverage
 }
 
 type replicaResult struct {
@@ -98,6 +102,9 @@ type replicaResult struct {
 // NewService returns a Service. The state machine must have RegisterCommands applied.
 func NewService(options Options) *Service {
 	options.RangeSize = cmp.Or(options.RangeSize, defaultRangeSize)
+	if options.ListOtherVoters == nil {
+		options.ListOtherVoters = func() []*protocol.CatalogReplica { return nil }
+	}
 	return &Service{options: options, diverged: options.Machine.Damage()}
 }
 
@@ -105,6 +112,7 @@ func NewService(options Options) *Service {
 func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.HashState, s.hashState)
 	rpc.Handle(mux, protocol.ReportDivergence, s.handleDivergence)
+	rpc.Handle(mux, protocol.ReportAgreement, s.handleAgreement)
 }
 
 // Statistics returns the service's counters.
@@ -119,7 +127,10 @@ func (s *Service) hashState(_ context.Context, compared *protocol.StateRange) (*
 	digest, nextKey := checkpoint.HashRange(compared.StartKey, s.options.RangeSize)
 	s.hashedIndex.Store(compared.Index)
 	hasQuarantinedState := s.options.HasQuarantinedState != nil && s.options.HasQuarantinedState()
-	return &protocol.StateHash{Digest: digest, NextKey: nextKey, HasQuarantinedState: hasQuarantinedState}, nil
+	return &protocol.StateHash{
+		Digest: digest, NextKey: nextKey, HasQuarantinedState: hasQuarantinedState,
+		IsUnconfirmedCopy: s.options.Machine.GetCopyIndex() != 0,
+	}, nil
 }
 
 func (s *Service) listReplicas() []*protocol.NodeStatus {
@@ -169,7 +180,8 @@ func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 		if replica.StateCheck == Disputed {
 			alert.Message = fmt.Sprintf("the state of catalog replica %s differs from another's, and neither has a majority",
 				replica.Name)
-			alert.Remedy = "run `cowstore gc pause`, and start every catalog replica so that a majority can decide"
+			alert.Remedy = "run `cowstore gc pause`, and start every catalog replica so that a majority can decide; " +
+				"if this alert lasts, choose a state as \"State checks\" in docs/backup.md describes"
 		}
 		status.Healthy, status.Alerts = false, append(status.Alerts, alert)
 	}

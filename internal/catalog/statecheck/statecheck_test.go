@@ -59,7 +59,7 @@ func newTestGroup(t *testing.T) *testGroup {
 		var mux rpc.Mux
 		service.RegisterHandlers(&mux)
 		rpc.Handle(&mux, protocol.HashGCInput, func(context.Context, *protocol.GCInput) (*protocol.StateHash, error) {
-			return &protocol.StateHash{Digest: []byte{g.gcDigests[index]}}, nil
+			return &protocol.StateHash{Digest: []byte{g.gcDigests[index]}, IsUnconfirmedCopy: machine.GetCopyIndex() != 0}, nil
 		})
 		g.network.Attach(fmt.Sprint(index), &mux)
 		g.services = append(g.services, service)

@@ -37,7 +37,7 @@ func (r *ClientRegistry) ObserveLease(ctx context.Context, lease block.LeaseID) 
 	defer r.mutex.Unlock()
 	r.callers[lease] = feature.GetCaller(ctx)
 	if len(r.callers) >= r.pruneCount {
-		_ = r.database.ReadLocal(r.pruneEndedLeases) // It never fails.
+		_ = r.database.ReadLocal(r.pruneEndedLeases) // After an error, nothing is pruned.
 	}
 }
 

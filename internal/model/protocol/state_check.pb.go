@@ -81,8 +81,10 @@ type StateHash struct {
 	NextKey []byte `protobuf:"bytes,2,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
 	// For a StateRange, whether the replica keeps a divergent state that it has replaced.
 	HasQuarantinedState bool `protobuf:"varint,3,opt,name=has_quarantined_state,json=hasQuarantinedState,proto3" json:"has_quarantined_state,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// The state came from a snapshot, and has not been compared in full since.
+	IsUnconfirmedCopy bool `protobuf:"varint,4,opt,name=is_unconfirmed_copy,json=isUnconfirmedCopy,proto3" json:"is_unconfirmed_copy,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *StateHash) Reset() {
@@ -136,6 +138,13 @@ func (x *StateHash) GetHasQuarantinedState() bool {
 	return false
 }
 
+func (x *StateHash) GetIsUnconfirmedCopy() bool {
+	if x != nil {
+		return x.IsUnconfirmedCopy
+	}
+	return false
+}
+
 // GCInput names something that the leader supplies to workers, and that is equal at every log index at which it exists.
 type GCInput struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -143,9 +152,11 @@ type GCInput struct {
 	//
 	//	*GCInput_Roots_
 	//	*GCInput_SweepPlan
-	Kind          isGCInput_Kind `protobuf_oneof:"kind"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Kind isGCInput_Kind `protobuf_oneof:"kind"`
+	// Asks for is_unconfirmed_copy. A leader that does not know that field would take it for a difference.
+	IncludesCopyFlag bool `protobuf:"varint,3,opt,name=includes_copy_flag,json=includesCopyFlag,proto3" json:"includes_copy_flag,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GCInput) Reset() {
@@ -203,6 +214,13 @@ func (x *GCInput) GetSweepPlan() *GetSweepPlanRequest {
 	return nil
 }
 
+func (x *GCInput) GetIncludesCopyFlag() bool {
+	if x != nil {
+		return x.IncludesCopyFlag
+	}
+	return false
+}
+
 type isGCInput_Kind interface {
 	isGCInput_Kind()
 }
@@ -219,6 +237,68 @@ func (*GCInput_Roots_) isGCInput_Kind() {}
 
 func (*GCInput_SweepPlan) isGCInput_Kind() {}
 
+// AgreedRange is a range of keys in which a replica's state was confirmed at a log index.
+type AgreedRange struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Index    uint64                 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	StartKey []byte                 `protobuf:"bytes,2,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// Empty at the end of the state.
+	NextKey       []byte `protobuf:"bytes,3,opt,name=next_key,json=nextKey,proto3" json:"next_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AgreedRange) Reset() {
+	*x = AgreedRange{}
+	mi := &file_internal_model_protocol_state_check_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AgreedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AgreedRange) ProtoMessage() {}
+
+func (x *AgreedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_state_check_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AgreedRange.ProtoReflect.Descriptor instead.
+func (*AgreedRange) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_state_check_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *AgreedRange) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *AgreedRange) GetStartKey() []byte {
+	if x != nil {
+		return x.StartKey
+	}
+	return nil
+}
+
+func (x *AgreedRange) GetNextKey() []byte {
+	if x != nil {
+		return x.NextKey
+	}
+	return nil
+}
+
 // Roots is the half-open range of a shard that one page covers. An absent bound is the shard's.
 type GCInput_Roots struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -230,7 +310,7 @@ type GCInput_Roots struct {
 
 func (x *GCInput_Roots) Reset() {
 	*x = GCInput_Roots{}
-	mi := &file_internal_model_protocol_state_check_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_state_check_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -242,7 +322,7 @@ func (x *GCInput_Roots) String() string {
 func (*GCInput_Roots) ProtoMessage() {}
 
 func (x *GCInput_Roots) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_state_check_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_state_check_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -280,19 +360,25 @@ const file_internal_model_protocol_state_check_proto_rawDesc = "" +
 	"\n" +
 	"StateRange\x12\x14\n" +
 	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
-	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"r\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\"\xa2\x01\n" +
 	"\tStateHash\x12\x16\n" +
 	"\x06digest\x18\x01 \x01(\fR\x06digest\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x122\n" +
-	"\x15has_quarantined_state\x18\x03 \x01(\bR\x13hasQuarantinedState\"\xe9\x01\n" +
+	"\x15has_quarantined_state\x18\x03 \x01(\bR\x13hasQuarantinedState\x12.\n" +
+	"\x13is_unconfirmed_copy\x18\x04 \x01(\bR\x11isUnconfirmedCopy\"\x97\x02\n" +
 	"\aGCInput\x12/\n" +
 	"\x05roots\x18\x01 \x01(\v2\x17.cowstore.GCInput.RootsH\x00R\x05roots\x12>\n" +
 	"\n" +
-	"sweep_plan\x18\x02 \x01(\v2\x1d.cowstore.GetSweepPlanRequestH\x00R\tsweepPlan\x1ae\n" +
+	"sweep_plan\x18\x02 \x01(\v2\x1d.cowstore.GetSweepPlanRequestH\x00R\tsweepPlan\x12,\n" +
+	"\x12includes_copy_flag\x18\x03 \x01(\bR\x10includesCopyFlag\x1ae\n" +
 	"\x05Roots\x124\n" +
 	"\arequest\x18\x01 \x01(\v2\x1a.cowstore.ScanShardRequestR\arequest\x12&\n" +
 	"\x03end\x18\x02 \x01(\v2\x14.cowstore.VersionKeyR\x03endB\x06\n" +
-	"\x04kindB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x04kind\"[\n" +
+	"\vAgreedRange\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\x04R\x05index\x12\x1b\n" +
+	"\tstart_key\x18\x02 \x01(\fR\bstartKey\x12\x19\n" +
+	"\bnext_key\x18\x03 \x01(\fR\anextKeyB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_state_check_proto_rawDescOnce sync.Once
@@ -306,21 +392,22 @@ func file_internal_model_protocol_state_check_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_state_check_proto_rawDescData
 }
 
-var file_internal_model_protocol_state_check_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_model_protocol_state_check_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_model_protocol_state_check_proto_goTypes = []any{
 	(*StateRange)(nil),          // 0: cowstore.StateRange
 	(*StateHash)(nil),           // 1: cowstore.StateHash
 	(*GCInput)(nil),             // 2: cowstore.GCInput
-	(*GCInput_Roots)(nil),       // 3: cowstore.GCInput.Roots
-	(*GetSweepPlanRequest)(nil), // 4: cowstore.GetSweepPlanRequest
-	(*ScanShardRequest)(nil),    // 5: cowstore.ScanShardRequest
-	(*VersionKey)(nil),          // 6: cowstore.VersionKey
+	(*AgreedRange)(nil),         // 3: cowstore.AgreedRange
+	(*GCInput_Roots)(nil),       // 4: cowstore.GCInput.Roots
+	(*GetSweepPlanRequest)(nil), // 5: cowstore.GetSweepPlanRequest
+	(*ScanShardRequest)(nil),    // 6: cowstore.ScanShardRequest
+	(*VersionKey)(nil),          // 7: cowstore.VersionKey
 }
 var file_internal_model_protocol_state_check_proto_depIdxs = []int32{
-	3, // 0: cowstore.GCInput.roots:type_name -> cowstore.GCInput.Roots
-	4, // 1: cowstore.GCInput.sweep_plan:type_name -> cowstore.GetSweepPlanRequest
-	5, // 2: cowstore.GCInput.Roots.request:type_name -> cowstore.ScanShardRequest
-	6, // 3: cowstore.GCInput.Roots.end:type_name -> cowstore.VersionKey
+	4, // 0: cowstore.GCInput.roots:type_name -> cowstore.GCInput.Roots
+	5, // 1: cowstore.GCInput.sweep_plan:type_name -> cowstore.GetSweepPlanRequest
+	6, // 2: cowstore.GCInput.Roots.request:type_name -> cowstore.ScanShardRequest
+	7, // 3: cowstore.GCInput.Roots.end:type_name -> cowstore.VersionKey
 	4, // [4:4] is the sub-list for method output_type
 	4, // [4:4] is the sub-list for method input_type
 	4, // [4:4] is the sub-list for extension type_name
@@ -344,7 +431,7 @@ func file_internal_model_protocol_state_check_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_state_check_proto_rawDesc), len(file_internal_model_protocol_state_check_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

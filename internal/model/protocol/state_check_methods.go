@@ -13,4 +13,7 @@ var (
 	// ReportDivergence tells a replica that a majority has another hash for the range.
 	ReportDivergence = rpc.NewMethod[StateRange, Empty](168,
 		"ReportDivergence", rpc.RoleServer, rpc.KindCatalog, rpc.KindUnlisted)
+	// ReportAgreement tells a replica with an unconfirmed copy that a range of it is confirmed.
+	ReportAgreement = rpc.NewMethod[AgreedRange, Empty](169,
+		"ReportAgreement", rpc.RoleServer, rpc.KindCatalog)
 )

@@ -3,6 +3,7 @@ package core
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
@@ -98,6 +99,14 @@ func (s *statusReporter) isReplicating(member *consensuspb.Member) bool {
 // ListReplicas describes the members as this replica sees them.
 func (n *Engine) ListReplicas() *protocol.CatalogReplicaList {
 	return n.status.listReplicas()
+}
+
+// ListOtherVoters is ListReplicas without this replica and the learners.
+func (n *Engine) ListOtherVoters() []*protocol.CatalogReplica {
+	return slices.DeleteFunc(n.status.listReplicas().Replicas, func(replica *protocol.CatalogReplica) bool {
+		member := n.status.getNewestMembership().FindByAddress(replica.Address)
+		return n.isSelf(member) || !member.IsVoter()
+	})
 }
 
 func (s *statusReporter) listReplicas() *protocol.CatalogReplicaList {
