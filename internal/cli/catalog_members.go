@@ -155,6 +155,6 @@ them instead whenever that is possible. As after a restore, every lease ends and
 		}),
 	}
 	command.Flags().BoolVar(&request.Force, "force", false,
-		"continue although half or more of the block servers do not answer")
+		"continue although a running replica, or half or more of the block servers, do not answer")
 	return command
 }

@@ -128,6 +128,7 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 
 		SetUnfitReplicas:     replica.SetUnfitReplicas,
 		ListOtherVoters:      replica.ListOtherVoters,
+		ListPeerAddresses:    replica.ListPeerAddresses,
 		ListCommands:         replica.ListCommands,
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
 		HasQuarantinedState:  getQuarantine(node).hasState,

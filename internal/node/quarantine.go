@@ -14,6 +14,9 @@ import (
 // defect may have made the majority wrong.
 type quarantine string
 
+// statFile is replaced only by a test.
+var statFile = os.Stat
+
 func getQuarantine(node config.Catalog) quarantine {
 	return quarantine(filepath.Join(node.DataDirectory, "divergent"))
 }
@@ -26,7 +29,7 @@ func (q quarantine) beginMove() error { return os.Mkdir(q.getPendingPath(), 0o70
 
 // finishMove leaves the replica with an empty disk if a move has begun.
 func (q quarantine) finishMove() error {
-	if _, err := os.Stat(q.getPendingPath()); errors.Is(err, fs.ErrNotExist) {
+	if _, err := statFile(q.getPendingPath()); errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
 		return err

@@ -12,7 +12,8 @@ import (
 func TestFailedStatKeepsTheQuarantinedState(t *testing.T) {
 	kept := quarantine(filepath.Join(t.TempDir(), "divergent"))
 	require.NoError(t, os.Mkdir(string(kept), 0o700))
-	require.NoError(t, os.Symlink(kept.getPendingPath(), kept.getPendingPath()))
-	require.ErrorIs(t, kept.finishMove(), syscall.ELOOP)
+	statFile = func(string) (os.FileInfo, error) { return nil, syscall.EIO }
+	defer func() { statFile = os.Stat }()
+	require.ErrorIs(t, kept.finishMove(), syscall.EIO)
 	require.DirExists(t, string(kept))
 }

@@ -70,6 +70,9 @@ func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog,
 		if r.Survey, err = cluster.SurveyServers(ctx, options.Force); err != nil {
 			return err
 		}
+		if err := r.Survey.CheckReplicasStopped(ctx); err != nil {
+			return err
+		}
 	}
 	if err := r.Survey.BeginEra(machine); err != nil {
 		return err

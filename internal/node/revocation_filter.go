@@ -59,10 +59,7 @@ func (f *revocationFilter) checkPeer(peer rpc.Peer, method *rpc.Descriptor) erro
 	if list == nil {
 		return errNotFetched
 	}
-	if list.IsRevoked(peer.CredentialID) {
-		return errcode.PermissionDenied.Errorf("the credentials of user %q are revoked", peer.Name)
-	}
-	return nil
+	return list.CheckPeer(peer)
 }
 
 func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) error {

@@ -33,15 +33,17 @@ func (f *fixture) restoreCatalog(backupPath string) {
 	require.NoError(f.t, f.Up(f.t.Context()))
 }
 
-// waitForSavedRevocation asks every block server as a restore does, with a node's identity.
-func (f *fixture) waitForSavedRevocation() {
+func (f *fixture) waitForSavedRevocation() { f.waitForSavedRevocations(1) }
+
+// waitForSavedRevocations asks every block server as a restore does, with a node's identity.
+func (f *fixture) waitForSavedRevocations(expectedCount int) {
 	cluster, err := connection.Open(f.loadReplicaConfig(f.listNodes(catalogRole)[0].Name).Client, clustertest.Timeout)
 	require.NoError(f.t, err)
 	defer cluster.Close()
 	for _, server := range f.listNodes(blockServerRole) {
 		waitUntil(f.t, server.Name+" has saved the revocation", func() bool {
 			saved, _ := protocol.GetSavedRevocations.Call(f.t.Context(), cluster.Caller, server.Address, &protocol.Empty{})
-			return len(saved.GetCredentialIds()) == 1
+			return len(saved.GetCredentialIds()) == expectedCount
 		})
 	}
 }

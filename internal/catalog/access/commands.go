@@ -29,6 +29,15 @@ func RegisterCommands(machine *state.Machine) {
 	setGrantCommand.Register(machine, applySetGrant)
 }
 
+// ReplayRevocations returns the revocations after those of commands that add or revoke a user. tx must be simulated.
+func ReplayRevocations(tx *state.Tx, commands [][]byte) *protocol.RevocationList {
+	for _, command := range commands {
+		addUserCommand.Replay(tx, command, applyAddUser)
+		revokeUserCommand.Replay(tx, command, applyRevokeUser)
+	}
+	return loadRevocations(tx)
+}
+
 func newUserKey(name string) state.Key { return state.Key(name) }
 
 func loadUser(reader state.Reader, name string) (*protocol.User, error) {

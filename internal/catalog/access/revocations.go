@@ -4,12 +4,21 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"google.golang.org/protobuf/proto"
 )
 
 func loadRevocations(reader state.Reader) *protocol.RevocationList {
 	return cmp.Or(revocations.Get(reader, revocationsKey), &protocol.RevocationList{})
+}
+
+var sharedRevocations = state.SharedRows[protocol.RevocationList]{Table: revocations}
+
+// CheckCredentials refuses a peer whose credentials reader lists as revoked.
+func CheckCredentials(reader state.Reader, peer rpc.Peer) error {
+	return sharedRevocations.Get(reader, revocationsKey).CheckPeer(peer)
 }
 
 func extendRevocations(tx *state.Tx, added *protocol.RevocationList) {
@@ -42,24 +51,49 @@ func mergeIDs(first, second []uint64) []uint64 {
 	return slices.Compact(slices.Sorted(slices.Values(slices.Concat(first, second))))
 }
 
+// restoreMarker is a bit in the revision of a credential's restriction. It means that only a restore has revoked the
+// credential. Replicas of earlier releases would drop a field of its own, and diverge.
+const restoreMarker = 1 << 63
+
+// OmitRestoreRevocations returns list, which may be nil, as if no restore had revoked a credential. It must precede
+// MergeRevocations, so that an administrator's revocation in any list prevails.
+func OmitRestoreRevocations(list *protocol.RevocationList) *protocol.RevocationList {
+	list = proto.CloneOf(list)
+	for _, restriction := range list.GetRestrictions() {
+		if id := restriction.CredentialId; restriction.Revision&restoreMarker != 0 {
+			restriction.Revision &^= restoreMarker
+			list.CredentialIds = slices.DeleteFunc(list.CredentialIds, func(other uint64) bool { return other == id })
+			list.ValidCredentialIds = append(list.ValidCredentialIds, id)
+		}
+	}
+	return list
+}
+
 // RestoreRevocations applies a list that may be newer than the restored state of backupRevision, so that nobody regains
 // access. It also revokes the users who were added after the backup, because `user revoke` could not name them.
+// A later restore from a backup that has such a user undoes that, if saved is a result of OmitRestoreRevocations.
 func RestoreRevocations(tx *state.Tx, backupRevision uint64, saved *protocol.RevocationList) {
-	isRegistered, isRestricted := map[uint64]bool{}, map[uint64]bool{}
-	for _, restriction := range saved.GetRestrictions() {
-		isRestricted[restriction.CredentialId] = restriction.Revision > backupRevision
+	saved = MergeRevocations(saved, OmitRestoreRevocations(loadRevocations(tx)))
+	isRegistered, restrictionRevisions := map[uint64]bool{}, map[uint64]uint64{}
+	for _, restriction := range saved.Restrictions {
+		restrictionRevisions[restriction.CredentialId] = restriction.Revision
 	}
 	for _, user := range listUsers(tx) {
 		switch isRegistered[user.CredentialId] = true; {
 		case saved.IsRevoked(user.CredentialId):
 			users.Delete(tx, newUserKey(user.Name))
-		case isRestricted[user.CredentialId]:
+		case restrictionRevisions[user.CredentialId] > backupRevision:
 			user.Grants = nil
 			users.Put(tx, newUserKey(user.Name), user)
 		}
 	}
-	unregisteredIDs := slices.DeleteFunc(slices.Clone(saved.GetValidCredentialIds()), func(id uint64) bool {
-		return isRegistered[id]
-	})
-	extendRevocations(tx, MergeRevocations(saved, &protocol.RevocationList{CredentialIds: unregisteredIDs}))
+	unregistered := &protocol.RevocationList{}
+	for _, id := range saved.ValidCredentialIds {
+		if !isRegistered[id] {
+			unregistered.CredentialIds = append(unregistered.CredentialIds, id)
+			unregistered.Restrictions = append(unregistered.Restrictions,
+				&protocol.Restriction{CredentialId: id, Revision: restoreMarker | restrictionRevisions[id]})
+		}
+	}
+	revocations.Put(tx, revocationsKey, MergeRevocations(saved, unregistered))
 }

@@ -24,6 +24,9 @@ const InitialAdminName = "admin"
 
 // Service answers the RPCs that manage users.
 type Service struct {
+	// WaitForAuthorizedWork returns once the entries that were authorized outside the log before the call are applied.
+	WaitForAuthorizedWork func(context.Context)
+
 	database  *state.Database
 	authority auth.KeyPair
 	// identities is nil until SetIdentities is called.
@@ -32,7 +35,7 @@ type Service struct {
 
 // NewService returns the service of one catalog replica. authority is zero in an insecure cluster.
 func NewService(database *state.Database, authority auth.KeyPair) *Service {
-	return &Service{database: database, authority: authority}
+	return &Service{database: database, authority: authority, WaitForAuthorizedWork: func(context.Context) {}}
 }
 
 // RegisterHandlers adds the service's methods to mux.
@@ -95,6 +98,7 @@ func (s *Service) listUsers(ctx context.Context, _ *protocol.Empty) (*protocol.U
 }
 
 func (s *Service) revokeUser(ctx context.Context, request *protocol.RevokeUserRequest) (*protocol.Empty, error) {
+	defer s.WaitForAuthorizedWork(ctx)
 	return revokeUserCommand.Propose(ctx, s.database, request)
 }
 
@@ -108,6 +112,7 @@ func (s *Service) SetGrant(ctx context.Context, request *protocol.SetGrantReques
 		return nil, errcode.InvalidArgument.Errorf("grant has the unknown level=%d", level)
 	}
 	request.Grant.Path = path
+	defer s.WaitForAuthorizedWork(ctx)
 	return setGrantCommand.Propose(ctx, s.database, request)
 }
 

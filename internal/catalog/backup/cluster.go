@@ -18,11 +18,17 @@ type Cluster struct {
 }
 
 // ListBlockServers implements core.Cluster.
-func (c Cluster) ListBlockServers() (level feature.Level, servers []core.BlockServer, err error) {
+func (c Cluster) ListBlockServers() (feature.Level, []core.BlockServer, error) {
+	return c.listServers(false)
+}
+
+func (c Cluster) listServers(includesRemoved bool) (level feature.Level, servers []core.BlockServer, err error) {
 	err = state.NewDatabase(c.Machine, nil).ReadLocal(func(reader state.Reader) error {
 		level = state.GetLevel(reader)
 		for _, server := range placement.ListServersWithStores(reader) {
-			servers = append(servers, core.BlockServer{Name: server.Name, Address: server.Address, Rack: server.Rack})
+			if includesRemoved || !placement.IsServerRemoved(reader, server.Name) {
+				servers = append(servers, core.BlockServer{Name: server.Name, Address: server.Address, Rack: server.Rack})
+			}
 		}
 		return nil
 	})

@@ -1,6 +1,7 @@
 package combiner
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -35,7 +36,9 @@ func (l *leader) processBatch(path string, patches []*patch) []*patch {
 	defer endTurn()
 	b := &batch{leader: l, path: path}
 	defer b.releaseResources()
-	if err := b.prepareEntry(patches); err != nil {
+	err := b.prepareEntry(patches)
+	defer l.proposals.addProposal()()
+	if err := cmp.Or(err, b.reauthorizeFolded()); err != nil {
 		// Nothing was proposed, so the clients may resend, to whichever replica leads by then.
 		failPatches(patches, errcode.Unavailable.Errorf("combine patches for %q: %s", path, err.Error()))
 	} else if len(b.folded)+len(b.refused) > 0 {
@@ -65,14 +68,16 @@ func (b *batch) prepareEntry(patches []*patch) (err error) {
 
 // readCatalog answers the patches that already have an outcome, or whose sender does not own their transaction. It
 // refuses those that lack a grant, and returns the others that are not refused yet, with their input to the fold.
-func (b *batch) readCatalog(patches []*patch) (undecided []*patch, inputs []*protocol.FoldRequest_Patch, err error) {
+func (b *batch) readCatalog(
+	patches []*patch,
+) (undecided []*patch, inputs []*protocol.FoldRequest_Patch, err error) {
 	err = b.options.Database.ReadLocal(func(reader state.Reader) error {
 		for _, next := range patches {
 			next.setOutcome(namespace.GetOutcome(reader, next.sender.GetPrincipal(), next.request.Attempt))
 			if next.isAnswered() {
 				continue
 			}
-			switch err := namespace.AuthorizeMerge(reader, next.sender, next.request); {
+			switch err := authorizePatch(reader, next); {
 			case err != nil:
 				b.refusePatches(err, next)
 			case next.refusal != nil:

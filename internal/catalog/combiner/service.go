@@ -65,6 +65,7 @@ type Service struct {
 	follower   atomic.Pointer[follower]
 	batchCount atomic.Uint64
 	patchCount atomic.Uint64
+	proposals  proposalSet
 }
 
 // leader is the state of one term of office.

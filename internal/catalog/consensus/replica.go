@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/cputime"
 	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/raftlog"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -181,6 +182,26 @@ func (r *Replica) ListOtherVoters() []*protocol.CatalogReplica {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.node.ListOtherVoters()
+}
+
+func (r *Replica) getMembership() *consensuspb.Membership {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.GetMembership()
+}
+
+// ListPeerAddresses returns the addresses of the other members and of the witnesses.
+func (r *Replica) ListPeerAddresses() (addresses []string) {
+	membership := r.getMembership()
+	for _, member := range membership.GetMembers() {
+		if member.Name != r.name {
+			addresses = append(addresses, member.Address)
+		}
+	}
+	for _, witness := range membership.GetWitnesses() {
+		addresses = append(addresses, witness.Address)
+	}
+	return addresses
 }
 
 // ListCommands is core.Engine.ListCommands.

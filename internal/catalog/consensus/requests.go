@@ -2,12 +2,15 @@ package consensus
 
 import (
 	"context"
+	"sync"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/transport"
 )
 
 // Propose replicates command, which the caller must not modify afterwards, and returns the state machine's result.
@@ -68,9 +71,31 @@ func (r *Replica) trustDisk(ctx context.Context, request *protocol.CatalogReplic
 	if request.Name != r.name {
 		return nil, errcode.NotFound.Errorf("this catalog replica is %s, not %q", r.name, request.Name)
 	}
+	runningAddresses := r.listListeningMembers(ctx)
 	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) {
-		r.node.TrustDisk(request.Force, complete)
+		r.node.TrustDisk(request.Force, complete, runningAddresses...)
 	})
+}
+
+// listListeningMembers tells a stalled process from a lost one: the kernel still accepts connections for it. The result
+// has "" for each member at whose address nothing listens.
+func (r *Replica) listListeningMembers(ctx context.Context) []string {
+	const dialTimeout = time.Second
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	members := r.getMembership().GetMembers()
+	addresses := make([]string, len(members))
+	var dials sync.WaitGroup
+	for index, member := range members {
+		dials.Go(func() {
+			if socket, err := transport.DialSocket(ctx, "tcp", member.Address); err == nil {
+				addresses[index] = member.Address
+				_ = socket.Close() // Nothing was written.
+			}
+		})
+	}
+	dials.Wait()
+	return addresses
 }
 
 // callNode runs start as an input of the core, and waits until it calls complete. If ctx ends first, the error has

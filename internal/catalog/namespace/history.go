@@ -24,6 +24,8 @@ type history struct {
 	permissions access.Permissions
 	// Scans end early once budget is exhausted.
 	budget *workBudget
+	// omitsAttributes makes scanInodes drop extended attributes, for a caller that holds many entries at once.
+	omitsAttributes bool
 }
 
 // newPeerHistory returns the history that ctx's peer may see.
@@ -36,7 +38,8 @@ type searchQueue struct {
 	items btree.Map[uint64, searchItem]
 	// isDepthFirst selects the order of feature level 1, in which everything below a directory precedes everything
 	// below an older one.
-	isDepthFirst bool
+	isDepthFirst    bool
+	omitsAttributes bool
 }
 
 type searchItem struct {
@@ -50,6 +53,9 @@ func (q *searchQueue) pushEntry(entry *storedEntry, depth int) {
 	if entry == nil {
 		return
 	}
+	if q.omitsAttributes {
+		entry.file.ExtendedAttributes = nil
+	}
 	priority := entry.deletion
 	if q.isDepthFirst {
 		priority = uint64(depth)
@@ -62,7 +68,7 @@ func (q *searchQueue) pushEntry(entry *storedEntry, depth int) {
 // finds them in that order.
 func (h history) scanInodes(names []string) iter.Seq[*storedEntry] {
 	return func(yield func(*storedEntry) bool) {
-		queue := searchQueue{isDepthFirst: state.GetLevel(h.reader) < feature.Level2}
+		queue := searchQueue{isDepthFirst: state.GetLevel(h.reader) < feature.Level2, omitsAttributes: h.omitsAttributes}
 		rootKey := newEntryKey(0, "")
 		queue.pushEntry(&storedEntry{file: entries.Get(h.reader, rootKey), key: rootKey, deletion: notDeleted}, 0)
 		for queue.items.Len() > 0 && h.budget.chargeSteps(1) {

@@ -18,6 +18,7 @@ func (h history) listDirectory(request *protocol.ListRequest) (*protocol.ListRes
 	if err != nil {
 		return nil, err
 	}
+	h.omitsAttributes = true
 	directories := collectDirectories(h.scanInodes(path.names))
 	if len(directories) == 0 {
 		_, err := resolveDirectory(h.reader, h.permissions, request.Path)
@@ -58,6 +59,7 @@ func (h history) findNewestChild(parents []*storedEntry, name string) (newest *s
 func collectDirectories(inodes iter.Seq[*storedEntry]) (directories []*storedEntry) {
 	for entry := range inodes {
 		if entry.file.Type == directoryType {
+			entry.file.ExtendedAttributes = nil
 			directories = append(directories, entry)
 		}
 	}

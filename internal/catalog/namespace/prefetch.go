@@ -13,6 +13,10 @@ import (
 // prefetchCommit reads command's lease, the entries that it names, and the versions that it would supersede or use as a
 // base.
 func prefetchCommit(reader state.Reader, command *catalogpb.Commit) {
+	_ = limitReads(reader, func() { prefetchOperations(reader, command) }) // The applier reads the rest.
+}
+
+func prefetchOperations(reader state.Reader, command *catalogpb.Commit) {
 	loadLease(reader, block.TransactionID(command.Request.GetAttempt().GetTransaction()).Lease())
 	for _, operation := range command.Request.Operations {
 		var targetVersion uint64

@@ -1,10 +1,11 @@
 package namespace
 
 import (
-	"cmp"
 	"context"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -55,7 +56,12 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 			defer done()
 		}
 	}
-	if refusal := cmp.Or(refusal, s.screenCommit(command)); refusal != nil {
+	if refusal == nil {
+		if refusal, err = s.screenCommit(ctx, command); err != nil {
+			return nil, err
+		}
+	}
+	if refusal != nil {
 		// The refusal depends on the state, so it is final only once it is logged (R7).
 		_, outcomes, err := s.CommitPatches(ctx, nil, []Patch{
 			{Attempt: command.Request.Attempt, User: command.Caller.User, Refusal: refusal},
@@ -70,22 +76,38 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 	return result, err
 }
 
-// screenCommit protects a cluster at feature level 1, whose replicas must apply a commit without bounding its work or
-// verifying its bases. It returns the refusal that those checks would give, or nil.
-func (s *Service) screenCommit(command *catalogpb.Commit) (refusal *protocol.CommitResult) {
-	if s.options.Database.GetLocalLevel() >= feature.Level2 {
-		return nil
+// screenCommit returns the refusal of a check that applying the commit omits, or nil. No feature level checks the
+// initial administrator's revocation or bounds the rows that are read. Level 1 also verifies no base and has no budget.
+func (s *Service) screenCommit(
+	ctx context.Context, command *catalogpb.Commit,
+) (refusal *protocol.CommitResult, err error) {
+	database := s.options.Database
+	if peer := rpc.GetPeer(ctx); !peer.IsRegistered() {
+		err = s.readLocal(func(reader state.Reader) {
+			if cause := access.CheckCredentials(reader, peer); cause != nil {
+				refusal = newRefusal(cause)
+			}
+		})
 	}
-	s.options.Database.SimulateCommand(feature.Level2, func(tx *state.Tx) {
+	isSmall := len(command.Request.Operations) <= maxUnmeteredOperationCount
+	isLevel1 := database.GetLocalLevel() < feature.Level2
+	if err != nil || refusal != nil || isSmall && !isLevel1 {
+		return refusal, err
+	}
+	err = database.SimulateCommand(feature.Level2, func(tx *state.Tx) error {
 		if GetEpoch(tx) == 0 {
-			return // The replica has an empty disk, and so no root directory.
+			return nil // The replica has an empty disk, and so no root directory.
 		}
-		result := executeCommit(tx, command.Caller, command.Request, nil)
+		var result *protocol.CommitResult
+		if cause := limitReads(tx, func() { result = executeCommit(tx, command.Caller, command.Request, nil) }); cause != nil {
+			result = newRefusal(cause)
+		}
 		if code := errcode.Classify(result.Refusal.Decode()); code == errcode.LimitExceeded || code == errcode.Corrupt {
 			refusal = result
 		}
+		return nil
 	})
-	return refusal
+	return refusal, err
 }
 
 // ResolveTransaction returns the transaction's committed result, or closes it and returns a refusal. It fails with

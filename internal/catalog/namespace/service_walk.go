@@ -22,6 +22,7 @@ func (s *Service) ListVersions(ctx context.Context, request *protocol.ListReques
 			return nil, err
 		}
 		walk := versionWalk{history: newPeerHistory(ctx, reader), names: path.names}
+		walk.omitsAttributes = true
 		inodes := slices.Collect(walk.scanInodes(path.names))
 		var start walkPosition
 		if len(request.PageToken) > 0 {
@@ -81,12 +82,27 @@ func (w *versionWalk) visitPath(inodes iter.Seq[*storedEntry], start walkPositio
 			childStart = walkPosition{names: start.names[1:], version: start.version}
 		}
 		w.names = append(w.names, name)
-		if token := w.visitPath(scanChildren(w.reader, parents, name), childStart); token != nil {
+		if token := w.visitPath(w.scanWalkedChildren(parents, name), childStart); token != nil {
 			return token
 		}
 		w.names = w.names[:len(w.names)-1]
 	}
 	return nil
+}
+
+// maxDeletedEntryDepth bounds the paths of a walk. Renames move deleted entries without measuring them, so they can be
+// nested without end, far below any path that a request can name.
+const maxDeletedEntryDepth = 16 * limits.MaxPathDepth
+
+func (w *versionWalk) scanWalkedChildren(parents []*storedEntry, name string) iter.Seq[*storedEntry] {
+	includesDeleted := len(w.names) <= maxDeletedEntryDepth
+	return func(yield func(*storedEntry) bool) {
+		for entry := range scanChildren(w.reader, parents, name) {
+			if (includesDeleted || entry.trashRow == nil) && !yield(entry) {
+				return
+			}
+		}
+	}
 }
 
 func (w *versionWalk) addVersions(inodes iter.Seq[*storedEntry], firstVersion uint64) []byte {

@@ -3,6 +3,8 @@ package namespace
 import (
 	"cmp"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -51,4 +53,30 @@ func (b *workBudget) checkLimits() error {
 		limits.Check("number of steps (path components, quotas, deleted entries and attributes) in one commit",
 			b.stepCount, limits.MaxStepsPerCommit),
 		limits.Check("size of a commit's result in bytes", b.resultSize, limits.MaxCommitResultSize))
+}
+
+// The work budget omits the attributes of rows that a commit only reads: sources, replaced entries and ancestors. Its
+// charges cannot change, so the leader meters those rows before it proposes the commit.
+const (
+	// maxReadCost allows for reading each row of a commit that uses its whole budget several times.
+	maxReadCost = 4 * limits.MaxStepsPerCommit
+	// A row costs 1 for each attribute, and for each bytesPerReadCost.
+	bytesPerReadCost = 1024
+	// A commit of at most maxUnmeteredOperationCount operations cannot cost much more than maxReadCost.
+	maxUnmeteredOperationCount = 16
+)
+
+// limitReads runs work until the rows that it decodes exceed maxReadCost.
+func limitReads(reader state.Reader, work func()) error {
+	cost := 0
+	state.RunMetered(reader, func(row any, size int) bool {
+		switch cost += size / bytesPerReadCost; decoded := row.(type) {
+		case *protocol.FileInfo:
+			cost += len(decoded.ExtendedAttributes)
+		case *catalogpb.TrashEntry:
+			cost += len(decoded.File.GetExtendedAttributes())
+		}
+		return cost <= maxReadCost
+	}, work)
+	return limits.Check("number of attributes, and KiB of entries, that one commit reads", cost, maxReadCost)
 }

@@ -33,7 +33,15 @@ func (s *Server) RefreshRevocations(
 		return nil, err
 	}
 	s.Access.SetIdentities(identities)
-	return s.Access.ListLocalRevocations(ctx, request)
+	list, err := s.Access.ListLocalRevocations(ctx, request)
+	if err != nil || status.Leader != "" {
+		return list, err
+	}
+	logged, err := s.listLoggedRevocations(ctx, nil)
+	if err == nil {
+		logged.Identities, logged.SupportsIdentities = list.Identities, list.SupportsIdentities
+	}
+	return logged, err
 }
 
 func computeKeptBytesByWriter(reader state.Reader) map[uint64]int64 {

@@ -5,6 +5,7 @@ package server
 import (
 	"context"
 	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -55,6 +56,8 @@ type Options struct {
 	LocalBackupDirectory string
 	// ListCommands is that of backup.Options.
 	ListCommands func(baseIndex uint64) ([][]byte, error)
+	// ListPeerAddresses returns those of the other replicas and the witnesses. It may be nil.
+	ListPeerAddresses func() []string
 	// ListOtherVoters and HasQuarantinedState are those of statecheck.Options.
 	ListOtherVoters     func() []*protocol.CatalogReplica
 	HasQuarantinedState func() bool
@@ -89,6 +92,9 @@ type Server struct {
 	log       Log
 	turns     *TurnQueue
 	tasks     []*leaderTask
+	options   Options
+	// term is the context of the last term in which this replica led, or nil.
+	term atomic.Pointer[context.Context]
 }
 
 // RegisterCommands registers every kind of log entry. It precedes the first Apply.
@@ -112,6 +118,7 @@ func New(options Options) *Server {
 		name:      options.Identity.Name,
 		scheduler: scheduler,
 		log:       options.Log,
+		options:   options,
 		turns:     NewTurnQueue(scheduler, namespace.NewWriteAuthorizer(database)),
 	}
 	server.Access = access.NewService(database, options.Authority)
@@ -194,6 +201,7 @@ func New(options Options) *Server {
 		GateCommit:     server.turns.GateCommit,
 		Caller:         options.Caller,
 	})
+	server.Access.WaitForAuthorizedWork = server.Combiner.WaitForProposals
 	server.tasks = []*leaderTask{
 		newLeaderTask("epoch", server.Catalog.RunLeader),
 		newLeaderTask("placement", server.Placement.RunLeader),
@@ -223,8 +231,10 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
 	rpc.Handle(mux, protocol.ReportUnreachable, s.recordUnreachable)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)
+	rpc.Handle(mux, protocol.GetSavedRevocations, s.listLoggedRevocations)
 	mux.Wrap(s.wrapHandler)
-	mux.Wrap(s.NodeCheck.Clients.WrapHandler)
-	// Last, because it wraps the administrative handlers.
+	// It wraps the administrative handlers, so it follows them.
 	s.Audit.RegisterHandlers(mux)
+	mux.Wrap(s.checkRevocations)
+	mux.Wrap(s.NodeCheck.Clients.WrapHandler)
 }

@@ -41,10 +41,13 @@ func (t Table[Row]) encodeRow(buffer []byte, level feature.Level, key Key, messa
 }
 
 // decodeRow overwrites and returns message.
-func (t Table[Row]) decodeRow(key Key, value []byte, message *Row) *Row {
+func (t Table[Row]) decodeRow(reader Reader, key Key, value []byte, message *Row) *Row {
 	scratch := t.acquireScratch(key)
 	if encoded, ok := verifyRow(scratch.key, value); !ok || unmarshalRow(encoded, &scratch.message) != nil {
 		panic(damagedRowError{t.prefix})
+	}
+	if meter := reader.getView().meter; meter != nil && !meter(&scratch.message, len(value)) {
+		panic(meterExhausted{})
 	}
 	*message = scratch.message
 	t.releaseScratch(scratch)
@@ -93,7 +96,7 @@ func (s *SharedRows[Row]) Get(reader Reader, key Key) *Row {
 	found := slot.Load()
 	if found == nil || !bytes.Equal(found.value, value) {
 		found = &decodedRow[Row]{value: bytes.Clone(value)}
-		s.Table.decodeRow(key, value, &found.message)
+		s.Table.decodeRow(reader, key, value, &found.message)
 		slot.Store(found)
 	}
 	return &found.message

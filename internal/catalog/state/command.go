@@ -44,6 +44,16 @@ func (c Command[Request, Response]) Register(machine *Machine, apply func(*Tx, *
 	}
 }
 
+// Replay applies entry to a simulated tx, if it is an entry of this command.
+func (c Command[Request, Response]) Replay(tx *Tx, entry []byte, apply func(*Tx, *Request) (*Response, error)) {
+	if len(entry) > 0 && entry[0] == c.id {
+		_ = tx.Try(func() error { // A refused command has no effect.
+			_, err := apply(tx, decodeCommand[Request](entry[1:]))
+			return err
+		})
+	}
+}
+
 // Encode returns the log entry for request.
 func (c Command[Request, Response]) Encode(request *Request) ([]byte, error) {
 	entry, err := protocodec.AppendMessage([]byte{c.id}, request)

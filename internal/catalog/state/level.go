@@ -3,7 +3,6 @@ package state
 import (
 	"context"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -24,14 +23,15 @@ func GetLevel(reader Reader) feature.Level {
 func readLevel(reader Reader) feature.Level { return feature.Decode(uint32(featureLevel.Get(reader))) }
 
 // SimulateCommand runs apply on a snapshot of this replica as if the cluster were at level, and discards its writes.
-func (d *Database) SimulateCommand(level feature.Level, apply func(*Tx)) {
-	snapshot := d.machine.storage.acquireView()
-	defer snapshot.release()
-	snapshot.private = newWriteBuffer(0, 0)
-	// The command itself will fail at the same damaged row.
-	_ = d.machine.catchDamage(errcode.Unavailable, func() error {
-		apply(&Tx{view: snapshot, level: level, output: snapshot.private, references: map[byte]referenceCounts{}})
-		return nil
+// Its revision is the snapshot's. It fails as ReadLocal does.
+func (d *Database) SimulateCommand(level feature.Level, apply func(*Tx) error) error {
+	return d.ReadLocal(func(reader Reader) error {
+		snapshot := reader.getView()
+		snapshot.private = newWriteBuffer(0, 0)
+		return apply(&Tx{
+			view: snapshot, revision: snapshot.Revision(), level: level, output: snapshot.private,
+			references: map[byte]referenceCounts{},
+		})
 	})
 }
 

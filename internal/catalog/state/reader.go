@@ -29,6 +29,8 @@ type view struct {
 	base   *baseSnapshot
 	// newKeyCount counts the keys that the Tx with this view has added to its buffer.
 	newKeyCount int
+	// meter is nil outside RunMetered.
+	meter RowMeter
 }
 
 func (v *view) getView() *view { return v }

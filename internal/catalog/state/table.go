@@ -63,7 +63,7 @@ func (t Table[Row]) loadRow(reader Reader, key Key, message *Row) *Row {
 	if !ok {
 		return nil
 	}
-	return t.decodeRow(key, value, message)
+	return t.decodeRow(reader, key, value, message)
 }
 
 // Has reports whether the row exists.
@@ -100,7 +100,7 @@ func (t Table[Row]) Scan(reader Reader, lower, upper Key) iter.Seq2[Key, *Row] {
 			return
 		}
 		for key, value := range reader.getView().scan(start, end) {
-			if !yield(slices.Clone(key[1:]), t.decodeRow(key[1:], value, new(Row))) {
+			if !yield(slices.Clone(key[1:]), t.decodeRow(reader, key[1:], value, new(Row))) {
 				return
 			}
 		}

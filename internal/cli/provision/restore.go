@@ -9,7 +9,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
-	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 	"github.com/timbrel-animation/cowstore/internal/node"
 )
@@ -35,11 +34,8 @@ func (a *Authority) RestoreCatalog(
 func (a *Authority) prepareRestore(
 	ctx context.Context, member config.Member, client backup.Client,
 ) (config.Catalog, error) {
-	ctx, cancel := context.WithTimeout(ctx, client.Timeout)
-	defer cancel()
-	if _, err := protocol.GetReplicaStatus.Call(ctx, client.Caller, member.Address, &protocol.Empty{}); err == nil {
-		return config.Catalog{}, errcode.Conflict.Errorf("it is running at %s: stop every replica before a restore",
-			member.Address)
+	if err := client.CheckReplicaStopped(ctx, member.Address); err != nil {
+		return config.Catalog{}, err
 	}
 	path := GetNodeConfigPath(a.directory, member.Name)
 	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {

@@ -3,6 +3,7 @@ package protocol
 import (
 	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 )
 
@@ -47,4 +48,12 @@ func (l *RevocationList) ComputeFingerprint() (fingerprint uint64) {
 func (l *RevocationList) IsRevoked(credentialID uint64) bool {
 	_, isRevoked := slices.BinarySearch(l.GetCredentialIds(), credentialID)
 	return isRevoked
+}
+
+// CheckPeer refuses a peer whose credentials the list revokes.
+func (l *RevocationList) CheckPeer(peer rpc.Peer) error {
+	if peer.IsRevocable() && l.IsRevoked(peer.CredentialID) {
+		return errcode.PermissionDenied.Errorf("the credentials of user %q are revoked", peer.Name)
+	}
+	return nil
 }

@@ -13,7 +13,8 @@ var (
 		"GetSeenRevision", rpc.RoleAdmin, rpc.KindCatalog, rpc.KindUnlisted)
 	// RecordVerification reports that `cowstore verify` has checked every version, which a restored catalog waits for.
 	RecordVerification = rpc.NewMethod[Empty, Empty](164, "RecordVerification", rpc.RoleAdmin)
-	// GetSavedRevocations asks a block server for the last list that it fetched from the catalog.
+	// GetSavedRevocations asks a block server for the last list that it fetched from the catalog, or a catalog
+	// replica for the list at the end of its log.
 	GetSavedRevocations = rpc.NewMethod[Empty, RevocationList](167,
 		"GetSavedRevocations", rpc.RoleAdmin, rpc.KindCatalog, rpc.KindUnlisted)
 )

@@ -113,8 +113,11 @@ type CatalogReplicaList struct {
 	// The log index of the membership that replicas describes.
 	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	IsFromLeader    bool   `protobuf:"varint,3,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The last entry in the log of the replica that answers.
+	LastTerm      uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CatalogReplicaList) Reset() {
@@ -168,12 +171,26 @@ func (x *CatalogReplicaList) GetIsFromLeader() bool {
 	return false
 }
 
+func (x *CatalogReplicaList) GetLastTerm() uint64 {
+	if x != nil {
+		return x.LastTerm
+	}
+	return 0
+}
+
+func (x *CatalogReplicaList) GetLastIndex() uint64 {
+	if x != nil {
+		return x.LastIndex
+	}
+	return 0
+}
+
 type CatalogReplicaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Only AddCatalogReplica uses it.
 	Address string `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
-	// Only TrustCatalogDisk uses it. It waives the block servers that do not answer.
+	// Only TrustCatalogDisk uses it. It waives the block servers and the running replicas that do not answer.
 	Force         bool `protobuf:"varint,3,opt,name=force,proto3" json:"force,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -236,7 +253,9 @@ type WitnessRecord struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The encoded consensuspb.Membership at that entry.
-	Membership    []byte `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	Membership []byte `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
+	// The latest changes of term in the committed log, in ascending order. Some may be missing.
+	TermStarts    []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -292,6 +311,75 @@ func (x *WitnessRecord) GetMembership() []byte {
 	return nil
 }
 
+func (x *WitnessRecord) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+// TermStart is the first committed entry of a term.
+type TermStart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
+	// The term of the entry before it.
+	PreviousTerm  uint64 `protobuf:"varint,3,opt,name=previous_term,json=previousTerm,proto3" json:"previous_term,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_consensus_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermStart) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *TermStart) GetPreviousTerm() uint64 {
+	if x != nil {
+		return x.PreviousTerm
+	}
+	return 0
+}
+
 type SyncWitnessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Absent if the caller only reads.
@@ -307,7 +395,7 @@ type SyncWitnessRequest struct {
 
 func (x *SyncWitnessRequest) Reset() {
 	*x = SyncWitnessRequest{}
-	mi := &file_internal_model_protocol_consensus_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -319,7 +407,7 @@ func (x *SyncWitnessRequest) String() string {
 func (*SyncWitnessRequest) ProtoMessage() {}
 
 func (x *SyncWitnessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_consensus_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -332,7 +420,7 @@ func (x *SyncWitnessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncWitnessRequest.ProtoReflect.Descriptor instead.
 func (*SyncWitnessRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_consensus_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_consensus_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SyncWitnessRequest) GetRecord() *WitnessRecord {
@@ -369,7 +457,7 @@ type WitnessState struct {
 
 func (x *WitnessState) Reset() {
 	*x = WitnessState{}
-	mi := &file_internal_model_protocol_consensus_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -381,7 +469,7 @@ func (x *WitnessState) String() string {
 func (*WitnessState) ProtoMessage() {}
 
 func (x *WitnessState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_consensus_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_consensus_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -394,7 +482,7 @@ func (x *WitnessState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WitnessState.ProtoReflect.Descriptor instead.
 func (*WitnessState) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_consensus_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_consensus_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *WitnessState) GetName() string {
@@ -429,21 +517,30 @@ const file_internal_model_protocol_consensus_proto_rawDesc = "" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12#\n" +
-	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\"\x9b\x01\n" +
+	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\"\xd7\x01\n" +
 	"\x12CatalogReplicaList\x124\n" +
 	"\breplicas\x18\x01 \x03(\v2\x18.cowstore.CatalogReplicaR\breplicas\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12$\n" +
-	"\x0eis_from_leader\x18\x03 \x01(\bR\fisFromLeader\"[\n" +
+	"\x0eis_from_leader\x18\x03 \x01(\bR\fisFromLeader\x12\x1b\n" +
+	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
+	"\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\"[\n" +
 	"\x15CatalogReplicaRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"Y\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"\x8f\x01\n" +
 	"\rWitnessRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
-	"membership\"\x82\x01\n" +
+	"membership\x124\n" +
+	"\vterm_starts\x18\x04 \x03(\v2\x13.cowstore.TermStartR\n" +
+	"termStarts\"Z\n" +
+	"\tTermStart\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
+	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\x82\x01\n" +
 	"\x12SyncWitnessRequest\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.cowstore.WitnessRecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -468,24 +565,26 @@ func file_internal_model_protocol_consensus_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_consensus_proto_rawDescData
 }
 
-var file_internal_model_protocol_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_model_protocol_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_model_protocol_consensus_proto_goTypes = []any{
 	(*CatalogReplica)(nil),        // 0: cowstore.CatalogReplica
 	(*CatalogReplicaList)(nil),    // 1: cowstore.CatalogReplicaList
 	(*CatalogReplicaRequest)(nil), // 2: cowstore.CatalogReplicaRequest
 	(*WitnessRecord)(nil),         // 3: cowstore.WitnessRecord
-	(*SyncWitnessRequest)(nil),    // 4: cowstore.SyncWitnessRequest
-	(*WitnessState)(nil),          // 5: cowstore.WitnessState
+	(*TermStart)(nil),             // 4: cowstore.TermStart
+	(*SyncWitnessRequest)(nil),    // 5: cowstore.SyncWitnessRequest
+	(*WitnessState)(nil),          // 6: cowstore.WitnessState
 }
 var file_internal_model_protocol_consensus_proto_depIdxs = []int32{
 	0, // 0: cowstore.CatalogReplicaList.replicas:type_name -> cowstore.CatalogReplica
-	3, // 1: cowstore.SyncWitnessRequest.record:type_name -> cowstore.WitnessRecord
-	3, // 2: cowstore.WitnessState.record:type_name -> cowstore.WitnessRecord
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	4, // 1: cowstore.WitnessRecord.term_starts:type_name -> cowstore.TermStart
+	3, // 2: cowstore.SyncWitnessRequest.record:type_name -> cowstore.WitnessRecord
+	3, // 3: cowstore.WitnessState.record:type_name -> cowstore.WitnessRecord
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_consensus_proto_init() }
@@ -499,7 +598,7 @@ func file_internal_model_protocol_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_consensus_proto_rawDesc), len(file_internal_model_protocol_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

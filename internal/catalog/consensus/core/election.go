@@ -77,6 +77,10 @@ func (e *election) tickElection() {
 	if e.silentTicks >= leaderTimeoutTicks && e.leaderID != raft.None {
 		assertNoError(n.raft.ForgetLeader())
 	}
+	if n.eraCheck.isPending() {
+		e.campaignTicks++
+		return
+	}
 	// A replica whose disk has stalled would be useless as a leader.
 	if e.campaignTicks <= 0 && len(n.writer.active) == 0 && n.storage.membership.FindByRaftID(n.state.RaftID).IsVoter() {
 		e.campaignTicks = e.drawVoteTimeout()

@@ -95,8 +95,9 @@ type Engine struct {
 	truncation truncation
 	monitor    monitor
 	fence      fence
+	eraCheck   eraCheck
 	witnesses  *witnessTracker
-	// rollbackWitness names a block server that has stored an entry that this leader lacks, until the next Flush.
+	// rollbackWitness names a block server that has stored an entry that this replica lacks, until the next Flush.
 	rollbackWitness string
 	statistics      Statistics
 }
@@ -148,7 +149,10 @@ func (n *Engine) checkDisk(contents raftlog.Contents, isComplete, isStale bool) 
 	case contents.Freshness == raftlog.Unverified:
 		n.beginRecovery("there is no restart marker", false)
 	default:
-		n.beginIncarnation(&write{}, n.startRaft)
+		n.beginIncarnation(&write{}, func() {
+			n.startRaft()
+			n.beginEraCheck()
+		})
 	}
 }
 
@@ -250,7 +254,7 @@ func (n *Engine) Stop() {
 	if n.recovery != nil {
 		n.recovery.abortOverride()
 	}
-	n.raft = nil
+	n.raft, n.eraCheck.membership = nil, nil
 	n.election.observeRole(raft.SoftState{})
 	n.proposals.abandonProposals()
 	n.proposals.flushProposals()

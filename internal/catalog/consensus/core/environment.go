@@ -47,7 +47,8 @@ type Environment interface {
 
 // Cluster is what an Engine needs to know about the content of its state machine. Only tasks call it.
 type Cluster interface {
-	// ListBlockServers returns the applied feature level, and the servers that have a store, in a deterministic order.
+	// ListBlockServers returns the applied feature level, and the servers that have a store and are not removed, in a
+	// deterministic order.
 	ListBlockServers() (feature.Level, []BlockServer, error)
 	// PlanEra asks the block servers what a new era must preserve. Unless isForced, it fails without their majority.
 	PlanEra(isForced bool) (EraPlan, error)

@@ -18,21 +18,27 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// overrideRoundDuration is how long a round collects replies if the operator has waived the missing ones.
-const overrideRoundDuration = time.Second
+const (
+	// A round collects replies for overrideRoundDuration, and for silentMemberTimeout while a member's is missing.
+	overrideRoundDuration = time.Second
+	silentMemberTimeout   = 5 * time.Second
+)
 
 // override ends a recovery on the operator's word. Commits may be lost, so it begins an era, as a restore does.
 type override struct {
 	*recovery
 	isForced bool
-	complete func(error)
+	// runningAddresses are those of the members at which a process listened when the command began.
+	runningAddresses []string
+	complete         func(error)
 	// isExecuting is true once the highest log has been chosen.
 	isExecuting bool
 }
 
 // TrustDisk makes this replica the only voter of a new era, whose state is that of the highest log among the replicas
-// that answer. isForced waives the block servers that do not answer. complete is called once, and must not block.
-func (n *Engine) TrustDisk(isForced bool, complete func(error)) {
+// that answer. isForced waives the block servers that do not answer, and the replicas that do not although they send
+// pings or are at runningAddresses. complete is called once, and must not block.
+func (n *Engine) TrustDisk(isForced bool, complete func(error), runningAddresses ...string) {
 	n.processReady()
 	switch {
 	case n.election.leaderID != raft.None:
@@ -47,6 +53,7 @@ func (n *Engine) TrustDisk(isForced bool, complete func(error)) {
 	}
 	n.config.Logger.Warn("the operator accepted the loss of the commits that only silent replicas have")
 	n.recovery.override = &override{recovery: n.recovery, isForced: isForced, complete: complete}
+	n.recovery.override.runningAddresses = runningAddresses
 	n.recovery.restartRounds()
 }
 
@@ -72,12 +79,17 @@ func (o *override) reportFailure(err error) {
 func (o *override) evaluateRound() {
 	n := o.engine
 	_, _, source := o.round.summarizeReplies(0, n.storage.getEnd())
+	elapsed, stalledNames := n.env.Now()-o.round.startTime, o.listStalledMembers()
 	switch obstacle := o.checkWitnessQuorum(); {
-	case n.env.Now()-o.round.startTime < overrideRoundDuration:
+	case elapsed < overrideRoundDuration:
 	case o.round.findLeader(0) != "":
 		o.reportFailure(newLeaderExistsError())
 	case o.membership.FindByAddress(n.config.Address) == nil:
 		o.reportFailure(errcode.Conflict.Errorf("the newest membership of the catalog does not list %s", n.config.Name))
+	case elapsed < silentMemberTimeout && len(o.listSilentMembers()) > 0:
+	case len(stalledNames) > 0 && !o.isForced:
+		o.reportFailure(errcode.Unreachable.Errorf("the catalog replicas %s run, but have not reported their logs: "+
+			"run the command again, or power them off to give up their commits", strings.Join(stalledNames, ", ")))
 	case o.getHighestEnd().index == 0:
 		o.reportFailure(errcode.Conflict.Errorf(
 			"every catalog replica that answers has an empty disk: use `cowstore catalog restore`"))
@@ -92,6 +104,14 @@ func (o *override) evaluateRound() {
 	default:
 		o.copyHighestLog(o.storeLog)
 	}
+}
+
+func (o *override) listStalledMembers() []string {
+	n := o.engine
+	return o.membership.ListNames(func(member *consensuspb.Member) bool {
+		return !n.isSelf(member) && o.round.replies[member.Address].PollReply == nil &&
+			(slices.Contains(o.runningAddresses, member.Address) || n.status.getHealth(member.Address) != nil)
+	})
 }
 
 // storeLog stores the highest log, if it is another replica's, without letting the marker accept it.
@@ -192,13 +212,18 @@ func (o *override) syncWitnesses(record *protocol.WitnessRecord, complete func(h
 	}
 }
 
-// beginEra also applies the entries that are not known to be committed, because they may have been acknowledged.
+// beginEra also applies the entries that are not known to be committed, because they may have been acknowledged,
+// up to the first that a witness knows to have been overwritten.
 func (o *override) beginEra(plan EraPlan, next *consensuspb.Membership) {
 	if !o.isActive() {
 		return
 	}
 	n, s, base := o.engine, o.engine.storage, position{next.GetFoundingTerm(), next.Index}
-	commands, _ := splitEntries(s.getEntries(s.applied.index, s.getEnd().index), nil)
+	entries := s.getEntries(s.applied.index, s.getEnd().index)
+	for _, reply := range o.round.witnesses {
+		entries = dropOverwrittenEntries(entries, reply.Record.GetTermStarts())
+	}
+	commands, _ := splitEntries(entries, nil)
 	var syncError error
 	o.submitStep(func() error {
 		plan.Apply(commands, next.Index, consensuspb.EncodeMetadata(base.term, next))

@@ -101,6 +101,9 @@ func (n *Engine) ListReplicas() *protocol.CatalogReplicaList {
 	return n.status.listReplicas()
 }
 
+// GetMembership returns the newest membership that this replica knows, or nil. The caller must not modify it.
+func (n *Engine) GetMembership() *consensuspb.Membership { return n.status.getNewestMembership() }
+
 // ListOtherVoters is ListReplicas without this replica and the learners.
 func (n *Engine) ListOtherVoters() []*protocol.CatalogReplica {
 	return slices.DeleteFunc(n.status.listReplicas().Replicas, func(replica *protocol.CatalogReplica) bool {
@@ -129,6 +132,7 @@ func (s *statusReporter) listReplicas() *protocol.CatalogReplicaList {
 	}
 	return &protocol.CatalogReplicaList{
 		Replicas: replicas, MembershipIndex: s.getNewestMembership().GetIndex(), IsFromLeader: n.GetServingTerm() != 0,
+		LastTerm: n.storage.getEnd().term, LastIndex: n.storage.getEnd().index,
 	}
 }
 

@@ -135,6 +135,11 @@ func (t *witnessTracker) syncRecords() {
 		}
 		applied := n.storage.applied
 		record := n.storage.membership.BuildWitnessRecord(applied.term, applied.index)
+		var known []*protocol.TermStart
+		for _, state := range states[:min(len(states), MaxWitnessCount)] {
+			known = append(known, state.GetRecord().GetTermStarts()...)
+		}
+		record.TermStarts = n.storage.extendTermStarts(known)
 		for index, target := range targets {
 			if applied.isBelow(getRecordPosition(states[index].GetRecord())) {
 				n.rollbackWitness = target.Name

@@ -32,6 +32,8 @@ type server struct {
 	isRemoved bool
 	// isPreviousRelease makes the server refuse the method, as v0.1.0 does.
 	isPreviousRelease bool
+	// callTimeout replaces witnessCallTimeout for the calls to this server, unless it is 0.
+	callTimeout time.Duration
 }
 
 func (w *world) addServer(rack string) *server {
@@ -96,7 +98,13 @@ func (p *process) CallWitness(
 			complete(state, err)
 		}
 	}
-	p.post(witnessCallTimeout, func() { finish(nil, errWitnessTimeout) })
+	timeout := witnessCallTimeout
+	for _, s := range w.servers {
+		if s.Address == address && s.callTimeout != 0 {
+			timeout = s.callTimeout
+		}
+	}
+	p.post(timeout, func() { finish(nil, errWitnessTimeout) })
 	if !p.replica.hasAddress() || w.drawEvent(w.network.lossRate) {
 		return
 	}

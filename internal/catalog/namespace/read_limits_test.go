@@ -1,0 +1,59 @@
+package namespace
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func newManyAttributes(path string) *protocol.Operation {
+	changes := &protocol.AttributeChanges{}
+	for index := range 20_000 {
+		changes.SetExtendedAttributes = append(changes.SetExtendedAttributes,
+			&protocol.ExtendedAttribute{Name: fmt.Sprint(index)})
+	}
+	return newSetAttributes(path, changes)
+}
+
+func TestAttributesOfSourcesCountAgainstACommit(t *testing.T) {
+	c := newFixture(t).newClient("alice")
+	c.requireCommit(newCreate("/source", 1), newCreate("/target", 1), newManyAttributes("/source"))
+	clones := slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)
+	c.requireRefusal(errcode.LimitExceeded, clones...)
+	c.requireCommit(clones[:20]...)
+}
+
+func TestWalkHoldsNoAttributesOfDeletedDirectories(t *testing.T) {
+	c := newFixture(t).newClient("alice")
+	c.requireCommit(newMakeDirectory("/d"), newManyAttributes("/d"), newRemove("/d", false))
+	c.readLocal(func(reader state.Reader) {
+		directories := collectDirectories(newPeerHistory(c.ctx, reader).scanInodes([]string{"d"}))
+		require.Len(t, directories, 1)
+		require.Zero(t, cap(directories[0].file.ExtendedAttributes))
+	})
+}
+
+func TestWalkOfNestedDeletedDirectoriesHasBoundedPaths(t *testing.T) {
+	c := newFixture(t).newClient("alice")
+	c.requireCommit(newMakeDirectory("/0"), newCreate("/file", 1))
+	for index := range 50 {
+		parent := fmt.Sprint("/", index+1)
+		c.requireCommit(newRename(fmt.Sprint("/", index), parent+strings.Repeat("/d", 200)), newRemove(parent+"/d", true))
+	}
+	var files []*protocol.FileInfo
+	for request := (&protocol.ListRequest{Path: "/"}); len(files) == 0; {
+		page, err := c.ListVersions(c.ctx, request)
+		require.NoError(t, err)
+		require.Less(t, len(page.NextPageToken), 9000)
+		require.True(t, len(page.Files) > 0 || len(page.NextPageToken) > 0)
+		files, request.PageToken = page.Files, page.NextPageToken
+	}
+	require.Equal(t, "/file", files[0].Path)
+}

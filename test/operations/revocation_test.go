@@ -1,0 +1,71 @@
+package operations_test
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+)
+
+// addAdmin returns the path of the new administrator's configuration.
+func (f *fixture) addAdmin(name string) string {
+	path := filepath.Join(f.t.TempDir(), name+".toml")
+	f.MustRun(f.t, "user", "add", name, "--admin", "--output", path)
+	return path
+}
+
+func TestCatalogRefusesARevokedAdministratorAtOnce(t *testing.T) {
+	f := startFixture(t, 3)
+	f.addAdmin("next")
+	admin, err := f.OpenConnection()
+	require.NoError(t, err)
+	defer admin.Close()
+	_, err = catalogclient.Call(t.Context(), admin.Catalog, protocol.RevokeUser, &protocol.RevokeUserRequest{Name: "admin"})
+	require.NoError(t, err)
+	added := &protocol.User{Name: "added", CredentialId: 1, Admin: true}
+	_, err = catalogclient.Call(t.Context(), admin.Catalog, protocol.AddUser, added)
+	require.ErrorContains(t, err, "are revoked")
+	_, err = catalogclient.Call(t.Context(), admin.Catalog, protocol.Lookup, &protocol.LookupRequest{Path: "/"})
+	require.ErrorContains(t, err, "are revoked")
+}
+
+func TestRebootedReplicasRefuseARevokedAdministrator(t *testing.T) {
+	f := startFixture(t, 3)
+	configPath, replicas := f.addAdmin("former"), f.listNodes(catalogRole)
+	// The first replica has the revocation only in its log, and the second not at all.
+	f.killNodes(replicas[1])
+	f.openLease()
+	f.MustRun(t, "user", "revoke", "former")
+	f.waitForSavedRevocation()
+	f.killNodes(replicas[0], replicas[2])
+	require.NoError(t, os.RemoveAll(f.loadReplicaConfig(replicas[0].Name).MarkerDirectory))
+	requireRefusal := func(name string) {
+		require.Contains(t, f.MustFail(t, exitRefused, "catalog", "trust-disk", name, "--config", configPath), "are revoked")
+	}
+	for _, index := range []int{1, 0} {
+		f.startNodes(replicas[index])
+		waitUntil(t, "the replica answers", func() bool { return f.Run(t, "catalog", "ls").ExitCode == 0 })
+		requireRefusal(replicas[index].Name)
+		f.killNodes(append(f.listNodes(blockServerRole), replicas[index])...)
+	}
+}
+
+func TestRestoreOfANewerBackupReturnsItsUsers(t *testing.T) {
+	f := startFixture(t, 3)
+	olderPath, configPath := f.downloadBackup(), f.addAdmin("added")
+	newerPath := f.downloadBackup()
+	f.addAdmin("revoked")
+	f.MustRun(t, "user", "revoke", "revoked")
+	f.waitForSavedRevocation()
+	f.destroyCatalog()
+	f.restoreCatalog(olderPath)
+	f.waitForSavedRevocations(2)
+	f.destroyCatalog()
+	f.restoreCatalog(newerPath)
+	f.MustRun(t, "user", "ls", "--config", configPath)
+	f.waitForSavedRevocations(1)
+}
