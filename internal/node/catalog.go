@@ -91,7 +91,9 @@ func restartOnDivergence(ctx context.Context, node config.Catalog) error {
 }
 
 func runReplica(ctx context.Context, node config.Catalog) error {
+	stopReporting := startFullDiskReport(ctx, node, vfs.Default)
 	machine, err := openMachine(node, fulldisk.NewWaitingFS(vfs.Default, slog.Default()))
+	stopReporting()
 	if err != nil {
 		return err
 	}
@@ -141,7 +143,10 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 	mux.Wrap(replica.ObserveHeartbeats)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))
-	return serveNode(ctx, node.Node, &mux, transport.ServerOptions{GetLevel: server.Database.GetLocalLevel},
+	serverOptions := transport.ServerOptions{
+		GetLevel: server.Database.GetLocalLevel, AddArrivingRequests: server.NodeCheck.Clients.AddPendingRequests,
+	}
+	return serveNode(ctx, node.Node, &mux, serverOptions,
 		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run))
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
+	"github.com/timbrel-animation/cowstore/internal/network/connection"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 )
 
@@ -23,16 +24,16 @@ const (
 	catalogTimeout = 30 * time.Second
 )
 
-func newCaller(node config.Node) (*transport.Client, error) {
+func newCaller(node config.Node) (*connection.Caller, error) {
 	tlsConfig, err := node.ClientTLS()
 	if err != nil {
 		return nil, err
 	}
-	return transport.NewClient(transport.ClientOptions{
+	return &connection.Caller{Client: transport.NewClient(transport.ClientOptions{
 		TLS:       tlsConfig,
 		Identity:  node.Peer(),
 		ClusterID: node.ClusterID,
-	}), nil
+	})}, nil
 }
 
 // serveNode serves mux and the HTTP endpoints and runs tasks, until ctx ends or any of them fails.

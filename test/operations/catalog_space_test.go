@@ -48,11 +48,13 @@ func TestCatalogReplicaWaitsForSpace(t *testing.T) {
 		return strings.Count(readText(t, filepath.Join(replica.DataDirectory, "../node.log")), "waiting for free disk space")
 	}
 	f.killNodes(replica)
+	f.WaitUntil(t, hasAlert("catalog_replica_down"))
 	fillDisk()
 	waitCount := countWaits()
 	f.startNodes(replica)
 	waitUntil(t, "the start waits for space", func() bool { return countWaits() > waitCount })
-	f.WaitUntil(t, hasAlert("catalog_replica_down"))
+	f.WaitUntil(t, hasAlert("catalog_disk_full"))
+	f.requireContent("/file")
 
 	require.NoError(t, os.Remove(fillerPath))
 	f.WaitUntil(t, func(status *protocol.ClusterStatus) bool {

@@ -14,6 +14,9 @@ type Handler func(ctx context.Context, body, payload []byte) (Message, error)
 
 // Mux routes requests to handlers. The zero value is empty. All registration precedes the first Dispatch.
 type Mux struct {
+	// UnknownMethodError, if set, is the result of every method without a handler.
+	UnknownMethodError error
+
 	routes map[uint16]route
 }
 
@@ -78,6 +81,9 @@ func (m *Mux) Wrap(middleware func(method *Descriptor, next Handler) Handler) {
 // Dispatch checks the role of ctx's Peer and executes one request. Package node checks a server's kind.
 func (m *Mux) Dispatch(ctx context.Context, methodID uint16, body, payload []byte) (Message, error) {
 	target, ok := m.routes[methodID]
+	if !ok && m.UnknownMethodError != nil {
+		return Message{}, m.UnknownMethodError
+	}
 	if !ok {
 		return Message{}, errcode.UnsupportedVersion.Errorf(
 			"this node has no method with id=%d: check the address and the node's version", methodID)

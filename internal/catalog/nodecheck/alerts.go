@@ -35,6 +35,7 @@ func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 			}
 		}
 	}
+	status.Alerts = append(status.Alerts, s.listPeerLinkAlerts(status.Nodes)...)
 }
 
 func (r result) buildNetworkAlert(subject, leader string, peers []string) *protocol.Alert {
@@ -63,7 +64,7 @@ func (r result) buildNetworkAlert(subject, leader string, peers []string) *proto
 		Name: "node_isolated", Critical: true,
 		Message: fmt.Sprintf("%s cannot call the block servers at %s: %s",
 			subject, strings.Join(failed, ", "), r.response.PeerErrors[failed[0]]),
-		Remedy: "check its routes and firewall, or stop it",
+		Remedy: "check the routes and firewalls between them",
 	}
 }
 

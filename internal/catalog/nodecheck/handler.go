@@ -22,12 +22,17 @@ func RegisterHandler(
 	rpc.HandleWithPayload(mux, protocol.CheckNode, func(
 		ctx context.Context, request *protocol.CheckNodeRequest, _ []byte,
 	) (*protocol.CheckNodeResponse, *buffer.Buffer, error) {
+		clients.recordCheck(scheduler.Now())
 		deadline := time.Duration(clients.faultDeadline.Load())
 		response := &protocol.CheckNodeResponse{
 			PeerErrors: pingPeers(ctx, scheduler, caller, request.PeerAddresses), WallTime: scheduler.WallTime().Unix(),
 			RequestCount: clients.requestCount.Load(), RedirectCount: clients.redirectCount.Load(),
 			EssentialCount:         clients.essentialCount.Load(),
 			IsUnreachableByClients: deadline != 0 && scheduler.Now() < deadline, MethodFault: methods.describeFault(),
+		}
+		response.RedirectedHosts = clients.hosts.listRedirected()
+		if tracker, ok := caller.(interface{ ListSilentAddresses() []string }); ok {
+			response.SilentAddresses = tracker.ListSilentAddresses()
 		}
 		if certificate := getCertificate(); certificate != nil {
 			response.CertificateExpiry = certificate.Leaf.NotAfter.Unix()

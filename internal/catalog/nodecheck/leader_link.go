@@ -8,6 +8,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -26,6 +27,24 @@ type ClientCounters struct {
 	requestCount, essentialCount, redirectCount atomic.Uint64
 	// faultDeadline is the scheduler time until which clients are presumed not to reach the node, or 0.
 	faultDeadline atomic.Int64
+	// pendingCount is the number of essential requests in progress, and of requests that are still arriving.
+	pendingCount atomic.Int64
+	hosts        hostTable
+}
+
+// AddPendingRequests is transport.ServerOptions.AddArrivingRequests.
+func (c *ClientCounters) AddPendingRequests(ctx context.Context, difference int64) {
+	c.pendingCount.Add(difference)
+	c.hosts.recordRequest(feature.GetCaller(ctx).Host).pendingCount.Add(difference)
+}
+
+// recordCheck counts each pending request again, because its client keeps asking the followers who leads.
+func (c *ClientCounters) recordCheck(now time.Duration) {
+	const pendingWeight = 2
+	weight := pendingWeight * uint64(c.pendingCount.Load())
+	c.requestCount.Add(weight)
+	c.essentialCount.Add(weight)
+	c.hosts.checkTime.Store(int64(now))
 }
 
 // WrapHandler is an argument of rpc.Mux.Wrap.
@@ -36,13 +55,17 @@ func (c *ClientCounters) WrapHandler(method *rpc.Descriptor, next rpc.Handler) r
 			return next(ctx, body, payload)
 		}
 		c.requestCount.Add(1)
+		host := c.hosts.recordRequest(feature.GetCaller(ctx).Host)
 		if isEssential {
 			c.essentialCount.Add(1)
 			c.faultDeadline.Store(0)
+			c.AddPendingRequests(ctx, 1)
+			defer c.AddPendingRequests(ctx, -1)
 		}
 		response, err := next(ctx, body, payload)
 		if errors.Is(err, errcode.NotLeader) {
 			c.redirectCount.Add(1)
+			c.hosts.recordRedirect(host)
 		}
 		return response, err
 	}
@@ -53,20 +76,22 @@ type linkEvidence struct{ serverRoundCount, clientRoundCount int }
 
 // listUnfitReplicas returns the addresses of the catalog replicas that should not lead, after one more round.
 func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *linkEvidence) (addresses []string) {
-	var ownAddress string
+	ownAddress := s.findOwnAddress(nodes)
+	own := s.getResult(ownAddress)
 	var followers []result
 	for _, node := range nodes {
-		if latest := s.getResult(node.Address); node.Role == catalogRole && node.Name == s.options.Name {
-			ownAddress = node.Address
-		} else if node.Role == catalogRole && node.Up {
-			if followers = append(followers, latest); len(latest.response.GetPeerErrors()) >= minPeerErrorCount ||
+		if latest := s.getResult(node.Address); node.Role == catalogRole && node.Up && node.Address != ownAddress {
+			if followers = append(followers, latest); latest.countExtraErrors(own) >= minPeerErrorCount ||
 				latest.response.GetIsUnreachableByClients() {
 				addresses = append(addresses, node.Address)
 			}
 		}
 	}
-	evidence.addRound(s.getResult(ownAddress), followers)
-	if evidence.clientRoundCount >= minSuspectRoundCount {
+	if surveyed := s.surveyVerdict.Swap(nil); surveyed != nil {
+		addresses = append(addresses, *surveyed...)
+	}
+	evidence.addRound(own, followers)
+	if evidence.clientRoundCount >= minSuspectRoundCount || s.Clients.hosts.areMostCutOff(followers) {
 		evidence.clientRoundCount = 0
 		s.Clients.faultDeadline.Store(int64(s.options.Scheduler.Now() + clientFaultTimeout))
 		return append(addresses, ownAddress)
@@ -77,11 +102,30 @@ func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *link
 	// The leader's link works, so a lost check is the follower's fault.
 	for _, node := range nodes {
 		if latest := s.getResult(node.Address); node.Role == catalogRole && (latest.response.GetMethodFault() != "" ||
-			node.Address != ownAddress && latest.failureCount > 0) {
+			node.Address != ownAddress && latest.isSilent()) {
 			addresses = append(addresses, node.Address)
 		}
 	}
 	return addresses
+}
+
+func (s *Service) findOwnAddress(nodes []*protocol.NodeStatus) string {
+	for _, node := range nodes {
+		if node.Role == catalogRole && node.Name == s.options.Name {
+			return node.Address
+		}
+	}
+	return ""
+}
+
+// countExtraErrors returns the number of block servers that answered other, and not r.
+func (r result) countExtraErrors(other result) (count int) {
+	for address := range r.response.GetPeerErrors() {
+		if other.response.GetPeerErrors()[address] == "" {
+			count++
+		}
+	}
+	return count
 }
 
 // addRound compares replicas that have pinged the same block servers.

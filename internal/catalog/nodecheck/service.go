@@ -5,6 +5,7 @@ package nodecheck
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -50,6 +51,8 @@ type Options struct {
 type Service struct {
 	Clients ClientCounters
 	options Options
+	// surveyVerdict has the replicas that the last survey found unfit, until the next round takes it.
+	surveyVerdict atomic.Pointer[[]string]
 
 	mutex sync.Mutex
 	// results is indexed by address.
@@ -68,6 +71,9 @@ type result struct {
 	// successTime is when the node last passed a check, or was first checked.
 	successTime  time.Duration
 	clientReport *clientReport
+	// newSuspects have not answered the node, and linkFailures has those that then failed its pings, by address.
+	newSuspects  []string
+	linkFailures map[string]linkFailure
 }
 
 // isSilent reports whether the check did not reach the node, or its response was lost.
@@ -85,21 +91,30 @@ func NewService(options Options) *Service {
 func (s *Service) RunLeader(ctx context.Context) {
 	defer s.retainResults(nil)
 	defer s.options.SetUnfitReplicas(nil)
+	defer s.surveyVerdict.Store(nil)
+	survey := serverSurvey{Service: s}
 	var evidence linkEvidence
 	var nodes atomic.Pointer[[]*protocol.NodeStatus]
+	newListedLoop := func(
+		interval time.Duration, runRound func(context.Context, []*protocol.NodeStatus),
+	) func(context.Context) {
+		return s.newLoop(interval, func(ctx context.Context, _ int) {
+			if listed := nodes.Load(); listed != nil {
+				runRound(ctx, *listed)
+			}
+		})
+	}
 	sched.RunAll(ctx, s.options.Scheduler, s.newLoop(defaultRoundInterval, func(ctx context.Context, round int) {
 		if round%roundsPerPass == 0 {
 			nodes.Store(new(s.options.ListNodes()))
 			s.retainResults(*nodes.Load())
 		}
 		s.checkBlockServers(ctx, *nodes.Load(), round)
-	}), s.newLoop(replicaRoundInterval, func(ctx context.Context, _ int) {
-		if listed := nodes.Load(); listed != nil {
-			if s.checkReplicas(ctx, *listed); ctx.Err() == nil {
-				s.options.SetUnfitReplicas(s.listUnfitReplicas(*listed, &evidence))
-			}
+	}), newListedLoop(replicaRoundInterval, func(ctx context.Context, listed []*protocol.NodeStatus) {
+		if s.checkReplicas(ctx, listed); ctx.Err() == nil {
+			s.options.SetUnfitReplicas(s.listUnfitReplicas(listed, &evidence))
 		}
-	}))
+	}), newListedLoop(defaultRoundInterval, survey.runRound), newListedLoop(defaultRoundInterval, s.checkPeerLinks))
 }
 
 func (s *Service) newLoop(interval time.Duration, runRound func(ctx context.Context, round int)) func(context.Context) {
@@ -173,20 +188,26 @@ func choosePeers(candidates []string, address string, offset int) []string {
 	return peers
 }
 
-func (s *Service) checkNode(ctx context.Context, address string, peers []string) {
+func (s *Service) callNode(ctx context.Context, address string, peers []string) (*protocol.CheckNodeResponse, error) {
 	ctx, cancel := s.options.Scheduler.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	response, payload, err := protocol.CheckNode.CallWithPayload(ctx, s.options.Caller, address,
 		&protocol.CheckNodeRequest{PeerAddresses: peers}, [][]byte{padding})
+	payload.Release()
+	return response, err
+}
+
+func (s *Service) checkNode(ctx context.Context, address string, peers []string) {
+	response, err := s.callNode(ctx, address, peers)
 	latest := result{response: response, err: err, successTime: s.options.Scheduler.Now()}
 	if err == nil {
-		payload.Release()
 		latest.clockSkew = time.Unix(response.WallTime, 0).Sub(s.options.Scheduler.WallTime()).Round(time.Second)
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.results[address]
-	latest.clientReport = previous.clientReport
+	latest.clientReport, latest.linkFailures = previous.clientReport, previous.linkFailures
+	latest.newSuspects = slices.AppendSeq(response.GetSilentAddresses(), maps.Keys(response.GetPeerErrors()))
 	if latest.hasCounts = err == nil && previous.response != nil; latest.hasCounts {
 		latest.newRequestCount = response.RequestCount - min(response.RequestCount, previous.response.RequestCount)
 		latest.newEssentialCount = response.EssentialCount - min(response.EssentialCount, previous.response.EssentialCount)

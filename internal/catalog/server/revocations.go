@@ -70,18 +70,6 @@ func (s *Server) checkCaller(ctx context.Context, method *rpc.Descriptor, body [
 	return s.Database.ReadLocal(newCredentialCheck(ctx))
 }
 
-// followTerms keeps s.term current until ctx ends.
-func (s *Server) followTerms(ctx context.Context) {
-	for {
-		term, err := s.log.WaitForLeadership(ctx)
-		if err != nil {
-			return
-		}
-		s.term.Store(&term)
-		s.scheduler.Wait(term, nil, sched.NoTimeout)
-	}
-}
-
 // checkWithoutLeader also asks the other replicas and the witnesses, because this disk may be old or empty.
 func (s *Server) checkWithoutLeader(ctx context.Context) error {
 	peer := rpc.GetPeer(ctx)

@@ -95,6 +95,10 @@ type Server struct {
 	options   Options
 	// term is the context of the last term in which this replica led, or nil.
 	term atomic.Pointer[context.Context]
+	// probeStartTime is that of the first probe of the log since the last timely one, or nil.
+	probeStartTime atomic.Pointer[time.Duration]
+	// startupAlerts is keyed by the address of a replica that cannot start.
+	startupAlerts atomic.Pointer[map[string]*protocol.Alert]
 }
 
 // RegisterCommands registers every kind of log entry. It precedes the first Apply.

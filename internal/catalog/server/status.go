@@ -44,6 +44,7 @@ func (s *Server) buildUserStatus(reader state.Reader) *protocol.ClusterStatus {
 	s.Backups.ReportStatus(reader, status)
 	upgrade.ReportStatus(reader, status)
 	s.reportStalledTasks(reader, status)
+	s.reportProbes(status)
 	updateHealth(status)
 	return status
 }

@@ -82,8 +82,12 @@ type CheckNodeResponse struct {
 	MethodFault string `protobuf:"bytes,10,opt,name=method_fault,json=methodFault,proto3" json:"method_fault,omitempty"`
 	// The part of request_count that called essential methods.
 	EssentialCount uint64 `protobuf:"varint,11,opt,name=essential_count,json=essentialCount,proto3" json:"essential_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The nodes that have not answered this node's latest call.
+	SilentAddresses []string `protobuf:"bytes,12,rep,name=silent_addresses,json=silentAddresses,proto3" json:"silent_addresses,omitempty"`
+	// The client hosts that a catalog replica has kept redirecting for several seconds.
+	RedirectedHosts []string `protobuf:"bytes,13,rep,name=redirected_hosts,json=redirectedHosts,proto3" json:"redirected_hosts,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckNodeResponse) Reset() {
@@ -172,6 +176,20 @@ func (x *CheckNodeResponse) GetEssentialCount() uint64 {
 	return 0
 }
 
+func (x *CheckNodeResponse) GetSilentAddresses() []string {
+	if x != nil {
+		return x.SilentAddresses
+	}
+	return nil
+}
+
+func (x *CheckNodeResponse) GetRedirectedHosts() []string {
+	if x != nil {
+		return x.RedirectedHosts
+	}
+	return nil
+}
+
 type ReportUnreachableRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -231,7 +249,7 @@ const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\n" +
 	"(internal/model/protocol/node_check.proto\x12\bcowstore\"9\n" +
 	"\x10CheckNodeRequest\x12%\n" +
-	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\xbf\x03\n" +
+	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\x95\x04\n" +
 	"\x11CheckNodeResponse\x12L\n" +
 	"\vpeer_errors\x18\x01 \x03(\v2+.cowstore.CheckNodeResponse.PeerErrorsEntryR\n" +
 	"peerErrors\x12\x1b\n" +
@@ -242,7 +260,9 @@ const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\x19is_unreachable_by_clients\x18\x06 \x01(\bR\x16isUnreachableByClients\x12!\n" +
 	"\fmethod_fault\x18\n" +
 	" \x01(\tR\vmethodFault\x12'\n" +
-	"\x0fessential_count\x18\v \x01(\x04R\x0eessentialCount\x1a=\n" +
+	"\x0fessential_count\x18\v \x01(\x04R\x0eessentialCount\x12)\n" +
+	"\x10silent_addresses\x18\f \x03(\tR\x0fsilentAddresses\x12)\n" +
+	"\x10redirected_hosts\x18\r \x03(\tR\x0fredirectedHosts\x1a=\n" +
 	"\x0fPeerErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +

@@ -53,6 +53,18 @@ func (t *silenceTable) recordCall(address string) *atomic.Int64 {
 	return startTime
 }
 
+// ListSilentAddresses returns a sample of the addresses that have not answered for a second.
+func (c *Caller) ListSilentAddresses() (addresses []string) {
+	const maxCount = 256
+	for address, stored := range c.silences.startTimes.Range {
+		startTime := time.Duration(stored.(*atomic.Int64).Load())
+		if startTime != 0 && sched.System.Now()-startTime >= time.Second && len(addresses) < maxCount {
+			addresses = append(addresses, address.(string))
+		}
+	}
+	return addresses
+}
+
 // takeSilentAddress removes and returns an address that has not answered for minSilence, or returns "".
 func (t *silenceTable) takeSilentAddress() (address string, startTime time.Duration) {
 	for address, stored := range t.startTimes.Range {

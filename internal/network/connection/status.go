@@ -31,6 +31,7 @@ func (c *Connection) GetStatus(ctx context.Context) (*protocol.ClusterStatus, er
 	leaderContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	status, err := catalogclient.Call(leaderContext, c.Catalog, protocol.GetStatus, &protocol.Empty{})
+	c.checkUploadRoutes(ctx, status)
 	code := errcode.Classify(err)
 	if err == nil || ctx.Err() != nil || code == errcode.PermissionDenied || code == errcode.UnsupportedVersion {
 		return status, err

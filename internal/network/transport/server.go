@@ -50,6 +50,8 @@ type ServerOptions struct {
 	// QueuedBytes is the memory for payloads in the queues of the node's disks, which bound it themselves. It adds to the
 	// limits on both requests and responses.
 	QueuedBytes int64
+	// AddArrivingRequests, if set, receives 1 when a client's large request begins to arrive, and -1 when it has ended.
+	AddArrivingRequests func(ctx context.Context, difference int64)
 }
 
 // Server executes the requests of many connections.
@@ -178,7 +180,7 @@ func (s *Server) receiveRequest(
 		respond(client, header, rpc.Message{}, refusal)
 		return nil, nil
 	}
-	request, err := receiveContent(client, header)
+	request, err := s.receiveObservedContent(ctx, client, header)
 	if err != nil {
 		memory.Release(cost)
 		return nil, err
@@ -207,6 +209,16 @@ func (s *Server) receiveRequest(
 		defer responder.file.Release()
 		_ = client.sendFileResponse(header.requestID, message.Body, *responder.file)
 	}, nil
+}
+
+func (s *Server) receiveObservedContent(ctx context.Context, client *stream, header frameHeader) (rpc.Message, error) {
+	const tlsRecordSize = 16 << 10
+	add := s.options.AddArrivingRequests
+	if add != nil && header.bodyLength > tlsRecordSize && rpc.GetPeer(ctx).Role != rpc.RoleServer {
+		add(ctx, 1)
+		defer add(ctx, -1)
+	}
+	return receiveContent(client, header)
 }
 
 // executeInline reports whether it has answered the request.

@@ -17,6 +17,9 @@ func NewBlockServerSource(server *blockserver.Server) Source {
 		storesByDirectory := map[string]*store.Store{}
 		for _, entry := range slices.Backward(server.Stores.ListEntries()) {
 			storesByDirectory[entry.Directory] = entry.Store
+			if isOpening := entry.Store == nil && entry.Err == nil; isOpening {
+				delete(storesByDirectory, entry.Directory)
+			}
 		}
 		for directory, localStore := range storesByDirectory {
 			addStore(scrape.withLabels(prometheus.Labels{"directory": directory}), localStore)
@@ -34,7 +37,7 @@ func NewBlockServerSource(server *blockserver.Server) Source {
 	}
 }
 
-// addStore accepts a nil localStore, for a store that is not open.
+// addStore accepts a nil localStore, for a store that has failed to open.
 func addStore(scrape Scrape, localStore *store.Store) {
 	isOnline := localStore != nil && localStore.Err() == nil
 	addFlag(scrape, "store_online", "Whether the store works.", isOnline)

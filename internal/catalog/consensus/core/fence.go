@@ -110,11 +110,13 @@ func (f *fence) admitHeader(header *consensuspb.Header) bool {
 	isOutdated := f.generations.Find(address).IsBelow(received.Find(address))
 	isSenderCurrent := level == f.level &&
 		!received.Find(header.FromAddress).IsBelow(f.generations.Find(header.FromAddress))
+	// v0.1.0 recovers a disk without drawing a generation, so a missing one does not prove that the disk is old.
+	isKnownStale := f.isStale || f.isFinalized() || f.generations.Find(address) != nil
 	var isRaised bool
 	switch f.generations, isRaised = f.generations.Merge(received...); {
 	case isOutdated:
 		f.recordFencing()
-		f.engine.beginRecovery("another machine or disk has run as this replica", true)
+		f.engine.beginRecovery("another machine or disk has run as this replica", isKnownStale)
 	case isRaised:
 		f.saveState()
 		f.engine.election.discardVotes()

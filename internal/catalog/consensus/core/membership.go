@@ -1,7 +1,9 @@
 package core
 
 import (
+	"cmp"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -28,7 +30,7 @@ func (n *Engine) AddMember(name, address string, complete func(error)) {
 
 func (c *membershipChanger) addMember(name, address string, complete func(error)) {
 	n := c.engine
-	err := c.checkMembershipChange()
+	err := cmp.Or(c.checkMembershipChange(), c.checkReleases())
 	membership := n.storage.membership
 	existing := membership.Find(func(member *consensuspb.Member) bool {
 		return member.Name == name || member.Address == address
@@ -56,7 +58,7 @@ func (n *Engine) RemoveMember(name string, complete func(error)) {
 
 func (c *membershipChanger) removeMember(name string, complete func(error)) {
 	n := c.engine
-	if err := c.checkMembershipChange(); err != nil {
+	if err := cmp.Or(c.checkMembershipChange(), c.checkReleases()); err != nil {
 		complete(err)
 		return
 	}
@@ -125,6 +127,26 @@ func (c *membershipChanger) checkMembershipChange() error {
 		return errcode.Unavailable.Errorf("a change of the catalog's membership or leader is in progress")
 	}
 	return n.witnesses.checkMajority()
+}
+
+// checkReleases refuses an operator's change that nodes of v0.1.0 would make unsafe. Such a replica counts forgotten
+// votes after its removal, and such a block server cannot tell old disks of the new members.
+func (c *membershipChanger) checkReleases() error {
+	n := c.engine
+	if n.fence.isFinalized() {
+		return nil
+	}
+	names := append(n.storage.membership.ListNames(func(member *consensuspb.Member) bool {
+		return !n.isSelf(member) && n.status.getHealth(member.Address) != nil &&
+			n.peers.getPeer(member.Address).isFirstRelease
+	}), listMissingServers(n.witnesses.servers, func(name string) bool {
+		return !n.witnesses.getProgress(name).isUnsupported
+	})...)
+	if len(names) == 0 {
+		return nil
+	}
+	return errcode.Conflict.Errorf("changing the catalog's replicas can lose commits while these nodes run v0.1.0: "+
+		"upgrade %s first", strings.Join(names, ", "))
 }
 
 // replaceRaftID serves a rejoin (R14). One entry removes the old ID and assigns the new, so any leader can continue.

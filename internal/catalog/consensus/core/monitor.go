@@ -39,6 +39,8 @@ type monitor struct {
 	isDiskFull bool
 	// commitHistory holds the commit index at the ends of the last periods, oldest first.
 	commitHistory [commitHistoryLength]uint64
+	// hasLeaderIndex is true if the last of those includes the report of another replica that leads.
+	hasLeaderIndex bool
 }
 
 type peerHealth struct {
@@ -97,12 +99,27 @@ func (m *monitor) finishPeriod(now time.Duration) {
 	m.report.RoundTripTime = int64(m.measureQuorumRoundTrip(now))
 	m.report.StallTime = int64(m.stallTime)
 	m.compareWithPeers(now)
-	copy(m.commitHistory[:], m.commitHistory[1:])
-	m.commitHistory[commitHistoryLength-1] = m.engine.state.Commit
+	m.recordCommitIndex()
 	m.periodStart = now
 	m.writeLatencies = m.writeLatencies[:0]
 	m.tickDelays = m.tickDelays[:0]
 	m.stallTime = 0
+}
+
+// recordCommitIndex also uses the leader's report, because Raft limits a follower's commit index to its own log.
+func (m *monitor) recordCommitIndex() {
+	var leaderIndex uint64
+	if leader := m.engine.peers.findPeer(m.engine.election.leaderID); leader != nil {
+		leaderIndex = leader.health.report.GetAppliedIndex()
+	}
+	firstUpdated := copy(m.commitHistory[:], m.commitHistory[1:])
+	if leaderIndex != 0 && !m.hasLeaderIndex {
+		firstUpdated = 0
+	}
+	for index := firstUpdated; index < commitHistoryLength; index++ {
+		m.commitHistory[index] = max(m.engine.state.Commit, leaderIndex)
+	}
+	m.hasLeaderIndex = leaderIndex != 0
 }
 
 // compareWithPeers adds the loss rate and the degradations to the report.

@@ -84,6 +84,9 @@ func (s *statusReporter) isCurrent(member *consensuspb.Member, health *consensus
 // isCaughtUp reports whether member has applied all but the most recent entries.
 func (s *statusReporter) isCaughtUp(member *consensuspb.Member, health *consensuspb.Health) bool {
 	n := s.engine
+	if n.isSelf(member) && n.election.leaderID != raft.None && !n.election.isLeader() && !n.monitor.hasLeaderIndex {
+		return false
+	}
 	return health != nil && !health.IsRecovering && health.AppliedIndex >= n.monitor.getEarlierCommit() &&
 		(!n.election.isLeader() || s.isReplicating(member))
 }
@@ -176,11 +179,18 @@ func (s *statusReporter) reportStatus(status *protocol.ClusterStatus) {
 			addAlert("catalog_disk_unverified", formatRemedy(obstacle, name, status.Leader != ""),
 				"catalog replica %s cannot verify its disk %s", name, obstacle.Description)
 		case health.IsLowOnSpace:
-			addAlert("catalog_disk_full", "free space in the file system of its data directory",
-				"the disk of catalog replica %s is full", name)
+			status.Alerts = append(status.Alerts, NewFullDiskAlert(name))
 		default:
 			status.Alerts = append(status.Alerts, listDegradationAlerts(name, health)...)
 		}
+	}
+}
+
+// NewFullDiskAlert returns the alert about a replica that has no space.
+func NewFullDiskAlert(replicaName string) *protocol.Alert {
+	return &protocol.Alert{
+		Name: "catalog_disk_full", Message: fmt.Sprintf("the disk of catalog replica %s is full", replicaName),
+		Remedy: "free space in the file system of its data directory",
 	}
 }
 

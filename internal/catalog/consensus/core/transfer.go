@@ -14,6 +14,8 @@ const (
 	transferInterval = 10 * time.Second
 	latencyMargin    = 5 * time.Millisecond
 	stallMargin      = healthPeriod / 8
+	// A leader whose write has taken stalledWriteLatency serves nobody, so even an unfit follower is better.
+	stalledWriteLatency = time.Second
 	// A process whose inputs wait for saturationDelay distrusts its latencies for saturationTimeout.
 	saturationDelay   = 60 * time.Millisecond
 	saturationTimeout = 2 * time.Second
@@ -104,10 +106,11 @@ func (t *leaderTransfer) transferToFastest(minFasterPeriodCount int) bool {
 	if !n.election.isLeader() {
 		return false
 	}
+	acceptsUnfit := minFasterPeriodCount > 0 && time.Duration(n.monitor.report.WriteLatency) >= stalledWriteLatency
 	var target *consensuspb.Member
 	var targetReport *consensuspb.Health
 	for _, member := range n.storage.membership.Members {
-		if n.isSelf(member) || slices.Contains(t.unfitAddresses, member.Address) {
+		if n.isSelf(member) || !acceptsUnfit && slices.Contains(t.unfitAddresses, member.Address) {
 			continue
 		}
 		health := n.peers.getPeer(member.Address).health

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
 
@@ -106,7 +107,7 @@ func TestMembershipChangesWaitForMostBlockServersBeforeFinalizing(t *testing.T) 
 	require.ErrorContains(t, w.removeMember(w.replicas[3]), "server-1, server-2")
 }
 
-func TestBlockServersOfThePreviousReleaseBlockNothing(t *testing.T) {
+func TestBlockServersOfThePreviousReleaseBlockOnlyMembershipChanges(t *testing.T) {
 	w := newWorldAtLevel(t, 1, 3, 1, feature.Level1)
 	for _, s := range w.servers {
 		s.isPreviousRelease = true
@@ -114,6 +115,11 @@ func TestBlockServersOfThePreviousReleaseBlockNothing(t *testing.T) {
 	w.restartAfterPowerLoss()
 	w.requireProgress(w.replicas[:3]...)
 	w.runFor(time.Second)
+	require.ErrorContains(t, w.findLeader().runCommand(func(node *core.Engine, complete func(error)) {
+		node.AddMember("d", "d", complete)
+	}), "run v0.1.0")
+	w.servers[0].isPreviousRelease, w.servers[1].isPreviousRelease = false, false
+	w.runFor(2 * time.Second)
 	w.addVoters(w.replicas[3])
 }
 
@@ -144,6 +150,21 @@ func TestReplicaThatSendsNoGenerationsIsAdmittedBeforeFinalizing(t *testing.T) {
 	w.connectOnly(a, b)
 	w.runFor(time.Second)
 	w.requireProgress(a, b)
+	require.ErrorContains(t, w.removeMember(w.replicas[2]), "upgrade b first")
+}
+
+// v0.1.0 has replaced two disks, which therefore lack the generations that the third replica remembers.
+func TestDisksWithoutGenerationsRecoverBeforeFinalizing(t *testing.T) {
+	w := startUnfinalized(t, 3, 0)
+	w.restartAfterPowerLoss()
+	w.requireProgress(w.replicas...)
+	for index, r := range w.replicas {
+		if r.kill(); index < 2 {
+			require.NoError(t, r.disk.Remove("/raft/REPLICA"))
+		}
+	}
+	w.startReplicas()
+	w.requireProgress(w.replicas...)
 }
 
 // Replica d does not learn of its removal, and campaigns. Replica c votes for it, is erased, and recovers from a and b,

@@ -1,0 +1,147 @@
+package nodecheck
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// linkCluster has the block servers of listTestNodes, and the replicas "leader" and "follower".
+type linkCluster struct {
+	nodes           []*protocol.NodeStatus
+	muxes           map[string]*rpc.Mux
+	service         *Service
+	followerClients ClientCounters
+	// cuts has "SOURCE DESTINATION" for each link that fails.
+	cuts []string
+	// resignationCount counts the rounds in which the leader was unfit and the follower was not.
+	resignationCount, followerUnfitCount atomic.Int64
+}
+
+type linkCaller struct {
+	cluster *linkCluster
+	source  string
+}
+
+func (c linkCaller) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, _ [][]byte,
+) (rpc.Message, error) {
+	if slices.Contains(c.cluster.cuts, c.source+" "+address) {
+		return rpc.Message{}, errcode.Unreachable
+	}
+	if method == protocol.Ping.Descriptor {
+		return rpc.Message{}, nil
+	}
+	return c.cluster.muxes[address].Dispatch(rpc.WithPeer(ctx, rpc.Peer{Role: rpc.RoleServer}), method.ID, body, nil)
+}
+
+func startLinkCluster(t *testing.T, cuts ...string) *linkCluster {
+	c := &linkCluster{nodes: listTestNodes(), muxes: map[string]*rpc.Mux{}, cuts: cuts}
+	c.service = NewService(Options{
+		Scheduler: sched.System, Caller: linkCaller{c, "leader"}, Name: "leader",
+		ListNodes: func() []*protocol.NodeStatus { return c.nodes },
+		SetUnfitReplicas: func(addresses []string) {
+			if slices.Contains(addresses, "follower") {
+				c.followerUnfitCount.Add(1)
+			} else if slices.Contains(addresses, "leader") {
+				c.resignationCount.Add(1)
+			}
+		},
+	})
+	counters := map[string]*ClientCounters{"leader": &c.service.Clients, "follower": &c.followerClients}
+	for name := range counters {
+		c.nodes = append(c.nodes, &protocol.NodeStatus{Name: name, Address: name, Role: catalogRole})
+	}
+	for _, node := range c.nodes {
+		node.Up, c.muxes[node.Address] = !slices.Contains(cuts, "leader "+node.Address), new(rpc.Mux)
+		RegisterHandler(c.muxes[node.Address], sched.System, linkCaller{c, node.Address},
+			func() *tls.Certificate { return nil }, cmp.Or(counters[node.Address], new(ClientCounters)))
+	}
+	go c.service.RunLeader(t.Context())
+	return c
+}
+
+// sendRequests lets a host call method every 100 ms. Each call takes latency, and returns result.
+func sendRequests(
+	t *testing.T, counters *ClientCounters, host string, method *rpc.Descriptor, latency time.Duration, result error,
+) {
+	handler := counters.WrapHandler(method, func(ctx context.Context, _, _ []byte) (rpc.Message, error) {
+		return rpc.Message{}, cmp.Or(sched.Sleep(ctx, sched.System, latency), result)
+	})
+	ctx := feature.WithCaller(t.Context(), feature.Caller{Host: host})
+	go func() {
+		for sched.Sleep(ctx, sched.System, 100*time.Millisecond) == nil {
+			_, _ = handler(ctx, nil, nil)
+		}
+	}()
+}
+
+func TestServersThatAreDownMakeNoReplicaUnfit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var cuts []string
+		for index := range 4 {
+			cuts = append(cuts, fmt.Sprint("leader server-", index), fmt.Sprint("follower server-", index))
+		}
+		c := startLinkCluster(t, cuts...)
+		time.Sleep(time.Minute)
+		require.Zero(t, c.followerUnfitCount.Load()+c.resignationCount.Load())
+	})
+}
+
+func TestLeaderResignsOnlyForAFollowerThatReachesMoreServers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		single := startLinkCluster(t, "leader server-7")
+		complementary := startLinkCluster(t, "leader server-7", "follower server-6")
+		time.Sleep(15 * time.Second)
+		require.Positive(t, single.resignationCount.Load())
+		require.Zero(t, complementary.resignationCount.Load())
+	})
+}
+
+func TestAlertNamesBothEndsOfAFailedLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLinkCluster(t, "server-0 server-1")
+		time.Sleep(30 * time.Second)
+		status := &protocol.ClusterStatus{Nodes: c.nodes}
+		c.service.ReportStatus(status)
+		require.Len(t, status.Alerts, 1)
+		require.Contains(t, status.Alerts[0].Message, `"name-1" at server-1 answers the leader, and not "name-0"`)
+	})
+}
+
+func TestProbesDuringASlowRequestDeposeNoLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLinkCluster(t)
+		sendRequests(t, &c.service.Clients, "client", protocol.Commit.Descriptor, 20*time.Second, nil)
+		sendRequests(t, &c.followerClients, "client", protocol.GetSettings.Descriptor, 0, errcode.NotLeader)
+		time.Sleep(time.Minute)
+		require.Zero(t, c.resignationCount.Load())
+	})
+}
+
+func TestLeaderThatOnlyABusyMinorityReachesResigns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLinkCluster(t)
+		sendRequests(t, &c.service.Clients, "busy", protocol.Commit.Descriptor, 0, nil)
+		for _, host := range []string{"first", "second"} {
+			require.Zero(t, c.resignationCount.Load())
+			sendRequests(t, &c.followerClients, host, protocol.GetSettings.Descriptor, 0, errcode.NotLeader)
+			time.Sleep(30 * time.Second)
+		}
+		require.Positive(t, c.resignationCount.Load())
+	})
+}
