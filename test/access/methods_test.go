@@ -35,7 +35,7 @@ var methodsByCallers = map[string]string{
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
-	"catalog":                `CheckNode FoldPatches VerifyTree`,
+	"catalog":                `CheckNode FoldPatches VerifyTree ReportAgreement`,
 	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
 		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk ForwardPayload`,

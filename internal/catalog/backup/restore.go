@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/audit"
@@ -53,7 +54,7 @@ type Survey struct {
 // SurveyServers polls the block servers of the state, and the witnesses of the newest membership that any of them has.
 // Unless isForced, a majority of both must answer.
 func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, error) {
-	level, servers, listError := c.ListBlockServers()
+	level, servers, listError := c.listServers(true)
 	_, encoded := c.Machine.GetApplied()
 	metadata, err := consensuspb.DecodeMetadata(encoded)
 	if err := cmp.Or(listError, err); err != nil {
@@ -76,6 +77,10 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 		if s.witnessStates[witness.Name] != nil && s.level >= feature.Level2 {
 			s.Witnesses = append(s.Witnesses, witness)
 		}
+	}
+	if s.ServerCount == 0 && !isForced {
+		return nil, errcode.Unreachable.Errorf("this catalog state lists no block server that could report revoked users " +
+			"and earlier restores: use a newer one, or pass --force if the cluster has had neither")
 	}
 	if err := s.checkMajorities(); err != nil && !isForced {
 		return nil, fmt.Errorf("%w: start them, or pass --force if they no longer exist", err)
@@ -124,7 +129,7 @@ func (s *Survey) addAnswer(answer *serverAnswer) {
 	s.ServerCount++
 	s.level = max(s.level, feature.Level(answer.program.GetLevel()))
 	s.SeenRevision = max(s.SeenRevision, answer.revision.GetRevision(), record.GetIndex())
-	s.Revocations = access.MergeRevocations(s.Revocations, answer.revocations)
+	s.Revocations = access.MergeRevocations(s.Revocations, access.OmitRestoreRevocations(answer.revocations))
 	if answer.revision == nil || answer.revocations == nil {
 		s.SilentAddresses = append(s.SilentAddresses, answer.address)
 	}
@@ -179,10 +184,37 @@ func (s *Survey) skipEras(machine *state.Machine, commands [][]byte, index uint6
 	})
 }
 
-// AnnounceEra stores the founding membership of a restored catalog on all its witnesses, which are a majority of the
-// previous ones. No disk of an earlier era can then recover by itself, and no later restore can choose this era.
+// CheckReplicasStopped refuses a restore while a member of the newest known membership runs: a new era would stop it.
+func (s *Survey) CheckReplicasStopped(ctx context.Context) error {
+	group := sched.NewGroup(s.scheduler, 0)
+	for _, member := range s.membership.GetMembers() {
+		group.Go(func() error {
+			if err := s.client.CheckReplicaStopped(ctx, member.Address); err != nil {
+				return fmt.Errorf("catalog replica %s: %w", member.Name, err)
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// CheckReplicaStopped fails if a catalog replica of this cluster answers at address, even with a refusal.
+func (c Client) CheckReplicaStopped(ctx context.Context, address string) error {
+	ctx, cancel := context.WithTimeout(ctx, c.Timeout)
+	defer cancel()
+	_, err := protocol.GetReplicaStatus.Call(ctx, c.Caller, address, &protocol.Empty{})
+	if rpc.IsUnanswered(err) || errors.Is(err, errcode.UnsupportedVersion) {
+		return nil
+	}
+	return errcode.Conflict.Errorf("it is running at %s: stop every replica before a restore", address)
+}
+
+// AnnounceEra stores the founding membership of a restored catalog on a majority of the previous witnesses, or, if the
+// survey was forced without them, of the new ones. No disk of an earlier era can then recover by itself, and no later
+// restore can choose this era.
 func (s *Survey) AnnounceEra(ctx context.Context, membership *consensuspb.Membership) error {
 	record := membership.BuildWitnessRecord(membership.GetFoundingTerm(), membership.Index)
+	hasStored, failures := map[string]bool{}, []string{}
 	for _, witness := range s.Witnesses {
 		request := &protocol.SyncWitnessRequest{
 			Record: record, ProcessId: s.witnessStates[witness.Name].ProcessId, IsNewEra: true,
@@ -190,10 +222,17 @@ func (s *Survey) AnnounceEra(ctx context.Context, membership *consensuspb.Member
 		callContext, cancel := s.scheduler.WithTimeout(ctx, s.client.Timeout)
 		stored, err := protocol.SyncWitness.Call(callContext, s.client.Caller, witness.Address, request)
 		cancel()
-		if !proto.Equal(stored.GetRecord(), record) {
-			return errors.Join(errcode.Unavailable.Errorf(
-				"block server %s did not store the new era: run the command again", witness.Name), err)
+		if hasStored[witness.Name] = proto.Equal(stored.GetRecord(), record); !hasStored[witness.Name] {
+			failures = append(failures, fmt.Sprintf("%s (%v)", witness.Name, cmp.Or(err, errors.New("it kept its record"))))
 		}
+	}
+	required := s.membership
+	if len(required.ListMissingWitnesses(func(name string) bool { return s.witnessStates[name] != nil })) > 0 {
+		required = membership
+	}
+	if len(failures) > 0 && len(required.ListMissingWitnesses(func(name string) bool { return hasStored[name] })) > 0 {
+		return errcode.Unavailable.Errorf("no majority of the witnesses stored the new era, and each attempt counts as a "+
+			"restore: first repair or stop the block servers %s", strings.Join(failures, ", "))
 	}
 	return nil
 }

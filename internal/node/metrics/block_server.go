@@ -17,7 +17,7 @@ func NewBlockServerSource(server *blockserver.Server) Source {
 		storesByDirectory := map[string]*store.Store{}
 		for _, entry := range slices.Backward(server.Stores.ListEntries()) {
 			storesByDirectory[entry.Directory] = entry.Store
-			if isOpening := entry.Store == nil && entry.Err == nil; isOpening {
+			if entry.IsOpening() {
 				delete(storesByDirectory, entry.Directory)
 			}
 		}
