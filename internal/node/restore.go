@@ -70,7 +70,7 @@ func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog,
 		if r.Survey, err = cluster.SurveyServers(ctx, options.Force); err != nil {
 			return err
 		}
-		if err := r.Survey.CheckReplicasStopped(ctx); err != nil {
+		if err := r.Survey.CheckRestore(ctx, options.Force); err != nil {
 			return err
 		}
 	}

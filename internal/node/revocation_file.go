@@ -13,20 +13,21 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const revocationFormatVersion = 1
 
 // revocationFile is the path of a block server's saved copy of the list, which outlives the loss of the catalog.
-// Only a restore reads it. It never admits a user, because an old disk has an old list.
+// Only the catalog and a restore read it. It never admits a user, because an old disk has an old list.
 type revocationFile string
 
 // RunSaver saves each new list of filter until ctx ends.
 // It is a task of its own, so that a stalled disk delays no revocation.
 func (f revocationFile) RunSaver(ctx context.Context, filter *revocationFilter) {
 	for ctx.Err() == nil && sched.System.Wait(ctx, filter.changed, sched.NoTimeout) {
-		if err := f.saveList(filter.list.Load()); err != nil {
+		if err := f.saveList(ctx, filter.list.Load()); err != nil {
 			slog.Warn("save revoked credentials", "path", f, "error", err)
 			_ = sched.Sleep(ctx, sched.System, pollInterval) // It fails only when ctx ends.
 			filter.changed.Notify()
@@ -34,7 +35,15 @@ func (f revocationFile) RunSaver(ctx context.Context, filter *revocationFilter) 
 	}
 }
 
-func (f revocationFile) saveList(list *protocol.RevocationList) error {
+// saveList adds list to the saved one, because a catalog that was restored without this server lacks some of that.
+func (f revocationFile) saveList(ctx context.Context, list *protocol.RevocationList) error {
+	saved, err := f.LoadList(ctx, nil)
+	if _, isUnreadable := errors.AsType[*fs.PathError](err); isUnreadable {
+		return err
+	} else if err != nil {
+		saved = nil
+	}
+	list = access.MergeRevocations(access.OmitRestoreRevocations(saved), access.OmitRestoreRevocations(list))
 	content, err := proto.MarshalOptions{}.MarshalAppend([]byte{revocationFormatVersion}, list)
 	if err != nil {
 		return err

@@ -33,17 +33,19 @@ func (f *fixture) restoreCatalog(backupPath string) {
 	require.NoError(f.t, f.Up(f.t.Context()))
 }
 
-func (f *fixture) waitForSavedRevocation() { f.waitForSavedRevocations(1) }
+func (f *fixture) waitForSavedRevocation() {
+	f.waitForSavedList(func(saved *protocol.RevocationList) bool { return len(saved.GetCredentialIds()) == 1 })
+}
 
-// waitForSavedRevocations asks every block server as a restore does, with a node's identity.
-func (f *fixture) waitForSavedRevocations(expectedCount int) {
+// waitForSavedList asks every block server as a restore does, with a node's identity.
+func (f *fixture) waitForSavedList(condition func(*protocol.RevocationList) bool) {
 	cluster, err := connection.Open(f.loadReplicaConfig(f.listNodes(catalogRole)[0].Name).Client, clustertest.Timeout)
 	require.NoError(f.t, err)
 	defer cluster.Close()
 	for _, server := range f.listNodes(blockServerRole) {
 		waitUntil(f.t, server.Name+" has saved the revocation", func() bool {
 			saved, _ := protocol.GetSavedRevocations.Call(f.t.Context(), cluster.Caller, server.Address, &protocol.Empty{})
-			return len(saved.GetCredentialIds()) == expectedCount
+			return condition(saved)
 		})
 	}
 }

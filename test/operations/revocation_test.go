@@ -3,6 +3,7 @@ package operations_test
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -58,14 +59,37 @@ func TestRestoreOfANewerBackupReturnsItsUsers(t *testing.T) {
 	f := startFixture(t, 3)
 	olderPath, configPath := f.downloadBackup(), f.addAdmin("added")
 	newerPath := f.downloadBackup()
-	f.addAdmin("revoked")
+	revokedPath := f.addAdmin("revoked")
 	f.MustRun(t, "user", "revoke", "revoked")
 	f.waitForSavedRevocation()
 	f.destroyCatalog()
 	f.restoreCatalog(olderPath)
-	f.waitForSavedRevocations(2)
+	f.waitForSavedList(func(saved *protocol.RevocationList) bool { return len(saved.GetRestrictions()) == 1 })
 	f.destroyCatalog()
 	f.restoreCatalog(newerPath)
 	f.MustRun(t, "user", "ls", "--config", configPath)
-	f.waitForSavedRevocations(1)
+	f.MustFail(t, exitRefused, "user", "ls", "--config", revokedPath)
+}
+
+func TestForcedRestoreAdoptsRevocationsOnceTheServersReturn(t *testing.T) {
+	f := startFixture(t, 3)
+	readerPath := filepath.Join(t.TempDir(), "reader.toml")
+	f.MustRun(t, "user", "add", "reader", "--output", readerPath)
+	f.MustRun(t, "grant", "reader", "read", "/")
+	f.MustRun(t, "mkdir", "/secret")
+	backupPath, addedPath, servers := f.downloadBackup(), f.addAdmin("added"), f.listNodes(blockServerRole)
+	f.MustRun(t, "grant", "reader", "none", "/secret")
+	f.MustRun(t, "user", "revoke", "admin")
+	f.waitForSavedRevocation()
+	f.destroyCatalog()
+	f.killNodes(servers...)
+	f.MustRun(t, append(f.newRestoreArguments(backupPath), "--force")...)
+	f.startNodes(f.listNodes(catalogRole)...)
+	f.startNodes(servers...)
+	waitUntil(t, "the reader has lost the grant", func() bool {
+		return strings.Contains(f.Run(t, "ls", "/secret", "--config", readerPath).Stderr, "no read grant")
+	})
+	for _, path := range []string{f.AdminConfigPath(), addedPath} {
+		require.Contains(t, f.MustFail(t, exitRefused, "user", "ls", "--config", path), "are revoked")
+	}
 }

@@ -64,10 +64,7 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 		SilentAddresses: []string{}, scheduler: c.Scheduler, client: c.Client, membership: metadata.Membership,
 		level: level, isPolled: map[string]bool{}, witnessStates: map[string]*protocol.WitnessState{},
 	}
-	var addresses []string
-	for _, server := range servers {
-		addresses = append(addresses, server.Address)
-	}
+	addresses := listAddresses(servers)
 	for s.pollServers(ctx, addresses) > 0 {
 		for _, witness := range s.membership.GetWitnesses() {
 			addresses = append(addresses, witness.Address)
@@ -77,10 +74,6 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 		if s.witnessStates[witness.Name] != nil && s.level >= feature.Level2 {
 			s.Witnesses = append(s.Witnesses, witness)
 		}
-	}
-	if s.ServerCount == 0 && !isForced {
-		return nil, errcode.Unreachable.Errorf("this catalog state lists no block server that could report revoked users " +
-			"and earlier restores: use a newer one, or pass --force if the cluster has had neither")
 	}
 	if err := s.checkMajorities(); err != nil && !isForced {
 		return nil, fmt.Errorf("%w: start them, or pass --force if they no longer exist", err)
@@ -184,8 +177,13 @@ func (s *Survey) skipEras(machine *state.Machine, commands [][]byte, index uint6
 	})
 }
 
-// CheckReplicasStopped refuses a restore while a member of the newest known membership runs: a new era would stop it.
-func (s *Survey) CheckReplicasStopped(ctx context.Context) error {
+// CheckRestore refuses a restore while a member of the newest known membership runs, because a new era would stop it.
+// Unless isForced, it also refuses an empty survey.
+func (s *Survey) CheckRestore(ctx context.Context, isForced bool) error {
+	if s.ServerCount == 0 && !isForced {
+		return errcode.Unreachable.Errorf("the backup lists no block server that could report revoked users and " +
+			"earlier restores: use a newer one, or pass --force")
+	}
 	group := sched.NewGroup(s.scheduler, 0)
 	for _, member := range s.membership.GetMembers() {
 		group.Go(func() error {

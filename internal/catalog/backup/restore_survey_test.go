@@ -15,8 +15,8 @@ func TestSurveyWithoutBlockServersNeedsForce(t *testing.T) {
 	require.NoError(t, err)
 	defer machine.Close()
 	cluster := Cluster{Scheduler: sched.System, Machine: machine}
-	_, err = cluster.SurveyServers(t.Context(), false)
-	require.ErrorContains(t, err, "--force")
-	_, err = cluster.SurveyServers(t.Context(), true)
+	survey, err := cluster.SurveyServers(t.Context(), false)
 	require.NoError(t, err)
+	require.ErrorContains(t, survey.CheckRestore(t.Context(), false), "--force")
+	require.NoError(t, survey.CheckRestore(t.Context(), true))
 }

@@ -59,8 +59,10 @@ func (o Options) applyDefaults() Options {
 
 func (o Options) buildLogOptions() raftlog.Options {
 	o = o.applyDefaults()
+	bootID, _ := os.ReadFile("/proc/sys/kernel/random/boot_id") // Without it, only tmpfs reveals a reboot.
 	return raftlog.Options{
-		FS: o.FS, Directory: o.Directory, MarkerFS: o.FS, MarkerDirectory: o.MarkerDirectory,
+		BootID: bootID,
+		FS:     o.FS, Directory: o.Directory, MarkerFS: o.FS, MarkerDirectory: o.MarkerDirectory,
 		Owner: raftlog.NewOwner(o.ClusterID, o.Name), SegmentSize: o.MaxLogSize / segmentsPerLog,
 	}
 }

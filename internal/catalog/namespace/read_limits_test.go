@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/stretchr/testify/require"
 
@@ -28,6 +29,26 @@ func TestAttributesOfSourcesCountAgainstACommit(t *testing.T) {
 	clones := slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)
 	c.requireRefusal(errcode.LimitExceeded, clones...)
 	c.requireCommit(clones[:20]...)
+}
+
+func TestNoCommitOvertakesAScreenedOneBesideCostlyEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newFixture(t).newClient("alice")
+		c.requireCommit(newCreate("/source", 1), newCreate("/target", 1), newCreate("/costly", 1), newManyAttributes("/costly"))
+		rename, renamed := c.newCommit(withForce(newRename("/costly", "/source"))), make(chan error, 1)
+		c.log.beforePropose = func([]byte) error {
+			c.log.beforePropose = nil
+			go func() {
+				_, err := c.Commit(c.ctx, rename)
+				renamed <- err
+			}()
+			synctest.Wait()
+			require.Empty(t, renamed)
+			return nil
+		}
+		c.requireCommit(slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)...)
+		require.NoError(t, <-renamed)
+	})
 }
 
 func TestWalkHoldsNoAttributesOfDeletedDirectories(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -26,8 +27,14 @@ func (s *Server) followTerms(ctx context.Context) {
 			return
 		}
 		s.term.Store(&term)
-		sched.RunAll(term, s.scheduler, s.probeLog, s.probeSilentReplicas)
+		sched.RunAll(term, s.scheduler, s.probeLog, s.probeSilentReplicas, s.surveyLateServers)
 	}
+}
+
+func (s *Server) surveyLateServers(ctx context.Context) {
+	client := backup.Client{Caller: s.options.Caller, Timeout: probeInterval}
+	cluster := backup.Cluster{Scheduler: s.scheduler, Machine: s.options.Machine, Client: client}
+	cluster.SurveyLateServers(ctx, s.Database, max(time.Second, s.options.PollInterval))
 }
 
 func (s *Server) waitForProbe(ctx context.Context) bool {

@@ -21,3 +21,9 @@ func RunMetered(reader Reader, meter RowMeter, work func()) {
 	}()
 	work()
 }
+
+// MarkCostlyRow records, in this process only, that the state has a row whose decoding takes long.
+func (t *Tx) MarkCostlyRow() { t.hasCostlyRows.Store(true) }
+
+// HasCostlyRows reports whether a logged command has called MarkCostlyRow since the process started.
+func (d *Database) HasCostlyRows() bool { return d.machine.tx.hasCostlyRows.Load() }

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"sync/atomic"
 
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 )
@@ -18,7 +19,8 @@ type Tx struct {
 	// references has the ReferenceIndex counts that are in use, by table prefix.
 	references map[byte]referenceCounts
 	// encoded is reused for the value of each write.
-	encoded []byte
+	encoded       []byte
+	hasCostlyRows atomic.Bool
 }
 
 // undoRecord has either a write, or the change of one reference count.

@@ -8,22 +8,13 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/diskqueue"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 )
 
 // NewBlockServerSource describes a block server and its stores.
 func NewBlockServerSource(server *blockserver.Server) Source {
 	return func(scrape Scrape) {
-		// A directory that is configured twice has a second entry, with an error.
-		storesByDirectory := map[string]*store.Store{}
-		for _, entry := range slices.Backward(server.Stores.ListEntries()) {
-			storesByDirectory[entry.Directory] = entry.Store
-			if entry.IsOpening() {
-				delete(storesByDirectory, entry.Directory)
-			}
-		}
-		for directory, localStore := range storesByDirectory {
-			addStore(scrape.withLabels(prometheus.Labels{"directory": directory}), localStore)
-		}
+		addStores(scrape, server.Stores.ListEntries())
 		repairs := server.Repair.Statistics()
 		addCounter(scrape, "repair_syncs_total", "Comparisons of a partition replica with its peers.", repairs.Syncs)
 		addCounter(scrape, "repair_copied_bytes_total", "Bytes copied from peers.", repairs.CopiedBytes)
@@ -34,6 +25,20 @@ func NewBlockServerSource(server *blockserver.Server) Source {
 		marks := server.Collector.Statistics()
 		addCounter(scrape, "gc_marked_shards_total", "Shards marked by this server.", marks.MarkedShardCount)
 		addCounter(scrape, "gc_fetched_nodes_total", "Tree nodes fetched for marking.", marks.FetchedNodeCount)
+	}
+}
+
+// addStores omits the stores that are opening, which neither work nor have failed.
+func addStores(scrape Scrape, entries []storeset.Entry) {
+	// A directory that is configured twice has a second entry, with an error.
+	entriesByDirectory := map[string]storeset.Entry{}
+	for _, entry := range slices.Backward(entries) {
+		entriesByDirectory[entry.Directory] = entry
+	}
+	for directory, entry := range entriesByDirectory {
+		if !entry.IsOpening() {
+			addStore(scrape.withLabels(prometheus.Labels{"directory": directory}), entry.Store)
+		}
 	}
 }
 

@@ -30,7 +30,9 @@ type Options struct {
 	Directory       string
 	MarkerFS        vfs.FS
 	MarkerDirectory string
-	Owner           Owner
+	// BootID, if set, makes a marker of another boot count as absent, in case MarkerDirectory outlasts a reboot.
+	BootID []byte
+	Owner  Owner
 	// SegmentSize is the allocated size of a segment. A larger record gets a segment of its own.
 	SegmentSize int
 }

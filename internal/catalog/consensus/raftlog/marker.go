@@ -1,15 +1,20 @@
 package raftlog
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // progressOffset is the offset in the marker file of the highest progress of any unverified log since the reboot.
 const progressOffset = 32
+
+// bootIDOffset is that of Options.BootID, which ends the file.
+const bootIDOffset = 64
 
 // Owner identifies one replica of one cluster.
 type Owner [16]byte
@@ -63,6 +68,9 @@ func (l *Log) openMarker() (Freshness, error) {
 		return 0, err
 	}
 	content, err := readContent(l.markerFile)
+	if err == nil {
+		content, err = l.bindMarkerToBoot(content)
+	}
 	var stored marker
 	switch {
 	case err != nil:
@@ -75,6 +83,20 @@ func (l *Log) openMarker() (Freshness, error) {
 		return Current, nil
 	}
 	return Stale, nil
+}
+
+// bindMarkerToBoot stores the boot ID, erases what another boot has stored, and returns the file's new content.
+func (l *Log) bindMarkerToBoot(content []byte) ([]byte, error) {
+	storedID := content[min(bootIDOffset, len(content)):]
+	if len(l.options.BootID) == 0 || bytes.Equal(storedID, l.options.BootID) {
+		return content, nil
+	}
+	bound := slices.Concat(make([]byte, bootIDOffset), l.options.BootID)
+	if len(storedID) == 0 {
+		copy(bound, content)
+	}
+	_, err := l.markerFile.WriteAt(bound, 0)
+	return bound, err
 }
 
 // checkProgress detects a rollback between two starts that both precede the first marker. A newer log stays Unverified,
