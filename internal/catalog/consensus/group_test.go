@@ -19,11 +19,14 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 	"github.com/timbrel-animation/cowstore/internal/node/asynclog"
 )
@@ -133,7 +136,7 @@ func (g *testGroup) openMachine(r *testReplica) {
 	r.options.Machine, r.options.Cluster = r.machine, testCluster{backup.Cluster{Machine: r.machine}, r.options.Address}
 }
 
-// testCluster lists the replica itself as a block server, which answers a witness call as one of v0.1.0 does.
+// testCluster lists the replica itself as a block server, whose witness is empty after each start.
 type testCluster struct {
 	backup.Cluster
 	address string
@@ -162,6 +165,9 @@ func (g *testGroup) startReplica(r *testReplica) {
 	r.database = state.NewDatabase(r.machine, r.Replica)
 	mux := &rpc.Mux{}
 	r.RegisterHandlers(mux)
+	rpc.Handle(mux, protocol.SyncWitness, witness.Open(witness.Options{
+		FS: vfs.NewMem(), Directories: []string{"/"}, Name: "block-server", Random: sched.System, Logger: slog.Default(),
+	}).Sync)
 
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

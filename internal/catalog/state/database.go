@@ -23,6 +23,7 @@ type Database struct {
 	log     Log
 	// hasSupportedLevel saves reading a level that can no longer change.
 	hasSupportedLevel atomic.Bool
+	proposalLock      sharedLock
 }
 
 // NewDatabase joins machine and log.

@@ -61,7 +61,16 @@ func TestOldDiskWithoutWitnessesFindsTheRunningMembers(t *testing.T) {
 	w.requireProgress(a)
 	w.runFor(time.Second)
 	oldImage := a.copyImage()
+	// The result is that of a change by a leader of v0.1.0, which no block server stores.
+	for _, s := range w.servers {
+		s.isPreviousRelease = false
+	}
+	w.runFor(2 * time.Second)
 	w.addVoters(b, c)
+	for _, s := range w.servers {
+		s.isPreviousRelease = true
+		s.restartErased()
+	}
 	w.connectOnly(b, c)
 	a.rebootWithDisk(oldImage)
 	w.runFor(500 * time.Millisecond)
