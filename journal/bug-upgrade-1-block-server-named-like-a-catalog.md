@@ -7,5 +7,6 @@ The upgrade tester, a model, named v0.1.0 nodes after their hosts. Once a new re
 Certificates of v0.1.0 state no kind, and the filter gave each name one kind, the catalog's first. Such a certificate may now also
 call what its name may call as a block server. Certificates with a kind are checked as before.
 
-`TestCertificateWithoutAKindHasEveryKindOfItsName` fails without the fix, and the script passes. Cost: a replica's v0.1.0
-certificate may also call the methods of a node that has not registered yet.
+`TestCertificateWithoutAKindHasEveryKindOfItsName` fails without the fix, and the script passes. The first version also gave
+every v0.1.0 replica the methods of an unregistered node, which `TestEveryMethodAgainstEveryRole` caught; now the name must be that
+of a registered block server.

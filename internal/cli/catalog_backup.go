@@ -73,15 +73,26 @@ func findLeaderAddress(ctx context.Context, cluster *connection.Connection) (str
 	return status.Nodes[index].Address, nil
 }
 
-// chooseSurvivor returns the address of the running replica that has applied the most, and prints a warning.
+// chooseSurvivor returns the address of the running replica with the highest log, and prints a warning.
 func (a *application) chooseSurvivor(
 	ctx context.Context, cluster *connection.Connection, path string, leaderError error,
 ) (string, error) {
 	replicas, _ := listCatalogReplicas(ctx, cluster) // leaderError explains an empty list.
 	var survivor *protocol.CatalogReplica
+	highestEnd := []uint64{0, 0, 0}
 	for _, replica := range replicas {
-		if replica.Up && replica.AppliedIndex > survivor.GetAppliedIndex() {
-			survivor = replica
+		if !replica.Up {
+			continue
+		}
+		callContext, cancel := context.WithTimeout(ctx, replicaListTimeout)
+		list, err := protocol.ListCatalogReplicas.Call(callContext, cluster.Caller, replica.Address, &protocol.Empty{})
+		cancel()
+		if err != nil {
+			return "", fmt.Errorf("ask catalog replica %s for the end of its log: %w", replica.Name, err)
+		}
+		// Earlier releases report only the applied index.
+		if end := []uint64{list.LastTerm, list.LastIndex, replica.AppliedIndex}; slices.Compare(end, highestEnd) > 0 {
+			survivor, highestEnd = replica, end
 		}
 	}
 	if survivor == nil {

@@ -65,13 +65,13 @@ func (f *revocationFilter) checkPeer(peer rpc.Peer, method *rpc.Descriptor) erro
 func (f *revocationFilter) checkNode(peer rpc.Peer, method *rpc.Descriptor) error {
 	hasFetched, identities := f.list.Load() != nil, f.identities.Load()
 	kind, code := classifyNode(identities, peer), errcode.PermissionDenied
-	switch {
+	switch serverKind := classifyBlockServer(identities, peer); {
 	case !slices.ContainsFunc(rpc.AllKinds, method.AllowsNode):
 	case !hasFetched && !method.AllowsNode(rpc.KindUnlisted):
 		return errNotFetched
 	case method.AllowsNode(kind), hasFetched && identities == nil:
 		return nil
-	case peer.Kind == "" && method.AllowsNode(classifyBlockServer(identities, peer)):
+	case peer.Kind == "" && serverKind != rpc.KindUnlisted && method.AllowsNode(serverKind):
 		// A block server and a catalog replica may have the same name.
 		return nil
 	case kind == rpc.KindUnlisted:

@@ -109,6 +109,11 @@ func (s *Service) Statistics() Statistics {
 // lockMap locks the mutex and brings the in-memory map and settings up to reader.
 func (s *Service) lockMap(reader state.Reader) (unlock func()) {
 	s.mutex.Lock()
+	defer func() {
+		if unlock == nil {
+			s.mutex.Unlock() // A damaged row has ended the read.
+		}
+	}()
 	s.clusterMap.refresh(reader)
 	s.settings = s.options.GetSettings(reader)
 	s.detector.interval = s.options.PollInterval

@@ -33,7 +33,8 @@ func (s *Server) checkRevocations(method *rpc.Descriptor, next rpc.Handler) rpc.
 			return response, err
 		default:
 			if err := s.checkCaller(ctx, method, body); err != nil {
-				return rpc.Message{}, err
+				_, decodeError := method.DecodeRequest(body) // No replica would accept a malformed request.
+				return rpc.Message{}, cmp.Or(decodeError, err)
 			}
 		}
 		return next(ctx, body, payload)

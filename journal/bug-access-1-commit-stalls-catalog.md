@@ -1,0 +1,20 @@
+# access-1: One permitted commit of one user stops the whole catalog
+
+Status: open
+
+Found by the access tester, a model. Thousands of clones each decoded a source with 43,000 attributes, which the budget does not
+charge.
+
+The charges are part of the log's format. So the leader runs each commit of over 16 operations on a snapshot first, meters every
+decoded row, and refuses the commit at the limit. The prefetch has the same meter. `TestAttributesOfSourcesCountAgainstACommit`
+fails without the fix, and the tester's script passes.
+
+That was not enough: a concurrent rename put the costly file under a commit that had passed, at the first attempt (58 s). Once a
+process has written an entry with over 256 attributes, a large commit therefore excludes other commits from its check to its
+application (`TestNoCommitOvertakesAScreenedOneBesideCostlyEntries`, which fails without that).
+
+What remains: a process that has not written such an entry since its start can lose that race once. Closing it needs a charge in
+the log's format, and so a feature level, which I did not add.
+
+Cost: the leader executes large commits twice, the first time outside the apply loop. Beside costly entries they are not
+pipelined.
