@@ -64,7 +64,9 @@ func TestRestoreOfANewerBackupReturnsItsUsers(t *testing.T) {
 	f.waitForSavedRevocation()
 	f.destroyCatalog()
 	f.restoreCatalog(olderPath)
-	f.waitForSavedList(func(saved *protocol.RevocationList) bool { return len(saved.GetRestrictions()) == 1 })
+	f.waitForSavedList(func(saved *protocol.RevocationList) bool {
+		return len(saved.GetCredentialIds())+len(saved.GetRestrictions()) == 2
+	})
 	f.destroyCatalog()
 	f.restoreCatalog(newerPath)
 	f.MustRun(t, "user", "ls", "--config", configPath)

@@ -173,6 +173,7 @@ func TestOperatorReplacesTheLeaderWithANewReplica(t *testing.T) {
 	require.ErrorIs(t, addReplica("catalog-1", "other:1"), errcode.Conflict)
 	require.ErrorIs(t, addReplica("other", "no-port"), errcode.InvalidArgument)
 	require.ErrorIs(t, addReplica("a\nb", "other:1"), errcode.InvalidArgument)
+	require.ErrorContains(t, addReplica("mistyped", added.options.Address), "is configured with name=")
 	require.NoError(t, addReplica(added.options.Name, added.options.Address))
 	hasCurrentReplicas := func(count int) bool {
 		list, err := protocol.ListCatalogReplicas.Call(t.Context(), g.newCaller("operator"),

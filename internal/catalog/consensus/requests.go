@@ -13,6 +13,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/transport"
 )
 
+const memberProbeTimeout = time.Second
+
 // Propose replicates command, which the caller must not modify afterwards, and returns the state machine's result.
 // After errcode.OutcomeUnknown the command may still be applied. After any other error it was never appended.
 func (r *Replica) Propose(ctx context.Context, command []byte) (any, error) {
@@ -56,9 +58,24 @@ func (r *Replica) addReplica(ctx context.Context, request *protocol.CatalogRepli
 	if err := (Member{request.Name, request.Address}).validateDialable(); err != nil {
 		return nil, err
 	}
+	if err := r.checkConfiguredIdentity(ctx, request); err != nil {
+		return nil, err
+	}
 	return nil, r.awaitNode(ctx, errcode.OutcomeUnknown, func(complete func(error)) {
 		r.node.AddMember(request.Name, request.Address, complete)
 	})
+}
+
+// checkConfiguredIdentity accepts a replica that does not answer, because it may be started later.
+func (r *Replica) checkConfiguredIdentity(ctx context.Context, request *protocol.CatalogReplicaRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
+	defer cancel()
+	list, _ := protocol.ListCatalogReplicas.Call(ctx, r.environment.caller, request.Address, &protocol.Empty{})
+	if list.GetOwnName() == "" || list.OwnName == request.Name && list.OwnAddress == request.Address {
+		return nil
+	}
+	return errcode.Conflict.Errorf("the catalog replica at %s is configured with name=%q address=%q: add it with those",
+		request.Address, list.OwnName, list.OwnAddress)
 }
 
 func (r *Replica) removeReplica(ctx context.Context, request *protocol.CatalogReplicaRequest) (*protocol.Empty, error) {
@@ -80,8 +97,7 @@ func (r *Replica) trustDisk(ctx context.Context, request *protocol.CatalogReplic
 // listListeningMembers tells a stalled process from a lost one: the kernel still accepts connections for it. The result
 // has "" for each member at whose address nothing listens.
 func (r *Replica) listListeningMembers(ctx context.Context) []string {
-	const dialTimeout = time.Second
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, memberProbeTimeout)
 	defer cancel()
 	members := r.getMembership().GetMembers()
 	addresses := make([]string, len(members))

@@ -114,8 +114,11 @@ type CatalogReplicaList struct {
 	MembershipIndex uint64 `protobuf:"varint,2,opt,name=membership_index,json=membershipIndex,proto3" json:"membership_index,omitempty"`
 	IsFromLeader    bool   `protobuf:"varint,3,opt,name=is_from_leader,json=isFromLeader,proto3" json:"is_from_leader,omitempty"`
 	// The last entry in the log of the replica that answers.
-	LastTerm      uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
-	LastIndex     uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	LastTerm  uint64 `protobuf:"varint,4,opt,name=last_term,json=lastTerm,proto3" json:"last_term,omitempty"`
+	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
+	// The name and the address in the configuration of the replica that answers.
+	OwnName       string `protobuf:"bytes,6,opt,name=own_name,json=ownName,proto3" json:"own_name,omitempty"`
+	OwnAddress    string `protobuf:"bytes,7,opt,name=own_address,json=ownAddress,proto3" json:"own_address,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +186,20 @@ func (x *CatalogReplicaList) GetLastIndex() uint64 {
 		return x.LastIndex
 	}
 	return 0
+}
+
+func (x *CatalogReplicaList) GetOwnName() string {
+	if x != nil {
+		return x.OwnName
+	}
+	return ""
+}
+
+func (x *CatalogReplicaList) GetOwnAddress() string {
+	if x != nil {
+		return x.OwnAddress
+	}
+	return ""
 }
 
 type CatalogReplicaRequest struct {
@@ -517,14 +534,17 @@ const file_internal_model_protocol_consensus_proto_rawDesc = "" +
 	"\x04role\x18\x03 \x01(\tR\x04role\x12\x0e\n" +
 	"\x02up\x18\x04 \x01(\bR\x02up\x12\x18\n" +
 	"\acurrent\x18\x05 \x01(\bR\acurrent\x12#\n" +
-	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\"\xd7\x01\n" +
+	"\rapplied_index\x18\x06 \x01(\x04R\fappliedIndex\"\x93\x02\n" +
 	"\x12CatalogReplicaList\x124\n" +
 	"\breplicas\x18\x01 \x03(\v2\x18.cowstore.CatalogReplicaR\breplicas\x12)\n" +
 	"\x10membership_index\x18\x02 \x01(\x04R\x0fmembershipIndex\x12$\n" +
 	"\x0eis_from_leader\x18\x03 \x01(\bR\fisFromLeader\x12\x1b\n" +
 	"\tlast_term\x18\x04 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
-	"last_index\x18\x05 \x01(\x04R\tlastIndex\"[\n" +
+	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x19\n" +
+	"\bown_name\x18\x06 \x01(\tR\aownName\x12\x1f\n" +
+	"\vown_address\x18\a \x01(\tR\n" +
+	"ownAddress\"[\n" +
 	"\x15CatalogReplicaRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +

@@ -2,6 +2,7 @@ package core
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"time"
 
@@ -17,6 +18,9 @@ type imageCopier struct {
 	engine *Engine
 	// isFetching is true while a task stages an image.
 	isFetching bool
+	// failure describes the last failed copy until failureExpiry.
+	failure       *consensuspb.Obstacle
+	failureExpiry time.Duration
 }
 
 // OpenImage serves another replica's Environment.FetchImage. complete is called once, and must not block.
@@ -102,10 +106,14 @@ func (c *imageCopier) fetchImage(address string, includeLog bool, complete func(
 			return n.config.Machine.StageSnapshot(image.Snapshot)
 		},
 		Complete: func(err error, _ time.Duration) {
-			c.isFetching = false
+			c.isFetching, c.failureExpiry = false, 0
 			if err != nil {
 				n.config.Logger.Warn("cannot copy the catalog", "source", address, "error", err)
-				image = nil
+				image, c.failureExpiry = nil, n.env.Now()+upTimeout
+				c.failure = &consensuspb.Obstacle{
+					Description: fmt.Sprintf("because it cannot copy the catalog from %s: %q", address, err.Error()),
+					Remedy:      "correct that cause, and check that `cowstore catalog ls` has the name in its node.toml",
+				}
 			}
 			complete(image)
 		},

@@ -51,6 +51,10 @@ func (s *statusReporter) describeState() *consensuspb.Health {
 		if n.recovery.acceptsReplies() && n.recovery.membership != nil {
 			health.Obstacle = n.recovery.findObstacle()
 		}
+		// Each failed copy begins another round, whose outstanding replies are not the cause.
+		if n.env.Now() < n.images.failureExpiry {
+			health.Obstacle = n.images.failure
+		}
 	}
 	health.IsDuplicated = n.env.Now() < n.fence.alertDeadline
 	return health
@@ -136,6 +140,7 @@ func (s *statusReporter) listReplicas() *protocol.CatalogReplicaList {
 	return &protocol.CatalogReplicaList{
 		Replicas: replicas, MembershipIndex: s.getNewestMembership().GetIndex(), IsFromLeader: n.GetServingTerm() != 0,
 		LastTerm: n.storage.getEnd().term, LastIndex: n.storage.getEnd().index,
+		OwnName: n.config.Name, OwnAddress: n.config.Address,
 	}
 }
 
