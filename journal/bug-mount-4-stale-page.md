@@ -10,5 +10,10 @@ Invalidating less often would only narrow the race, and the other fixes need mor
 therefore uses direct I/O, after which the mount can drop the pages before it replies. That would have spread
 [mount-5](bug-mount-5-mapping-reverts-write.md), which is fixed with it.
 
+Before Linux 6.6 such a handle cannot be mapped, so writers use the page cache. A WRITE then drops its pages if a READ
+of them has preceded it. That waits for at most 250 ms, because the write itself may have locked the page. We had no
+such kernel: `TestHolderReadsItsCachedWritesBesideUnlocks` selects that path on a new one. It failed in 6 of 8 runs
+without the invalidation, and in none of 8 with it.
+
 `testReadsBesideUnlocks` failed on the code without the fix, and passes with it. Both scripts pass. Cost: each read of
 an `O_RDWR` descriptor is a request to the mount.

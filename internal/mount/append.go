@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
 // A write with O_APPEND is complete in itself, so it leaves its handle clean. A draft without dirty handles is
@@ -20,6 +21,13 @@ const (
 	// The random delay after a conflict grows by appendBackoffStep with each attempt, up to maxAppendBackoff.
 	appendBackoffStep = 10 * time.Millisecond
 	maxAppendBackoff  = 500 * time.Millisecond
+)
+
+const outdatedHandleText = "another machine has saved the file since its open, and an appender has followed that save"
+
+var (
+	errOutdatedReader = errcode.Stale.Errorf("%s: open the file again", outdatedHandleText)
+	errOutdatedWriter = errcode.Conflict.Errorf("%s", outdatedHandleText)
 )
 
 // hasOnlyAppends requires the mutex. A new file that was renamed onto another one must replace it, so it has not.
@@ -67,7 +75,7 @@ func (p *publisher) scheduleAppendCommit(n *kernelInode) {
 	}
 	n.isAppendCommitScheduled = true
 	time.AfterFunc(appendCommitDelay, func() {
-		defer p.lockPathAndInode(n)()
+		defer p.lockBetweenAppends(n)()
 		n.isAppendCommitScheduled = false
 		if !n.hasOnlyAppends() {
 			return
@@ -81,7 +89,7 @@ func (p *publisher) scheduleAppendCommit(n *kernelInode) {
 
 // publishAppends commits n's draft now if it has only appends.
 func (p *publisher) publishAppends(n *kernelInode) error {
-	defer p.lockPathAndInode(n)()
+	defer p.lockBetweenAppends(n)()
 	if !n.hasOnlyAppends() {
 		return nil
 	}
@@ -99,7 +107,20 @@ func (p *publisher) rebaseAppends(n *kernelInode, filePath string, attemptIndex 
 	if newest.Info().Version == n.info.Version {
 		return errors.Join(conflict, newest.Close())
 	}
-	return p.rebaseInode(n, newest)
+	holders := p.locks.listHolders(n)
+	outdated := slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool {
+		return h.opener.isAppending || h.isOutdated || h.isOwnedByAny(holders)
+	})
+	if len(outdated) > 0 && (n.reader == nil || isPrefixOf(n.reader, newest)) {
+		outdated = nil
+	}
+	if err := p.rebaseInode(n, newest); err != nil {
+		return err
+	}
+	for _, handle := range outdated {
+		handle.isOutdated = true
+	}
+	return nil
 }
 
 // followAppends moves an inode whose writers only append to entry, if that is a newer version of its file, and reports

@@ -31,7 +31,7 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	n.closeMutex.Lock()
 	defer n.closeMutex.Unlock()
 	isLast := detectLastClose(handle, closer, h.device)
-	defer h.lockPathAndInode(n)()
+	defer h.lockBetweenAppends(n)()
 	hasWritten, err := handle.isDirty || handle.opener.isAppending, n.getPendingError()
 	if isLast {
 		err = h.publisher.closeDraft(n)
@@ -147,7 +147,7 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 	n := handle.inode
 	handle.stopReadAhead()
 	defer p.inodes.releaseInode(n, 1)
-	defer p.lockPathAndInode(n)()
+	defer p.lockBetweenAppends(n)()
 	handle.isClosed = true
 	handle.setMapper(searchResult{})
 	if handle.isDirty {
@@ -226,7 +226,7 @@ func (p *publisher) shutDown() error {
 		group.Go(func() (err error) {
 			n := handle.inode
 			p.writeBackMappings(n)
-			defer p.lockPathAndInode(n)()
+			defer p.lockBetweenAppends(n)()
 			if n.draft != nil {
 				p.divertUnlessAppending(n, errUnmounted)
 				err = p.commitDraft(n)

@@ -108,6 +108,9 @@ func (p *publisher) resumeInode(ctx context.Context, n *kernelInode, filePath st
 	diverted := n.reader
 	n.diversion, n.failure = nil, nil
 	n.hasAbandonedRequest.Store(false)
+	for _, handle := range n.handles {
+		handle.hasAbandonedRequest.Store(false)
+	}
 	if err := p.rebaseInode(n, newest); err != nil {
 		return err
 	}

@@ -22,13 +22,17 @@ type fileHandle struct {
 	sharesWrites bool
 	// usesLocks means that a lock has been requested through the handle.
 	usesLocks atomic.Bool
-	readAhead readAhead
+	// hasAbandonedRequest is that of the inode, for the writes through this handle.
+	hasAbandonedRequest atomic.Bool
+	readAhead           readAhead
 
-	// The inode's mutex guards the remaining fields, which only writers use.
+	// The inode's mutex guards the remaining fields.
 	opener opener
 	contribution
 	// diversion has taken writes of the handle.
 	diversion *diversion
+	// isOutdated means that an appender has moved the inode to other content than the handle has opened.
+	isOutdated bool
 	// hasWrittenBack means that the kernel has written pages of a shared mapping to the inode.
 	hasWrittenBack bool
 	// mapper is nil unless a mapping has outlived the descriptors.
@@ -75,6 +79,12 @@ func (v *volume) attachHandle(n *kernelInode, isWriter bool) *fileHandle {
 	v.inodes.addReference(n)
 	v.inodes.recordOpen(n)
 	return handle
+}
+
+// abandonDraft keeps the inode's edits, and the handle's later ones, from being published. It needs no mutex.
+func (h *fileHandle) abandonDraft() {
+	h.hasAbandonedRequest.Store(true)
+	h.inode.hasAbandonedRequest.Store(true)
 }
 
 // listWriters returns the IDs of the processes that wrote through the handle.

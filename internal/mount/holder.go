@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -117,7 +118,7 @@ func (s *holderSearch) scanProcesses() searchResult {
 	processIDs, err := s.listNewerProcesses()
 	for _, processID := range processIDs {
 		result, err := s.scanProcess(processID)
-		if result.isHeld = result.isHeld || err != nil && s.mayHaveInherited(processID); result.isHeld {
+		if result.isHeld = result.isHeld || err != nil && s.mayHaveInherited(processID, err); result.isHeld {
 			return result
 		}
 	}
@@ -154,13 +155,18 @@ func (s *holderSearch) canMap() bool {
 	return slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap })
 }
 
-// mayHaveInherited rules out the unrelated processes of other users, which can never be scanned.
-func (s *holderSearch) mayHaveInherited(processID int) bool {
+// mayHaveInherited rules out the unrelated processes that can never be scanned: non-dumpable ones, and those of other
+// users.
+func (s *holderSearch) mayHaveInherited(processID int, scanError error) bool {
 	state, err := inspectThread(processID)
 	if err != nil {
 		return !isReaped(processID)
 	}
-	return !state.isExiting && (state.userID == os.Getuid() || slices.Contains(s.knownIDs, state.parentID))
+	if state.userID != os.Getuid() {
+		return !state.isExiting && slices.Contains(s.knownIDs, state.parentID)
+	}
+	return !state.isExiting && (!errors.Is(scanError, os.ErrPermission) ||
+		slices.ContainsFunc(listAncestors(state), func(id int) bool { return slices.Contains(s.knownIDs, id) }))
 }
 
 func (s *holderSearch) scanProcess(processID int) (searchResult, error) {

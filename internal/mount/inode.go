@@ -34,6 +34,7 @@ type kernelInode struct {
 	identity atomic.Uint64
 	// cacheGeneration counts the changes that the kernel has not seen. Its cache is current if the two are equal.
 	cacheGeneration, invalidatedGeneration atomic.Uint64
+	pageReads                              pageReads
 	// storeMutex is held for reading while read-ahead stores pages in that cache.
 	storeMutex sync.RWMutex
 	// redirection is the inode of the last redirected handle. The cached size then belongs to neither of the two.
@@ -48,6 +49,7 @@ type kernelInode struct {
 	flushCount atomic.Uint64
 	// hasAbandonedRequest means that a write or a close has failed without its handler's knowledge. It diverts the draft.
 	hasAbandonedRequest atomic.Bool
+	appendCalls         appendCalls
 	// timedOutAt is when a request on one of the inode's handles last timed out.
 	timedOutAt atomic.Pointer[time.Time]
 

@@ -2,7 +2,10 @@ package mount
 
 import (
 	"errors"
+	"os"
 	"slices"
+
+	"golang.org/x/sys/unix"
 )
 
 // One rule decides whether a kill keeps a draft from its name: a killed producer interrupts the save, unless a
@@ -28,6 +31,8 @@ type killedProcess struct {
 	isPresumed bool
 	// sharesMappings means that it has not called execve, so it has the mappings of its parent.
 	sharesMappings bool
+	// wrapper is the pidfd of the last wrapper, or nil. Its exit status may still show that it was none.
+	wrapper *os.File
 }
 
 // findChildOf returns the child of ancestorID that is the killed process or one of its ancestors, or 0.
@@ -36,6 +41,14 @@ func (k killedProcess) findChildOf(ancestorID int) int {
 		return k.lineage[index-1]
 	}
 	return 0
+}
+
+func (k killedProcess) hasWrapperSucceeded() bool {
+	if k.wrapper == nil {
+		return false
+	}
+	status, isKnown := getExitStatus(int(k.wrapper.Fd()))
+	return isKnown && status == 0
 }
 
 // isInterrupted reports whether a producer of n's draft was killed, and no supervisor has finished the save.
@@ -103,11 +116,20 @@ func (h *fileHandle) recordClose(closer threadState) {
 	h.dismissDyingChildren(closer)
 	h.removeKills(func(k killedProcess) bool {
 		if h.isSupervisor(closer.processID, k) {
-			return !h.isWrapper(closer, k)
+			return !h.isWrapper(closer, k) || k.hasWrapperSucceeded()
 		}
 		// A job that has succeeded does not depend on its launcher.
 		return !k.isWriter && h.isProducer(closer.processID) && closer.exitStatus == 0
 	})
+	for index, killed := range h.kills {
+		if killed.findChildOf(closer.processID) == 0 || closer.processID == h.opener.processID {
+			continue
+		}
+		if pidfd, err := unix.PidfdOpen(closer.processID, 0); err == nil {
+			// The garbage collector closes it.
+			h.kills[index].wrapper = os.NewFile(uintptr(pidfd), "pidfd")
+		}
+	}
 }
 
 func (h *fileHandle) removeKills(isDismissed func(killedProcess) bool) {

@@ -34,6 +34,12 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	if err := cmp.Or(n.failure, handle.getFailure()); err != nil {
 		return nil, h.convertError(err)
 	}
+	if handle.isOutdated {
+		return nil, h.convertError(errOutdatedReader)
+	}
+	if !h.canMapDirectHandles() && n.hasWriters() {
+		n.pageReads.addRead(cowstore.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
+	}
 	readAt := n.getContent().ReadAt
 	if n.canReadAhead() && in.Flags&syscall.O_DIRECT == 0 {
 		readAt = func(p []byte, offset int64) (int, error) { return h.readSequentially(handle, p, offset) }
@@ -58,6 +64,8 @@ func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	case update == nil:
 	case handle.isDirect:
 		h.invalidateWrite(handle, in.NodeId, update)
+	case update.mayBeOvertaken:
+		h.invalidateCachedWrite(handle, update)
 	case update.written.Offset != int64(in.Offset):
 		// The kernel has cached data at the wrong offset, and keeps that page locked until the reply.
 		go h.server.InodeNotify(in.NodeId, 0, 0)
@@ -92,16 +100,19 @@ func (h *fileHandler) writeBack(n *kernelInode, pages []byte, offset int64) erro
 	})
 }
 
-// writeData returns nil if the write has not reached the draft. It adds the update of a direct write to the inode.
+// writeData returns nil if the write has not reached the draft. It adds an update that needs an invalidation.
 func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byte) (update *cacheUpdate, err error) {
 	write := func(d *draft, offset int64) error {
 		update = &cacheUpdate{oldSize: d.size, written: cowstore.Range{Offset: offset, Length: int64(len(data))}}
-		if handle.isDirect {
+		update.mayBeOvertaken = d.inode.pageReads.takeOverlap(update.written) && offset == int64(in.Offset)
+		if handle.isDirect || update.mayBeOvertaken {
 			d.inode.cacheUpdates = append(d.inode.cacheUpdates, update)
 		}
 		return d.writeAt(data, offset)
 	}
-	if in.Flags&syscall.O_APPEND != 0 {
+	if in.Flags&syscall.O_APPEND != 0 &&
+		(int64(in.Offset) == handle.inode.getInfo().Size || !hasNoAppendFlag(int(in.Pid))) {
+		handle.inode.appendCalls.recordRequest(int(in.Pid), len(data))
 		err = h.publisher.appendData(handle, int64(len(data)), func(d *draft, offset int64) error {
 			if handle.isDirty {
 				handle.recordWriter(int(in.Pid))
@@ -109,7 +120,7 @@ func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byt
 			return write(d, offset)
 		})
 	} else {
-		err = h.publisher.modifyFile(handle, func(d *draft) error {
+		err = h.publisher.modifyFile(handle, int64(in.Offset)+int64(len(data)), func(d *draft) error {
 			handle.recordWriter(int(in.Pid))
 			return write(d, int64(in.Offset))
 		})
@@ -128,9 +139,13 @@ func (h *fileHandler) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	if in.Mode == unix.FALLOC_FL_KEEP_SIZE || in.Mode == 0 && end <= handle.inode.getInfo().Size {
 		return fuse.OK
 	}
-	return h.convertError(h.publisher.modifyFile(handle, func(d *draft) (err error) {
+	newSize := end
+	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
+		newSize = 0
+	}
+	return h.convertError(h.publisher.modifyFile(handle, newSize, func(d *draft) (err error) {
 		oldSize := d.size
-		if in.Mode&unix.FALLOC_FL_KEEP_SIZE == 0 && end > oldSize {
+		if newSize > oldSize {
 			err = d.truncate(end)
 		}
 		if err == nil && in.Mode&zeroingModes != 0 {
@@ -199,12 +214,12 @@ func (n *kernelInode) listExtents() (extents []cowstore.Range, err error) {
 }
 
 func (p *publisher) truncateFile(handle *fileHandle, size int64) error {
-	return p.modifyFile(handle, func(d *draft) error { return d.truncate(size) })
+	return p.modifyFile(handle, size, func(d *draft) error { return d.truncate(size) })
 }
 
 // truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.
 func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
-	err := p.modifyFile(handle, func(d *draft) error {
+	err := p.modifyFile(handle, 0, func(d *draft) error {
 		defer func() { d.changes.isTruncatedAtOpen = true }()
 		return d.truncate(0)
 	})
@@ -214,9 +229,15 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
 	return p.syncFile(handle, handle.opener.processID)
 }
 
-func (p *publisher) modifyFile(handle *fileHandle, modify func(*draft) error) error {
-	handle.inode.mutex.Lock()
-	defer handle.inode.mutex.Unlock()
+// modifyFile is modifyDraft for an edit that extends a smaller file to size. For a process with range locks, a quota
+// refuses only that edit: a database handles the error, and relies on its earlier writes, also to its log.
+func (p *publisher) modifyFile(handle *fileHandle, size int64, modify func(*draft) error) error {
+	n := handle.inode
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err := p.checkQuota(n, size); err != nil && p.locks.hasRangeLocks(handle.opener.processID) {
+		return err
+	}
 	return p.modifyDraft(handle, modify)
 }
 
@@ -229,7 +250,17 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) e
 		if d.size == 0 {
 			d.inode.clearInterruption()
 		}
+		if !d.changes.hasEdits {
+			// An earlier timeout concerns only the saves through its handle.
+			d.inode.hasAbandonedRequest.Store(false)
+		}
+		if handle.hasAbandonedRequest.Load() {
+			d.inode.hasAbandonedRequest.Store(true)
+		}
 		handle.isDirty, handle.isClosed, d.changes.hasEdits = true, false, true
+		if handle.isOutdated {
+			p.divertInode(d.inode, conflictLabel, errOutdatedWriter)
+		}
 		handle.joinDiversion()
 		err := modify(d)
 		if d.size == 0 {

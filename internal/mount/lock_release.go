@@ -105,7 +105,7 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 	if isExclusive {
 		h.writeBackMappings(n)
 	}
-	defer h.lockPathAndInode(n)()
+	defer h.lockBetweenAppends(n)()
 	locked := holder.handle
 	hasWritten := locked.inode == n && (locked.isDirty || locked.opener.isAppending && n.draft != nil)
 	if hasWritten || isExclusive && n.draft != nil && !n.info.ChangedTime.Before(holder.createdAt) {

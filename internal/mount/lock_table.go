@@ -43,8 +43,9 @@ func (h *lockHolder) listExclusiveRanges() []cowstore.LockInfo {
 	return slices.DeleteFunc(ranges, func(r cowstore.LockInfo) bool { return r.Mode != cowstore.LockExclusive })
 }
 
-func (h *lockHolder) hasPartialLock() bool {
-	ranges := h.listExclusiveRanges()
+func (h *lockHolder) hasPartialLock() bool { return isPartial(h.listExclusiveRanges()) }
+
+func isPartial(ranges []cowstore.LockInfo) bool {
 	return len(ranges) > 0 && ranges[0].Range != cowstore.Range{}
 }
 
@@ -130,6 +131,20 @@ func (t *lockTable) listRequiredLocks(n *kernelInode) (locks []*cowstore.Lock, e
 // hasPartialLock reports whether this mount has an exclusive lock on only a part of n's file.
 func (t *lockTable) hasPartialLock(n *kernelInode) bool {
 	return slices.ContainsFunc(t.listHolders(n), (*lockHolder).hasPartialLock)
+}
+
+// hasRangeLocks reports whether the process has locked a part of some file.
+func (t *lockTable) hasRangeLocks(processID int) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, holders := range t.holders {
+		for _, holder := range holders {
+			if held, _ := holder.ListRanges(); int(holder.processID) == processID && isPartial(held) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // guardsEdits reports whether each edit in n's draft belongs to a holder that matches. It requires n's mutex.

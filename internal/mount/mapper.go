@@ -2,7 +2,6 @@ package mount
 
 import (
 	"slices"
-	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -38,9 +37,8 @@ func (m *mapper) mayBeKilled() bool {
 		return m.mayHaveOrphan
 	}
 	state, err := inspectThread(m.processID)
-	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
-	if unix.IoctlPidfdInfo(m.pidfd, &info) == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0 {
-		return isKillStatus(syscall.WaitStatus(info.Exit_code))
+	if status, isKnown := getExitStatus(m.pidfd); isKnown {
+		return isKillStatus(status)
 	}
 	return err != nil || state.isKilled
 }

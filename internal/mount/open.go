@@ -73,7 +73,7 @@ func (h *openHandler) fillOpen(handle *fileHandle, out *fuse.OpenOut) {
 
 // canMapDirectHandles is true from Linux 6.6 on.
 func (v *volume) canMapDirectHandles() bool {
-	return v.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
+	return !v.emulatesOldKernel && v.server.KernelSettings().Flags64()&fuse.CAP_DIRECT_IO_ALLOW_MMAP != 0
 }
 
 // prefersDirectIO includes the handles that share uncommitted writes. The page cache would split an append into

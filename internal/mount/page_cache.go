@@ -15,7 +15,9 @@ type cacheUpdate struct {
 	oldSize int64
 	// written is the range that has been replaced regardless of its content.
 	written cowstore.Range
-	// generation is the cacheGeneration at which the inode moved from oldReader to newReader, or 0 for a direct write.
+	// mayBeOvertaken marks a write through the page cache that needs an invalidation too.
+	mayBeOvertaken bool
+	// generation is the cacheGeneration at which the inode moved from oldReader to newReader, or 0 for a write.
 	generation           uint64
 	oldReader, newReader *cowstore.Reader
 }
@@ -63,7 +65,7 @@ func (v *volume) invalidateCache(n *kernelInode) {
 	if n.invalidatedGeneration.Load() == generation {
 		return
 	}
-	v.server.InodeNotify(n.id, 0, 0)
+	v.dropPages(n)
 	if n.removeCacheUpdates(func(u *cacheUpdate) bool { return u.generation != 0 && u.generation <= generation }) {
 		v.extendCachedSize(n)
 	}
@@ -99,7 +101,7 @@ func (v *volume) writeBackMappings(n *kernelInode) {
 	mayBeMapped := n.mayBeMapped()
 	n.mutex.RUnlock()
 	if mayBeMapped {
-		v.server.InodeNotify(n.id, 0, 0)
+		v.dropPages(n)
 	}
 }
 

@@ -2,18 +2,21 @@ package mount
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 const (
@@ -129,6 +132,13 @@ func inspectExit(threadID int) (isKilled bool, status syscall.WaitStatus, err er
 	return isKillStatus(status), status, err
 }
 
+// getExitStatus knows the status of a reaped process from Linux 6.15 on.
+func getExitStatus(pidfd int) (status syscall.WaitStatus, isKnown bool) {
+	info := unix.PidfdInfo{Mask: unix.PIDFD_INFO_EXIT}
+	err := unix.IoctlPidfdInfo(pidfd, &info)
+	return syscall.WaitStatus(info.Exit_code), err == nil && info.Mask&unix.PIDFD_INFO_EXIT != 0
+}
+
 func isKillStatus(status syscall.WaitStatus) bool {
 	signal := status.ExitStatus() - signalExitBase
 	return status.Signaled() || signal > 0 && signal <= int(unix.SIGSYS)
@@ -157,77 +167,19 @@ func inspectProcess(processID int) threadState {
 	return state
 }
 
-// fileIdentity is a file's st_dev and st_ino.
-type fileIdentity struct{ device, inodeNumber uint64 }
-
-// identifyFile follows symbolic links. It uses cached attributes, so it sends no request to any file system.
-func identifyFile(path string) (fileIdentity, error) {
-	var stat unix.Statx_t
-	err := unix.Statx(unix.AT_FDCWD, path, unix.AT_STATX_DONT_SYNC, unix.STATX_INO, &stat)
-	return fileIdentity{unix.Mkdev(stat.Dev_major, stat.Dev_minor), stat.Ino}, err
-}
-
-// findWritableDescriptor returns the open flags of a descriptor through which the process can write to file, or 0. It
-// skips those that have one of ignoredFlags.
-func findWritableDescriptor(processID int, file fileIdentity, ignoredFlags int) (flags int, err error) {
-	descriptors, err := os.ReadDir(getProcPath(processID, "fd"))
-	for _, descriptor := range descriptors {
-		switch flags, err := readOpenFlags(processID, descriptor.Name(), file); {
-		case errors.Is(err, os.ErrNotExist):
-			// The descriptor has just been closed.
-		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY && flags&ignoredFlags == 0:
-			return flags, err
-		}
-	}
-	return 0, err
-}
-
-// hasPathDescriptor reports whether the process is known to have opened file with O_PATH.
-func hasPathDescriptor(processID int, file fileIdentity) bool {
-	descriptors, _ := os.ReadDir(getProcPath(processID, "fd"))
-	return slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
-		flags, _ := readOpenFlags(processID, descriptor.Name(), file)
-		return flags&unix.O_PATH != 0
+// hasNoAppendFlag reports whether the thread is known to wait in a pwritev2 with RWF_NOAPPEND, which no request shows.
+// It needs the permission to trace the thread.
+func hasNoAppendFlag(threadID int) bool {
+	var fields []string
+	closeBackoff.Retry(context.Background(), sched.System, time.Second, func() bool {
+		call, _ := os.ReadFile(getProcPath(threadID, "syscall"))
+		fields = strings.Fields(string(call))
+		return !slices.Contains(fields, "running")
 	})
-}
-
-var queuedDescriptorPattern = regexp.MustCompile(`\nscm_fds:\s+[1-9]`)
-
-// hasQueuedDescriptor reports whether a Unix socket of the process has an SCM_RIGHTS message that is not received yet.
-func hasQueuedDescriptor(processID int) bool {
-	descriptors, _ := os.ReadDir(getProcPath(processID, "fd"))
-	return slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
-		if target, _ := os.Readlink(getProcPath(processID, "fd/"+descriptor.Name())); !strings.HasPrefix(target, "socket:") {
-			return false
-		}
-		info, _ := os.ReadFile(getProcPath(processID, "fdinfo/"+descriptor.Name()))
-		return queuedDescriptorPattern.Match(info)
-	})
-}
-
-// readOpenFlags returns 0 if descriptor does not refer to file.
-func readOpenFlags(processID int, descriptor string, file fileIdentity) (flags int, err error) {
-	if identity, err := identifyFile(getProcPath(processID, "fd/"+descriptor)); err != nil || identity != file {
-		return 0, err
+	const flagsArgumentIndex = 6
+	if len(fields) <= flagsArgumentIndex || fields[0] != strconv.Itoa(unix.SYS_PWRITEV2) {
+		return false
 	}
-	info, err := os.ReadFile(getProcPath(processID, "fdinfo/"+descriptor))
-	if err == nil {
-		_, err = fmt.Sscanf(string(info), "pos: %d\nflags: %o", new(int64), &flags)
-	}
-	return flags, err
-}
-
-func hasWritableMapping(processID int, file fileIdentity) (bool, error) {
-	root, err := procfs.NewFS(getProcRoot())
-	if err != nil {
-		return false, err
-	}
-	process, err := root.Proc(processID)
-	if err != nil {
-		return false, err
-	}
-	mappings, err := process.ProcMaps()
-	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
-		return mapping.Perms.Shared && mapping.Perms.Write && file == fileIdentity{mapping.Dev, mapping.Inode}
-	}), err
+	flags, _ := strconv.ParseUint(fields[flagsArgumentIndex], 0, 64)
+	return flags&unix.RWF_NOAPPEND != 0
 }

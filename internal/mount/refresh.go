@@ -76,6 +76,9 @@ func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, n
 			return err
 		}
 	}
+	for _, other := range n.handles {
+		other.isOutdated = other.isOutdated && other != handle && !locker.ownsHandle(other)
+	}
 	if takesName {
 		// Another open on this mount then shares the uncommitted writes.
 		p.inodes.reattachInode(n, path.Base(newest.Path))

@@ -77,13 +77,16 @@ func (s *supervisor) serveFile(
 ) fuse.Status {
 	file := s.volume.files.getHandle(handleID)
 	n, start, hasCompleted := file.inode, time.Now(), false
-	if n.isQueuedBehindTimeout(kind) {
-		return fuse.EIO
-	}
 	abandonDraft := func() {
-		if file.isWriter && (kind == writeRequest || kind == closeRequest) {
+		if file.isWriter && kind == writeRequest {
+			file.abandonDraft()
+		} else if file.isWriter && kind == closeRequest {
 			n.hasAbandonedRequest.Store(true)
 		}
+	}
+	if n.isQueuedBehindTimeout(kind) {
+		abandonDraft()
+		return fuse.EIO
 	}
 	defer func() {
 		if !hasCompleted {
@@ -122,9 +125,9 @@ func isTimeout(start time.Time, timeout time.Duration) bool { return time.Since(
 
 // undoOpen releases a handle that the kernel has not received. It publishes neither O_CREAT's nor O_TRUNC's effect.
 func (s *supervisor) undoOpen(handleID uint64, flags uint32) {
-	n := s.volume.files.getHandle(handleID).inode
+	file := s.volume.files.getHandle(handleID)
 	if flags&(syscall.O_CREAT|syscall.O_TRUNC) != 0 {
-		n.hasAbandonedRequest.Store(true)
+		file.abandonDraft()
 	}
-	s.Release(nil, &fuse.ReleaseIn{InHeader: fuse.InHeader{NodeId: n.id}, Fh: handleID})
+	s.Release(nil, &fuse.ReleaseIn{InHeader: fuse.InHeader{NodeId: file.inode.id}, Fh: handleID})
 }

@@ -22,6 +22,8 @@ type volume struct {
 	server       *fuse.Server
 	// timeout bounds the repetitions of a change that loses races against other machines.
 	timeout time.Duration
+	// emulatesOldKernel lets tests cover the writes through the page cache (cached_writes.go) on any kernel.
+	emulatesOldKernel bool
 	// device is the st_dev of the mounted files.
 	device uint64
 	// segmentBudget counts the segments of read-ahead that are in memory.

@@ -31,6 +31,7 @@ func (m *mount) runJobs(jobs map[string]string, check func(name, job, output str
 				printf '#!/bin/sh\n/bin/echo first; kill -KILL $$' > script
 				printf '#!/bin/sh\necho warning >&2; exec yes' > tool
 				printf '#!/bin/sh\necho sample; echo > $LOCAL/gate; exec sleep 600' > monitor
+				printf '#!/bin/sh\nkilled; exec >&-; true' > closer
 				chmod +x *; cd $MOUNT; PATH=$LOCAL:$PATH env --default-signal=PIPE %s -c '%s; true' %s || true`,
 				shell, job, name))
 			waitUntil(m.t, func() bool { return m.countVersions(name)+len(m.findNames(name+".recovered-*")) > 1 })
@@ -53,7 +54,8 @@ func testKilledJobs(t *testing.T, m *mount) {
 
 func testSurvivingJobs(t *testing.T, m *mount) {
 	m.runJobs(map[string]string{
-		`for _ in 1 2; do tool | head -1; done > $0 2>&1`:                 "warning\ny\nwarning\ny\n",
+		`for _ in 1 2; do tool | head -1; done > $0 2>&1`: "warning\ny\nwarning\ny\n",
+		`{ closer; } > $0`:                                                "partial",
 		`{ yes | head -1 | grep n; } > $0 2>&1`:                           "",
 		`exec > $0 2>&1; yes | head -0; echo a > /dev/stderr; echo later`: "later\n",
 		`exec > $0; monitor & read line < $LOCAL/gate; kill $!`:           "sample\n",

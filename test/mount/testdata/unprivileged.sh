@@ -13,7 +13,8 @@ setpriv --reuid=65534 --regid=65534 --clear-groups bash -eux -s "$3" <<'END'
 export COWSTORE_CONFIG=user.toml
 mkdir store
 ./cowstore mount --root "$1" store &
-trap 'kill $!; wait $!' EXIT
+mount_id=$!
+trap 'kill $mount_id; wait $mount_id' EXIT
 until test -e store/a; do kill -0 $!; sleep 0.1; done
 
 { /bin/echo 1; /bin/echo 2; } > store/a
@@ -45,4 +46,18 @@ test ! -e store/os.kill
 
 # tee reports the error of close, which shows that the commit is synchronous.
 if { until test -e store/b; do sleep 0.1; done; ./cowstore clone "$1/a" "$1/b"; } | tee store/b; then exit 1; fi
+
+# An unrelated non-dumpable process does not count as a holder.
+mkfifo input
+tee store/c < input &
+writer=$!
+exec 3> input
+until test -e store/c; do sleep 0.1; done
+./cowstore clone "$1/a" "$1/c"
+coproc python3 -uc 'import ctypes; ctypes.CDLL(None).prctl(4, 0, 0, 0, 0); print(); input()' 3>&-
+read -r <&"${COPROC[0]}"
+echo data >&3
+exec 3>&-
+if wait $writer; then exit 1; fi
+echo >&"${COPROC[1]}"
 END

@@ -1,0 +1,80 @@
+package mount
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const (
+	// maxRequestBufferCount is how many buffers of a writev fit in one request. A shorter request ends its system call.
+	maxRequestBufferCount = 256
+	// appendCallTimeout bounds the wait for a call whose end is not counted, as with io_uring.
+	appendCallTimeout = 5 * time.Second
+)
+
+// appendCall is a system call that appends. The kernel counts it in writeCount of its thread when it returns.
+type appendCall struct {
+	threadID   int
+	writeCount uint64
+	startedAt  time.Time
+}
+
+func readWriteCount(threadID int) (uint64, error) {
+	root, err := procfs.NewFS(getProcRoot())
+	if err != nil {
+		return 0, err
+	}
+	thread, err := root.Thread(threadID, threadID)
+	if err != nil {
+		return 0, err
+	}
+	counters, err := thread.IO()
+	return counters.SyscW, err
+}
+
+// isRunning accepts nil.
+func (c *appendCall) isRunning() bool {
+	if c == nil || time.Since(c.startedAt) > appendCallTimeout {
+		return false
+	}
+	count, err := readWriteCount(c.threadID)
+	return err == nil && count == c.writeCount
+}
+
+// appendCalls keeps a commit, and so another machine's appends, from separating the requests of one system call. The
+// kernel runs one such call on an inode at a time. The zero value is ready for use.
+type appendCalls struct {
+	// startMutex delays the next call.
+	startMutex sync.Mutex
+	// last is nil if the last request has ended its call.
+	last atomic.Pointer[appendCall]
+}
+
+// recordRequest precedes an append of length bytes. The caller holds no mutex.
+func (c *appendCalls) recordRequest(threadID, length int) {
+	if last := c.last.Load(); last != nil && last.threadID == threadID && last.isRunning() {
+		return
+	}
+	c.startMutex.Lock()
+	defer c.startMutex.Unlock()
+	c.last.Store(nil)
+	if length < maxRequestBufferCount {
+		return
+	}
+	if count, err := readWriteCount(threadID); err == nil {
+		c.last.Store(&appendCall{threadID, count, time.Now()})
+	}
+}
+
+// lockBetweenAppends is lockPathAndInode at a time when no system call has appended only a part of its data to n.
+func (v *volume) lockBetweenAppends(n *kernelInode) (unlock func()) {
+	n.appendCalls.startMutex.Lock()
+	defer n.appendCalls.startMutex.Unlock()
+	for n.appendCalls.last.Load().isRunning() {
+		time.Sleep(rescanInterval)
+	}
+	return v.lockPathAndInode(n)
+}
