@@ -10,8 +10,6 @@ import (
 
 	"github.com/google/renameio/v2"
 	"github.com/moby/sys/mountinfo"
-
-	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
 const (
@@ -57,15 +55,15 @@ func recordBoot(directory string, bootID uint64, mountPoints map[string]string) 
 	return earlier
 }
 
-// loadMountPoints returns the recorded mount point of each of the configured directories that has one.
-func loadMountPoints(stores []config.Store) map[string]string {
+// mergeMountPoints returns the recorded mount point of each of the configured directories that has one.
+func mergeMountPoints(surveys []storeSurvey) map[string]string {
 	recorded, mountPoints := map[string]string{}, map[string]string{}
-	for _, configured := range stores {
-		maps.Copy(recorded, loadHistory(configured.Directory).MountPoints)
+	for _, survey := range surveys {
+		maps.Copy(recorded, survey.history.MountPoints)
 	}
-	for _, configured := range stores {
-		if mountPoint := recorded[configured.Directory]; mountPoint != "" {
-			mountPoints[configured.Directory] = mountPoint
+	for _, survey := range surveys {
+		if mountPoint := recorded[survey.directory]; mountPoint != "" {
+			mountPoints[survey.directory] = mountPoint
 		}
 	}
 	return mountPoints

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -94,23 +96,47 @@ func listDirectories(set *storeset.Set) (directories []string) {
 
 // claimStores records the stores that it cannot claim in set.
 func claimStores(node config.BlockServer, set *storeset.Set) (claims []claimedStore) {
-	mountPoints := loadMountPoints(node.Stores)
+	hung := hungStores{}
+	surveys := make([]storeSurvey, len(node.Stores))
 	for index, configured := range node.Stores {
-		var claim claimedStore
-		err := validateStore(node, index, mountPoints[configured.Directory], claims)
+		surveys[index], _ = accessStore(hung, configured.Directory, func() (storeSurvey, error) {
+			id, err := store.ReadID(buildStoreOptions(node, configured))
+			return storeSurvey{id: id, idError: err, history: loadHistory(configured.Directory)}, nil
+		})
+		surveys[index].directory = configured.Directory
+	}
+	mountPoints := mergeMountPoints(surveys)
+	for index, configured := range node.Stores {
+		directory, claim := configured.Directory, claimedStore{}
+		err := cmp.Or(hung[directory], validateStore(surveys[index:], mountPoints[directory], claims))
 		if err == nil {
-			claim, err = claimStore(buildStoreOptions(node, configured))
+			claim, err = accessStore(hung, directory, func() (claimedStore, error) {
+				return claimStore(buildStoreOptions(node, configured))
+			})
 		}
 		if err != nil {
-			recordOpenResult(set, storeset.Entry{Directory: configured.Directory, Err: err})
+			recordOpenResult(set, storeset.Entry{Directory: directory, Err: err})
 			continue
 		}
-		claims, mountPoints[configured.Directory] = append(claims, claim), findMountPoint(configured.Directory)
+		claims, mountPoints[directory] = append(claims, claim), findMountPoint(directory)
 	}
 	for index, claim := range claims {
-		claims[index].BootHistory = recordBoot(claim.Directory, claim.BootID, mountPoints)
+		claims[index].BootHistory, claims[index].Err = accessStore(hung, claim.Directory, func() ([]uint64, error) {
+			return recordBoot(claim.Directory, claim.BootID, mountPoints), nil
+		})
+		if claims[index].Err != nil {
+			recordOpenResult(set, claims[index].Entry)
+		}
 	}
-	return claims
+	return slices.DeleteFunc(claims, func(claim claimedStore) bool { return claim.Err != nil })
+}
+
+// storeSurvey is what a store's directory holds before any store is claimed.
+type storeSurvey struct {
+	directory string
+	id        block.StoreID
+	idError   error
+	history   storeHistory
 }
 
 func claimStore(options store.Options) (claimedStore, error) {
@@ -129,40 +155,37 @@ func claimStore(options store.Options) (claimedStore, error) {
 	return claim, err
 }
 
-// validateStore refuses node.Stores[index] if it is a duplicate, or if mountPoint, where it was last seen, is not
+// validateStore refuses the first of unclaimed if it is a duplicate, or if mountPoint, where it was last seen, is not
 // mounted. It writes nothing.
-func validateStore(node config.BlockServer, index int, mountPoint string, claims []claimedStore) error {
-	options := buildStoreOptions(node, node.Stores[index])
-	switch id, err := store.ReadID(options); {
-	case err == nil:
-		if original := findOriginal(node, index, id, claims); original != "" {
-			return fmt.Errorf("%s is a second path to, or an image of, the store in %s", options.Directory, original)
+func validateStore(unclaimed []storeSurvey, mountPoint string, claims []claimedStore) error {
+	switch survey := unclaimed[0]; {
+	case survey.idError == nil:
+		if original := findOriginal(survey, unclaimed[1:], claims); original != "" {
+			return fmt.Errorf("%s is a second path to, or an image of, the store in %s", survey.directory, original)
 		}
-	case errors.Is(err, fs.ErrNotExist) && mountPoint != "" && findMountPoint(mountPoint) != mountPoint:
-		return fmt.Errorf("store %s is absent because %s is not mounted", options.Directory, mountPoint)
+	case errors.Is(survey.idError, fs.ErrNotExist) && mountPoint != "" && findMountPoint(mountPoint) != mountPoint:
+		return fmt.Errorf("store %s is absent because %s is not mounted", survey.directory, mountPoint)
 	}
 	return nil
 }
 
-// findOriginal returns another directory that has the store with id and is claimed or newer, or "".
-func findOriginal(node config.BlockServer, index int, id block.StoreID, claims []claimedStore) string {
+// findOriginal returns another directory that has the store of survey and is claimed or newer, or "".
+func findOriginal(survey storeSurvey, unclaimed []storeSurvey, claims []claimedStore) string {
 	for _, claim := range claims {
-		if claim.ID == id {
+		if claim.ID == survey.id {
 			return claim.Directory
 		}
 	}
-	for _, later := range node.Stores[index+1:] {
-		laterID, err := store.ReadID(buildStoreOptions(node, later))
-		if err == nil && laterID == id &&
-			loadHistory(later.Directory).isNewerThan(loadHistory(node.Stores[index].Directory)) {
-			return later.Directory
+	for _, later := range unclaimed {
+		if later.idError == nil && later.id == survey.id && later.history.isNewerThan(survey.history) {
+			return later.directory
 		}
 	}
 	return ""
 }
 
 func buildStoreOptions(node config.BlockServer, configured config.Store) store.Options {
-	fileSystem := vfs.Default
+	var fileSystem vfs.FS = independentLockFS{vfs.Default}
 	if configured.SimulateHardDisk {
 		fileSystem = diskmodel.New(fileSystem)
 	}

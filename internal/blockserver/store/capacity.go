@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"math"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -134,40 +133,4 @@ func (t *tables) countFreeBytes(kind writeKind, availableBytes int64) int64 {
 		reserve, fileSystemReserve = t.disk.limits.slack, t.disk.limits.slack
 	}
 	return max(0, min(t.disk.limits.capacity-reserve-t.totals.countAllocatedBytes(), availableBytes-fileSystemReserve))
-}
-
-// ballast is a file that only occupies space. When something else fills the file system, deleting the ballast lets the
-// index record the sweep that frees more.
-type ballast struct {
-	fs   vfs.FS
-	path string
-	size int64
-
-	mutex       sync.Mutex
-	isAllocated bool
-}
-
-// ReleaseBallast makes room on a full file system for a write that leads to more free space.
-// Reclaim restores the ballast.
-func (d *disk) ReleaseBallast() { d.ballast.release() }
-
-func (b *ballast) release() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.isAllocated = false
-	// If there is no ballast to remove, the caller's retry reports the full disk.
-	_ = b.fs.Remove(b.path)
-}
-
-// restoreBallast allocates the ballast if the file system has room for it. The store works without one.
-func (d *disk) restoreBallast() {
-	b := &d.ballast
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.isAllocated || d.measureAvailableBytes() < 2*b.size {
-		return
-	}
-	if file, err := b.fs.OpenReadWrite(b.path, vfs.WriteCategoryUnspecified); err == nil {
-		b.isAllocated = errors.Join(file.Preallocate(0, b.size), file.Close()) == nil
-	}
 }

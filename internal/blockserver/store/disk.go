@@ -84,8 +84,11 @@ func (d *disk) getPosition(id segment.ID, offset int64) record.Position {
 	return record.Position{Salt: d.identity.salt, Segment: uint64(id), Offset: offset}
 }
 
-// classifyWriteError takes the store offline, unless err only says that the file system is full.
+// classifyWriteError takes the store offline, unless err only says that space, descriptors or memory are lacking.
 func (d *disk) classifyWriteError(err error) error {
+	if index.IsKernelShortage(err) {
+		return errcode.Unavailable.Errorf("store %016x cannot write: %w", uint64(d.ID()), err)
+	}
 	if fulldisk.IsNoSpace(err) {
 		return errcode.NoSpace.Errorf("the file system of store %016x is full: %w", uint64(d.ID()), err)
 	}

@@ -87,7 +87,9 @@ func (l *writeLog) appendRecords(head *logHead, records []pendingRecord) (writte
 		// An unknown part was written, so nothing may be appended after it.
 		return nil, 0, errors.Join(l.disk.classifyWriteError(err), l.sealSegment(head))
 	}
-	if err := head.writer.Sync(); err != nil {
+	if err := head.writer.Sync(); index.IsKernelShortage(err) {
+		return nil, 0, errors.Join(l.disk.classifyWriteError(err), l.sealSegment(head))
+	} else if err != nil {
 		// After a failed fsync the kernel may have dropped the data, and a retry would report success.
 		return nil, 0, l.disk.index.Fail(fmt.Errorf("sync segment %d: %w", head.active.id, err))
 	}

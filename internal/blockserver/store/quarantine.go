@@ -12,6 +12,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
 // quarantineCycleCount is the number of cycles after the first one that is swept. That cycle and the next may have
@@ -45,8 +47,10 @@ func (v *salvager) runStep() error {
 		return nil
 	}
 	v.nextScanCycle = sweptCycle + 1
+	haveLeasesEnded := isComplete && v.haveEarlierLeasesEnded()
 	for _, id := range slices.Sorted(maps.Keys(quarantined)) {
-		if isNeeded := v.salvageSegment(id, quarantined[id]); isNeeded || !isComplete {
+		isNeeded, hasUnknownBytes := v.salvageSegment(id, quarantined[id])
+		if isNeeded || !isComplete || hasUnknownBytes && !haveLeasesEnded {
 			continue
 		}
 		if err := v.tables.applyEdit(func(e *edit) { e.releaseQuarantine(id) }); err != nil {
@@ -73,12 +77,30 @@ func (v *salvager) inspectReplicas() (lowestCycle uint64, isComplete bool) {
 	return min(lowestCycle, highestCycle), isComplete && areAllSwept && lowestCycle >= v.releaseCycle
 }
 
-// salvageSegment reports whether extents may still hold a block that the store needs.
-func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNeeded bool) {
+// haveEarlierLeasesEnded reports whether every replica has swept a cycle in which all leases from before Open had
+// ended. Until then, a record without a readable header may belong to a commit that is pending.
+func (v *salvager) haveEarlierLeasesEnded() bool {
+	v.tables.mutex.Lock()
+	defer v.tables.mutex.Unlock()
+	first, _ := block.LeaseID(1).Transactions()
+	_, end := v.tables.lastEarlierLease.Transactions()
+	coversLeases := func(closed frontier.Range) bool { return closed.First <= first && closed.End >= end }
+	for _, r := range v.tables.replicas {
+		if first < end && !slices.ContainsFunc(r.state.Closed.Ranges(), coversLeases) {
+			return false
+		}
+	}
+	return true
+}
+
+// salvageSegment reports whether extents may still hold a block that the store needs, and whether they have bytes other
+// than zeros outside of the records with an intact header.
+func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNeeded, hasUnknownBytes bool) {
 	err := v.disk.files.Read(id, func(file io.ReaderAt) error {
-		reader := &extentReader{ctx: context.Background(), disk: v.disk, file: file, extents: extents}
+		reader := &extentReader{ctx: context.Background(), disk: v.disk, file: &pageSubstituter{file: file}, extents: extents}
 		for _, extent := range extents {
 			v.disk.files.EvictCached(id, extent)
+			var records []record.Record
 			for found, err := range record.ScanWithDamaged(reader, v.disk.getPosition(id, extent.Start), extent.End) {
 				if err != nil {
 					return err
@@ -87,11 +109,14 @@ func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNe
 				if v.needsBlock(b) && (found.IsDamaged || v.appendBlock(b) != nil) {
 					isNeeded = true
 				}
+				records = append(records, found)
 			}
+			hasUnknownBytes = hasUnknownBytes ||
+				slices.ContainsFunc(listGaps(extent, records), func(gap segment.Extent) bool { return !hasOnlyZeros(reader, gap) })
 		}
 		return nil
 	})
-	return isNeeded || err != nil && !errors.Is(err, fs.ErrNotExist)
+	return isNeeded || err != nil && !errors.Is(err, fs.ErrNotExist), hasUnknownBytes
 }
 
 func (v *salvager) needsBlock(b Block) bool {

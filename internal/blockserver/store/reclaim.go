@@ -45,6 +45,7 @@ type reclaimer struct {
 func (r *reclaimer) runStep() (hasMore bool, err error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	defer r.disk.restoreBallast()
 	if err := r.salvager.runStep(); err != nil {
 		return false, err
 	}
@@ -62,7 +63,6 @@ func (r *reclaimer) runStep() (hasMore bool, err error) {
 			return true, err
 		}
 	}
-	r.disk.restoreBallast()
 	return false, r.maintainIndex()
 }
 
@@ -85,6 +85,9 @@ func (r *reclaimer) cloneDurableSpace(state *segmentState) (segment.Space, error
 	if isDurable {
 		return space, nil
 	}
+	r.disk.ballast.isReleasable.Store(
+		space.UsedBytes == 0 || len(space.ListHolesToPunch(r.disk.smallBlockLength.Load())) > 0)
+	defer r.disk.ballast.isReleasable.Store(false)
 	return space, r.tables.flushIndex()
 }
 

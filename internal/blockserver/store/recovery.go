@@ -68,7 +68,7 @@ func (c recovery) openIndex() (_ index.Metadata, err error) {
 		Logger:       s.options.Logger,
 		CacheSize:    heapSize - heapSize/nodeCacheDivisor,
 		ResidentSize: s.options.CacheSize - heapSize,
-		ReleaseSpace: s.ballast.release,
+		ReleaseSpace: s.ballast.releasePart,
 	})
 	if err != nil {
 		return index.Metadata{}, err

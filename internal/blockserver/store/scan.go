@@ -19,6 +19,10 @@ func (d *disk) scanRecords(ctx context.Context, id segment.ID, extents []segment
 	return func(yield func(record.Record) bool) {
 		err := d.files.Read(id, func(file io.ReaderAt) error {
 			reader := &extentReader{ctx: ctx, disk: d, file: file, extents: extents}
+			if len(extents) > 0 {
+				// A cached page would hide damage on the disk.
+				d.files.EvictCached(id, segment.Extent{Start: extents[0].Start, End: extents[len(extents)-1].End})
+			}
 			for _, extent := range extents {
 				for found, err := range record.Scan(reader, d.getPosition(id, extent.Start), extent.End) {
 					if err != nil || !yield(found) {

@@ -75,6 +75,10 @@ func (r *blockReader) verifySegments(segments map[segment.ID]bool) (corruptCount
 // verifyBlocks reads the blocks with keys that the store still holds, and counts those that are unreadable.
 func (r *blockReader) verifyBlocks(keys []block.Key) (corruptCount int64, err error) {
 	for _, key := range keys {
+		if row, _ := r.disk.index.GetRow(key); row.Status == index.Present {
+			// A cached page would hide damage on the disk.
+			r.disk.files.EvictCached(row.Segment, getExtent(row))
+		}
 		_, content, err := r.readBlock(context.Background(), key, newInternalRead(diskqueue.Background))
 		content.Release()
 		if err != nil && !r.isBlockAbsent(err) {

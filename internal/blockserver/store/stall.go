@@ -37,7 +37,14 @@ func (d *stallDetector) measureStall() time.Duration {
 // CheckForStall takes the store offline if its disk hangs without returning errors. It counts its calls instead of
 // reading a clock, so a pause of the process is not a stall. It never waits for the disk. Calls must not overlap.
 func (d *disk) CheckForStall() {
-	stall := max(d.lookups.measureStall(), d.reads.measureStall(), d.writes.measureStall(), d.flushes.measureStall())
+	var stall time.Duration
+	lacksDescriptors := d.index.HasWaitedForDescriptor()
+	for _, detector := range []*stallDetector{&d.lookups, &d.reads, &d.writes, &d.flushes} {
+		if lacksDescriptors {
+			detector.stallDuration = 0
+		}
+		stall = max(stall, detector.measureStall())
+	}
 	if stall < stallTimeout {
 		return
 	}

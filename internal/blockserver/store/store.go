@@ -146,6 +146,10 @@ func (s *Store) Close() error {
 	if s.index.Err() == nil {
 		err = errors.Join(s.sealSegments(), s.storeRevision())
 	}
+	if errors.Is(err, errcode.NoSpace) {
+		// The next Open replays what the flush would have stored.
+		err = nil
+	}
 	return errors.Join(err, s.releaseResources())
 }
 

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"iter"
 	"maps"
 	"math"
@@ -23,6 +24,8 @@ type SweepPlan struct {
 	Marked, Skipped []block.FamilyID
 	// DryRun computes the result and changes nothing.
 	DryRun bool
+	// LastLease is the highest lease that had been issued at some time after Open, or 0 if that is unknown.
+	LastLease block.LeaseID
 }
 
 // SweepResult counts the effects of a sweep.
@@ -216,12 +219,14 @@ func (w *replicaSweep) includeConcurrentWrites(scan *partitionScan) SweepResult 
 func (w *replicaSweep) apply(e *edit) {
 	r := w.replica
 	r.recentFamilies, r.recentSinceCycle = w.nextRecentFamilies, w.nextSinceCycle
-	next := r.state.Advance(w.plan.Cycle, w.plan.Closed, w.plan.Skipped)
+	previous := r.state.DiscardBeforeEra(block.GetCycleEra(w.plan.Cycle))
+	next := previous.Advance(w.plan.Cycle, w.plan.Closed, w.plan.Skipped)
 	for _, dead := range w.deadRows {
 		w.disk.assertSweepable(dead.key, &w.plan, next)
 		e.replaceRow(dead.key, dead.row, index.Row{})
 	}
 	e.addMissingRows(w.absentKeys)
 	r.IsUnaudited = false
+	e.tables.lastEarlierLease = cmp.Or(e.tables.lastEarlierLease, w.plan.LastLease)
 	e.setSweepState(r, next)
 }

@@ -23,6 +23,8 @@ type tables struct {
 	segments    map[segment.ID]*segmentState
 	// quarantined holds sorted extents that are neither used nor dead. See salvager.
 	quarantined map[segment.ID][]segment.Extent
+	// lastEarlierLease bounds the leases that existed at Open. It is 0 until the first sweep.
+	lastEarlierLease block.LeaseID
 	// isRebuilding keeps the header out of an index that is still incomplete.
 	isRebuilding    bool
 	lastIncarnation uint64

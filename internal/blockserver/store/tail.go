@@ -57,19 +57,30 @@ func listGaps(extent segment.Extent, records []record.Record) (gaps []segment.Ex
 	return slices.DeleteFunc(append(gaps, extent), func(gap segment.Extent) bool { return gap.Length() <= 0 })
 }
 
-// isHole reports whether gap has whole pages, and all of them read as zeros.
+// isHole reports whether gap has whole pages, and all of them are deallocated and read as zeros. A faulty controller
+// can return zeros for a record too.
 func (c recovery) isHole(id segment.ID, gap segment.Extent) bool {
 	pages := gap.TrimToPages()
-	return pages.Length() > 0 && c.store.files.Read(id, func(file io.ReaderAt) error {
-		window := make([]byte, min(pages.Length(), scanWindowSize))
-		for ; pages.Length() > 0; pages.Start += int64(len(window)) {
-			window = window[:min(pages.Length(), scanWindowSize)]
-			if _, err := file.ReadAt(window, pages.Start); err != nil || bytes.Count(window, zeroPage[:1]) < len(window) {
-				return errors.New("not a hole")
-			}
+	if pages.Length() <= 0 || c.store.files.IsAllocated(id, pages) {
+		return false
+	}
+	return c.store.files.Read(id, func(file io.ReaderAt) error {
+		if !hasOnlyZeros(file, pages) {
+			return errors.New("not a hole")
 		}
 		return nil
 	}) == nil
+}
+
+func hasOnlyZeros(file io.ReaderAt, extent segment.Extent) bool {
+	window := make([]byte, min(extent.Length(), scanWindowSize))
+	for ; extent.Length() > 0; extent.Start += int64(len(window)) {
+		window = window[:min(extent.Length(), scanWindowSize)]
+		if _, err := file.ReadAt(window, extent.Start); err != nil || bytes.Count(window, zeroPage[:1]) < len(window) {
+			return false
+		}
+	}
+	return true
 }
 
 // scanWithRetry reads the gaps between the intact records a second time, because a mismatch may be transient.
@@ -80,7 +91,6 @@ func (c recovery) scanWithRetry(id segment.ID, extent segment.Extent) ([]record.
 	}
 	records = slices.DeleteFunc(records, isDamaged)
 	for _, gap := range listGaps(extent, records) {
-		c.store.files.EvictCached(id, gap)
 		secondPass, err := c.scanExtent(id, gap)
 		if err != nil {
 			return nil, err
@@ -95,7 +105,10 @@ func (c recovery) scanWithRetry(id segment.ID, extent segment.Extent) ([]record.
 func (c recovery) scanExtent(id segment.ID, extent segment.Extent) (records []record.Record, err error) {
 	s := c.store
 	err = s.files.Read(id, func(file io.ReaderAt) error {
-		for found, err := range record.ScanWithDamaged(file, s.getPosition(id, extent.Start), extent.End) {
+		// The page cache may have a damaged copy or, after a failed fsync, pages that were never written.
+		s.files.EvictCached(id, extent)
+		reader := &pageSubstituter{file: file}
+		for found, err := range record.ScanWithDamaged(reader, s.getPosition(id, extent.Start), extent.End) {
 			if err != nil {
 				return err
 			}

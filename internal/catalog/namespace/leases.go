@@ -50,6 +50,9 @@ func loadOwnLease(reader state.Reader, user string, id block.LeaseID) (*lease, e
 	return loaded, loaded.checkUser(user)
 }
 
+// GetLastLease returns the highest lease that has been issued.
+func GetLastLease(reader state.Reader) block.LeaseID { return block.LeaseID(lastLease.Get(reader)) }
+
 func isLeaseIssued(reader state.Reader, id block.LeaseID) bool {
 	return id != 0 && uint64(id) <= lastLease.Get(reader)
 }

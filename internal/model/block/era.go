@@ -16,6 +16,9 @@ const (
 // GetEra returns the era of a catalog revision.
 func GetEra(revision uint64) uint64 { return revision / RevisionStride }
 
+// GetCycleEra returns the era of a GC cycle.
+func GetCycleEra(cycle uint64) uint64 { return cycle / CounterStride }
+
 // SkipToNextEra adds whole strides to revision, until its era is after both its own and that of seenRevision.
 func SkipToNextEra(revision, seenRevision uint64) (uint64, error) {
 	era := GetEra(max(revision, seenRevision)) + 1

@@ -30,6 +30,18 @@ func (s SweepState) getFrontier(family block.FamilyID) Set {
 	return s.Closed
 }
 
+// GetEra returns the era of s.Cycle.
+func (s SweepState) GetEra() uint64 { return block.GetCycleEra(s.Cycle) }
+
+// DiscardBeforeEra returns the zero state if s is of an earlier era than era, and otherwise s. A restored catalog may
+// reference blocks that an earlier era has freed.
+func (s SweepState) DiscardBeforeEra(era uint64) SweepState {
+	if s.GetEra() < era {
+		return SweepState{}
+	}
+	return s
+}
+
 // Advance returns the state after sweeping cycle.
 func (s SweepState) Advance(cycle uint64, closed Set, skipped []block.FamilyID) SweepState {
 	next := SweepState{Cycle: cycle, Closed: closed}

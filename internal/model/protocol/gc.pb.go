@@ -797,8 +797,10 @@ type SweepPlan struct {
 	SkippedFamilies []uint64 `protobuf:"varint,6,rep,packed,name=skipped_families,json=skippedFamilies,proto3" json:"skipped_families,omitempty"`
 	ShardCount      uint32   `protobuf:"varint,7,opt,name=shard_count,json=shardCount,proto3" json:"shard_count,omitempty"`
 	DryRun          bool     `protobuf:"varint,8,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The highest lease that was issued at catalog_revision. An earlier release leaves it 0.
+	LastLease     uint64 `protobuf:"varint,9,opt,name=last_lease,json=lastLease,proto3" json:"last_lease,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SweepPlan) Reset() {
@@ -885,6 +887,13 @@ func (x *SweepPlan) GetDryRun() bool {
 		return x.DryRun
 	}
 	return false
+}
+
+func (x *SweepPlan) GetLastLease() uint64 {
+	if x != nil {
+		return x.LastLease
+	}
+	return 0
 }
 
 type ReadNodesRequest struct {
@@ -1411,7 +1420,7 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"\x05roots\x18\x02 \x03(\v2\x15.cowstore.VersionRootR\x05roots\x12(\n" +
 	"\x04next\x18\x03 \x01(\v2\x14.cowstore.VersionKeyR\x04next\"+\n" +
 	"\x13GetSweepPlanRequest\x12\x14\n" +
-	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"\xa0\x02\n" +
+	"\x05cycle\x18\x01 \x01(\x04R\x05cycle\"\xbf\x02\n" +
 	"\tSweepPlan\x12'\n" +
 	"\x05cycle\x18\x01 \x01(\v2\x11.cowstore.CycleIDR\x05cycle\x12)\n" +
 	"\x10catalog_revision\x18\x02 \x01(\x04R\x0fcatalogRevision\x12\x1f\n" +
@@ -1422,7 +1431,9 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"\x10skipped_families\x18\x06 \x03(\x04R\x0fskippedFamilies\x12\x1f\n" +
 	"\vshard_count\x18\a \x01(\rR\n" +
 	"shardCount\x12\x17\n" +
-	"\adry_run\x18\b \x01(\bR\x06dryRun\"C\n" +
+	"\adry_run\x18\b \x01(\bR\x06dryRun\x12\x1d\n" +
+	"\n" +
+	"last_lease\x18\t \x01(\x04R\tlastLease\"C\n" +
 	"\x10ReadNodesRequest\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.cowstore.GetBlockRequestR\x05nodes\"\xa0\x01\n" +
 	"\x11ReadNodesResponse\x12?\n" +

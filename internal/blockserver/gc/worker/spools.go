@@ -1,11 +1,9 @@
 package worker
 
 import (
-	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/gc/spool"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
@@ -85,15 +83,10 @@ func (s *spoolSet) appendRecord(record spool.Record) error {
 	return s.memory.AppendRecord(record)
 }
 
-// appendToDisk uses the store's ballast on a full file system, because no space is freed without a result.
 func (d diskSpool) appendToDisk(record spool.Record) error {
 	if err := d.store.Err(); err != nil {
 		return err
 	}
-	if err := d.AppendRecord(record); !errors.Is(err, syscall.ENOSPC) {
-		return err
-	}
-	d.store.ReleaseBallast()
 	return d.AppendRecord(record)
 }
 

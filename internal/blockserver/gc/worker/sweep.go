@@ -99,10 +99,11 @@ func prepareSweep(plan *protocol.SweepPlan, openSource sourceOpener) (*cycleSwee
 		return nil, err
 	}
 	sweep := &cycleSweep{catalogRevision: plan.CatalogRevision, plan: store.SweepPlan{
-		Cycle:   plan.Cycle.GetNumber(),
-		Closed:  closed,
-		Skipped: appendFamilies(nil, plan.SkippedFamilies...),
-		DryRun:  plan.DryRun,
+		Cycle:     plan.Cycle.GetNumber(),
+		Closed:    closed,
+		Skipped:   appendFamilies(nil, plan.SkippedFamilies...),
+		DryRun:    plan.DryRun,
+		LastLease: block.LeaseID(plan.LastLease),
 	}}
 	return sweep, openSource(sweep, plan)
 }

@@ -1,10 +1,13 @@
 package index
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -13,11 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 )
 
-const (
-	retryDelay = 20 * time.Millisecond
-	// metadataRetryCount lets a metadata write outlast a compaction that fills the disk, fails and removes its output.
-	metadataRetryCount = 5
-)
+const retryDelay = 20 * time.Millisecond
 
 // guardedFS confines a disk failure to one store. Pebble ends the process when it cannot write its metadata (manifest,
 // markers, directory), which would take the server's other disks with it. guardedFS records the first such error and
@@ -30,13 +29,19 @@ type guardedFS struct {
 	// hasTableError delays the next table, because Pebble retries without backoff.
 	hasTableError atomic.Bool
 
+	isOpening, isClosing, hasWaitedForDescriptor atomic.Bool
+
+	// deferredChanges are the changes of metadata that Pebble believes to be made, in order. deferredLock guards them.
+	deferredChanges []func() error
+	deferredLock    chan struct{}
+
 	mutex            sync.Mutex
 	writeErrors      context.Context
 	signalWriteError context.CancelCauseFunc
 }
 
 func newGuardedFS(options Options) *guardedFS {
-	g := &guardedFS{FS: options.FS, options: options}
+	g := &guardedFS{FS: options.FS, options: options, deferredLock: make(chan struct{}, 1)}
 	g.writeErrors, g.signalWriteError = context.WithCancelCause(context.Background())
 	return g
 }
@@ -58,119 +63,128 @@ func (g *guardedFS) fail(err error) error {
 	return g.getFailure()
 }
 
-// watchWriteErrors returns a context that ends on failure, or the next time that a table does not fit on the disk.
+// watchWriteErrors returns a context that ends on failure, or when a write next lacks space or a descriptor.
 func (g *guardedFS) watchWriteErrors() context.Context {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	return g.writeErrors
 }
 
-func (g *guardedFS) reportNoSpace(err error) {
+func (g *guardedFS) reportShortage(err error) {
+	code := errcode.Unavailable
+	if fulldisk.IsNoSpace(err) {
+		code = errcode.NoSpace
+	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.getFailure() == nil {
-		g.signalWriteError(errcode.NoSpace.Errorf("write index: %w", err))
+		g.signalWriteError(code.Errorf("write index: %w", err))
 		g.writeErrors, g.signalWriteError = context.WithCancelCause(context.Background())
 	}
 }
 
-// run runs an operation that must not be retried, unless the index has failed. Any error is a failure.
-func (g *guardedFS) run(isTable bool, operation func() error) error {
-	err := g.getFailure()
-	if err == nil {
-		if err = operation(); err == nil {
-			return nil
-		}
-		err = g.fail(err)
-	}
-	if !isTable {
-		return nil
-	}
-	g.hasTableError.Store(true)
-	return err
+// IsKernelShortage reports whether err says that descriptors or memory are exhausted, which is no fault of the disk.
+func IsKernelShortage(err error) bool {
+	return errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE) || errors.Is(err, syscall.ENOMEM)
 }
 
-// runAllocation is run for an operation that takes disk space and may be retried.
-func (g *guardedFS) runAllocation(isTable bool, operation func() error) error {
-	err := g.getFailure()
-	if err == nil {
-		if err = operation(); fulldisk.IsNoSpace(err) {
-			g.options.ReleaseSpace()
-			err = operation()
-		}
-		if isTable && fulldisk.IsNoSpace(err) {
-			g.hasTableError.Store(true)
-			g.reportNoSpace(err)
-			return err
-		}
-		for attempt := 0; attempt < metadataRetryCount && fulldisk.IsNoSpace(err); attempt++ {
-			time.Sleep(retryDelay)
-			err = operation()
-		}
-	}
-	return g.run(isTable, func() error { return err })
-}
-
-func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	isTable := strings.HasSuffix(name, ".sst")
-	if isTable && g.hasTableError.Swap(false) {
-		time.Sleep(retryDelay)
-	}
-	var file vfs.File
-	err := g.runAllocation(isTable, func() error {
-		created, err := g.FS.Create(name, category)
-		if err == nil {
-			file = &guardedFile{File: created, guard: g, isTable: isTable}
-		}
-		return err
-	})
-	if err == nil && file == nil {
-		return vfs.NewMem().Create("discarded", category)
-	}
-	return file, err
-}
-
-func (g *guardedFS) OpenDir(name string) (vfs.File, error) {
-	directory, err := g.FS.OpenDir(name)
-	if err != nil {
-		return nil, err
-	}
-	return &guardedFile{File: directory, guard: g}, nil
-}
-
-func (g *guardedFS) Rename(oldName, newName string) error {
-	return g.runAllocation(false, func() error { return g.FS.Rename(oldName, newName) })
-}
-
-func (g *guardedFS) Remove(name string) error {
+// tryChange runs change unless the index has failed. It returns only errors after which change may be repeated, and
+// records any other as a failure.
+func (g *guardedFS) tryChange(change func() error) error {
 	if g.getFailure() != nil {
 		return nil
 	}
-	return g.FS.Remove(name)
+	err := change()
+	for fulldisk.IsNoSpace(err) && g.options.ReleaseSpace() {
+		err = change()
+	}
+	if err == nil || fulldisk.IsNoSpace(err) || IsKernelShortage(err) {
+		return err
+	}
+	_ = g.fail(err)
+	return nil
 }
 
-type guardedFile struct {
-	vfs.File
-	guard   *guardedFS
-	isTable bool
+// failOnError adapts an operation that must not be repeated to tryChange.
+func (g *guardedFS) failOnError(operation func() error) func() error {
+	return func() error {
+		if err := operation(); err != nil {
+			_ = g.fail(err)
+		}
+		return nil
+	}
 }
 
-func (f *guardedFile) Write(data []byte) (int, error) {
-	writtenCount := 0
-	err := f.guard.runAllocation(f.isTable, func() error {
-		count, err := f.File.Write(data[writtenCount:])
-		writtenCount += count
+func (g *guardedFS) changeTable(change func() error) error {
+	err := g.applyDeferredChanges()
+	if err == nil {
+		err = g.tryChange(change)
+	}
+	if err != nil {
+		g.reportShortage(err)
+	}
+	if err = cmp.Or(err, g.getFailure()); err != nil {
+		g.hasTableError.Store(true)
+	}
+	return err
+}
+
+func (g *guardedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if !strings.HasSuffix(name, ".sst") {
+		return g.createMetadataFile(name, category)
+	}
+	if g.hasTableError.Swap(false) {
+		time.Sleep(retryDelay)
+	}
+	table := &tableFile{guard: g}
+	err := g.changeTable(func() (err error) {
+		table.File, err = g.FS.Create(name, category)
 		return err
 	})
 	if err != nil {
-		return writtenCount, err
+		return nil, err
+	}
+	return table, nil
+}
+
+// Open waits for a descriptor, because the index takes any failed read for a failure of the disk.
+func (g *guardedFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	for {
+		file, err := g.FS.Open(name, options...)
+		if !IsKernelShortage(err) || g.isClosing.Load() || g.getFailure() != nil {
+			return file, err
+		}
+		g.hasWaitedForDescriptor.Store(true)
+		time.Sleep(retryDelay)
+	}
+}
+
+// newWrite returns a function that writes what its earlier calls have left of data.
+func newWrite(file *vfs.File, data []byte) func() error {
+	return func() error {
+		count, err := (*file).Write(data)
+		data = data[count:]
+		return err
+	}
+}
+
+type tableFile struct {
+	vfs.File
+	guard *guardedFS
+}
+
+func (f *tableFile) Write(data []byte) (int, error) {
+	if err := f.guard.changeTable(newWrite(&f.File, data)); err != nil {
+		return 0, err
 	}
 	return len(data), nil
 }
 
-func (f *guardedFile) Sync() error { return f.guard.run(f.isTable, f.File.Sync) }
+func (f *tableFile) Sync() error { return f.guard.changeTable(f.guard.failOnError(f.File.Sync)) }
 
-func (f *guardedFile) SyncData() error { return f.guard.run(f.isTable, f.File.SyncData) }
+func (f *tableFile) SyncData() error {
+	return f.guard.changeTable(f.guard.failOnError(f.File.SyncData))
+}
 
 // SyncTo does nothing: it only smooths write-back, and could consume an error that Sync must report.
-func (f *guardedFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+func (f *tableFile) SyncTo(int64) (fullSync bool, err error) { return false, nil }

@@ -48,8 +48,8 @@ type Options struct {
 	CacheSize int64
 	// ResidentSize is the memory for whole table files.
 	ResidentSize int64
-	// ReleaseSpace is called when the file system is full, before the write is retried.
-	ReleaseSpace func()
+	// ReleaseSpace is called when the file system is full. It reports whether to retry the write.
+	ReleaseSpace func() bool
 }
 
 // Index is an open index. It is safe for concurrent use.
@@ -67,8 +67,12 @@ func Open(options Options) (*Index, error) {
 	options.FS = newResidentFS(options.FS, options.ResidentSize)
 	rowCacheSize := options.CacheSize / rowCacheDivisor
 	x := &Index{guard: newGuardedFS(options), cache: newRowCache(rowCacheSize)}
-	var err error
-	x.db, err = pebble.Open(options.Directory, x.buildPebbleOptions(options.CacheSize-rowCacheSize))
+	err := verifyManifest(options.FS, options.Directory)
+	if err == nil {
+		x.guard.isOpening.Store(true)
+		x.db, err = pebble.Open(options.Directory, x.buildPebbleOptions(options.CacheSize-rowCacheSize))
+		x.guard.isOpening.Store(false)
+	}
 	if failure := x.Err(); failure != nil {
 		if err == nil {
 			x.db.Close()
@@ -134,7 +138,7 @@ func (x *Index) reportCorruption(cause error) error {
 }
 
 // StartFlush starts to make the committed batches durable, and returns a function that waits for the outcome.
-// errcode.NoSpace from either is not a failure of the index.
+// A lack of space or descriptors is not a failure of the index.
 func (x *Index) StartFlush() (wait func() error) {
 	writeErrors := x.guard.watchWriteErrors()
 	flushed, err := x.db.AsyncFlush()
@@ -160,4 +164,13 @@ func (x *Index) Shrink(rowCount int64) error {
 }
 
 // Close closes the index without flushing it.
-func (x *Index) Close() error { return x.db.Close() }
+func (x *Index) Close() error {
+	x.guard.isClosing.Store(true)
+	if err := x.guard.applyDeferredChanges(); err != nil {
+		_ = x.Fail(err) // This discards them, so that the files are closed.
+	}
+	return x.db.Close()
+}
+
+// HasWaitedForDescriptor reports whether a read has waited for a file descriptor since the previous call.
+func (x *Index) HasWaitedForDescriptor() bool { return x.guard.hasWaitedForDescriptor.Swap(false) }

@@ -137,11 +137,21 @@ func (d *Directory) OpenCached(id ID, offset int64, length int) *buffer.FileRang
 
 // EvictCached makes the next read of an extent come from the disk, in case the page cache has a damaged copy.
 func (d *Directory) EvictCached(id ID, extent Extent) {
-	if shared := d.findReader(id); shared != nil {
+	if shared, err := d.acquireReader(id); err == nil {
 		defer d.releaseReader(shared)
 		// The kernel keeps a folio that the range covers only in part.
 		evictPageCache(shared.descriptor, Extent{Start: max(extent.Start-maxFolioSize, 0), End: extent.End + maxFolioSize})
 	}
+}
+
+// IsAllocated reports whether the file system says that extent contains no hole.
+func (d *Directory) IsAllocated(id ID, extent Extent) bool {
+	shared, err := d.acquireReader(id)
+	if err != nil {
+		return false
+	}
+	defer d.releaseReader(shared)
+	return isAllocated(shared.descriptor, extent)
 }
 
 func (d *Directory) releaseReader(shared *sharedFile) {

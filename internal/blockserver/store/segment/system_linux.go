@@ -72,3 +72,8 @@ func evictPageCache(descriptor uintptr, extent Extent) {
 	// The call is advisory: after a failure, the next read only finds the same pages.
 	_ = unix.Fadvise(int(descriptor), extent.Start, extent.Length(), unix.FADV_DONTNEED)
 }
+
+func isAllocated(descriptor uintptr, extent Extent) bool {
+	holeOffset, err := unix.Seek(int(descriptor), extent.Start, unix.SEEK_HOLE)
+	return err == nil && holeOffset >= extent.End
+}

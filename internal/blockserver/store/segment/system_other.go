@@ -13,3 +13,5 @@ func readPageCache(uintptr, []byte, int64) bool { return false }
 func isInPageCache(uintptr, int64, int) bool { return false }
 
 func evictPageCache(uintptr, Extent) {}
+
+func isAllocated(uintptr, Extent) bool { return false }

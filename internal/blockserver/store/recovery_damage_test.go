@@ -1,0 +1,85 @@
+package store_test
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+)
+
+func TestDamagedManifestRebuildsTheIndex(t *testing.T) {
+	f, added := newFixture(t), newBlock(newKey(2, 1, 1, 0), 15000)
+	manifests := slices.DeleteFunc(f.listFiles("index"), func(path string) bool {
+		return !strings.Contains(path, "/MANIFEST-")
+	})
+	path := manifests[len(manifests)-1]
+	earlierContent, err := storetest.ReadFile(f.options.FS, path)
+	require.NoError(t, err)
+	f.createReplica(2)
+	f.putBlocks([]store.Block{added}, 1)
+	f.cutPower()
+	require.NoError(t, storetest.OverwriteFile(f.options.FS, path, int64(len(earlierContent))+10, []byte("damage")))
+	f.restart()
+	require.NoError(t, reclaimAll(f.Store))
+	f.requireReadable(added)
+}
+
+func TestUnreadablePageInTheTailIsQuarantined(t *testing.T) {
+	for _, isIndexLost := range []bool{false, true} {
+		f, blocks := newFixture(t), newBlocks(1, 3, 15000)
+		f.putBlocks(blocks, 1)
+		f.cutPower()
+		if isIndexLost {
+			require.NoError(t, f.getDisk().RemoveAll(f.options.Directory+"/index"))
+		}
+		f.getDisk().SetReadFault(func(data []byte) error {
+			if bytes.Contains(data, blocks[1].Data[:100]) {
+				return syscall.EIO
+			}
+			return nil
+		})
+		f.restart()
+		f.runCycles(5, 2, blocks)
+		f.requireReadable(blocks[0], blocks[2])
+
+		f.getDisk().SetReadFault(nil)
+		f.runCycles(1, 2, blocks)
+		f.requireReadable(blocks...)
+	}
+}
+
+func TestRecordWithoutHeaderIsKeptUntilEarlierLeasesEnd(t *testing.T) {
+	for _, isCommitted := range []bool{false, true} {
+		const lease block.LeaseID = 3
+		transaction, end := lease.Transactions()
+		f, blocks := newFixture(t), newBlocks(transaction, 1, 15000)
+		runCycle := func(closedEnd block.TransactionID, live []store.Block) {
+			plan := newFullPass(f.getSweptCycle()+1, closedEnd)
+			plan.LastLease = lease
+			f.sweepPartition(plan, live)
+			require.NoError(t, reclaimAll(f.Store))
+		}
+		f.putBlocks(blocks, 1)
+		f.cutPower()
+		f.corruptBlock(blocks[0], -20)
+		f.restart()
+		for range 5 {
+			runCycle(transaction, nil)
+		}
+		if isCommitted {
+			f.corruptBlock(blocks[0], -20) // The second inversion restores the header.
+			runCycle(end, blocks)
+			f.requireReadable(blocks...)
+		} else {
+			runCycle(end, nil)
+			require.Empty(t, f.listFiles("segments"))
+		}
+	}
+}
