@@ -40,6 +40,8 @@ type serverReport struct {
 	Refusal               string   `json:"refusal,omitempty"`
 	UsedBytes             int64    `json:"used_bytes"`
 	CapacityBytes         int64    `json:"capacity_bytes"`
+
+	incompleteMoveCount int64
 }
 
 func newServerCommand(app *application) *cobra.Command {
@@ -166,7 +168,7 @@ func countUndrainedReplicas(servers []serverReport, name string) int64 {
 		// Only a running server can drop the copies that have been replaced.
 		return servers[index].ReplicaCount + servers[index].FormerReplicaCount
 	}
-	return servers[index].ReplicaCount
+	return servers[index].ReplicaCount + servers[index].incompleteMoveCount
 }
 
 func listServers(ctx context.Context, cluster *connection.Connection) ([]serverReport, error) {
@@ -180,7 +182,7 @@ func listServers(ctx context.Context, cluster *connection.Connection) ([]serverR
 			StoreCount: len(registration.Stores), StoreErrors: append([]string{}, server.StoreErrors...),
 			ReplicaCount: server.MemberCount, FormerReplicaCount: server.FormerMemberCount,
 			AwaitingFullPassCount: server.AwaitingFullPassCount, ProbeError: server.ProbeError, Refusal: server.Refusal,
-			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes,
+			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes, incompleteMoveCount: server.IncompleteMoveCount,
 		})
 	}
 	return reports, err

@@ -1,12 +1,14 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -125,9 +127,21 @@ func (r *replica) fillBatches(batches []receivedBatch) error {
 		blocks = append(blocks, batch.blocks...)
 	}
 	filledCount, err := r.store.Fill(blocks)
+	if errors.Is(err, errcode.NoSpace) && len(blocks) > 1 {
+		filledCount, err = r.fillSeparately(blocks)
+	}
 	r.store.filledBlockCount.Add(int64(filledCount))
 	for _, batch := range batches {
 		batch.payload.Release()
 	}
 	return err
+}
+
+// fillSeparately writes as many of blocks as fit. Each that replaces a damaged record frees that record's space.
+func (r *replica) fillSeparately(blocks []store.Block) (filledCount int, err error) {
+	for single := range slices.Chunk(blocks, 1) {
+		count, fillError := r.store.Fill(single)
+		filledCount, err = filledCount+count, cmp.Or(err, fillError)
+	}
+	return filledCount, err
 }

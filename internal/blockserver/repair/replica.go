@@ -108,6 +108,7 @@ func (r *replica) run(ctx context.Context) {
 
 func (r *replica) reconcileAssignment(ctx context.Context, current target) {
 	r.adoptRole(current)
+	r.verified = verification{}
 	switch current.GetRole() {
 	case protocol.PartitionAssignment_MEMBER:
 		r.serveAsMember(ctx, current)

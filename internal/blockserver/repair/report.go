@@ -2,6 +2,7 @@ package repair
 
 import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -29,10 +30,10 @@ func (p *progress) hasUnexplainedMissingRows(stored *store.Replica) bool {
 		(stored.SweepState.Cycle != p.sweptCycle || stored.MissingCount != p.deadCount+p.unavailableCount)
 }
 
-// isOutdated reports whether stored needs a sync. After a restore, a release waits for confirmations of a
-// newer swept cycle.
+// isOutdated reports whether stored needs a sync. The first sweep after a restore voids the earlier tombstones, and a
+// release waits for confirmations of that swept cycle.
 func (p *progress) isOutdated(stored *store.Replica) bool {
-	return p.hasUnexplainedMissingRows(stored) ||
+	return p.hasUnexplainedMissingRows(stored) || stored.SweepState.GetEra() != block.GetCycleEra(p.sweptCycle) ||
 		len(p.sync.GetConfirmations()) > 0 && stored.SweepState.Cycle != p.sweptCycle
 }
 

@@ -60,9 +60,17 @@ func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPla
 		return nil, err
 	}
 	defer r.service.listingPermits.Release()
+	stored, hasCopy := r.store.GetReplica(r.partition)
 	listings, listingError := r.listPeers(ctx, current)
 	if listingError != nil && !hasSource(listings) {
 		return nil, listingError
+	}
+	era := stored.SweepState.GetEra()
+	if !hasCopy {
+		era = findNewestSweepState(listings).GetEra()
+	}
+	for _, listed := range listings {
+		listed.sweepState = listed.sweepState.DiscardBeforeEra(era)
 	}
 	if err := r.addMissingRows(current, listings); err != nil {
 		return nil, err
@@ -75,6 +83,9 @@ func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPla
 	missing, err := r.listLocalRows(store.MissingRows)
 	if err != nil {
 		return nil, err
+	}
+	if missing.sweepState.GetEra() != era {
+		return nil, errcode.Conflict.Errorf("partition=%d was swept in a new era during its sync", r.partition)
 	}
 	plan := planFetch(missing.rows, listings)
 	plan.check = r.findPendingCheck(current, listings)
@@ -139,12 +150,7 @@ func (r *replica) joinPartition(current target, listings []*listing) error {
 		// Joining now would report the partition as lost until the next sweep, even after the peer has returned.
 		return errcode.Unavailable.Errorf("only peers that are down may have a copy of partition=%d", r.partition)
 	}
-	var newest frontier.SweepState
-	for _, listed := range listings {
-		if listed.sweepState.Cycle > newest.Cycle {
-			newest = listed.sweepState
-		}
-	}
+	newest := findNewestSweepState(listings)
 	if !hasAuditedSource(listings) {
 		// Every listing is at cycle 0, in which no block is dead, so the replica may exist before its rows.
 		if err := r.store.CreateUnauditedReplica(r.partition); err != nil {
@@ -157,6 +163,15 @@ func (r *replica) joinPartition(current target, listings []*listing) error {
 	// The store checks the CRC of every block that it receives from now on.
 	r.verified.wholeGeneration = current.Generation
 	return nil
+}
+
+func findNewestSweepState(listings []*listing) (newest frontier.SweepState) {
+	for _, listed := range listings {
+		if listed.sweepState.Cycle > newest.Cycle {
+			newest = listed.sweepState
+		}
+	}
+	return newest
 }
 
 // findNewKeys returns, once each, the listed keys that local does not have and that are not dead on any peer.
@@ -183,12 +198,7 @@ func (r *replica) publishSyncResult(current target, listings []*listing, plan *f
 	result := &protocol.SyncResult{
 		Generation: current.Generation, SyncRound: current.SyncRound, HasSkippedPeers: len(listings) < len(current.Peers),
 	}
-	oldestSweptCycle := r.getProgress().sweptCycle
-	for _, listed := range listings {
-		if listed.hasCopy {
-			oldestSweptCycle = min(oldestSweptCycle, listed.sweepState.Cycle)
-		}
-	}
+	sweptCycle := r.getProgress().sweptCycle
 	memberCount, hasSyncedMember := 1, false
 	for index, listed := range listings {
 		if listed.peer.IsMember {
@@ -197,7 +207,7 @@ func (r *replica) publishSyncResult(current target, listings []*listing, plan *f
 		} else if !plan.needsSource(index) {
 			// Each block of the former member is now dead or has a local row, and none of those rows is missing.
 			result.Confirmations = append(result.Confirmations, &protocol.ReleaseConfirmation{
-				FormerStore: listed.peer.Store, BootId: listed.bootID, OldestSweptCycle: oldestSweptCycle,
+				FormerStore: listed.peer.Store, BootId: listed.bootID, OldestSweptCycle: sweptCycle,
 				IsVerified: r.verified.covers(newFormerCopy(current, listed)),
 			})
 		}

@@ -15,7 +15,8 @@ func newFormerCopy(current target, listed *listing) formerCopy {
 	return formerCopy{current.Generation, listed.peer.Store, listed.bootID}
 }
 
-// verification records the CRC checks that the release of former members needs (R13).
+// verification records the CRC checks that the release of former members needs (R13). It is valid for one target: a
+// peer that returns, after any time, changes the target, and the local blocks may have been damaged meanwhile.
 type verification struct {
 	// wholeGeneration is the generation in which every local block was copied, put or scrubbed.
 	wholeGeneration uint64

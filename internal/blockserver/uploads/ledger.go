@@ -1,10 +1,13 @@
 package uploads
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // unknownUser has the bytes from before the server's start, until the catalog has named their users.
@@ -19,11 +22,13 @@ type account struct {
 type charge struct {
 	account
 	transaction uint64
+	// isAborted means that the transaction has closed without a commit, and that no sweep has freed its bytes yet.
+	isAborted bool
 }
 
 func (c charge) getLease() uint64 { return uint64(block.TransactionID(c.transaction).Lease()) }
 
-// ledger counts the uploaded bytes of the transactions that are not known to be closed.
+// ledger counts the uploaded bytes of the transactions that are not known to be committed or swept.
 type ledger struct {
 	mutex          sync.Mutex
 	bytesByCharge  map[charge]int64
@@ -57,11 +62,11 @@ func (l *ledger) getBytes(target account) int64 {
 	return l.bytesByAccount[target] + l.bytesByAccount[account{unknownUser, target.store}]
 }
 
-// listTransactions returns the sorted transactions of the selected accounts.
+// listTransactions returns the sorted open transactions of the selected accounts.
 func (l *ledger) listTransactions(isSelected func(account) bool) (transactions []uint64) {
 	l.mutex.Lock()
 	for entry := range l.bytesByCharge {
-		if isSelected(entry.account) {
+		if !entry.isAborted && isSelected(entry.account) {
 			transactions = append(transactions, entry.transaction)
 		}
 	}
@@ -70,17 +75,34 @@ func (l *ledger) listTransactions(isSelected func(account) bool) (transactions [
 	return slices.Compact(transactions)
 }
 
-// applyAnswer drops the sorted closedTransactions, and moves the bytes of unknownUser to the users of their leases.
-func (l *ledger) applyAnswer(closedTransactions []uint64, usersByLease map[uint64]string) {
+// applyAnswer drops the committed transactions, marks the aborted ones, and moves the bytes of unknownUser to the users
+// of their leases.
+func (l *ledger) applyAnswer(closed *protocol.TransactionList) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for entry, byteCount := range l.bytesByCharge {
-		if _, isClosed := slices.BinarySearch(closedTransactions, entry.transaction); isClosed {
+		if entry.isAborted {
+			continue
+		}
+		next := entry
+		next.user = cmp.Or(entry.user, closed.UsersByLease[entry.getLease()])
+		_, next.isAborted = slices.BinarySearch(closed.AbortedTransactions, entry.transaction)
+		if _, isClosed := slices.BinarySearch(closed.Transactions, entry.transaction); isClosed && !next.isAborted {
 			l.updateCounts(entry, -byteCount)
-		} else if user := usersByLease[entry.getLease()]; entry.user == unknownUser && user != unknownUser {
+		} else if next != entry {
 			l.updateCounts(entry, -byteCount)
-			entry.user = user
-			l.updateCounts(entry, byteCount)
+			l.updateCounts(next, byteCount)
+		}
+	}
+}
+
+// dropSweptCharges drops the aborted transactions of store that are in swept.
+func (l *ledger) dropSweptCharges(store uint64, swept frontier.Set) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	for entry, byteCount := range l.bytesByCharge {
+		if entry.isAborted && entry.store == store && swept.Contains(block.TransactionID(entry.transaction)) {
+			l.updateCounts(entry, -byteCount)
 		}
 	}
 }
@@ -90,7 +112,9 @@ func (l *ledger) sumByLease() map[uint64]int64 {
 	defer l.mutex.Unlock()
 	sums := map[uint64]int64{}
 	for entry, byteCount := range l.bytesByCharge {
-		sums[entry.getLease()] += byteCount
+		if !entry.isAborted {
+			sums[entry.getLease()] += byteCount
+		}
 	}
 	return sums
 }

@@ -37,7 +37,7 @@ type Options struct {
 }
 
 // Limiter refuses the puts of a user who has no write grant, or whose uncommitted bytes on the store exceed its free
-// bytes. It counts those of administrators and nodes, and does not limit them.
+// bytes. Those of an aborted transaction count until they are swept. It does not limit administrators and nodes.
 type Limiter struct {
 	options Options
 	ledger  ledger
@@ -126,13 +126,13 @@ func (l *Limiter) checkLimit(target account, keptBytes int64) error {
 	freeBytes, err := l.options.GetFreeBytes(target.store)
 	if uncommittedBytes := l.ledger.getBytes(target) + keptBytes; err == nil && uncommittedBytes > max(freeBytes, 0) {
 		return errcode.NoSpace.Errorf("user %q has reached the limit on uncommitted bytes, with %s on a store that has %s "+
-			"free: commit or abort transactions, which `cowstore lease ls` shows",
+			"free: commit transactions, which `cowstore lease ls` shows; aborted ones count until garbage collection",
 			target.user, units.FormatSize(uncommittedBytes), units.FormatSize(freeBytes))
 	}
 	return err
 }
 
-// pruneLedger drops the closed transactions of the selected accounts.
+// pruneLedger drops the committed transactions of the selected accounts, and all swept ones.
 func (l *Limiter) pruneLedger(ctx context.Context, isSelected func(account) bool) error {
 	for batch := range slices.Chunk(l.ledger.listTransactions(isSelected), pruneBatchSize) {
 		request := &protocol.TransactionList{Transactions: batch}
@@ -140,7 +140,16 @@ func (l *Limiter) pruneLedger(ctx context.Context, isSelected func(account) bool
 		if err := convertCatalogError(err); err != nil {
 			return err
 		}
-		l.ledger.applyAnswer(cmp.Or(closed, request).Transactions, closed.GetUsersByLease())
+		l.ledger.applyAnswer(cmp.Or(closed, request))
+	}
+	compareCycles := func(a, b store.Replica) int { return cmp.Compare(a.SweepState.Cycle, b.SweepState.Cycle) }
+	for _, opened := range l.options.Stores.ListOpenStores() {
+		if opened.Err() != nil {
+			continue
+		}
+		if replicas := opened.ListReplicas(); len(replicas) > 0 {
+			l.ledger.dropSweptCharges(uint64(opened.ID()), slices.MinFunc(replicas, compareCycles).SweepState.Closed)
+		}
 	}
 	return nil
 }
@@ -167,7 +176,8 @@ func (l *Limiter) getUncommittedBytes(ctx context.Context, _ *protocol.Empty) (*
 func (l *Limiter) recoverLedger(source *store.Store) {
 	sums, _ := source.SumUnsweptBytes() // A store whose index has failed accepts no put.
 	for transaction, byteCount := range sums {
-		l.ledger.addBytes(charge{account{unknownUser, uint64(source.ID())}, uint64(transaction)}, byteCount)
+		target := charge{account: account{unknownUser, uint64(source.ID())}, transaction: uint64(transaction)}
+		l.ledger.addBytes(target, byteCount)
 	}
 }
 

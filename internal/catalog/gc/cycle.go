@@ -224,7 +224,6 @@ func buildSweepPlan(reader state.Reader, request *protocol.GetSweepPlanRequest) 
 		SinceClosed:     sinceClosed.GetContent(),
 		ShardCount:      cycle.ShardCount,
 		DryRun:          cycle.DryRun,
-		LastLease:       uint64(namespace.GetLastLease(reader)),
 	}
 	for _, family := range listSkippedFamilies(reader, request.Cycle) {
 		plan.SkippedFamilies = append(plan.SkippedFamilies, uint64(family))

@@ -54,10 +54,13 @@ type Service struct {
 	origins  originCache
 	// cloneRuns maps a cloneKey to its *cloneRun.
 	cloneRuns sync.Map
+	abandoned *abandonedTransactions
 }
 
 // NewService returns the service of one catalog replica.
-func NewService(options Options) *Service { return &Service{options: options} }
+func NewService(options Options) *Service {
+	return &Service{options: options, abandoned: newAbandonedTransactions()}
+}
 
 // RegisterHandlers adds the service's methods to mux.
 func (s *Service) RegisterHandlers(mux *rpc.Mux) {
@@ -124,7 +127,7 @@ func (s *Service) RenewLease(
 	// At feature level 1, the logged request lacks the refused pins.
 	response.RejectedPins = append(response.RejectedPins, subtractSorted(command.RefusedPins, response.RejectedPins)...)
 	s.completeGrant(ctx, response.Grant)
-	return response, nil
+	return response, s.recordAbandonedTransactions(request)
 }
 
 // completeGrant adds the fields that are not replicated state.

@@ -9,7 +9,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
-	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -45,29 +44,6 @@ func (s *Service) EndLease(ctx context.Context, request *protocol.ReleaseLeaseRe
 	}
 	return releaseLeaseCommand.Propose(ctx, s.options.Database, &catalogpb.ReleaseLease{
 		Caller: &catalogpb.Caller{User: ended.User}, Lease: request.Lease, Administrator: rpc.GetPeer(ctx).Name,
-	})
-}
-
-func (s *Service) listClosedTransactions(
-	ctx context.Context, request *protocol.TransactionList,
-) (*protocol.TransactionList, error) {
-	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.TransactionList, error) {
-		response := &protocol.TransactionList{UsersByLease: map[uint64]string{}}
-		var owner block.LeaseID
-		var closed frontier.Set
-		for _, id := range request.Transactions {
-			transaction := block.TransactionID(id)
-			if transaction.Lease() != owner {
-				owner = transaction.Lease()
-				closed = loadClosedSet(reader, owner)
-			}
-			if closed.Contains(transaction) {
-				response.Transactions = append(response.Transactions, id)
-			} else if _, isListed := response.UsersByLease[uint64(owner)]; !isListed {
-				response.UsersByLease[uint64(owner)] = liveLeases.Get(reader, state.NewKey(uint64(owner))).GetUser()
-			}
-		}
-		return response, nil
 	})
 }
 

@@ -116,13 +116,14 @@ func (s *Service) recordHeartbeat(server *serverEntry, request *protocol.ServerH
 	}
 	s.recordContact(server, request, now)
 	server.isSilentSinceRemoval = false
+	// A server also reports its offline stores, which may be images of another server's store, or have moved there.
 	for _, usage := range request.Usage {
-		if store := s.clusterMap.storesByID[usage.Store]; store != nil {
+		if store := s.clusterMap.storesByID[usage.Store]; store != nil && store.server == server {
 			store.usage = usage
 		}
 	}
 	for _, report := range request.Reports {
-		if store := s.clusterMap.storesByID[report.Store]; store != nil {
+		if store := s.clusterMap.storesByID[report.Store]; store != nil && store.server == server {
 			s.clusterMap.setReport(store, report.Partition, report)
 		}
 	}

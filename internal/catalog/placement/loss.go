@@ -57,6 +57,13 @@ func (p *partitionEntry) isUnreadable(stores []*policy.Store) bool {
 	return mayHaveBlocks
 }
 
+// hasReportedCopy reports whether the leader knows the size of any copy.
+func (p *partitionEntry) hasReportedCopy() bool {
+	return slices.ContainsFunc(slices.Concat(p.members, p.formerMembers), func(replica *replicaEntry) bool {
+		return replica.report.GetHasCopy()
+	})
+}
+
 // hasAuditedCopy reports whether a store has a copy from which the unaudited members will learn the partition's blocks.
 func (p *partitionEntry) hasAuditedCopy() bool {
 	return slices.ContainsFunc(slices.Concat(p.members, p.formerMembers, p.unlisted), func(replica *replicaEntry) bool {

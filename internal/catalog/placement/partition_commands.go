@@ -38,6 +38,9 @@ func applyCreatePartitions(tx *state.Tx, command *placementpb.CreatePartitions) 
 func applyUpdatePartitions(tx *state.Tx, command *placementpb.UpdatePartitions) (*protocol.Empty, error) {
 	for _, update := range command.Updates {
 		partition := getPartition(tx, update.Partition)
+		if partition == nil {
+			continue
+		}
 		oldStores := listStores(partition)
 		if partition.Version == update.ExpectedVersion && updatePartition(tx, partition, update) {
 			putPartition(tx, partition, oldStores)

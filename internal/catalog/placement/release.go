@@ -70,7 +70,7 @@ func (s *storeEntry) getBootID() uint64 {
 // listing of this boot of the former member, and one of them has checked its CRCs.
 //
 // A restored catalog may reference blocks that were swept after its backup. They count as dead on a replica until a
-// full pass has added their missing rows, so every listing must be of a replica that has swept minSweptCycle.
+// full pass has voided its tombstones, so every member must have swept minSweptCycle.
 func (p *partitionEntry) isReleaseConfirmed(formerStore, bootID, minSweptCycle uint64) bool {
 	isVerified := false
 	for _, member := range p.members {

@@ -64,7 +64,9 @@ func (s *Service) GetWritablePartitions() *protocol.WritablePartitions {
 	for index, id := range partitions {
 		routes[index] = writable.routes[id-1]
 	}
-	return &protocol.WritablePartitions{Routes: routes, CanCreatePartition: writable.canCreatePartition}
+	return &protocol.WritablePartitions{
+		Routes: routes, CanCreatePartition: writable.canCreatePartition, IsStandby: writable.IsStandby,
+	}
 }
 
 func (s *Service) handleGetWritablePartitions(

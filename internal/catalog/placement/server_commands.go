@@ -111,6 +111,9 @@ func countOtherActiveMachines(reader state.Reader, excludedServer string) int {
 
 func applyRecordDowntime(tx *state.Tx, command *placementpb.RecordDowntime) (*protocol.Empty, error) {
 	server := getServer(tx, command.Server)
+	if server == nil {
+		return nil, errcode.NotFound.Errorf("no block server is named %q", command.Server)
+	}
 	server.Downtime = command.Downtime
 	putServer(tx, server)
 	return &protocol.Empty{}, nil

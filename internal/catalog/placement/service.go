@@ -114,6 +114,11 @@ func (s *Service) lockMap(reader state.Reader) (unlock func()) {
 			s.mutex.Unlock() // A damaged row has ended the read.
 		}
 	}()
+	if eraBaseCounter.Get(reader) > s.clusterMap.eraBase {
+		// The map of a new era may lack rows of the previous one. New sessions make every server report again.
+		s.clusterMap = newClusterMap()
+		clear(s.sessions)
+	}
 	s.clusterMap.refresh(reader)
 	s.settings = s.options.GetSettings(reader)
 	s.detector.interval = s.options.PollInterval

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
@@ -127,4 +128,11 @@ func (p *partitionEntry) isComplete(member *replicaEntry) bool {
 	report := member.report
 	return report.GetSync().GetGeneration() == p.row.Generation && p.isCurrent(member) &&
 		report.MissingCount == report.UnavailableCount
+}
+
+// hasCompleteMembers reports whether three members have every block.
+func (p *partitionEntry) hasCompleteMembers() bool {
+	return len(p.members) == block.ReplicaCount && !slices.ContainsFunc(p.members, func(member *replicaEntry) bool {
+		return !p.isComplete(member) || member.report.MissingCount > 0
+	})
 }

@@ -12,6 +12,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// unknownBlockCount stands for the size of a partition that no store has reported to this leader. It exceeds the rows
+// that a sync can list.
+const unknownBlockCount = 1_000_000_000
+
 // summary is the state of the block servers and of replication.
 type summary struct {
 	// The summary may be reused at mapVersion until expiry.
@@ -66,7 +70,12 @@ func (s *Service) computeSummary() *summary {
 	isAwaitingServers := s.detector.isAwaitingServers(s.options.Scheduler.Now())
 	for index, partition := range s.clusterMap.partitions {
 		result.addPartition(partition, &cluster.Partitions[index], serversByStore, s.clusterMap.eraBase)
-		incrementIf(&result.unreadablePartitionCount, partition.isUnreadable(cluster.Stores))
+		if partition.isUnreadable(cluster.Stores) {
+			result.unreadablePartitionCount++
+			if !partition.hasReportedCopy() {
+				result.underReplicatedBlockCount += unknownBlockCount
+			}
+		}
 		incrementIf(&result.lostPartitionCount,
 			partition.getMemberSummary().isUnaudited && !isAwaitingServers && !partition.hasAuditedCopy())
 	}
@@ -134,6 +143,9 @@ func (s *summary) addPartition(
 	}
 	for _, former := range partition.formerMembers {
 		serversByStore[former.store.index].FormerMemberCount++
+		if !partition.hasCompleteMembers() {
+			serversByStore[former.store.index].IncompleteMoveCount++
+		}
 		if partition.isAwaitingFullPass(former.store, eraBase) {
 			serversByStore[former.store.index].AwaitingFullPassCount++
 		}

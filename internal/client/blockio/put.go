@@ -19,6 +19,7 @@ import (
 // It fails with errcode.NoSpace if the cluster is full and with errcode.Overloaded or errcode.Unavailable after the
 // timeout. It does not use the blocks' content after it returns.
 func (u *Upload) Put(ctx context.Context, family block.FamilyID, build func(*Batch) error) error {
+	u.client.writable.refreshStandbyRoutes(ctx)
 	client, now := u.client, u.client.scheduler.Now()
 	state := failover{
 		client:              client,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -32,6 +33,29 @@ type writableSet struct {
 	snapshot writableSnapshot
 	// refreshed is non-nil while a request is in flight, and is closed when it ends.
 	refreshed chan struct{}
+	// refreshStartTime is when the latest request began.
+	refreshStartTime time.Duration
+	// isStandby and updateTime describe the snapshot's routes.
+	isStandby  bool
+	updateTime time.Duration
+}
+
+// A put waits for up to standbyRefreshTimeout instead of using standby routes that are older than standbyLifetime.
+const standbyLifetime, standbyRefreshTimeout = 3 * time.Second, time.Second
+
+// refreshStandbyRoutes keeps a client from writing to one rack after the outage of the other has ended.
+func (w *writableSet) refreshStandbyRoutes(ctx context.Context) {
+	w.mutex.Lock()
+	isExpired := w.isStandby && w.scheduler.Now()-w.updateTime >= standbyLifetime
+	w.mutex.Unlock()
+	if !isExpired {
+		return
+	}
+	refreshed := w.startRefresh()
+	w.mutex.Lock()
+	deadline := w.refreshStartTime + standbyRefreshTimeout
+	w.mutex.Unlock()
+	w.scheduler.Wait(ctx, refreshed, max(0, deadline-w.scheduler.Now()))
 }
 
 func (w *writableSet) getSnapshot() writableSnapshot {
@@ -51,7 +75,7 @@ func (w *writableSet) update(partitions *protocol.WritablePartitions) {
 	w.snapshot.err = partitions.Error.Decode()
 	w.snapshot.canCreatePartition = partitions.CanCreatePartition
 	if len(partitions.Routes) > 0 || errors.Is(w.snapshot.err, errcode.NoSpace) {
-		w.snapshot.routes = partitions.Routes
+		w.snapshot.routes, w.isStandby, w.updateTime = partitions.Routes, partitions.IsStandby, w.scheduler.Now()
 	}
 }
 
@@ -60,7 +84,7 @@ func (w *writableSet) startRefresh() <-chan struct{} {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	if w.refreshed == nil {
-		w.refreshed = make(chan struct{})
+		w.refreshed, w.refreshStartTime = make(chan struct{}), w.scheduler.Now()
 		w.scheduler.Go(w.fetchPartitions)
 	}
 	return w.refreshed

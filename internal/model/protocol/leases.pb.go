@@ -133,8 +133,10 @@ type WritablePartitions struct {
 	Error *Error `protobuf:"bytes,2,opt,name=error,proto3" json:"error,omitempty"`
 	// Whether the catalog can create a partition on other stores when these become full.
 	CanCreatePartition bool `protobuf:"varint,3,opt,name=can_create_partition,json=canCreatePartition,proto3" json:"can_create_partition,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Each of routes is in one rack, and is offered only while no other partition is writable.
+	IsStandby     bool `protobuf:"varint,4,opt,name=is_standby,json=isStandby,proto3" json:"is_standby,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WritablePartitions) Reset() {
@@ -184,6 +186,13 @@ func (x *WritablePartitions) GetError() *Error {
 func (x *WritablePartitions) GetCanCreatePartition() bool {
 	if x != nil {
 		return x.CanCreatePartition
+	}
+	return false
+}
+
+func (x *WritablePartitions) GetIsStandby() bool {
+	if x != nil {
+		return x.IsStandby
 	}
 	return false
 }
@@ -587,10 +596,12 @@ type TransactionList struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted.
 	Transactions []uint64 `protobuf:"varint,1,rep,packed,name=transactions,proto3" json:"transactions,omitempty"`
-	// In a response, the user of each lease that has one of the request's open transactions.
-	UsersByLease  map[uint64]string `protobuf:"bytes,2,rep,name=users_by_lease,json=usersByLease,proto3" json:"users_by_lease,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// In a response, the user of each lease that has one of the request's open or aborted transactions.
+	UsersByLease map[uint64]string `protobuf:"bytes,2,rep,name=users_by_lease,json=usersByLease,proto3" json:"users_by_lease,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// In a response, those of transactions that are known not to have committed. Sorted.
+	AbortedTransactions []uint64 `protobuf:"varint,3,rep,packed,name=aborted_transactions,json=abortedTransactions,proto3" json:"aborted_transactions,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *TransactionList) Reset() {
@@ -633,6 +644,13 @@ func (x *TransactionList) GetTransactions() []uint64 {
 func (x *TransactionList) GetUsersByLease() map[uint64]string {
 	if x != nil {
 		return x.UsersByLease
+	}
+	return nil
+}
+
+func (x *TransactionList) GetAbortedTransactions() []uint64 {
+	if x != nil {
+		return x.AbortedTransactions
 	}
 	return nil
 }
@@ -697,11 +715,13 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x16observed_epoch_too_old\x18\x06 \x01(\bR\x13observedEpochTooOld\x12\x1f\n" +
 	"\vlease_count\x18\a \x01(\x04R\n" +
 	"leaseCount\x12#\n" +
-	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"\x96\x01\n" +
+	"\rfeature_level\x18\b \x01(\rR\ffeatureLevel\"\xb5\x01\n" +
 	"\x12WritablePartitions\x12'\n" +
 	"\x06routes\x18\x01 \x03(\v2\x0f.cowstore.RouteR\x06routes\x12%\n" +
 	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\x120\n" +
-	"\x14can_create_partition\x18\x03 \x01(\bR\x12canCreatePartition\"\xa6\x02\n" +
+	"\x14can_create_partition\x18\x03 \x01(\bR\x12canCreatePartition\x12\x1d\n" +
+	"\n" +
+	"is_standby\x18\x04 \x01(\bR\tisStandby\"\xa6\x02\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
@@ -727,10 +747,11 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x06client\x18\x03 \x01(\v2\x14.cowstore.ClientInfoR\x06client\x120\n" +
 	"\x14pinned_version_count\x18\x04 \x01(\x04R\x12pinnedVersionCount\"8\n" +
 	"\tLeasePage\x12+\n" +
-	"\x06leases\x18\x01 \x03(\v2\x13.cowstore.LeaseInfoR\x06leases\"\xc9\x01\n" +
+	"\x06leases\x18\x01 \x03(\v2\x13.cowstore.LeaseInfoR\x06leases\"\xfc\x01\n" +
 	"\x0fTransactionList\x12\"\n" +
 	"\ftransactions\x18\x01 \x03(\x04R\ftransactions\x12Q\n" +
-	"\x0eusers_by_lease\x18\x02 \x03(\v2+.cowstore.TransactionList.UsersByLeaseEntryR\fusersByLease\x1a?\n" +
+	"\x0eusers_by_lease\x18\x02 \x03(\v2+.cowstore.TransactionList.UsersByLeaseEntryR\fusersByLease\x121\n" +
+	"\x14aborted_transactions\x18\x03 \x03(\x04R\x13abortedTransactions\x1a?\n" +
 	"\x11UsersByLeaseEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa7\x01\n" +

@@ -333,7 +333,7 @@ type ReleaseConfirmation struct {
 	BootId uint64 `protobuf:"fixed64,2,opt,name=boot_id,json=bootId,proto3" json:"boot_id,omitempty"`
 	// The member had checked the CRC of all of its blocks in this generation.
 	IsVerified bool `protobuf:"varint,3,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	// The lowest swept cycle of the member and the peers that it listed.
+	// The member's swept cycle. An earlier release sends the lowest of its own and those of the peers that it listed.
 	OldestSweptCycle uint64 `protobuf:"varint,4,opt,name=oldest_swept_cycle,json=oldestSweptCycle,proto3" json:"oldest_swept_cycle,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
@@ -1249,8 +1249,10 @@ type ServerInfo struct {
 	AwaitingFullPassCount int64 `protobuf:"varint,22,opt,name=awaiting_full_pass_count,json=awaitingFullPassCount,proto3" json:"awaiting_full_pass_count,omitempty"`
 	// The directories of the stores that are recovering their indexes.
 	OpeningStores []string `protobuf:"bytes,23,rep,name=opening_stores,json=openingStores,proto3" json:"opening_stores,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The former memberships of partitions whose members still lack blocks.
+	IncompleteMoveCount int64 `protobuf:"varint,24,opt,name=incomplete_move_count,json=incompleteMoveCount,proto3" json:"incomplete_move_count,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *ServerInfo) Reset() {
@@ -1372,6 +1374,13 @@ func (x *ServerInfo) GetOpeningStores() []string {
 		return x.OpeningStores
 	}
 	return nil
+}
+
+func (x *ServerInfo) GetIncompleteMoveCount() int64 {
+	if x != nil {
+		return x.IncompleteMoveCount
+	}
+	return 0
 }
 
 type ListServersResponse struct {
@@ -1667,7 +1676,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x0edown_addresses\x18\x04 \x03(\tR\rdownAddresses\"X\n" +
 	"\x15SetServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xfc\x03\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xb0\x04\n" +
 	"\n" +
 	"ServerInfo\x12@\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1c.cowstore.ServerRegistrationR\fregistration\x12+\n" +
@@ -1684,7 +1693,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"probeError\x12\x18\n" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x127\n" +
 	"\x18awaiting_full_pass_count\x18\x16 \x01(\x03R\x15awaitingFullPassCount\x12%\n" +
-	"\x0eopening_stores\x18\x17 \x03(\tR\ropeningStores\"E\n" +
+	"\x0eopening_stores\x18\x17 \x03(\tR\ropeningStores\x122\n" +
+	"\x15incomplete_move_count\x18\x18 \x01(\x03R\x13incompleteMoveCount\"E\n" +
 	"\x13ListServersResponse\x12.\n" +
 	"\aservers\x18\x01 \x03(\v2\x14.cowstore.ServerInfoR\aservers*[\n" +
 	"\vServerState\x12\x17\n" +

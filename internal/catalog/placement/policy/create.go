@@ -15,7 +15,7 @@ const (
 	// minPercent triggers the creation of partitions. Until then, an added store is filled by moves alone, and
 	// so receives its share of the existing data.
 	minPercent = 75
-	// maxPercent bounds the partitions that are created to keep the cluster writable.
+	// maxPercent bounds the partitions that are created to keep the cluster writable, unless none is.
 	maxPercent = 150
 )
 
@@ -89,13 +89,18 @@ func (p *planner) keepWritableWithout(excludedRack string, requiredBytes int64) 
 	deficit := countPartitions(countFunc(p.destinations, isUsable), minWritableReplicasPerStore)
 	maxBytes := p.computeMaxPartitionBytes()
 	defer clear(p.growthBytes)
+	hasWritablePartition := false
 	for index := 0; index < len(p.Partitions) && deficit > 0; index++ {
 		partition := &p.Partitions[index]
+		if partition.findColocatedStore() != nil ||
+			countFunc(partition.Members, func(member Member) bool { return isUsable(member.Store) }) < block.ReplicaCount {
+			continue
+		}
+		hasWritablePartition = true
 		if excludedRack == "" && len(p.racks) > 1 && partition.isStandby() {
 			continue // FindWritable omits it while any other partition is writable.
 		}
-		if partition.Bytes <= maxBytes && partition.findColocatedStore() == nil && countFunc(partition.Members,
-			func(member Member) bool { return isUsable(member.Store) }) == block.ReplicaCount {
+		if partition.Bytes <= maxBytes {
 			deficit--
 			for _, member := range partition.Members {
 				p.growthBytes[member.Store.Index] += maxBytes
@@ -103,10 +108,13 @@ func (p *planner) keepWritableWithout(excludedRack string, requiredBytes int64) 
 		}
 	}
 	allowance := p.countCreatablePartitions() - len(p.plan.Creations)
+	if excludedRack == "" && !hasWritablePartition {
+		allowance = deficit
+	}
 	p.createPartitions(min(deficit, allowance), &Partition{ExcludedRack: excludedRack, Bytes: requiredBytes}, maxBytes)
 }
 
-// CanCreatePartition reports whether three machines have space, and the partition count is below its limit.
+// CanCreatePartition reports whether three machines have space.
 func (c *Cluster) CanCreatePartition() bool {
 	machines := map[string]bool{}
 	for _, store := range c.Stores {
@@ -114,7 +122,7 @@ func (c *Cluster) CanCreatePartition() bool {
 			machines[store.Machine] = true
 		}
 	}
-	return len(machines) >= block.ReplicaCount && c.countCreatablePartitions() > 0
+	return len(machines) >= block.ReplicaCount
 }
 
 func (c *Cluster) isDestination(store *Store) bool {

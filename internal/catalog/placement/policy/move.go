@@ -72,6 +72,9 @@ func (p *planner) planRebalancing() {
 		return store.Liveness != Up || store.IsDraining || !p.canSend(store)
 	})
 	slices.SortFunc(sources, compareLoads)
+	// Some partitions must stay writable without any one machine, however large it is.
+	maxCountPerMachine := len(p.Partitions) - countPartitions(len(p.Stores), minWritableReplicasPerStore)
+	countsByMachine := p.countPartitionsByMachine()
 	for _, destination := range slices.SortedFunc(slices.Values(p.destinations), compareLoads) {
 		// A store that has returned looks empty until its former memberships are reinstated or released.
 		allocated := p.allocations[destination.Index]
@@ -88,13 +91,25 @@ func (p *planner) planRebalancing() {
 			if (source.RecentMove == Incoming || destination.RecentMove == Outgoing) && gap <= reversalFactor*tolerance {
 				continue
 			}
+			if source.Machine != destination.Machine && countsByMachine[destination.Machine] >= maxCountPerMachine {
+				continue
+			}
 			if partition := p.choosePartition(source, destination, maxGapFraction*gap); partition != nil {
+				countsByMachine[destination.Machine]++
 				p.replace(partition, source, destination, Rebalance)
 				sources = slices.Delete(sources, index, index+1)
 				break
 			}
 		}
 	}
+}
+
+func (p *planner) countPartitionsByMachine() map[string]int {
+	counts := map[string]int{}
+	for _, store := range p.Stores {
+		counts[store.Machine] += len(p.allocations[store.Index].partitions)
+	}
+	return counts
 }
 
 // choosePartition returns a random partition of source that adds at most maxLoad to destination, or nil.

@@ -17,8 +17,11 @@ const (
 	// emptyLoad is the load of a store with ReplicasPerStore empty partitions. It stands for their future growth, and
 	// makes an empty cluster balance by partition count.
 	emptyLoad = 0.1
+	// Only an empty partition has all of its members in one rack rather than one in its excluded rack.
+	excludedRackPenalty = block.ReplicaCount
+	singleRackPenalty   = excludedRackPenalty + 1
 	// unreliablePenalty exceeds every result of getRackPenalty.
-	unreliablePenalty = block.ReplicaCount + 1
+	unreliablePenalty = singleRackPenalty + 1
 )
 
 // Reason is why a member is replaced.
@@ -28,6 +31,7 @@ type Reason string
 const (
 	MemberLost     Reason = "member_lost"
 	MemberDown     Reason = "member_down"
+	MemberFull     Reason = "member_full"
 	MemberReturned Reason = "member_returned"
 	CopyReused     Reason = "copy_reused"
 	Drain          Reason = "drain"
@@ -191,14 +195,19 @@ func (p *planner) getExcludedRack(partition *Partition) (rack string, isExcluded
 
 // getRackPenalty returns how undesirable rack is for a member of partition beside others. The best value is 0.
 func (p *planner) getRackPenalty(partition *Partition, others []*Store, rack string) int {
-	if excludedRack, isExcluded := p.getExcludedRack(partition); isExcluded && rack == excludedRack {
-		return block.ReplicaCount
+	sharingCount := countFunc(others, func(other *Store) bool { return other.Rack == rack })
+	excludedRack, isExcluded := p.getExcludedRack(partition)
+	switch hasBlocks := partition.BlockCount > 0 || partition.Bytes > 0; {
+	case isExcluded && rack == excludedRack:
+		return excludedRackPenalty
+	case hasBlocks && sharingCount == block.ReplicaCount-1:
+		return singleRackPenalty
 	}
-	return countFunc(others, func(other *Store) bool { return other.Rack == rack })
+	return sharingCount
 }
 
 func (p *planner) getLowestRackPenalty(partition *Partition, others []*Store) int {
-	lowest := block.ReplicaCount
+	lowest := singleRackPenalty
 	for _, rack := range p.racks {
 		if lowest = min(lowest, p.getRackPenalty(partition, others, rack)); lowest == 0 {
 			break

@@ -85,8 +85,8 @@ func (p *planner) findEmptiestStore(others []*Store) (emptiest *Store) {
 	return emptiest
 }
 
-// planRepair replaces a member that is lost, has been down for too long or shares a machine with another, or reinstates
-// one that has returned.
+// planRepair replaces a member that is lost, has been down for too long, shares a machine with another or has no space
+// for the blocks that it lacks, or reinstates one that has returned.
 func (p *planner) planRepair(partition *Partition) {
 	switch {
 	case !partition.hasSource():
@@ -98,8 +98,31 @@ func (p *planner) planRepair(partition *Partition) {
 			p.replace(partition, old, p.chooseRepairDestination(partition, old), MemberDown)
 		} else if old := partition.findColocatedStore(); old != nil {
 			p.replace(partition, old, p.chooseRepairDestination(partition, old), MachineSpread)
+		} else if old := p.findFullMember(partition); old != nil {
+			p.replace(partition, old, p.chooseFullMemberSuccessor(partition, old), MemberFull)
 		}
 	}
+}
+
+// findFullMember returns a member that has blocks to copy and no free space, or nil.
+func (p *planner) findFullMember(partition *Partition) *Store {
+	for _, member := range partition.Members {
+		if member.isUp() && !member.IsComplete && member.MissingCount > 0 && member.Store.FreeBytes < p.MinFreeBytes {
+			return member.Store
+		}
+	}
+	return nil
+}
+
+// chooseFullMemberSuccessor returns a store that will not be full itself once it has the partition, or nil.
+func (p *planner) chooseFullMemberSuccessor(partition *Partition, old *Store) *Store {
+	others := partition.listOtherStores(old)
+	for _, former := range partition.FormerMembers {
+		if former.canRejoin(others) && former.Store.FreeBytes >= partition.Bytes+p.MinFreeBytes {
+			return former.Store
+		}
+	}
+	return p.chooseDestinationWithReserve(partition, others, p.uploadReserve)
 }
 
 // hasSource reports whether a new member could copy from a store that is up, or has no store to wait for.

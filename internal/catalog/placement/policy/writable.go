@@ -34,6 +34,8 @@ const (
 type Writable struct {
 	partitions        []block.PartitionID
 	cumulativeWeights []float64
+	// IsStandby means that only standby partitions accept uploads.
+	IsStandby bool
 }
 
 // FindWritable returns the writable partitions. If there is none, it returns errcode.NoSpace or errcode.Unavailable.
@@ -59,7 +61,7 @@ func (p *Partition) isStandby() bool {
 }
 
 func collectWritable(cluster *Cluster, shares []float64, isStandby bool) Writable {
-	var writable Writable
+	writable := Writable{IsStandby: isStandby}
 	var totalWeight float64
 	fill, maxBytes := cluster.ComputeFill(), cluster.computeMaxPartitionBytes()
 	for index := range cluster.Partitions {
