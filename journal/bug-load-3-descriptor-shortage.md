@@ -6,8 +6,8 @@ The load tester, a model, gave the block servers `EMFILE` for 12 s.
 
 **Cause.** Any error other than a full disk counted as a failed disk.
 
-**Fix.** After `EMFILE`, `ENFILE` or `ENOMEM`, puts, punches and flushes fail as unavailable. Opening a table and writing the
-index's metadata wait, and a read's wait does not count as a hung disk.
+**Fix.** After `EMFILE`, `ENFILE` or `ENOMEM`, puts, punches and flushes fail as unavailable. Changes of the index's metadata are deferred. Opening a
+table waits, which does not count as a hung disk.
 
 **Test.** `TestStoreStaysOnlineAfterDescriptorShortage` failed without the fix. The script passes.
 

@@ -8,7 +8,8 @@ The block layer tester, a model, restarted servers twice while another program k
 
 **Fix.** The index's file system layer keeps the changes of that open in memory, in order, until they fit. No table is written
 before them, so the disk stays as after a crash, and flushes report the lack of space. A read-only open was rejected, because
-recovery must replay records. A later write of the manifest waits for space, where it used to take the store offline.
+recovery must replay records. A later write of the manifest is deferred too, where it used to take the store offline. Letting it wait for
+space hung the store's tests once, probably because reclamation reads Pebble's metrics under the manifest's lock.
 
 **Test.** `TestStoreRestartsWithoutAnyFreeSpace` failed without the fix. The script passes.
 

@@ -29,7 +29,7 @@ type guardedFS struct {
 	// hasTableError delays the next table, because Pebble retries without backoff.
 	hasTableError atomic.Bool
 
-	isOpening, isClosing, hasWaitedForDescriptor atomic.Bool
+	isClosing, hasDeferredChanges, hasWaitedForDescriptor atomic.Bool
 
 	// deferredChanges are the changes of metadata that Pebble believes to be made, in order. deferredLock guards them.
 	deferredChanges []func() error
@@ -70,15 +70,18 @@ func (g *guardedFS) watchWriteErrors() context.Context {
 	return g.writeErrors
 }
 
-func (g *guardedFS) reportShortage(err error) {
-	code := errcode.Unavailable
+func classifyShortage(err error) error {
 	if fulldisk.IsNoSpace(err) {
-		code = errcode.NoSpace
+		return errcode.NoSpace.Errorf("write index: %w", err)
 	}
+	return errcode.Unavailable.Errorf("write index: %w", err)
+}
+
+func (g *guardedFS) reportShortage(err error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.getFailure() == nil {
-		g.signalWriteError(code.Errorf("write index: %w", err))
+		g.signalWriteError(classifyShortage(err))
 		g.writeErrors, g.signalWriteError = context.WithCancelCause(context.Background())
 	}
 }

@@ -3,40 +3,28 @@ package index
 import (
 	"bytes"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// changeMetadata makes a change whose failure Pebble would not survive. It waits for space or a descriptor, unless
-// deferChange takes the change.
+// changeMetadata makes a change whose failure Pebble would not survive. One that lacks space or a descriptor is
+// deferred, as is every later one, so the disk stays as a crash would have left it. An index thus opens on a full file
+// system, although pebble.Open writes a new manifest.
 func (g *guardedFS) changeMetadata(change func() error) {
-	if g.deferChange(change) {
+	if g.applyDeferredChanges() == nil && g.tryChange(change) == nil {
 		return
 	}
-	for err := g.tryChange(change); err != nil; err = g.tryChange(change) {
-		if g.isClosing.Load() {
-			_ = g.fail(err)
-		}
-		g.reportShortage(err)
-		time.Sleep(retryDelay)
-	}
-}
-
-// deferChange takes the changes of pebble.Open, which writes a new manifest, so that an index opens on a full file
-// system. It takes later changes while any of those is pending. The disk thus stays as a crash would have left it.
-func (g *guardedFS) deferChange(change func() error) (isDeferred bool) {
 	g.deferredLock <- struct{}{}
-	if isDeferred = g.isOpening.Load() || len(g.deferredChanges) > 0; isDeferred {
-		g.deferredChanges = append(g.deferredChanges, change)
-	}
-	<-g.deferredLock
-	_ = g.applyDeferredChanges() // The next change repeats it.
-	return isDeferred
+	defer func() { <-g.deferredLock }()
+	g.deferredChanges = append(g.deferredChanges, change)
+	g.hasDeferredChanges.Store(true)
 }
 
 // applyDeferredChanges returns an error if any remains.
 func (g *guardedFS) applyDeferredChanges() error {
+	if !g.hasDeferredChanges.Load() {
+		return nil
+	}
 	g.deferredLock <- struct{}{}
 	defer func() { <-g.deferredLock }()
 	for ; len(g.deferredChanges) > 0; g.deferredChanges = g.deferredChanges[1:] {
@@ -44,6 +32,7 @@ func (g *guardedFS) applyDeferredChanges() error {
 			return err
 		}
 	}
+	g.hasDeferredChanges.Store(false)
 	return nil
 }
 
@@ -53,14 +42,11 @@ func (g *guardedFS) Rename(oldName, newName string) error {
 }
 
 func (g *guardedFS) Remove(name string) error {
-	isDeferred := g.deferChange(func() error {
+	g.changeMetadata(func() error {
 		_ = g.FS.Remove(name) // The next pebble.Open removes the obsolete files that remain.
 		return nil
 	})
-	if isDeferred || g.getFailure() != nil {
-		return nil
-	}
-	return g.FS.Remove(name)
+	return nil
 }
 
 // metadataFile is the index's directory or a file other than a table.
@@ -122,14 +108,16 @@ func (f *metadataFile) Sync() error {
 func (f *metadataFile) SyncData() error { return f.Sync() }
 
 func (f *metadataFile) Close() error {
-	closeTarget := func() error {
-		if f.target == nil {
-			return nil
-		}
-		return f.target.Close()
-	}
-	if f.guard.getFailure() == nil && f.guard.deferChange(closeTarget) {
+	if f.guard.hasDeferredChanges.Load() && f.guard.getFailure() == nil {
+		f.guard.changeMetadata(f.guard.failOnError(f.closeTarget))
 		return nil
 	}
-	return closeTarget()
+	return f.closeTarget()
+}
+
+func (f *metadataFile) closeTarget() error {
+	if f.target == nil {
+		return nil
+	}
+	return f.target.Close()
 }

@@ -69,9 +69,7 @@ func Open(options Options) (*Index, error) {
 	x := &Index{guard: newGuardedFS(options), cache: newRowCache(rowCacheSize)}
 	err := verifyManifest(options.FS, options.Directory)
 	if err == nil {
-		x.guard.isOpening.Store(true)
 		x.db, err = pebble.Open(options.Directory, x.buildPebbleOptions(options.CacheSize-rowCacheSize))
-		x.guard.isOpening.Store(false)
 	}
 	if failure := x.Err(); failure != nil {
 		if err == nil {
@@ -148,6 +146,9 @@ func (x *Index) StartFlush() (wait func() error) {
 		}
 		select {
 		case <-flushed:
+			if err := x.guard.applyDeferredChanges(); err != nil {
+				return classifyShortage(err)
+			}
 			return x.Err()
 		case <-writeErrors.Done():
 			return context.Cause(writeErrors)
@@ -167,7 +168,7 @@ func (x *Index) Shrink(rowCount int64) error {
 func (x *Index) Close() error {
 	x.guard.isClosing.Store(true)
 	if err := x.guard.applyDeferredChanges(); err != nil {
-		_ = x.Fail(err) // This discards them, so that the files are closed.
+		_ = x.Fail(err) // This discards them.
 	}
 	return x.db.Close()
 }
