@@ -33,6 +33,10 @@ func (s *summary) listAlerts(current settings.Settings) []*protocol.Alert {
 	for _, server := range s.servers {
 		s.addServerAlerts(&alerts, server, current)
 	}
+	for _, name := range s.runningRemovedNames {
+		alerts.add("block_server_removed", fmt.Sprintf("block server %q is running, but was removed and gets no data", name),
+			"it is no longer needed; if it is a new machine, give it a name that was never used")
+	}
 	s.addSharedAddressAlerts(&alerts)
 	s.addCapacityAlerts(&alerts)
 	return alerts

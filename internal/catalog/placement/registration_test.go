@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 func TestAnotherMachineCannotTakeTheNameOfAStoppedServer(t *testing.T) {
@@ -38,4 +39,16 @@ func TestServersWithOneAddressRaiseACriticalAlert(t *testing.T) {
 	require.Len(t, alerts, 1)
 	require.True(t, alerts[0].Critical)
 	require.Contains(t, alerts[0].Message, `"server-3" and "server-4"`)
+}
+
+func TestRemovedServerIsReportedWhileItRuns(t *testing.T) {
+	h := newHarness(t, 4, 1)
+	h.requests = append(h.requests, newHeartbeat(4, 1))
+	h.sendHeartbeats()
+	_, err := setServerStateCommand.Propose(t.Context(), h.options.Database,
+		&protocol.SetServerStateRequest{Name: "server-4", State: protocol.ServerState_SERVER_STATE_REMOVED})
+	require.NoError(t, err)
+	h.sendHeartbeats()
+	require.Contains(t, fmt.Sprint(h.getStatus().Alerts), "block_server_removed")
+	require.True(t, h.getStatus().Healthy)
 }

@@ -25,6 +25,8 @@ type summary struct {
 	isBootstrapping bool
 	// servers omits the removed servers that hold nothing.
 	servers []*protocol.ServerInfo
+	// runningRemovedNames names those omitted servers that send heartbeats.
+	runningRemovedNames []string
 	// slowPutLatencies has the servers with a store that is far slower than the median.
 	slowPutLatencies map[*protocol.ServerInfo]time.Duration
 	// writeError is why no partition is writable.
@@ -80,7 +82,11 @@ func (s *Service) computeSummary() *summary {
 			partition.getMemberSummary().isUnaudited && !isAwaitingServers && !partition.hasAuditedCopy())
 	}
 	result.servers = slices.DeleteFunc(result.servers, func(info *protocol.ServerInfo) bool {
-		return info.State == protocol.ServerState_SERVER_STATE_REMOVED && info.MemberCount+info.FormerMemberCount == 0
+		isUnused := info.State == protocol.ServerState_SERVER_STATE_REMOVED && info.MemberCount+info.FormerMemberCount == 0
+		if isUnused && info.Up {
+			result.runningRemovedNames = append(result.runningRemovedNames, info.Registration.Name)
+		}
+		return isUnused
 	})
 	return result
 }
