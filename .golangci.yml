@@ -1,6 +1,6 @@
 version: "2"
 run:
-  build-tags: [measurements]
+  build-tags: [bugs, measurements]
   allow-parallel-runners: true
 linters:
   default: standard
