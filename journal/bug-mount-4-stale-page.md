@@ -17,3 +17,11 @@ without the invalidation, and in none of 8 with it.
 
 `testReadsBesideUnlocks` failed on the code without the fix, and passes with it. Both scripts pass. Cost: each read of
 an `O_RDWR` descriptor is a request to the mount.
+
+Two alternating runs on an 8-core VM under other load, in seconds, for an `O_RDWR` descriptor of 128 MiB in 4 MiB blocks:
+
+| calls | before | after |
+| --- | --- | --- |
+| the whole file in reads of 8 KiB | 0.64, 0.37 | 0.92, 2.74 |
+| then 5,000 random reads of 4 KiB; the block cache holds half of the file | 0.02, 0.04 | 3.59, 2.36 |
+| 5,000 writes of 4 KiB | 0.20, 0.17 | 0.42, 0.22 |

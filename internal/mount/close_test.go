@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,12 +15,18 @@ import (
 
 // failEachProcAccess calls run once for each access to /proc that it makes. In call number N, access number N fails,
 // first alone and then with all later ones.
-func failEachProcAccess(t *testing.T, run func()) {
+func (f heldFile) failEachProcAccess(t *testing.T, run func()) {
 	original := getProcRoot
 	defer func() { getProcRoot = original }()
 	for _, isPersistent := range []bool{false, true} {
 		var accessCount atomic.Int64
 		for failedIndex := int64(1); failedIndex <= accessCount.Load()+1; failedIndex++ {
+			// The processes that other programs start would add accesses faster than the loop covers them.
+			getProcRoot = original
+			processes, err := listProcesses()
+			require.NoError(t, err)
+			delete(processes, f.child.Process.Pid)
+			maps.Copy(f.opener.olderProcesses, processes)
 			accessCount.Store(0)
 			getProcRoot = func() string {
 				if index := accessCount.Add(1); index == failedIndex || isPersistent && index > failedIndex {
@@ -69,7 +76,7 @@ func (f heldFile) writeAndClose(threadID int) (handle *fileHandle, isLast bool) 
 
 func TestFailedProcAccessHidesNoHolder(t *testing.T) {
 	file := startHolder(t)
-	failEachProcAccess(t, func() {
+	file.failEachProcAccess(t, func() {
 		_, isLast := file.writeAndClose(os.Getpid())
 		require.False(t, isLast)
 	})
@@ -80,7 +87,7 @@ func TestFailedProcAccessHidesNoKill(t *testing.T) {
 	require.NoError(t, file.child.Process.Kill())
 	// Like a process that waits for its last FLUSH, a zombie has an exit code and no memory.
 	require.NoError(t, unix.Waitid(unix.P_PID, file.child.Process.Pid, nil, unix.WEXITED|unix.WNOWAIT, nil))
-	failEachProcAccess(t, func() {
+	file.failEachProcAccess(t, func() {
 		handle, isLast := file.writeAndClose(file.child.Process.Pid)
 		if !isLast {
 			handle.recordRelease()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -55,13 +56,35 @@ func findWritableDescriptor(processID int, file fileIdentity, ignoredFlags int) 
 	return 0, err
 }
 
-// hasPathDescriptor reports whether the process is known to have opened file with O_PATH.
+// maxPathSearchLength bounds the descriptors that one open examines.
+const maxPathSearchLength = 64
+
+// pathDescriptorUsers has the processes whose last search found an O_PATH descriptor, by ID modulo its length.
+var pathDescriptorUsers [4096]atomic.Int64
+
+// hasPathDescriptor reports whether the process is known to have opened file with O_PATH or, if it has too many
+// descriptors to tell, to have opened an earlier file so.
 func hasPathDescriptor(processID int, file fileIdentity) bool {
-	descriptors, _ := os.ReadDir(getProcPath(processID, "fd"))
-	return slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
-		flags, _ := readOpenFlags(processID, descriptor.Name(), file)
+	directory, err := os.Open(getProcPath(processID, "fd"))
+	if err != nil {
+		return false
+	}
+	defer directory.Close()
+	descriptors, _ := directory.Readdirnames(maxPathSearchLength)
+	user := &pathDescriptorUsers[processID%len(pathDescriptorUsers)]
+	if slices.ContainsFunc(descriptors, func(descriptor string) bool {
+		// The link of such a descriptor has no permission bits.
+		if link, err := os.Lstat(getProcPath(processID, "fd/"+descriptor)); err != nil || link.Mode().Perm() != 0 {
+			return false
+		}
+		flags, _ := readOpenFlags(processID, descriptor, file)
 		return flags&unix.O_PATH != 0
-	})
+	}) {
+		user.Store(int64(processID))
+	} else if len(descriptors) < maxPathSearchLength {
+		user.CompareAndSwap(int64(processID), 0)
+	}
+	return user.Load() == int64(processID)
 }
 
 var queuedDescriptorPattern = regexp.MustCompile(`\nscm_fds:\s+[1-9]`)
