@@ -1,7 +1,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -51,17 +50,7 @@ func (s *studio) readBlock(ctx context.Context, worker *load.Worker) (int64, err
 			return 0, err
 		}
 		defer opened.releaseReference()
-		offset := s.pickBlockOffset(worker, opened.reader.Size())
-		byteCount, err := verifyBlock(opened.reader, opened.content, offset, s.blockSize)
-		if !errors.Is(err, synthetic.ErrMismatch) {
-			return byteCount, err
-		}
-		// The read is repeated only if the expected content has lacked a commit.
-		content, contentError := source.getContent(opened.reader.Info().Version)
-		if contentError != nil || len(content) == len(opened.content) {
-			return 0, cmp.Or(contentError, err)
-		}
-		return verifyBlock(opened.reader, content, offset, s.blockSize)
+		return opened.readBlock(worker, s.pickBlockOffset(worker, opened.reader.Size()), s.blockSize)
 	})
 }
 

@@ -73,6 +73,18 @@ func (f *trackedFile) getAcknowledgedVersion() cowstore.Version {
 	return f.versions[len(f.versions)-1]
 }
 
+// hasPendingCommits reports whether getContent would wait.
+func (f *trackedFile) hasPendingCommits(version cowstore.Version) bool {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, base := range f.pending {
+		if base < version {
+			return true
+		}
+	}
+	return false
+}
+
 // getContent returns what an existing version must hold. It first waits for the commits that may have produced it.
 // Later commits have higher versions, so they never change the returned prefix of writes.
 func (f *trackedFile) getContent(version cowstore.Version) (synthetic.Content, error) {
@@ -84,11 +96,7 @@ func (f *trackedFile) getContent(version cowstore.Version) (synthetic.Content, e
 			<-returned
 		}
 	}
-	return f.getReportedContent(version)
-}
 
-// getReportedContent is getContent without the wait. It may lack a commit whose answer is in flight.
-func (f *trackedFile) getReportedContent(version cowstore.Version) (synthetic.Content, error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	count := f.countWrites(version)

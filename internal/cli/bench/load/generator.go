@@ -38,6 +38,8 @@ type Worker struct {
 	// Index is below Options.CountWorkers and unique among the operations of one kind in flight.
 	Index  int
 	Random *rand.Rand
+	// DeferredCheck, if an operation sets it, runs after that operation's latency has been recorded.
+	DeferredCheck func() error
 }
 
 // Operation performs one request and returns the number of bytes that it wrote or read.
@@ -172,4 +174,12 @@ func (g *generator) runOpenLoop(ctx context.Context, kind operationKind, rate fl
 func (g *generator) runOperation(ctx context.Context, kind operationKind, worker *Worker, scheduled time.Time) {
 	byteCount, err := g.operations[kind](ctx, worker)
 	g.recorder.recordOperation(kind, scheduled, byteCount, err)
+	if check := worker.DeferredCheck; check != nil {
+		worker.DeferredCheck = nil
+		g.tasks.Go(func() {
+			if err := check(); err != nil {
+				g.recorder.recordFailure(err)
+			}
+		})
+	}
 }

@@ -115,6 +115,12 @@ func (r *recorder) recordOperation(kind operationKind, scheduled time.Time, byte
 	}
 }
 
+func (r *recorder) recordFailure(err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.AddFailure(err)
+}
+
 func (r *recorder) flushLatencyLog() {
 	if len(r.logLines) == 0 {
 		return
