@@ -1,6 +1,7 @@
 package harddisk_test
 
 import (
+	"flag"
 	"testing"
 	"time"
 
@@ -13,6 +14,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/cli/bench/load"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
+
+// It is off because puts that the disk admits in the first second of its hang can exceed the limit
+// (journal/bug-recorded-81-hung-disk-latency.md).
+var checksHungDiskLatency = flag.Bool("hung-disk-latency", false, "require the usual latency limits beside a hung disk")
 
 // addStores restarts every server with count more disks.
 func (c *cluster) addStores(count int) {
@@ -41,6 +46,9 @@ func TestPutsLeaveHungDiskForAnotherOfTheSameServer(t *testing.T) {
 		require.Less(t, report.ReadP99Milliseconds, float64(latencyLimits["read"].Milliseconds()))
 		const queueTimeoutMilliseconds = 8000.0
 		require.Less(t, report.PublishMaxMilliseconds, queueTimeoutMilliseconds)
+		if *checksHungDiskLatency {
+			requireWithinLimits(t, report)
+		}
 	})
 }
 

@@ -24,6 +24,8 @@ const (
 	minForwarderDelay = time.Second
 	// With the retry budget exhausted, a slow request is still duplicated after this many times the usual delay.
 	exhaustedBudgetFactor = 8
+	// After readmissionDelay, a straggler is a worse choice than the members that were only busy in earlier tries.
+	readmissionDelay = time.Second
 )
 
 // routePollInterval paces the requests for other partitions while every known one has a straggler.
@@ -109,15 +111,16 @@ func (m *memberCalls) waitForMember() (memberResult, []putFailure) {
 		return result, nil
 	}
 	client, delay := m.client, m.computeStragglerDelay()
-	for _, limit := range []time.Duration{delay, exhaustedBudgetFactor * delay} {
+	maxDelay := exhaustedBudgetFactor * delay
+	for _, limit := range slices.Compact([]time.Duration{delay, min(max(delay, readmissionDelay), maxDelay), maxDelay}) {
 		if result, ok := m.receiveResultWithin(limit); ok {
 			return result, nil
 		}
-		if limit > delay {
+		if limit == maxDelay || limit >= readmissionDelay && !m.hasRouteWithout(m.listStragglers(delay)) {
 			m.forgetTransientFailures()
 		}
 		stragglers := m.listStragglers(delay)
-		if m.hasRouteWithout(stragglers) && (limit > delay || client.health.isUnresponsive(stragglers[0].member) ||
+		if m.hasRouteWithout(stragglers) && (limit == maxDelay || client.health.isUnresponsive(stragglers[0].member) ||
 			client.retries.TakeTokens(retry.RewriteCost)) {
 			return memberResult{}, stragglers
 		}

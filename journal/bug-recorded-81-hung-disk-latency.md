@@ -1,0 +1,18 @@
+# recorded-81: The hung-disk test allows publishes of 8 s instead of 3 s
+
+Status: open
+
+A model that read the project's history found that 049b782 had raised the limit. The test has about 15 publishes, so their p99 is the slowest. With its
+default seed, 2 of 8 runs exceeded 3 s. Other seeds showed a worse fault: 7.1, 8.1 and 15.1 s in 16 runs.
+
+**Fixed.** A put had left a healthy store after 43 ms, and its next try reached the hung disk. No known partition lacked both. The put readmitted the first
+store only after eight straggler delays, here 19 s, so it waited for a timeout. It now does so once the straggler delay and 1 s have passed, if no other route
+is left. `TestPutLeavesAHungMemberForOneThatWasSlowOnce` failed before the fix, at 10.4 s. The retry budget still pays for the rewrite.
+
+**What remains.** With the fix, 7 of 76 runs of 23 seeds exceeded 3 s, and the slowest took 3.9 s. No operation failed. A disk refuses new puts only after it
+has hung for 1 s. Until then it announces a delay, of which a client allows twice, plus the straggler delay.
+
+One attempt failed: with the larger of those two instead of their sum, and without the fix above, 2 of 12 runs still exceeded 3 s. Refusing puts that are
+already queued might work, and was not tried.
+
+`go test ./test/harddisk -hung-disk-latency` applies the original limits.
