@@ -23,7 +23,7 @@ const minCoverageSeedCount = 100
 
 var (
 	firstSeed = flag.Uint64("first-seed", 1, "first seed of the campaign")
-	seedCount = flag.Uint64("seed-count", 6, "number of consecutive seeds")
+	seedCount = flag.Uint64("seed-count", 8, "number of consecutive seeds")
 	printsLog = flag.Bool("print-log", false, "print every request, fault and log message; use with -seed-count=1")
 )
 

@@ -96,7 +96,7 @@ func (r *replica) ReadBarrier(ctx context.Context) error {
 	read, requiredIndex := r.engine.ReadAsLeader, r.oracle.log.lastIndex
 	if state.IsFollowerReadAllowed(ctx) {
 		read = r.engine.Read
-		if r.servingTerm != 0 && r.Now() < r.faultDeadline && r.DrawBool(readRefusalProbability) {
+		if r.servingTerm != 0 && r.DrawBool(readRefusalProbability) {
 			return errcode.Overloaded
 		}
 	}

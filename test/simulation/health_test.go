@@ -21,8 +21,6 @@ const (
 	productionCheckInterval = 2 * time.Second
 	healthSampleInterval    = 10 * time.Minute
 	probePath               = "/probe"
-	// catchUpTime follows a pause of the collector, and the start of a server, whose disk may be old.
-	catchUpTime = reclamationDeadline / 2
 )
 
 // getHealthDelay scales healthDelay to the run's pollInterval.
@@ -45,18 +43,17 @@ func (s *simulation) fetchStatus() *protocol.ClusterStatus {
 // superviseHealth fails the run if the status is healthy beside a defect that is older than getHealthDelay.
 func (s *simulation) superviseHealth() {
 	var startTimes map[string]time.Duration
-	var lastPauseTime time.Duration
 	var probeError error
 	for {
 		s.control.Sleep(healthSampleInterval)
-		if readReference(s.oracle.reference, gc.IsRestorePending) {
-			lastPauseTime = s.Now()
-		}
-		defects := append(s.listMissingCopies(), s.listOverdueGarbage(lastPauseTime)...)
+		missingCopies, defects := s.sampleMissingCopies(), s.listOverdueGarbage()
 		slices.Sort(defects)
 		// The status cannot know of a rule that affects only clients, so a probe counts only without rules.
 		mayProbe := func() bool { return s.Now() < s.faultDeadline && len(s.network.Rules) == 0 }
 		status, hasFailedProbe := s.fetchStatus(), probeError != nil
+		if status.GetHealthy() && len(missingCopies) > 0 {
+			s.Failf("the status is healthy, but %s; alerts=%v", missingCopies[0], status.Alerts)
+		}
 		if probeError = nil; status.GetHealthy() && mayProbe() && (hasFailedProbe || s.DrawBool(0.15)) {
 			if err := s.probeCluster(); err != nil && mayProbe() {
 				probeError, defects, status = err, append(defects, "a new client cannot publish and read"), s.fetchStatus()
@@ -74,34 +71,16 @@ func (s *simulation) superviseHealth() {
 	}
 }
 
-// listMissingCopies describes the reachable blocks without three online copies.
-func (s *simulation) listMissingCopies() (defects []string) {
-	var stopTime time.Duration
-	for _, server := range s.blockServers {
-		stopTime = max(stopTime, server.stopTime)
-	}
-	for key := range s.oracle.storage.listReachableKeys() {
-		count := countMatches(s.blockServers, func(server *blockServer) bool { return server.hasOnlineCopy(key) })
-		if count < block.ReplicaCount {
-			// The time distinguishes two outages, between which no sample may have been taken.
-			defects = append(defects, fmt.Sprintf("reachable block %s has %d copies, and a server last stopped at time=%s",
-				key, count, stopTime))
-		}
-	}
-	return defects
-}
-
-// listOverdueGarbage describes the servers that hold garbage past its deadline, and have had catchUpTime to free it.
-func (s *simulation) listOverdueGarbage(lastPauseTime time.Duration) (defects []string) {
+// listOverdueGarbage describes the servers that hold garbage past its deadline, unless the collector is paused.
+func (s *simulation) listOverdueGarbage() (defects []string) {
 	oldestTime := s.Now() - reclamationDeadline + getSettings().GracePeriod
-	if oldestTime <= 0 {
+	if oldestTime <= 0 || readReference(s.oracle.reference, gc.IsRestorePending) {
 		return nil
 	}
 	s.oracle.protection.refresh()
 	for key, record := range s.oracle.protection.blocks {
 		for _, server := range s.blockServers {
-			if record.retainUntil > 0 && record.retainUntil < oldestTime &&
-				s.Now()-max(lastPauseTime, server.startTime) > catchUpTime && server.hasOnlineCopy(key) {
+			if record.retainUntil > 0 && record.retainUntil < oldestTime && server.hasOnlineCopy(key) {
 				defects = append(defects, fmt.Sprintf("%s holds garbage block %s past its deadline", server.name, key))
 			}
 		}

@@ -33,17 +33,15 @@ type host struct {
 	process *virtual.Process
 	// boot starts the program in process.
 	boot func()
-	// afterPowerLoss may be nil.
-	afterPowerLoss func()
+	// afterPowerLoss and afterResumption may be nil.
+	afterPowerLoss, afterResumption func()
 	// isReserved means that a fault controls the host.
 	isReserved bool
-	// startTime is that of the last start or resumption, and stopTime that of the last kill or pause.
-	startTime, stopTime time.Duration
 }
 
 func (h *host) startProcess() {
 	h.logf("start %s", h.name)
-	h.process, h.startTime = h.StartProcess(h.name), h.Now()
+	h.process = h.StartProcess(h.name)
 	h.boot()
 	h.reportChange()
 }
@@ -64,7 +62,6 @@ func (h *host) cutPower() {
 func (h *host) killProcess() {
 	h.logf("kill %s", h.name)
 	h.process.Kill()
-	h.stopTime = h.Now()
 	h.reportChange()
 }
 
@@ -77,10 +74,8 @@ func (h *host) reportChange() {
 
 func (h *host) setPaused(isPaused bool) {
 	h.logf("set %s paused=%t", h.name, isPaused)
-	if h.process.SetPaused(isPaused); isPaused {
-		h.stopTime = h.Now()
-	} else {
-		h.startTime = h.Now()
+	if h.process.SetPaused(isPaused); !isPaused && h.afterResumption != nil {
+		h.afterResumption()
 	}
 	h.reportChange()
 }
@@ -130,7 +125,7 @@ func (s *simulation) addBlockServer() {
 		added.disks = append(added.disks, newDisk(storetest.NewDisk()))
 		added.views = append(added.views, s.oracle.storage.addView(added.name))
 	}
-	added.boot = added.startServices
+	added.boot, added.afterResumption = added.startServices, added.recordOnlineCopies
 	s.blockServers = append(s.blockServers, added)
 	added.startProcess()
 }
@@ -199,4 +194,7 @@ func (b *blockServer) watchStores(server *blockserver.Server) {
 	}
 }
 
-func (b *blockServer) inspectStores() { b.oracle.storage.inspectStores(b.views, b.stores) }
+func (b *blockServer) inspectStores() {
+	b.oracle.storage.inspectStores(b.views, b.stores)
+	b.recordOnlineCopies()
+}

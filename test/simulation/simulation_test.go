@@ -44,6 +44,9 @@ type simulation struct {
 	// The handler of failingMethod on failingNode returns an internal error.
 	failingMethod *rpc.Descriptor
 	failingNode   string
+	// copyHistories has the blocks that lacked a copy at healthSampleTime.
+	copyHistories    map[block.Key]copyHistory
+	healthSampleTime time.Duration
 
 	// One fault at a time damages the catalog's disks, and one changes its membership.
 	isDamagingCatalog, isResizingCatalog bool

@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/model/gcpb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -35,6 +36,7 @@ type registry struct {
 type workerState struct {
 	report   *protocol.PollGCRequest
 	pollTime time.Duration
+	progress sweepProgress
 	shard    *protocol.ShardID
 	// startTime is when shard was assigned.
 	startTime time.Duration
@@ -50,16 +52,18 @@ func newRegistry() *registry {
 }
 
 // recordPoll stores a worker's report. A successful outcome in it must already be in the log.
-func (r *registry) recordPoll(report *protocol.PollGCRequest, now time.Duration) {
+func (r *registry) recordPoll(report *protocol.PollGCRequest, control *gcpb.Control, now time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	worker := r.workers[report.Address]
 	if worker == nil {
 		// The worker keeps the shard that an earlier leader assigned, so a long mark survives a change of leader.
 		worker = &workerState{shard: report.Shard, startTime: now, rank: r.demotionCount}
+		worker.progress.startTime = now
 		r.workers[report.Address] = worker
 	}
 	worker.report, worker.pollTime = report, now
+	worker.progress.recordPoll(report, control, now)
 	outcome := report.Outcome
 	if outcome == nil || !proto.Equal(worker.shard, report.Shard) {
 		return

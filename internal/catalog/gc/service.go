@@ -122,20 +122,19 @@ func (s *Service) recordOutcome(ctx context.Context, shard *protocol.ShardID, sk
 }
 
 func (s *Service) answerPoll(reader state.Reader, request *protocol.PollGCRequest) (*protocol.PollGCResponse, error) {
-	workers := s.registry.Load()
+	workers, control := s.registry.Load(), getControl(reader)
 	hasFailed := request.Outcome.GetFailure() != ""
 	if hasFailed {
 		// This withdraws a shard that another attempt has finished, whose failure is not the worker's.
 		s.assignShards(reader)
 	}
-	workers.recordPoll(request, s.options.Scheduler.Now())
+	workers.recordPoll(request, control, s.options.Scheduler.Now())
 	if request.Outcome != nil {
 		defer s.wakeup.Notify()
 		if !hasFailed { // After a failure, the worker's next attempt waits for its next poll.
 			s.assignShards(reader)
 		}
 	}
-	control := getControl(reader)
 	return &protocol.PollGCResponse{
 		PollInterval:  int64(s.getPollInterval(reader)),
 		Shard:         workers.getAssignment(request.Address),

@@ -40,7 +40,7 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.GCStatus {
 	if len(reports) == 0 {
 		status.SweptCycle = 0
 	}
-	status.GarbageAge = int64(getCycleAge(reader, control, status.SweptCycle))
+	status.GarbageAge = int64(max(getCycleAge(reader, control, status.SweptCycle), workers.getUndatedGarbageAge(reader)))
 	for _, cycle := range listPendingCycles(reader, control) {
 		status.PendingCycles = append(status.PendingCycles, describeCycle(cycle, control))
 	}
@@ -108,6 +108,10 @@ func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterSta
 		alert.Message = "no garbage collection cycle has completed for " + units.FormatDuration(age.Truncate(time.Second))
 	} else if age := time.Duration(skipEpochCount) * settings.EpochInterval; age > maxAge {
 		alert.Message = "every garbage collection cycle has skipped unreadable files for " + units.FormatDuration(age)
+	} else if age := getCycleAge(reader, getControl(reader), status.ReleasedCycle); age > 2*maxAge {
+		// A release after a long mark or pause frees nothing that became garbage meanwhile.
+		alert.Message = fmt.Sprintf("the newest completed garbage collection cycle began %s ago",
+			units.FormatDuration(age.Truncate(time.Second)))
 	} else if age := time.Duration(status.GarbageAge); age > maxAge {
 		names := s.listLaggingServers(cluster.Nodes, status)
 		if len(names) == 0 {
