@@ -62,9 +62,15 @@ func (s *simulation) trustDisk(target *catalogHost) error {
 			catalog.cutPower()
 		}
 	}
-	s.clock.accelerateTicks()
 	ctx, cancel := s.control.WithTimeout(context.Background(), overrideTimeout)
 	defer cancel()
+	// The command waits 5 s for silent replicas. With ticks that grow, overrideTimeout is only 3 s of the cores' time.
+	s.control.Go(func() {
+		for ctx.Err() == nil {
+			s.clock.accelerateTicks()
+			s.control.Wait(ctx, nil, time.Minute)
+		}
+	})
 	caller, _ := s.connectProcess(s.control, rpc.RoleAdmin)
 	request := &protocol.CatalogReplicaRequest{Name: target.name, Force: s.hasLostWitnessMajority()}
 	_, err := protocol.TrustCatalogDisk.Call(ctx, caller, target.name, request)
