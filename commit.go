@@ -51,17 +51,21 @@ func (t *Transaction) Commit(ctx context.Context) (CommitResult, error) {
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	switch isResumable := t.client.options.isResumable; {
+	switch {
 	case err == nil || t.state == stateAborting:
 		t.finish()
-	case isRetryable(err) || isResumable && errcode.IsTransient(err):
+	case t.staysOpenAfter(err):
 		t.state = stateOpen
-	case isResumable:
+	case t.client.options.isResumable:
 		t.state = stateFailed
 	default:
 		t.finish()
 	}
 	return result, err
+}
+
+func (t *Transaction) staysOpenAfter(err error) bool {
+	return isRetryable(err) || t.client.options.isResumable && errcode.IsTransient(err)
 }
 
 func isRetryable(err error) bool {
@@ -74,8 +78,13 @@ func isRetryable(err error) bool {
 }
 
 func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error) {
+	t.turns = turnState{}
+	defer t.stopExtendingTurns()
 	if slices.ContainsFunc(t.operations, func(o operation) bool { return o.file != nil }) {
 		ctx = t.client.NewTransferContext(ctx)
+	}
+	for _, file := range t.listFiles() {
+		file.destination = destinationState{}
 	}
 	mergeIndex := slices.IndexFunc(t.operations, func(o operation) bool { return o.hasOption(kindMerge) })
 	switch {
@@ -99,6 +108,11 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 			return result, err
 		}
 	}
+	if t.hasAdditionalUploads && file.options.allowsGrowth && file.writer.IsMovableAppend(ctx) {
+		if err := file.copyToMainUpload(ctx); err != nil {
+			return CommitResult{}, file.describeFlushError(ctx, err)
+		}
+	}
 	if t.hasAdditionalUploads {
 		return t.commitStalePatch(ctx, file)
 	}
@@ -111,7 +125,7 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 	}
 	patch.AllowsGrowth = patch.AllowsGrowth && file.options.allowsGrowth
 	result, err := t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
-		patch.Attempt = request.Attempt
+		patch.Attempt, request.AdditionalTransactions = request.Attempt, nil
 		patch.Path = file.options.path
 		patch.BaseVersion, patch.BaseChecksum = file.base.File.Version, file.base.File.Root.ComputeChecksum()
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Merge, patch)
@@ -120,6 +134,25 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 		return t.commitStalePatch(ctx, file)
 	}
 	return decodeOutcome(t.ID(), file.options.path, result, err)
+}
+
+// copyToMainUpload writes the patch again under the transaction's own ID, so that the combiner can take it.
+func (f *File) copyToMainUpload(ctx context.Context) error {
+	t := f.transaction
+	writer, err := t.client.content.NewWriter(t.upload, f.base.File.Root, t.lease.Level)
+	if err != nil {
+		return err
+	}
+	if err := f.writer.CopyPatch(ctx, writer); err != nil {
+		writer.Close()
+		return err
+	}
+	writer.LimitGarbage(transactionPool{t})
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	f.writer.Close()
+	f.writer, t.hasAdditionalUploads = writer, false
+	return nil
 }
 
 // commitStalePatch merges on the client what the combiner cannot, because it compares no content and copies no slice.
@@ -140,14 +173,17 @@ func (t *Transaction) commitStrict(ctx context.Context, rebasedKinds optionKind)
 		result, err := t.submitOperations(ctx)
 		failed := t.operations[min(int(result.GetFailedOperation()), len(t.operations)-1)]
 		decoded, err := decodeOutcome(t.ID(), failed.getPath(), result, err)
-		if failed.getExpectedVersion() == 0 {
-			err = markAbsenceRequired(err)
-		}
-		if !errors.Is(err, ErrConflict) || !failed.hasOption(rebasedKinds) {
+		switch {
+		case !errors.Is(err, ErrConflict):
 			return decoded, err
+		case failed.file != nil && failed.file.destination.isPredicted():
+			failed.file.destination.recordConflict(Version(result.GetCurrent().GetVersion()))
+			continue
+		case !failed.hasOption(rebasedKinds) || t.turns.expiredCount >= maxExpiredTurnCount:
+			return decoded, t.completeConflict(ctx, failed, err)
 		}
 		refusedBase := failed.file.base
-		if _, err := failed.file.rebase(ctx); err != nil {
+		if err := t.rebaseFiles(ctx, rebasedKinds); err != nil {
 			return CommitResult{}, err
 		}
 		if failed.file.base == refusedBase {
@@ -158,9 +194,27 @@ func (t *Transaction) commitStrict(ctx context.Context, rebasedKinds optionKind)
 	}
 }
 
+// completeConflict attributes a conflict to the source of a rename, or records that the path had to be absent.
+func (t *Transaction) completeConflict(ctx context.Context, failed operation, conflict error) error {
+	if rename := failed.encoded.GetRename(); rename.GetSourceVersion() != 0 {
+		// The catalog checks the source first, but describes only the destination.
+		source, err := t.client.sendLookup(ctx, &protocol.LookupRequest{Path: rename.SourcePath})
+		if errcode.IsTransient(err) {
+			return err
+		}
+		if source.GetFile().GetVersion() != rename.SourceVersion {
+			return newConflictError(rename.SourcePath, source.GetFile(), conflict.Error())
+		}
+	}
+	if failed.getExpectedVersion() == 0 {
+		return markAbsenceRequired(conflict)
+	}
+	return conflict
+}
+
 func (t *Transaction) submitOperations(ctx context.Context) (*protocol.CommitResult, error) {
 	encoded, err := t.flushOperations(ctx)
-	if err != nil {
+	if t.stopExtendingTurns(); err != nil {
 		return nil, err
 	}
 	return t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
@@ -172,6 +226,12 @@ func (t *Transaction) submitOperations(ctx context.Context) (*protocol.CommitRes
 // submitAttempt serves KeepOpen while the attempt still counts as in flight, which protects the new versions even if
 // they have already been superseded.
 func (t *Transaction) submitAttempt(send session.SendFunc) (*protocol.CommitResult, error) {
+	kept := slices.DeleteFunc(t.listFiles(), func(f *File) bool { return !f.options.has(kindKeepOpen) })
+	releaseReservation, err := t.client.session.ReservePins(len(kept))
+	if err != nil {
+		return nil, err
+	}
+	defer releaseReservation()
 	return t.lease.SubmitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		result, err := send(request)
 		t.mutex.Lock()
@@ -179,7 +239,7 @@ func (t *Transaction) submitAttempt(send session.SendFunc) (*protocol.CommitResu
 		for index, version := range result.GetFiles() {
 			if operation := t.operations[index]; operation.hasOption(kindKeepOpen) {
 				// The catalog has validated the root, so newReader accepts it.
-				operation.file.committed, _ = t.client.newReader(t.ctx, t.client.session.PinVersion(version))
+				operation.file.committed, _ = t.client.newReader(t.ctx, t.client.session.PinReservedVersion(version))
 			}
 		}
 		return result, err
@@ -215,19 +275,28 @@ func (f *File) flushOperation(ctx context.Context) (*protocol.Operation, error) 
 	if err != nil {
 		return nil, f.describeFlushError(ctx, err)
 	}
-	write := &protocol.WriteFile{Root: root}
-	var inherited *protocol.FileInfo
+	if err := f.predictDestination(ctx); err != nil {
+		return nil, err
+	}
+	write, options, inherited := &protocol.WriteFile{Root: root}, f.options, f.purgedBase
 	if f.base != nil {
 		write.BaseVersion, write.BaseChecksum = f.base.File.Version, f.base.File.Root.ComputeChecksum()
-		if f.options.requiresAbsence() {
-			inherited = f.base.File
-		}
+		inherited = f.base.File
 	}
-	encoded := f.options.encode(inherited)
+	if f.destination.isPredicted() {
+		options.force, options.expectedVersion = false, f.destination.version
+	}
+	if !options.requiresAbsence() {
+		inherited = nil
+	}
+	encoded := options.encode(inherited)
 	encoded.Kind = &protocol.Operation_Write{Write: write}
 	return encoded, nil
 }
 
 func (f *File) describeFlushError(ctx context.Context, err error) error {
+	if f.writer.HasFailed() && f.transaction.staysOpenAfter(err) {
+		err = errcode.Aborted.Errorf("an earlier write has failed: %s", err.Error())
+	}
 	return fmt.Errorf("upload %q: %w", f.options.path, f.transaction.lease.ExplainError(ctx, f.base, err))
 }

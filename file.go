@@ -26,6 +26,10 @@ type File struct {
 	writer      *content.Writer
 	committed   *Reader
 	isDiscarded bool
+	// purgedBase supplies the attributes of a file that Adopt has started without its base.
+	purgedBase *protocol.FileInfo
+	// destination is what the current Commit knows about the path of a clone with Force.
+	destination destinationState
 }
 
 // WriteAt implements io.WriterAt, at any offset. A gap past the end of the file reads as zeros and occupies no space.

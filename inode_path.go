@@ -2,6 +2,7 @@ package cowstore
 
 import (
 	"context"
+	"path"
 
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -14,6 +15,17 @@ import (
 // destination until the retention ends.
 func JoinInodePath(inode uint64, relativePath string) string {
 	return limits.JoinInodePath(inode, relativePath)
+}
+
+// expandPath returns the canonical absolute path that entryPath names now.
+func (c *Client) expandPath(ctx context.Context, entryPath string) (string, error) {
+	entryPath, err := limits.CleanReadPath(entryPath)
+	inode, remainder := limits.CutInodePath(entryPath)
+	if inode == 0 {
+		return entryPath, err
+	}
+	start, err := c.Stat(ctx, JoinInodePath(inode, ""))
+	return path.Join(start.Path, remainder), err
 }
 
 // SupportsInodePaths reports whether the cluster accepts the paths of JoinInodePath, which it does unless an upgrade

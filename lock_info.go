@@ -7,7 +7,6 @@ import (
 	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -49,7 +48,7 @@ type LockInfo struct {
 // ListLocks iterates over the locks on the readable files at or below path. An error ends the iteration.
 func (c *Client) ListLocks(ctx context.Context, path string) iter.Seq2[LockInfo, error] {
 	return func(yield func(LockInfo, error) bool) {
-		path, err := limits.CleanPath(path)
+		path, err := c.expandPath(ctx, path)
 		request := &protocol.ListRequest{Path: path}
 		for hasMore := err == nil; hasMore; hasMore = len(request.PageToken) > 0 {
 			var page *protocol.ListLocksResponse

@@ -140,6 +140,7 @@ type operationOptions struct {
 	expectedVersion Version
 	force           bool
 	allowsGrowth    bool
+	isClone         bool
 	sourceVersion   Version
 	attributeEdits  []attributeEdit
 }

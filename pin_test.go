@@ -1,7 +1,10 @@
 package cowstore_test
 
 import (
+	"errors"
+	"fmt"
 	"io"
+	"io/fs"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access/accesstest"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
@@ -45,5 +49,41 @@ func TestCloneCommitsAfterItsSourceLeavesTheGrants(t *testing.T) {
 		denyPath(t, cluster, "/a")
 		require.NoError(t, getError(transaction.Commit(t.Context())))
 		client.RequireContent("/b", original)
+	})
+}
+
+func TestOpenFileCanBeLockedAfterItIsPurged(t *testing.T) {
+	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		denyPath(t, cluster, "/secret")
+		reader := client.MustOpen("/a")
+		removeAsOtherUser(t, cluster, "/a")
+		time.Sleep(3 * leaseTTL)
+		lock := client.NewLock(reader.Info(), cowstore.LockOptions{})
+		require.NoError(t, getError(lock.Acquire(t.Context(), cowstore.LockShared, cowstore.Range{})))
+		for listed, err := range client.ListLocks(t.Context(), "/") {
+			require.NoError(t, err)
+			require.Fail(t, "a lock without a readable path is listed", listed)
+		}
+		require.NoError(t, errors.Join(lock.Close(), reader.Close()))
+		time.Sleep(leaseTTL)
+		require.ErrorIs(t, getError(lock.Acquire(t.Context(), cowstore.LockShared, cowstore.Range{})), fs.ErrPermission)
+	})
+}
+
+func TestKeepOpenReportsTheLimitOnOpenVersions(t *testing.T) {
+	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		commitFiles := func(directory, fileCount int) error {
+			return getError(client.Update(t.Context(), func(transaction *cowstore.Transaction) (err error) {
+				for index := 0; index < fileCount && err == nil; index++ {
+					_, err = transaction.Create(t.Context(), fmt.Sprintf("/%d/%d", directory, index), cowstore.KeepOpen())
+				}
+				return err
+			}))
+		}
+		for directory := range 4 {
+			require.NoError(t, commitFiles(directory, limits.MaxPinsPerLease/4))
+		}
+		require.ErrorIs(t, commitFiles(4, 1), cowstore.ErrLimitExceeded)
+		require.ErrorIs(t, getError(client.Stat(t.Context(), "/4")), fs.ErrNotExist)
 	})
 }

@@ -146,7 +146,8 @@ func (r *Reader) ReadDigest(blockIndex int64) (Digest, error) {
 }
 
 // IsIntact reports whether a running server has an intact copy of each block of the version. The servers read the
-// blocks, and send no file data.
+// blocks, and send no file data. It fails with ErrUnavailable, without waiting, if only a server that is down may have
+// a copy.
 func (r *Reader) IsIntact() (bool, error) {
 	return readVersion(r, func() (bool, error) { return r.content.IsIntact(r.ctx) })
 }
@@ -166,7 +167,7 @@ func (r *Reader) Diff(other *Reader) ([]Range, error) {
 }
 
 // CompareBlock returns ranges of the file outside of which the block at blockIndex equals content: none if all of it
-// does. It downloads no file data. The ranges are finer than the block only if that was patched.
+// does. It normally downloads no file data. The ranges are finer than the block only if that was patched.
 func (r *Reader) CompareBlock(blockIndex int64, content []byte) ([]Range, error) {
 	if blockIndex < 0 {
 		return nil, errcode.InvalidArgument.Errorf("blockIndex=%d is negative", blockIndex)

@@ -4,11 +4,72 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
+	"strings"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
+
+const (
+	turnExtensionInterval = protocol.TurnTimeout / 4
+	// maxExpiredTurnCount is the number of rebases longer than protocol.MaxTurnDuration after which a conflict is final.
+	maxExpiredTurnCount = 2
+)
+
+// turnState describes the turns that a Commit takes among the writers of its files.
+type turnState struct {
+	// stopExtending is nil while it holds none.
+	stopExtending context.CancelFunc
+	// grantedAt is the start of the first turn that it holds.
+	grantedAt    time.Duration
+	expiredCount int
+}
+
+// startExtendingTurns keeps the transaction's turns from timing out until stopExtendingTurns.
+func (t *Transaction) startExtendingTurns(ctx context.Context) {
+	if t.turns.stopExtending != nil {
+		return
+	}
+	scheduler, request := t.client.options.scheduler, &protocol.WaitForTurnRequest{Transaction: uint64(t.ID())}
+	ctx, t.turns.stopExtending = context.WithCancel(ctx)
+	t.turns.grantedAt = scheduler.Now()
+	scheduler.Go(func() {
+		for sched.Sleep(ctx, scheduler, turnExtensionInterval) == nil {
+			// A turn that is lost costs another attempt.
+			_, _ = catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
+		}
+	})
+}
+
+func (t *Transaction) stopExtendingTurns() {
+	if t.turns.stopExtending == nil {
+		return
+	}
+	t.turns.stopExtending()
+	t.turns.stopExtending = nil
+	if t.client.options.scheduler.Now()-t.turns.grantedAt >= protocol.MaxTurnDuration {
+		t.turns.expiredCount++
+	}
+}
+
+// rebaseFiles rebases every file that has one of the options kinds. It takes their turns in the order of their paths,
+// so that two transactions cannot wait for each other.
+func (t *Transaction) rebaseFiles(ctx context.Context, kinds optionKind) error {
+	files := slices.DeleteFunc(t.listFiles(), func(f *File) bool {
+		return !f.options.has(kinds) || f.options.expectedVersion == 0
+	})
+	slices.SortFunc(files, func(a, b *File) int { return strings.Compare(a.base.File.Path, b.base.File.Path) })
+	for _, file := range files {
+		if _, err := file.rebase(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
 
 // rebase waits for the file's turn and moves its edit onto the current version, if that is not its base already. It
 // returns false, and changes nothing, if that would overwrite another writer's change.
@@ -33,6 +94,7 @@ func (f *File) moveToCurrentVersion(ctx context.Context) (bool, error) {
 		return false, err
 	}
 	defer current.Release()
+	t.startExtendingTurns(ctx)
 	if current.File.Version == f.base.File.Version {
 		return true, nil
 	}

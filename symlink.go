@@ -9,7 +9,6 @@ import (
 	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
-	"github.com/timbrel-animation/cowstore/internal/model/limits"
 )
 
 // maxSymlinkCount bounds the symbolic links followed for one path, as on Linux.
@@ -23,7 +22,7 @@ func (c *Client) EvalSymlinks(ctx context.Context, path string, followLast bool)
 }
 
 func (c *Client) followSymlinks(ctx context.Context, path string, followLast bool) (resolvedEntry, error) {
-	path, err := limits.CleanPath(path)
+	path, err := c.expandPath(ctx, path)
 	if err != nil {
 		return resolvedEntry{}, err
 	}
@@ -85,6 +84,10 @@ func (r *pathResolver) lookUpEntry(ctx context.Context, absolutePath string) (re
 	file, err := r.client.Stat(ctx, absolutePath)
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, fs.ErrPermission) {
 		return resolvedEntry{FileInfo: FileInfo{Path: absolutePath}, lookupError: err}, nil
+	}
+	if errors.Is(err, ErrLimitExceeded) {
+		// The path is absent, but may have versions from v0.1.0. The call that uses it applies its own limits.
+		return resolvedEntry{FileInfo: FileInfo{Path: absolutePath}}, nil
 	}
 	return resolvedEntry{FileInfo: file}, err
 }

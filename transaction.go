@@ -36,6 +36,8 @@ type Transaction struct {
 	operations []operation
 	// hasAdditionalUploads means that a file has blocks of another ID, which a merge request cannot close.
 	hasAdditionalUploads bool
+	// turns belongs to the running Commit.
+	turns turnState
 }
 
 type transactionState uint8

@@ -87,6 +87,7 @@ func (t *Transaction) Clone(ctx context.Context, source, path string, options ..
 	if err != nil {
 		return nil, err
 	}
+	parsed.isClone = true
 	return t.addDerivedFile(parsed, base)
 }
 
@@ -110,14 +111,15 @@ func (t *Transaction) CloneReader(source *Reader, path string, options ...Operat
 		}
 		parsed.expectedVersion = version
 	}
+	parsed.isClone = true
 	return t.addDerivedFile(parsed, t.client.session.PinVersion(source.pin.File))
 }
 
 // Adopt starts a file with the path, options, base and writes of source, a File of the same Client whose transaction
 // has lost its lease or, under WithResumableWrites, has failed to commit. It uploads the written blocks again. It fails
 // with ErrLeaseExpired if garbage collection has freed any of them, which takes at least the grace_period setting. If
-// the base was purged meanwhile, Commit is refused. After ErrOutcomeUnknown, call Client.Resolve before adopting a file
-// that has Force: source may have been committed.
+// the base was purged meanwhile, Commit is refused, unless the file was truncated to 0. After ErrOutcomeUnknown, call
+// Client.Resolve before adopting a file that has Force or MergeAppends: source may have been committed.
 func (t *Transaction) Adopt(ctx context.Context, source *File) (file *File, err error) {
 	source.transaction.mutex.Lock()
 	options := source.options
@@ -130,7 +132,7 @@ func (t *Transaction) Adopt(ctx context.Context, source *File) (file *File, err 
 	case base == nil:
 		file, err = t.addNewFile(options)
 	default:
-		file, err = t.addDerivedFile(options, t.client.session.PinVersion(base.File))
+		file, err = t.adoptBase(ctx, options, base.File, writer.IsIndependentOfBase(ctx))
 	}
 	if err != nil {
 		return nil, err
@@ -143,6 +145,28 @@ func (t *Transaction) Adopt(ctx context.Context, source *File) (file *File, err 
 		return nil, err
 	}
 	return file, nil
+}
+
+// adoptBase starts a file from base, or from nothing if base is purged and isOptional.
+func (t *Transaction) adoptBase(
+	ctx context.Context, options operationOptions, base *protocol.FileInfo, isOptional bool,
+) (*File, error) {
+	pin := t.client.session.PinVersion(base)
+	if !isOptional || options.has(kindMerge|kindRebase) {
+		return t.addDerivedFile(options, pin)
+	}
+	isPurged, err := pin.IsPurged(ctx)
+	if err == nil && !isPurged {
+		return t.addDerivedFile(options, pin)
+	}
+	if pin.Release(); err != nil {
+		return nil, err
+	}
+	file, err := t.addNewFile(options)
+	if err != nil {
+		return nil, err
+	}
+	return file, file.modify(func() { file.purgedBase = base })
 }
 
 // pinCurrentVersion looks up the base of a change in place. That version becomes the precondition unless options has

@@ -146,16 +146,3 @@ func findWorkerFailure(response *protocol.FoldResponse) error {
 	}
 	return response.GetUploadError().Decode()
 }
-
-// VerifyTree implements namespace.Options.VerifyTree.
-func (s *Service) VerifyTree(ctx context.Context, base, root *protocol.Root) error {
-	term, err := s.getLeader(ctx)
-	if err != nil {
-		return err
-	}
-	request := &protocol.VerifyTreeRequest{Base: base, Root: root}
-	return term.delegator.delegateWork(ctx, base.GetFamily(), func(ctx context.Context, address string) error {
-		_, err := protocol.VerifyTree.Call(ctx, s.options.Caller, address, request)
-		return err
-	}, func() error { return term.worker.verifyTree(ctx, request) })
-}

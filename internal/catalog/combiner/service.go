@@ -66,6 +66,8 @@ type Service struct {
 	batchCount atomic.Uint64
 	patchCount atomic.Uint64
 	proposals  proposalSet
+
+	verifications verificationTable
 }
 
 // leader is the state of one term of office.

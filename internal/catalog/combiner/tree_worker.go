@@ -105,5 +105,6 @@ func (w *treeWorker) verifyTree(ctx context.Context, request *protocol.VerifyTre
 	if err := cmp.Or(oldError, newError); err != nil {
 		return errcode.Corrupt.Errorf("%s", err.Error())
 	}
-	return tree.Tree{Root: newRoot, Loader: w.blocks}.VerifyNodes(ctx, tree.Tree{Root: oldRoot, Loader: w.blocks})
+	base := tree.Tree{Root: oldRoot, Loader: w.blocks}
+	return tree.Tree{Root: newRoot, Loader: w.blocks}.VerifyNodes(ctx, w.options.Scheduler, base)
 }

@@ -37,6 +37,10 @@ func (s *Service) ListLocks(ctx context.Context, request *protocol.ListRequest) 
 				break
 			}
 			path, _, err := namespace.FindLockedFile(reader, permissions, set)
+			if err == nil && path == "" {
+				// The holder's pin authorizes only the holder.
+				err = permissions.CheckTree(protocol.Grant_READ, "/")
+			}
 			if err != nil || namespace.GetLiveLease(reader, set.Lease) == nil ||
 				!strings.HasPrefix(path+"/", strings.TrimSuffix(root, "/")+"/") {
 				continue

@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
@@ -15,4 +16,17 @@ func SkipEras(tx *state.Tx, eraCount uint64) {
 	lastID.Add(tx, eraCount*block.RevisionStride)
 	lastLease.Add(tx, eraCount*block.CounterStride)
 	lastFrozenCycle.Add(tx, eraCount*block.CounterStride)
+}
+
+// isLeaseSkipped reports whether SkipEras has passed over a lease, so that this catalog has none of its commits. The
+// counter's remainder continues across eras: a lease that was not skipped has a lower one than all later leases.
+func isLeaseSkipped(reader state.Reader, id block.LeaseID) bool {
+	next := lastLease.Get(reader) + 1
+	for _, table := range []state.Table[catalogpb.Lease]{liveLeases, endedLeases} {
+		for key := range table.Scan(reader, state.NewKey(uint64(id)), nil) {
+			next = min(next, key.Uint64(0))
+			break
+		}
+	}
+	return next > uint64(id) && next%block.CounterStride <= uint64(id)%block.CounterStride
 }

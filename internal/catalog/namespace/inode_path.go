@@ -23,9 +23,6 @@ func resolveCallerPath(reader state.Reader, permissions access.Permissions, path
 	if inode == 0 {
 		return resolvePath(reader, path)
 	}
-	if remainder == "/" {
-		inode = findSuccessor(reader, inode)
-	}
 	resolved, err := resolveInodePath(reader, inode, remainder)
 	if err == nil && !permissions.IsAdmin() && !permissions.IsVisible(resolved.String()) {
 		// The errors of Permissions would reveal the absolute path.
@@ -35,6 +32,9 @@ func resolveCallerPath(reader state.Reader, permissions access.Permissions, path
 }
 
 func resolveInodePath(reader state.Reader, inode uint64, remainder string) (*resolvedPath, error) {
+	if remainder == "/" {
+		inode = findSuccessor(reader, inode)
+	}
 	relativeNames, err := limits.SplitPath(remainder)
 	if err != nil {
 		return nil, err
@@ -107,6 +107,23 @@ func expandPath(reader state.Reader, permissions access.Permissions, path string
 		return "", err
 	}
 	return resolved.String(), nil
+}
+
+// NewPathExpander returns a function that converts an inode path to its absolute form in the local state, if it has
+// one. It checks no grant.
+func NewPathExpander(database *state.Database) func(path string) string {
+	return func(path string) string {
+		if inode, remainder := limits.CutInodePath(path); inode != 0 {
+			_ = database.ReadLocal(func(reader state.Reader) error {
+				resolved, err := resolveInodePath(reader, inode, remainder)
+				if err == nil {
+					path = resolved.String()
+				}
+				return err
+			})
+		}
+		return path
+	}
 }
 
 // resolveOperation returns operation's target, and replaces its inode paths with absolute ones. The earlier operations

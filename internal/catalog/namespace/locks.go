@@ -62,10 +62,19 @@ func FindLockedFile(
 	}
 	path, isKnown := findInodePath(reader, set.Identity)
 	if !isKnown {
-		// The file could have been anywhere.
-		return "", nil, permissions.CheckTree(readLevel, "/")
+		// The file could have been anywhere, but a pin shows that the client has opened it.
+		if err = permissions.CheckTree(readLevel, "/"); err != nil && isLockedFilePinned(reader, set) {
+			err = nil
+		}
+		return "", nil, err
 	}
 	return path, nil, checkLockGrant(permissions, path, set)
+}
+
+func isLockedFilePinned(reader state.Reader, set *protocol.LockSet) bool {
+	return slices.ContainsFunc(pins.Get(reader, state.NewKey(set.Lease)).GetVersions(), func(version uint64) bool {
+		return versions.Get(reader, state.NewKey(version)).GetInode() == set.Identity
+	})
 }
 
 // LookUpLockedName describes the name that set locks, which must be writable and need not exist.

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -18,7 +20,9 @@ import (
 
 const (
 	// maxRemovalPause is the longest time between two removals that count as the removal of one tree.
-	maxRemovalPause   = 10 * time.Second
+	maxRemovalPause = 10 * time.Second
+	// A wall time that is further ahead of the epochs than maxClockStep counts as an outage, during which they stop.
+	maxClockStep      = time.Minute
 	relinkBatchLength = 256
 	// maxVisitedEntries bounds the search of what one recursive removal has deleted, which needs no relinking.
 	maxVisitedEntries = 1 << 18
@@ -26,8 +30,19 @@ const (
 
 // removal describes a trash row.
 type removal struct {
-	key  state.Key
-	time int64
+	key   state.Key
+	time  int64
+	epoch uint64
+}
+
+// measurePause returns the time from r to next. Two leaders' clocks may differ, so if the epochs contradict the wall
+// times, it returns the least that the epochs allow.
+func (r removal) measurePause(next removal, epochInterval time.Duration) time.Duration {
+	pause, estimate := time.Duration(next.time-r.time), time.Duration(next.epoch-r.epoch)*epochInterval
+	if step := pause - estimate; step.Abs() >= epochInterval && step < epochInterval+maxClockStep {
+		return estimate - epochInterval
+	}
+	return pause
 }
 
 // relinkPlan collects the deletions below one deleted directory.
@@ -44,16 +59,11 @@ type relinkPlan struct {
 // prepareRestores relinks the entries of each directory that request restores, and returns the number of deleted
 // entries below them that it leaves out.
 func (s *Service) prepareRestores(ctx context.Context, request *protocol.CommitRequest) (omittedCount int, err error) {
-	for _, operation := range request.Operations {
-		if !operation.GetRestore().GetRecursive() {
-			continue
-		}
-		plan, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*relinkPlan, error) {
-			return planRestore(newPeerHistory(ctx, reader), operation), nil
-		})
-		if err != nil {
-			return 0, err
-		}
+	plans, err := s.planRestores(ctx, request)
+	if err != nil {
+		return 0, err
+	}
+	for _, plan := range plans {
 		omittedCount += plan.deletionCount - len(plan.removals)
 		for batch := range slices.Chunk(plan.removals, relinkBatchLength) {
 			command := &catalogpb.RelinkEntries{}
@@ -66,6 +76,37 @@ func (s *Service) prepareRestores(ctx context.Context, request *protocol.CommitR
 		}
 	}
 	return omittedCount, nil
+}
+
+// planRestores plans each recursive restore in the state that the commit's earlier operations will leave.
+func (s *Service) planRestores(ctx context.Context, request *protocol.CommitRequest) (plans []*relinkPlan, err error) {
+	isPlanned := func(operation *protocol.Operation) bool { return operation.GetRestore().GetRecursive() }
+	if !slices.ContainsFunc(request.Operations, isPlanned) {
+		return nil, nil
+	}
+	simulate := func(tx *state.Tx) error {
+		editor, lastDeletion := newEditor(tx, s.newCaller(ctx)), lastID.Get(tx)
+		editor.transactions = append([]uint64{request.Attempt.Transaction}, request.AdditionalTransactions...)
+		slices.Sort(editor.transactions)
+		for _, operation := range request.Operations {
+			if isPlanned(operation) {
+				plan := planRestore(newPeerHistory(ctx, tx), operation)
+				plan.removals = slices.DeleteFunc(plan.removals, func(r removal) bool {
+					return decodeDeletion(r.key) > lastDeletion
+				})
+				plans = append(plans, plan)
+			}
+			// A restore may fail only because its entries are not relinked yet.
+			if _, err := editor.executeOperation(proto.CloneOf(operation)); err != nil && !isPlanned(operation) {
+				break
+			}
+		}
+		return nil
+	}
+	err = s.options.Database.Read(ctx, func(reader state.Reader) error {
+		return s.options.Database.SimulateCommand(state.GetLevel(reader), simulate)
+	})
+	return plans, err
 }
 
 // planRestore returns the plan for the directory that restoreEntry will select. It is empty for an operation that will
@@ -86,7 +127,7 @@ func planRestore(history history, operation *protocol.Operation) *relinkPlan {
 		}
 		plan := &relinkPlan{history: history, lease: row.Lease}
 		plan.collectRemovals(entry.file.Inode, path)
-		plan.selectRemovals(row.RemovedTime)
+		plan.selectRemovals(removal{time: row.RemovedTime, epoch: row.DeletedEpoch})
 		if target.file == nil || version != 0 || len(plan.removals) > 0 || hasChildren(history.reader, entry.file) {
 			return plan
 		}
@@ -118,7 +159,7 @@ func (p *relinkPlan) collectRemovals(directory uint64, path string) {
 		name := decodeLocation(key).Name
 		if row.Lease != 0 && row.Lease == p.lease && row.Path == path+"/"+name &&
 			name != previousName && !entries.Has(p.reader, newEntryKey(directory, name)) {
-			p.removals = append(p.removals, removal{key: key, time: row.RemovedTime})
+			p.removals = append(p.removals, removal{key: key, time: row.RemovedTime, epoch: row.DeletedEpoch})
 			if row.File.Type == directoryType {
 				p.collectRemovals(row.File.Inode, row.Path)
 			}
@@ -127,18 +168,19 @@ func (p *relinkPlan) collectRemovals(directory uint64, path string) {
 	}
 }
 
-// selectRemovals keeps the removals that lead up to endTime without a pause. It sorts them oldest first, so that the
-// remainder of an interrupted plan still leads up to endTime.
-func (p *relinkPlan) selectRemovals(endTime int64) {
+// selectRemovals keeps the removals that lead up to next without a pause. It sorts them oldest first, so that the
+// remainder of an interrupted plan still leads up to next.
+func (p *relinkPlan) selectRemovals(next removal) {
+	epochInterval := GetSettings(p.reader).EpochInterval
 	slices.SortFunc(p.removals, func(a, b removal) int {
 		return cmp.Compare(decodeDeletion(a.key), decodeDeletion(b.key))
 	})
 	for index, earlier := range slices.Backward(p.removals) {
-		if time.Duration(endTime-earlier.time) >= maxRemovalPause {
+		if earlier.measurePause(next, epochInterval) >= maxRemovalPause {
 			p.removals = p.removals[index+1:]
 			return
 		}
-		endTime = earlier.time
+		next = earlier
 	}
 }
 

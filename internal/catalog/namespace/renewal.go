@@ -60,7 +60,7 @@ func findRefusedPins(reader state.Reader, command *catalogpb.RenewLease) []uint6
 }
 
 // screenPins sets command.RefusedPins. It follows the path of each new pin, which is too long for the state machine.
-// A pin arrives minutes after its open, so the checksum of the version's root replaces a grant that no longer covers it.
+// A pin arrives minutes after its open, so the root's checksum replaces a grant that no longer covers it.
 func (s *Service) screenPins(ctx context.Context, command *catalogpb.RenewLease) error {
 	request := command.Request
 	pinChecksums := request.PinChecksums

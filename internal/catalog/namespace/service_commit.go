@@ -120,8 +120,18 @@ func (s *Service) screenCommit(
 func (s *Service) ResolveTransaction(
 	ctx context.Context, request *protocol.ResolveTransactionRequest,
 ) (*protocol.CommitResult, error) {
-	return resolveCommand.Propose(ctx, s.options.Database, &catalogpb.ResolveTransaction{
+	result, err := resolveCommand.Propose(ctx, s.options.Database, &catalogpb.ResolveTransaction{
 		Caller: s.newCaller(ctx), Transaction: request.Transaction,
+	})
+	if !protocol.IsResultDropped(err) {
+		return result, err
+	}
+	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.CommitResult, error) {
+		if !isLeaseSkipped(reader, block.TransactionID(request.Transaction).Lease()) {
+			return nil, err
+		}
+		return newRefusal(errcode.Aborted.Errorf(
+			"transaction %d is newer than the state from which the catalog was restored", request.Transaction)), nil
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"iter"
 	"strings"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -24,11 +25,12 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.LookupResponse, error) {
 		history := newPeerHistory(ctx, reader)
 		permissions := history.permissions
-		path, err := resolveVisiblePath(reader, permissions, request.Path)
-		if err == nil && request.Version != 0 {
+		resolve := resolveVisiblePath
+		if request.Version != 0 {
 			// A directory that is only visible may have replaced a file.
-			err = permissions.CheckPath(readLevel, path.String())
+			resolve = resolveHistoryPath
 		}
+		path, err := resolve(reader, permissions, request.Path)
 		if err != nil {
 			return nil, err
 		}
@@ -90,11 +92,8 @@ func selectEntries(
 func (s *Service) ListHistory(ctx context.Context, request *protocol.ListRequest) (*protocol.ListResponse, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.ListResponse, error) {
 		permissions := access.LoadPermissions(reader, rpc.GetPeer(ctx))
-		path, err := resolveCallerPath(reader, permissions, request.Path)
+		path, err := resolveHistoryPath(reader, permissions, request.Path)
 		if err != nil {
-			return nil, err
-		}
-		if err := permissions.CheckPath(readLevel, path.String()); err != nil {
 			return nil, err
 		}
 		firstVersion, _ := binary.Uvarint(request.PageToken)
@@ -107,8 +106,26 @@ func (s *Service) ListHistory(ctx context.Context, request *protocol.ListRequest
 		if len(page.files) == 0 && firstVersion == 0 {
 			return nil, newVersionNotFoundError(path, 0)
 		}
+		if len(page.files) == 0 && isVersionRetained(reader, firstVersion) {
+			return nil, errcode.NotFound.Errorf("%q was renamed while its history was listed", path)
+		}
 		return &protocol.ListResponse{Files: page.files}, nil
 	})
+}
+
+// resolveHistoryPath resolves a readable path. One above the limits, which v0.1.0 allowed, must have a version.
+func resolveHistoryPath(reader state.Reader, permissions access.Permissions, text string) (*resolvedPath, error) {
+	path, err := resolveCallerPath(reader, permissions, text)
+	if path == nil {
+		return nil, err
+	}
+	if grantError := permissions.CheckPath(readLevel, path.String()); err == nil || grantError != nil {
+		return path, grantError
+	}
+	for range (history{reader: reader, permissions: permissions, budget: &workBudget{}}).scanPath(path, 0) {
+		return path, nil
+	}
+	return nil, err
 }
 
 type listPage struct {

@@ -26,7 +26,7 @@ func validateCommit(request *protocol.CommitRequest) error {
 	if err := cmp.Or(
 		limits.Check("number of operations in one commit", len(request.Operations), limits.MaxOperationsPerCommit),
 		limits.Check("number of transactions in one commit",
-			len(request.AdditionalTransactions), limits.MaxOperationsPerCommit),
+			len(request.AdditionalTransactions), limits.MaxTransactionsPerCommit),
 		limits.Check("size of a commit request in bytes", proto.Size(request), limits.MaxCommitSize),
 		validateTransactions(block.TransactionID(request.Attempt.Transaction).Lease(), request.AdditionalTransactions),
 	); err != nil {

@@ -36,6 +36,11 @@ func supersedeVersion(tx *state.Tx, file *protocol.FileInfo, path string) {
 	purgeQueue.push(tx, row.SupersededEpoch, file.Version, &catalogpb.Task{Kind: catalogpb.Task_PURGE_VERSION})
 }
 
+func isVersionRetained(reader state.Reader, version uint64) bool {
+	row := versions.Get(reader, state.NewKey(version))
+	return row != nil && (row.SupersededEpoch == 0 || row.SupersededEpoch >= retiredBefore.Get(reader))
+}
+
 // checkBase requires that root may reference the blocks of baseVersion (R6).
 func checkBase(reader state.Reader, root *protocol.Root, baseVersion uint64) error {
 	base := versions.Get(reader, state.NewKey(baseVersion))

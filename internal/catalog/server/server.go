@@ -125,6 +125,7 @@ func New(options Options) *Server {
 		options:   options,
 		turns:     NewTurnQueue(scheduler, namespace.NewWriteAuthorizer(database)),
 	}
+	server.turns.ExpandPath = namespace.NewPathExpander(database)
 	server.Access = access.NewService(database, options.Authority)
 	server.Locks = locks.NewService(scheduler, database, logger)
 	server.Audit = audit.NewService(scheduler, database)

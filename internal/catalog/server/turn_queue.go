@@ -11,8 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// turnTimeout bounds how long a stalled writer delays the others.
-const turnTimeout = 2 * time.Second
+const turnTimeout = protocol.TurnTimeout
 
 // LookupFunc resolves a path with the permissions of ctx's peer.
 type LookupFunc func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error)
@@ -23,6 +22,9 @@ type LookupFunc func(context.Context, *protocol.LookupRequest) (*protocol.Lookup
 // writer waits, new commits to that path queue behind it. The order is advisory: correctness rests on the
 // compare-and-swap, so a turn can time out and the queue is not replicated.
 type TurnQueue struct {
+	// ExpandPath gives the absolute and the inode paths of a file one queue. It is set before the first request.
+	ExpandPath func(path string) string
+
 	scheduler      sched.Scheduler
 	authorizeWrite func(ctx context.Context, path string) error
 
@@ -41,11 +43,16 @@ type ticket struct {
 	path     string
 	granted  sched.Signal
 	released sched.Signal
+	// extendedAt is the time of the grant or of the last extension. TurnQueue.mutex guards it.
+	extendedAt time.Duration
 }
 
 // NewTurnQueue returns an empty TurnQueue. A caller that authorizeWrite refuses gets no turn, and so delays nobody.
 func NewTurnQueue(scheduler sched.Scheduler, authorizeWrite func(ctx context.Context, path string) error) *TurnQueue {
-	return &TurnQueue{scheduler: scheduler, authorizeWrite: authorizeWrite, tickets: map[string][]*ticket{}}
+	return &TurnQueue{
+		ExpandPath: func(path string) string { return path },
+		scheduler:  scheduler, authorizeWrite: authorizeWrite, tickets: map[string][]*ticket{},
+	}
 }
 
 // RegisterHandlers serves protocol.WaitForTurn.
@@ -53,7 +60,12 @@ func (q *TurnQueue) RegisterHandlers(mux *rpc.Mux, lookup LookupFunc) {
 	rpc.Handle(mux, protocol.WaitForTurn, func(
 		ctx context.Context, request *protocol.WaitForTurnRequest,
 	) (*protocol.LookupResponse, error) {
-		turn, err := q.acquireTurn(ctx, request.Path, writer{rpc.GetPeer(ctx).GetPrincipal(), request.Transaction})
+		caller := writer{rpc.GetPeer(ctx).GetPrincipal(), request.Transaction}
+		if request.Path == "" {
+			q.extendTurns(caller)
+			return &protocol.LookupResponse{}, nil
+		}
+		turn, err := q.acquireTurn(ctx, request.Path, caller)
 		if err != nil {
 			return nil, err
 		}
@@ -65,20 +77,64 @@ func (q *TurnQueue) RegisterHandlers(mux *rpc.Mux, lookup LookupFunc) {
 	})
 }
 
-// GateCommit waits for the turn on the commit's first contended path, if it has one. done ends the turn.
+// GateCommit waits for the turns on the commit's contended paths, in the order in which a rebase takes them. done ends
+// the turns.
 func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequest) (done func()) {
-	for _, operation := range request.Operations {
-		if q.getHolder(operation.Path) == nil {
-			continue
-		}
-		turn, err := q.acquireTurn(ctx, operation.Path, writer{
-			rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction(),
-		})
-		if err == nil {
-			return func() { q.releaseTicket(turn) }
+	caller := writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction()}
+	var turns []*ticket
+	for _, path := range q.listContendedPaths(request) {
+		if turn, err := q.acquireTurn(ctx, path, caller); err == nil {
+			turns = append(turns, turn)
 		}
 	}
-	return func() {}
+	return func() {
+		for _, turn := range turns {
+			q.releaseTicket(turn)
+		}
+	}
+}
+
+func (q *TurnQueue) listContendedPaths(request *protocol.CommitRequest) (paths []string) {
+	q.mutex.Lock()
+	isEmpty := len(q.tickets) == 0
+	q.mutex.Unlock()
+	if isEmpty {
+		return nil
+	}
+	for _, operation := range request.Operations {
+		if path := q.ExpandPath(operation.Path); q.getHolder(path) != nil {
+			paths = append(paths, path)
+		}
+	}
+	slices.Sort(paths)
+	return slices.Compact(paths)
+}
+
+func (q *TurnQueue) extendTurns(holder writer) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, tickets := range q.tickets {
+		if tickets[0].writer == holder {
+			tickets[0].extendedAt = q.scheduler.Now()
+		}
+	}
+}
+
+// expireTurn releases a granted turn turnTimeout after its last extension, or after protocol.MaxTurnDuration.
+func (q *TurnQueue) expireTurn(turn *ticket) {
+	q.mutex.Lock()
+	turn.extendedAt = q.scheduler.Now()
+	finalDeadline := turn.extendedAt + protocol.MaxTurnDuration
+	q.mutex.Unlock()
+	for timeout := turnTimeout; timeout > 0; {
+		if q.scheduler.Wait(context.Background(), turn.released, timeout) {
+			return
+		}
+		q.mutex.Lock()
+		timeout = min(turn.extendedAt+turnTimeout, finalDeadline) - q.scheduler.Now()
+		q.mutex.Unlock()
+	}
+	q.releaseTicket(turn)
 }
 
 func (q *TurnQueue) getHolder(path string) *ticket {
@@ -91,27 +147,24 @@ func (q *TurnQueue) getHolder(path string) *ticket {
 }
 
 func (q *TurnQueue) acquireTurn(ctx context.Context, path string, caller writer) (*ticket, error) {
-	if holder := q.getHolder(path); holder != nil && holder.writer == caller {
+	key := q.ExpandPath(path)
+	if holder := q.getHolder(key); holder != nil && holder.writer == caller {
 		return holder, nil
 	}
 	if err := q.authorizeWrite(ctx, path); err != nil {
 		return nil, err
 	}
-	waiting := &ticket{writer: caller, path: path, granted: sched.NewSignal(), released: sched.NewSignal()}
+	waiting := &ticket{writer: caller, path: key, granted: sched.NewSignal(), released: sched.NewSignal()}
 	q.mutex.Lock()
-	q.tickets[path] = append(q.tickets[path], waiting)
-	q.tickets[path][0].granted.Notify()
+	q.tickets[key] = append(q.tickets[key], waiting)
+	q.tickets[key][0].granted.Notify()
 	q.mutex.Unlock()
 
 	if !q.scheduler.Wait(ctx, waiting.granted, sched.NoTimeout) {
 		q.releaseTicket(waiting)
 		return nil, ctx.Err()
 	}
-	q.scheduler.Go(func() {
-		if !q.scheduler.Wait(context.Background(), waiting.released, turnTimeout) {
-			q.releaseTicket(waiting)
-		}
-	})
+	q.scheduler.Go(func() { q.expireTurn(waiting) })
 	return waiting, nil
 }
 

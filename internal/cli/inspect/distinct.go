@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"maps"
+	"slices"
 	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
@@ -21,15 +22,16 @@ const concurrentFamilyCount = 16
 func MeasureDistinctBytes(
 	ctx context.Context, catalog *catalogclient.Client, loader tree.Loader, path string,
 ) (int64, error) {
-	families := map[uint64][]*protocol.Root{}
-	if err := visitFiles(ctx, catalog, path, func(file *protocol.FileInfo) {
-		families[file.Root.Family] = append(families[file.Root.Family], file.Root)
-	}); err != nil {
+	groups := familyGroups{maxRootCount: maxGroupedRootCount}
+	defer groups.closeFiles()
+	if err := visitFiles(ctx, catalog, path, func(file *protocol.FileInfo) { groups.addRoot(file.Root) }); err != nil {
 		return 0, err
 	}
 	var total atomic.Int64
-	err := forEachFamily(ctx, maps.Keys(families), func(ctx context.Context, family uint64) error {
-		return blockSet{}.addRoots(ctx, loader, families[family], &total)
+	err := groups.forEachBatch(func(families familyRoots) error {
+		return forEachFamily(ctx, maps.Keys(families), func(ctx context.Context, family uint64) error {
+			return blockSet{}.addRoots(ctx, loader, slices.Collect(maps.Values(families[family])), &total)
+		})
 	})
 	return total.Load(), err
 }

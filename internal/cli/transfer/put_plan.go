@@ -8,6 +8,8 @@ import (
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
 // planUpload compares a local tree with the destination, and adds the entries that differ to plan. It finds
@@ -102,7 +104,11 @@ func (c *Copier) compareContent(ctx context.Context, file *entry, force bool) er
 	file.recordDestination(reader.Info())
 	isEqual, err := c.isContentEqual(file.LocalPath, reader)
 	if isEqual {
-		file.IsIdentical, err = reader.IsIntact()
+		file.IsIdentical, err = checkIntact(ctx, reader, !force)
+	}
+	if force && errors.Is(err, cowstore.ErrUnavailable) {
+		// The upload replaces each block that no server verifies.
+		return nil
 	}
 	switch isDamaged := errors.Is(err, cowstore.ErrCorrupt) || err == nil && isEqual && !file.IsIdentical; {
 	case !isDamaged:
@@ -111,6 +117,15 @@ func (c *Copier) compareContent(ctx context.Context, file *entry, force bool) er
 		return errcode.Conflict.Errorf("%q exists and has unreadable blocks", file.Info.Path)
 	}
 	return nil
+}
+
+func checkIntact(ctx context.Context, reader *cowstore.Reader, waitsDuringOutage bool) (bool, error) {
+	for start := sched.System.Now(); ; {
+		isIntact, err := reader.IsIntact()
+		if !waitsDuringOutage || !outage.FromContext(ctx).WaitForRetry(ctx, start, err) {
+			return isIntact, err
+		}
+	}
 }
 
 // compareMetadata compares source with its destination, provided that at most one of them is a regular file.

@@ -30,15 +30,27 @@ func (c *Client) HasIntactRange(ctx context.Context, family block.FamilyID, visi
 	return err == nil
 }
 
-// HasIndexedRange is HasIntactRange from a server's index, so it misses damage that no read or scrub has found. A
+// VerifyRange is HasIntactRange that tells a lost block, with errcode.Corrupt, from one that could not be checked.
+func (c *Client) VerifyRange(ctx context.Context, family block.FamilyID, visible block.Range) error {
+	_, err := fetchAnswer(ctx, c.newVerification(family, visible), protocol.CheckBlock, keepRequest)
+	return err
+}
+
+func (c *Client) newVerification(family block.FamilyID, visible block.Range) *download {
+	return &download{
+		client: c, selection: block.SelectSpan(family, visible, visible.Span), isOptional: true, confirmsLoss: true,
+	}
+}
+
+// VerifyIndexedRange is VerifyRange from a server's index, so it misses damage that no read or scrub has found. A
 // server that runs v0.1.0 is assumed to have the block.
-func (c *Client) HasIndexedRange(ctx context.Context, family block.FamilyID, visible block.Range) bool {
-	check := &download{client: c, selection: block.SelectSpan(family, visible, visible.Span), isOptional: true}
+func (c *Client) VerifyIndexedRange(ctx context.Context, family block.FamilyID, visible block.Range) error {
+	check := c.newVerification(family, visible)
 	check.query = func(ctx context.Context, address string, request *protocol.GetBlockRequest) error {
 		_, err := protocol.DeriveRanges.Call(ctx, c.caller, address, request)
 		return ignoreUnsupported(err)
 	}
-	return check.runQuery(ctx) == nil
+	return check.runQuery(ctx)
 }
 
 // ListDamagedPartitions returns the sorted partitions that may have lost a block, by the servers' last heartbeats.

@@ -38,8 +38,10 @@ type download struct {
 	query queryFunc
 	// isOptional makes the download fail instead of waiting for a server that is down.
 	isOptional bool
-	isNode     bool
-	gate       *Gate
+	// confirmsLoss makes an optional download continue while all replicas deny the block, until that is certain.
+	confirmsLoss bool
+	isNode       bool
+	gate         *Gate
 	// finish receives each worker's result.
 	finish func(*buffer.Buffer, error)
 
@@ -154,13 +156,18 @@ func (d *download) checkExhausted() error {
 	case isDenied:
 		return code.Errorf("none of the %d replicas of block %s serves an intact copy; last error: %s",
 			len(d.sources), d.selection.GetKey().ID, reason)
-	case d.isOptional && d.round >= maxCheckRoundCount && !slices.ContainsFunc(d.sources, isBusy):
+	case d.isOptional && d.round >= maxCheckRoundCount && !slices.ContainsFunc(d.sources, isBusy) && !d.suspectsLoss():
 		return errcode.Unavailable.Errorf("no replica verified block %s; last error: %s", d.selection.GetKey().ID, reason)
 	case d.client.scheduler.Now() >= d.getDeadline():
 		return classifyTimeout(d.lastError).Errorf("no replica served block %s within %s; last error: %s",
 			d.selection.GetKey().ID, d.getDeadline()-d.startedAt, reason)
 	}
 	return nil
+}
+
+func (d *download) suspectsLoss() bool {
+	return d.confirmsLoss && len(d.route.route.GetMembers()) >= block.ReplicaCount &&
+		!slices.ContainsFunc(d.sources, func(s *source) bool { return s.denialCount == 0 })
 }
 
 // requestBlock returns either the content, or the delay with which replica has declined, or an error.

@@ -1,8 +1,10 @@
 package content
 
 import (
+	"bytes"
 	"context"
 
+	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
@@ -11,7 +13,7 @@ import (
 const comparedChunkCount = 128
 
 // CompareBlock returns ascending extents of the file outside of which the block at index equals content. Missing bytes
-// of content count as zeros. It downloads no data: servers compute the signatures of a slot that has no checksum.
+// of content count as zeros. Servers compute the signatures of a slot that has no checksum.
 func (r *Reader) CompareBlock(ctx context.Context, index uint64, content []byte) ([]Extent, error) {
 	slot, err := r.tree.Lookup(ctx, index)
 	if err != nil {
@@ -22,7 +24,9 @@ func (r *Reader) CompareBlock(ctx context.Context, index uint64, content []byte)
 	if checksum, isKnown := slot.GetChecksum(); isKnown && checksum.Digest == ComputeDigest(content) {
 		return nil, nil
 	} else if !isKnown && length == int64(len(content)) && len(trimZeros(content)) > 0 {
-		equal = r.listEqualPositions(ctx, index, slot, content)
+		if equal, err = r.listEqualPositions(ctx, index, slot, content); err != nil {
+			return r.compareDownloaded(ctx, offset, content)
+		}
 	}
 	differences := equal.listGaps(0, length)
 	for i := range differences {
@@ -31,12 +35,25 @@ func (r *Reader) CompareBlock(ctx context.Context, index uint64, content []byte)
 	return differences, ctx.Err()
 }
 
-// listEqualPositions omits the slices whose signatures are unavailable. A read of them then reports the cause.
-func (r *Reader) listEqualPositions(ctx context.Context, index uint64, slot tree.Slot, content []byte) extentSet {
+// compareDownloaded serves a slot without signatures. Unlike their request, a read waits for a server that is down.
+func (r *Reader) compareDownloaded(ctx context.Context, offset int64, content []byte) ([]Extent, error) {
+	stored := buffer.Get(int(min(int64(r.tree.BlockSize), r.Size()-offset)))
+	defer stored.Release()
+	err := r.stream.readFull(ctx, stored.Bytes, offset, r.Size())
+	if err != nil || bytes.Equal(trimZeros(stored.Bytes), trimZeros(content)) {
+		return nil, err
+	}
+	return []Extent{{offset, int64(len(content))}}, nil
+}
+
+func (r *Reader) listEqualPositions(
+	ctx context.Context, index uint64, slot tree.Slot, content []byte,
+) (extentSet, error) {
 	var equal, covered extentSet
 	input := searchInput{offset: r.tree.GetOffset(index), head: content}
 	chunkSize := max(r.tree.BlockSize/comparedChunkCount, block.MinSignatureChunkSize)
-	for _, chunk := range r.stream.client.requestSignatures(ctx, r.tree.Root, index, slot, chunkSize) {
+	chunks, err := r.stream.client.requestSignatures(ctx, r.tree.Root, index, slot, chunkSize)
+	for _, chunk := range chunks {
 		if found, isEqual := input.matchSignature(chunk, 0); isEqual {
 			equal.add(found.Offset-input.offset, found.End()-input.offset)
 		}
@@ -49,5 +66,5 @@ func (r *Reader) listEqualPositions(ctx context.Context, index uint64, slot tree
 			equal.add(gap.Offset, gap.End())
 		}
 	}
-	return equal
+	return equal, err
 }

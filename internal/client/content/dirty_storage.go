@@ -44,6 +44,11 @@ func (b *writeBuffer) modifyBlock(
 			b.client.releaseStorage(storage)
 			return err
 		}
+		if refusal := b.refusal; refusal != nil {
+			b.mutex.Unlock()
+			b.client.releaseStorage(storage)
+			return refusal
+		}
 		dirty := cmp.Or(b.blocks[index], b.swapped[index])
 		hull := dirty.extendHull(positions)
 		var err error

@@ -58,7 +58,7 @@ type draft struct {
 	level  feature.Level
 	// geometry supplies the family, the block size and the fanout.
 	geometry tree.Root
-	// uploadedBytes is the length of the data blocks that have been put for written slots.
+	// uploadedBytes is the length of the data blocks and nodes that have been put.
 	uploadedBytes atomic.Int64
 
 	mutex sync.Mutex
@@ -99,9 +99,8 @@ func (d *draft) recordEdits(edits []*slotEdit) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	for _, edit := range edits {
-		if edit.compacted == nil {
-			d.uploadedBytes.Add(int64(len(edit.pending)))
-		} else {
+		d.uploadedBytes.Add(int64(len(edit.pending)))
+		if edit.compacted != nil {
 			if current, isChanged := d.state.changes[edit.index]; isChanged && !current.Equal(*edit.compacted) {
 				continue
 			}
@@ -155,6 +154,7 @@ func (d *draft) writeNodes(ctx context.Context, size int64, edits []*slotEdit) (
 	edits, err := d.limitLeaves(ctx, &state, edits)
 	for err == nil {
 		var root tree.Root
+		var nodeBytes int
 		edit := tree.Edit{KeepCount: state.keepCount, Size: size, IsNodeLost: func(pointer block.Pointer) bool {
 			return !d.upload.HasIntactCopy(ctx, d.geometry.Family, pointer)
 		}}
@@ -163,12 +163,17 @@ func (d *draft) writeNodes(ctx context.Context, size int64, edits []*slotEdit) (
 				state.setSlot(uploaded.index, uploaded.result)
 			}
 			edit.Changes = d.takeBatchChanges(state.listChanges())
-			root, err = state.stored.Apply(ctx, edit, batch.AddNode)
+			nodeBytes = 0
+			root, err = state.stored.Apply(ctx, edit, func(node tree.Node) block.Pointer {
+				nodeBytes += len(node.Bytes())
+				return batch.AddNode(node)
+			})
 			return err
 		})
 		if err != nil {
 			break
 		}
+		d.uploadedBytes.Add(int64(nodeBytes))
 		d.mutex.Lock()
 		d.state.advanceStored(root, edit.Changes)
 		d.mutex.Unlock()

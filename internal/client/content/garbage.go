@@ -42,8 +42,9 @@ type garbageState struct {
 	// generations is ordered from oldest to current.
 	generations   []generation
 	peakLiveBytes int64
-	// hasTruncatedWrites means that a write can supersede an upload although it overlaps no written extent.
-	hasTruncatedWrites bool
+	// hasHiddenOverlap means that a write can supersede an upload although it overlaps no written extent: truncated
+	// bytes, or the nodes of a flush.
+	hasHiddenOverlap bool
 }
 
 // LimitGarbage keeps w's protected uploads below three times its written blocks. It must precede the first write.
@@ -53,7 +54,7 @@ func (w *Writer) LimitGarbage(pool TransactionPool) { w.garbage.pool = pool }
 func (w *Writer) limitGarbage(ctx context.Context, extent Extent) error {
 	g, next := &w.garbage, w.written.findExtent(extent.Offset+1)
 	overlaps := next < len(w.written) && w.written[next].Offset < extent.End()
-	if g.pool == nil || !overlaps && !w.isFragmented && !g.hasTruncatedWrites || !w.isGenerationDue(extent.Length) {
+	if g.pool == nil || !overlaps && !w.isFragmented && !g.hasHiddenOverlap || !w.isGenerationDue(extent.Length) {
 		return nil
 	}
 	if w.updatePeakLiveBytes(); !w.isGenerationDue(extent.Length) {

@@ -16,8 +16,8 @@ const maxQueriedBlockCount = 256
 
 // IsIntact reports whether the servers have an intact copy of each data block and tree node.
 func (r *Reader) IsIntact(ctx context.Context) (bool, error) {
-	return r.checkEachBlock(ctx, func(visible block.Range) bool {
-		return r.stream.client.blocks.HasIntactRange(ctx, r.tree.Family, visible)
+	return r.checkEachBlock(ctx, func(visible block.Range) error {
+		return r.stream.client.blocks.VerifyRange(ctx, r.tree.Family, visible)
 	})
 }
 
@@ -31,22 +31,19 @@ func (r *Reader) IsAvailable(ctx context.Context) (_ bool, err error) {
 			return err == nil, err
 		}
 	}
-	return r.checkEachBlock(ctx, func(visible block.Range) bool {
-		_, isDamaged := slices.BinarySearch(damaged, uint32(visible.ID.Partition))
-		return isLong && !isDamaged || blocks.HasIndexedRange(ctx, r.tree.Family, visible)
+	return r.checkEachBlock(ctx, func(visible block.Range) error {
+		if _, isDamaged := slices.BinarySearch(damaged, uint32(visible.ID.Partition)); isLong && !isDamaged {
+			return nil
+		}
+		return blocks.VerifyIndexedRange(ctx, r.tree.Family, visible)
 	})
 }
 
-// checkEachBlock reports whether isReadable holds for each data block and tree node.
-func (r *Reader) checkEachBlock(ctx context.Context, isReadable func(block.Range) bool) (bool, error) {
+// checkEachBlock reports whether verify passes each data block and tree node.
+func (r *Reader) checkEachBlock(ctx context.Context, verify func(block.Range) error) (bool, error) {
 	checks := sched.NewGroup(r.stream.client.scheduler, maxParallelTasks)
 	err := r.tree.Walk(ctx, func(visible block.Range, _ int) (descend bool, err error) {
-		checks.Go(func() error {
-			if !isReadable(visible) {
-				return errcode.Corrupt
-			}
-			return nil
-		})
+		checks.Go(func() error { return verify(visible) })
 		return true, checks.Err()
 	})
 	if err = cmp.Or(checks.Wait(), err); errors.Is(err, errcode.Corrupt) {

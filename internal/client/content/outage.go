@@ -2,10 +2,30 @@ package content
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
+
+// keepsBlocksAfter reports whether a file may still be committed or copied after an upload has failed with err.
+func (c *Client) keepsBlocksAfter(err error) bool {
+	code := errcode.Classify(err)
+	return code == errcode.NoQuorum || code == errcode.Overloaded ||
+		c.IsResumable && (code == errcode.Unavailable || code == errcode.Aborted)
+}
+
+// recordWriteError returns err. Unless the client is resumable, a timeout is permanent: the write has left a gap.
+func (w *Writer) recordWriteError(err error) error {
+	if errcode.IsTransient(err) && !w.buffer.client.IsResumable {
+		w.buffer.finishBlocks(nil, err)
+	}
+	return err
+}
+
+// HasFailed reports whether w has lost writes, so that every call fails.
+func (w *Writer) HasFailed() bool { return w.buffer.getError() != nil }
 
 // restoreBlocks makes the blocks of an upload that timed out dirty again, so that the next flush or spill retries them.
 // The queue is restored too, because each of its batches would take another timeout.
@@ -16,7 +36,11 @@ func (b *writeBuffer) restoreBlocks(sealed []*dirtyBlock, err error) {
 		b.removeBlocks(sealed)
 		return
 	}
-	b.client.lastTimeout.Store(&err)
+	if errors.Is(err, errcode.Aborted) {
+		b.refusal = err
+	} else {
+		b.client.lastTimeout.Store(&err)
+	}
 	b.unsealBlocks(slices.Concat(sealed, b.takeQueuedBlocks())...)
 }
 

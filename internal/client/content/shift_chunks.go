@@ -155,7 +155,8 @@ func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (sig
 		slots[i] = f.lookupSlot(ctx, index)
 	}
 	_ = f.draft.client.runInParallel(len(missing), func(i int) error {
-		loaded[i] = f.draft.client.requestSignatures(ctx, f.base.Root, missing[i], slots[i], f.getChunkSize())
+		// A chunk without a signature is uploaded.
+		loaded[i], _ = f.draft.client.requestSignatures(ctx, f.base.Root, missing[i], slots[i], f.getChunkSize())
 		return nil
 	})
 	for i, index := range missing {
@@ -167,10 +168,10 @@ func (f *shiftFinder) loadSignatures(ctx context.Context, indexes []uint64) (sig
 	return signatures
 }
 
-// requestSignatures returns the chunk signatures of slot by offset, without those of blocks that no server reads.
+// requestSignatures returns the chunk signatures of slot by offset, and an error if some are missing.
 func (c *Client) requestSignatures(
 	ctx context.Context, root tree.Root, index uint64, slot tree.Slot, chunkSize int,
-) (signatures []signature) {
+) (signatures []signature, err error) {
 	offset := root.GetOffset(index)
 	for _, group := range tree.GroupByBlock(slot.ListSlices()) {
 		selection := block.Selection{Family: root.Family}
@@ -178,8 +179,16 @@ func (c *Client) requestSignatures(
 		for _, slice := range group {
 			selection.Ranges, selection.Spans = append(selection.Ranges, slice.Range), append(selection.Spans, slice.Span)
 		}
-		selection.Spans, _ = takeDisjointSpans(selection.Spans)
-		checksums, _ := c.blocks.ComputeSignatures(ctx, selection, uint32(chunkSize))
+		checksums := map[block.Span][]tree.Checksum{}
+		for remaining := slices.Compact(selection.Spans); len(remaining) > 0; {
+			selection.Spans, remaining = takeDisjointSpans(remaining)
+			computed, computeError := c.blocks.ComputeSignatures(ctx, selection, uint32(chunkSize))
+			if computeError != nil {
+				err = computeError
+				break
+			}
+			maps.Copy(checksums, computed)
+		}
 		for _, slice := range group {
 			for i, checksum := range checksums[slice.Span] {
 				signatures = append(signatures, signature{offset + int64(slice.Position) + int64(i*chunkSize), checksum})
@@ -187,7 +196,7 @@ func (c *Client) requestSignatures(
 		}
 	}
 	slices.SortFunc(signatures, func(a, b signature) int { return cmp.Compare(a.offset, b.offset) })
-	return signatures
+	return signatures, err
 }
 
 // chunkSearch finds the chunks of some slots of the base.

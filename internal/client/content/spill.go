@@ -41,6 +41,7 @@ func (c *Client) allocateStorage(ctx context.Context, size int) (*buffer.Buffer,
 		case now-firstSince < spillForceTimeout:
 			c.spillIdleBlocks(now - spillIdleTimeout)
 		default:
+			c.discardRefusedBlocks()
 			c.spillIdleBlocks(now)
 		}
 	}
@@ -59,6 +60,9 @@ func (c *Client) releaseStorage(storage *buffer.Buffer) {
 func (b *writeBuffer) spillFinished() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
+	if b.refusal != nil {
+		return
+	}
 	b.queueFinished(len(b.finished))
 	if b.isFlushing {
 		b.queueBlocks(b.sealBlocks(b.listUnsealed()))
@@ -70,10 +74,20 @@ func (c *Client) spillIdleBlocks(cutoff time.Duration) {
 	for _, holder := range c.listBuffers() {
 		holder.mutex.Lock()
 		idle := slices.DeleteFunc(holder.listUnsealed(), func(dirty *dirtyBlock) bool {
-			return holder.trySwapOut(dirty) || dirty.writtenAt > cutoff
+			return holder.trySwapOut(dirty) || dirty.writtenAt > cutoff || holder.refusal != nil
 		})
 		holder.queueBlocks(holder.sealBlocks(idle))
 		holder.mutex.Unlock()
+	}
+}
+
+// discardRefusedBlocks frees the buffers of closed transactions, which no upload can empty.
+func (c *Client) discardRefusedBlocks() {
+	for _, holder := range c.listBuffers() {
+		holder.mutex.Lock()
+		refusal := holder.refusal
+		holder.mutex.Unlock()
+		holder.finishBlocks(nil, refusal)
 	}
 }
 

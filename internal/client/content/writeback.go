@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/model/tree"
@@ -78,8 +77,14 @@ func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []*sl
 		b.finishBlocks(last, err)
 		return err
 	}
-	hasRestoredBlocks := len(b.blocks) > len(last)
+	hasRestoredBlocks, refusal := len(b.blocks) > len(last), b.refusal
+	if hasRestoredBlocks {
+		b.unsealBlocks(last...)
+	}
 	b.mutex.Unlock()
+	if hasRestoredBlocks && refusal != nil {
+		return refusal
+	}
 	if hasRestoredBlocks {
 		return *b.client.lastTimeout.Load()
 	}
@@ -105,7 +110,7 @@ func (b *writeBuffer) storeBlocks(
 	if err == nil {
 		err = put(ctx, slices.DeleteFunc(edits, func(edit *slotEdit) bool { return edit == nil }))
 	}
-	if b.client.IsResumable && errcode.IsTransient(err) {
+	if b.client.keepsBlocksAfter(err) {
 		b.restoreBlocks(sealed, err)
 		return err
 	}

@@ -65,6 +65,8 @@ type writeBuffer struct {
 	isComparing     bool
 	// element is the entry in client.buffers, while there are blocks.
 	element *list.Element
+	// refusal means that the transaction is closed. The blocks stay readable until another file needs their memory.
+	refusal error
 	// err is permanent, because the bytes of a failed upload are gone.
 	err error
 }

@@ -31,8 +31,8 @@ var errWriterClosed = errcode.InvalidArgument.Errorf("write: %w", fs.ErrClosed)
 // Writer builds a new version of one file from a base version. The new tree references only blocks of the base and of
 // the Writer's transaction (R6). It is safe for concurrent use; calls take effect one at a time.
 //
-// Uploads run in the background. Once one has failed, every later call returns its error,
-// except as Client.IsResumable states.
+// Uploads run in the background. Once one has failed, every later call returns its error, unless
+// Client.keepsBlocksAfter holds.
 type Writer struct {
 	buffer *writeBuffer
 	stream *stream
@@ -73,6 +73,15 @@ func (w *Writer) Size() int64 { return w.size.Load() }
 // IsModified reports whether there has been a write or a truncation.
 func (w *Writer) IsModified() bool { return w.isModified.Load() }
 
+// IsIndependentOfBase reports whether a truncation has removed all bytes of the base.
+func (w *Writer) IsIndependentOfBase(ctx context.Context) bool {
+	if w.acquireLock(ctx) != nil {
+		return false
+	}
+	defer w.lock.Release()
+	return w.truncatedSize == 0
+}
+
 // Close cancels uploads and frees the buffers, without waiting. It may be called more than once.
 func (w *Writer) Close() {
 	w.buffer.finishBlocks(nil, errWriterClosed)
@@ -96,7 +105,8 @@ func (w *Writer) WriteAt(ctx context.Context, p []byte, offset int64) (int, erro
 		return 0, err
 	}
 	defer w.lock.Release()
-	return w.writeLocked(ctx, p, offset)
+	count, err := w.writeLocked(ctx, p, offset)
+	return count, w.recordWriteError(err)
 }
 
 func (w *Writer) writeLocked(ctx context.Context, p []byte, offset int64) (int, error) {
@@ -208,11 +218,11 @@ func (w *Writer) Truncate(ctx context.Context, size int64) error {
 	defer w.lock.Release()
 	if size < w.Size() {
 		if err := w.buffer.truncate(ctx, w.Size(), size); err != nil {
-			return err
+			return w.recordWriteError(err)
 		}
 		if w.written.findExtent(size+1) < len(w.written) {
 			w.updatePeakLiveBytes()
-			w.garbage.hasTruncatedWrites = true
+			w.garbage.hasHiddenOverlap = true
 		}
 		w.written.truncate(size)
 	}
@@ -228,6 +238,7 @@ func (w *Writer) Flush(ctx context.Context) (*protocol.Root, error) {
 		return nil, err
 	}
 	defer w.lock.Release()
+	w.garbage.hasHiddenOverlap = true
 	var root tree.Root
 	err := w.buffer.flush(ctx, func(ctx context.Context, edits []*slotEdit) (err error) {
 		root, err = w.buffer.draft.writeNodes(ctx, w.Size(), edits)

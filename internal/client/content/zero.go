@@ -25,7 +25,7 @@ func (w *Writer) WriteZeros(ctx context.Context, offset, length int64) error {
 	holeEnd := max(end-end%int64(geometry.BlockSize), holeStart)
 	for _, edge := range []Extent{newExtent(offset, holeStart), newExtent(holeEnd, end)} {
 		if _, err := w.writeLocked(ctx, zeros[:edge.Length], edge.Offset); err != nil {
-			return err
+			return w.recordWriteError(err)
 		}
 	}
 	if holeStart == holeEnd {
@@ -33,7 +33,7 @@ func (w *Writer) WriteZeros(ctx context.Context, offset, length int64) error {
 	}
 	// A failure leaves some slots cleared, which the patch must then include.
 	w.recordWrite(holeStart, holeEnd)
-	return w.clearSlots(ctx, geometry.CountBlocks(holeStart), geometry.CountBlocks(holeEnd))
+	return w.recordWriteError(w.clearSlots(ctx, geometry.CountBlocks(holeStart), geometry.CountBlocks(holeEnd)))
 }
 
 // clearSlots turns the slots in [first, end) into holes.

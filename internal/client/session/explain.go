@@ -20,6 +20,15 @@ func (p *Pin) ExplainError(ctx context.Context, err error) error {
 // ExplainError is Pin.ExplainError for a file under construction, which consists of the transaction's own blocks and
 // those of base. base may be nil. It is safe for concurrent use.
 func (t *Transaction) ExplainError(ctx context.Context, base *Pin, err error) error {
+	if errors.Is(err, errcode.Aborted) {
+		// A store refuses the blocks of a closed transaction. The session may not have noticed the expiry yet.
+		if leaseError := t.CheckLease(ctx); leaseError != nil {
+			return leaseError
+		}
+		if t.session.SendPins(ctx) == nil && t.hasLeaseEnded() {
+			return t.newExpiryError()
+		}
+	}
 	if err = base.ExplainError(ctx, err); !errors.Is(err, errcode.Corrupt) {
 		return err
 	}

@@ -60,10 +60,37 @@ func (s *Session) OpenVersion(ctx context.Context, lookup func() (*protocol.Look
 func (s *Session) PinVersion(file *protocol.FileInfo) *Pin {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.addPin(file, limits.MaxPinsPerLease-s.reservedPinCount)
+}
+
+// ReservePins guarantees pinCount calls of PinReservedVersion until release is called.
+func (s *Session) ReservePins(pinCount int) (release func(), err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	err = limits.Check("number of open versions", len(s.pins)+s.reservedPinCount+pinCount, limits.MaxPinsPerLease)
+	if err != nil && pinCount > 0 {
+		return nil, err
+	}
+	s.reservedPinCount += pinCount
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		s.reservedPinCount -= pinCount
+	}, nil
+}
+
+// PinReservedVersion is PinVersion under ReservePins.
+func (s *Session) PinReservedVersion(file *protocol.FileInfo) *Pin {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.addPin(file, limits.MaxPinsPerLease)
+}
+
+func (s *Session) addPin(file *protocol.FileInfo, maxPinCount int) *Pin {
 	shared := s.pins[file.GetVersion()]
 	if shared == nil {
 		shared = &pinnedVersion{root: file.GetRoot()}
-		if len(s.pins) < limits.MaxPinsPerLease {
+		if len(s.pins) < maxPinCount {
 			s.pins[file.GetVersion()] = shared
 		}
 	}
@@ -95,6 +122,12 @@ func (p *Pin) isLost() bool {
 	p.session.mutex.Lock()
 	defer p.session.mutex.Unlock()
 	return !p.isHeld()
+}
+
+// IsPurged makes a round trip, and reports whether the catalog no longer has the version.
+func (p *Pin) IsPurged(ctx context.Context) (bool, error) {
+	err := p.session.SendPins(ctx)
+	return p.isLost(), err
 }
 
 // Release drops the pin. It is idempotent, and accepts a nil Pin.

@@ -64,6 +64,8 @@ type Session struct {
 	settings   settings.Settings
 	level      feature.Level
 	isRenewing bool
+	// reservedPinCount counts toward the limit on pins.
+	reservedPinCount int
 }
 
 // New returns a Session without a lease.

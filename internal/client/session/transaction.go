@@ -12,6 +12,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
+// maxReservedIDCount bounds the IDs that a transaction reserves at once.
+const maxReservedIDCount = 4096
+
 // Transaction owns the transaction IDs of one commit. It protects the blocks uploaded under ID until it commits, is
 // abandoned or loses its lease. It is not safe for concurrent use.
 type Transaction struct {
@@ -31,8 +34,10 @@ type Transaction struct {
 	lease         *lease
 	hasFamily     bool
 	additionalIDs []uint64
-	attemptCount  uint32
-	isFinished    bool
+	// reservedIDs are not in use yet.
+	reservedIDs  []uint64
+	attemptCount uint32
+	isFinished   bool
 	// isAborted means that a commit found the transaction closed by ResolveTransaction.
 	isAborted bool
 }
@@ -60,17 +65,24 @@ func (t *Transaction) AllocateFamily() (block.FamilyID, error) {
 	return block.FamilyID(id), err
 }
 
-// AddTransaction returns a further ID of the lease, which closes together with t.
+// AddTransaction returns a further ID of the lease, which closes together with t. It reserves runs of doubling length,
+// because the catalog limits the ranges that the IDs of concurrent transactions leave open.
 func (t *Transaction) AddTransaction() (block.TransactionID, error) {
 	t.session.mutex.Lock()
 	defer t.session.mutex.Unlock()
-	if t.lease.nextTransaction.Lease() != t.lease.id {
+	if len(t.reservedIDs) == 0 {
+		runLength := min(max(len(t.additionalIDs), 1), maxReservedIDCount)
+		for len(t.reservedIDs) < runLength && t.lease.nextTransaction.Lease() == t.lease.id {
+			t.reservedIDs = append(t.reservedIDs, uint64(t.lease.allocateTransaction()))
+		}
+	}
+	if len(t.reservedIDs) == 0 {
 		return 0, errcode.LimitExceeded.Errorf(
 			"lease %d has no ID left for transaction %d: write the file in a new transaction", t.lease.id, t.ID)
 	}
-	id := t.lease.allocateTransaction()
-	t.additionalIDs = append(t.additionalIDs, uint64(id))
-	return id, nil
+	id := t.reservedIDs[0]
+	t.reservedIDs, t.additionalIDs = t.reservedIDs[1:], append(t.additionalIDs, id)
+	return block.TransactionID(id), nil
 }
 
 // AbandonTransaction gives up the blocks of id, a result of AddTransaction, with the next renewal.
@@ -84,7 +96,8 @@ func (t *Transaction) AbandonTransaction(id block.TransactionID) {
 }
 
 // SendFunc completes and sends a request that has only its attempt and transactions. It returns errcode.OutcomeUnknown
-// if the attempt may still take effect; any other error is a refusal.
+// if the attempt may still take effect; any other error is a refusal. If it does not send AdditionalTransactions, it
+// clears them.
 type SendFunc func(*protocol.CommitRequest) (*protocol.CommitResult, error)
 
 // SubmitAttempt calls send with the transaction's next attempt, and records the outcome (R7). The committed versions
@@ -97,11 +110,12 @@ func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, erro
 	inFlight := t.lease.startCall()
 	t.session.mutex.Unlock()
 
-	result, err := send(&protocol.CommitRequest{
+	request := &protocol.CommitRequest{
 		Attempt:                &protocol.Attempt{Transaction: uint64(t.ID), Number: t.attemptCount, Locks: t.RequiredLocks},
 		AdditionalTransactions: t.additionalIDs,
 		UnlockedNames:          t.UnlockedNames,
-	})
+	}
+	result, err := send(request)
 
 	t.session.mutex.Lock()
 	defer t.session.mutex.Unlock()
@@ -119,6 +133,9 @@ func (t *Transaction) SubmitAttempt(send SendFunc) (*protocol.CommitResult, erro
 	case err == nil && result.Refusal == nil:
 		t.finish()
 		t.reportClosed(&t.lease.received, uint64(t.ID))
+		if len(request.AdditionalTransactions) == 0 {
+			t.abandonAdditionalIDs()
+		}
 	}
 	return result, err
 }
@@ -145,6 +162,9 @@ func (t *Transaction) abandonAdditionalIDs() {
 func (t *Transaction) finish() {
 	t.isFinished = true
 	t.lease.transactionCount--
+	for _, id := range t.reservedIDs {
+		t.reportClosed(&t.lease.abandoned, id)
+	}
 }
 
 // reportClosed appends id to one of the lease's queues for the next renewal.
@@ -177,6 +197,10 @@ func (t *Transaction) CheckLease(ctx context.Context) error {
 	if err := t.session.useLease(ctx, func(*lease) {}); err != nil || !t.hasLeaseEnded() {
 		return err
 	}
+	return t.newExpiryError()
+}
+
+func (t *Transaction) newExpiryError() error {
 	return errcode.LeaseExpired.Errorf("lease %d of transaction %d has ended", t.lease.id, t.ID)
 }
 

@@ -21,6 +21,8 @@ const (
 // Limits that bound the time to apply one log entry.
 const (
 	MaxOperationsPerCommit = 10_000
+	// MaxTransactionsPerCommit allows each file an ID for its family and for each generation of its rewrites.
+	MaxTransactionsPerCommit = 16 * MaxOperationsPerCommit
 	// MaxCommitSize bounds an encoded commit request.
 	MaxCommitSize = 8 << 20
 	// MaxImplicitEntriesPerCommit bounds the entries that a commit touches without naming them: the parent directories

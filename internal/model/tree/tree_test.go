@@ -4,12 +4,14 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -19,6 +21,7 @@ var ctx = context.Background()
 // memoryStore holds the node with sequence number i at nodes[i].
 type memoryStore struct {
 	nodes     [][]byte
+	mutex     sync.Mutex
 	loadCount int
 }
 
@@ -28,6 +31,8 @@ func (s *memoryStore) storeNode(node Node) block.Pointer {
 }
 
 func (s *memoryStore) LoadNode(_ context.Context, _ block.FamilyID, pointer block.Pointer) (Node, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.loadCount++
 	return DecodeNode(s.nodes[pointer.ID.Sequence])
 }
@@ -121,7 +126,7 @@ func TestTreeMatchesModel(t *testing.T) {
 			for _, slot := range model {
 				dataCount -= len(slot.ListSlices())
 			}
-			require.NoError(t, edited.VerifyNodes(ctx, base))
+			require.NoError(t, edited.VerifyNodes(ctx, sched.System, base))
 			require.Equal(t, edited.BlockCount() > 1 || model[0].IsSliced(), edited.Height() > 0)
 			require.Zero(t, dataCount, "a truncated block is still referenced")
 			require.Equal(t, len(store.nodes)-firstNewNode, newNodeCount, "an unreferenced node was stored")

@@ -1,0 +1,11 @@
+# recorded-50: Mixing absolute and inode paths, or appending over 1 MiB, can starve a writer
+
+Status: open
+
+A model collected it from the journal. Turns were queued by the text of the path.
+
+The leader expands an inode path before it selects the queue. `TestWriterOfAnInodePathWaitsForItsTurn` failed without
+the fix. Cost: local reads for each inode path while any file is contended.
+
+What remains: an append of over 1 MiB that loses gets `ErrConflict`, as documented, and a program that starts again can
+keep losing. Moving such an append on the client was not attempted.
