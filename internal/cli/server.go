@@ -113,7 +113,7 @@ func newServerRemoveCommand(app *application) *cobra.Command {
 func (a *application) setServerState(
 	ctx context.Context, cluster *connection.Connection, name string, state protocol.ServerState, shouldWait bool,
 ) error {
-	_, err := catalogclient.Call(ctx, cluster.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
+	_, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetServerState, &protocol.SetServerStateRequest{
 		Name: name, State: state,
 	})
 	if err != nil {
