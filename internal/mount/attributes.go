@@ -86,7 +86,7 @@ func (v *volume) encodeAttributes(n *kernelInode) fuse.Attr {
 		attributes.Nlink = 1
 	}
 	modified := cmp.Or(n.entriesChangedAt, n.info.ModifiedTime)
-	changed := cmp.Or(n.entriesChangedAt, n.info.ChangedTime, modified)
+	changed := n.getChangedTime()
 	attributes.SetTimes(&modified, &modified, &changed)
 	return attributes
 }
@@ -186,7 +186,8 @@ func (h *attributeHandler) commitAttribute(n *kernelInode, change cowstore.Opera
 			return transaction.SetAttributes(h.inodes.getFilePath(n), change, cowstore.IfVersion(version))
 		})
 		conflict, ok := errors.AsType[*cowstore.ConflictError](err)
-		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() {
+		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() ||
+			!h.inodes.supportsInodePaths() && n.reader != nil && !h.isExtendedBy(n.reader, *conflict.Current) {
 			return entry, err
 		}
 		version = conflict.Current.Version

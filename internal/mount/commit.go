@@ -36,7 +36,7 @@ func (p *publisher) syncFile(handle *fileHandle, threadID int) error {
 	if n.dismissKills(threadID); n.isInterrupted() && !handle.canRepair(threadID) {
 		return errWriterKilled
 	}
-	return handle.selectError(p.publishDraft(n))
+	return cmp.Or(handle.selectError(p.publishDraft(n)), n.takeSaveError())
 }
 
 // publishDraft is commitDraft, but returns nil only if all writes to n are stored under the name that the
@@ -97,9 +97,10 @@ func (v *volume) recordDraftCommit(n *kernelInode, entry cowstore.FileInfo) {
 	if n.draft.writeLog != nil {
 		n.info.ExtendedAttributes = addWriteLog(n.info, n.draft.writeLog)
 	}
-	if n.recordCommit(entry); n.diversion == nil {
-		v.inodes.registerIdentity(n, entry.Identity)
+	if n.diversion == nil {
+		v.recordSave(n, entry)
 	} else {
+		n.recordCommit(entry)
 		n.diversion.appends = append(n.diversion.appends, n.draft.changes.appends...)
 	}
 }
@@ -107,12 +108,14 @@ func (v *volume) recordDraftCommit(n *kernelInode, entry cowstore.FileInfo) {
 // failInode moves n's draft to the local disk. The kernel's pages of n then match no version, so its name gets a new
 // inode. It requires n's mutex.
 func (p *publisher) failInode(n *kernelInode, cause error) {
+	p.recordFailedSave(n, cause)
 	n.failure = cmp.Or(n.failure, cause)
 	if n.diversion != nil && n.draft != nil && len(n.draft.changes.appends) > 0 {
 		n.failAppenders(n.diversion)
 	}
 	if d := n.draft; d != nil && d.size > 0 && !n.isUnlinked && !d.spool.isUnused() {
 		if errors.Is(cause, cowstore.ErrQuotaExceeded) {
+			d.cancelReplacement()
 			p.keepRefusedDraft(n)
 		}
 		p.saveLocalCopy(n, cause)

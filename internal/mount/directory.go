@@ -62,19 +62,12 @@ func (h *directoryHandler) ReadDir(_ <-chan struct{}, in *fuse.ReadIn, out *fuse
 		handle.entries = entries
 	}
 	for _, entry := range handle.entries[min(in.Offset, uint64(len(handle.entries))):] {
-		inodeNumber := h.getListedNumber(directory, entry)
+		inodeNumber := h.inodes.getListedNumber(directory, entry)
 		if !out.AddDirEntry(fuse.DirEntry{Name: entry.name, Mode: typeBits[entry.info.Type], Ino: inodeNumber}) {
 			break
 		}
 	}
 	return fuse.OK
-}
-
-func (v *volume) getListedNumber(directory *kernelInode, entry directoryEntry) uint64 {
-	if known := v.inodes.getChild(directory, entry.name); known != nil {
-		return known.inodeNumber
-	}
-	return entry.info.Identity
 }
 
 // listDirectory returns the committed entries, and the new files of this mount.

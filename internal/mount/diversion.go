@@ -38,6 +38,7 @@ func (p *publisher) divertInode(n *kernelInode, label string, cause error) {
 	if n.diversion != nil || n.isUnlinked {
 		return
 	}
+	p.recordFailedSave(n, cause)
 	_, name := p.inodes.getLocation(n)
 	_, lapse := p.locks.listRequiredLocks(n)
 	d := &diversion{

@@ -33,6 +33,7 @@ type draft struct {
 	clonedVersion cowstore.Version
 	// hasLostTransaction means that a commit has ended transaction, and file still has the content.
 	hasLostTransaction bool
+	replacement        replacement
 
 	// isUnresolved means that the outcome of transaction's commit is unknown. The draft does not change meanwhile.
 	isUnresolved bool
@@ -94,7 +95,7 @@ func (d *draft) replaceFile(addFile func(*cowstore.Transaction) (*cowstore.File,
 	}
 	d.transaction = transaction
 	d.file = file
-	d.hasLostTransaction = false
+	d.hasLostTransaction, d.replacement = false, replacement{}
 	return nil
 }
 
@@ -248,6 +249,7 @@ func (d *draft) recordWrite(offset, length int64) {
 	if d.spool.isUnused() {
 		// A new file has no path yet when its draft is created.
 		d.spool.header.Path = d.volume.inodes.getPath(d.inode)
+		d.spool.header.DirectoryInode = d.volume.inodes.findCatalogDirectory(d.inode)
 	}
 	d.changes.addWrite(offset, length)
 }
@@ -296,17 +298,18 @@ func (d *draft) commit(path string) (*cowstore.Reader, error) {
 }
 
 func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
-	if err := d.prepareFile(); err != nil {
+	destination, err := d.prepareDestination(path)
+	if err != nil {
 		return nil, err
 	}
 	if d.inode.hasAbandonedRequest.Load() && d.inode.diversion == nil && !d.inode.hasOnlyAppends() {
 		return nil, errRequestAbandoned
 	}
-	var err error
 	if d.writeLog, err = d.encodeWriteLog(); isTransient(err) {
 		return nil, err
 	}
-	if err := cmp.Or(d.file.SaveAs(path, d.listOptions()...), d.transaction.RequireLocks(d.requiredLocks...)); err != nil {
+	err = cmp.Or(d.file.SaveAs(destination, d.listOptions()...), d.transaction.RequireLocks(d.requiredLocks...))
+	if err != nil {
 		return nil, err
 	}
 	_, err = d.transaction.Commit(d.volume.fileCtx)
@@ -354,6 +357,9 @@ func (d *draft) recordResolvedCommit(result cowstore.CommitResult) {
 // listOptions returns the precondition and the attributes of the commit.
 func (d *draft) listOptions() []cowstore.OperationOption {
 	info := d.inode.info
+	if d.inode.isReplacement() {
+		info.Version = 0
+	}
 	options := []cowstore.OperationOption{cowstore.IfVersion(info.Version), cowstore.WithModifiedTime(info.ModifiedTime)}
 	if d.writeLog != nil {
 		options = append(options, cowstore.WithExtendedAttribute(writeLogAttribute, d.writeLog))

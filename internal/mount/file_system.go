@@ -33,7 +33,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 	v := &volume{
 		ctx: ctx, client: client, logger: options.Logger, owner: *fuse.CurrentOwner(), timeout: options.Timeout,
 		fileCtx: client.NewTransferContext(ctx), pathLock: newPathLock(),
-		segmentBudget: semaphore.NewWeighted(maxLoadingSegments),
+		segmentBudget: semaphore.NewWeighted(maxLoadingSegments), pinBudget: semaphore.NewWeighted(maxPinnedVersionCount),
 	}
 	v.inodes = newInodeTable(root, &v.locks)
 	v.inodes.supportsInodePaths = newInodePathCheck(ctx, client, v.inodes)
@@ -48,6 +48,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 		volume: v, mountPoint: options.Directory, directories: &directories.directories,
 		mayHaveOrigins: sched.NewSignal(),
 	}
+	v.inodes.recordDeparture = relocator.recordDeparture
 	return &fileSystem{
 		volume:           v,
 		attributeHandler: &attributeHandler{volume: v, opens: opens, publisher: publisher},

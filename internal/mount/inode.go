@@ -44,6 +44,8 @@ type kernelInode struct {
 
 	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
 	overwrites sync.Map
+	// wasOverwritten means that another machine has written over this temporary file.
+	wasOverwritten atomic.Bool
 	// closeMutex serializes the searches for holders, and flushCount counts FLUSH requests.
 	closeMutex sync.Mutex
 	flushCount atomic.Uint64
@@ -80,6 +82,8 @@ type kernelInode struct {
 	isUnlinked bool
 	// isRemoved means that a lock has found the file removed or replaced.
 	isRemoved bool
+	// showsReplacement means that a reopen has moved the inode to the file that replaced its own.
+	showsReplacement bool
 	// usesLocks means that a lock has been requested through the inode, and usesPOSIXLocks that one was not by flock.
 	usesLocks, usesPOSIXLocks bool
 	// nameLock is held by a new file until its first commit.
@@ -90,15 +94,6 @@ type kernelInode struct {
 	diversion *diversion
 	// failure is set once uncommitted writes cannot be stored. Every later read, write and close returns it.
 	failure error
-}
-
-// provenance is what this mount knows about the origin of a file.
-type provenance struct {
-	// committedAt is when this mount committed the current version. It is zero for a version from elsewhere.
-	committedAt time.Time
-	openedAt    time.Time
-	// startVersion is the cluster's latest version when this mount created the file, until the file is renamed.
-	startVersion cowstore.Version
 }
 
 func newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {

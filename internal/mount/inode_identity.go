@@ -1,6 +1,9 @@
 package mount
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // registerIdentity records the identity that the catalog has given to n's file. An inode keeps the identity under which
 // it has locks, so that they can be released. For a file, it requires n's mutex.
@@ -15,19 +18,38 @@ func (t *inodeTable) registerIdentity(n *kernelInode, identity uint64) {
 	}
 }
 
-// numberInode gives a new inode the st_ino of the other inodes of its file, if there are any. It requires the mutex.
+// numberInode gives a new inode the st_ino and the provenance that its file already has. It requires the mutex.
 func (t *inodeTable) numberInode(n *kernelInode) {
 	identity := n.identity.Load()
-	if identity == 0 {
-		n.inodeNumber = localInodeBase + n.id
-		return
-	}
-	n.inodeNumber = identity
-	t.byIdentity[identity] = append(t.byIdentity[identity], n)
-	n.inodeNumber = t.byIdentity[identity][0].inodeNumber
-	if t.stranded[n.inodeNumber] != nil {
+	if n.inodeNumber = t.findInodeNumber(identity); identity == 0 || t.stranded[n.inodeNumber] != nil {
 		n.inodeNumber = localInodeBase + n.id
 	}
+	if identity != 0 {
+		t.byIdentity[identity] = append(t.byIdentity[identity], n)
+	}
+	if record, isKnown := t.records.Get(identity); isKnown && record.version == n.info.Version {
+		n.provenance = record.provenance
+	}
+}
+
+// findInodeNumber requires the mutex.
+func (t *inodeTable) findInodeNumber(identity uint64) uint64 {
+	if known := t.byIdentity[identity]; len(known) > 0 {
+		return known[0].inodeNumber
+	}
+	record, _ := t.records.Peek(identity)
+	return cmp.Or(record.inodeNumber, identity)
+}
+
+// getListedNumber returns the st_ino of an entry of directory.
+func (t *inodeTable) getListedNumber(directory *kernelInode, entry directoryEntry) uint64 {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	known, identity := directory.link.children[entry.name], entry.info.Identity
+	if known != nil && (identity == 0 || known.identity.Load() == 0 || known.identity.Load() == identity) {
+		return known.inodeNumber
+	}
+	return t.findInodeNumber(identity)
 }
 
 // markStranded keeps new inodes from getting the st_ino of n, whose writers have lost its name to a new save. The
@@ -73,6 +95,7 @@ func (t *inodeTable) acquireMovedDirectory(identity uint64, parent *kernelInode,
 			return nil
 		}
 	}
+	t.recordDeparture(moved, parent)
 	removeLink(moved)
 	addLink(moved, parent, name)
 	moved.link.referenceCount++
@@ -84,6 +107,7 @@ func (t *inodeTable) acquireMovedDirectory(identity uint64, parent *kernelInode,
 func (t *inodeTable) markUnlinked(n *kernelInode) {
 	n.isUnlinked = true
 	n.releaseName()
+	n.provenance.pin.release()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.forgetIdentity(n)

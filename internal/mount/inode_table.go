@@ -5,6 +5,7 @@ import (
 	"sync"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -31,10 +32,13 @@ type inodeTable struct {
 	lastID uint64
 	// byIdentity holds the inodes of each committed entry, oldest first.
 	byIdentity map[uint64][]*kernelInode
+	// records is indexed by identity.
+	records *simplelru.LRU[uint64, fileRecord]
 	// stranded holds the inodes of markStranded by st_ino.
 	stranded map[uint64]*kernelInode
 	// supportsInodePaths may make a round trip, so the mutex is not held during a call.
 	supportsInodePaths func() bool
+	recordDeparture    func(directory, newParent *kernelInode)
 	locks              *lockTable
 }
 
@@ -45,6 +49,7 @@ func newInodeTable(rootInfo cowstore.FileInfo, locks *lockTable) *inodeTable {
 		byID: map[uint64]*kernelInode{root.id: root}, lastID: root.id, byIdentity: map[uint64][]*kernelInode{},
 		stranded: map[uint64]*kernelInode{}, locks: locks,
 	}
+	t.records, _ = simplelru.NewLRU[uint64, fileRecord](maxFileRecordCount, nil) // It fails only for a size of 0.
 	t.numberInode(root)
 	return t
 }

@@ -1,10 +1,15 @@
 package mount
 
 import (
+	"context"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
+
+const writerPollInterval = time.Minute
 
 // An open shares the uncommitted writes of the inode that is attached at its name. The functions of this file keep an
 // inode with writers attached through those changes by other machines that are no conflict.
@@ -38,12 +43,41 @@ func (p *publisher) followWriters(n *kernelInode, entry cowstore.FileInfo) bool 
 	if p.followAppends(n, entry) {
 		return true
 	}
-	if entry.Version <= n.info.Version || entry.Identity != n.identity.Load() || !n.hasWriters() || n.isInterrupted() ||
+	// Another machine's touch does not conflict with the creation of the file.
+	isTouched := n.info.Version == 0 && entry.Type == cowstore.TypeFile && entry.Size == 0
+	isSameFile := entry.Identity == n.identity.Load() || isTouched
+	if entry.Version <= n.info.Version || !isSameFile || !n.hasWriters() || n.isInterrupted() ||
 		n.draft != nil && n.draft.isUnresolved || slices.ContainsFunc(n.handles, (*fileHandle).keepsVersion) {
 		return false
 	}
 	mayMerge := entry.Inode != n.info.Inode || p.locks.hasPartialLock(n)
 	return mayMerge && p.rebaseAfterConflict(p.ctx, n, p.inodes.getFilePath(n), cowstore.ErrConflict) == nil
+}
+
+// pollWriters calls followMovedWriters until ctx ends.
+func (p *publisher) pollWriters(ctx context.Context) {
+	for sched.Sleep(ctx, sched.System, writerPollInterval) == nil {
+		p.followMovedWriters(ctx)
+	}
+}
+
+// followMovedWriters finds the files with idle writers that were renamed over other files. The catalog knows where such
+// a file is only until the retention ends.
+func (p *publisher) followMovedWriters(ctx context.Context) {
+	for _, handle := range p.files.listHandles() {
+		n := handle.inode
+		if !handle.isWriter || n.identity.Load() == 0 || !p.inodes.supportsInodePaths() {
+			continue
+		}
+		inode := n.getInfo().Inode
+		if entry, err := p.client.Stat(ctx, cowstore.JoinInodePath(inode, "")); err == nil && entry.Inode != inode {
+			unlock := p.lockPathAndInode(n)
+			if n.diversion == nil && n.failure == nil && !n.isUnlinked {
+				p.followWriters(n, entry)
+			}
+			unlock()
+		}
+	}
 }
 
 // hasOnlyMoved reports whether newest has the content of base, which may be nil, and results from a rename over another

@@ -58,6 +58,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 	if err == nil {
 		options.Logger.Info("mounted", "root", root.Path, "directory", options.Directory)
 		go fs.relocator.pollOrigins(requestCtx)
+		go fs.publisher.pollWriters(requestCtx)
 		select {
 		case <-unmounted:
 		case <-ctx.Done():

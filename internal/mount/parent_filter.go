@@ -47,7 +47,10 @@ func (f *parentFilter) Lookup(c cancellation, in *fuse.InHeader, name string, ou
 	r.finishBlockedRelocation(in)
 	isRevalidation := r.inodes.getChild(key.parent, name) != nil
 	status := f.RawFileSystem.Lookup(c, in, name, out)
-	if !status.Ok() && status != fuse.ENOENT || !r.relocateOrigins(in) {
+	if !status.Ok() && status != fuse.ENOENT || !r.relocateOrigins(r.ctx, in) {
+		if status.Ok() {
+			r.recordLookup(in.Pid, in.NodeId, out.NodeId)
+		}
 		return status
 	}
 	if status.Ok() {
@@ -72,31 +75,44 @@ func (f *parentFilter) OpenDir(c cancellation, in *fuse.OpenIn, out *fuse.OpenOu
 	return f.serveIfCurrent(&in.InHeader, func() fuse.Status { return f.RawFileSystem.OpenDir(c, in, out) })
 }
 
-// GetAttr implements fuse.RawFileSystem.
+// GetAttr implements fuse.RawFileSystem. A mount point must answer during an outage.
 func (f *parentFilter) GetAttr(c cancellation, in *fuse.GetAttrIn, out *fuse.AttrOut) fuse.Status {
-	return f.serveIfCurrent(&in.InHeader, func() fuse.Status { return f.RawFileSystem.GetAttr(c, in, out) })
+	if f.relocator.inodes.getInode(in.NodeId).isDirectory() {
+		ctx, cancel := context.WithTimeout(f.relocator.ctx, refreshTimeout)
+		defer cancel()
+		if status := f.checkPath(ctx, &in.InHeader); !status.Ok() {
+			return status
+		}
+	}
+	return f.RawFileSystem.GetAttr(c, in, out)
 }
 
 // serveIfCurrent serves a thread that has the directory open in any case, because fstat and fchdir are not repeated.
 func (f *parentFilter) serveIfCurrent(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
-	r := f.relocator
-	n, isRelocated := r.inodes.getInode(header.NodeId), r.relocateOrigins(header)
-	blocked := r.getBlockedRelocation(header)
-	if (isRelocated || blocked != nil && blocked.directoryID == n.id) &&
-		!slices.Contains(r.listOpenDirectories(header.Pid, -1), n) {
-		return staleStatus
+	if status := f.checkPath(f.relocator.ctx, header); !status.Ok() {
+		return status
 	}
 	return handle()
+}
+
+func (f *parentFilter) checkPath(ctx context.Context, header *fuse.InHeader) fuse.Status {
+	r := f.relocator
+	n, isRelocated := r.inodes.getInode(header.NodeId), r.relocateOrigins(ctx, header)
+	blocked := r.getBlockedRelocation(header)
+	isOutdated := isRelocated || blocked != nil && blocked.directoryID == n.id
+	departures := r.listDepartures(header.Pid, n.id)
+	if !isOutdated && len(departures) == 0 || slices.Contains(r.listOpenDirectories(header.Pid, -1), n) {
+		return fuse.OK
+	}
+	return r.requestRetry(header.Pid, departures)
 }
 
 // relocateOrigins reports whether it has relocated an origin of the request's thread, so that a series of ".." which
 // led to the request's directory now leads elsewhere. It reports false for the last lookup of a call that changes the
 // directory: the kernel's lock prevents the relocation, and mkdir does not repeat that lookup. serveChange
 // refuses the request that follows it.
-func (r *relocator) relocateOrigins(header *fuse.InHeader) bool {
+func (r *relocator) relocateOrigins(ctx context.Context, header *fuse.InHeader) bool {
 	directory := r.inodes.getInode(header.NodeId)
-	ctx, cancel := context.WithTimeout(r.ctx, refreshTimeout)
-	defer cancel()
 	newPaths := r.findMoves(ctx, r.listThreadOrigins(header.Pid, directory)...)
 	if len(newPaths) == 0 {
 		return false

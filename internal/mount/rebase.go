@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"os"
 	"time"
 
 	"github.com/timbrel-animation/cowstore"
@@ -53,7 +54,9 @@ func (p *publisher) rebaseInode(n *kernelInode, newest *cowstore.Reader) (err er
 	n.setReader(newest)
 	p.inodes.registerIdentity(n, n.info.Identity)
 	n.mergeEntry(newest.Info())
-	n.provenance = provenance{openedAt: n.provenance.openedAt}
+	if oldInfo.Version != 0 || oldDraft == nil {
+		n.provenance = provenance{openedAt: n.provenance.openedAt}
+	}
 	n.commitCount++
 	go p.invalidateCache(n)
 	return nil
@@ -155,10 +158,16 @@ func (p *publisher) openSameFile(
 		return nil, err
 	case err != nil:
 		return nil, conflict
-	case identity != 0 && newest.Info().Identity != identity:
+	case identity != 0 && newest.Info().Identity != identity, p.mayBeReplacedBy(n, newest):
 		return nil, errors.Join(conflict, newest.Close())
 	}
 	return newest, nil
+}
+
+// mayBeReplacedBy reports whether newest may be another file than that of n's writers, although it has their identity.
+// Below feature level 2, a file that is renamed over another takes its identity. It requires n's mutex.
+func (v *volume) mayBeReplacedBy(n *kernelInode, newest *cowstore.Reader) bool {
+	return n.reader != nil && n.diversion == nil && !v.inodes.supportsInodePaths() && !isPrefixOf(n.reader, newest)
 }
 
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:
@@ -197,7 +206,8 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 				continue
 			}
 		}
-		if errors.Is(err, cowstore.ErrLockLost) || errors.Is(err, cowstore.ErrStale) {
+		if errors.Is(err, cowstore.ErrLockLost) || errors.Is(err, cowstore.ErrStale) ||
+			errors.Is(err, os.ErrNotExist) && n.isReplacement() {
 			return nil, errcode.Conflict.Errorf("%s", err.Error())
 		}
 		switch {

@@ -61,11 +61,7 @@ func (r *relocator) pollOrigins(ctx context.Context) {
 		hasOrigins := sched.System.Wait(ctx, r.mayHaveOrigins, time.Hour)
 		for count := 0; hasOrigins && sched.Sleep(ctx, sched.System, pollBackoff.ComputeDelay(count)) == nil; count++ {
 			origins := r.listOrigins()
-			for origin, newPath := range r.findMoves(ctx, origins...) {
-				endDeparture := r.recordDeparture(origin, newPath)
-				r.relocateDirectories(map[*kernelInode]string{origin: newPath})
-				endDeparture()
-			}
+			r.relocateDirectories(r.findMoves(ctx, origins...))
 			hasOrigins = len(origins) > 0
 		}
 	}
@@ -138,7 +134,9 @@ func (r *relocator) relocateDuringRequest(in *fuse.InHeader, directory string, n
 		time.AfterFunc(2*relocationTimeout, func() { r.blockedRelocations.CompareAndDelete(threadID, relocation) })
 	}()
 	hasSucceeded := sched.System.Wait(r.ctx, relocation.succeeded, relocationTimeout)
-	if !hasSucceeded {
+	if hasSucceeded {
+		r.recordRetry(threadID)
+	} else {
 		r.blockedRelocations.Store(threadID, relocation)
 	}
 	return hasSucceeded
@@ -163,11 +161,16 @@ func (r *relocator) finishBlockedRelocation(in *fuse.InHeader) {
 // relocateDirectories retries, because the kernel refuses a move while the old parent is locked.
 func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) (hasSucceeded bool) {
 	hasSucceeded = true
-	for _, newPath := range newPaths {
+	for directory, newPath := range newPaths {
 		var err error
 		relocationBackoff.Retry(r.ctx, sched.System, relocationRetryTimeout, func() bool {
-			err = r.lookUpThroughKernel(newPath)
-			return err == nil
+			if err = r.lookUpThroughKernel(newPath); err == nil {
+				return true
+			}
+			// The directory may have been moved again, or deleted.
+			entry, statError := r.client.Stat(r.ctx, r.inodes.getCatalogPath(directory))
+			newPath = entry.Path
+			return statError != nil || !limits.ContainsPath(r.inodes.getPath(r.inodes.getRoot()), newPath)
 		})
 		if err != nil {
 			r.logger.Warn(`".." does not follow a moved directory`, "path", newPath, "error", err)

@@ -107,6 +107,9 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 			return err
 		}
 	}
+	if h.hasDisplacedFile(source) {
+		return errTemporaryReplaced
+	}
 	isBackup, err := h.checkBackup(source, target)
 	if err != nil {
 		return err
@@ -118,8 +121,9 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 	if _, wasOverwritten := source.parent.overwrites.LoadAndDelete(source.getVersion()); wasOverwritten {
 		return errTemporaryReplaced
 	}
-	// The rename frees a locked name, whose next holder must see the result.
-	if source.getVersion() == 0 && !source.inode.hasExclusiveName() && target.getInfo().Type != cowstore.TypeSymlink {
+	// The rename frees a locked name, whose next holder must see the result. Appends are complete at any time.
+	if source.getVersion() == 0 && !source.inode.hasExclusiveName() && !source.inode.hasOnlyAppends() &&
+		target.getInfo().Type != cowstore.TypeSymlink {
 		err = h.renameNewFile(source, target)
 	} else {
 		err = h.renameCommittedEntry(source, target, isBackup)
@@ -130,7 +134,7 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 	if target.inode != nil {
 		h.inodes.markUnlinked(target.inode)
 	}
-	source.inode.provenance.startVersion = 0
+	h.recordRename(source.inode)
 	h.inodes.moveInode(source.inode, target.parent, target.name)
 	return nil
 }
@@ -150,10 +154,7 @@ func (h *renameHandler) renameNewFile(source, target operand) error {
 			return err
 		}
 	}
-	if n := source.inode; target.inode != nil {
-		n.info.Version, n.info.Inode = target.getVersion(), target.getInfo().Inode
-		n.draft.attributeChanges = listAttributeChanges(target.inode.info, n.info)
-	}
+	source.inode.info.Version = target.getVersion()
 	return nil
 }
 
@@ -165,19 +166,7 @@ func (h *renameHandler) renameCommittedEntry(source, target operand, isBackup bo
 		return h.divertSave(source, target)
 	}
 	moved, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-		from, onto := cowstore.SourceVersion(source.getVersion()), cowstore.IfVersion(target.getVersion())
-		if err := protectNewFiles(transaction, source, target); err != nil {
-			return err
-		}
-		if isBackup {
-			// The history of a removed file stays at its path, where the new file continues it.
-			info := source.getInfo()
-			options := append(listAttributeChanges(target.getInfo(), info), from, onto,
-				cowstore.WithModifiedTime(info.ModifiedTime))
-			return cmp.Or(transaction.Copy(source.path, target.path, options...),
-				transaction.Remove(source.path, cowstore.IfVersion(info.Version)))
-		}
-		return transaction.Rename(source.path, target.path, from, onto)
+		return cmp.Or(protectNewFiles(transaction, source, target), h.addRename(transaction, source, target, isBackup))
 	})
 	if target.inode != nil {
 		err = replaceError(err, cowstore.ErrLocked, syscall.ENOTEMPTY)
@@ -215,7 +204,10 @@ func (h *renameHandler) publishBeforeRename(n *kernelInode) error {
 	if n.isInterrupted() {
 		return errWriterKilled
 	}
-	return h.publisher.publishDraft(n)
+	if err := h.publisher.publishDraft(n); err != nil {
+		return err
+	}
+	return n.provenance.checkComplete()
 }
 
 // exchangeEntries swaps two entries by three renames in one commit.

@@ -1,9 +1,8 @@
 package mount
 
 import (
-	"errors"
+	"context"
 	"fmt"
-	"os"
 	"regexp"
 	"strings"
 	"time"
@@ -15,8 +14,6 @@ import (
 // saveTimeout is how long after its last commit a new file counts as the temporary file of a save. A later rename is an
 // ordinary move, which replaces any version of its target.
 const saveTimeout = 10 * time.Minute
-
-var errTemporaryReplaced = fmt.Errorf("another machine has replaced the temporary file: %w", cowstore.ErrConflict)
 
 var (
 	// fixedTemporaryPattern matches the temporary names that are the same on every machine.
@@ -55,40 +52,10 @@ func (h *renameHandler) divertSave(temporary, target operand) error {
 	conflict := fmt.Errorf("%s committed version %d during this save: %w",
 		target.inode.info.Author, target.getVersion(), cowstore.ErrConflict)
 	n.diversion = &diversion{name: name, cause: conflict}
+	h.recordRename(n)
 	h.inodes.detachInode(n)
 	h.logDiversion(h.inodes.getPath(target.inode), moved.Path, conflict)
 	return conflict
-}
-
-// divertOverwrittenSave examines an inode that another machine has outdated. If two machines save through one temporary
-// name, the second can overwrite the file between the first one's close and its rename. The overwritten version is then
-// copied to a conflict name, and the rename fails.
-func (r *resolver) divertOverwrittenSave(n *kernelInode) {
-	parent, name := r.inodes.getLocation(n)
-	targetName, version := fixedTemporaryPattern.ReplaceAllString(name, ""), n.getInfo().Version
-	if targetName == name || version == 0 || !n.getProvenance().isTemporary() {
-		return
-	}
-	// The other machine may already have moved the file, and with it the history, to the target.
-	for _, sourceName := range []string{name, targetName} {
-		source := r.inodes.getChildPath(parent, sourceName)
-		newest, err := r.findNewestVersion(source)
-		if err != nil || newest.Version == version {
-			continue
-		}
-		if sourceName == name {
-			parent.overwrites.Store(newest.Version, nil)
-		}
-		conflictPath := r.inodes.getChildPath(parent, filename.FormatDiverted(targetName, conflictLabel))
-		copied, err := r.commitOperations(func(transaction *cowstore.Transaction) error {
-			return transaction.Copy(source, conflictPath, cowstore.SourceVersion(version))
-		})
-		if err == nil {
-			r.logDiversion(newest.Path, copied.Path, errTemporaryReplaced)
-		} else if !errors.Is(err, os.ErrNotExist) {
-			r.logger.Error("no conflict copy was saved", "path", source, "version", version, "error", err)
-		}
-	}
 }
 
 // checkBackup recognizes the middle step of a save that keeps a backup, as Blender's does: write scene.blend@, rename
@@ -105,17 +72,54 @@ func (h *renameHandler) checkBackup(source, target operand) (isBackup bool, err 
 		}
 		current, _ := h.resolver.lookUpChild(source.parent, name)
 		h.inodes.releaseInode(current, 1)
-		if current != sibling {
+		if sibling.wasOverwritten.Load() {
 			return true, errTemporaryReplaced
 		}
+		if current != sibling {
+			continue
+		}
 		defer lockInodes(sibling, source.inode)()
+		sibling.provenance.hasBackup = true
 		if isSaveConflict(sibling, source.inode) {
 			path := h.inodes.getChildPath(source.parent, name)
 			err = h.divertSave(operand{parent: source.parent, name: name, path: path, inode: sibling}, source)
 		}
 		return true, err
 	}
-	return false, nil
+	// Vim and Emacs write the new file after this rename.
+	return target.name == source.name+"~", nil
+}
+
+// addRename adds the operations of a rename to transaction. A backup leaves the history at the source's path, where the
+// save continues it. A save's last step adds a version, by which an overlapping save detects its conflict. A rename
+// over a file does both, so they first copy the source to an absent target. It requires the mutexes of both inodes.
+func (h *renameHandler) addRename(transaction *cowstore.Transaction, source, target operand, isBackup bool) error {
+	n, from, onto := source.inode, cowstore.SourceVersion(source.getVersion()), cowstore.IfVersion(target.getVersion())
+	isLastStep := n.provenance.isTemporary() && isTemporaryNameOf(source.name, target.name)
+	if !isBackup && !isLastStep || target.getInfo().Type == cowstore.TypeFile {
+		return transaction.Rename(source.path, target.path, from, onto)
+	}
+	if err := transaction.Copy(source.path, target.path, from, onto,
+		cowstore.WithModifiedTime(n.info.ModifiedTime)); err != nil {
+		return err
+	}
+	if isLastStep && n.provenance.hasBackup && n.info.Size > 0 && !h.mayBeLocked(n) {
+		// A rename would move the identity, but add the content to the history a second time.
+		return transaction.Remove(source.path, cowstore.IfVersion(source.getVersion()))
+	}
+	return transaction.Rename(source.path, target.path, from, cowstore.Force())
+}
+
+// mayBeLocked reports false if no client has a lock on n's file. It requires n's mutex.
+func (v *volume) mayBeLocked(n *kernelInode) bool {
+	if !v.inodes.supportsInodePaths() {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(v.ctx, v.timeout/2)
+	defer cancel()
+	lock := v.client.NewLock(cowstore.FileInfo{Inode: n.info.Inode, Identity: n.identity.Load()}, cowstore.LockOptions{})
+	_, isLocked, err := lock.FindConflict(ctx, cowstore.LockExclusive, cowstore.Range{})
+	return isLocked || err != nil
 }
 
 // isTemporaryNameOf reports whether name is original with a marker that applications give to temporary files.

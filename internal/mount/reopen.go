@@ -1,8 +1,11 @@
 package mount
 
 import (
+	"errors"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/timbrel-animation/cowstore"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 )
@@ -33,8 +36,10 @@ func (h *openHandler) reopenInode(pending *retry, isWriter bool) (*fileHandle, e
 func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, isWriter bool) (*fileHandle, error) {
 	defer h.lockPathAndInode(n)()
 	switch {
+	case isWriter && n.showsReplacement:
+		return nil, syscall.ESTALE
 	case len(n.handles) == 0:
-		if n.kind != kindEntry || h.publisher.advanceInode(n, h.inodes.getFilePath(n), nil) != nil {
+		if n.kind != kindEntry || !h.advanceClosedInode(n, isWriter) {
 			return nil, syscall.ESTALE
 		}
 		n.isUnlinked, n.isRemoved, n.diversion, n.failure = false, false, nil, nil
@@ -48,6 +53,25 @@ func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, 
 		return current, nil
 	}
 	return h.attachHandle(n, isWriter), nil
+}
+
+// advanceClosedInode moves n, which has no handle, to the current version of its file, and reports whether it did. A
+// reader also gets the file that has replaced it. It requires pathLock and n's mutex.
+func (h *openHandler) advanceClosedInode(n *kernelInode, isWriter bool) bool {
+	newest, err := h.client.Open(h.ctx, h.inodes.getFilePath(n))
+	if errors.Is(err, cowstore.ErrStale) {
+		newest, err = h.client.Open(h.ctx, h.inodes.getCatalogPath(n))
+	}
+	if err != nil {
+		return false
+	}
+	isReplaced := n.showsReplacement || n.isUnlinked || newest.Info().Identity != n.identity.Load()
+	if isReplaced && isWriter {
+		newest.Close()
+		return false
+	}
+	n.showsReplacement = isReplaced
+	return h.publisher.rebaseInode(n, newest) == nil
 }
 
 // getSubject returns the inode that a request without a handle refers to: that of the kernel inode's redirected writer,

@@ -70,7 +70,18 @@ func (d *spoolDirectory) recoverSpool(
 		savedPath, err := s.saveCopy(name)
 		logLocalCopy(logger, savedPath, err)
 	}
-	recoveryPath := directory + filename.FormatDiverted(name, recoveryLabel)
+	// Other machines may have renamed the directory or the base. A deleted one is found only by its path.
+	if current, err := client.Stat(ctx, cowstore.JoinInodePath(content.DirectoryInode, "")); err == nil &&
+		content.DirectoryInode != 0 {
+		directory = current.Path
+	}
+	basePath := cowstore.JoinInodePath(content.Base.Inode, "")
+	if _, err := client.StatVersion(ctx, basePath, content.Base.Version); err == nil {
+		content.Base.Path = basePath
+	} else if content.Base.Path == content.Path {
+		content.Base.Path = path.Join(directory, name)
+	}
+	recoveryPath := path.Join(directory, filename.FormatDiverted(name, recoveryLabel))
 	if _, err = client.Update(ctx, func(transaction *cowstore.Transaction) error {
 		return content.writeFile(ctx, transaction, recoveryPath, s.data)
 	}); err != nil {

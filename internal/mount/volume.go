@@ -28,6 +28,8 @@ type volume struct {
 	device uint64
 	// segmentBudget counts the segments of read-ahead that are in memory.
 	segmentBudget *semaphore.Weighted
+	// pinBudget counts the readers of the temporaryPins.
+	pinBudget *semaphore.Weighted
 
 	// pathLock is held for writing to rename a directory, and for reading while an inode's path is in use.
 	pathLock    pathLock

@@ -210,3 +210,12 @@ func testGrantBesideDraft(t *testing.T, m *mount) {
 		require.ErrorIs(t, err, unix.EACCES, name)
 	}
 }
+
+func TestOpeningTheRootFailsDuringAnOutage(t *testing.T) {
+	m := startMount(t, startCluster(t), "--timeout", "3s")
+	m.signalNodes("catalog", unix.SIGSTOP)
+	defer m.signalNodes("catalog", unix.SIGCONT)
+	directory, err := os.Open(m.directory)
+	defer func() { _ = directory.Close() }()
+	require.ErrorIs(t, err, unix.EIO)
+}

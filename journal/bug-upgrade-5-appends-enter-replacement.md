@@ -1,0 +1,14 @@
+# upgrade-5: Before `upgrade finalize`, appends to a replaced file go into the replacement
+
+Status: open
+
+Found by the upgrade tester, a model.
+
+At level 1 a rename over a file is stored as a new version of it, and storing anything else would diverge from v0.1.0 replicas. Refusing every newer version would end concurrent appends.
+Writes and `fchmod` now move only to a version that begins with the content of their own.
+
+What remains: a replacement that begins with the old content, as any does if that was empty, still gets the appends. Level 1 stores nothing that tells it from an append.
+
+Test: `TestSavesByRename`, "a replacement gets no earlier writer's changes", at level 1. It fails without the fix and passes with it. The bug's script passes.
+
+Cost: at level 1, appends after another machine's truncation or rewrite are a conflict, as with v0.1.0's mount.
