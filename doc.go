@@ -13,7 +13,7 @@
 //
 // A commit that returns nil is durable, and every later read sees it or a newer version. After [ErrOutcomeUnknown] it
 // may or may not have taken effect, and [Client.Resolve] tells which. After any other error it has not taken effect and
-// never will.
+// never will, unless Commit is called again.
 //
 // # Leases
 //

@@ -86,7 +86,8 @@ class Transaction(Operations[None]):
     def commit(self) -> list[FileInfo]:
         """Publish every operation, including the files that are still open.
 
-        After ConflictError, NoQuorumError or QuotaExceededError it can be called again, perhaps after save_as.
+        After ConflictError, NoQuorumError, OverloadedError, QuotaExceededError, LockLostError or StaleError it can be
+        called again, perhaps after save_as.
         """
         with self._pending.abort_on_error():
             for file in self._files:
