@@ -33,8 +33,9 @@ func (h *harness) Now() time.Duration { return h.now }
 func newHarness(t testing.TB, serverCount, storesPerServer int) *harness {
 	h := newUnstartedHarness(t, serverCount, storesPerServer)
 	h.sendHeartbeats()
-	h.now += computeGrowthPeriod(serverCount)
-	h.sendHeartbeats()
+	for end := h.now + computeGrowthPeriod(serverCount); h.now < end; h.sendHeartbeats() {
+		h.now = min(h.now+h.detector.getTimeout(), end)
+	}
 	h.runPass()
 	h.sendHeartbeats()
 	require.True(t, h.getStatus().Healthy)

@@ -25,6 +25,10 @@ type contact struct {
 	registration *protocol.ServerRegistration
 	session      uint64
 	timeout      time.Duration
+	// mayBeStale means that the session resumed at resumeTime, and that no heartbeat has arrived clearly later. Those of a
+	// server that has stopped may have been queued in the network, or while this leader was paused.
+	mayBeStale bool
+	resumeTime time.Duration
 	// pendingCount counts the session's later heartbeats that are waiting for this leader, and seenAt holds time,
 	// or the later time at which one of those ended unprocessed.
 	pendingCount, seenAt atomic.Int64
@@ -47,9 +51,17 @@ func (s *Service) recordArrival(request *protocol.ServerHeartbeatRequest) (finis
 }
 
 func (s *Service) recordContact(server *serverEntry, request *protocol.ServerHeartbeatRequest, now time.Duration) {
+	previous, wasUp := server.contact, s.detector.isUp(server, now)
 	server.contact = &contact{
 		time: now, storeErrors: request.StoreErrors, registration: request.Registration, session: request.Session,
 		timeout: s.detector.getTimeout(),
+	}
+	switch {
+	case previous == nil || previous.session != request.Session: // Opening a session takes a round trip.
+	case !wasUp || previous.time < s.detector.listeningSince:
+		server.contact.mayBeStale, server.contact.resumeTime = true, now
+	case previous.mayBeStale && now-previous.resumeTime < s.detector.interval/2:
+		server.contact.mayBeStale, server.contact.resumeTime = true, previous.resumeTime
 	}
 	server.contact.seenAt.Store(int64(now))
 	s.contacts.Store(request.Registration.Name, server.contact)

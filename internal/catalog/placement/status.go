@@ -121,7 +121,7 @@ func (s *Service) describeServer(server *serverEntry, storeCounts map[fileSystem
 		if s.detector.isUnreachable(server) {
 			info.ProbeError = server.probe.err.Error()
 		}
-		info.Current = len(info.StoreErrors) == 0 && info.ProbeError == ""
+		info.Current = len(info.StoreErrors) == 0 && info.ProbeError == "" && !server.contact.mayBeStale
 	} else {
 		info.Refusal = s.getRefusal(info.Registration.Name)
 	}
