@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"syscall"
 	"time"
 
@@ -107,20 +108,20 @@ func (p *publisher) rebaseAppends(n *kernelInode, filePath string, attemptIndex 
 	if newest.Info().Version == n.info.Version {
 		return errors.Join(conflict, newest.Close())
 	}
+	return p.rebaseInode(n, newest)
+}
+
+// markOutdatedHandles follows the attempts to commit appends to base, because its reads would make those lose their
+// races. It requires that n's mutex has been held since, so that the cache update of a rebase keeps base open.
+func (p *publisher) markOutdatedHandles(n *kernelInode, base *cowstore.Reader) {
+	if base == nil || base == n.reader {
+		return
+	}
 	holders := p.locks.listHolders(n)
-	outdated := slices.DeleteFunc(slices.Clone(n.handles), func(h *fileHandle) bool {
-		return h.opener.isAppending || h.isOutdated || h.isOwnedByAny(holders)
-	})
-	if len(outdated) > 0 && (n.reader == nil || isPrefixOf(n.reader, newest)) {
-		outdated = nil
+	isExtended := sync.OnceValue(func() bool { return isPrefixOf(base, n.reader) })
+	for _, h := range n.handles {
+		h.isOutdated = h.isOutdated || !h.opener.isAppending && !h.isOwnedByAny(holders) && !isExtended()
 	}
-	if err := p.rebaseInode(n, newest); err != nil {
-		return err
-	}
-	for _, handle := range outdated {
-		handle.isOutdated = true
-	}
-	return nil
 }
 
 // followAppends moves an inode whose writers only append to entry, if that is a newer version of its file, and reports

@@ -145,7 +145,10 @@ func (p *publisher) releaseAndLog(handle *fileHandle) {
 // releaseHandle commits the draft if no FLUSH could, for example because a mapping outlived the descriptors.
 func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 	n := handle.inode
-	handle.stopReadAhead()
+	// A writer has no read-ahead. That of truncate(2) must not wait for an invalidation, which waits for its reply.
+	if !handle.isWriter {
+		handle.stopReadAhead()
+	}
 	defer p.inodes.releaseInode(n, 1)
 	defer p.lockBetweenAppends(n)()
 	handle.isClosed = true
@@ -186,7 +189,7 @@ func (p *publisher) closeDraft(n *kernelInode) error {
 func (p *publisher) divertInterruptedDraft(n *kernelInode) {
 	defer p.lockPathAndInode(n)()
 	for _, handle := range n.handles {
-		if handle.hasOpenerEnded {
+		if handle.hasOpenerEnded && !slices.ContainsFunc(handle.kills, handle.hasRunningSupervisor) {
 			handle.finalizeKills()
 		}
 	}

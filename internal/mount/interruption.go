@@ -184,6 +184,14 @@ func (h *fileHandle) isSupervisor(processID int, killed killedProcess) bool {
 	return processID == h.opener.processID || killed.findChildOf(processID) != 0
 }
 
+// hasRunningSupervisor reports whether an ancestor of killed, below the opener, may still finish the save.
+func (h *fileHandle) hasRunningSupervisor(killed killedProcess) bool {
+	return slices.ContainsFunc(killed.lineage[1:], func(ancestorID int) bool {
+		_, isOlder := h.opener.olderProcesses[ancestorID]
+		return !isOlder && !isReaped(ancestorID) && !inspectProcess(ancestorID).isExiting
+	})
+}
+
 // isWrapper reports whether closer has written nothing, has run killed as its last command, and shows no exit status of
 // its own. A shell closes the descriptor of a redirection once before it runs the command.
 func (h *fileHandle) isWrapper(closer threadState, killed killedProcess) bool {

@@ -238,6 +238,10 @@ func (h *lockHandler) closeHandle(handle *fileHandle, matches func(*lockHolder) 
 		h.locks.closingCount.Add(1)
 		defer h.locks.closingCount.Add(-1)
 	}
+	for _, holder := range holders {
+		holder.orderMutex.Lock()
+		defer holder.orderMutex.Unlock()
+	}
 	serve()
 	for _, holder := range holders {
 		holder = h.locks.acquireHolder(holder)

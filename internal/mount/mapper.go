@@ -137,7 +137,11 @@ func (h *fileHandle) inspectMapper() (mayBeKilled bool) {
 	m := h.mapper
 	if m == nil {
 		// The kernel writes back the opener's pages before the FLUSH of its exit, so its death concerns no later write.
-		return h.wasFlushed && !h.hasOpenerEnded && inspectProcess(h.opener.processID).isKilled
+		if !h.wasFlushed || h.hasOpenerEnded {
+			return false
+		}
+		opener := inspectProcess(h.opener.processID)
+		return opener.isKilled && !opener.isZombie
 	}
 	state := inspectProcess(m.processID)
 	m.hasUnmapped = m.hasUnmapped || state.isExiting && !state.isKilled

@@ -199,6 +199,9 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 	if n.draft.requiredLocks = nil; n.diversion != nil {
 		return n.draft.commit(filePath)
 	}
+	if n.hasOnlyAppends() {
+		defer p.markOutdatedHandles(n, n.reader)
+	}
 	for attemptIndex := 0; ; attemptIndex++ {
 		hasReleased := p.locks.watchReleases()
 		if n.draft.requiredLocks, err = p.locks.listRequiredLocks(n); err == nil {

@@ -15,6 +15,8 @@ func TestKilledProducers(t *testing.T) {
 		"a job that survives a kill publishes":               testSurvivingJobs,
 		"terminated workers leave their results in mappings": testTerminatedMappers,
 		"a killed non-writer blocks no truncation or rename": testKilledNonWriter,
+		"a job outlives its launcher and a killed step":      testJobWithoutLauncher,
+		"a zombie opener interrupts no later writeback":      testWritebackBesideZombieOpener,
 	})
 }
 
@@ -98,4 +100,32 @@ func testKilledNonWriter(t *testing.T, m *mount) {
 	writeAt(t, file, "result", 0)
 	require.NoError(t, file.Close())
 	require.Equal(t, "result", m.getContent("renamed"))
+}
+
+func testWritebackBesideZombieOpener(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	m.runScript(`python3 -c '
+import mmap, os, select
+read_end, write_end = os.pipe()
+if os.fork() == 0:
+    descriptor, opener = os.open("file", os.O_RDWR), os.pidfd_open(os.getpid())
+    if os.fork() != 0:
+        os.close(descriptor)
+        os.kill(os.getpid(), 9)
+    select.select([opener], [], [])
+    with mmap.mmap(descriptor, 0) as mapping:
+        mapping[:] = b"new"
+    os.close(descriptor)
+    os._exit(0)
+os.close(write_end)
+os.read(read_end, 1)'`)
+	require.Equal(t, "new", m.getContent("file"))
+}
+
+func testJobWithoutLauncher(t *testing.T, m *mount) {
+	m.runScript(`mkfifo $LOCAL/gate
+		export JOB='read line < $LOCAL/gate; sh -c "echo; kill -PIPE \$\$"; : > /dev/stdout; echo end; exec >&-'
+		{ sh -c 'exec 3>&1 > log; sh -c "$JOB" &'; echo > $LOCAL/gate; } | cat`)
+	require.Equal(t, "\x00end\n", m.getSingleMatch("*"))
+	require.Equal(t, []string{"log"}, m.findNames("*"))
 }
