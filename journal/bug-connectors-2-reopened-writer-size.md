@@ -9,8 +9,9 @@ every read from the page cache.
 Direct I/O ignores that size, but is chosen at the open, and for all readers it would end the use of the page cache. A
 reader gets it if its thread has not just looked the file up, or if its process has an `O_PATH` descriptor of it.
 
-Examining all descriptors made 1,000 opens of one process take 23 s instead of 2 s on a loaded 8-core VM. The search stops
-after 64, and then uses the process's earlier result.
+Examining all descriptors made 1,000 opens of one process take 23 s instead of 2 s on a loaded 8-core VM. Stopping after 64
+missed the descriptor in one run of the test. A thread with more descriptors instead keeps a complete search's result
+for 20 times its duration.
 
 The race remains for a program on the gateway that has opened the file by its name, and before Linux 6.6, where a
 descriptor with direct I/O cannot be mapped. We tried to refuse the writer beside such a reader. That failed the Samba

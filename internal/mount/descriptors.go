@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -33,7 +34,9 @@ func listDescriptors(processID int) (threadID int, descriptors []os.DirEntry, er
 	}
 	threads, listError := os.ReadDir(getProcPath(processID, "task"))
 	for _, thread := range threads {
-		threadID, _ = strconv.Atoi(thread.Name())
+		if threadID, _ = strconv.Atoi(thread.Name()); threadID == processID {
+			continue
+		}
 		if descriptors, err := os.ReadDir(getProcPath(threadID, "fd")); len(descriptors) > 0 {
 			return threadID, descriptors, err
 		}
@@ -56,35 +59,42 @@ func findWritableDescriptor(processID int, file fileIdentity, ignoredFlags int) 
 	return 0, err
 }
 
-// maxPathSearchLength bounds the descriptors that one open examines.
-const maxPathSearchLength = 64
+const (
+	// A thread with more than maxUncachedDescriptorCount descriptors keeps the result of a search for pathSearchBackoff
+	// times its duration.
+	maxUncachedDescriptorCount = 64
+	pathSearchBackoff          = 20
+)
 
-// pathDescriptorUsers has the processes whose last search found an O_PATH descriptor, by ID modulo its length.
-var pathDescriptorUsers [4096]atomic.Int64
+type pathSearchResult struct {
+	threadID  int
+	isFound   bool
+	expiresAt time.Time
+}
 
-// hasPathDescriptor reports whether the process is known to have opened file with O_PATH or, if it has too many
-// descriptors to tell, to have opened an earlier file so.
-func hasPathDescriptor(processID int, file fileIdentity) bool {
-	directory, err := os.Open(getProcPath(processID, "fd"))
-	if err != nil {
-		return false
+// pathSearchResults is indexed by thread ID modulo its length.
+var pathSearchResults [4096]atomic.Pointer[pathSearchResult]
+
+// hasPathDescriptor reports whether the thread is known to have opened file with O_PATH or, if it has many descriptors,
+// a file just before.
+func hasPathDescriptor(threadID int, file fileIdentity) bool {
+	cache, start := &pathSearchResults[threadID%len(pathSearchResults)], time.Now()
+	if last := cache.Load(); last != nil && last.threadID == threadID && start.Before(last.expiresAt) {
+		return last.isFound
 	}
-	defer directory.Close()
-	descriptors, _ := directory.Readdirnames(maxPathSearchLength)
-	user := &pathDescriptorUsers[processID%len(pathDescriptorUsers)]
-	if slices.ContainsFunc(descriptors, func(descriptor string) bool {
+	descriptors, _ := os.ReadDir(getProcPath(threadID, "fd"))
+	isFound := slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
 		// The link of such a descriptor has no permission bits.
-		if link, err := os.Lstat(getProcPath(processID, "fd/"+descriptor)); err != nil || link.Mode().Perm() != 0 {
+		if link, err := descriptor.Info(); err != nil || link.Mode().Perm() != 0 {
 			return false
 		}
-		flags, _ := readOpenFlags(processID, descriptor, file)
+		flags, _ := readOpenFlags(threadID, descriptor.Name(), file)
 		return flags&unix.O_PATH != 0
-	}) {
-		user.Store(int64(processID))
-	} else if len(descriptors) < maxPathSearchLength {
-		user.CompareAndSwap(int64(processID), 0)
+	})
+	if len(descriptors) > maxUncachedDescriptorCount {
+		cache.Store(&pathSearchResult{threadID, isFound, time.Now().Add(pathSearchBackoff * time.Since(start))})
 	}
-	return user.Load() == int64(processID)
+	return isFound
 }
 
 var queuedDescriptorPattern = regexp.MustCompile(`\nscm_fds:\s+[1-9]`)

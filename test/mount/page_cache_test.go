@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
 	"strings"
 	"sync"
 	"testing"
@@ -216,7 +217,12 @@ os._exit(0)`, peer.process.Process.Pid))
 
 // Samba opens every file through an O_PATH descriptor, so its readers and writers share one inode of the kernel.
 func testReaderBesideReopenedWriter(t *testing.T, m *mount) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
 	m.putContent("file", "old")
+	for range 100 {
+		m.openFile(".", unix.O_PATH)
+	}
 	alias := fmt.Sprint("/proc/self/fd/", m.openFile("file", unix.O_PATH).Fd())
 	reader, err := os.Open(alias)
 	require.NoError(t, err)
