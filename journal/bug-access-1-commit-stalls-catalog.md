@@ -1,6 +1,6 @@
 # access-1: One permitted commit of one user stops the whole catalog
 
-Status: open
+Status: fixed
 
 Found by the access tester, a model. Thousands of clones each decoded a source with 43,000 attributes, which the budget does not
 charge.
@@ -13,8 +13,10 @@ That was not enough: a concurrent rename put the costly file under a commit that
 process has written an entry with over 256 attributes, a large commit therefore excludes other commits from its check to its
 application (`TestNoCommitOvertakesAScreenedOneBesideCostlyEntries`, which fails without that).
 
-What remains: a process that has not written such an entry since its start can lose that race once. Closing it needs a charge in
-the log's format, and so a feature level, which I did not add.
+That still failed after a restart, when the process had not seen the entry and a directory was renamed. So a process now assumes such
+entries until, as the leader, it has scanned its state and found none (`TestCostlyEntriesOfAnInstalledStateAreFound`). After
+256 distinct attribute names, the commit that sets another also runs alone, so that small commits cannot add up unseen.
 
 Cost: the leader executes large commits twice, the first time outside the apply loop. Beside costly entries they are not
 pipelined.
+Each process that leads scans the entries once, which takes minutes for 100 million (estimated).

@@ -25,7 +25,8 @@ func TestCatalogRefusesARevokedAdministratorAtOnce(t *testing.T) {
 	admin, err := f.OpenConnection()
 	require.NoError(t, err)
 	defer admin.Close()
-	_, err = catalogclient.Call(t.Context(), admin.Catalog, protocol.RevokeUser, &protocol.RevokeUserRequest{Name: "admin"})
+	revoked := &protocol.RevokeUserRequest{Name: "admin"}
+	_, err = catalogclient.Call(t.Context(), admin.Catalog, protocol.RevokeUser, revoked)
 	require.NoError(t, err)
 	added := &protocol.User{Name: "added", CredentialId: 1, Admin: true}
 	_, err = catalogclient.Call(t.Context(), admin.Catalog, protocol.AddUser, added)

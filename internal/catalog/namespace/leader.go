@@ -21,6 +21,10 @@ func (s *Service) RunLeader(ctx context.Context) {
 		}
 		return nil
 	})
+	group.Go(func() error {
+		s.logFailure(ctx, "search for entries with many attributes", s.searchCostlyRows(ctx))
+		return nil
+	})
 	for ctx.Err() == nil {
 		// The epoch is read before the wait, so it has lasted a whole interval when the proposal ends it (R3).
 		var epoch uint64
@@ -33,7 +37,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 			epochAdvanced.Notify()
 		}
 	}
-	_ = group.Wait() // The task returns no error.
+	_ = group.Wait() // The tasks return no error.
 }
 
 // advanceEpoch proposes the end of fromEpoch, with the results of a scan of the leases and directory clones.

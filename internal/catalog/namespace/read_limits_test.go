@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,23 +33,44 @@ func TestAttributesOfSourcesCountAgainstACommit(t *testing.T) {
 }
 
 func TestNoCommitOvertakesAScreenedOneBesideCostlyEntries(t *testing.T) {
+	requireNoOvertaking(t, newManyAttributes("/other"), withForce(newRename("/other", "/source")))
+	requireNoOvertaking(t, newRemove("/other", false), newManyAttributes("/source"))
+}
+
+func requireNoOvertaking(t *testing.T, earlier, concurrent *protocol.Operation) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newFixture(t).newClient("alice")
-		c.requireCommit(newCreate("/source", 1), newCreate("/target", 1), newCreate("/costly", 1), newManyAttributes("/costly"))
-		rename, renamed := c.newCommit(withForce(newRename("/costly", "/source"))), make(chan error, 1)
+		require.NoError(t, c.searchCostlyRows(t.Context()))
+		c.requireCommit(newCreate("/source", 1), newCreate("/target", 1), newCreate("/other", 1), earlier)
+		request, result := c.newCommit(concurrent), make(chan error, 1)
 		c.log.beforePropose = func([]byte) error {
 			c.log.beforePropose = nil
 			go func() {
-				_, err := c.Commit(c.ctx, rename)
-				renamed <- err
+				_, err := c.Commit(c.ctx, request)
+				result <- err
 			}()
 			synctest.Wait()
-			require.Empty(t, renamed)
+			require.Empty(t, result)
 			return nil
 		}
 		c.requireCommit(slices.Repeat([]*protocol.Operation{withForce(newClone("/source", "/target", 0))}, 110)...)
-		require.NoError(t, <-renamed)
+		require.NoError(t, <-result)
 	})
+}
+
+func TestCostlyEntriesOfAnInstalledStateAreFound(t *testing.T) {
+	source, target := newFixture(t).newClient("alice"), newFixture(t)
+	for index, operation := range []*protocol.Operation{
+		newCreate("/file", 1), newManyAttributes("/file"), newRemove("/file", false),
+	} {
+		source.requireCommit(operation)
+		_, _, content := source.machine.OpenSnapshot()
+		require.NoError(t, errors.Join(target.machine.StageSnapshot(content), content.Close()))
+		require.NoError(t, target.machine.InstallSnapshot())
+		require.True(t, target.options.Database.MayHaveCostlyRows())
+		require.NoError(t, target.searchCostlyRows(t.Context()))
+		require.Equal(t, index > 0, target.options.Database.MayHaveCostlyRows())
+	}
 }
 
 func TestWalkHoldsNoAttributesOfDeletedDirectories(t *testing.T) {

@@ -24,6 +24,8 @@ type Database struct {
 	// hasSupportedLevel saves reading a level that can no longer change.
 	hasSupportedLevel atomic.Bool
 	proposalLock      sharedLock
+	// searchedInstallation is 1 plus the installationCount at the last search that found no costly row.
+	searchedInstallation atomic.Uint64
 }
 
 // NewDatabase joins machine and log.

@@ -87,6 +87,7 @@ func (m *Machine) InstallSnapshot() error {
 	m.stagedFiles = nil
 	clear(m.tx.references)
 	defer m.adjustPrefetch()
+	defer m.installationCount.Add(1)
 	return m.installCopy(func() error { return m.ingestFiles(paths) })
 }
 

@@ -24,6 +24,7 @@ var ErrDivergent = errors.New("the state of this catalog replica differs from th
 // replica, and start it again only with an empty disk, which R14 then recovers.
 func (s *Service) WaitForDivergence(ctx context.Context) error {
 	for s.options.Scheduler.Wait(ctx, s.diverged, sched.NoTimeout) {
+		s.options.Logger.Error("this catalog replica has a damaged or divergent state")
 		for {
 			voters := s.options.ListOtherVoters()
 			if s.isOutvoted.Load() || s.canDiscardDamagedState(voters) {
