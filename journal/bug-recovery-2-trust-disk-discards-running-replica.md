@@ -10,3 +10,6 @@ log, not the highest applied index.
 
 `TestOverrideWaitsForAReplicaThatIsBrieflySilent` and `TestOverrideIsRefusedWhileARunningReplicaIsSilent` fail without the fix,
 and the script passes. Cost: the command takes about 5 s longer.
+
+With the longer wait, seed 176 of `TestRandomDisastersBeforeFinalizing` reached an older hang: on a removed replica that every
+member answers, the command never returned. It is now refused (`TestOverrideOnARemovedReplicaIsRefused`).

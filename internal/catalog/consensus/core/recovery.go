@@ -188,6 +188,8 @@ func (r *recovery) evaluateRound() {
 	case raftID == r.unusedRaftID:
 		n.statistics.RejoinCount++
 		r.storeResult(&write{})
+	case r.override != nil && r.membership.FindByAddress(n.config.Address) == nil:
+		r.override.evaluateRound() // It refuses a removed replica, whose recovery never ends.
 	case !knowsMembers || r.findObstacle() != nil:
 		if r.override != nil {
 			r.override.evaluateRound()

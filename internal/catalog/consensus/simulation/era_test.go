@@ -64,3 +64,12 @@ func TestRestartedMajorityOfAnEarlierEraAsksTheWitnessesFirst(t *testing.T) {
 	}
 	w.requireNoService(30 * time.Second)
 }
+
+func TestOverrideOnARemovedReplicaIsRefused(t *testing.T) {
+	w, a, b, c := startThree(t)
+	c.reboot()
+	require.NoError(t, w.removeMember(c))
+	w.requireProgress(a, b)
+	c.start()
+	require.ErrorContains(t, c.trustDisk(false), "has a leader")
+}

@@ -1,0 +1,10 @@
+# recorded-17: A divergent replica answers and can lead for hours
+
+Status: open
+
+Recorded in the project's journal and documents. The fixes of durability-1, -2, -3 and -8 remove one cause, keep a divergence from
+spreading, and end it sooner when a command fails.
+
+What remains was not attempted: a missing row, a counter or a row of v0.1.0 fails no checksum, so the replica answers until a
+comparison reaches it. Checksums for counters need a feature level, and a missing row needs a second replica's answer to every
+read.

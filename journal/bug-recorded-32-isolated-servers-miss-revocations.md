@@ -1,0 +1,10 @@
+# recorded-32: Isolated block servers miss revocations, and a restore undoes one that no server polled
+
+Status: open
+
+Recorded in the project's journal and documents. Since [operations-16](bug-operations-16-forced-restore-readmits-users.md), one
+server that has saved a revocation suffices, even if it returns after the restore.
+
+What remains was not attempted. An isolated server could only refuse every user after a timeout, which would also end all reads of
+open files during a catalog outage. A revocation that no server has saved when every catalog disk is lost exists nowhere; `user
+revoke` could wait for the servers, but must also work without them.
