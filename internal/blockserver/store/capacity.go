@@ -3,10 +3,12 @@ package store
 import (
 	"errors"
 	"math"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/index"
 )
 
@@ -80,6 +82,9 @@ type Usage struct {
 // Usage returns the store's current Usage.
 func (t *tables) Usage() Usage {
 	availableBytes := t.disk.measureAvailableBytes()
+	if t.disk.isRefusingWrites() {
+		availableBytes = 0
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	usage := Usage{
@@ -120,6 +125,23 @@ func (d *disk) measureAvailableBytes() int64 {
 		return math.MaxInt64
 	}
 	return int64(usage.AvailBytes)
+}
+
+// isRefusingWrites detects a lack of inodes or of quota, which the free space does not show. After a refused write, it
+// probes the file system until that accepts a new file.
+func (d *disk) isRefusingWrites() bool {
+	const probeInterval = time.Second
+	due := d.nextProbeTime.Load()
+	if due == nil {
+		return false
+	}
+	now := d.options.Scheduler.Now()
+	if now < *due || !d.nextProbeTime.CompareAndSwap(due, new(now+probeInterval)) ||
+		fulldisk.IsFull(d.options.FS, d.options.Directory) {
+		return true
+	}
+	d.nextProbeTime.Store(nil)
+	return false
 }
 
 // countFreeBytes returns the space that writes of one kind may use. The caller holds tables.mutex.

@@ -4,6 +4,7 @@ import (
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -31,6 +32,8 @@ type disk struct {
 	counters      counters
 
 	smallBlockLength atomic.Int64
+	// nextProbeTime is a time of the scheduler. It is nil unless the file system has refused a write for lack of space.
+	nextProbeTime atomic.Pointer[time.Duration]
 
 	lookups, reads, writes, flushes stallDetector
 
@@ -90,6 +93,7 @@ func (d *disk) classifyWriteError(err error) error {
 		return errcode.Unavailable.Errorf("store %016x cannot write: %w", uint64(d.ID()), err)
 	}
 	if fulldisk.IsNoSpace(err) {
+		d.nextProbeTime.CompareAndSwap(nil, new(time.Duration))
 		return errcode.NoSpace.Errorf("the file system of store %016x is full: %w", uint64(d.ID()), err)
 	}
 	return d.index.Fail(err)

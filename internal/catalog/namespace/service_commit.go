@@ -104,7 +104,8 @@ func (s *Service) screenCommit(
 			return nil // The replica has an empty disk, and so no root directory.
 		}
 		var result *protocol.CommitResult
-		if cause := limitReads(tx, func() { result = executeCommit(tx, command.Caller, command.Request, nil) }); cause != nil {
+		cause := limitReads(tx, func() { result = executeCommit(tx, command.Caller, command.Request, nil) })
+		if cause != nil {
 			result = newRefusal(cause)
 		}
 		if code := errcode.Classify(result.Refusal.Decode()); code == errcode.LimitExceeded || code == errcode.Corrupt {

@@ -1,0 +1,10 @@
+# recorded-18: Without inodes or disk quota, uploads fail under a healthy status
+
+Status: fixed
+
+Found by the simulation. A store's free space ignored refused writes, so the catalog kept its partitions writable.
+
+After such a write, a store now reports no free space until a probe can create and write a file, at most once a second. The
+catalog then treats it as any full store. A timer alone would make the status flap.
+
+`TestStoreWithoutQuotaReportsNoFreeSpace` fails without the fix. The recorded seeds have other schedules now. No cost.
