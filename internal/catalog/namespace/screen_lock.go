@@ -2,7 +2,6 @@ package namespace
 
 import (
 	"context"
-	"sync"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -13,35 +12,17 @@ import (
 // No commit takes long to read entries with at most maxCheapAttributeCount attributes.
 const maxCheapAttributeCount = 256
 
-// attributeNames has the names that commits have set since the last one that overlapped no other. While they are few,
-// overlapping commits cannot make an entry much more costly.
-type attributeNames struct {
-	mutex sync.Mutex
-	names map[string]bool
-}
-
-// addNames reports whether the names are still few.
-func (a *attributeNames) addNames(request *protocol.CommitRequest) bool {
+// addAttributeNames reports whether the commits since the last one that overlapped no other have set few names. If so,
+// they cannot have made an entry much more costly.
+func (s *Service) addAttributeNames(request *protocol.CommitRequest) bool {
 	for _, operation := range request.Operations {
 		for _, attribute := range operation.Attributes.GetSetExtendedAttributes() {
-			if !a.addName(attribute.Name) {
+			if !s.options.Database.AddSharedKey(attribute.Name, maxCheapAttributeCount) {
 				return false
 			}
 		}
 	}
 	return true
-}
-
-func (a *attributeNames) addName(name string) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.names == nil {
-		a.names = map[string]bool{}
-	}
-	if len(a.names) < maxCheapAttributeCount {
-		a.names[name] = true
-	}
-	return a.names[name]
 }
 
 // lockForScreening keeps other commits from putting costly entries under a large commit between its screening and its
@@ -51,14 +32,13 @@ func (s *Service) lockForScreening(ctx context.Context, request *protocol.Commit
 		return nil, err
 	}
 	isLarge := len(request.Operations) > maxUnmeteredOperationCount
-	if s.addedAttributes.addNames(request) && (!isLarge || !s.options.Database.MayHaveCostlyRows()) {
+	if s.addAttributeNames(request) && (!isLarge || !s.options.Database.MayHaveCostlyRows()) {
 		return unlock, nil
 	}
 	unlock()
 	if unlock, err = s.options.Database.LockProposals(ctx, s.options.Scheduler, true); err != nil {
 		return nil, err
 	}
-	s.addedAttributes.names = nil // No other commit holds the lock.
 	// A new leader may not have applied its predecessor's commits yet.
 	if err = s.options.Database.Read(ctx, func(state.Reader) error { return nil }); err != nil {
 		unlock()

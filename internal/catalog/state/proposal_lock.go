@@ -13,14 +13,33 @@ import (
 func (d *Database) LockProposals(
 	ctx context.Context, scheduler sched.Scheduler, isExclusive bool,
 ) (unlock func(), err error) {
-	return d.proposalLock.acquire(ctx, scheduler, isExclusive)
+	if unlock, err = d.proposalLock.acquire(ctx, scheduler, isExclusive); err == nil && isExclusive {
+		d.proposalLock.sharedKeys = nil
+	}
+	return unlock, err
+}
+
+// AddSharedKey adds key to a set that each exclusive LockProposals empties, and returns false if that would then
+// exceed maxCount. The caller holds the shared lock.
+func (d *Database) AddSharedKey(key string, maxCount int) bool {
+	l := &d.proposalLock
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.sharedKeys == nil {
+		l.sharedKeys = map[string]bool{}
+	}
+	if len(l.sharedKeys) < maxCount {
+		l.sharedKeys[key] = true
+	}
+	return l.sharedKeys[key]
 }
 
 // sharedLock is a readers-writer lock that waits through a Scheduler. Each holder precedes those that came later.
 type sharedLock struct {
 	mutex sync.Mutex
 	// last is the newest group that has a member, or nil.
-	last *lockGroup
+	last       *lockGroup
+	sharedKeys map[string]bool
 }
 
 // lockGroup is one exclusive holder, or consecutive shared ones.
