@@ -12,6 +12,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -71,6 +72,22 @@ func TestCostlyEntriesOfAnInstalledStateAreFound(t *testing.T) {
 		require.NoError(t, target.searchCostlyRows(t.Context()))
 		require.Equal(t, index > 0, target.options.Database.MayHaveCostlyRows())
 	}
+}
+
+func TestScreenedCommitKeepsItsInodePaths(t *testing.T) {
+	c := newFixture(t).newClient("alice")
+	require.NoError(t, c.searchCostlyRows(t.Context()))
+	directory := c.requireCommit(newMakeDirectory("/before"))
+	var operations []*protocol.Operation
+	for index := range maxUnmeteredOperationCount + 1 {
+		operations = append(operations, newMakeDirectory(limits.JoinInodePath(directory.Inode, fmt.Sprint(index))))
+	}
+	c.log.beforePropose = func([]byte) error {
+		c.log.beforePropose = nil
+		c.requireCommit(newRename("/before", "/after"))
+		return nil
+	}
+	require.Equal(t, "/after/16", c.requireCommit(operations...).Path)
 }
 
 func TestWalkHoldsNoAttributesOfDeletedDirectories(t *testing.T) {

@@ -3,6 +3,8 @@ package namespace
 import (
 	"context"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
@@ -104,7 +106,8 @@ func (s *Service) screenCommit(
 			return nil // The replica has an empty disk, and so no root directory.
 		}
 		var result *protocol.CommitResult
-		cause := limitReads(tx, func() { result = executeCommit(tx, command.Caller, command.Request, nil) })
+		request := proto.CloneOf(command.Request) // Executing it replaces its inode paths.
+		cause := limitReads(tx, func() { result = executeCommit(tx, command.Caller, request, nil) })
 		if cause != nil {
 			result = newRefusal(cause)
 		}
