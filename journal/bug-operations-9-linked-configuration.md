@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by the operations tester, a model. Relative directories started at the link's directory. They now start at the target's,
-unless they exist beside the link: a node that has always run through a link keeps its data.
+Found by the operations tester, a model. Relative directories started at the link's directory. They now start at the target's
+if they exist only there: a node that has always run through a link keeps its data.
 
 `TestRelativeDirectoryStartsAtTheTargetOfALink` was seen to fail with the fix reverted. The tester's script passes. No cost.

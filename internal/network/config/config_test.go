@@ -100,13 +100,17 @@ func TestMissingCertificateDoesNotDisableTLS(t *testing.T) {
 func TestRelativeDirectoryStartsAtTheTargetOfALink(t *testing.T) {
 	target, link := writeText(t, blockServerText), filepath.Join(t.TempDir(), "link.toml")
 	require.NoError(t, os.Symlink(target, link))
-	for _, expectedSibling := range []string{target, link} {
+	besideTarget, besideLink := filepath.Join(target, "../data"), filepath.Join(link, "../data")
+	requireDirectory := func(expected string) {
 		server, err := LoadBlockServer(link)
 		require.NoError(t, err)
-		require.Equal(t, filepath.Join(filepath.Dir(expectedSibling), "data"), server.Stores[0].Directory)
-		// Data that is already beside the link stays in use.
-		require.NoError(t, os.MkdirAll(filepath.Join(filepath.Dir(link), "data"), 0o700))
+		require.Equal(t, expected, server.Stores[0].Directory)
 	}
+	requireDirectory(besideLink)
+	require.NoError(t, os.Mkdir(besideTarget, 0o700))
+	requireDirectory(besideTarget)
+	require.NoError(t, os.Mkdir(besideLink, 0o700))
+	requireDirectory(besideLink)
 }
 
 func TestNodeWithItsOwnHostNameListensOnEveryInterface(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 )
 
 // TokenKeySize is the length of Node.TokenKey in bytes.
@@ -188,17 +187,22 @@ func (s BlockServer) Validate() error {
 	return s.Node.Validate()
 }
 
-// resolvePath starts a relative path at the directory of the file that configPath links to, unless the first component
-// of path exists beside the link.
+// resolvePath starts a relative path at the directory of configPath, unless configPath is a symbolic link and the path
+// exists only beside its target.
 func resolvePath(configPath, path string) string {
 	if filepath.IsAbs(path) {
 		return path
 	}
-	firstComponent, _, _ := strings.Cut(filepath.Clean(path), "/")
-	if _, err := os.Lstat(filepath.Join(filepath.Dir(configPath), firstComponent)); errors.Is(err, fs.ErrNotExist) {
-		if target, err := filepath.EvalSymlinks(configPath); err == nil {
-			configPath = target
+	resolved := filepath.Join(filepath.Dir(configPath), path)
+	if target, err := filepath.EvalSymlinks(configPath); err == nil && isAbsent(resolved) {
+		if besideTarget := filepath.Join(filepath.Dir(target), path); !isAbsent(besideTarget) {
+			return besideTarget
 		}
 	}
-	return filepath.Join(filepath.Dir(configPath), path)
+	return resolved
+}
+
+func isAbsent(path string) bool {
+	_, err := os.Lstat(path)
+	return errors.Is(err, fs.ErrNotExist)
 }
