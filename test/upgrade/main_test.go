@@ -28,7 +28,6 @@ import (
 )
 
 const (
-	previousCommit = "92efd84"
 	previousName   = "v0.1.0"
 	repositoryRoot = "../.."
 
@@ -44,6 +43,7 @@ type release string
 
 const (
 	previous release = "previous"
+	second   release = "second"
 	current  release = "."
 )
 
@@ -51,14 +51,19 @@ func (r release) getPath(program string) string {
 	return filepath.Join(filepath.Dir(clustertest.Executable), string(r), program)
 }
 
+var releaseCommits = map[release]string{previous: "92efd84", second: "fd9302c"}
+
 var buildReleases = sync.OnceValue(func() error {
-	source, archive := previous.getPath(""), current.getPath("previous.tar")
-	for _, arguments := range [][]string{
-		{"git", "-C", repositoryRoot, "archive", "--prefix", string(previous) + "/", "-o", archive, previousCommit},
-		{"tar", "-C", current.getPath(""), "-xf", archive},
-		{"go", "build", "-C", source, "-buildvcs=false", "-o", source, "./cmd/cowstore", "./test/faults"},
-		{"go", "build", "-buildvcs=false", "-o", current.getPath("faults"), "../faults"},
-	} {
+	commands := [][]string{{"go", "build", "-buildvcs=false", "-o", current.getPath("faults"), "../faults"}}
+	for program, commit := range releaseCommits {
+		source, archive := program.getPath(""), current.getPath(commit+".tar")
+		commands = append(commands, [][]string{
+			{"git", "-C", repositoryRoot, "archive", "--prefix", string(program) + "/", "-o", archive, commit},
+			{"tar", "-C", current.getPath(""), "-xf", archive},
+			{"go", "build", "-C", source, "-buildvcs=false", "-o", source, "./cmd/cowstore", "./test/faults"},
+		}...)
+	}
+	for _, arguments := range commands {
 		if output, err := exec.Command(arguments[0], arguments[1:]...).CombinedOutput(); err != nil {
 			return fmt.Errorf("%q: %w\n%s", arguments, err, output)
 		}
@@ -66,7 +71,7 @@ var buildReleases = sync.OnceValue(func() error {
 	return nil
 })
 
-// fixture is a development cluster that the previous release created.
+// fixture is a development cluster that an earlier release created.
 type fixture struct {
 	*clustertest.Cluster
 	t         *testing.T
@@ -82,15 +87,19 @@ var (
 )
 
 func startFixture(t *testing.T, settings ...string) *fixture {
+	return startFixtureWithRelease(t, previous, settings...)
+}
+
+func startFixtureWithRelease(t *testing.T, program release, settings ...string) *fixture {
 	t.Parallel()
-	require.NoError(t, buildReleases(), "this test requires a clone that has commit %s", previousCommit)
+	require.NoError(t, buildReleases(), "this test requires a clone that has the commits %v", releaseCommits)
 	f := &fixture{t: t, directory: t.TempDir(), releases: map[string]release{}}
 	assignments := strings.Join(clustertest.NewOptions(settings...).Settings, " --set ")
-	result := clustertest.RunCommand(t, f.newCommand(previous, "dev up --dir . --block-servers 4 --set "+assignments))
+	result := clustertest.RunCommand(t, f.newCommand(program, "dev up --dir . --block-servers 4 --set "+assignments))
 	f.Cluster = clustertest.Open(t, f.directory)
 	require.Zero(t, result.ExitCode, result.Stderr)
 	for _, name := range nodeNames {
-		f.releases[name] = previous
+		f.releases[name] = program
 	}
 	t.Cleanup(f.requireNoDivergence)
 	return f
@@ -222,7 +231,7 @@ func (f *fixture) requireLevel(expected int) (status upgradeStatus) {
 	f.RunJSON(f.t, &status, "upgrade", "status")
 	require.Equal(f.t, []int{expected, 2}, []int{status.Level, status.SupportedLevel})
 	require.Len(f.t, status.Nodes, len(nodeNames))
-	names := map[release]string{previous: previousName, current: feature.GetLocalProgram().Release}
+	names := map[release]string{previous: previousName, second: "v0.2.0", current: feature.GetLocalProgram().Release}
 	for _, node := range status.Nodes {
 		require.Equal(f.t, names[f.releases[node.Name]], node.Release, node.Name)
 	}

@@ -43,6 +43,33 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	f.runCommands(current, "verify --data")
 }
 
+func TestRollingUpgradeFromSecondReleaseUnderLoad(t *testing.T) {
+	f := startFixtureWithRelease(t, second, "retention=1h")
+	datasets := []*dataset{f.writeDataset(second, "first")}
+	stopOldLoad, stopCurrentLoad := f.startLoad(second, "old-client"), f.startLoad(current, "new-client")
+
+	_, followers := f.getLeader()
+	upgraded := slices.Concat(followers, serverNames[:2])
+	f.restartNodes(current, upgraded...)
+	f.electLeader(current)
+	datasets = append(datasets, f.writeDataset(current, "second"))
+	f.compareReplicas()
+
+	f.restartNodes(second, upgraded...)
+	datasets = append(datasets, f.writeDataset(second, "third"))
+	f.compareReplicas()
+
+	f.restartNodes(current, nodeNames...)
+	f.compareReplicas()
+	f.requireLevel(2)
+	for _, written := range datasets {
+		written.requireIntact()
+	}
+	stopOldLoad()
+	stopCurrentLoad()
+	f.runCommands(current, "verify --data")
+}
+
 func TestGoingBackUnderLoad(t *testing.T) {
 	f := startFixture(t, "retention=1h")
 	leader, followers := f.getLeader()
