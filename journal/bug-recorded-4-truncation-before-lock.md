@@ -17,5 +17,5 @@ one kept, and only the two machines' clocks order them. If the holder's clock is
 follows the truncation by less than the difference is still removed.
 
 Each of `testTruncationBeforeLock`, `testQueueOfTruncators` and `testTruncationBeforeUnlockedSave` failed on the code
-without the fix, and passes with it. It has no script. Cost: up to 4 KiB of attributes on such files, and `EBUSY` after
+without the fix, and passes with it. It has no script. Cost: up to 32 KiB of attributes on such files, and `EBUSY` after
 a holder on an earlier release or in the library.

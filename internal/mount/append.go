@@ -51,8 +51,8 @@ func (p *publisher) appendData(handle *fileHandle, length int64, write func(d *d
 	if err == nil && n.hasOnlyAppends() && n.draft.file != nil {
 		err = n.draft.renewTransaction()
 	}
-	if failure := handle.getFailure(); failure != nil || err != nil && !handle.isDirty {
-		return cmp.Or(failure, err)
+	if err != nil && !handle.isDirty {
+		return err
 	}
 	return p.changeDraft(n, func(d *draft) error {
 		offset := d.size
@@ -95,6 +95,15 @@ func (p *publisher) publishAppends(n *kernelInode) error {
 		return nil
 	}
 	return p.publishDraft(n)
+}
+
+// publishBeforeTruncation commits the appends that would be lost if the truncation were never published. After an error
+// they share its fate.
+func (p *publisher) publishBeforeTruncation(n *kernelInode) {
+	defer p.lockBetweenAppends(n)()
+	if n.hasOnlyAppends() && len(n.draft.changes.appends) > 0 {
+		_ = p.commitDraft(n)
+	}
 }
 
 // rebaseAppends moves n's appends behind the version that has won at filePath, or returns conflict if that is not a

@@ -20,7 +20,10 @@ type changeSet struct {
 	// editors have edited the draft since it was last empty. The writeback of a mapping has no known handle.
 	editors      []*fileHandle
 	hasWriteback bool
-	changedAt    time.Time
+	// hasEditedAppends means that an edit has removed or overwritten appended bytes.
+	hasEditedAppends bool
+	// periods has the writes and the sizes by their time, while ranges has at most maxLoggedRangeCount elements.
+	periods []writePeriod
 	truncation
 	// survivingSize is the end of the base's bytes that other machines have written after the truncation.
 	survivingSize int64
@@ -39,9 +42,20 @@ type truncation struct {
 }
 
 func (c *changeSet) addWrite(offset, length int64) {
-	c.changedAt = time.Now()
+	c.hasEditedAppends = c.hasEditedAppends || len(clipRanges(c.appends, offset, offset+length)) > 0
+	c.addPeriod(offset, offset+length)
 	if len(c.ranges) < maxChangedRangeCount {
 		c.ranges = appendRange(c.ranges, cowstore.Range{Offset: offset, Length: length})
+	}
+}
+
+func (c *changeSet) addPeriod(start, end int64) {
+	if len(c.ranges) > maxLoggedRangeCount {
+		return
+	}
+	c.periods = append(c.periods, writePeriod{ChangedAt: time.Now(), Writes: [][2]int64{{start, end}}})
+	if len(c.periods) > 2*maxPeriodCount {
+		c.periods = joinPeriods(c.periods)
 	}
 }
 
@@ -50,9 +64,11 @@ func (c *changeSet) addAppend(offset, length int64) {
 }
 
 func (c *changeSet) addTruncation(base cowstore.Version, oldSize, size int64) {
-	c.changedAt, c.appends = time.Now(), clipRanges(c.appends, 0, size)
+	c.hasEditedAppends = c.hasEditedAppends || len(clipRanges(c.appends, size, oldSize)) > 0
+	c.appends = clipRanges(c.appends, 0, size)
+	c.addPeriod(size, size)
 	if (size < oldSize || size == 0) && (!c.isTruncated() || size <= c.keptSize) {
-		c.truncatedAt, c.truncatedVersion, c.keptSize, c.isTruncatedAtOpen = c.changedAt, base, size, false
+		c.truncatedAt, c.truncatedVersion, c.keptSize, c.isTruncatedAtOpen = time.Now(), base, size, false
 		c.survivingSize, c.hasRemovedBytes = 0, size < c.baseSize
 	} else if size < c.survivingSize {
 		// Two truncations with other machines' writes between them cannot move to another version.

@@ -57,6 +57,7 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 	}
 	parent, name := p.inodes.getLocation(n)
 	if n.diversion != nil {
+		n.diversion.hasLostAppends = n.diversion.hasLostAppends || n.draft.changes.hasEditedAppends
 		if name = n.diversion.name; n.draft.size == 0 {
 			// There is no work to keep.
 			p.failInode(n, n.diversion.cause)

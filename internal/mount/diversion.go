@@ -31,6 +31,8 @@ type diversion struct {
 	// still due at filePath.
 	keepsAppends bool
 	appends      []cowstore.Range
+	// hasLostAppends means that the diverted edits have removed or overwritten some of them.
+	hasLostAppends bool
 }
 
 // divertInode leaves n's name to the committed version, and gives n's draft a new one. It requires n's mutex.
@@ -44,7 +46,8 @@ func (p *publisher) divertInode(n *kernelInode, label string, cause error) {
 	d := &diversion{
 		name: filename.FormatDiverted(name, label), cause: cause, createdAt: time.Now(), file: n.info,
 		filePath: p.inodes.getFilePath(n),
-		keepsAppends: lapse == nil && !n.hasOnlyAppends() && slices.ContainsFunc(n.handles, (*fileHandle).isOpenAppender) &&
+		keepsAppends: lapse == nil && !n.hasOnlyAppends() &&
+			(len(n.draft.changes.appends) > 0 || slices.ContainsFunc(n.handles, (*fileHandle).isOpenAppender)) &&
 			!slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.opener.isAppending && h.isDirty }),
 	}
 	for _, handle := range n.listDirtyHandles() {
@@ -121,16 +124,19 @@ func (p *publisher) resumeInode(ctx context.Context, n *kernelInode, filePath st
 			err = cmp.Or(err, p.modifyDraft(handle, func(emptied *draft) error { return emptied.truncate(0) }))
 		}
 	}
+	if d.hasLostAppends {
+		n.failAppenders(d)
+	}
 	if !d.keepsAppends || len(d.appends) == 0 {
 		return err
 	}
 	p.scheduleAppendCommit(n)
 	return p.changeDraft(n, func(target *draft) (err error) {
 		for _, appended := range d.appends {
-			target.changes.addAppend(target.size, appended.Length)
 			if err := target.copyRange(diverted, appended, target.size); err != nil {
 				return err
 			}
+			target.changes.addAppend(target.size-appended.Length, appended.Length)
 		}
 		return nil
 	})

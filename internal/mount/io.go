@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"sort"
+	"strings"
 	"syscall"
 	"time"
 
@@ -31,11 +32,15 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	n := handle.inode
 	n.mutex.RLock()
 	defer n.mutex.RUnlock()
-	if err := cmp.Or(n.failure, handle.getFailure()); err != nil {
-		return nil, h.convertError(err)
+	failure := n.failure
+	// Any other request fills the page cache, which all handles share. Its error could raise SIGBUS.
+	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+		if failure = cmp.Or(failure, handle.getFailure()); failure == nil && handle.isOutdated {
+			failure = errOutdatedReader
+		}
 	}
-	if handle.isOutdated {
-		return nil, h.convertError(errOutdatedReader)
+	if failure != nil {
+		return nil, h.convertError(failure)
 	}
 	if !h.canMapDirectHandles() && n.hasWriters() {
 		n.pageReads.addRead(cowstore.Range{Offset: int64(in.Offset), Length: int64(in.Size)})
@@ -95,8 +100,9 @@ func (h *fileHandler) writeBack(n *kernelInode, pages []byte, offset int64) erro
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	return h.publisher.changeDraft(n, func(d *draft) error {
-		n.recordWriteback(h.locks.listHolders(n))
-		return d.writePages(pages, offset)
+		writers, err := d.writePages(pages, offset)
+		n.recordWriteback(writers)
+		return err
 	})
 }
 
@@ -214,11 +220,13 @@ func (n *kernelInode) listExtents() (extents []cowstore.Range, err error) {
 }
 
 func (p *publisher) truncateFile(handle *fileHandle, size int64) error {
+	p.publishBeforeTruncation(handle.inode)
 	return p.modifyFile(handle, size, func(d *draft) error { return d.truncate(size) })
 }
 
 // truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.
 func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
+	p.publishBeforeTruncation(handle.inode)
 	err := p.modifyFile(handle, 0, func(d *draft) error {
 		defer func() { d.changes.isTruncatedAtOpen = true }()
 		return d.truncate(0)
@@ -229,16 +237,28 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
 	return p.syncFile(handle, handle.opener.processID)
 }
 
-// modifyFile is modifyDraft for an edit that extends a smaller file to size. For a process with range locks, a quota
-// refuses only that edit: a database handles the error, and relies on its earlier writes, also to its log.
+// modifyFile is modifyDraft for an edit that extends a smaller file to size. In a database, a quota refuses only that
+// edit: its program handles the error, and relies on its earlier writes.
 func (p *publisher) modifyFile(handle *fileHandle, size int64, modify func(*draft) error) error {
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := p.checkQuota(n, size); err != nil && p.locks.hasRangeLocks(handle.opener.processID) {
+	if err := p.checkQuota(n, size); err != nil && p.editsDatabase(handle) {
 		return err
 	}
 	return p.modifyDraft(handle, modify)
+}
+
+// editsDatabase reports whether the handle's opener has range locks on its file, or on the file NAME of a log NAME-wal,
+// and has not replaced the content by O_TRUNC. It requires the inode's mutex.
+func (v *volume) editsDatabase(handle *fileHandle) bool {
+	if d := handle.inode.draft; d != nil && d.changes.isTruncatedAtOpen {
+		return false
+	}
+	databasePath := strings.TrimSuffix(v.inodes.getPath(handle.inode), "-wal")
+	return slices.ContainsFunc(v.locks.listRangeLockedInodes(handle.opener.processID), func(locked *kernelInode) bool {
+		return locked == handle.inode || v.inodes.getPath(locked) == databasePath
+	})
 }
 
 // modifyDraft is changeDraft for an edit through the handle. It requires the mutex of the handle's inode.

@@ -133,18 +133,18 @@ func (t *lockTable) hasPartialLock(n *kernelInode) bool {
 	return slices.ContainsFunc(t.listHolders(n), (*lockHolder).hasPartialLock)
 }
 
-// hasRangeLocks reports whether the process has locked a part of some file.
-func (t *lockTable) hasRangeLocks(processID int) bool {
+// listRangeLockedInodes returns the inodes through which the process has locked a part of a file.
+func (t *lockTable) listRangeLockedInodes(processID int) (inodes []*kernelInode) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, holders := range t.holders {
 		for _, holder := range holders {
 			if held, _ := holder.ListRanges(); int(holder.processID) == processID && isPartial(held) {
-				return true
+				inodes = append(inodes, holder.handle.inode)
 			}
 		}
 	}
-	return false
+	return inodes
 }
 
 // guardsEdits reports whether each edit in n's draft belongs to a holder that matches. It requires n's mutex.

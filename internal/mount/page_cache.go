@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"errors"
 	"io"
 	"slices"
@@ -106,41 +107,61 @@ func (v *volume) writeBackMappings(n *kernelInode) {
 }
 
 // writePages adds a writeback to the draft. A page does not show which of its bytes were stored, so in a file that uses
-// locks only those that differ, or that this mount has locked exclusively, count as changes for a merge.
-func (d *draft) writePages(pages []byte, offset int64) error {
-	n := d.inode
+// locks only those that differ, or that this mount has locked exclusively, count as changes for a merge. It returns the
+// holders that may have stored them.
+func (d *draft) writePages(pages []byte, offset int64) (writers []*lockHolder, err error) {
+	n, holders := d.inode, d.volume.locks.listHolders(d.inode)
 	if pages = pages[:max(0, min(int64(len(pages)), d.size-offset))]; len(pages) == 0 {
-		return nil
+		return holders, nil
 	}
 	if !n.usesLocks && len(n.cacheUpdates) == 0 {
-		return d.writeAt(pages, offset)
+		return holders, d.writeAt(pages, offset)
 	}
 	current, err := readPadded(d, offset, len(pages))
-	if err != nil {
-		return err
-	}
 	for _, update := range n.cacheUpdates {
-		if err := update.replaceStaleBytes(pages, current, offset); err != nil {
-			return err
+		if err == nil {
+			err = update.replaceStaleBytes(pages, current, offset)
 		}
 	}
-	var locked []cowstore.LockInfo
-	for _, holder := range d.volume.locks.listHolders(n) {
-		locked = append(locked, holder.listExclusiveRanges()...)
+	if err != nil {
+		return holders, err
+	}
+	if !n.usesLocks {
+		return holders, d.writeAt(pages, offset)
+	}
+	return d.recordChangedBytes(pages, current, offset, holders), d.storeBytes(pages, offset)
+}
+
+// recordChangedBytes returns the holders that have locked the differing bytes, or all holders if some are not locked.
+func (d *draft) recordChangedBytes(pages, current []byte, offset int64, holders []*lockHolder) (writers []*lockHolder) {
+	isLocked := make([]bool, len(pages))
+	for _, holder := range holders {
+		for _, held := range holder.listExclusiveRanges() {
+			start, end := max(held.Offset-offset, 0), min(getLockEnd(held.Range)-offset, int64(len(pages)))
+			for index := start; index < end; index++ {
+				isLocked[index] = true
+			}
+			if start < end && !bytes.Equal(pages[start:end], current[start:end]) {
+				writers = append(writers, holder)
+			}
+		}
 	}
 	var changed []cowstore.Range
 	for index := range pages {
-		position := offset + int64(index)
-		if pages[index] != current[index] || !n.usesLocks || slices.ContainsFunc(locked, func(l cowstore.LockInfo) bool {
-			return position >= l.Offset && position < getLockEnd(l.Range)
-		}) {
-			changed = appendRange(changed, cowstore.Range{Offset: position, Length: 1})
+		if isLocked[index] || pages[index] != current[index] {
+			changed = appendRange(changed, cowstore.Range{Offset: offset + int64(index), Length: 1})
+			if !isLocked[index] {
+				writers = nil
+			}
 		}
 	}
 	for _, written := range changed {
 		d.recordWrite(written.Offset, written.Length)
 	}
-	return d.storeBytes(pages, offset)
+	if writers == nil {
+		return holders
+	}
+	return writers
 }
 
 // replaceStaleBytes copies from current those bytes of pages that may have been cached before the update.

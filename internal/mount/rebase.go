@@ -77,14 +77,18 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 	d.changes.hasWriteback = old.changes.hasWriteback
 	if old.changes.isTruncated() {
 		err = d.replayTruncation(old.changes, oldBase)
-		if d.changes.truncation, d.changes.ranges = old.changes.truncation, nil; d.size > old.changes.keptSize {
+		d.changes.truncation, d.changes.ranges, d.changes.periods = old.changes.truncation, nil, nil
+		if d.size > old.changes.keptSize {
 			d.changes.survivingSize = d.size
 		}
 	}
 	if err == nil {
 		err = d.replayWrites(old)
 	}
-	d.changes.changedAt = old.changes.changedAt
+	if d.changes.hasEditedAppends = old.changes.hasEditedAppends; len(old.changes.appends) == 0 &&
+		len(old.changes.ranges) <= maxLoggedRangeCount {
+		d.changes.periods = old.changes.periods
+	}
 	if err != nil {
 		d.close()
 		return nil, err
@@ -181,6 +185,14 @@ func (p *publisher) rebaseAfterConflict(ctx context.Context, n *kernelInode, fil
 	mayMerge := p.locks.hasPartialLock(n) && p.locks.guardsEdits(n, (*lockHolder).hasPartialLock)
 	if min(n.info.Size, newest.Size()) == 0 {
 		mayMerge = n.info.Version == 0 || n.usesLocks && p.locks.guardsEdits(n, func(*lockHolder) bool { return true })
+	}
+	if !mayMerge && n.usesLocks && n.draft != nil && p.locks.guardsEdits(n, (*lockHolder).hasWholeLock) {
+		// A job that was refused the lock has committed its truncation.
+		log, err := readWriteLog(newest, newest.Info().ExtendedAttributes)
+		if isTransient(err) {
+			return errors.Join(err, newest.Close())
+		}
+		mayMerge = newest.Info().Version > n.info.Version && log.hasOnlyTruncations(n.info.Version)
 	}
 	if !mayMerge {
 		if hasMoved, err := hasOnlyMoved(n.reader, newest); !hasMoved {

@@ -17,10 +17,12 @@ import (
 // file in an extended attribute (docs/formats/catalog.md).
 
 const (
-	writeLogAttribute = "cowstore.locked-writes"
-	maxWriteLogSize   = 4 << 10
+	writeLogAttribute   = "cowstore.locked-writes"
+	maxWriteLogSize     = 32 << 10
+	maxLoggedRangeCount = 2048
+	maxPeriodCount      = 32
 	// maxChecksummedSize is the size up to which a log identifies its version by content, and so survives a touch.
-	maxChecksummedSize = 4 << 10
+	maxChecksummedSize = 64 << 10
 )
 
 // writeLog lists the writes since version Since that remain in the version with Size and Fingerprint.
@@ -28,10 +30,11 @@ type writeLog struct {
 	Since       cowstore.Version `json:"since"`
 	Size        int64            `json:"size"`
 	Fingerprint int64            `json:"fingerprint"`
-	Commits     []loggedCommit   `json:"commits"`
+	Periods     []writePeriod    `json:"periods"`
 }
 
-type loggedCommit struct {
+// writePeriod has consecutive writes, of which the last was to the version Base.
+type writePeriod struct {
 	Base cowstore.Version `json:"base"`
 	// ChangedAt is the time of its last write or truncation.
 	ChangedAt time.Time `json:"changed_at"`
@@ -39,8 +42,8 @@ type loggedCommit struct {
 	Writes [][2]int64 `json:"writes"`
 }
 
-func (c loggedCommit) followsTruncation(changes changeSet) bool {
-	return c.Base >= changes.truncatedVersion && !c.ChangedAt.Before(changes.truncatedAt)
+func (p writePeriod) followsTruncation(changes changeSet) bool {
+	return p.Base >= changes.truncatedVersion && !p.ChangedAt.Before(changes.truncatedAt)
 }
 
 // computeFingerprint tells the version of a log from a later one that has inherited the attribute.
@@ -66,7 +69,7 @@ func readWriteLog(version *cowstore.Reader, attributes map[string][]byte) (log w
 // encodeWriteLog returns the attribute for the commit of the draft, or nil if that has none.
 func (d *draft) encodeWriteLog() (encoded []byte, err error) {
 	n := d.inode
-	if n.diversion != nil || n.reader == nil ||
+	if n.diversion != nil || n.reader == nil || len(d.changes.ranges) > maxLoggedRangeCount ||
 		!d.changes.isTruncationDeferred && !slices.ContainsFunc(d.volume.locks.listHolders(n), (*lockHolder).hasWholeLock) {
 		return nil, nil
 	}
@@ -80,13 +83,11 @@ func (d *draft) encodeWriteLog() (encoded []byte, err error) {
 	if log.Fingerprint, err = computeFingerprint(d, n.info); err != nil {
 		return nil, err
 	}
-	for ; len(log.Commits) > 0; log.Since, log.Commits = log.Commits[0].Base+1, log.Commits[1:] {
-		encoded, err := json.Marshal(log)
-		if len(encoded) <= maxWriteLogSize && checkExtendedAttributes(addWriteLog(n.info, encoded)) == nil {
-			return encoded, err
-		}
+	encoded, err = json.Marshal(log)
+	if len(encoded) > maxWriteLogSize || checkExtendedAttributes(addWriteLog(n.info, encoded)) != nil {
+		encoded = nil
 	}
-	return nil, nil
+	return encoded, err
 }
 
 // addWriteLog returns the extended attributes of info with the log encoded.
@@ -99,33 +100,51 @@ func addWriteLog(info cowstore.FileInfo, encoded []byte) map[string][]byte {
 
 // addCommit adds the changes of d, and removes the writes that these replace.
 func (l *writeLog) addCommit(d *draft) {
-	changes := d.changes
-	added := loggedCommit{Base: d.baseVersion, ChangedAt: changes.changedAt}
-	for _, written := range clipRanges(changes.ranges, 0, d.size) {
-		added.Writes = append(added.Writes, [2]int64{written.Offset, written.Offset + written.Length})
+	earlierCount := len(l.Periods)
+	for _, period := range d.changes.periods {
+		period.Base = d.baseVersion
+		l.Periods = append(l.Periods, period)
 	}
-	if d.size > changes.getRemainingBaseSize() || changes.isTruncated() && changes.survivingSize == 0 {
-		added.Writes = append(added.Writes, [2]int64{d.size, d.size})
-	}
-	added.Writes = mergeIntervals(added.Writes)
-	var commits []loggedCommit
-	for _, commit := range l.Commits {
+	var later [][2]int64
+	for index, period := range slices.Backward(l.Periods) {
 		end := d.size
-		if changes.isTruncated() && !commit.followsTruncation(changes) {
-			end = changes.keptSize
+		if index < earlierCount && d.changes.isTruncated() && !period.followsTruncation(d.changes) {
+			end = d.changes.keptSize
 		}
-		for index, write := range commit.Writes {
-			commit.Writes[index] = [2]int64{min(write[0], end), min(write[1], end)}
+		var remaining [][2]int64
+		for _, write := range period.Writes {
+			write = [2]int64{min(write[0], end), min(write[1], end)}
+			coversWrite := func(other [2]int64) bool { return other[0] <= write[0] && write[1] <= other[1] }
+			if write[1] > 0 && !slices.ContainsFunc(later, coversWrite) {
+				remaining = append(remaining, write)
+			}
 		}
-		commit.Writes = slices.DeleteFunc(commit.Writes, func(write [2]int64) bool {
-			return write[1] == 0 ||
-				slices.ContainsFunc(added.Writes, func(later [2]int64) bool { return later[0] <= write[0] && write[1] <= later[1] })
-		})
-		if len(commit.Writes) > 0 {
-			commits = append(commits, commit)
-		}
+		l.Periods[index].Writes, later = remaining, mergeIntervals(slices.Concat(later, remaining))
 	}
-	l.Size, l.Commits = d.size, append(commits, added)
+	l.Size = d.size
+	l.Periods = joinPeriods(slices.DeleteFunc(l.Periods, func(p writePeriod) bool { return len(p.Writes) == 0 }))
+}
+
+// joinPeriods reduces periods to maxPeriodCount, by joining those that end closest in time. A truncation within a
+// period keeps all of its writes.
+func joinPeriods(periods []writePeriod) []writePeriod {
+	getGap := func(index int) time.Duration { return periods[index+1].ChangedAt.Sub(periods[index].ChangedAt).Abs() }
+	for len(periods) > maxPeriodCount {
+		closest := 0
+		for index := range len(periods) - 1 {
+			if getGap(index) < getGap(closest) {
+				closest = index
+			}
+		}
+		periods[closest+1].Writes = mergeIntervals(slices.Concat(periods[closest].Writes, periods[closest+1].Writes))
+		periods = slices.Delete(periods, closest, closest+1)
+	}
+	return periods
+}
+
+// hasOnlyTruncations reports whether the commits after version are known to have written no byte that remains.
+func (l *writeLog) hasOnlyTruncations(version cowstore.Version) bool {
+	return l.Since <= version && !slices.ContainsFunc(l.Periods, func(p writePeriod) bool { return p.Base >= version })
 }
 
 // mergeIntervals sorts intervals, and joins those that overlap or touch.
@@ -142,12 +161,12 @@ func mergeIntervals(intervals [][2]int64) (merged [][2]int64) {
 }
 
 // truncateBeforeWrites gives the unmodified draft the content that results if the truncation in changes precedes the
-// later commits of log.
+// later periods of log.
 func (d *draft) truncateBeforeWrites(changes changeSet, log writeLog) error {
 	kept := [][2]int64{{0, changes.keptSize}}
-	for _, commit := range log.Commits {
-		if commit.followsTruncation(changes) {
-			kept = append(kept, commit.Writes...)
+	for _, period := range log.Periods {
+		if period.followsTruncation(changes) {
+			kept = append(kept, period.Writes...)
 		}
 	}
 	var end int64

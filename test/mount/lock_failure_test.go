@@ -18,6 +18,7 @@ func TestFailureOfOneLockHolder(t *testing.T) {
 		"the next holder continues after a kill":      testHolderAfterKilledHolder,
 		"a concurrent holder learns of its lost data": testHolderBesideKilledHolder,
 		"a killed waiter fails no other":              testKilledWaiter,
+		"a killed mapper fails no other":              testMapperBesideKilledHolder,
 		"a waiter keeps its truncation after a kill":  testWaiterAfterKilledHolder,
 		"a lapsed lock's write returns at no lock":    testLockAfterLapse,
 	})
@@ -55,6 +56,34 @@ func testHolderBesideKilledHolder(t *testing.T, m *mount) {
 	writeAt(t, survivor, "2", 2)
 	require.NoError(t, survivor.Close())
 	require.Equal(t, "..2", m.getContent("file"))
+}
+
+func testMapperBesideKilledHolder(t *testing.T, m *mount) {
+	for store, expected := range map[string]string{"": ".. unlocked", `mapping[0] = ord("s")`: ".. EIO"} {
+		m.putContent("file", "..")
+		require.Equal(t, expected, m.runMappingProgram(`
+import errno
+ready, signal = os.pipe()
+if os.fork() == 0:
+    mapping.close()
+    os.close(descriptor)
+    os.read(ready, 1)
+    descriptor = os.open("file", os.O_RDWR)
+    fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
+    mapping = mmap.mmap(descriptor, 0)
+    mapping[1] = ord("k")
+    os.kill(os.getpid(), 9)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
+`+store+`
+os.write(signal, b".")
+os.wait()
+print(mapping[:].decode(), end=" ")
+try:
+    fcntl.lockf(descriptor, fcntl.LOCK_UN)
+    print("unlocked")
+except OSError as error:
+    print(errno.errorcode[error.errno])`))
+	}
 }
 
 func testKilledWaiter(t *testing.T, m *mount) {

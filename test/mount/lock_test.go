@@ -97,6 +97,7 @@ func TestLocks(t *testing.T) {
 		"a truncation keeps later writes":            testTruncationBeforeLock,
 		"a truncation removes no unlocked save":      testTruncationBeforeUnlockedSave,
 		"a queue of truncators is as on one disk":    testQueueOfTruncators,
+		"a truncation divides a holder's writes":     testHolderAroundTruncation,
 		"a truncation removes no other range":        testTruncationBeforeRangeLock,
 		"a lapsed holder cannot commit":              testLapsedLock,
 		"a killed holder publishes nothing":          testKilledLockHolder,

@@ -103,7 +103,7 @@ func testTruncationBeforeUnlockedSave(t *testing.T, m *mount) {
 	waiter := m.beginSave("file", "")
 	m.putContent("file", "later save")
 	require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX), unix.EBUSY)
-	require.ErrorIs(t, waiter.Close(), unix.EBUSY)
+	require.ErrorIs(t, waiter.Sync(), unix.EBUSY)
 	require.Equal(t, "later save", m.getSingleMatch("*"))
 }
 
@@ -125,4 +125,46 @@ func testQueueOfTruncators(t *testing.T, m *mount) {
 		return contents
 	}
 	require.Equal(t, runQueue(&mount{t: t, directory: t.TempDir()}), runQueue(m, m.startPeer(), m.startPeer()))
+}
+
+// The holder writes before and after the waiter's O_TRUNC.
+func testHolderAroundTruncation(t *testing.T, m *mount) {
+	peer, local := m.startPeer(), &mount{t: t, directory: t.TempDir()}
+	finishWaiter := func(holder, waiter *os.File) {
+		require.NoError(t, cmp.Or(holder.Close(), setFlock(waiter, unix.LOCK_EX)))
+		writeAt(t, waiter, "2", 0)
+		require.NoError(t, waiter.Close())
+	}
+	for name, finish := range map[string]func(holder, waiter *os.File){
+		"one commit": func(holder, waiter *os.File) {
+			writeAt(t, holder, "1", 2)
+			finishWaiter(holder, waiter)
+		},
+		"many commits": func(holder, waiter *os.File) {
+			require.NoError(t, holder.Truncate(0))
+			for offset := range int64(80) {
+				writeAt(t, holder, "1", offset)
+				require.NoError(t, holder.Sync())
+			}
+			finishWaiter(holder, waiter)
+		},
+		"refused waiter": func(holder, waiter *os.File) {
+			writeAt(t, holder, "1", 2)
+			require.NoError(t, cmp.Or(holder.Sync(), waiter.Sync(), waiter.Close()))
+			writeAt(t, holder, "3", 4)
+			require.NoError(t, holder.Close())
+		},
+	} {
+		runSaves := func(holderMount, waiterMount *mount) string {
+			holderMount.writeFile(name, "old")
+			holder := holderMount.beginSave(name, "")
+			require.NoError(t, setFlock(holder, unix.LOCK_EX))
+			writeAt(t, holder, "a long record", 0)
+			waiter := waiterMount.beginSave(name, "")
+			require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+			finish(holder, waiter)
+			return holderMount.readFile(name)
+		}
+		require.Equal(t, runSaves(local, local), runSaves(m, peer), name)
+	}
 }

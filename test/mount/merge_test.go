@@ -20,6 +20,9 @@ func TestWhichWritesMoveToAnotherVersion(t *testing.T) {
 		"preallocation leaves appends to their timer":      testPreallocationBeforeAppend,
 		"an appender survives a truncation's conflict":     testAppenderBesideConflict,
 		"an appender survives a killed writer":             testAppenderBesideKilledWriter,
+		"a killed truncation removes no earlier append":    testAppendBeforeKilledTruncation,
+		"an overwritten append is reported":                testOverwrittenAppend,
+		"a closed append survives a conflict":              testClosedAppendBesideConflict,
 	})
 }
 
@@ -70,7 +73,7 @@ func testTruncationBeforeOlderModifiedTime(t *testing.T, m *mount) {
 	later := peer.beginSave("file", "later save")
 	require.NoError(t, cmp.Or(os.Chtimes(peer.getPath("file"), time.Time{}, time.Unix(1e9, 0)), later.Close()))
 	require.ErrorIs(t, setRangeLock(truncator, unix.F_SETLK, unix.F_WRLCK, 0, 2), unix.EBUSY)
-	require.ErrorIs(t, truncator.Close(), unix.EBUSY)
+	require.ErrorIs(t, truncator.Sync(), unix.EBUSY)
 	require.Equal(t, "later save", m.getSingleMatch("*"))
 }
 
@@ -114,4 +117,37 @@ func testAppenderBesideKilledWriter(t *testing.T, m *mount) {
 	require.NoError(t, appender.Close())
 	require.Equal(t, "12", m.getContent("log"))
 	require.Equal(t, "partial", m.getSingleMatch("*recovered*"))
+}
+
+func testAppendBeforeKilledTruncation(t *testing.T, m *mount) {
+	m.putContent("log", "1")
+	appender := m.openFile("log", os.O_WRONLY|os.O_APPEND)
+	appendText(t, appender, "2")
+	m.runScript(`sh -c 'printf partial; kill -KILL $$' > log || true`)
+	appendText(t, appender, "3")
+	require.NoError(t, appender.Close())
+	require.Equal(t, "123", m.getContent("log"))
+}
+
+func testOverwrittenAppend(t *testing.T, m *mount) {
+	m.putContent("log", "1")
+	editor, appender := m.openFile("log", os.O_WRONLY), m.openFile("log", os.O_WRONLY|os.O_APPEND)
+	writeAt(t, editor, "e", 0)
+	appendText(t, appender, "a")
+	writeAt(t, editor, "e", 1)
+	m.putContent("log", "12")
+	require.ErrorIs(t, editor.Sync(), unix.EBUSY)
+	appendText(t, appender, "3")
+	require.ErrorIs(t, appender.Close(), unix.EBUSY)
+	require.Equal(t, "123", m.getContent("log"))
+}
+
+func testClosedAppendBesideConflict(t *testing.T, m *mount) {
+	m.putContent("log", "1")
+	editor := m.openFile("log", os.O_WRONLY)
+	writeAt(t, editor, "e", 0)
+	m.runScript("printf 3 >> log")
+	m.putContent("log", "12")
+	require.ErrorIs(t, editor.Close(), unix.EBUSY)
+	require.Equal(t, "123", m.getContent("log"))
 }

@@ -99,11 +99,19 @@ func testQuotaOfDatabase(t *testing.T, m *mount) {
 	m.putContent("database", "")
 	m.cluster.MustRun(t, "quota", "set", m.root, "1MiB")
 	require.NoError(t, setRangeLock(m.openFile("database", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 1, 1))
-	log := m.beginSave("log", "transaction")
+	log := m.openFile("database-wal", os.O_RDWR|os.O_CREATE)
+	appendText(t, log, "transaction")
 	_, err := log.Write(make([]byte, 1<<20))
 	require.ErrorIs(t, err, unix.EDQUOT)
 	require.NoError(t, log.Close())
-	require.True(t, strings.HasPrefix(m.getContent("log"), "transaction"))
+	require.True(t, strings.HasPrefix(m.getContent("database-wal"), "transaction"))
+
+	m.putContent("scene", "old")
+	for _, name := range []string{"scene", "new"} {
+		require.ErrorIs(t, os.WriteFile(m.getPath(name), make([]byte, 3<<20), 0o644), unix.EDQUOT)
+	}
+	require.Equal(t, "old", m.getContent("scene"))
+	require.Empty(t, m.findNames("new"))
 }
 
 func TestSaveAfterTimeoutOfAnAppender(t *testing.T) {

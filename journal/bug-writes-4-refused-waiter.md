@@ -1,0 +1,10 @@
+# writes-4: A job that is refused a lock makes the holder's save a conflict
+
+Status: fixed
+
+The tester of the fixes, a model, found this regression from [the list of locked
+writes](bug-recorded-4-truncation-before-lock.md). The refused job's truncation kept the holder's later writes, so its
+version was not empty, and the holder merged only into an empty one. It also merges if the list shows no write since its
+base.
+
+`testHolderAroundTruncation` failed on the code without the fix, and passes with it. Its script passes. Cost: none.
