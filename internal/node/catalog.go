@@ -104,13 +104,18 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		return err
 	}
 	defer consensusCaller.Close()
+	bypassCaller, err := newCaller(node.Node)
+	if err != nil {
+		return err
+	}
+	defer bypassCaller.Close()
 	caller, err := newCaller(node.Node)
 	if err != nil {
 		return err
 	}
 	defer caller.Close()
 	options := newConsensusOptions(node, machine, consensusCaller)
-	options.CountSegments = consensusCaller.CountSegments
+	options.CountSegments, options.BypassCaller = consensusCaller.CountSegments, bypassCaller
 	replica, err := consensus.Open(options)
 	if err != nil {
 		return err

@@ -22,8 +22,12 @@ func StartTransferTimer(caller Caller, address string) (getTransferTime func() t
 	return func() time.Duration { return 0 }
 }
 
-// maxTransferTime bounds what WithProgressTimeout adds, for a connection that other calls keep busy.
-const maxTransferTime = 5 * time.Minute
+// maxTransferTime bounds what WithProgressTimeout adds, for a connection that other calls keep busy. It lets a
+// client's concurrent puts cross a link of 32 kbit/s.
+const maxTransferTime = 4 * time.Hour
+
+// progressPollInterval paces the readings of a transfer timer, which sees the kernel's queue only when it is read.
+const progressPollInterval = time.Second
 
 // WithProgressTimeout returns the context of a call to address. Its timeout excludes the connection's transfer time.
 // A ProgressMeter requires a scheduler on the clock of package time.
@@ -36,13 +40,13 @@ func WithProgressTimeout(
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	getTransferTime, deadline := meter.StartTransferTimer(address), scheduler.Now()+timeout
-	timer := time.AfterFunc(timeout, func() {
+	timer := time.AfterFunc(min(timeout, progressPollInterval), func() {
 		for ctx.Err() == nil {
 			remaining := deadline + min(getTransferTime(), maxTransferTime) - scheduler.Now()
 			if remaining <= 0 {
 				cancel(context.DeadlineExceeded)
 			}
-			_ = sched.Sleep(ctx, scheduler, remaining)
+			_ = sched.Sleep(ctx, scheduler, min(remaining, progressPollInterval))
 		}
 	})
 	return ctx, func() {

@@ -30,17 +30,36 @@ var deliverEnvelope = rpc.NewOneWayMethod[consensuspb.Header, protocol.Empty](13
 type sender struct {
 	envelopes   chan core.Envelope
 	queuedBytes atomic.Int64
+	bypass      *bypass
+	// largeAppend is the latest queued message with minBacklogBytes of entries, or nil.
+	largeAppend atomic.Pointer[raftpb.Message]
+}
+
+// isRepeatedAppend reports whether message is Raft's repetition of a probe that is still being sent.
+func (s *sender) isRepeatedAppend(message *raftpb.Message) bool {
+	queued := s.largeAppend.Load()
+	return queued != nil && len(message.GetEntries()) > 0 &&
+		queued.GetTerm() == message.GetTerm() && queued.GetIndex() == message.GetIndex()
 }
 
 // Send implements core.Environment. It drops the envelope if the peer's queue is full.
 func (e *environment) Send(address string, envelope core.Envelope) {
 	s, found := e.senders[address]
 	if !found {
-		s = &sender{envelopes: make(chan core.Envelope, maxQueuedEnvelopes)}
+		s = &sender{envelopes: make(chan core.Envelope, maxQueuedEnvelopes), bypass: e.startBypass(address)}
 		e.senders[address] = s
 		e.workers.Go(func() { e.runSender(address, s) })
 	}
+	if e.bypassCaller != nil {
+		e.duplicateIfDelayed(address, s, envelope)
+	}
+	if s.isRepeatedAppend(envelope.Message) {
+		return
+	}
 	if len(s.envelopes) < maxQueuedEnvelopes && s.queuedBytes.Load() < maxQueuedBytes {
+		if envelope.MeasureEntries() >= minBacklogBytes {
+			s.largeAppend.Store(envelope.Message)
+		}
 		s.queuedBytes.Add(int64(envelope.MeasureEntries()))
 		s.envelopes <- envelope
 	}
@@ -53,16 +72,17 @@ func (e *environment) runSender(address string, s *sender) {
 		case <-e.ctx.Done():
 			return
 		case envelope := <-s.envelopes:
-			if e.Now() >= redialTime && e.transmitEnvelope(address, envelope) != nil {
+			if e.Now() >= redialTime && e.transmitEnvelope(e.caller, address, envelope) != nil {
 				redialTime = e.Now() + redialInterval
 				e.executeInput(func() { e.reportUnreachable(address) })
 			}
+			s.largeAppend.CompareAndSwap(envelope.Message, nil)
 			s.queuedBytes.Add(-int64(envelope.MeasureEntries()))
 		}
 	}
 }
 
-func (e *environment) transmitEnvelope(address string, envelope core.Envelope) error {
+func (e *environment) transmitEnvelope(caller rpc.Caller, address string, envelope core.Envelope) error {
 	var payload [][]byte
 	if envelope.Message != nil {
 		pooled := buffer.Get(envelope.MeasureEntries())
@@ -73,7 +93,7 @@ func (e *environment) transmitEnvelope(address string, envelope core.Envelope) e
 		}
 		payload = [][]byte{encoded}
 	}
-	_, _, err := deliverEnvelope.CallWithPayload(e.ctx, e.caller, address, envelope.Header, payload)
+	_, _, err := deliverEnvelope.CallWithPayload(e.ctx, caller, address, envelope.Header, payload)
 	return err
 }
 

@@ -11,7 +11,7 @@ import (
 
 // environment implements core.Environment with goroutines and RPCs.
 type environment struct {
-	caller rpc.Caller
+	caller, bypassCaller rpc.Caller
 	// executeInput receives task completions and calls of reportUnreachable.
 	executeInput      func(func())
 	reportUnreachable func(address string)
@@ -26,9 +26,10 @@ type environment struct {
 	senders map[string]*sender
 }
 
-func newEnvironment(caller rpc.Caller, executeInput func(func()), reportUnreachable func(string)) *environment {
+func newEnvironment(options Options, executeInput func(func()), reportUnreachable func(string)) *environment {
 	e := &environment{
-		caller:            caller,
+		caller:            options.Caller,
+		bypassCaller:      options.BypassCaller,
 		executeInput:      executeInput,
 		reportUnreachable: reportUnreachable,
 		startTime:         time.Now(),

@@ -39,6 +39,8 @@ type Options struct {
 	Machine StateMachine
 	Cluster core.Cluster
 	Caller  rpc.Caller
+	// BypassCaller, if not nil, carries heartbeats past large entries. It must share no connection with Caller.
+	BypassCaller rpc.Caller
 	// Logger must not block (see asynclog), or a stalled log file would stop Raft.
 	Logger *slog.Logger
 	// MaxLogSize bounds the memory of applied entries, in bytes. The default is 64 MiB.

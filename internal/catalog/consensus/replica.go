@@ -58,7 +58,7 @@ func Open(options Options) (*Replica, error) {
 	}
 	r.reads = readBarrier{replica: r, startRead: (*core.Engine).Read}
 	r.leaderReads = readBarrier{replica: r, startRead: (*core.Engine).ReadAsLeader}
-	r.environment = newEnvironment(options.Caller, r.executeInput, func(address string) {
+	r.environment = newEnvironment(options, r.executeInput, func(address string) {
 		r.node.ReportUnreachable(address)
 	})
 	r.node, err = core.NewEngine(core.Config{

@@ -4,11 +4,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 )
 
-// progressUnit is how many bytes of a request must arrive within each transferTimeout.
-const progressUnit = 128 << 10
+// A peer's delayed acknowledgements explain neither minBacklogSegmentCount unacknowledged segments nor minBacklogTime.
+const minBacklogSegmentCount, minBacklogTime = 3, 100 * time.Millisecond
 
 // Traffic counts the bytes that sockets have carried, including those of TLS.
 type Traffic struct{ SentBytes, ReceivedBytes atomic.Uint64 }
@@ -22,10 +24,39 @@ type transferClock struct {
 	elapsed, countedUntil atomic.Int64
 }
 
-// recordProgress counts the time since startTime, except what the other direction has counted.
 func (c *transferClock) recordProgress(startTime time.Duration) {
-	now := int64(sched.System.Now())
-	c.elapsed.Add(max(0, now-max(int64(startTime), c.countedUntil.Swap(now))))
+	c.addInterval(startTime, sched.System.Now())
+}
+
+// addInterval omits the time that has been counted.
+func (c *transferClock) addInterval(startTime, endTime time.Duration) {
+	for counted := c.countedUntil.Load(); counted < int64(endTime); counted = c.countedUntil.Load() {
+		if c.countedUntil.CompareAndSwap(counted, int64(endTime)) {
+			c.elapsed.Add(max(0, int64(endTime)-max(int64(startTime), counted)))
+			return
+		}
+	}
+}
+
+// recordBacklogProgress counts the time for which the peer has been acknowledging what the last write left in the
+// kernel's queue. On a slow link that takes longer than a request's timeout.
+func (s *rawSocket) recordBacklogProgress() {
+	lastWriteTime := time.Duration(s.lastWriteAt.Load())
+	if sched.System.Now()-lastWriteTime < minBacklogTime {
+		return
+	}
+	_ = s.raw.Control(func(descriptor uintptr) { // A closed socket makes no progress.
+		info, err := unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO)
+		if err != nil || info.Unacked < minBacklogSegmentCount && info.Notsent_bytes == 0 {
+			return
+		}
+		idleMilliseconds := info.Last_ack_recv
+		if info.Unacked == 0 {
+			// A peer that has stopped reading still acknowledges window probes.
+			idleMilliseconds = info.Last_data_sent
+		}
+		s.clock.addInterval(lastWriteTime, sched.System.Now()-time.Duration(idleMilliseconds)*time.Millisecond)
+	})
 }
 
 // StartTransferTimer implements rpc.ProgressMeter. It opens the connection if there is none.
@@ -33,7 +64,13 @@ func (c *Client) StartTransferTimer(address string) func() time.Duration {
 	pooled := c.acquireConnection(address)
 	defer c.releaseConnection(pooled)
 	initial := pooled.clock.elapsed.Load()
-	return func() time.Duration { return time.Duration(pooled.clock.elapsed.Load() - initial) }
+	startTime := sched.System.Now()
+	return func() time.Duration {
+		if socket := pooled.socket.Load(); socket != nil {
+			socket.recordBacklogProgress()
+		}
+		return min(time.Duration(pooled.clock.elapsed.Load()-initial), sched.System.Now()-startTime)
+	}
 }
 
 // responseReader reads the content of a response, and advances the stream's transferClock.
@@ -44,22 +81,4 @@ func (r responseReader) Read(destination []byte) (int, error) {
 		defer r.socket.clock.recordProgress(sched.System.Now())
 	}
 	return r.reader.Read(destination)
-}
-
-// requestReader reads the content of a request, and renews the socket's deadline after each progressUnit.
-type requestReader struct {
-	*stream
-	remainingBytes int
-}
-
-func (r *requestReader) Read(destination []byte) (int, error) {
-	if r.remainingBytes <= 0 {
-		r.remainingBytes = progressUnit
-		if err := r.socket.SetReadDeadline(time.Now().Add(transferTimeout)); err != nil {
-			return 0, err
-		}
-	}
-	count, err := r.reader.Read(destination)
-	r.remainingBytes -= count
-	return count, err
 }

@@ -62,13 +62,15 @@ type Server struct {
 	requestMemory  *semaphore.Weighted
 	payloadMemory  *semaphore.Weighted
 	responseMemory *semaphore.Weighted
+	// These are the parts of requestMemory and payloadMemory for frames that may take any time to arrive.
+	slowRequestMemory, slowPayloadMemory *semaphore.Weighted
 	// clients has the *stream of each open connection as a key.
 	clients    sync.Map
 	goroutines sync.WaitGroup
 	refusalLog rate.Sometimes
 }
 
-// computeConnectionLimit leaves descriptors to the node's files, because a store that cannot open one goes offline.
+// computeConnectionLimit leaves descriptors to the node's files.
 func computeConnectionLimit(descriptorLimit int) int64 {
 	return int64(min(MaxServerConnections, descriptorLimit-min(descriptorLimit/2, maxReservedDescriptors)))
 }
@@ -77,13 +79,15 @@ func computeConnectionLimit(descriptorLimit int) int64 {
 func NewServer(mux *rpc.Mux, options ServerOptions) *Server {
 	options.TLS = prepareTLS(options.TLS)
 	return &Server{
-		mux:            mux,
-		options:        options,
-		connections:    semaphore.NewWeighted(computeConnectionLimit(rlimit.GetDescriptorLimit())),
-		requestMemory:  semaphore.NewWeighted(requestMemoryLimit),
-		payloadMemory:  semaphore.NewWeighted(requestMemoryLimit + options.QueuedBytes),
-		responseMemory: semaphore.NewWeighted(responseMemoryLimit + options.QueuedBytes),
-		refusalLog:     rate.Sometimes{Interval: time.Minute},
+		mux:               mux,
+		options:           options,
+		connections:       semaphore.NewWeighted(computeConnectionLimit(rlimit.GetDescriptorLimit())),
+		requestMemory:     semaphore.NewWeighted(requestMemoryLimit),
+		payloadMemory:     semaphore.NewWeighted(requestMemoryLimit + options.QueuedBytes),
+		responseMemory:    semaphore.NewWeighted(responseMemoryLimit + options.QueuedBytes),
+		slowRequestMemory: semaphore.NewWeighted(requestMemoryLimit / 2),
+		slowPayloadMemory: semaphore.NewWeighted((requestMemoryLimit + options.QueuedBytes) / 2),
+		refusalLog:        rate.Sometimes{Interval: time.Minute},
 	}
 }
 
@@ -159,7 +163,7 @@ func (s *Server) receiveRequest(
 	}
 	// Consensus messages bypass admission, because the requests that hold the memory wait for them.
 	if header.kind == kindOneWay && rpc.GetPeer(ctx).Role == rpc.RoleServer {
-		request, err := receiveContent(client, header)
+		request, err := receiveContent(client, client.reader, header)
 		if err == nil {
 			_, _ = s.dispatch(ctx, header, request)
 			request.Payload.Release()
@@ -173,16 +177,14 @@ func (s *Server) receiveRequest(
 		memory = s.payloadMemory
 	}
 	if !admitRequest(ctx, memory, cost) {
-		if _, err := client.reader.Discard(size); err != nil {
-			return nil, err
-		}
-		refusal := errcode.Overloaded.Errorf("the node at %s is overloaded: retry later", client.socket.LocalAddr())
-		respond(client, header, rpc.Message{}, refusal)
-		return nil, nil
+		return nil, refuseRequest(client, header, size)
 	}
-	request, err := s.receiveObservedContent(ctx, client, header)
+	request, unreadSize, err := s.receiveObservedContent(ctx, client, header)
 	if err != nil {
 		memory.Release(cost)
+		if errors.Is(err, errSlowFrame) {
+			err = refuseRequest(client, header, unreadSize)
+		}
 		return nil, err
 	}
 	if s.executeInline(ctx, client, header, request) {
@@ -211,14 +213,16 @@ func (s *Server) receiveRequest(
 	}, nil
 }
 
-func (s *Server) receiveObservedContent(ctx context.Context, client *stream, header frameHeader) (rpc.Message, error) {
+func (s *Server) receiveObservedContent(
+	ctx context.Context, client *stream, header frameHeader,
+) (request rpc.Message, unreadSize int, err error) {
 	const tlsRecordSize = 16 << 10
 	add := s.options.AddArrivingRequests
 	if add != nil && header.bodyLength > tlsRecordSize && rpc.GetPeer(ctx).Role != rpc.RoleServer {
 		add(ctx, 1)
 		defer add(ctx, -1)
 	}
-	return receiveContent(client, header)
+	return s.receiveAdmittedContent(client, header)
 }
 
 // executeInline reports whether it has answered the request.
@@ -254,14 +258,6 @@ func (s *Server) dispatch(ctx context.Context, header frameHeader, request rpc.M
 		return rpc.Message{}, err
 	}
 	return s.mux.Dispatch(ctx, header.method, request.Body, payload)
-}
-
-func receiveContent(client *stream, header frameHeader) (rpc.Message, error) {
-	if client.reader.Buffered() >= header.bodyLength+header.payloadLength {
-		return readFrameContent(client.reader, header)
-	}
-	request, err := readFrameContent(&requestReader{stream: client}, header)
-	return request, errors.Join(err, client.socket.SetReadDeadline(time.Time{}))
 }
 
 func respond(client *stream, header frameHeader, message rpc.Message, failure error) {

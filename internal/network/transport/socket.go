@@ -35,8 +35,12 @@ type rawSocket struct {
 	blockedSince atomic.Pointer[time.Time]
 	// lastReadAt holds the time.Duration of sched.System at which a read last returned. Any goroutine may read it.
 	lastReadAt atomic.Int64
-	clock      *transferClock
-	traffic    *Traffic
+	// lastWriteAt is the same for writes.
+	lastWriteAt atomic.Int64
+	// readTimeout, if nonzero, bounds each read.
+	readTimeout time.Duration
+	clock       *transferClock
+	traffic     *Traffic
 }
 
 // transfer is one direction of a rawSocket.
@@ -72,6 +76,11 @@ func newRawSocket(connection net.Conn, onWriteBlocked func()) *rawSocket {
 }
 
 func (s *rawSocket) Read(destination []byte) (int, error) {
+	if s.readTimeout > 0 {
+		if err := s.SetReadDeadline(time.Now().Add(s.readTimeout)); err != nil {
+			return 0, err
+		}
+	}
 	count, err := s.input.run(s.raw.Read, [][]byte{destination}, 0)
 	s.lastReadAt.Store(int64(sched.System.Now()))
 	s.traffic.ReceivedBytes.Add(uint64(count))
@@ -89,6 +98,7 @@ func (s *rawSocket) writeAll(parts ...[]byte) error {
 			return err
 		}
 		s.clock.recordProgress(startTime)
+		s.lastWriteAt.Store(int64(sched.System.Now()))
 		s.traffic.SentBytes.Add(uint64(count))
 		written += count
 	}

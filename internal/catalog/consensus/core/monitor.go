@@ -30,11 +30,13 @@ type monitor struct {
 	stallTime                  time.Duration
 
 	// These describe the last complete period. report is immutable.
-	report          *consensuspb.Health
-	hasWritten      bool
-	schedulingDelay time.Duration
-	saturationEnd   time.Duration
-	degradations    degradationTracker
+	report                           *consensuspb.Health
+	hasWritten                       bool
+	schedulingDelay                  time.Duration
+	saturationEnd, linkSaturationEnd time.Duration
+	degradations                     degradationTracker
+	// largeAppendIndex is the end of the latest message of largeAppendSize.
+	largeAppendIndex uint64
 	// isDiskFull is the result of the last probe.
 	isDiskFull bool
 	// commitHistory holds the commit index at the ends of the last periods, oldest first.
@@ -91,6 +93,12 @@ func (m *monitor) finishPeriod(now time.Duration) {
 	var writeLatency time.Duration
 	writeLatency, m.hasWritten = m.measureWriteLatency(now)
 	m.schedulingDelay = computeMedian(m.tickDelays)
+	if m.largeAppendIndex > m.commitHistory[commitHistoryLength-1] {
+		m.linkSaturationEnd = now + saturationTimeout
+	}
+	if !m.engine.election.isLeader() {
+		m.largeAppendIndex = 0
+	}
 	if m.schedulingDelay >= saturationDelay {
 		m.saturationEnd = now + saturationTimeout
 	}
@@ -143,6 +151,9 @@ func (m *monitor) compareWithPeers(now time.Duration) {
 	measured := proto.CloneOf(m.report)
 	if !m.hasWritten {
 		measured.WriteLatency = 0
+	}
+	if now < m.linkSaturationEnd {
+		measured.LossRate, measured.RoundTripTime = 0, 0
 	}
 	m.degradations.addPeriod(measured, reports)
 	m.report.Degradations = m.degradations.alertMask

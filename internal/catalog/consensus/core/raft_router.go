@@ -55,6 +55,9 @@ func (r *raftRouter) sendRaftMessage(message *raftpb.Message) {
 	case p.takeAwaitedCommit(message) || message.GetType() != raftpb.MsgApp:
 		n.peers.sendEnvelope(p, &consensuspb.Header{}, message)
 	case p.admitAppend(message, n.tickCount):
+		if measureEntries(message.Entries) >= largeAppendSize {
+			n.monitor.largeAppendIndex = message.GetIndex() + uint64(len(message.Entries))
+		}
 		r.delayCommit(message)
 		n.peers.sendEnvelope(p, &consensuspb.Header{}, message)
 	}

@@ -19,6 +19,8 @@ const (
 	// A process whose inputs wait for saturationDelay distrusts its latencies for saturationTimeout.
 	saturationDelay   = 60 * time.Millisecond
 	saturationTimeout = 2 * time.Second
+	// A message of largeAppendSize fills the queue of any leader's link, whose delay and loss then prove no fault.
+	largeAppendSize = 1 << 20
 )
 
 // leaderTransfer decides when, and to which follower, a leader hands over.
@@ -63,13 +65,15 @@ func (t *leaderTransfer) isSlowerThan(other *consensuspb.Health) bool {
 	if own.IsLowOnSpace != other.IsLowOnSpace {
 		return own.IsLowOnSpace
 	}
-	if losesPackets(own) != losesPackets(other) {
+	isLinkSaturated := m.periodStart < m.linkSaturationEnd
+	if !isLinkSaturated && losesPackets(own) != losesPackets(other) {
 		return losesPackets(own)
 	}
 	// Every measurement of a busy process includes time in its run queue, which says nothing about its disk or link.
 	margin := int64(latencyMargin + 2*m.schedulingDelay)
 	hasSlowDisk := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin
-	hasSlowLink := own.RoundTripTime > max(other.RoundTripTime*2+margin, t.backoff.toleratedRoundTrip)
+	hasSlowLink := !isLinkSaturated &&
+		own.RoundTripTime > max(other.RoundTripTime*2+margin, t.backoff.toleratedRoundTrip)
 	hasSlowCPU := own.StallTime > other.StallTime*3+int64(stallMargin)
 	isSaturated := m.periodStart < m.saturationEnd
 	hasSlowResource := hasSlowCPU || (!isSaturated && (hasSlowDisk || hasSlowLink))
