@@ -32,8 +32,6 @@ type batch struct {
 
 // processBatch answers the patches that it can decide, and returns the others.
 func (l *leader) processBatch(path string, patches []*patch) []*patch {
-	endTurn := l.options.GateCommit(l.ctx, &protocol.CommitRequest{Operations: []*protocol.Operation{{Path: path}}})
-	defer endTurn()
 	b := &batch{leader: l, path: path}
 	defer b.releaseResources()
 	err := b.prepareEntry(patches)

@@ -48,6 +48,8 @@ type Options struct {
 	// GateCommit waits for a turn among the strict writers that compete for the request's path, as it does for
 	// namespace.Options. Without turns, back-to-back batches would starve those writers.
 	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
+	// HoldTurn takes a turn although no writer waits. Without it, one fast strict writer would void every batch.
+	HoldTurn func(ctx context.Context, path string) (done func())
 }
 
 // Statistics counts a Service's work since it was created.
@@ -156,7 +158,15 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 
 // drainQueue is the only goroutine that works on path, so one batch per file is in flight.
 func (l *leader) drainQueue(path string) {
-	for batch := l.queues.takeBatch(path, nil); len(batch) > 0; {
-		batch = l.queues.takeBatch(path, l.processBatch(path, batch))
+	var undecided []*patch
+	for batch := l.queues.takeBatch(path, nil); len(batch) > 0; batch = l.queues.takeBatch(path, undecided) {
+		var endTurn func()
+		if len(undecided) > 0 {
+			endTurn = l.options.HoldTurn(l.ctx, path)
+		} else {
+			endTurn = l.options.GateCommit(l.ctx, &protocol.CommitRequest{Operations: []*protocol.Operation{{Path: path}}})
+		}
+		undecided = l.processBatch(path, batch)
+		endTurn()
 	}
 }

@@ -204,6 +204,7 @@ func New(options Options) *Server {
 		TokenKey:       options.TokenKey,
 		ReportReplicas: options.Log.ReportStatus,
 		GateCommit:     server.turns.GateCommit,
+		HoldTurn:       server.turns.HoldTurn,
 		Caller:         options.Caller,
 	})
 	server.Access.WaitForAuthorizedWork = server.Combiner.WaitForProposals

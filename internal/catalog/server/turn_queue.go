@@ -137,6 +137,15 @@ func (q *TurnQueue) expireTurn(turn *ticket) {
 	q.releaseTicket(turn)
 }
 
+// HoldTurn waits for the turn on path, and keeps it until done is called. Commits to path wait meanwhile.
+func (q *TurnQueue) HoldTurn(ctx context.Context, path string) (done func()) {
+	turn, err := q.waitForTurn(ctx, q.ExpandPath(path), writer{user: rpc.GetPeer(ctx).GetPrincipal()})
+	if err != nil {
+		return func() {}
+	}
+	return func() { q.releaseTicket(turn) }
+}
+
 func (q *TurnQueue) getHolder(path string) *ticket {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -154,6 +163,15 @@ func (q *TurnQueue) acquireTurn(ctx context.Context, path string, caller writer)
 	if err := q.authorizeWrite(ctx, path); err != nil {
 		return nil, err
 	}
+	turn, err := q.waitForTurn(ctx, key, caller)
+	if err != nil {
+		return nil, err
+	}
+	q.scheduler.Go(func() { q.expireTurn(turn) })
+	return turn, nil
+}
+
+func (q *TurnQueue) waitForTurn(ctx context.Context, key string, caller writer) (*ticket, error) {
 	waiting := &ticket{writer: caller, path: key, granted: sched.NewSignal(), released: sched.NewSignal()}
 	q.mutex.Lock()
 	q.tickets[key] = append(q.tickets[key], waiting)
@@ -164,7 +182,6 @@ func (q *TurnQueue) acquireTurn(ctx context.Context, path string, caller writer)
 		q.releaseTicket(waiting)
 		return nil, ctx.Err()
 	}
-	q.scheduler.Go(func() { q.expireTurn(waiting) })
 	return waiting, nil
 }
 
