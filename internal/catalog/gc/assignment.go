@@ -14,6 +14,9 @@ import (
 const (
 	// maxRejectionCount bounds the workers whose result of one shard is rejected, so a cycle waits for no server.
 	maxRejectionCount = 2
+	// exclusionCycleCount is how long a worker is passed over after it missed a server that others reach. A replica needs
+	// every shard's result, so the workers at both ends of a broken link would keep each other from ever sweeping.
+	exclusionCycleCount = 8
 	// maxSpeculativeCount bounds the attempts in the cluster that run beside an earlier attempt at the same shard.
 	maxSpeculativeCount = 3
 )
@@ -49,17 +52,23 @@ func (r *registry) assignShards(unfinished []*protocol.ShardID, now, speculation
 	r.startAttempts(append(unassigned, overdue...), now, speculationDelay)
 }
 
-// startAttempts omits the workers that have failed in this cycle, unless each of the others has an overdue attempt.
+// startAttempts omits the workers that have failed in this cycle or lately missed a server, unless each of the others
+// has an overdue attempt.
 func (r *registry) startAttempts(shards []*protocol.ShardID, now, speculationDelay time.Duration) {
 	if len(shards) == 0 {
 		return
 	}
-	hasFailed := func(worker *workerState) bool { return worker.failedCycle == shards[0].Cycle.Number }
+	hasFailed := func(worker *workerState) bool {
+		return worker.failedCycle == shards[0].Cycle.Number
+	}
 	workers := r.listByRank()
-	if slices.ContainsFunc(workers, func(worker *workerState) bool {
-		return !hasFailed(worker) && (worker.shard == nil || now-worker.startTime < speculationDelay)
-	}) {
-		workers = slices.DeleteFunc(workers, hasFailed)
+	hasMissedServer := func(worker *workerState) bool { return shards[0].Cycle.Number < worker.reinstatementCycle }
+	for _, isOmitted := range []func(*workerState) bool{hasFailed, hasMissedServer} {
+		if slices.ContainsFunc(workers, func(worker *workerState) bool {
+			return !isOmitted(worker) && (worker.shard == nil || now-worker.startTime < speculationDelay)
+		}) {
+			workers = slices.DeleteFunc(workers, isOmitted)
+		}
 	}
 	for _, worker := range workers {
 		if worker.shard == nil && len(shards) > 0 {
@@ -87,6 +96,9 @@ func (r *registry) reviewOutcome(report *protocol.PollGCRequest) *protocol.Shard
 	missed := slices.DeleteFunc(slices.Clone(outcome.UnreachableServers), func(address string) bool {
 		return r.workers[address] == nil || slices.Contains(r.unreachableServers, address)
 	})
+	if worker := r.workers[report.Address]; worker != nil && len(missed) > 0 {
+		worker.reinstatementCycle = report.Shard.GetCycle().GetNumber() + exclusionCycleCount
+	}
 	// With fewer missed servers, each partition has a replica that sweeps, and the others sweep from its index.
 	isHarmful := len(missed) >= min(block.ReplicaCount, len(r.workers)/2+1) || len(missed) > 0 && len(outcome.Skipped) > 0
 	index := report.Shard.GetIndex()

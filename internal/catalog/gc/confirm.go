@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -58,12 +59,15 @@ func (s *Service) proposeAbandonment(ctx context.Context, id *protocol.CycleID, 
 func (s *Service) handleGetSweepPlan(
 	ctx context.Context, request *protocol.GetSweepPlanRequest,
 ) (*protocol.SweepPlan, error) {
+	var lastLease block.LeaseID
 	plan, err := state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.SweepPlan, error) {
+		lastLease = namespace.GetLastLease(reader)
 		return buildSweepPlan(reader, request)
 	})
 	if err != nil {
 		return nil, err
 	}
+	plan.LastLease = uint64(lastLease)
 	input := &protocol.GCInput{Kind: &protocol.GCInput_SweepPlan{SweepPlan: request}}
 	return plan, s.confirmInput(ctx, input, omitRevision(plan))
 }
@@ -105,9 +109,10 @@ func readInput(reader state.Reader, input *protocol.GCInput) (proto.Message, err
 	return omitRevision(plan), nil
 }
 
+// omitRevision clears the fields that depend on when the plan was requested.
 func omitRevision(plan *protocol.SweepPlan) *protocol.SweepPlan {
 	plan = proto.CloneOf(plan)
-	plan.CatalogRevision = 0
+	plan.CatalogRevision, plan.LastLease = 0, 0
 	return plan
 }
 

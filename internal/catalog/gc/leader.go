@@ -80,7 +80,9 @@ func (s *Service) assignShards(reader state.Reader) {
 
 func (s *Service) proposeBegin(ctx context.Context, reader state.Reader) error {
 	control := getControl(reader)
-	isDelayed := control.Request == nil && s.options.Scheduler.Now() < time.Duration(s.earliestBeginTime.Load())
+	current := namespace.GetSettings(reader)
+	isDelayed := control.Request == nil && (s.options.Scheduler.Now() < time.Duration(s.earliestBeginTime.Load()) ||
+		namespace.GetEpoch(reader) < control.BeginEpoch+current.CountEpochs(current.GetCycleSpacing()))
 	if isDelayed || !isCycleDue(reader, control) {
 		return nil
 	}

@@ -42,6 +42,8 @@ type workerState struct {
 	startTime time.Duration
 	// failedCycle is the newest cycle in which an attempt of this worker failed.
 	failedCycle uint64
+	// reinstatementCycle is the first cycle in which the worker is preferred again, after it missed a running server.
+	reinstatementCycle uint64
 	// Idle workers get shards in the order of (rank, address). The order is stable, so that a worker's node cache
 	// serves the next cycle. A worker that had trouble moves to the end.
 	rank uint64

@@ -34,7 +34,7 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.GCStatus {
 		LastCycleAge:       int64(ageInEpochs) * int64(namespace.GetSettings(reader).EpochInterval),
 		ReleasedCycle:      control.ReleasedCycle,
 		SweptCycle:         findOldestSweptCycle(reports, control.ReleasedCycle),
-		SkippedFamilyCount: getCycle(reader, control.MarkedCycle).GetSkippedFamilyCount(),
+		SkippedFamilyCount: findNewestMarkedCycle(reader).GetSkippedFamilyCount(),
 		DryRun:             sumDryRun(reports, control.DryRunCycle),
 	}
 	if len(reports) == 0 {
@@ -53,6 +53,14 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.GCStatus {
 		}
 	}
 	return status
+}
+
+// findNewestMarkedCycle passes over abandoned cycles, which have no row. It returns nil if there is no other.
+func findNewestMarkedCycle(reader state.Reader) (newest *gcpb.Cycle) {
+	for _, cycle := range cycleTable.Scan(reader, nil, state.NewKey(getControl(reader).MarkedCycle+1)) {
+		newest = cycle
+	}
+	return newest
 }
 
 // getCycleAge returns the time since a cycle began. For one that is not in the table, the next one gives a lower bound.
@@ -94,7 +102,7 @@ func sumDryRun(reports []*protocol.PollGCRequest, cycle uint64) *protocol.DryRun
 
 // ListAdminAlerts returns the alerts that only an administrator sees. They may name files.
 func ListAdminAlerts(reader state.Reader) []*protocol.Alert {
-	skippedCount := getCycle(reader, getControl(reader).MarkedCycle).GetSkippedFamilyCount()
+	skippedCount := findNewestMarkedCycle(reader).GetSkippedFamilyCount()
 	return slices.Concat(listRestoreAlerts(reader), listSkippedAlerts(reader, skippedCount))
 }
 
@@ -167,7 +175,8 @@ func listSkippedAlerts(reader state.Reader, familyCount uint64) []*protocol.Aler
 				"files that it names",
 		})
 	}
-	for _, skipped := range skippedTable.ScanPrefix(reader, state.NewKey(getControl(reader).MarkedCycle)) {
+	cycle := findNewestMarkedCycle(reader).GetId().GetNumber()
+	for _, skipped := range skippedTable.ScanPrefix(reader, state.NewKey(cycle)) {
 		if len(alerts) == maxListedItems {
 			addAlert(fmt.Sprintf("garbage collection skipped %d more families", familyCount-maxListedItems))
 			break

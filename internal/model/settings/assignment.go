@@ -59,7 +59,11 @@ func New(assignments []string) (Settings, error) {
 	if err := CheckUnits(assignments); err != nil {
 		return Settings{}, err
 	}
-	return Default().applyAssignments(assignments)
+	initial, err := Default().applyAssignments(assignments)
+	if err != nil {
+		return initial, err
+	}
+	return initial, initial.CheckReclamationDelay()
 }
 
 // CheckUnits refuses the ambiguous durations in assignments. It precedes a proposal, because Update must accept them in

@@ -3,6 +3,7 @@ package settings
 
 import (
 	"cmp"
+	"fmt"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -126,13 +127,31 @@ func (s Settings) validate() error {
 		return invalid("user_metadata_limit=%d and user_lease_limit=%d must both be above 0",
 			s.UserMetadataLimit, s.UserLeaseLimit)
 	}
+	return s.checkDelay(s.CycleInterval, "cycle_interval")
+}
+
+// cyclesPerGracePeriod leaves room below the limit of 16 pending cycles, at which they would begin in bursts.
+const cyclesPerGracePeriod = 14
+
+// GetCycleSpacing returns the time between the starts of periodic GC cycles.
+func (s Settings) GetCycleSpacing() time.Duration {
+	return max(s.CycleInterval, s.GracePeriod/cyclesPerGracePeriod)
+}
+
+// CheckReclamationDelay precedes a proposal, because Update must accept what earlier releases have logged.
+func (s Settings) CheckReclamationDelay() error {
+	return s.checkDelay(s.GetCycleSpacing(), fmt.Sprintf("max(cycle_interval, grace_period / %d)", cyclesPerGracePeriod))
+}
+
+func (s Settings) checkDelay(spacing time.Duration, spacingName string) error {
 	var delay time.Duration
-	for _, step := range []time.Duration{0, s.LeaseTTL, s.LeaseTTL, s.CycleInterval, s.GracePeriod} {
+	for _, step := range []time.Duration{0, s.LeaseTTL, s.LeaseTTL, spacing, s.GracePeriod} {
 		delay += time.Duration(s.CountEpochs(step)+1) * s.EpochInterval
 	}
 	if limit := reclamationDeadline - sweepAllowance; delay > limit {
-		return invalid("2 x lease_ttl + cycle_interval + grace_period is %s in whole epochs, and deleted space must return "+
-			"within 24 hours: lower them to a total of %s", units.FormatDuration(delay), units.FormatDuration(limit))
+		return errcode.InvalidArgument.Errorf("2 x lease_ttl + %s + grace_period is %s in whole epochs, and deleted "+
+			"space must return within 24 hours: lower them to a total of %s",
+			spacingName, units.FormatDuration(delay), units.FormatDuration(limit))
 	}
 	return nil
 }
