@@ -3,6 +3,9 @@ package cli
 import (
 	"context"
 	"fmt"
+	"math/big"
+
+	"github.com/dustin/go-humanize"
 
 	"github.com/spf13/cobra"
 
@@ -17,16 +20,16 @@ import (
 
 // usageReport sums the current versions at and below Path.
 type usageReport struct {
-	Path          string `json:"path"`
-	FileCount     int64  `json:"file_count"`
-	LogicalBytes  int64  `json:"logical_bytes"`
-	DistinctBytes *int64 `json:"distinct_bytes,omitempty"`
+	Path          string   `json:"path"`
+	FileCount     int64    `json:"file_count"`
+	LogicalBytes  *big.Int `json:"logical_bytes"`
+	DistinctBytes *int64   `json:"distinct_bytes,omitempty"`
 	*inspect.ExclusiveUsage
 	Children []usageReport `json:"children,omitempty"`
 }
 
 func (r usageReport) String() string {
-	text := fmt.Sprintf("%s: %s in %d files", r.Path, units.FormatSize(r.LogicalBytes), r.FileCount)
+	text := fmt.Sprintf("%s: %s in %d files", r.Path, humanize.BigIBytes(r.LogicalBytes), r.FileCount)
 	if r.DistinctBytes != nil {
 		text += fmt.Sprintf(", %s distinct", units.FormatSize(*r.DistinctBytes))
 	}
@@ -119,11 +122,11 @@ func measureUsage(ctx context.Context, client *cowstore.Client, path string) (us
 	if err != nil {
 		return usageReport{}, err
 	}
-	report := usageReport{Path: root.Path}
+	report := usageReport{Path: root.Path, LogicalBytes: new(big.Int)}
 	count := func(info cowstore.FileInfo) {
 		if info.Type == cowstore.TypeFile {
 			report.FileCount++
-			report.LogicalBytes += info.Size
+			report.LogicalBytes.Add(report.LogicalBytes, big.NewInt(info.Size))
 		}
 	}
 	count(root)

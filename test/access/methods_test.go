@@ -27,7 +27,8 @@ var methodsByCallers = map[string]string{
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog block-server":                  `GetRouteTable RenewCertificate`,
-	"user admin catalog block-server removed unlisted": `Ping GetSettings GetReplicaStatus ListCatalogReplicas`,
+	"user admin catalog block-server removed unlisted": `Ping`,
+	"user admin catalog block-server unlisted":         `GetSettings GetReplicaStatus ListCatalogReplicas`,
 	"user admin catalog unlisted":                      `GetWritablePartitions`,
 	"user admin unlisted":                              `GetStatus`,
 	"admin": `SetSettings ListServers SetServerState ConfigureGC RunGC ListVersions

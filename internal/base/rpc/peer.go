@@ -48,6 +48,9 @@ const (
 // AllKinds lists every NodeKind.
 var AllKinds = []NodeKind{KindCatalog, KindBlockServer, KindRemoved, KindUnlisted}
 
+// UnremovedKinds is AllKinds without KindRemoved.
+var UnremovedKinds = []NodeKind{KindCatalog, KindBlockServer, KindUnlisted}
+
 // Peer is the identity of a caller. With TLS, Name is its certificate's common name and Role the organizational unit.
 type Peer struct {
 	Name string

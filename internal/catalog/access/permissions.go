@@ -48,6 +48,11 @@ func (p Permissions) IsVisible(path string) bool {
 	})
 }
 
+// IsListable reports whether the entry at path is readable, or is a directory above a readable path.
+func (p Permissions) IsListable(path string, isDirectory bool) bool {
+	return p.Allows(protocol.Grant_READ, path) || isDirectory && p.IsVisible(path)
+}
+
 // CheckPath requires level at path. The error does not reveal whether path exists.
 func (p Permissions) CheckPath(level protocol.Grant_Level, path string) error {
 	if p.Allows(level, path) {

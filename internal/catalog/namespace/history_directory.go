@@ -32,8 +32,7 @@ func (h history) listDirectory(request *protocol.ListRequest) (*protocol.ListRes
 			continue
 		}
 		entry.file.IsDeleted = entry.deletion != notDeleted
-		isListed := h.permissions.Allows(readLevel, prefix+name) ||
-			!entry.file.IsDeleted && h.permissions.IsVisible(prefix+name)
+		isListed := h.permissions.IsListable(prefix+name, entry.file.Type == directoryType && !entry.file.IsDeleted)
 		if isListed && !page.addFile(prefix+name, entry.file) {
 			return &protocol.ListResponse{Files: page.files, NextPageToken: []byte(name)}, nil
 		}

@@ -2,12 +2,14 @@ package namespace
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
@@ -101,6 +103,9 @@ func (s *Service) OpenLease(ctx context.Context, client *protocol.ClientInfo) (*
 	caller := s.newCaller(ctx)
 	caller.Client = client
 	grant, err := openLeaseCommand.Propose(ctx, s.options.Database, caller)
+	if errors.Is(err, errcode.LimitExceeded) && rpc.GetPeer(ctx).Role == rpc.RoleServer {
+		grant, err = s.replaceReplicaLeases(ctx, caller)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -161,6 +166,17 @@ func (s *Service) GetSettings(ctx context.Context, _ *protocol.Empty) (*protocol
 // SetSettings applies all of the assignments or none, and returns the new settings.
 func (s *Service) SetSettings(ctx context.Context, request *protocol.SetSettingsRequest) (*protocol.Settings, error) {
 	if err := settings.CheckUnits(request.Assignments); err != nil {
+		return nil, err
+	}
+	err := s.options.Database.Read(ctx, func(reader state.Reader) error {
+		current := GetSettings(reader)
+		updated, err := current.Update(request.Assignments)
+		if err != nil || updated.GracePeriod <= current.GracePeriod && updated.LeaseTTL <= current.LeaseTTL {
+			return err
+		}
+		return updated.CheckReclamationDelay()
+	})
+	if err != nil {
 		return nil, err
 	}
 	return setSettingsCommand.Propose(ctx, s.options.Database, request)

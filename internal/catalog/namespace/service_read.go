@@ -64,7 +64,8 @@ func (s *Service) ListDirectory(ctx context.Context, request *protocol.ListReque
 		for name, file := range selectEntries(reader, directory.file.Inode, request) {
 			file.OmitsExtendedAttributes = len(file.ExtendedAttributes) > 0
 			isFull := request.MaxLength != 0 && len(page.files) == int(request.MaxLength)
-			if permissions.IsVisible(prefix+name) && (isFull || !page.addFile(prefix+name, file)) {
+			isListed := permissions.IsListable(prefix+name, file.Type == directoryType)
+			if isListed && (isFull || !page.addFile(prefix+name, file)) {
 				return &protocol.ListResponse{Files: page.files, NextPageToken: []byte(name)}, nil
 			}
 		}

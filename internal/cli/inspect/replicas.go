@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -87,11 +89,26 @@ func (c *replicaChecker) askReplicas(
 			return true, nil
 		}
 	}
-	route, err := c.refreshRoute(ctx, id.Partition)
-	if err != nil {
-		return false, err
+	return askCurrentRoute(func() (*protocol.Route, error) { return c.refreshRoute(ctx, id.Partition) },
+		requireAll, askReplica)
+}
+
+// askCurrentRoute repeats askRoute if it has failed and the route has changed meanwhile. A move may have ended between
+// the answers of the new member and the former one.
+func askCurrentRoute(
+	fetchRoute func() (*protocol.Route, error), requireAll bool, askReplica func(*protocol.Replica) error,
+) (isReadable bool, err error) {
+	var previous *protocol.Route
+	for {
+		route, fetchError := fetchRoute()
+		if fetchError != nil || proto.Equal(route, previous) {
+			return isReadable, cmp.Or(err, fetchError)
+		}
+		if isReadable, err = askRoute(route, requireAll, askReplica); err == nil {
+			return isReadable, nil
+		}
+		previous = route
 	}
-	return askRoute(route, requireAll, askReplica)
 }
 
 // askRoute also counts the copies of former members, which hold the third one while a partition moves.

@@ -24,3 +24,18 @@ func TestFormerMemberCountsAsACopy(t *testing.T) {
 		require.Equal(t, expected, err)
 	}
 }
+
+func TestMoveThatEndsBetweenTwoAnswersIsNoDamage(t *testing.T) {
+	members, formerMembers := []*protocol.Replica{{Store: 1}, {Store: 2}, {Store: 3}}, []*protocol.Replica{{Store: 4}}
+	fetchRoute := func() (*protocol.Route, error) {
+		return &protocol.Route{Members: members, FormerMembers: formerMembers}, nil
+	}
+	_, err := askCurrentRoute(fetchRoute, true, func(replica *protocol.Replica) error {
+		if replica.Store == 4 || replica.Store == 3 && formerMembers != nil {
+			formerMembers = nil
+			return errcode.NotFound
+		}
+		return nil
+	})
+	require.NoError(t, err)
+}

@@ -93,6 +93,7 @@ func (a *Authority) IssueClient(peer rpc.Peer) (config.Client, error) {
 		client.Catalogs = append(client.Catalogs, member.Address)
 	}
 	if a.Insecure {
+		client.CredentialID = peer.CredentialID
 		return client, nil
 	}
 	identity, err := auth.IssueCertificate(auth.KeyPair{Certificate: a.CA, Key: a.CAKey}, peer)

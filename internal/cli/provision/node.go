@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
@@ -29,6 +31,24 @@ func GetNodeConfigPath(directory, name string) string {
 // AddCatalog writes the configuration of a replica that joins a running cluster. Its data directory is not
 // bootstrapped: the replica copies its state from the others. Configurations issued from now on list its address.
 func (a *Authority) AddCatalog(options NodeOptions) error {
+	directory, err := os.Open(a.directory)
+	if err != nil {
+		return err
+	}
+	defer directory.Close()
+	if err := unix.Flock(int(directory.Fd()), unix.LOCK_EX); err != nil {
+		return fmt.Errorf("lock %s: %w", a.directory, err)
+	}
+	// A concurrent command may have added a member.
+	current, err := Open(a.directory)
+	if err != nil {
+		return err
+	}
+	a.Members = current.Members
+	return a.addMember(options)
+}
+
+func (a *Authority) addMember(options NodeOptions) error {
 	member := config.Member{Name: options.Name, Address: options.Address}
 	if slices.Contains(a.Members, member) {
 		// The replica has lost its configuration with its disk.
@@ -40,7 +60,23 @@ func (a *Authority) AddCatalog(options NodeOptions) error {
 		return err
 	}
 	*a = extended
-	return a.save()
+	if err := config.Update(filepath.Join(a.directory, AuthorityFileName), a); err != nil {
+		return err
+	}
+	return addCatalogAddress(filepath.Join(a.directory, AdminFileName), member.Address)
+}
+
+// addCatalogAddress extends the catalogs of the client configuration at path, if that exists.
+func addCatalogAddress(path, address string) error {
+	var client config.Client
+	switch err := config.Load(path, &client); {
+	case errors.Is(err, fs.ErrNotExist), err == nil && slices.Contains(client.Catalogs, address):
+		return nil
+	case err != nil:
+		return err
+	}
+	client.Catalogs = append(client.Catalogs, address)
+	return config.Update(path, client)
 }
 
 // AddBlockServer completes server with the node's identity, and writes its configuration.

@@ -6,7 +6,7 @@ import "github.com/timbrel-animation/cowstore/internal/base/rpc"
 var (
 	// ListCatalogReplicas is answered by any replica from its own state.
 	ListCatalogReplicas = rpc.NewMethod[Empty, CatalogReplicaList](120,
-		"ListCatalogReplicas", rpc.RoleUser, rpc.AllKinds...)
+		"ListCatalogReplicas", rpc.RoleUser, rpc.UnremovedKinds...)
 	// AddCatalogReplica asks the leader to add a learner, which becomes a voter once it has caught up.
 	AddCatalogReplica = rpc.NewMethod[CatalogReplicaRequest, Empty](121, "AddCatalogReplica", rpc.RoleAdmin)
 	// RemoveCatalogReplica asks the leader to remove a replica.
