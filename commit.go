@@ -124,7 +124,7 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 		return t.commitStalePatch(ctx, file)
 	}
 	patch.AllowsGrowth = patch.AllowsGrowth && file.options.allowsGrowth
-	result, err := t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
+	result, err := t.submitAttempt(ctx, func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		patch.Attempt, request.AdditionalTransactions = request.Attempt, nil
 		patch.Path = file.options.path
 		patch.BaseVersion, patch.BaseChecksum = file.base.File.Version, file.base.File.Root.ComputeChecksum()
@@ -217,7 +217,7 @@ func (t *Transaction) submitOperations(ctx context.Context) (*protocol.CommitRes
 	if t.stopExtendingTurns(); err != nil {
 		return nil, err
 	}
-	return t.submitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
+	return t.submitAttempt(ctx, func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		request.Operations = encoded
 		return catalogclient.CallMutation(ctx, t.client.catalog, protocol.Commit, request)
 	})
@@ -225,13 +225,16 @@ func (t *Transaction) submitOperations(ctx context.Context) (*protocol.CommitRes
 
 // submitAttempt serves KeepOpen while the attempt still counts as in flight, which protects the new versions even if
 // they have already been superseded.
-func (t *Transaction) submitAttempt(send session.SendFunc) (*protocol.CommitResult, error) {
+func (t *Transaction) submitAttempt(ctx context.Context, send session.SendFunc) (*protocol.CommitResult, error) {
 	kept := slices.DeleteFunc(t.listFiles(), func(f *File) bool { return !f.options.has(kindKeepOpen) })
 	releaseReservation, err := t.client.session.ReservePins(len(kept))
 	if err != nil {
 		return nil, err
 	}
 	defer releaseReservation()
+	if err := t.upload.ConfirmRoutes(ctx); err != nil {
+		return nil, err
+	}
 	return t.lease.SubmitAttempt(func(request *protocol.CommitRequest) (*protocol.CommitResult, error) {
 		result, err := send(request)
 		t.mutex.Lock()

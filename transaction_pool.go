@@ -12,7 +12,7 @@ func (p transactionPool) AddTransaction() (upload *blockio.Upload, err error) {
 	t := p.owner
 	err = t.modify(func() error {
 		id, err := t.lease.AddTransaction()
-		upload, t.hasAdditionalUploads = t.client.blocks.NewUpload(id, t.lease.LeaseToken), true
+		upload, t.hasAdditionalUploads = t.upload.NewSibling(id), true
 		return err
 	})
 	return upload, err

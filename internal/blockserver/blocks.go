@@ -42,21 +42,28 @@ func (s *Server) decodePutRequest(ctx context.Context, request *protocol.PutBloc
 
 func (s *Server) putBlocks(
 	ctx context.Context, request *protocol.PutBlocksRequest, payload []byte,
-) (*protocol.Empty, *buffer.Buffer, error) {
+) (*protocol.PutBlocksResponse, *buffer.Buffer, error) {
+	if err := s.executePut(ctx, request, payload); err != nil {
+		return nil, nil, err
+	}
+	return &protocol.PutBlocksResponse{LacksCatalogContact: s.Repair.MayCountAsDown()}, nil, nil
+}
+
+func (s *Server) executePut(ctx context.Context, request *protocol.PutBlocksRequest, payload []byte) error {
 	s.reservations.expireReservations()
 	put, err := s.decodePutRequest(ctx, request)
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	if request.Reservation != 0 {
-		return nil, nil, s.putReserved(ctx, put, payload)
+		return s.putReserved(ctx, put, payload)
 	}
 	ticket, err := put.store.ReservePut(put.user, int64(put.size))
 	if err != nil {
-		return nil, nil, err
+		return err
 	}
 	defer ticket.Release()
-	return nil, nil, s.storePayload(ctx, put, ticket, payload)
+	return s.storePayload(ctx, put, ticket, payload)
 }
 
 func (s *Server) storePayload(ctx context.Context, put requestedPut, ticket *diskqueue.Ticket, payload []byte) error {

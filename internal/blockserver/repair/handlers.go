@@ -20,6 +20,8 @@ const (
 	pageSize = 8192
 	// batchSize is the number of bytes after which a copy or scrub step ends, and foreground requests get the disk.
 	batchSize = 1 << 20
+	// maxCopyDuration ends a copy step well within peerTimeout, however busy the disk and however small the blocks.
+	maxCopyDuration = peerTimeout / 10
 	// adoptionTimeout bounds a listing's wait for this server to read the caller's generation.
 	adoptionTimeout = 2 * time.Second
 )
@@ -117,8 +119,11 @@ func (s *Service) handleCopyBlocks(
 	}
 	response := &protocol.CopyBlocksResponse{}
 	var contents []*buffer.Buffer
-	byteCount := 0
-	for _, row := range request.Rows {
+	byteCount, deadline := 0, s.options.Scheduler.Now()+maxCopyDuration
+	for index, row := range request.Rows {
+		if index > 0 && s.options.Scheduler.Now() >= deadline {
+			break
+		}
 		pointer, content, err := localStore.ReadBlock(ctx, decodeKey(block.PartitionID(request.Partition), row))
 		if err != nil {
 			// The caller tries another holder. If the copy was damaged, it now has a missing row here too.

@@ -86,6 +86,7 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	}
 	request := h.buildRequest()
 	sent := h.addReports(request)
+	sentAt := h.options.Scheduler.Now()
 	response, err := catalogclient.Call(ctx, h.options.Catalog, protocol.SendServerHeartbeat, request)
 	switch {
 	case err != nil:
@@ -107,6 +108,7 @@ func (h *heartbeatLoop) sendHeartbeat(ctx context.Context) error {
 	h.updateStores(ctx, response)
 	h.applySettings(response)
 	h.applyMap(response)
+	h.upDeadline.Store(new(sentAt + upHeartbeatCount*max(time.Duration(response.HeartbeatInterval), minUpInterval)))
 	return nil
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/buffer"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -97,10 +98,10 @@ func (r *replica) receiveBatch(ctx context.Context, stream *copyStream) (receive
 	for _, key := range keys {
 		request.Rows = append(request.Rows, encodeRow(store.Row{Key: key}))
 	}
-	ctx, cancel := r.service.options.Scheduler.WithTimeout(ctx, peerTimeout)
+	options := &r.service.options
+	ctx, cancel := rpc.WithProgressTimeout(ctx, options.Scheduler, options.Caller, stream.peer.Address, peerTimeout)
 	defer cancel()
-	response, payload, err := protocol.CopyBlocks.CallWithPayload(ctx, r.service.options.Caller,
-		stream.peer.Address, request, nil)
+	response, payload, err := protocol.CopyBlocks.CallWithPayload(ctx, options.Caller, stream.peer.Address, request, nil)
 	if err != nil {
 		return receivedBatch{}, err
 	}

@@ -34,3 +34,12 @@ func (s *Service) CheckReadiness() error {
 	}
 	return nil
 }
+
+// The leader counts a server as up for upHeartbeatCount intervals of at least minUpInterval after its heartbeat.
+const upHeartbeatCount, minUpInterval = 3, 500 * time.Millisecond
+
+// MayCountAsDown reports whether the catalog may have replaced this server's stores without its knowledge.
+func (s *Service) MayCountAsDown() bool {
+	deadline := s.upDeadline.Load()
+	return deadline != nil && s.options.Scheduler.Now() >= *deadline
+}

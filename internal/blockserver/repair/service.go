@@ -63,7 +63,9 @@ type Service struct {
 	stores atomic.Pointer[[]*managedStore]
 	// heartbeatRequested makes the next heartbeat early.
 	heartbeatRequested sched.Signal
-	listingPermits     *sched.Semaphore
+	// upDeadline is the time until which the leader counts the server as up. It is nil before the first heartbeat.
+	upDeadline     atomic.Pointer[time.Duration]
+	listingPermits *sched.Semaphore
 
 	// mutex also guards the shared fields of each store and replica.
 	mutex             sync.Mutex

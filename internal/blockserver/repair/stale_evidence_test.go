@@ -2,6 +2,7 @@ package repair_test
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -128,5 +129,15 @@ func TestConfirmationCarriesTheMembersOwnCycle(t *testing.T) {
 		time.Sleep(quiescenceDelay)
 		require.Zero(t, countsByCycle[0].Load())
 		require.Positive(t, countsByCycle[1].Load())
+	})
+}
+
+func TestServerKnowsBeforeTheLeaderThatItMayCountAsDown(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		isolated := c.Servers[0]
+		require.False(t, isolated.Services.Repair.MayCountAsDown())
+		c.refuseCalls(protocol.SendServerHeartbeat.Descriptor, isolated)
+		c.waitUntil("the server is down", func() bool { return slices.Contains(c.listAlertNames(), "block_server_down") })
+		require.True(t, isolated.Services.Repair.MayCountAsDown())
 	})
 }

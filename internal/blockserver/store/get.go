@@ -186,6 +186,11 @@ func (r *blockReader) readBlock(
 			// A failure takes the store offline, and the content is intact regardless.
 			_, _ = r.tables.recordRead(key, row, nil)
 		}
+		if readErr == nil && request.IsCheck && !request.isInternal && r.tables.detectUnlinkedSegment(row.Segment) {
+			content.Release()
+			return block.Pointer{}, nil, errcode.Unavailable.Errorf(
+				"store %016x is copying block %s out of segment=%d, whose file was removed", uint64(r.disk.ID()), key, row.Segment)
+		}
 		if !errors.Is(readErr, errcode.Corrupt) {
 			return row.Pointer, content, readErr
 		}

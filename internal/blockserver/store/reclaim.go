@@ -96,7 +96,7 @@ func isSparse(space segment.Space) bool {
 }
 
 func (r *reclaimer) reclaimSegment(state *segmentState) error {
-	if space, _ := r.tables.cloneSpace(state); isSparse(space) {
+	if space, _ := r.tables.cloneSpace(state); isSparse(space) || r.disk.files.IsAbsent(state.id) {
 		if err := r.compactSegment(state); !isCompactionDeferred(err) {
 			return err
 		}

@@ -83,3 +83,20 @@ func TestRecordWithoutHeaderIsKeptUntilEarlierLeasesEnd(t *testing.T) {
 		}
 	}
 }
+
+func TestRecordsOfAnUnlinkedSegmentAreCopied(t *testing.T) {
+	f, blocks := newDiskFixture(t, smallCapacity), newBlocks(1, 10, 15000)
+	f.putBlocks(blocks, 1)
+	f.requireReadable(blocks...)
+	for _, path := range f.listFiles("segments") {
+		require.NoError(t, f.options.FS.Remove(path))
+	}
+	scrubber := store.NewScrubber(f.Store)
+	for _, id := range scrubber.ListSegments(func(uint64) bool { return true }) {
+		_, err := scrubber.ScanSegment(t.Context(), id)
+		require.NoError(t, err)
+	}
+	require.NoError(t, reclaimAll(f.Store))
+	f.restart()
+	f.requireReadable(blocks...)
+}

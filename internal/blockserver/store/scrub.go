@@ -78,6 +78,7 @@ func (r *blockReader) verifyBlocks(keys []block.Key) (corruptCount int64, err er
 		if row, _ := r.disk.index.GetRow(key); row.Status == index.Present {
 			// A cached page would hide damage on the disk.
 			r.disk.files.EvictCached(row.Segment, getExtent(row))
+			r.tables.detectUnlinkedSegment(row.Segment)
 		}
 		_, content, err := r.readBlock(context.Background(), key, newInternalRead(diskqueue.Background))
 		content.Release()

@@ -61,6 +61,7 @@ func (c *Scrubber) ScanSegment(ctx context.Context, id segment.ID) (checkedBytes
 			intactBytes += found.GetUsedSize()
 			checkedBytes += int64(found.Pointer.Length)
 		}
+		s.detectUnlinkedSegment(id)
 		if intactBytes != space.UsedBytes || state.suspectCount.Load() > 0 {
 			c.doubtful[id] = true
 		}

@@ -146,11 +146,15 @@ func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {
 func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Duration) {
 	var names, addresses, relayAddresses []string
 	var stores []uint64
+	isRunning := map[string]bool{}
 	for _, server := range servers {
 		for _, store := range server.stores {
 			if store.isOpening() {
 				stores = append(stores, store.id)
 			}
+		}
+		if d.isUp(server, now) {
+			isRunning[server.row.Registration.Address] = true
 		}
 		if liveness, _ := d.getLiveness(server, now); liveness == policy.Down && len(server.stores) > 0 {
 			names, addresses = append(names, server.row.Registration.Name), append(addresses, server.row.Registration.Address)
@@ -158,6 +162,8 @@ func (d *failureDetector) updateDownServers(servers []*serverEntry, now time.Dur
 			relayAddresses = append(relayAddresses, server.row.Registration.Address)
 		}
 	}
+	// A replacement may have the address of a server that is down.
+	addresses = slices.DeleteFunc(addresses, func(address string) bool { return isRunning[address] })
 	slices.Sort(names)
 	slices.Sort(stores)
 	d.downServers, d.downAddresses, d.downStores, d.relayAddresses = names, addresses, stores, relayAddresses

@@ -64,3 +64,18 @@ func TestMoveIsIncompleteUntilTheNewMemberHasSynced(t *testing.T) {
 	h.sendHeartbeats()
 	require.Zero(t, h.computeSummary().servers[0].IncompleteMoveCount)
 }
+
+func TestAddressOfAReplacementIsNotDown(t *testing.T) {
+	h := newHarness(t, 3, 1)
+	h.requests[0] = newHeartbeat(3, 1)
+	replacement := h.requests[0]
+	replacement.Registration.Address, h.requests = "server-0", h.requests[1:]
+	for range 100 {
+		h.now += h.detector.interval
+		h.sendHeartbeats()
+	}
+	h.requests = append(h.requests, replacement)
+	h.sendHeartbeats()
+	require.Equal(t, []string{"server-0"}, h.detector.downServers)
+	require.Empty(t, h.detector.downAddresses)
+}

@@ -30,13 +30,21 @@ type Upload struct {
 	successTime atomic.Int64
 	// hasFoundFullStore means that a member has refused a put with errcode.NoSpace.
 	hasFoundFullStore atomic.Bool
+	unconfirmed       *unconfirmedRoutes
 }
 
 // NewUpload returns the Upload of a transaction. A second one for the same transaction would reuse its IDs.
 func (c *Client) NewUpload(transaction block.TransactionID, leaseToken []byte) *Upload {
-	upload := &Upload{client: c, transaction: transaction, leaseToken: leaseToken}
+	upload := &Upload{client: c, transaction: transaction, leaseToken: leaseToken, unconfirmed: &unconfirmedRoutes{}}
 	upload.successTime.Store(math.MinInt64)
 	return upload
+}
+
+// NewSibling returns the Upload of another transaction that commits together with u's.
+func (u *Upload) NewSibling(transaction block.TransactionID) *Upload {
+	sibling := u.client.NewUpload(transaction, u.leaseToken)
+	sibling.unconfirmed = u.unconfirmed
+	return sibling
 }
 
 // Transaction returns the transaction that owns the uploaded blocks.

@@ -152,7 +152,11 @@ func (d *download) checkExhausted() error {
 		// The route omits a failed store. Its replacement will deny the block only once that store cannot return.
 		isDenied, reason = false, reason+"; a store that is offline may have a copy"
 	}
-	switch {
+	hasDenied := func(s *source) bool { return s.denialCount >= maxDenialCount }
+	switch refusal := d.client.routes.getRefusal(); {
+	case refusal != nil && slices.ContainsFunc(d.sources, hasDenied):
+		// A revoked client gets no current route.
+		return refusal
 	case isDenied:
 		return code.Errorf("none of the %d replicas of block %s serves an intact copy; last error: %s",
 			len(d.sources), d.selection.GetKey().ID, reason)

@@ -142,6 +142,7 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 	for index, reservation := range r.reservations {
 		calls.diskDelays[index] = time.Duration(reservation.GetDelayMicroseconds()) * time.Microsecond
 	}
+	var lacksContact [block.ReplicaCount]bool
 	failures := calls.callMembers(ctx, func(ctx context.Context, index int) error {
 		request, payload := r.newRequest(index), r.batch.payload
 		if index == forwarder {
@@ -149,7 +150,9 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 		} else if forwarder != noForwarder {
 			payload = nil
 		}
-		_, _, err := protocol.PutBlocks.CallWithPayload(ctx, client.caller, r.route.Members[index].Address, request, payload)
+		address := r.route.Members[index].Address
+		response, _, err := protocol.PutBlocks.CallWithPayload(ctx, client.caller, address, request, payload)
+		lacksContact[index] = response.GetLacksCatalogContact()
 		return err
 	})
 	r.transferTime = calls.transferTimers[max(forwarder, 0)]()
@@ -157,6 +160,9 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 	switch {
 	case len(failures) == 0:
 		client.putLatency.addSample(r.batch.size, calls.getElapsed())
+		if !slices.Contains(lacksContact[:], false) {
+			return r.upload.confirmRoute(ctx, r.route)
+		}
 	case forwarder != noForwarder && ctx.Err() == nil:
 		r.recordForwardedFailure(failures[0].err)
 	}

@@ -2,6 +2,7 @@ package blockio
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -64,6 +65,8 @@ type routeCache struct {
 	// latestNode was loaded after the last miss.
 	latestNode    tree.Node
 	nextTableTime time.Duration
+	// refusal is the error of the latest request, if the catalog refused the client's credentials.
+	refusal error
 }
 
 func newRouteCache(lifetime context.Context, scheduler sched.Scheduler, catalog *catalogclient.Client) *routeCache {
@@ -117,6 +120,12 @@ func (r *routeCache) findRoute(partition block.PartitionID) (cachedRoute, bool) 
 	}
 	route := r.table.FindRoute(uint32(partition))
 	return cachedRoute{route, r.staleTime}, route != nil
+}
+
+func (r *routeCache) getRefusal() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.refusal
 }
 
 // setLatestNode makes the next miss also request the routes of node's children.
@@ -176,6 +185,9 @@ func (r *routeCache) fetchRoutes() {
 		for _, route := range response.GetRoutes() {
 			r.routes.Add(block.PartitionID(route.Partition), cachedRoute{route, sentAt}, 1)
 			r.tableCost = max(r.tableCost, tableCostPerPartition*int(route.Partition))
+		}
+		if r.refusal = nil; errors.Is(err, errcode.PermissionDenied) {
+			r.refusal = err
 		}
 		for _, partition := range request.partitions {
 			delete(r.pending, block.PartitionID(partition))

@@ -268,6 +268,51 @@ func (x *PutReservation) GetIsDeferred() bool {
 	return false
 }
 
+type PutBlocksResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The catalog leader may count the server as down, so the operator may have removed it.
+	LacksCatalogContact bool `protobuf:"varint,1,opt,name=lacks_catalog_contact,json=lacksCatalogContact,proto3" json:"lacks_catalog_contact,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *PutBlocksResponse) Reset() {
+	*x = PutBlocksResponse{}
+	mi := &file_internal_model_protocol_blocks_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutBlocksResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutBlocksResponse) ProtoMessage() {}
+
+func (x *PutBlocksResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_blocks_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutBlocksResponse.ProtoReflect.Descriptor instead.
+func (*PutBlocksResponse) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_blocks_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *PutBlocksResponse) GetLacksCatalogContact() bool {
+	if x != nil {
+		return x.LacksCatalogContact
+	}
+	return false
+}
+
 var File_internal_model_protocol_blocks_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_blocks_proto_rawDesc = "" +
@@ -296,7 +341,9 @@ const file_internal_model_protocol_blocks_proto_rawDesc = "" +
 	"\tsignature\x18\x03 \x01(\fR\tsignature\x12-\n" +
 	"\x12delay_microseconds\x18\x04 \x01(\rR\x11delayMicroseconds\x12\x1f\n" +
 	"\vis_deferred\x18\x05 \x01(\bR\n" +
-	"isDeferredB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"isDeferred\"G\n" +
+	"\x11PutBlocksResponse\x122\n" +
+	"\x15lacks_catalog_contact\x18\x01 \x01(\bR\x13lacksCatalogContactB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_blocks_proto_rawDescOnce sync.Once
@@ -310,11 +357,12 @@ func file_internal_model_protocol_blocks_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_blocks_proto_rawDescData
 }
 
-var file_internal_model_protocol_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_model_protocol_blocks_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_model_protocol_blocks_proto_goTypes = []any{
-	(*BlockHeader)(nil),      // 0: cowstore.BlockHeader
-	(*PutBlocksRequest)(nil), // 1: cowstore.PutBlocksRequest
-	(*PutReservation)(nil),   // 2: cowstore.PutReservation
+	(*BlockHeader)(nil),       // 0: cowstore.BlockHeader
+	(*PutBlocksRequest)(nil),  // 1: cowstore.PutBlocksRequest
+	(*PutReservation)(nil),    // 2: cowstore.PutReservation
+	(*PutBlocksResponse)(nil), // 3: cowstore.PutBlocksResponse
 }
 var file_internal_model_protocol_blocks_proto_depIdxs = []int32{
 	0, // 0: cowstore.PutBlocksRequest.blocks:type_name -> cowstore.BlockHeader
@@ -337,7 +385,7 @@ func file_internal_model_protocol_blocks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_blocks_proto_rawDesc), len(file_internal_model_protocol_blocks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,7 +14,7 @@ import (
 // Methods of a block server.
 var (
 	// PutBlocks returns once the blocks are durable in the store.
-	PutBlocks = rpc.NewMethod[PutBlocksRequest, Empty](1, "PutBlocks", rpc.RoleUser, rpc.KindCatalog)
+	PutBlocks = rpc.NewMethod[PutBlocksRequest, PutBlocksResponse](1, "PutBlocks", rpc.RoleUser, rpc.KindCatalog)
 	// ReservePut admits a PutBlocks before its payload is sent. ID 215 is the transport's cancellation.
 	ReservePut = rpc.NewMethod[PutBlocksRequest, PutReservation](216, "ReservePut", rpc.RoleUser, rpc.KindCatalog)
 	// ReleasePut ends a reservation that will not be used.
@@ -69,7 +69,7 @@ var (
 		"GetRoutes", rpc.RoleUser, rpc.KindCatalog)
 	GetWritablePartitions = rpc.NewMethod[Empty, WritablePartitions](51,
 		"GetWritablePartitions", rpc.RoleUser, rpc.KindCatalog, rpc.KindUnlisted)
-	GetSettings   = rpc.NewMethod[Empty, Settings](52, "GetSettings", rpc.RoleUser, rpc.AllKinds...)
+	GetSettings   = rpc.NewMethod[Empty, Settings](52, "GetSettings", rpc.RoleUser, rpc.UnremovedKinds...)
 	SetSettings   = rpc.NewMethod[SetSettingsRequest, Settings](53, "SetSettings", rpc.RoleAdmin)
 	GetStatus     = rpc.NewMethod[Empty, ClusterStatus](54, "GetStatus", rpc.RoleUser, rpc.KindUnlisted)
 	GetRouteTable = rpc.NewMethod[Empty, RouteTable](56,
@@ -91,7 +91,7 @@ func IsServedByFollowers(method *rpc.Descriptor) bool {
 }
 
 // GetReplicaStatus is answered by any catalog replica from its own state. It explains why there is no leader.
-var GetReplicaStatus = rpc.NewMethod[Empty, ClusterStatus](55, "GetReplicaStatus", rpc.RoleUser, rpc.AllKinds...)
+var GetReplicaStatus = rpc.NewMethod[Empty, ClusterStatus](55, "GetReplicaStatus", rpc.RoleUser, rpc.UnremovedKinds...)
 
 // ReservationPollTimeout is the longest that ReservePut waits for the memory of a deferred reservation.
 const ReservationPollTimeout = 100 * time.Millisecond

@@ -208,10 +208,16 @@ func (d *Directory) evictReader(id ID) {
 	}
 }
 
+// IsAbsent reports whether the directory lacks the segment. Read succeeds nevertheless while its file is cached.
+func (d *Directory) IsAbsent(id ID) bool {
+	_, err := d.fs.Stat(d.getPath(id))
+	return errors.Is(err, fs.ErrNotExist)
+}
+
 // PunchHoles deallocates extents of a segment. It returns errors.ErrUnsupported if the file system cannot.
 func (d *Directory) PunchHoles(id ID, holes []Extent) error {
 	// OpenReadWrite would create an empty file in place of a segment that is absent.
-	if _, err := d.fs.Stat(d.getPath(id)); errors.Is(err, fs.ErrNotExist) {
+	if d.IsAbsent(id) {
 		return nil
 	}
 	file, err := d.fs.OpenReadWrite(d.getPath(id), vfs.WriteCategoryUnspecified)
