@@ -8,13 +8,16 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/timbrel-animation/cowstore/internal/network/config"
+
 	"github.com/google/renameio/v2"
 	"github.com/moby/sys/mountinfo"
 )
 
 const (
-	historyFileName = "HISTORY"
-	maxBootIDCount  = 64
+	historyFileName     = "HISTORY"
+	mountPointsFileName = "MOUNT_POINTS"
+	maxBootIDCount      = 64
 )
 
 // storeHistory is a file in each store's directory. It only prevents operators' mistakes, so a store works without it.
@@ -25,8 +28,12 @@ type storeHistory struct {
 	MountPoints map[string]string `json:"mount_points"`
 }
 
-func loadHistory(directory string) (history storeHistory) {
-	content, err := os.ReadFile(filepath.Join(directory, historyFileName))
+func loadHistory(directory string) storeHistory {
+	return loadHistoryFile(filepath.Join(directory, historyFileName))
+}
+
+func loadHistoryFile(path string) (history storeHistory) {
+	content, err := os.ReadFile(path)
 	if err != nil || json.Unmarshal(content, &history) != nil {
 		return storeHistory{}
 	}
@@ -45,19 +52,38 @@ func (h storeHistory) isNewerThan(other storeHistory) bool {
 func recordBoot(directory string, bootID uint64, mountPoints map[string]string) []uint64 {
 	earlier := loadHistory(directory).BootIDs
 	earlier = earlier[max(0, len(earlier)-maxBootIDCount):]
-	content, err := json.Marshal(storeHistory{append(earlier, bootID), mountPoints})
-	if err == nil {
-		err = renameio.WriteFile(filepath.Join(directory, historyFileName), content, 0o600, renameio.WithTempDir(directory))
-	}
-	if err != nil {
-		slog.Warn("save the store's history", "directory", directory, "error", err)
-	}
+	saveHistory(filepath.Join(directory, historyFileName), storeHistory{append(earlier, bootID), mountPoints})
 	return earlier
 }
 
+func saveHistory(path string, history storeHistory) {
+	content, err := json.Marshal(history)
+	if err == nil {
+		err = renameio.WriteFile(path, content, 0o600, renameio.WithTempDir(filepath.Dir(path)))
+	}
+	if err != nil {
+		slog.Warn("save the store's history", "path", path, "error", err)
+	}
+}
+
+// loadServerMountPoints reads the record beside the configuration, which remains if no disk is mounted.
+func loadServerMountPoints(node config.BlockServer) map[string]string {
+	return loadHistoryFile(filepath.Join(node.ConfigDirectory, mountPointsFileName)).MountPoints
+}
+
+// saveServerMountPoints omits the stores that share the configuration's file system.
+func saveServerMountPoints(node config.BlockServer, mountPoints map[string]string) {
+	ownMountPoint, others := findMountPoint(node.ConfigDirectory), maps.Clone(mountPoints)
+	maps.DeleteFunc(others, func(_, mountPoint string) bool { return mountPoint == ownMountPoint })
+	if node.ConfigDirectory != "" && !maps.Equal(others, loadServerMountPoints(node)) {
+		saveHistory(filepath.Join(node.ConfigDirectory, mountPointsFileName), storeHistory{MountPoints: others})
+	}
+}
+
 // mergeMountPoints returns the recorded mount point of each of the configured directories that has one.
-func mergeMountPoints(surveys []storeSurvey) map[string]string {
+func mergeMountPoints(node config.BlockServer, surveys []storeSurvey) map[string]string {
 	recorded, mountPoints := map[string]string{}, map[string]string{}
+	maps.Copy(recorded, loadServerMountPoints(node))
 	for _, survey := range surveys {
 		maps.Copy(recorded, survey.history.MountPoints)
 	}

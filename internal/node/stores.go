@@ -105,7 +105,7 @@ func claimStores(node config.BlockServer, set *storeset.Set) (claims []claimedSt
 		})
 		surveys[index].directory = configured.Directory
 	}
-	mountPoints := mergeMountPoints(surveys)
+	mountPoints := mergeMountPoints(node, surveys)
 	for index, configured := range node.Stores {
 		directory, claim := configured.Directory, claimedStore{}
 		err := cmp.Or(hung[directory], validateStore(surveys[index:], mountPoints[directory], claims))
@@ -120,6 +120,7 @@ func claimStores(node config.BlockServer, set *storeset.Set) (claims []claimedSt
 		}
 		claims, mountPoints[directory] = append(claims, claim), findMountPoint(directory)
 	}
+	saveServerMountPoints(node, mountPoints)
 	for index, claim := range claims {
 		claims[index].BootHistory, claims[index].Err = accessStore(hung, claim.Directory, func() ([]uint64, error) {
 			return recordBoot(claim.Directory, claim.BootID, mountPoints), nil

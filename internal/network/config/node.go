@@ -141,6 +141,8 @@ type BlockServer struct {
 	RelayCacheSize *Size `toml:"relay_cache_size,omitempty"`
 	Node
 	Stores []Store `toml:"stores"`
+	// ConfigDirectory has the configuration file. It is empty unless LoadBlockServer has read one.
+	ConfigDirectory string `toml:"-"`
 }
 
 // Store configures one disk of a block server.
@@ -159,6 +161,7 @@ func LoadBlockServer(path string) (BlockServer, error) {
 	if err != nil {
 		return BlockServer{}, err
 	}
+	server.ConfigDirectory = filepath.Dir(configPath)
 	for index, store := range server.Stores {
 		server.Stores[index].Directory = resolvePath(configPath, store.Directory)
 	}

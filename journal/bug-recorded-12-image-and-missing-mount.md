@@ -1,0 +1,16 @@
+# recorded-12: A store's image displaces the original, and a server without stores cannot recognize a missing mount
+
+Status: open
+
+Both were recorded with [their design](store-faults-and-repair-order.md).
+
+**Cause.** Only stores recorded mount points. And an image that was taken since the original's last start is identical to that
+disk after a move.
+
+**Fix.** The server also records mount points in `MOUNT_POINTS` beside its configuration. The image remains open, and no fix is
+possible while disks may move unattended: started while the original is stopped, it takes the store's partitions and copies what
+it lacks, and the original then stays offline with its data.
+
+**Test.** `TestServerWithoutAnyStoreRecognizesAMissingMount` failed without the fix. There is no script for the fixed part.
+
+**Cost.** To give up a mount point and keep the path of its store, the operator deletes that file.

@@ -1,0 +1,19 @@
+# recorded-6: Recovery discards an acknowledged record that it cannot read
+
+Status: open
+
+It was recorded with [the quarantine](suspect-records.md#quarantine).
+
+**Cause.** A quarantined extent was freed after three cycles, although a record without a readable header may belong to a
+transaction that is still open. A rebuild took any run of zeros for a hole.
+
+**Fix.** An extent with unidentified bytes is kept until every lease from before the start has ended, for which a sweep plan names
+the last lease. (In the plan's confirmed hash, that field stopped sweeps during a rolling upgrade; it is excluded.) A rebuild asks
+the file system whether zeros are a hole. One case remains: a record that reads as zeros in recovery and in three cycles, whose
+transaction stays open that long, and which no peer has, is freed. It cannot be told from the zeros that precede each append, and
+keeping those would hold a segment for each crash for as long as any client runs.
+
+**Test.** `TestRecordWithoutHeaderIsKeptUntilEarlierLeasesEnd` failed without the fix. No test covers the query for holes. There
+is no script for the fixed part.
+
+**Cost.** A torn write can keep its segment from being compacted until the clients of that time have exited.
