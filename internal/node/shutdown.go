@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 )
@@ -27,3 +28,38 @@ func runUntilShutdown(ctx context.Context, run func() error) error {
 		return nil
 	}
 }
+
+// failureTimeout bounds the wait for the other tasks once one has failed.
+const failureTimeout = 30 * time.Second
+
+// runUntilFailure returns the result of run, or an error once run has not returned for failureTimeout after a task
+// that it passed to watch has failed. The process must then exit.
+func runUntilFailure(run func(watch func(task) task) error) error {
+	result, failure := make(chan error, 1), make(chan error, 1)
+	watch := func(watched task) task {
+		return func(ctx context.Context) error {
+			err := watched(ctx)
+			if err != nil {
+				select {
+				case failure <- err:
+				default:
+				}
+			}
+			return err
+		}
+	}
+	go func() { result <- run(watch) }()
+	var cause error
+	for expiry := (<-chan time.Time)(nil); ; {
+		select {
+		case err := <-result:
+			return err
+		case cause = <-failure:
+			expiry = time.After(failureTimeout)
+		case <-expiry:
+			return fmt.Errorf("%s, and a write to the data or backup directory has not returned", cause.Error())
+		}
+	}
+}
+
+type task = func(context.Context) error

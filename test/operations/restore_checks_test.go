@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -57,4 +58,19 @@ func TestRestoreNeedsOnlyAMajorityOfWritableWitnesses(t *testing.T) {
 	require.NoError(t, os.Mkdir(recordPath, 0o700))
 	f.restoreCatalog(backupPath)
 	f.requireContent("/file")
+}
+
+func TestBackupDirectoryThatLacksTheLastBackupIsReported(t *testing.T) {
+	f := startFixture(t, 3)
+	directory := t.TempDir()
+	f.MustRun(t, "catalog", "backup-schedule", "--directory", directory)
+	for _, path := range listBackups(t, directory) {
+		require.NoError(t, os.Remove(path)) // As an archiver would.
+	}
+	f.MustRun(t, "gc", "run", "--wait")
+	// The replacement is repeated, because a backup that was in progress may have marked the new directory.
+	f.WaitUntil(t, func(status *protocol.ClusterStatus) bool {
+		require.NoError(t, unix.Renameat2(unix.AT_FDCWD, t.TempDir(), unix.AT_FDCWD, directory, unix.RENAME_EXCHANGE))
+		return strings.Contains(status.String(), "not the one that received the last backup")
+	})
 }

@@ -95,11 +95,17 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 	if status.IsLocal {
 		return s.writeDueLocalBackup(ctx, reader)
 	}
+	if err := s.checkSharedDirectory(status.Newest); err != nil {
+		return err
+	}
 	if status.Schedule == nil || !isIntervalOver(status) && !gc.IsWaitingForBackup(reader) {
 		return nil
 	}
 	written, err := s.saveBackup(ctx, reader, status.Schedule)
 	if err != nil {
+		return err
+	}
+	if err := s.markDirectory(written); err != nil {
 		return err
 	}
 	if _, err := recordBackupCommand.Propose(ctx, s.options.Database, written); err != nil {

@@ -1,0 +1,40 @@
+package backup
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// getMarkerPath returns the file that names the last backup in the directory of record. It outlasts that backup, which
+// an operator may move elsewhere.
+func (s *Service) getMarkerPath(record *protocol.BackupRecord) string {
+	return filepath.Join(filepath.Dir(record.Path), ".newest-"+s.options.ClusterID)
+}
+
+func (s *Service) markDirectory(written *protocol.BackupRecord) error {
+	return atomicfile.Save(s.getMarkerPath(written), func(output io.Writer) error {
+		_, err := io.WriteString(output, filepath.Base(written.Path))
+		return err
+	})
+}
+
+// checkSharedDirectory refuses a directory that never held newest, which may be nil. A backup there would let garbage
+// collection free blocks of the newest one in the other replicas' directory.
+func (s *Service) checkSharedDirectory(newest *protocol.BackupRecord) error {
+	if newest == nil {
+		return nil
+	}
+	_, err := os.Stat(newest.Path)
+	if err == nil {
+		return nil
+	}
+	if markedName, _ := os.ReadFile(s.getMarkerPath(newest)); string(markedName) >= filepath.Base(newest.Path) {
+		return nil
+	}
+	return fmt.Errorf("the leader's backup directory is not the one that received the last backup: %w", err)
+}

@@ -1,0 +1,6 @@
+# recorded-47: A snapshot that outlasts the retained log must be repeated
+
+Status: open
+
+Recorded in the project's journal and documents. Not attempted. The leader keeps up to 1.5 GiB of log in memory for a transfer.
+Removing the bound would let a slow follower exhaust that memory, and serving the log from disk is a redesign.
