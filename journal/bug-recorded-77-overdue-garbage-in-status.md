@@ -25,6 +25,7 @@ three servers have had an online copy within the allowed delay. It still finds t
 
 **Tests.** Both tests in `internal/catalog/gc/backlog_test.go` failed before the fix. They delete the row by trimming; only the simulation covers a restore.
 The numbers of the 14 seeds were not recorded, so they were not replayed.
+With the restored checks, seeds 600001 to 600250 passed, as did the 140 seeds from 601001 that finished on a later commit.
 
 **Cost.** The status errs towards unhealthy. After a restore, a replica that missed the last earlier cycle, or any replica while the leader changes
 during the first sweep, can raise `gc_stalled` from `gc resume` until it has swept.
