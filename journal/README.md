@@ -2,6 +2,7 @@
 
 Each entry covers one design decision: the problem, the options with their measurements, and the wrong guesses. An entry
 describes the code at the time it was written; [docs](../docs) describes it today. Reviews and checks were made by models.
+Each `bug-ID-*.md` covers one bug, and begins with its status: fixed, open, or not a bug.
 
 | subject | entries |
 | --- | --- |

@@ -5,8 +5,8 @@ set -euo pipefail
 cd "$(dirname "$0")/.."
 
 packages=(
-	curl fio fuse3 gcc git hdf5-tools iproute2 libc6-dev prometheus rsync samba samba-vfs-modules shellcheck smbclient
-	sqlite3 strace systemd
+	attr curl fio fuse3 gcc git hdf5-tools iproute2 jq libc6-dev nftables prometheus python3-impacket rsync samba
+	samba-vfs-modules shellcheck smbclient sqlite3 strace systemd xfsprogs
 )
 
 output_directory=$(mktemp -d)
@@ -33,7 +33,7 @@ scripts/install-packages.sh "${packages[@]}" || ((EUID != 0))
 
 make --no-print-directory lint build
 if has_program shellcheck "lint of the shell scripts"; then
-	find .ci/run bench deploy scripts test \( -name '*.sh' -o -path .ci/run \) \
+	find .ci/run bench deploy scripts test \( -name '*.sh' -o -name '*.bash' -o -path .ci/run \) \
 		-exec shellcheck --shell bash --severity warning {} +
 fi
 
@@ -49,10 +49,16 @@ if has_program gcc "race detector"; then
 		grep -vE '/(model/.*|simulation|policy|namespace|gc|repair)$')
 	volume_tests='MatchesModel|MatchModel|Crash|RandomFaults|SpaceReturns|Scenario1[23]|LeaseRecordIsGone|PagesListEvery'
 	volume_tests+='|TailLatency|SaturatedCluster|HoldTheirPeak|Repeated|InterleavedWriters|MoveFewBytes'
+	volume_tests+='|KeepOpenReportsTheLimit|FullTransaction'
 	CGO_ENABLED=1 RAPID_CHECKS=3 run_go_tests -race -skip "$volume_tests" "${concurrent_packages[@]}"
 	CGO_ENABLED=1 run_go_tests -race ./internal/blockserver/{gc,repair} -run 'Scenario0[237]|Scenario11|R1[123]'
 	CGO_ENABLED=1 run_go_tests -race ./test/cli -run 'TestFileCommands|TestDemo'
 fi
+
+# These time real processes, so each package has the machine to itself.
+run_go_tests -tags bugs -count 1 -p 1 ./test/history ./test/bugs
+echo "Open bugs that did not show in this run; remove those that are fixed from the README's known issues:"
+grep -oP 'UNEXPECTED PASS:\K[^\\]*' "$output_directory/events" || echo " none"
 
 if [[ -s $skip_list ]]; then
 	echo "Skipped:"

@@ -1,0 +1,17 @@
+#!/bin/bash
+# Trigger: one replica's disk and restart marker are restored together, as in an image of a running machine.
+# Expected (C12): it recovers before it votes. The control restores only the disk.
+source "$(dirname "$(realpath "$0")")/../common.sh"
+source "$script_directory/../recovery/catalog_functions.sh"
+start_cluster
+stop_nodes catalog-3 catalog-1
+cp -a cluster/catalog-1/data disk && cp -a "$(get_marker_directory)" markers
+start_nodes catalog-1
+cowstore mkdir /acknowledged --timeout 60s || report_setup_error "mkdir failed"
+stop_nodes catalog-1 catalog-2
+erase_disks catalog-1 && cp -a disk/. cluster/catalog-1/data
+$is_control || cp -a markers/. "$(get_marker_directory)"
+start_nodes catalog-1 catalog-3
+wait_until 30 is_serving || report_pass "the catalog waits"
+cowstore stat /acknowledged || report_bug "the catalog serves without an acknowledged commit"
+report_pass "the commit remains"
