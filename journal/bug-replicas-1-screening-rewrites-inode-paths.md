@@ -8,4 +8,4 @@ level 2. At level 1 it was older.
 Executing a commit replaces its inode paths in place, and the leader's trial execution received the request that it then logged.
 It now receives a copy.
 
-`TestScreenedCommitKeepsItsInodePaths` fails without the fix. Cost: one copy of each screened request.
+`TestScreenedCommitKeepsItsInodePaths` fails without the fix, and the script passes. Cost: one copy of each screened request.

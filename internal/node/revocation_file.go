@@ -1,12 +1,16 @@
 package node
 
 import (
+	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
+	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
@@ -14,10 +18,18 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 const revocationFormatVersion = 1
+
+// checksumTag precedes the CRC32C of the list. It is the protobuf field 2047, which earlier releases skip and omit.
+const checksumTag = "\xfd\x7f"
+
+func formatChecksumField(encoded []byte) []byte {
+	return binary.LittleEndian.AppendUint32([]byte(checksumTag), block.ComputeCRC(encoded))
+}
 
 // revocationFile is the path of a block server's saved copy of the list, which outlives the loss of the catalog.
 // Only the catalog and a restore read it. It never admits a user, because an old disk has an old list.
@@ -44,10 +56,11 @@ func (f revocationFile) saveList(ctx context.Context, list *protocol.RevocationL
 		saved = nil
 	}
 	list = access.MergeRevocations(access.OmitRestoreRevocations(saved), access.OmitRestoreRevocations(list))
-	content, err := proto.MarshalOptions{}.MarshalAppend([]byte{revocationFormatVersion}, list)
+	encoded, err := proto.Marshal(list)
 	if err != nil {
 		return err
 	}
+	content := slices.Concat([]byte{revocationFormatVersion}, formatChecksumField(encoded), encoded)
 	return renameio.WriteFile(string(f), content, 0o600, renameio.WithTempDir(filepath.Dir(string(f))))
 }
 
@@ -63,6 +76,11 @@ func (f revocationFile) LoadList(context.Context, *protocol.Empty) (*protocol.Re
 		return nil, errcode.UnsupportedVersion.Errorf("revocation file %s does not have format version %d",
 			f, revocationFormatVersion)
 	default:
-		return list, proto.Unmarshal(content[1:], list)
+		fieldEnd := min(len(content), 1+len(checksumTag)+crc32.Size)
+		if field := content[1:fieldEnd]; bytes.HasPrefix(field, []byte(checksumTag)) &&
+			!bytes.Equal(field, formatChecksumField(content[fieldEnd:])) {
+			return nil, errcode.Corrupt.Errorf("revocation file %s does not match its checksum", f)
+		}
+		return list, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(content[1:], list)
 	}
 }

@@ -1,0 +1,32 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+func TestNoFlippedBitChangesTheSavedRevocations(t *testing.T) {
+	file := revocationFile(filepath.Join(t.TempDir(), "REVOCATIONS"))
+	expected := &protocol.RevocationList{Restrictions: []*protocol.Restriction{{CredentialId: 7, Revision: 100}}}
+	require.NoError(t, file.saveList(t.Context(), expected))
+	content, err := os.ReadFile(string(file))
+	require.NoError(t, err)
+	for bit := range 8 * len(content) {
+		damaged := slices.Clone(content)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		require.NoError(t, os.WriteFile(string(file), damaged, 0o600))
+		loaded, err := file.LoadList(t.Context(), nil)
+		require.True(t, err != nil || proto.Equal(expected, loaded), "bit=%d", bit)
+	}
+	require.NoError(t, file.saveList(t.Context(), expected))
+	loaded, err := file.LoadList(t.Context(), nil)
+	require.NoError(t, err)
+	require.True(t, proto.Equal(expected, loaded))
+}
