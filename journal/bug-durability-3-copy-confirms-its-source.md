@@ -17,3 +17,6 @@ different states, emptying one follower, relied on the bug. Now both are emptied
 Cost: for one pass after a snapshot (hours at full size), GC waits if another of three replicas is down, and a divergence needs an
 operator. Two replicas that derive the same wrong state independently, through a defect of the program, still confirm each other;
 no comparison can detect that.
+
+That test, and my first text of the remedy, restarted leaders until the intact replica led. The replicas campaign in the order of
+their Raft IDs, so the third may never win, and the test once looped for 14 minutes. Both now make its log the only one that can win.

@@ -80,7 +80,7 @@ func restartOnDivergence(ctx context.Context, node config.Catalog) error {
 		if err := getQuarantine(node).finishMove(); err != nil {
 			return fmt.Errorf("move the divergent catalog state away: %w", err)
 		}
-		err := runReplica(ctx, node)
+		err := runUntilFailure(func(watch func(task) task) error { return runReplica(ctx, node, watch) })
 		if !errors.Is(err, statecheck.ErrDivergent) {
 			return err
 		}
@@ -90,7 +90,7 @@ func restartOnDivergence(ctx context.Context, node config.Catalog) error {
 	}
 }
 
-func runReplica(ctx context.Context, node config.Catalog) error {
+func runReplica(ctx context.Context, node config.Catalog, watch func(task) task) error {
 	stopReporting := startFullDiskReport(ctx, node, vfs.Default)
 	machine, err := openMachine(node, fulldisk.NewWaitingFS(vfs.Default, slog.Default()))
 	stopReporting()
@@ -152,7 +152,7 @@ func runReplica(ctx context.Context, node config.Catalog) error {
 		GetLevel: server.Database.GetLocalLevel, AddArrivingRequests: server.NodeCheck.Clients.AddPendingRequests,
 	}
 	return serveNode(ctx, node.Node, &mux, serverOptions,
-		httpTask, replica.Run, server.StateCheck.WaitForDivergence, newInfallibleTask(server.Run),
+		httpTask, watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),
 		newInfallibleTask(filter.Run))
 }
 

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"hash/crc32"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -60,7 +59,7 @@ func (f revocationFile) saveList(ctx context.Context, list *protocol.RevocationL
 	if err != nil {
 		return err
 	}
-	content := slices.Concat([]byte{revocationFormatVersion}, formatChecksumField(encoded), encoded)
+	content := slices.Concat([]byte{revocationFormatVersion}, encoded, formatChecksumField(encoded))
 	return renameio.WriteFile(string(f), content, 0o600, renameio.WithTempDir(filepath.Dir(string(f))))
 }
 
@@ -76,11 +75,12 @@ func (f revocationFile) LoadList(context.Context, *protocol.Empty) (*protocol.Re
 		return nil, errcode.UnsupportedVersion.Errorf("revocation file %s does not have format version %d",
 			f, revocationFormatVersion)
 	default:
-		fieldEnd := min(len(content), 1+len(checksumTag)+crc32.Size)
-		if field := content[1:fieldEnd]; bytes.HasPrefix(field, []byte(checksumTag)) &&
-			!bytes.Equal(field, formatChecksumField(content[fieldEnd:])) {
-			return nil, errcode.Corrupt.Errorf("revocation file %s does not match its checksum", f)
+		err = proto.Unmarshal(content[1:], list)
+		field := list.ProtoReflect().GetUnknown()
+		if err != nil || len(field) > 0 && !bytes.Equal(field, formatChecksumField(content[1:len(content)-len(field)])) {
+			return nil, errcode.Corrupt.Errorf("revocation file %s is damaged", f)
 		}
-		return list, proto.UnmarshalOptions{DiscardUnknown: true}.Unmarshal(content[1:], list)
+		list.ProtoReflect().SetUnknown(nil)
+		return list, nil
 	}
 }

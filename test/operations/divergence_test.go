@@ -168,13 +168,20 @@ func TestEmptyingTheFollowersSettlesADisputeOfAllReplicas(t *testing.T) {
 		deleteRoots(t, follower, index+1)
 	}
 	f.startNodes(followers...)
-	for {
-		status := f.waitForStateChecks(statecheck.Disputed, statecheck.Disputed, statecheck.Disputed)
-		if status.Leader == leaderName {
-			break
+	status := f.waitForStateChecks(statecheck.Disputed, statecheck.Disputed, statecheck.Disputed)
+	for attemptCount := 0; status.Leader != leaderName; attemptCount++ {
+		require.Less(t, attemptCount, 5)
+		if followers[0].Name == status.Leader {
+			slices.Reverse(followers)
 		}
-		f.killNodes(devcluster.Node{Name: status.Leader})
-		f.startNodes(devcluster.Node{Name: status.Leader})
+		// The first follower misses an entry, so that only the intact replica can win the election.
+		f.killNodes(followers[0])
+		f.openLease()
+		f.killNodes(followers[1])
+		f.startNodes(followers[0])
+		f.openLease()
+		f.startNodes(followers[1])
+		status = f.waitForStateChecks(statecheck.Disputed, statecheck.Disputed, statecheck.Disputed)
 	}
 
 	// The leader and its copy do not outvote the other follower.

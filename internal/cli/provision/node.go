@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
@@ -123,5 +124,8 @@ func saveInNewDirectory(path string, document config.Document) error {
 	} else if err != nil {
 		return err
 	}
-	return config.Save(path, document)
+	if err := config.Save(path, document); err != nil {
+		return err
+	}
+	return atomicfile.SyncDirectory(os.Open, filepath.Dir(filepath.Dir(path)))
 }
