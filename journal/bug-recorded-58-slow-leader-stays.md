@@ -1,0 +1,7 @@
+# recorded-58: A slow leader stays with a saturated core, low bandwidth or tolerated delay
+
+Status: open
+
+Recorded in the project's journal. Not attempted. Those measurements look like load, which follows the leadership
+([slow-leader.md](slow-leader.md)), so acting on them would break O4. A leader that is too slow to commit now raises
+`commits_stalled`.
