@@ -48,6 +48,8 @@ type closingThread struct {
 	threadID int
 	// isProducer means that its process has opened the handle or written through it.
 	isProducer bool
+	// hasClosedBefore marks an opener that has duplicated the descriptor, as a shell does for a redirection.
+	hasClosedBefore bool
 }
 
 // recordFlush notes that a thread closes one of the handle's descriptors.
@@ -62,9 +64,11 @@ func recordFlush(handle *fileHandle, threadID int) (closer closingThread, mayBeL
 		handle.recordClose(state)
 	}
 	isOpener := state.processID == handle.opener.processID
+	closer = closingThread{
+		state, threadID, isOpener || handle.isWrittenBy(state.processID), isOpener && handle.wasFlushedByOpener,
+	}
 	handle.wasFlushed, handle.wasFlushedByOpener = true, handle.wasFlushedByOpener || isOpener || err != nil
 	handle.hasOpenerEnded = handle.hasOpenerEnded || isOpener && state.isExiting
-	closer = closingThread{state, threadID, isOpener || handle.isWrittenBy(state.processID)}
 	// Otherwise a child drops an inherited descriptor, usually in execve, where it blocks any search that inspects it.
 	return closer, err == nil && (closer.isProducer || state.isExiting)
 }
@@ -80,6 +84,7 @@ func detectLastClose(flushed *fileHandle, closer closingThread, device uint64) b
 	if handles != nil {
 		// The search runs without the inode's mutex: /proc/PID/maps can wait for a page fault, and that for a READ.
 		search.knownIDs = slices.Compact(append(search.knownIDs, closer.threadID))
+		search.includesRecipients = search.includesRecipients && flushed.mayHaveBeenSent(closer)
 		result = search.findHolder()
 	}
 	n.mutex.Lock()
@@ -127,6 +132,15 @@ func (h *fileHandle) hasOnlyEmptiedFile() bool {
 	d := h.inode.draft
 	isOtherWriter := func(other *fileHandle) bool { return other != h && other.isWriter && !other.isClosed }
 	return d != nil && d.size == 0 && d.changes.baseSize > 0 && !slices.ContainsFunc(h.inode.handles, isOtherWriter)
+}
+
+// mayHaveBeenSent rules out a shell's `: > file`. The search for recipients is slow on a busy machine, and takes any
+// queued descriptor for this one.
+func (h *fileHandle) mayHaveBeenSent(closer closingThread) bool {
+	h.inode.mutex.RLock()
+	_, hasChild := h.lastChildren[closer.processID]
+	h.inode.mutex.RUnlock()
+	return !closer.hasClosedBefore || closer.isExiting || hasChild || mayHaveSocket(closer.threadID)
 }
 
 // Release implements fuse.RawFileSystem.

@@ -97,13 +97,23 @@ func hasPathDescriptor(threadID int, file fileIdentity) bool {
 	return isFound
 }
 
+func isSocket(processID int, descriptor os.DirEntry) bool {
+	target, _ := os.Readlink(getProcPath(processID, "fd/"+descriptor.Name()))
+	return strings.HasPrefix(target, "socket:")
+}
+
+func mayHaveSocket(processID int) bool {
+	descriptors, err := os.ReadDir(getProcPath(processID, "fd"))
+	return err != nil || slices.ContainsFunc(descriptors, func(d os.DirEntry) bool { return isSocket(processID, d) })
+}
+
 var queuedDescriptorPattern = regexp.MustCompile(`\nscm_fds:\s+[1-9]`)
 
 // hasQueuedDescriptor reports whether a Unix socket of the process has an SCM_RIGHTS message that is not received yet.
 func hasQueuedDescriptor(processID int) bool {
 	descriptors, _ := os.ReadDir(getProcPath(processID, "fd"))
 	return slices.ContainsFunc(descriptors, func(descriptor os.DirEntry) bool {
-		if target, _ := os.Readlink(getProcPath(processID, "fd/"+descriptor.Name())); !strings.HasPrefix(target, "socket:") {
+		if !isSocket(processID, descriptor) {
 			return false
 		}
 		info, _ := os.ReadFile(getProcPath(processID, "fdinfo/"+descriptor.Name()))

@@ -48,6 +48,8 @@ type draft struct {
 	writeLog []byte
 	// isInterrupted means that a producer was killed, or may have been. A close does not publish such a draft.
 	isInterrupted bool
+	// mayBeObserved means that other holders of locks may rely on the killed one's writes, so those stay visible.
+	mayBeObserved bool
 }
 
 // newDraft returns a draft with the content of n.

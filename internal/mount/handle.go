@@ -50,6 +50,8 @@ type contribution struct {
 	isDirty bool
 	// writers maps the threads that wrote data to the draft through the handle to their processes.
 	writers map[int]int
+	// usesWriteAheadLog means that no kill interrupts these writes (database.go).
+	usesWriteAheadLog bool
 	// hasEmptied means that the handle has truncated the file to size 0.
 	hasEmptied bool
 	// producerParents maps the processes of writers, and their ancestors below the opener, to their parents.

@@ -4,10 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -64,6 +67,8 @@ type searchResult struct {
 	isHeld bool
 	// isCloseOnExec means that the holder has inherited a close-on-exec descriptor, and has not used it.
 	isCloseOnExec bool
+	// mayBeUnrelated means that the evidence may be another descriptor, which is usually received within execTimeout.
+	mayBeUnrelated bool
 	// mapperID is the process that holds the file by a mapping alone, or 0.
 	mapperID int
 	// isPresumed means that the process mapperID could not be scanned.
@@ -91,8 +96,8 @@ func (s *holderSearch) scanUntilStable() searchResult {
 		if !result.isHeld {
 			result = s.scanProcesses()
 		}
-		isExecExpected := result.isCloseOnExec && s.waitsForExec && time.Since(start) < execTimeout
-		if !isExecExpected && (result.isHeld || flushCount == s.flushCount.Load()) {
+		mayEndSoon := (result.isCloseOnExec && s.waitsForExec || result.mayBeUnrelated) && time.Since(start) < execTimeout
+		if !mayEndSoon && (result.isHeld || flushCount == s.flushCount.Load()) {
 			return result
 		}
 	}
@@ -122,22 +127,32 @@ func (s *holderSearch) scanProcesses() searchResult {
 			return result
 		}
 	}
-	return searchResult{isHeld: err != nil || s.includesRecipients && s.hasRecipient()}
+	if err == nil && s.includesRecipients {
+		return s.findRecipient()
+	}
+	return searchResult{isHeld: err != nil}
 }
 
-// hasRecipient reports whether a process that can be scanned has received the descriptor over a Unix socket, or has
+// findRecipient looks for a process that can be scanned and has received the descriptor over a Unix socket, or has
 // some descriptor in a socket's queue.
-func (s *holderSearch) hasRecipient() bool {
+func (s *holderSearch) findRecipient() searchResult {
 	processes, err := listProcesses()
+	var isFound, isQueued atomic.Bool
+	var scans errgroup.Group
+	scans.SetLimit(runtime.GOMAXPROCS(0))
 	for processID := range processes {
-		if hasQueuedDescriptor(processID) {
-			return true
-		}
-		if flags, _ := findWritableDescriptor(processID, s.file, s.ignoredFlags); flags != 0 {
-			return true
-		}
+		scans.Go(func() error {
+			if hasQueuedDescriptor(processID) {
+				isQueued.Store(true)
+			}
+			if flags, _ := findWritableDescriptor(processID, s.file, s.ignoredFlags); flags != 0 {
+				isFound.Store(true)
+			}
+			return nil
+		})
 	}
-	return err != nil
+	isHeld := errors.Join(err, scans.Wait()) != nil || isFound.Load()
+	return searchResult{isHeld: isHeld || isQueued.Load(), mayBeUnrelated: !isHeld && isQueued.Load()}
 }
 
 // listNewerProcesses returns the processes that have started since one of the opens.

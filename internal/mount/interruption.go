@@ -58,9 +58,9 @@ func (n *kernelInode) isInterrupted() bool {
 	}))
 }
 
-// clearInterruption precedes an edit of an empty draft, which has no data of a killed process.
+// clearInterruption lets the surviving writers take the draft over.
 func (n *kernelInode) clearInterruption() {
-	n.draft.isInterrupted = false
+	n.draft.isInterrupted, n.draft.mayBeObserved = false, false
 	for _, handle := range n.handles {
 		handle.kills = nil
 	}
@@ -205,6 +205,9 @@ func (h *fileHandle) isWrapper(closer threadState, killed killedProcess) bool {
 
 // recordKill notes that a process which held the handle was killed.
 func (h *fileHandle) recordKill(state threadState) {
+	if h.usesWriteAheadLog {
+		return
+	}
 	killed := h.describeKill(state)
 	if killed.isPresumed && len(h.writers) > 0 || h.isKilled(state.processID) || h.isDismissed[state.processID] {
 		return

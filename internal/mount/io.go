@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"sort"
-	"strings"
 	"syscall"
 	"time"
 
@@ -249,18 +248,6 @@ func (p *publisher) modifyFile(handle *fileHandle, size int64, modify func(*draf
 	return p.modifyDraft(handle, modify)
 }
 
-// editsDatabase reports whether the handle's opener has range locks on its file, or on the file NAME of a log NAME-wal,
-// and has not replaced the content by O_TRUNC. It requires the inode's mutex.
-func (v *volume) editsDatabase(handle *fileHandle) bool {
-	if d := handle.inode.draft; d != nil && d.changes.isTruncatedAtOpen {
-		return false
-	}
-	databasePath := strings.TrimSuffix(v.inodes.getPath(handle.inode), "-wal")
-	return slices.ContainsFunc(v.locks.listRangeLockedInodes(handle.opener.processID), func(locked *kernelInode) bool {
-		return locked == handle.inode || v.inodes.getPath(locked) == databasePath
-	})
-}
-
 // modifyDraft is changeDraft for an edit through the handle. It requires the mutex of the handle's inode.
 func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) error {
 	if err := handle.getFailure(); err != nil {
@@ -268,6 +255,7 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) e
 	}
 	return p.changeDraft(handle.inode, func(d *draft) error {
 		if d.size == 0 {
+			// An empty draft has no data of a killed process.
 			d.inode.clearInterruption()
 		}
 		if !d.changes.hasEdits {
@@ -276,6 +264,9 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) e
 		}
 		if handle.hasAbandonedRequest.Load() {
 			d.inode.hasAbandonedRequest.Store(true)
+		}
+		if !handle.isDirty || !d.changes.hasEdits {
+			p.detectWriteAheadLog(handle)
 		}
 		handle.isDirty, handle.isClosed, d.changes.hasEdits = true, false, true
 		if handle.isOutdated {

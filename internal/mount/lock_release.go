@@ -115,12 +115,44 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 		if !n.isInterrupted() {
 			return publish(n)
 		}
-		h.publisher.revertInterruptedDraft(n)
+		switch d := n.draft; {
+		case !d.mayBeObserved && !h.mayBeObserved(n, holder):
+			h.publisher.revertInterruptedDraft(n)
+		case d.mayBeObserved && !holder.mayBeKilled():
+			n.clearInterruption()
+			return publish(n)
+		default:
+			d.isInterrupted, d.mayBeObserved = true, true
+			return errWriterKilled
+		}
 	}
 	if failed := holder.listFailedHandles(n); len(failed) > 0 {
 		return failed[0].diversion.cause
 	}
 	return nil
+}
+
+// mayBeObserved reports whether holder was killed beside others on this mount, whom no exclusive lock has kept from
+// reading the writes to n, as in shared memory.
+func (h *lockHandler) mayBeObserved(n *kernelInode, holder *lockHolder) bool {
+	var exclusive [][2]int64
+	hasOtherHolder := false
+	for _, other := range h.locks.listHolders(n) {
+		held, _ := other.ListRanges()
+		hasOtherHolder = hasOtherHolder || other.processID != holder.processID && other.kind == holder.kind && len(held) > 0
+		for _, locked := range other.listExclusiveRanges() {
+			exclusive = append(exclusive, [2]int64{locked.Offset, getLockEnd(locked.Range)})
+		}
+	}
+	exclusive = mergeIntervals(exclusive)
+	isUnlocked := func(written cowstore.Range) bool {
+		return !coversInterval(exclusive, [2]int64{written.Offset, written.Offset + written.Length})
+	}
+	return hasOtherHolder && holder.mayBeKilled() && slices.ContainsFunc(n.draft.changes.ranges, isUnlocked)
+}
+
+func (h *lockHolder) mayBeKilled() bool {
+	return isReaped(int(h.processID)) || inspectProcess(int(h.processID)).isKilled
 }
 
 // revertInterruptedDraft moves n's draft to a recovery name, so that the other holders of locks neither read nor commit

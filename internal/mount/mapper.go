@@ -124,9 +124,12 @@ func (n *kernelInode) recordWriteback(holders []*lockHolder) {
 	}
 	n.draft.changes.hasEdits, n.draft.changes.hasWriteback = true, true
 	for _, handle := range handles {
+		if !handle.isDirty {
+			n.draft.volume.detectWriteAheadLog(handle)
+		}
 		handle.isDirty, handle.hasWrittenBack = true, true
 		handle.joinDiversion()
-		if handle.inspectMapper() {
+		if !handle.usesWriteAheadLog && handle.inspectMapper() {
 			n.draft.isInterrupted = true
 		}
 	}

@@ -72,7 +72,7 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 		return nil, err
 	}
 	d.attributeChanges = old.attributeChanges
-	d.isInterrupted = old.isInterrupted
+	d.isInterrupted, d.mayBeObserved = old.isInterrupted, old.mayBeObserved
 	d.changes.hasEdits, d.changes.editors = old.changes.hasEdits, old.changes.editors
 	d.changes.hasWriteback = old.changes.hasWriteback
 	if old.changes.isTruncated() {

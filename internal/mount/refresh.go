@@ -52,7 +52,7 @@ func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, n
 			return err
 		}
 	}
-	if n.draft != nil && n.draft.isInterrupted && n.diversion == nil {
+	if n.draft != nil && n.draft.isInterrupted && !n.draft.mayBeObserved && n.diversion == nil {
 		p.revertInterruptedDraft(n)
 	}
 	if d := n.diversion; d != nil && (handle.diversion == nil || slices.Contains(d.truncators, handle)) {

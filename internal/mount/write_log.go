@@ -114,8 +114,7 @@ func (l *writeLog) addCommit(d *draft) {
 		var remaining [][2]int64
 		for _, write := range period.Writes {
 			write = [2]int64{min(write[0], end), min(write[1], end)}
-			coversWrite := func(other [2]int64) bool { return other[0] <= write[0] && write[1] <= other[1] }
-			if write[1] > 0 && !slices.ContainsFunc(later, coversWrite) {
+			if write[1] > 0 && !coversInterval(later, write) {
 				remaining = append(remaining, write)
 			}
 		}
@@ -145,6 +144,10 @@ func joinPeriods(periods []writePeriod) []writePeriod {
 // hasOnlyTruncations reports whether the commits after version are known to have written no byte that remains.
 func (l *writeLog) hasOnlyTruncations(version cowstore.Version) bool {
 	return l.Since <= version && !slices.ContainsFunc(l.Periods, func(p writePeriod) bool { return p.Base >= version })
+}
+
+func coversInterval(merged [][2]int64, interval [2]int64) bool {
+	return slices.ContainsFunc(merged, func(m [2]int64) bool { return m[0] <= interval[0] && interval[1] <= m[1] })
 }
 
 // mergeIntervals sorts intervals, and joins those that overlap or touch.

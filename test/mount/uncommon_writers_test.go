@@ -21,6 +21,7 @@ func TestUncommonWriters(t *testing.T) {
 		"no commit splits a writev":                     testAppendOfManyBuffers,
 		"RWF_NOAPPEND writes at its offset":             testWriteWithoutAppend,
 		"a quota takes back no write of a database":     testQuotaOfDatabase,
+		"a queued descriptor delays no redirection":     testRedirectionBesideQueuedDescriptor,
 	})
 }
 
@@ -112,6 +113,19 @@ func testQuotaOfDatabase(t *testing.T, m *mount) {
 	}
 	require.Equal(t, "old", m.getContent("scene"))
 	require.Empty(t, m.findNames("new"))
+}
+
+func testRedirectionBesideQueuedDescriptor(t *testing.T, m *mount) {
+	sockets, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	require.NoError(t, err)
+	defer unix.Close(sockets[0])
+	defer unix.Close(sockets[1])
+	require.NoError(t, unix.Sendmsg(sockets[0], []byte{0}, unix.UnixRights(unix.Stdin), nil, 0))
+	for _, shell := range slices.Repeat(shells, 2) {
+		m.putContent("file", "old")
+		m.runScript(shell + " -c ': > file'")
+		require.Empty(t, m.getContent("file"))
+	}
 }
 
 func TestSaveAfterTimeoutOfAnAppender(t *testing.T) {

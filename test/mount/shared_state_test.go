@@ -1,0 +1,69 @@
+package mount_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestKillKeepsWritesThatOthersRelyOn(t *testing.T) {
+	requireLevel2(t)
+	runScenarios(t, map[string]func(*testing.T, *mount){
+		"beside a holder of a shared lock": testKilledWriterBesideSharedLock,
+		"in a partial checkpoint":          testKillAfterPartialCheckpoint,
+		"in a write-ahead log":             testKillBeforeUnsyncedCommit,
+	})
+}
+
+func testKilledWriterBesideSharedLock(t *testing.T, m *mount) {
+	m.putContent("file", "...")
+	require.Equal(t, ".k. ...", m.runMappingProgram(`
+import subprocess
+fcntl.lockf(descriptor, fcntl.LOCK_SH, 1)
+subprocess.run(["python3", "-c", """
+import fcntl, os
+descriptor = os.open("file", os.O_RDWR)
+fcntl.lockf(descriptor, fcntl.LOCK_SH, 1)
+os.pwrite(descriptor, b"k", 1)
+os.kill(os.getpid(), 9)"""])
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1)
+print(mapping[:].decode(), open("`+m.startPeer().getPath("file")+`").read())
+mapping[2] = ord("s")
+fcntl.lockf(descriptor, fcntl.LOCK_UN)`))
+	require.Equal(t, ".ks", m.getSingleMatch("*"))
+}
+
+// runAroundKilledConnection runs the SQL statements before and after on one connection to a database in WAL mode, and
+// killed in a process that is killed between them. It returns the values in the table items.
+func (m *mount) runAroundKilledConnection(before, killed, after string) string {
+	return m.runScript(`python3 -c '
+import sqlite3, subprocess, sys
+connection = sqlite3.connect("db", isolation_level=None)
+connection.executescript("""pragma journal_mode=wal; create table items(value); create table other(value);
+    pragma wal_checkpoint(truncate)""")
+def run_statements(statements):
+    for statement in statements.split(";"):
+        connection.execute(statement).fetchall()
+run_statements(sys.argv[1])
+subprocess.run([sys.executable, "-c", """
+import os, sqlite3, sys
+connection = sqlite3.connect("db", isolation_level=None)
+connection.executescript(sys.argv[1])
+os.kill(os.getpid(), 9)""", sys.argv[2]])
+run_statements(sys.argv[3])
+connection.close()
+print(*(value for value, in sqlite3.connect("db").execute("select * from items")))' '` +
+		before + "' '" + killed + "' '" + after + "'")
+}
+
+func testKillAfterPartialCheckpoint(t *testing.T, m *mount) {
+	require.Equal(t, "1", m.runAroundKilledConnection(
+		"insert into items values(1); begin; select * from items", "insert into other values(2); pragma wal_checkpoint",
+		"commit"))
+}
+
+func testKillBeforeUnsyncedCommit(t *testing.T, m *mount) {
+	require.Equal(t, "1", m.runAroundKilledConnection("",
+		`pragma synchronous=normal; insert into items values(1);
+		pragma cache_size=5; begin; insert into items values(randomblob(200000))`, ""))
+}
