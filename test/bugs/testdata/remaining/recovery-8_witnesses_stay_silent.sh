@@ -4,7 +4,7 @@
 # Observed: it elects a leader, which acknowledges the commits of clients with the old addresses once no witness has answered for 20 s.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/../recovery/catalog_functions.sh"
-build_client mkdir_clients.go mkdir_clients
+build_client ../recovery/mkdir_clients.go mkdir_clients
 start_cluster --set lease_ttl=15m
 coproc CLIENTS { exec mkdir_clients >clients.out 2>clients.log; }
 add_cleanup "kill -KILL $CLIENTS_PID"; disown
