@@ -2,6 +2,7 @@ package cowstore
 
 import (
 	"context"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/internal/model/lockrange"
@@ -16,6 +17,8 @@ type NameLock struct {
 	Entry FileInfo
 	// LatestVersion is the result of GetLatestVersion at that time.
 	LatestVersion Version
+	// GrantedTime is that time on the clock of FileInfo.ChangedTime. It is zero if the leader does not report it.
+	GrantedTime time.Time
 }
 
 // TryLockName locks name in the directory with that inode. LockShared is always granted, and costs no log entry.
@@ -27,7 +30,14 @@ func (c *Client) TryLockName(ctx context.Context, directory uint64, name string,
 	if err != nil {
 		return nil, err
 	}
-	return &NameLock{lock, mode, decodeFileInfo(response.Name.GetFile()), Version(response.Name.GetLatestVersion())}, nil
+	granted := &NameLock{
+		lock: lock, Mode: mode, Entry: decodeFileInfo(response.Name.GetFile()),
+		LatestVersion: Version(response.Name.GetLatestVersion()),
+	}
+	if response.NameReadTime != 0 {
+		granted.GrantedTime = time.Unix(0, response.NameReadTime)
+	}
+	return granted, nil
 }
 
 // Close releases the name. It is idempotent.

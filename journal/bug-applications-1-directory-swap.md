@@ -14,4 +14,4 @@ Every name, and the attributes of directories, now have a timeout of 0. The batc
 
 Test: `TestEachCallResolvesCurrentNames`, "a path after a directory swap". It fails on fd9302c's binary and passes with the fix. The bug's script passes.
 
-Cost: one catalog lookup for each component of each path, so `ls -l`, `du` and `find -size` make at least one for each file. docs/mount.md has the figure.
+Cost: one catalog lookup for each component of each path, so `ls -l`, `du` and `find -size` make at least one for each file. In alternating runs on an 8-core VM with a load average of 30, `ls -l` of 10,000 files took 0.22, 0.21 and 0.19 s before, and 8.6, 8.0 and 8.3 s after.

@@ -8,4 +8,7 @@ A rename requires the versions of its lookups, and left a lost race to the kerne
 
 Test: `TestEachCallResolvesCurrentNames`, "a rename of a file that changes". It fails on fd9302c's binary and passes with the fix. The bug's script passes.
 
+The tester also saw conflicts for appends to a log that two mounts had just created. The loser kept addressing the file by name after its rebase, and now uses its inode
+(`TestAppendsToANewFileFollowTheRotationOfTheWinner`).
+
 Cost: None.

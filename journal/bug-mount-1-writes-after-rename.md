@@ -9,7 +9,7 @@ The upgrade tester, also a model, found it too. At feature level 1, `write`, `fs
 At that level the renamed file takes the target's identity. `propagateUnlink` marked every inode with that identity as unlinked, the renamed one included.
 It now marks only inodes whose version is not newer than the removed one's. Collecting the inodes before the rename was the other option; it would miss one that an `open` adds meanwhile.
 
-The mount had no test at level 1. `test/mount` now starts a second process that runs every test on clusters which v0.1.0 created.
+The mount had no test at level 1. `test/mount` now also runs its tests, in other processes, on clusters which v0.1.0 created.
 
 Test: `TestWritesToAFileThatReplacedAnotherAreCommitted`, at level 1. It fails on fd9302c's binary and passes with the fix. The bug's script passes.
 

@@ -1,14 +1,19 @@
-# mount-20: A save by rename detects no conflict with a save that keeps a backup
+# mount-20 (= names-7): A save by rename detects no conflict with a save that keeps a backup
 
-Status: fixed
+Status: open
 
 Found by the mount tester, a model.
 
-A rename to an absent name keeps its version, which was older than the other save's start. The last step of a save from a name such as `NAME@` or `NAME.tmp` now adds a version, as in [mount-16](bug-mount-16-log-rotation.md).
-Doing so for every rename would break the rule that a rename keeps version and history, and comparing change times would make `chmod` a conflict.
+A rename to an absent name keeps its version, which was older than the other save's start.
 
-That copy and rename put each of Blender's saves into the history twice, which `TestUploads` refused. After a backup, a temporary file that has content and no lock is therefore copied and removed.
+The first fix made the last step of a save add a version, by a copy. A copy and a rename put the save into the history twice, and a copy and a removal changed the file's identity. The names tester, a model, found
+three regressions (names-1, -2, -3), and that Word's names were not recognized (names-7). That fix is undone.
 
-Test: `TestSavesByRename`, "a save with a backup causes a conflict". It fails without the fix and passes with it. The bug's script passes.
+The second saver now detects the rename: the lock on its temporary name returns the catalog's time, and a target whose change time is later is a conflict. `chmod` changes that time too, so a target that the mount
+knew at that name before the save, and the mount's own change, are exempt. The differential test's model counts those changes as possible conflicts.
 
-Cost: one lock query for a save with a backup; another mount that is writing its temporary file gets a conflict. Any other save to an absent name from such a temporary name appears twice in the history.
+What remains: feature level 1 stores no change time, so the conflict is not detected before `upgrade finalize`.
+
+Test: `TestSavesByRename`, "a save with a backup causes a conflict". It fails without the fix and passes with it. Both bugs' scripts pass.
+
+Cost: the field `name_read_time` in `SetLocksResponse`. Another machine's `chmod` of the target during a save is a conflict if this mount had not looked the target up before.

@@ -5,10 +5,10 @@ Status: open
 Found by the upgrade tester, a model.
 
 At level 1 a rename over a file is stored as a new version of it, and storing anything else would diverge from v0.1.0 replicas. Refusing every newer version would end concurrent appends.
-Writes and `fchmod` now move only to a version that begins with the content of their own.
+Writes and `fchmod` now move only to a version that begins with the content of their own, and writes also [after a truncation](bug-writes-9-copytruncate.md).
 
-What remains: a replacement that begins with the old content, as any does if that was empty, still gets the appends. Level 1 stores nothing that tells it from an append.
+What remains: a replacement that begins with the old content, as any does if that was empty, or that looks like a truncation, still gets the appends. Level 1 stores nothing that tells it from an append.
 
 Test: `TestSavesByRename`, "a replacement gets no earlier writer's changes", at level 1. It fails without the fix and passes with it. The bug's script passes.
 
-Cost: at level 1, appends after another machine's truncation or rewrite are a conflict, as with v0.1.0's mount.
+Cost: at level 1, appends after another machine's rewrite are a conflict, as with v0.1.0's mount.

@@ -26,6 +26,8 @@ func (t *inodeTable) numberInode(n *kernelInode) {
 	}
 	if identity != 0 {
 		t.byIdentity[identity] = append(t.byIdentity[identity], n)
+	} else {
+		n.provenance.firstInodeID = n.id
 	}
 	if record, isKnown := t.records.Get(identity); isKnown && record.version == n.info.Version {
 		n.provenance = record.provenance

@@ -29,6 +29,7 @@ func (v *volume) claimName(created, parent *kernelInode, name string, mode cowst
 	}
 	lock := created.nameLock
 	created.provenance.startVersion, created.info.WriteAccess = lock.LatestVersion, lock.Entry.WriteAccess
+	created.provenance.startTime = lock.GrantedTime
 	return nil
 }
 

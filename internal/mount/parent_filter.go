@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path"
+	"path/filepath"
 	"slices"
 	"sync"
 	"syscall"
@@ -87,7 +88,7 @@ func (f *parentFilter) GetAttr(c cancellation, in *fuse.GetAttrIn, out *fuse.Att
 	return f.RawFileSystem.GetAttr(c, in, out)
 }
 
-// serveIfCurrent serves a thread that has the directory open in any case, because fstat and fchdir are not repeated.
+// serveIfCurrent serves a thread that has the inode open in any case, because fstat and fchmod are not repeated.
 func (f *parentFilter) serveIfCurrent(header *fuse.InHeader, handle func() fuse.Status) fuse.Status {
 	if status := f.checkPath(f.relocator.ctx, header); !status.Ok() {
 		return status
@@ -101,7 +102,7 @@ func (f *parentFilter) checkPath(ctx context.Context, header *fuse.InHeader) fus
 	blocked := r.getBlockedRelocation(header)
 	isOutdated := isRelocated || blocked != nil && blocked.directoryID == n.id
 	departures := r.listDepartures(header.Pid, n.id)
-	if !isOutdated && len(departures) == 0 || slices.Contains(r.listOpenDirectories(header.Pid, -1), n) {
+	if !isOutdated && len(departures) == 0 || r.hasDescriptor(header.Pid, n) {
 		return fuse.OK
 	}
 	return r.requestRetry(header.Pid, departures)
@@ -152,7 +153,7 @@ func (r *relocator) listThreadOrigins(threadID uint32, directory *kernelInode) [
 	return r.inodes.filterDescendants(origins, directory)
 }
 
-// listOpenDirectories examines the thread's first descriptorCount descriptors, or all of them if that is -1.
+// listOpenDirectories examines the thread's first descriptorCount descriptors.
 func (r *relocator) listOpenDirectories(threadID uint32, descriptorCount int) (directories []*kernelInode) {
 	table, err := os.Open(getProcPath(int(threadID), "fd"))
 	if err != nil {
@@ -164,4 +165,13 @@ func (r *relocator) listOpenDirectories(threadID uint32, descriptorCount int) (d
 		directories = append(directories, r.findDirectory(path.Join(table.Name(), descriptor)))
 	}
 	return directories
+}
+
+// hasDescriptor reports whether the thread has n open.
+func (r *relocator) hasDescriptor(threadID uint32, n *kernelInode) bool {
+	links, _ := filepath.Glob(getProcPath(int(threadID), "fd/*"))
+	return slices.ContainsFunc(links, func(link string) bool {
+		file, err := identifyFile(link)
+		return err == nil && file == fileIdentity{r.device, n.inodeNumber}
+	})
 }

@@ -19,8 +19,14 @@ type provenance struct {
 	openedAt    time.Time
 	// startVersion is the cluster's latest version when this mount created the file, until the file is renamed.
 	startVersion cowstore.Version
-	// hasBackup means that the file which this temporary file will replace has been renamed to a backup.
-	hasBackup bool
+	// startTime is the catalog's time at the creation, or zero. firstInodeID is the ID of the inode that was created.
+	startTime    time.Time
+	firstInodeID uint64
+	// attributesChangedTime is the entry's ChangedTime after this mount's last change of attributes.
+	attributesChangedTime time.Time
+	// overwritesTarget means that a new file is written to the one that it was renamed over, because the user may
+	// create no other name in that directory.
+	overwritesTarget bool
 	// writtenAt was st_ctime before the commit. It stays that while the entry's ChangedTime is commitChangedTime.
 	writtenAt, commitChangedTime time.Time
 	// pin is nil unless the version is that of a temporary file.

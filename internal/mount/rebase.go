@@ -169,9 +169,22 @@ func (p *publisher) openSameFile(
 }
 
 // mayBeReplacedBy reports whether newest may be another file than that of n's writers, although it has their identity.
-// Below feature level 2, a file that is renamed over another takes its identity. It requires n's mutex.
+// Below feature level 2, a file that is renamed over another takes its identity, so only the results of appends and
+// truncations count as the same file. It requires n's mutex.
 func (v *volume) mayBeReplacedBy(n *kernelInode, newest *cowstore.Reader) bool {
-	return n.reader != nil && n.diversion == nil && !v.inodes.supportsInodePaths() && !isPrefixOf(n.reader, newest)
+	if n.reader == nil || n.diversion != nil || v.inodes.supportsInodePaths() ||
+		isPrefixOf(n.reader, newest) || isPrefixOf(newest, n.reader) {
+		return false
+	}
+	for entry, err := range v.client.History(v.ctx, newest.Info().Path) {
+		if err != nil || entry.Version <= n.info.Version {
+			break
+		}
+		if entry.Size == 0 {
+			return false
+		}
+	}
+	return true
 }
 
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:
@@ -236,5 +249,7 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 		if err != nil {
 			return nil, err
 		}
+		// A new file has become the winner's, and follows its renames.
+		filePath = p.inodes.getFilePath(n)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
@@ -149,12 +150,20 @@ func (h *renameHandler) renameNewFile(source, target operand) error {
 	if isSaveConflict(source.inode, target.inode) {
 		return h.divertSave(source, target)
 	}
+	denial := h.checkGrant(path.Join(path.Dir(target.path), rand.Text()),
+		&cowstore.WriteAccess{IsDenied: target.getVersion() != 0})
+	if isTransient(denial) {
+		return denial
+	}
 	if source.inode.nameLock != nil {
 		if err := h.moveNameLock(source.inode, target.parent, target.name, getNameLockMode(target.mustBeAbsent)); err != nil {
 			return err
 		}
 	}
-	source.inode.info.Version = target.getVersion()
+	n := source.inode
+	if n.info.Version = target.getVersion(); denial != nil {
+		n.provenance.overwritesTarget, n.draft.attributeChanges = true, listAttributeChanges(target.getInfo(), n.info)
+	}
 	return nil
 }
 
@@ -166,7 +175,7 @@ func (h *renameHandler) renameCommittedEntry(source, target operand, isBackup bo
 		return h.divertSave(source, target)
 	}
 	moved, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-		return cmp.Or(protectNewFiles(transaction, source, target), h.addRename(transaction, source, target, isBackup))
+		return cmp.Or(protectNewFiles(transaction, source, target), addRename(transaction, source, target, isBackup))
 	})
 	if target.inode != nil {
 		err = replaceError(err, cowstore.ErrLocked, syscall.ENOTEMPTY)
@@ -226,6 +235,7 @@ func (h *renameHandler) exchangeEntries(first, second operand) error {
 	if err != nil {
 		return convertConflict(err, nil)
 	}
+	first.inode.provenance.committedAt, second.inode.provenance.committedAt = time.Now(), time.Now()
 	h.inodes.moveInode(first.inode, second.parent, second.name)
 	h.inodes.moveInode(second.inode, first.parent, first.name)
 	return nil

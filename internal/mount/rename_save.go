@@ -1,7 +1,7 @@
 package mount
 
 import (
-	"context"
+	"cmp"
 	"fmt"
 	"regexp"
 	"strings"
@@ -27,11 +27,19 @@ func (p provenance) isTemporary() bool {
 	return p.startVersion != 0 && (p.committedAt.IsZero() || time.Since(p.committedAt) < saveTimeout)
 }
 
-// isSaveConflict reports whether another machine has committed target, which may be nil, since this mount began to save
-// it by creating temporary. It requires the mutexes of both.
+// isSaveConflict reports whether another machine has committed target, which may be nil, or renamed it to its name,
+// since this mount began to save it by creating temporary. It requires the mutexes of both.
 func isSaveConflict(temporary, target *kernelInode) bool {
-	return target != nil && target.fileType == cowstore.TypeFile && temporary.provenance.isTemporary() &&
-		target.info.Version > temporary.provenance.startVersion && target.provenance.committedAt.IsZero()
+	save := temporary.provenance
+	if target == nil || target.fileType != cowstore.TypeFile || !save.isTemporary() ||
+		!target.provenance.committedAt.IsZero() {
+		return false
+	}
+	// A rename to an absent name changes only ChangedTime. An inode from before the save has had its name throughout.
+	changedTime := target.info.ChangedTime
+	mayBeRenamed := !save.startTime.IsZero() && changedTime.After(save.startTime) && target.id > save.firstInodeID &&
+		!changedTime.Equal(target.info.CommitTime) && !changedTime.Equal(target.provenance.attributesChangedTime)
+	return target.info.Version > save.startVersion || mayBeRenamed
 }
 
 // divertSave moves a temporary file to a conflict name beside target, because an application deletes its temporary file
@@ -79,7 +87,6 @@ func (h *renameHandler) checkBackup(source, target operand) (isBackup bool, err 
 			continue
 		}
 		defer lockInodes(sibling, source.inode)()
-		sibling.provenance.hasBackup = true
 		if isSaveConflict(sibling, source.inode) {
 			path := h.inodes.getChildPath(source.parent, name)
 			err = h.divertSave(operand{parent: source.parent, name: name, path: path, inode: sibling}, source)
@@ -91,35 +98,15 @@ func (h *renameHandler) checkBackup(source, target operand) (isBackup bool, err 
 }
 
 // addRename adds the operations of a rename to transaction. A backup leaves the history at the source's path, where the
-// save continues it. A save's last step adds a version, by which an overlapping save detects its conflict. A rename
-// over a file does both, so they first copy the source to an absent target. It requires the mutexes of both inodes.
-func (h *renameHandler) addRename(transaction *cowstore.Transaction, source, target operand, isBackup bool) error {
-	n, from, onto := source.inode, cowstore.SourceVersion(source.getVersion()), cowstore.IfVersion(target.getVersion())
-	isLastStep := n.provenance.isTemporary() && isTemporaryNameOf(source.name, target.name)
-	if !isBackup && !isLastStep || target.getInfo().Type == cowstore.TypeFile {
+// save continues it. A rename over a file does that, so it first copies the source to an absent target. It requires the
+// mutexes of both inodes.
+func addRename(transaction *cowstore.Transaction, source, target operand, isBackup bool) error {
+	from, onto := cowstore.SourceVersion(source.getVersion()), cowstore.IfVersion(target.getVersion())
+	if !isBackup || target.getInfo().Type == cowstore.TypeFile {
 		return transaction.Rename(source.path, target.path, from, onto)
 	}
-	if err := transaction.Copy(source.path, target.path, from, onto,
-		cowstore.WithModifiedTime(n.info.ModifiedTime)); err != nil {
-		return err
-	}
-	if isLastStep && n.provenance.hasBackup && n.info.Size > 0 && !h.mayBeLocked(n) {
-		// A rename would move the identity, but add the content to the history a second time.
-		return transaction.Remove(source.path, cowstore.IfVersion(source.getVersion()))
-	}
-	return transaction.Rename(source.path, target.path, from, cowstore.Force())
-}
-
-// mayBeLocked reports false if no client has a lock on n's file. It requires n's mutex.
-func (v *volume) mayBeLocked(n *kernelInode) bool {
-	if !v.inodes.supportsInodePaths() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(v.ctx, v.timeout/2)
-	defer cancel()
-	lock := v.client.NewLock(cowstore.FileInfo{Inode: n.info.Inode, Identity: n.identity.Load()}, cowstore.LockOptions{})
-	_, isLocked, err := lock.FindConflict(ctx, cowstore.LockExclusive, cowstore.Range{})
-	return isLocked || err != nil
+	return cmp.Or(transaction.Copy(source.path, target.path, from, onto),
+		transaction.Rename(source.path, target.path, from, cowstore.Force()))
 }
 
 // isTemporaryNameOf reports whether name is original with a marker that applications give to temporary files.

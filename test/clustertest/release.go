@@ -35,13 +35,16 @@ func buildCommit(commit string) (executable string, err error) {
 	return filepath.Join(directory, "cowstore"), nil
 }
 
+// BuildRelease returns the cowstore binary of the last release whose feature level is level.
+func BuildRelease(level feature.Level) (executable string, err error) { return releaseBuilds[level]() }
+
 // StartAtLevel is Start for a cluster that the release of level created, and whose upgrade has not been finalized.
 func StartAtLevel(t testing.TB, options devcluster.Options, level feature.Level) *Cluster {
 	t.Helper()
 	if level == feature.SupportedLevel {
 		return Start(t, options)
 	}
-	executable, err := releaseBuilds[level]()
+	executable, err := BuildRelease(level)
 	require.NoError(t, err)
 	directory := t.TempDir()
 	// This process reserves the addresses, which `dev up` of v0.1.0 would not.

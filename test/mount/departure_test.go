@@ -25,3 +25,17 @@ func TestChangeThatAMoveOvertakesAppliesToTheNewParent(t *testing.T) {
 	require.Equal(t, "new", m.getContent("new/moved/result"))
 	require.NoError(t, os.Mkdir(m.getPath("old/made"), 0o755))
 }
+
+func TestMoveOfAnOpenDirectoryFailsNoCallOnADescriptor(t *testing.T) {
+	m := startMount(t, startCluster(t))
+	m.putContent("job/frame", "")
+	m.putContent("logs/log", "")
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	m.openFile("job", os.O_RDONLY)
+	log := m.openFile("logs/log", os.O_RDWR)
+	m.renameEntries("job", "archive/job")
+	m.statName("archive/job/frame")
+	m.statName("logs/log")
+	require.NoError(t, log.Chmod(0o600))
+}

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
 
@@ -32,34 +34,64 @@ func requireLevel2(t testing.TB) {
 	}
 }
 
-// levelRunner runs the tests at the newest feature level, and concurrently at each earlier one in a child process. In
-// one process, the programs that a test starts would inherit the other tests' descriptors.
+// levelRunner divides the tests of each feature level among shardCount concurrent child processes. In one process, the
+// programs that a test starts would inherit the other tests' descriptors.
 type levelRunner struct{ tests *testing.M }
+
+const shardCount = 2
 
 func (r levelRunner) Run() int {
 	if getFeatureLevel() < feature.Level2 {
-		_ = flag.Set("test.skip", level2TestPattern) // Every string is valid.
+		_ = flag.Set("test.skip", extendSkipPattern(level2TestPattern)) // Every string is valid.
 	}
-	if *selectedLevel != 0 || flag.Lookup("test.bench").Value.String() != "" {
+	if *selectedLevel != 0 || getFlag("test.bench") != "" || getFlag("test.list") != "" {
 		return r.tests.Run()
 	}
+	names, err := runChild(feature.SupportedLevel, "-test.list=^Test")
 	var children errgroup.Group
-	for level := feature.Level1; level < feature.SupportedLevel; level++ {
-		children.Go(func() error {
-			command := exec.Command(os.Args[0], os.Args[1:]...)
-			command.Args = append(command.Args,
-				"-test.testlogfile=", "-test.v=false", "-executable="+clustertest.Executable, fmt.Sprint("-feature-level=", level))
-			command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-			if output, err := command.CombinedOutput(); err != nil {
-				return fmt.Errorf("with -feature-level=%d: %w\n%s", level, err, output)
-			}
-			return nil
-		})
+	for level := feature.Level1; level <= feature.SupportedLevel && err == nil; level++ {
+		for shardIndex := range shardCount {
+			children.Go(func() error { return runShard(level, shardIndex, strings.Fields(names)) })
+		}
 	}
-	exitCode := r.tests.Run()
-	if err := children.Wait(); err != nil {
+	if err := cmp.Or(err, children.Wait()); err != nil {
 		fmt.Println(err)
 		return 1
 	}
-	return exitCode
+	return 0
+}
+
+func runShard(level feature.Level, shardIndex int, names []string) error {
+	var otherNames []string
+	for index, name := range names {
+		if index%shardCount != shardIndex {
+			otherNames = append(otherNames, "^"+name+"$")
+		}
+	}
+	flags := []string{"-test.skip=" + extendSkipPattern(strings.Join(otherNames, "|"))}
+	if level < feature.SupportedLevel {
+		// The children's builds then come from the cache.
+		if _, err := clustertest.BuildRelease(level); err != nil {
+			return err
+		}
+		// Each test is reported once, at the newest level, unless it fails.
+		flags = append(flags, "-test.v=false")
+	}
+	output, err := runChild(level, flags...)
+	fmt.Printf("with -feature-level=%d:\n%s", level, output)
+	return err
+}
+
+func runChild(level feature.Level, flags ...string) (string, error) {
+	command := exec.Command(os.Args[0], slices.Concat(os.Args[1:], flags,
+		[]string{"-test.testlogfile=", "-executable=" + clustertest.Executable, fmt.Sprint("-feature-level=", level)})...)
+	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	output, err := command.CombinedOutput()
+	return string(output), err
+}
+
+func getFlag(name string) string { return flag.Lookup(name).Value.String() }
+
+func extendSkipPattern(pattern string) string {
+	return strings.TrimSuffix(pattern+"|"+getFlag("test.skip"), "|")
 }

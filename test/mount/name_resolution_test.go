@@ -213,8 +213,9 @@ func testGrantBesideDraft(t *testing.T, m *mount) {
 
 func TestOpeningTheRootFailsDuringAnOutage(t *testing.T) {
 	m := startMount(t, startCluster(t), "--timeout", "3s")
-	m.signalNodes("catalog", unix.SIGSTOP)
-	defer m.signalNodes("catalog", unix.SIGCONT)
+	for _, name := range m.listNodeNames("catalog") {
+		require.NoError(t, m.cluster.KillNode(t.Context(), name))
+	}
 	directory, err := os.Open(m.directory)
 	defer func() { _ = directory.Close() }()
 	require.ErrorIs(t, err, unix.EIO)

@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"path/filepath"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -24,6 +26,10 @@ func TestSavesByRename(t *testing.T) {
 		"a renamed new log commits its appends":           testRenamedNewLog,
 		"an editor's backup leaves the history":           testEditorHistory,
 		"a replacement gets no earlier writer's changes":  testWritersOfReplacedFile,
+		"a truncation is no replacement":                  testAppendsAfterTruncation,
+		"a save's last step is a rename":                  testLastStepOfSave,
+		"chmod of the target is no conflict":              testChmodDuringSave,
+		"a replacement needs only its own grant":          testReplacementWithoutDirectoryGrant,
 		"a replacement is not reopened for writing":       testReopenOfReplacedFile,
 	})
 }
@@ -74,14 +80,54 @@ func testRotation(t *testing.T, m *mount) {
 }
 
 func testConflictAfterBackupSave(t *testing.T, m *mount) {
+	requireLevel2(t)
 	peer := m.startPeer()
-	m.putContent("scene", "old")
-	peer.writeFile("scene@", "winner")
-	m.writeFile("next", "loser")
-	peer.runScript("mv scene scene1; mv scene@ scene")
-	require.ErrorIs(t, os.Rename(m.getPath("next"), m.getPath("scene")), unix.EBUSY)
-	require.Equal(t, "winner", m.getContent("scene"))
-	require.Equal(t, "loser", m.getSingleMatch("scene.conflict-*"))
+	for name, temporaryName := range map[string]string{"scene": "scene@", "report": "WRD0001"} {
+		m.putContent(name, "old")
+		m.statName(name)
+		peer.writeFile(temporaryName, "winner")
+		m.writeFile("next", "loser")
+		peer.runScript(fmt.Sprintf("mv %[1]s %[1]s1; mv %[2]s %[1]s", name, temporaryName))
+		require.ErrorIs(t, os.Rename(m.getPath("next"), m.getPath(name)), unix.EBUSY)
+		require.Equal(t, "winner", m.getContent(name))
+		require.Equal(t, "loser", m.getSingleMatch(name+".conflict-*"))
+	}
+}
+
+func testLastStepOfSave(t *testing.T, m *mount) {
+	m.runScript("echo 1 > scene; echo 2 > scene.tmp; echo 3 > scene.tmp")
+	before, err := m.statEntry("scene.tmp")
+	require.NoError(t, err)
+	m.runScript("mv scene scene.bak; mv scene.tmp scene")
+	after, err := m.statEntry("scene")
+	require.NoError(t, err)
+	assert.Equal(t, before.Identity, after.Identity)
+	assert.Equal(t, 3, m.countVersions("scene"))
+	for _, err := range m.client.History(t.Context(), m.root+"/scene.tmp") {
+		assert.ErrorIs(t, err, os.ErrNotExist)
+	}
+}
+
+func testChmodDuringSave(t *testing.T, m *mount) {
+	m.runScript("PEER=" + m.startPeer().directory + `
+		(cd "$PEER"; touch known local moved; mv moved earlier)
+		cat known; touch 1 2 3; chmod 600 "$PEER/known" local
+		mv 1 known; mv 2 local; mv 3 earlier`)
+	require.Len(t, m.findNames("*"), 3)
+}
+
+func testReplacementWithoutDirectoryGrant(t *testing.T, m *mount) {
+	configPath := filepath.Join(t.TempDir(), "mira.toml")
+	m.runScript("mkdir work; echo old > scene")
+	m.cluster.MustRun(t, "user", "add", "mira", "--output", configPath)
+	m.cluster.MustRun(t, "grant", "mira", "read", m.root)
+	m.cluster.MustRun(t, "grant", "mira", "write", m.root+"/work")
+	m.cluster.MustRun(t, "grant", "mira", "write", m.root+"/scene")
+	m.stop()
+	m.start(m.newCommand("--config", configPath))
+	file := m.beginSave("work/next", "new")
+	require.NoError(t, cmp.Or(os.Rename(m.getPath("work/next"), m.getPath("scene")), file.Close()))
+	require.Equal(t, "new", m.getContent("scene"))
 }
 
 func testRemoteCreationOfTemporaryName(t *testing.T, m *mount) {
@@ -144,6 +190,18 @@ func testWritersOfReplacedFile(t *testing.T, m *mount) {
 	require.ErrorIs(t, cmp.Or(err, appender.Close()), unix.EBUSY)
 	require.Equal(t, "replacement", m.getContent("cache"))
 	require.EqualValues(t, 0o644, m.statName("cache").Mode&0o777)
+}
+
+func testAppendsAfterTruncation(t *testing.T, m *mount) {
+	m.putContent("log", "old")
+	appender := m.openFile("log", os.O_WRONLY|os.O_APPEND)
+	for _, appended := range []string{"", "other,"} {
+		m.putContent("log", "")
+		m.putContent("log", appended)
+		_, err := appender.WriteString("line")
+		require.NoError(t, cmp.Or(err, appender.Sync()))
+		require.Equal(t, appended+"line", m.getSingleMatch("*"))
+	}
 }
 
 func testReopenOfReplacedFile(t *testing.T, m *mount) {

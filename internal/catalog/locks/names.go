@@ -98,6 +98,7 @@ func (t *term) lookUpLockedName(
 	}
 	response := &protocol.SetLocksResponse{}
 	return response, t.readAfterGrant(ctx, wasLogged, func(reader state.Reader) (err error) {
+		response.NameReadTime = t.scheduler.WallTime().UnixNano()
 		response.Name, err = lookUpName(ctx, reader, set)
 		return err
 	})

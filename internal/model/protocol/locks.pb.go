@@ -612,7 +612,9 @@ type SetLocksResponse struct {
 	// The file's current version, unless the file has been removed or replaced.
 	File *FileInfo `protobuf:"bytes,3,opt,name=file,proto3" json:"file,omitempty"`
 	// The entry at a locked name, whose version is 0 if it is absent.
-	Name          *LookupResponse `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	Name *LookupResponse `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// The leader's Unix time in nanoseconds when it read name.
+	NameReadTime  int64 `protobuf:"varint,5,opt,name=name_read_time,json=nameReadTime,proto3" json:"name_read_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -673,6 +675,13 @@ func (x *SetLocksResponse) GetName() *LookupResponse {
 		return x.Name
 	}
 	return nil
+}
+
+func (x *SetLocksResponse) GetNameReadTime() int64 {
+	if x != nil {
+		return x.NameReadTime
+	}
+	return 0
 }
 
 // TestLockRequest asks for a lock that conflicts with a range of set.
@@ -954,12 +963,13 @@ const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\x0fSetLocksRequest\x12&\n" +
 	"\x04view\x18\x01 \x01(\v2\x12.cowstore.LockViewR\x04view\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12#\n" +
-	"\x03set\x18\x03 \x01(\v2\x11.cowstore.LockSetR\x03set\"\x82\x02\n" +
+	"\x03set\x18\x03 \x01(\v2\x11.cowstore.LockSetR\x03set\"\xa8\x02\n" +
 	"\x10SetLocksResponse\x129\n" +
 	"\x06status\x18\x01 \x01(\x0e2!.cowstore.SetLocksResponse.StatusR\x06status\x12.\n" +
 	"\bconflict\x18\x02 \x01(\v2\x12.cowstore.LockInfoR\bconflict\x12&\n" +
 	"\x04file\x18\x03 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12,\n" +
-	"\x04name\x18\x04 \x01(\v2\x18.cowstore.LookupResponseR\x04name\"-\n" +
+	"\x04name\x18\x04 \x01(\v2\x18.cowstore.LookupResponseR\x04name\x12$\n" +
+	"\x0ename_read_time\x18\x05 \x01(\x03R\fnameReadTime\"-\n" +
 	"\x06Status\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aBLOCKED\x10\x01\x12\t\n" +

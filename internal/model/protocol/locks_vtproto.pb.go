@@ -472,6 +472,11 @@ func (m *SetLocksResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.NameReadTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NameReadTime))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.Name != nil {
 		size, err := m.Name.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -921,6 +926,9 @@ func (m *SetLocksResponse) SizeVT() (n int) {
 	if m.Name != nil {
 		l = m.Name.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.NameReadTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.NameReadTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2199,6 +2207,25 @@ func (m *SetLocksResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NameReadTime", wireType)
+			}
+			m.NameReadTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.NameReadTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

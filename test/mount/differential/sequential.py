@@ -229,6 +229,7 @@ class SequentialProgram:
         descriptor, handle = self.draw_handle(actor, Handle.can_write)
         if handle:
             self.compare_call(actor, os.fchmod, descriptor, self.random.choice([0o600, 0o640, 0o755]))
+            handle.file.changing_mounts.add(actor.mount_index)
 
     def stat_entry(self, actor):
         directory, name, file = self.draw_entry(actor, self.file_names + [f"../{name}" for name in self.file_names])
@@ -251,7 +252,8 @@ class SequentialProgram:
             return
         if moved and replaced and replaced is not moved and flags != calls.RENAME_EXCHANGE:
             replaced.removing_mount = actor.mount_index
-            moved.changing_mounts.add(actor.mount_index)
+        for file in filter(None, (moved, replaced)):
+            file.changing_mounts.add(actor.mount_index)
 
     def remove_entry(self, actor):
         directory, name, file = self.draw_entry(actor, FILE_NAMES + DIRECTORY_NAMES)
