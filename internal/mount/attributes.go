@@ -151,6 +151,9 @@ func (h *attributeHandler) changeAttribute(n *kernelInode, change cowstore.Opera
 		return syscall.EROFS
 	}
 	defer h.lockPathAndInode(n)()
+	if n.showsReplacement.Load() {
+		return syscall.ESTALE
+	}
 	info := n.info
 	if err := cmp.Or(n.failure, apply(&info)); err != nil {
 		return err

@@ -44,6 +44,8 @@ type kernelInode struct {
 
 	// overwrites holds the versions in this directory that another machine wrote over a temporary file of this mount.
 	overwrites sync.Map
+	// showsReplacement means that a reopen has moved the inode to the file that replaced its own.
+	showsReplacement atomic.Bool
 	// wasOverwritten means that another machine has written over this temporary file.
 	wasOverwritten atomic.Bool
 	// closeMutex serializes the searches for holders, and flushCount counts FLUSH requests.
@@ -82,8 +84,6 @@ type kernelInode struct {
 	isUnlinked bool
 	// isRemoved means that a lock has found the file removed or replaced.
 	isRemoved bool
-	// showsReplacement means that a reopen has moved the inode to the file that replaced its own.
-	showsReplacement bool
 	// usesLocks means that a lock has been requested through the inode, and usesPOSIXLocks that one was not by flock.
 	usesLocks, usesPOSIXLocks bool
 	// nameLock is held by a new file until its first commit.

@@ -36,8 +36,10 @@ func (t *inodeTable) numberInode(n *kernelInode) {
 
 // findInodeNumber requires the mutex.
 func (t *inodeTable) findInodeNumber(identity uint64) uint64 {
-	if known := t.byIdentity[identity]; len(known) > 0 {
-		return known[0].inodeNumber
+	for _, known := range t.byIdentity[identity] {
+		if !known.showsReplacement.Load() {
+			return known.inodeNumber
+		}
 	}
 	record, _ := t.records.Peek(identity)
 	return cmp.Or(record.inodeNumber, identity)

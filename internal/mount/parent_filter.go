@@ -67,7 +67,12 @@ func (f *parentFilter) Lookup(c cancellation, in *fuse.InHeader, name string, ou
 // Access implements fuse.RawFileSystem. The kernel also sends it for chdir.
 func (f *parentFilter) Access(c cancellation, in *fuse.AccessIn) fuse.Status {
 	defer f.relocator.mayHaveOrigins.Notify()
-	return f.serveIfCurrent(&in.InHeader, func() fuse.Status { return f.RawFileSystem.Access(c, in) })
+	ctx, cancel := f.relocator.newAccessContext(in.NodeId, in.Mask)
+	defer cancel()
+	if status := f.checkPath(ctx, &in.InHeader); !status.Ok() {
+		return status
+	}
+	return f.RawFileSystem.Access(c, in)
 }
 
 // OpenDir implements fuse.RawFileSystem.

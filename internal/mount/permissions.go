@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"context"
 	"strings"
 	"syscall"
 	"time"
@@ -28,8 +29,10 @@ type permissionFilter struct{ *fileSystem }
 func (f permissionFilter) checkPermission(header *fuse.InHeader, inodeID uint64, mask uint32) error {
 	n := f.inodes.getInode(inodeID)
 	if n.needsCurrentMode(mask) && !canOverrideMode(header.Pid) {
+		ctx, cancel := f.newAccessContext(inodeID, mask)
+		defer cancel()
 		// The handler reports any other error.
-		if err := f.refreshDirectory(f.ctx, n); isTransient(err) {
+		if err := f.refreshDirectory(ctx, n); isTransient(err) && ctx.Err() == nil {
 			return err
 		}
 	}
@@ -39,6 +42,14 @@ func (f permissionFilter) checkPermission(header *fuse.InHeader, inodeID uint64,
 		return nil
 	}
 	return syscall.EACCES
+}
+
+// newAccessContext bounds the check of a read or a search of the mount point, which must answer during an outage.
+func (v *volume) newAccessContext(inodeID uint64, mask uint32) (context.Context, context.CancelFunc) {
+	if inodeID == fuse.FUSE_ROOT_ID && mask&unix.W_OK == 0 {
+		return context.WithTimeout(v.ctx, refreshTimeout)
+	}
+	return context.WithCancel(v.ctx)
 }
 
 // needsCurrentMode reports whether a check of mask must first ask the catalog, because a call can reach a directory

@@ -36,7 +36,7 @@ func (h *openHandler) reopenInode(pending *retry, isWriter bool) (*fileHandle, e
 func (h *openHandler) selectReopenedHandle(n *kernelInode, current *fileHandle, isWriter bool) (*fileHandle, error) {
 	defer h.lockPathAndInode(n)()
 	switch {
-	case isWriter && n.showsReplacement:
+	case isWriter && n.showsReplacement.Load():
 		return nil, syscall.ESTALE
 	case len(n.handles) == 0:
 		if n.kind != kindEntry || !h.advanceClosedInode(n, isWriter) {
@@ -65,12 +65,12 @@ func (h *openHandler) advanceClosedInode(n *kernelInode, isWriter bool) bool {
 	if err != nil {
 		return false
 	}
-	isReplaced := n.showsReplacement || n.isUnlinked || newest.Info().Identity != n.identity.Load()
+	isReplaced := n.showsReplacement.Load() || n.isUnlinked || newest.Info().Identity != n.identity.Load()
 	if isReplaced && isWriter {
 		newest.Close()
 		return false
 	}
-	n.showsReplacement = isReplaced
+	n.showsReplacement.Store(isReplaced)
 	return h.publisher.rebaseInode(n, newest) == nil
 }
 

@@ -89,7 +89,8 @@ func (r *resolver) divertOverwrittenSave(n *kernelInode) {
 	if isReplaced {
 		parent.overwrites.Store(atName.Version, nil)
 	}
-	if isIntact(atTarget) || !isReplaced && atTarget.Identity != n.identity.Load() {
+	moved, _ := r.client.Stat(r.ctx, cowstore.JoinInodePath(n.getInfo().Inode, ""))
+	if isIntact(atTarget) || isIntact(moved) || !isReplaced && atTarget.Identity != n.identity.Load() {
 		return
 	}
 	n.wasOverwritten.Store(true)

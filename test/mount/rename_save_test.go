@@ -30,6 +30,8 @@ func TestSavesByRename(t *testing.T) {
 		"a save's last step is a rename":                  testLastStepOfSave,
 		"chmod of the target is no conflict":              testChmodDuringSave,
 		"a replacement needs only its own grant":          testReplacementWithoutDirectoryGrant,
+		"a reopened descriptor stays apart":               testReopenAfterRecreation,
+		"a moved temporary file is not copied":            testMovedTemporaryFile,
 		"a replacement is not reopened for writing":       testReopenOfReplacedFile,
 	})
 }
@@ -202,6 +204,27 @@ func testAppendsAfterTruncation(t *testing.T, m *mount) {
 		require.NoError(t, cmp.Or(err, appender.Sync()))
 		require.Equal(t, appended+"line", m.getSingleMatch("*"))
 	}
+}
+
+func testMovedTemporaryFile(t *testing.T, m *mount) {
+	requireLevel2(t)
+	m.writeFile("frame.part", "first")
+	m.renameEntries("frame.part", "delivered/frame")
+	m.putContent("frame.part", "second")
+	m.statName("frame.part")
+	require.Equal(t, []string{"delivered", "frame.part"}, m.findNames("*"))
+}
+
+func testReopenAfterRecreation(t *testing.T, m *mount) {
+	m.putContent("log", "old")
+	number := m.statName("log").Ino
+	alias := fmt.Sprintf("/proc/self/fd/%d", m.openFile("log", unix.O_PATH).Fd())
+	m.update(func(transaction *cowstore.Transaction) error { return transaction.Remove(m.root + "/log") })
+	m.putContent("log", "new")
+	_, err := os.ReadFile(alias)
+	require.NoError(t, err)
+	assert.ErrorIs(t, os.Chmod(alias, 0o400), unix.ESTALE)
+	assert.NotEqual(t, number, m.statName("log").Ino)
 }
 
 func testReopenOfReplacedFile(t *testing.T, m *mount) {
