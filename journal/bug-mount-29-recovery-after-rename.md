@@ -4,8 +4,8 @@ Status: fixed
 
 Found by the mount tester, a model.
 
-The recovery found the base and the directory by their old paths. The spool's journal now also has the directory's inode, and the recovery tries both inodes first. The paths remain for deleted entries and for feature level 1.
+The recovery found the base by its old path. It now tries the base's inode first, and saves beside it. The path remains for deleted entries and for feature level 1. A new file has no base, and is still recovered at its old path: recording its directory's inode would change the spool's format.
 
 Test: `TestStateOfAFileOutlastsItsInode`, "a spool follows its directory". It fails without the fix and passes with it. The bug's script passes.
 
-Cost: the optional field `directory_inode` in a spool's journal.
+Cost: none.

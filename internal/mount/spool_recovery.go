@@ -70,16 +70,13 @@ func (d *spoolDirectory) recoverSpool(
 		savedPath, err := s.saveCopy(name)
 		logLocalCopy(logger, savedPath, err)
 	}
-	// Other machines may have renamed the directory or the base. A deleted one is found only by its path.
-	if current, err := client.Stat(ctx, cowstore.JoinInodePath(content.DirectoryInode, "")); err == nil &&
-		content.DirectoryInode != 0 {
-		directory = current.Path
-	}
+	// Other machines may have renamed the base or its directory. A deleted one is found only by its path.
 	basePath := cowstore.JoinInodePath(content.Base.Inode, "")
-	if _, err := client.StatVersion(ctx, basePath, content.Base.Version); err == nil {
+	if base, err := client.StatVersion(ctx, basePath, content.Base.Version); err == nil && content.Base.Inode != 0 {
+		if content.Base.Path == content.Path {
+			directory = path.Dir(base.Path)
+		}
 		content.Base.Path = basePath
-	} else if content.Base.Path == content.Path {
-		content.Base.Path = path.Join(directory, name)
 	}
 	recoveryPath := path.Join(directory, filename.FormatDiverted(name, recoveryLabel))
 	if _, err = client.Update(ctx, func(transaction *cowstore.Transaction) error {
