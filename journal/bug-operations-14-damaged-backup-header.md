@@ -1,8 +1,8 @@
 # operations-14: A backup with a damaged header is restored, with a wrong time
 
-Status: fixed
+Status: open
 
-Found by the operations tester, a model. No checksum covered the header. It now has one, in a field that earlier releases ignore.
-Their backups have none.
+Found by the operations tester, a model. No checksum covers the header, whose time is only displayed.
 
-`TestNoFlippedBitChangesTheTimeOfABackup` fails without the fix, and the script passes. Cost: 5 bytes.
+A checksum field passed the script, and was undone, because a change of a stored format needs a new feature level. A second file
+would not travel with the backup.

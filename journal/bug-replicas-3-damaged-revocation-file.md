@@ -8,5 +8,4 @@ made that file cumulative and let a restored catalog adopt it.
 The file now has a checksum, and a damaged one is replaced. The leader also ignores removed servers, and restrictions that do not
 predate its era.
 
-`TestNoFlippedBitChangesTheSavedRevocations` fails without the fix, and the script passes. Cost: 6 bytes, which earlier releases
-skip.
+`TestNoFlippedBitChangesTheSavedRevocations` fails without the fix, and the script passes. Cost: a second file for the checksum.

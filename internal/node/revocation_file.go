@@ -3,13 +3,12 @@ package node
 import (
 	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/proto"
@@ -23,11 +22,20 @@ import (
 
 const revocationFormatVersion = 1
 
-// checksumTag precedes the CRC32C of the list. It is the protobuf field 2047, which earlier releases skip and omit.
-const checksumTag = "\xfd\x7f"
+// getChecksumPath returns the file with the CRC32C of the list's. Earlier releases do not update it.
+func (f revocationFile) getChecksumPath() string { return string(f) + ".crc" }
 
-func formatChecksumField(encoded []byte) []byte {
-	return binary.LittleEndian.AppendUint32([]byte(checksumTag), block.ComputeCRC(encoded))
+func formatChecksum(content []byte) []byte {
+	return fmt.Appendf(nil, "%08x", block.ComputeCRC(content))
+}
+
+// isDamaged reports whether content differs from a checksum that was written after it.
+func (f revocationFile) isDamaged(content []byte) bool {
+	expected, err := os.ReadFile(f.getChecksumPath())
+	listInfo, listError := os.Stat(string(f))
+	checksumInfo, checksumError := os.Stat(f.getChecksumPath())
+	return errors.Join(err, listError, checksumError) == nil && !listInfo.ModTime().After(checksumInfo.ModTime()) &&
+		!bytes.Equal(expected, formatChecksum(content))
 }
 
 // revocationFile is the path of a block server's saved copy of the list, which outlives the loss of the catalog.
@@ -55,12 +63,15 @@ func (f revocationFile) saveList(ctx context.Context, list *protocol.RevocationL
 		saved = nil
 	}
 	list = access.MergeRevocations(access.OmitRestoreRevocations(saved), access.OmitRestoreRevocations(list))
-	encoded, err := proto.Marshal(list)
+	content, err := proto.MarshalOptions{}.MarshalAppend([]byte{revocationFormatVersion}, list)
 	if err != nil {
 		return err
 	}
-	content := slices.Concat([]byte{revocationFormatVersion}, encoded, formatChecksumField(encoded))
-	return renameio.WriteFile(string(f), content, 0o600, renameio.WithTempDir(filepath.Dir(string(f))))
+	option := renameio.WithTempDir(filepath.Dir(string(f)))
+	if err := renameio.WriteFile(string(f), content, 0o600, option); err != nil {
+		return err
+	}
+	return renameio.WriteFile(f.getChecksumPath(), formatChecksum(content), 0o600, option)
 }
 
 // LoadList answers protocol.GetSavedRevocations.
@@ -74,13 +85,9 @@ func (f revocationFile) LoadList(context.Context, *protocol.Empty) (*protocol.Re
 	case len(content) == 0 || content[0] != revocationFormatVersion:
 		return nil, errcode.UnsupportedVersion.Errorf("revocation file %s does not have format version %d",
 			f, revocationFormatVersion)
+	case f.isDamaged(content):
+		return nil, errcode.Corrupt.Errorf("revocation file %s does not match its checksum", f)
 	default:
-		err = proto.Unmarshal(content[1:], list)
-		field := list.ProtoReflect().GetUnknown()
-		if err != nil || len(field) > 0 && !bytes.Equal(field, formatChecksumField(content[1:len(content)-len(field)])) {
-			return nil, errcode.Corrupt.Errorf("revocation file %s is damaged", f)
-		}
-		list.ProtoReflect().SetUnknown(nil)
-		return list, nil
+		return list, proto.Unmarshal(content[1:], list)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -22,6 +23,7 @@ func TestNoFlippedBitChangesTheSavedRevocations(t *testing.T) {
 		damaged := slices.Clone(content)
 		damaged[bit/8] ^= 1 << (bit % 8)
 		require.NoError(t, os.WriteFile(string(file), damaged, 0o600))
+		require.NoError(t, os.Chtimes(string(file), time.Time{}, time.Unix(1, 0))) // Damage changes no time.
 		loaded, err := file.LoadList(t.Context(), nil)
 		require.True(t, err != nil || proto.Equal(expected, loaded), "bit=%d", bit)
 	}

@@ -65,6 +65,7 @@ func Open(options Options) *Witness {
 	if !isComplete {
 		state.Record = nil
 	}
+	state.TermStarts = w.loadTermStarts(options.Name)
 	w.state.Store(state)
 	return w
 }
@@ -84,6 +85,7 @@ func (w *Witness) Sync(_ context.Context, request *protocol.SyncWitnessRequest) 
 	if request.ProcessId != state.ProcessId || isEraUsed || !isBelow(state.Record, request.Record) {
 		return state, nil
 	}
+	starts := w.saveTermStarts(state, request.TermStarts)
 	state = &protocol.WitnessState{Name: state.Name, Record: request.Record, ProcessId: state.ProcessId}
 	encoded, err := proto.Marshal(state)
 	if err != nil {
@@ -93,6 +95,7 @@ func (w *Witness) Sync(_ context.Context, request *protocol.SyncWitnessRequest) 
 		w.activeIndex = (w.activeIndex + 1) % len(w.files)
 		return nil, fmt.Errorf("store the witness record: %w", err)
 	}
+	state.TermStarts = starts
 	w.state.Store(state)
 	return state, nil
 }

@@ -14,7 +14,6 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
-	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -39,7 +38,6 @@ func (s *Service) writeBackup(ctx context.Context, output io.Writer, reader stat
 		ClusterId: s.options.ClusterID, Revision: reader.Revision() + uint64(len(commands)),
 		CreatedTime: s.options.Scheduler.WallTime().UnixNano(),
 	}
-	header.Checksum = new(computeHeaderChecksum(header))
 	if _, err := protodelim.MarshalTo(output, header); err != nil {
 		return err
 	}
@@ -131,12 +129,5 @@ func readHeader(input *bufio.Reader) (*protocol.BackupHeader, byte, error) {
 	if err := protodelim.UnmarshalFrom(input, header); err != nil {
 		return nil, 0, errcode.Corrupt.Errorf("read the backup's header: %w", err)
 	}
-	if header.Checksum != nil && header.GetChecksum() != computeHeaderChecksum(header) {
-		return nil, 0, errcode.Corrupt.Errorf("the backup's header does not match its checksum")
-	}
 	return header, version[0], nil
-}
-
-func computeHeaderChecksum(header *protocol.BackupHeader) uint32 {
-	return block.ComputeCRC(state.NewKey(header.Revision, uint64(header.CreatedTime)))
 }

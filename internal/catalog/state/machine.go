@@ -129,7 +129,7 @@ func newPebbleOptions(options Options) *pebble.Options {
 	dbOptions := &pebble.Options{
 		FS:                 tableCheckingFS{options.FS},
 		Logger:             pebblelog.New(options.Logger),
-		FormatMajorVersion: pebble.FormatTableFormatV6, // Its table footers have a checksum.
+		FormatMajorVersion: pebble.FormatColumnarBlocks,
 		DisableWAL:         true,
 		CacheSize:          options.CacheSize,
 		// A full write buffer exceeds the memtable, so Pebble flushes it as it is, without building a skip list.

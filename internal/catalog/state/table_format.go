@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// minTableVersion is that of the tables that v0.1.0 and v0.2.0 wrote, whose footers have no checksum.
+	// minTableVersion is that of pebble.FormatColumnarBlocks, whose footers have no checksum.
 	minTableVersion = 5
 	// A table ends with its version, of 4 bytes, and a magic number of 8.
 	tableVersionEndOffset = 12

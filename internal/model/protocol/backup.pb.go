@@ -90,9 +90,7 @@ type BackupHeader struct {
 	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Revision  uint64                 `protobuf:"varint,2,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Unix time in nanoseconds, for display only.
-	CreatedTime int64 `protobuf:"fixed64,3,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
-	// The CRC32C of revision and created_time as big-endian numbers. Earlier releases wrote none.
-	Checksum      *uint32 `protobuf:"fixed32,4,opt,name=checksum,proto3,oneof" json:"checksum,omitempty"`
+	CreatedTime   int64 `protobuf:"fixed64,3,opt,name=created_time,json=createdTime,proto3" json:"created_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -144,13 +142,6 @@ func (x *BackupHeader) GetRevision() uint64 {
 func (x *BackupHeader) GetCreatedTime() int64 {
 	if x != nil {
 		return x.CreatedTime
-	}
-	return 0
-}
-
-func (x *BackupHeader) GetChecksum() uint32 {
-	if x != nil && x.Checksum != nil {
-		return *x.Checksum
 	}
 	return 0
 }
@@ -458,14 +449,12 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\tdirectory\x18\x01 \x01(\tR\tdirectory\x12\x1a\n" +
 	"\binterval\x18\x02 \x01(\x03R\binterval\x12\x1d\n" +
 	"\n" +
-	"keep_count\x18\x03 \x01(\rR\tkeepCount\"\x9a\x01\n" +
+	"keep_count\x18\x03 \x01(\rR\tkeepCount\"l\n" +
 	"\fBackupHeader\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12!\n" +
-	"\fcreated_time\x18\x03 \x01(\x10R\vcreatedTime\x12\x1f\n" +
-	"\bchecksum\x18\x04 \x01(\aH\x00R\bchecksum\x88\x01\x01B\v\n" +
-	"\t_checksum\",\n" +
+	"\fcreated_time\x18\x03 \x01(\x10R\vcreatedTime\",\n" +
 	"\x0eLoggedCommands\x12\x1a\n" +
 	"\bcommands\x18\x01 \x03(\fR\bcommands\"T\n" +
 	"\fBackupRecord\x12\x12\n" +
@@ -522,7 +511,6 @@ func file_internal_model_protocol_backup_proto_init() {
 	if File_internal_model_protocol_backup_proto != nil {
 		return
 	}
-	file_internal_model_protocol_backup_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -270,9 +270,7 @@ type WitnessRecord struct {
 	Term  uint64                 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
 	Index uint64                 `protobuf:"varint,2,opt,name=index,proto3" json:"index,omitempty"`
 	// The encoded consensuspb.Membership at that entry.
-	Membership []byte `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
-	// The latest changes of term in the committed log, in ascending order. Some may be missing.
-	TermStarts    []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	Membership    []byte `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -324,13 +322,6 @@ func (x *WitnessRecord) GetIndex() uint64 {
 func (x *WitnessRecord) GetMembership() []byte {
 	if x != nil {
 		return x.Membership
-	}
-	return nil
-}
-
-func (x *WitnessRecord) GetTermStarts() []*TermStart {
-	if x != nil {
-		return x.TermStarts
 	}
 	return nil
 }
@@ -405,7 +396,9 @@ type SyncWitnessRequest struct {
 	// witness that has lost its disk does not store a delayed one.
 	ProcessId uint64 `protobuf:"fixed64,2,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
 	// The record is stored only if no other record of its era has been.
-	IsNewEra      bool `protobuf:"varint,3,opt,name=is_new_era,json=isNewEra,proto3" json:"is_new_era,omitempty"`
+	IsNewEra bool `protobuf:"varint,3,opt,name=is_new_era,json=isNewEra,proto3" json:"is_new_era,omitempty"`
+	// The latest changes of term in the committed log, in ascending order. Some may be missing.
+	TermStarts    []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -461,13 +454,22 @@ func (x *SyncWitnessRequest) GetIsNewEra() bool {
 	return false
 }
 
+func (x *SyncWitnessRequest) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
 // WitnessState is what a block server has stored durably.
 type WitnessState struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// Absent if the witness is empty.
-	Record        *WitnessRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
-	ProcessId     uint64         `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	Record    *WitnessRecord `protobuf:"bytes,2,opt,name=record,proto3" json:"record,omitempty"`
+	ProcessId uint64         `protobuf:"fixed64,3,opt,name=process_id,json=processId,proto3" json:"process_id,omitempty"`
+	// Those of the last request that had any.
+	TermStarts    []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -523,6 +525,13 @@ func (x *WitnessState) GetProcessId() uint64 {
 	return 0
 }
 
+func (x *WitnessState) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
 var File_internal_model_protocol_consensus_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_consensus_proto_rawDesc = "" +
@@ -548,30 +557,32 @@ const file_internal_model_protocol_consensus_proto_rawDesc = "" +
 	"\x15CatalogReplicaRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x14\n" +
-	"\x05force\x18\x03 \x01(\bR\x05force\"\x8f\x01\n" +
+	"\x05force\x18\x03 \x01(\bR\x05force\"Y\n" +
 	"\rWitnessRecord\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12\x1e\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\fR\n" +
-	"membership\x124\n" +
-	"\vterm_starts\x18\x04 \x03(\v2\x13.cowstore.TermStartR\n" +
-	"termStarts\"Z\n" +
+	"membership\"Z\n" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
-	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\x82\x01\n" +
+	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\xb8\x01\n" +
 	"\x12SyncWitnessRequest\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.cowstore.WitnessRecordR\x06record\x12\x1d\n" +
 	"\n" +
 	"process_id\x18\x02 \x01(\x06R\tprocessId\x12\x1c\n" +
 	"\n" +
-	"is_new_era\x18\x03 \x01(\bR\bisNewEra\"r\n" +
+	"is_new_era\x18\x03 \x01(\bR\bisNewEra\x124\n" +
+	"\vterm_starts\x18\x04 \x03(\v2\x13.cowstore.TermStartR\n" +
+	"termStarts\"\xa8\x01\n" +
 	"\fWitnessState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x06record\x18\x02 \x01(\v2\x17.cowstore.WitnessRecordR\x06record\x12\x1d\n" +
 	"\n" +
-	"process_id\x18\x03 \x01(\x06R\tprocessIdB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"process_id\x18\x03 \x01(\x06R\tprocessId\x124\n" +
+	"\vterm_starts\x18\x04 \x03(\v2\x13.cowstore.TermStartR\n" +
+	"termStartsB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_consensus_proto_rawDescOnce sync.Once
@@ -597,14 +608,15 @@ var file_internal_model_protocol_consensus_proto_goTypes = []any{
 }
 var file_internal_model_protocol_consensus_proto_depIdxs = []int32{
 	0, // 0: cowstore.CatalogReplicaList.replicas:type_name -> cowstore.CatalogReplica
-	4, // 1: cowstore.WitnessRecord.term_starts:type_name -> cowstore.TermStart
-	3, // 2: cowstore.SyncWitnessRequest.record:type_name -> cowstore.WitnessRecord
+	3, // 1: cowstore.SyncWitnessRequest.record:type_name -> cowstore.WitnessRecord
+	4, // 2: cowstore.SyncWitnessRequest.term_starts:type_name -> cowstore.TermStart
 	3, // 3: cowstore.WitnessState.record:type_name -> cowstore.WitnessRecord
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	4, // 4: cowstore.WitnessState.term_starts:type_name -> cowstore.TermStart
+	5, // [5:5] is the sub-list for method output_type
+	5, // [5:5] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_consensus_proto_init() }

@@ -221,7 +221,7 @@ func (o *override) beginEra(plan EraPlan, next *consensuspb.Membership) {
 	n, s, base := o.engine, o.engine.storage, position{next.GetFoundingTerm(), next.Index}
 	entries := s.getEntries(s.applied.index, s.getEnd().index)
 	for _, reply := range o.round.witnesses {
-		entries = dropOverwrittenEntries(entries, reply.Record.GetTermStarts())
+		entries = dropOverwrittenEntries(entries, reply.GetTermStarts())
 	}
 	commands, _ := splitEntries(entries, nil)
 	var syncError error

@@ -11,7 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// maxTermStartCount bounds the size of a witness record.
+// maxTermStartCount bounds what a witness stores.
 const maxTermStartCount = 64
 
 // extendTermStarts returns the latest of known and of the changes of term among the applied entries in the log.

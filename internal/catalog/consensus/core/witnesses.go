@@ -137,14 +137,16 @@ func (t *witnessTracker) syncRecords() {
 		record := n.storage.membership.BuildWitnessRecord(applied.term, applied.index)
 		var known []*protocol.TermStart
 		for _, state := range states[:min(len(states), MaxWitnessCount)] {
-			known = append(known, state.GetRecord().GetTermStarts()...)
+			known = append(known, state.GetTermStarts()...)
 		}
-		record.TermStarts = n.storage.extendTermStarts(known)
+		starts := n.storage.extendTermStarts(known)
 		for index, target := range targets {
 			if applied.isBelow(getRecordPosition(states[index].GetRecord())) {
 				n.rollbackWitness = target.Name
 			}
-			t.callWitness(target, &protocol.SyncWitnessRequest{Record: record, ProcessId: states[index].GetProcessId()})
+			t.callWitness(target, &protocol.SyncWitnessRequest{
+				Record: record, ProcessId: states[index].GetProcessId(), TermStarts: starts,
+			})
 		}
 	})
 }

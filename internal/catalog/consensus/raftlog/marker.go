@@ -4,17 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/sha256"
+	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // progressOffset is the offset in the marker file of the highest progress of any unverified log since the reboot.
 const progressOffset = 32
-
-// bootIDOffset is that of Options.BootID, which ends the file.
-const bootIDOffset = 64
 
 // Owner identifies one replica of one cluster.
 type Owner [16]byte
@@ -68,8 +65,8 @@ func (l *Log) openMarker() (Freshness, error) {
 		return 0, err
 	}
 	content, err := readContent(l.markerFile)
-	if err == nil {
-		content, err = l.bindMarkerToBoot(content)
+	if err == nil && len(l.options.BootID) > 0 {
+		err = l.bindMarkerToBoot(content)
 	}
 	var stored marker
 	switch {
@@ -85,18 +82,21 @@ func (l *Log) openMarker() (Freshness, error) {
 	return Stale, nil
 }
 
-// bindMarkerToBoot stores the boot ID, erases what another boot has stored, and returns the file's new content.
-func (l *Log) bindMarkerToBoot(content []byte) ([]byte, error) {
-	storedID := content[min(bootIDOffset, len(content)):]
-	if len(l.options.BootID) == 0 || bytes.Equal(storedID, l.options.BootID) {
-		return content, nil
+// bindMarkerToBoot erases the marker, and its content, if another boot wrote it. It stores the boot ID beside it.
+func (l *Log) bindMarkerToBoot(content []byte) error {
+	file, err := l.options.MarkerFS.OpenReadWrite(l.options.getMarkerPath()+".boot", vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
 	}
-	bound := slices.Concat(make([]byte, bootIDOffset), l.options.BootID)
-	if len(storedID) == 0 {
-		copy(bound, content)
+	storedID, err := readContent(file)
+	if err == nil && len(storedID) > 0 && !bytes.Equal(storedID, l.options.BootID) {
+		clear(content)
+		_, err = l.markerFile.WriteAt(content, 0)
 	}
-	_, err := l.markerFile.WriteAt(bound, 0)
-	return bound, err
+	if err == nil {
+		_, err = file.WriteAt(l.options.BootID, 0)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // checkProgress detects a rollback between two starts that both precede the first marker. A newer log stays Unverified,

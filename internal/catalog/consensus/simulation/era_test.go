@@ -40,6 +40,10 @@ func TestOverrideOmitsEntriesThatALaterLeaderOverwrote(t *testing.T) {
 	w.requireProgress(b, c)
 	w.waitForWitnesses(w.servers...)
 	w.powerOff(b, c)
+	for _, s := range w.servers {
+		s.stop()
+		s.start()
+	}
 	a.start()
 	require.NoError(t, a.trustDisk(false))
 	require.Equal(t, committed.index, w.history.retainedIndex)
