@@ -82,6 +82,8 @@ type Batch struct {
 	payload  [][]byte
 	size     int
 	nodes    []writtenNode
+	// firstPointer is that of payload[0].
+	firstPointer block.Pointer
 }
 
 type writtenNode struct {
@@ -116,6 +118,9 @@ func (b *Batch) Add(content Block) block.Pointer {
 		Transaction: b.upload.transaction,
 		Sequence:    uint32(b.upload.issuedCount.Add(1)),
 		Partition:   block.PartitionID(b.route.GetPartition()),
+	}
+	if len(b.payload) == 0 {
+		b.firstPointer = pointer
 	}
 	b.pointers = pointer.Append(b.pointers)
 	b.payload = append(b.payload, content.content)

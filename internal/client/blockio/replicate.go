@@ -161,7 +161,7 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 	case len(failures) == 0:
 		client.putLatency.addSample(r.batch.size, calls.getElapsed())
 		if !slices.Contains(lacksContact[:], false) {
-			return r.upload.confirmRoute(ctx, r.route)
+			return r.upload.confirmRoute(ctx, r.batch)
 		}
 	case forwarder != noForwarder && ctx.Err() == nil:
 		r.recordForwardedFailure(failures[0].err)

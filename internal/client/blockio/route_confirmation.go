@@ -20,6 +20,8 @@ const routeConfirmationTimeout = time.Second
 type unconfirmedRoutes struct {
 	mutex  sync.Mutex
 	routes []*protocol.Route
+	// blocks has the first block of each such put.
+	blocks map[*protocol.Route][]blockKey
 }
 
 func (u *unconfirmedRoutes) listRoutes() []*protocol.Route {
@@ -28,24 +30,35 @@ func (u *unconfirmedRoutes) listRoutes() []*protocol.Route {
 	return slices.Clip(u.routes)
 }
 
-func (u *unconfirmedRoutes) addRoute(route *protocol.Route) {
+func (u *unconfirmedRoutes) listBlocks(route *protocol.Route) []blockKey {
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	if !slices.Contains(u.routes, route) {
-		u.routes = append(u.routes, route)
-	}
+	return slices.Clip(u.blocks[route])
 }
 
-// confirmRoute returns a failure if the catalog has a later generation of route. Without its answer, it leaves the
-// check to ConfirmRoutes.
-func (u *Upload) confirmRoute(ctx context.Context, route *protocol.Route) []putFailure {
+func (u *unconfirmedRoutes) addBatch(batch *Batch) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if u.blocks == nil {
+		u.blocks = map[*protocol.Route][]blockKey{}
+	}
+	if u.blocks[batch.route] == nil {
+		u.routes = append(u.routes, batch.route)
+	}
+	u.blocks[batch.route] = append(u.blocks[batch.route], blockKey{batch.family, batch.firstPointer})
+}
+
+// confirmRoute returns a failure if the catalog has a later generation of batch.route. Without its answer, it leaves
+// the check to ConfirmRoutes.
+func (u *Upload) confirmRoute(ctx context.Context, batch *Batch) []putFailure {
+	route := batch.route
 	partition, timeout := block.PartitionID(route.Partition), routeConfirmationTimeout
 	if len(u.unconfirmed.listRoutes()) > 0 {
 		timeout = 0
 	}
 	request := u.client.routes.startRefresh(partition)
 	if !u.client.scheduler.Wait(ctx, request.done, timeout) || request.err != nil {
-		u.unconfirmed.addRoute(route)
+		u.unconfirmed.addBatch(batch)
 	} else if current, _ := u.client.routes.findRoute(partition); current.route.GetGeneration() > route.Generation {
 		err := errcode.StaleRoute.Errorf("partition %d has generation=%d", partition, current.route.Generation)
 		return []putFailure{{route: route, member: route.Members[0], err: err}}
@@ -65,8 +78,17 @@ func (u *Upload) ConfirmRoutes(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		u.client.routes.addRoutes(response.Routes...)
+		isMissing := func(key blockKey) bool { return !u.HasIntactCopy(ctx, key.family, key.pointer) }
 		for _, used := range routes {
-			if !slices.ContainsFunc(response.Routes, func(current *protocol.Route) bool { return sharesStore(used, current) }) {
+			if slices.ContainsFunc(response.Routes, func(current *protocol.Route) bool { return sharesStore(used, current) }) {
+				continue
+			}
+			// A drain also replaces every member, but copies the blocks.
+			if slices.ContainsFunc(u.unconfirmed.listBlocks(used), isMissing) {
+				if err := ctx.Err(); err != nil {
+					return err
+				}
 				u.client.writable.startRefresh()
 				return errcode.Aborted.Errorf(
 					"the servers that stored blocks of partition %d were removed meanwhile: write the data again", used.Partition)

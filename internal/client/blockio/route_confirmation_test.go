@@ -2,6 +2,7 @@ package blockio_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -53,6 +54,46 @@ func TestPutOnRemovedServersIsRewrittenOrNeverCommits(t *testing.T) {
 				require.NoError(t, upload.ConfirmRoutes(ctx))
 			} else {
 				require.ErrorIs(t, upload.ConfirmRoutes(ctx), errcode.Aborted)
+			}
+		})
+	}
+}
+
+func TestUnconfirmedPutsCommitIfTheNewMembersHaveEveryBlock(t *testing.T) {
+	contents := []string{"first", "second"}
+	for copiedCount := range len(contents) + 1 {
+		runOnCluster(t, 6, func(t *testing.T, h *harness) {
+			catalog, outageEnd := new(rpc.Mux), time.Now().Add(5*time.Second)
+			rpc.Handle(catalog, protocol.GetRoutes,
+				func(context.Context, *protocol.GetRoutesRequest) (*protocol.GetRoutesResponse, error) {
+					time.Sleep(time.Until(outageEnd))
+					return &protocol.GetRoutesResponse{Routes: []*protocol.Route{h.GetRoute(1)}}, nil
+				})
+			h.Network.Attach(blocklayer.CatalogAddress, catalog)
+			client := h.newClient(blockio.Options{Caller: isolatedServers{h}})
+			client.SetWritable(&protocol.WritablePartitions{Routes: []*protocol.Route{h.GetRoute(1)}})
+			upload := blocklayer.NewUpload(client, 1)
+			for _, content := range contents {
+				_, err := putBlock(upload, content)
+				require.NoError(t, err)
+			}
+
+			keys, formerMembers := h.ListBlocks(), h.ListMembers(1)
+			moved := &protocol.Route{Partition: 1, Generation: 7}
+			for _, server := range h.Servers {
+				if !slices.Contains(formerMembers, server) {
+					moved.Members = append(moved.Members, server.Replica)
+					for _, key := range keys[:copiedCount] {
+						server.WriteBlock(key, formerMembers[0].ReadBlock(key))
+					}
+				}
+			}
+			h.SetRoute(moved)
+
+			if err := upload.ConfirmRoutes(ctx); copiedCount == len(contents) {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, errcode.Aborted)
 			}
 		})
 	}
