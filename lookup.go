@@ -135,5 +135,12 @@ func (c *Client) sendLookup(ctx context.Context, request *protocol.LookupRequest
 }
 
 func (c *Client) pinVersion(ctx context.Context, path string, version Version) (*session.Pin, error) {
-	return c.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) { return c.lookUp(ctx, path, version) })
+	lookUp := func() (*protocol.LookupResponse, error) { return c.lookUp(ctx, path, version) }
+	startedAt, failureCount := c.options.scheduler.Now(), c.catalog.CountLeaderFailures()
+	pin, err := c.session.OpenVersion(ctx, lookUp)
+	if err != nil || !c.blocks.PaceOperation(ctx, startedAt, c.catalog.CountLeaderFailures() > failureCount) {
+		return pin, err
+	}
+	pin.Release()
+	return c.session.OpenVersion(ctx, lookUp)
 }

@@ -78,6 +78,7 @@ type Client struct {
 
 	window  *putWindow
 	retries *retry.Budget
+	backlog *backlogQueue
 	// forwardsFrom is the time.Duration from which large puts are forwarded.
 	forwardsFrom atomic.Int64
 
@@ -99,12 +100,13 @@ func New(options Options) *Client {
 		cancel:    cancel,
 		routes:    newRouteCache(lifetime, options.Scheduler, options.Catalog),
 		writable:  &writableSet{lifetime: lifetime, scheduler: options.Scheduler, catalog: options.Catalog},
-		health:    newHealthTable(lifetime, options.Scheduler, options.Caller),
 		nodes:     newNodeCache(cmp.Or(options.NodeCacheSize, defaultNodeCacheSize), options.ReadsWrittenNodes),
+		backlog:   newBacklogQueue(options.Scheduler),
 		window:    newPutWindow(options.Scheduler.Now()),
 		retries:   options.Catalog.GetRetryBudget(),
 	}
 	client.forwardsFrom.Store(math.MinInt64)
+	client.health = newHealthTable(client)
 	client.loads = newLoadTable(client, options.CacheSize)
 	return client
 }

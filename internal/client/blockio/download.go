@@ -111,6 +111,9 @@ func (d *download) startRound(round int) error {
 		if d.isOverloaded() {
 			d.waitAfterRefusal(round)
 		} else {
+			if !d.isOptional && d.areSourcesUnreachable() {
+				d.client.paceRetry(d.ctx, d.startedAt)
+			}
 			d.client.routes.startRefresh(partition)
 			d.client.scheduler.Wait(d.ctx, nil, d.client.computeBackoff(round-1, d.getDeadline()))
 		}
@@ -262,6 +265,7 @@ func (d *download) recordSuccess(winner *source) {
 	}
 	d.gate.Open()
 	client.retries.RecordSuccess()
+	client.backlog.recordSuccess(winner.sentAt, now)
 	client.health.recordSuccess(winner.replica, getOperation)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -279,7 +283,7 @@ func (d *download) recordSuccess(winner *source) {
 func (d *download) recordFailure(failed *source, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	failed.isBusy = false
+	failed.isBusy, failed.isUnreachable = false, rpc.IsUnanswered(err)
 	d.lastError = fmt.Errorf("server %s: %w", failed.replica.Address, err)
 	switch errcode.Classify(err) {
 	case errcode.Overloaded:

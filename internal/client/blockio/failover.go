@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -29,8 +30,9 @@ type failover struct {
 	failures  []putFailure
 	lastError error
 	// stragglerCount is the number of tries that were abandoned because a member was slow.
-	stragglerCount        int
-	forwardedRewriteCount int
+	stragglerCount                 int
+	forwardedRewriteCount          int
+	rewriteCount, unreachableCount int
 	// refusedAddress is the last server that refused the handshake.
 	refusedAddress string
 	// failedRefreshCount is the refreshCount of the routes on which the last round failed.
@@ -77,7 +79,7 @@ func (f *failover) isOverloaded() bool { return errors.Is(f.lastError, errcode.O
 func (f *failover) chooseRoute() *protocol.Route {
 	routes := f.client.writable.getSnapshot().routes
 	var best *protocol.Route
-	bestCount := block.ReplicaCount + 1
+	bestCount := math.MaxInt
 	first := f.upload.spreader.chooseIndex(routes, func() int {
 		return f.client.affinity.drawIndex(f.client.scheduler, len(routes))
 	})
@@ -87,6 +89,9 @@ func (f *failover) chooseRoute() *protocol.Route {
 			continue
 		}
 		avoidedCount := 0
+		if f.upload.startedBytes.Load() <= bulkSize {
+			avoidedCount = f.client.countSlowHandshakes(route.Members...)
+		}
 		for _, member := range route.Members {
 			if f.client.health.isAvoided(member, putOperation) {
 				avoidedCount++
@@ -132,6 +137,7 @@ func (f *failover) recordFailures(failures []putFailure) error {
 		f.client.writable.startRefresh()
 	}
 	f.failures = append(f.failures, failures...)
+	f.rewriteCount++
 	f.client.rewriteCount.Add(1)
 	return nil
 }
@@ -157,6 +163,13 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 		f.releasePermit()
 		defer f.client.limiter.BeginBackoff(admission.Write)()
 		f.client.retries.WaitForRetry(ctx, f.deadline)
+	}
+	if errors.Is(f.lastError, errcode.Unreachable) && f.client.isPaced() {
+		if f.unreachableCount++; f.unreachableCount%triesPerBacklogWait == 0 {
+			f.releasePermit()
+			f.client.paceRetry(ctx, f.startedAt)
+			f.failures = nil
+		}
 	}
 	for ctx.Err() == nil {
 		f.restartTimeout(time.Duration(f.upload.successTime.Load()))
@@ -189,6 +202,8 @@ func (f *failover) waitForRoute(ctx context.Context) error {
 }
 
 const (
+	// triesPerBacklogWait unreachable servers in as many tries indicate an outage of many.
+	triesPerBacklogWait = 3
 	// overloadedRoundsPerRefresh keeps refusals from loading the catalog.
 	overloadedRoundsPerRefresh = 32
 	// The backoff after refusals stops growing at maxOverloadedRound, or the oldest puts would have the fewest tries.

@@ -61,18 +61,22 @@ type suspect struct {
 // A server that is down, paused or behind a slow network stays avoided until it answers a background ping, so no
 // request waits for it a second time. A ping says nothing about a disk, so a store also serves a growing penalty.
 type healthTable struct {
-	lifetime  context.Context
-	scheduler sched.Scheduler
-	caller    rpc.Caller
+	lifetime    context.Context
+	scheduler   sched.Scheduler
+	caller      rpc.Caller
+	allowsProbe func(address string, suspectCount int, timeSinceProbe time.Duration) bool
 
 	mutex     sync.Mutex
 	penalties map[penaltyKey]penalty
 	suspects  map[string]*suspect
+	// lastProbeAt is when the latest probe of any server began.
+	lastProbeAt time.Duration
 }
 
-func newHealthTable(lifetime context.Context, scheduler sched.Scheduler, caller rpc.Caller) *healthTable {
+func newHealthTable(c *Client) *healthTable {
 	return &healthTable{
-		lifetime: lifetime, scheduler: scheduler, caller: caller,
+		lifetime: c.lifetime, scheduler: c.scheduler, caller: c.caller,
+		allowsProbe: c.allowsProbe, lastProbeAt: c.scheduler.Now(),
 		penalties: map[penaltyKey]penalty{}, suspects: map[string]*suspect{},
 	}
 }
@@ -173,9 +177,10 @@ func (h *healthTable) suspectServer(address string, probeTimeout time.Duration) 
 // probeIfDue requires the mutex.
 func (h *healthTable) probeIfDue(address string, server *suspect) {
 	now := h.scheduler.Now()
-	if now < server.nextProbeAt {
+	if now < server.nextProbeAt || !h.allowsProbe(address, len(h.suspects), now-h.lastProbeAt) {
 		return
 	}
+	h.lastProbeAt = now
 	server.nextProbeAt = now + server.probeTimeout + probeInterval
 	h.scheduler.Go(func() {
 		ctx, cancel := h.scheduler.WithTimeout(h.lifetime, server.probeTimeout)

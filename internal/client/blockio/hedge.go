@@ -33,13 +33,14 @@ func (d *download) waitWithHedging(ctx context.Context, done <-chan struct{}) er
 // hedgeIfDue adds a worker if the last request is slow. It returns the time until the next check.
 func (d *download) hedgeIfDue() time.Duration {
 	delay := max(minHedgeDelay, hedgeFactor*d.client.getLatency.estimateP95(d.selection.GetLength()))
+	delay += hedgeFactor * d.client.getHandshakeDelay()
 	now := d.client.scheduler.Now()
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if remaining := d.lastSentAt + d.acceptedDelay + delay - now; d.isSent && remaining > 0 {
 		return remaining
 	}
-	if !d.isSent || d.workerCount >= len(d.sources) {
+	if !slices.ContainsFunc(d.sources, func(s *source) bool { return s.isBusy }) || d.workerCount >= len(d.sources) {
 		return max(delay, (now-d.startedAt)/2)
 	}
 	if d.relayRequestCount > 0 || d.isWaitingForLink(now, delay) {

@@ -19,6 +19,8 @@ var LargeBatchSize = 512 << 10
 const (
 	// forwardingPause is how long a client sends each copy itself after servers have failed to forward one.
 	forwardingPause = 10 * time.Second
+	// maxUnreservedTryCount bounds the copies that a small put leaves while a member is down.
+	maxUnreservedTryCount = 3
 	// maxForwardedRewriteCount rewrites of one put suggest that the network between the servers is slow.
 	maxForwardedRewriteCount = 2
 )
@@ -40,7 +42,8 @@ func replicateBatch(ctx context.Context, batch *Batch, state *failover) (failure
 	forwarder := noForwarder
 	if batch.size >= LargeBatchSize {
 		forwarder, failures = r.reserveMembers(ctx)
-	} else if hasFailedRound := state.failedRefreshCount >= 0; hasFailedRound || state.upload.hasFoundFullStore.Load() {
+	} else if state.failedRefreshCount >= 0 || state.rewriteCount >= maxUnreservedTryCount ||
+		state.upload.hasFoundFullStore.Load() {
 		// Otherwise each failed try would leave a copy on the members that accept it.
 		_, failures = r.reserveMembers(ctx)
 	}
@@ -159,6 +162,7 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 	r.deadline += r.transferTime.Truncate(time.Second)
 	switch {
 	case len(failures) == 0:
+		client.backlog.recordSuccess(calls.sentAt, client.scheduler.Now())
 		client.putLatency.addSample(r.batch.size, calls.getElapsed())
 		if !slices.Contains(lacksContact[:], false) {
 			return r.upload.confirmRoute(ctx, r.batch)

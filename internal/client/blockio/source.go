@@ -20,6 +20,8 @@ type source struct {
 	isBusy, isTried bool
 	sentAt          time.Duration
 	denialCount     int
+	// isUnreachable describes the last failure.
+	isUnreachable bool
 	// reportedDelay is the wait for its disk with which the source has declined a request in this round, or 0.
 	reportedDelay time.Duration
 }
@@ -58,7 +60,8 @@ func (d *download) takeSource() (chosen *source, maxDelay time.Duration, round i
 		return nil, 0, d.round
 	}
 	chosen = available[0].source
-	if len(available) > 1 && available[0].rank == unaskedMember && available[1].rank <= loadedMember {
+	if len(available) > 1 && available[0].rank == unaskedMember && available[1].rank <= loadedMember &&
+		available[1].handshakeCount == 0 {
 		maxDelay = max(toleratedDelay, available[1].reportedDelay) + d.roundTripTime
 	}
 	chosen.isBusy, chosen.isTried, chosen.sentAt = true, true, now
@@ -72,17 +75,24 @@ func (d *download) takeSource() (chosen *source, maxDelay time.Duration, round i
 type rankedSource struct {
 	*source
 	rank sourceRank
+	// handshakeCount is 1 if the source needs a slow handshake or has failed a probe, and otherwise 0.
+	handshakeCount int
 }
 
 // appendAvailableSources appends the sources that may be asked, best first. It requires the mutex.
 func (d *download) appendAvailableSources(available []rankedSource) []rankedSource {
 	for _, candidate := range d.sources {
 		if !candidate.isBusy && !candidate.isTried {
-			available = append(available, rankedSource{candidate, d.rankSource(candidate)})
+			ranked := rankedSource{candidate, d.rankSource(candidate), d.client.countSlowHandshakes(candidate.replica)}
+			if ranked.rank == avoidedSource && d.client.health.isUnresponsive(candidate.replica) {
+				ranked.handshakeCount = 1
+			}
+			available = append(available, ranked)
 		}
 	}
 	slices.SortStableFunc(available, func(a, b rankedSource) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.reportedDelay, b.reportedDelay))
+		return cmp.Or(cmp.Compare(a.handshakeCount, b.handshakeCount), cmp.Compare(a.rank, b.rank),
+			cmp.Compare(a.reportedDelay, b.reportedDelay))
 	})
 	return available
 }
@@ -111,4 +121,10 @@ func (d *download) listSources(route *protocol.Route) []*source {
 		sources[i].isMember = i < len(route.Members)
 	}
 	return sources
+}
+
+func (d *download) areSourcesUnreachable() bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return !slices.ContainsFunc(d.sources, func(s *source) bool { return !s.isUnreachable })
 }

@@ -139,6 +139,7 @@ func (m *memberCalls) forgetTransientFailures() {
 // computeStragglerDelay doubles with each rewrite, so a put completes even if every partition has a slow member.
 func (m *memberCalls) computeStragglerDelay() time.Duration {
 	delay := max(minStragglerDelay, peerFactor*m.getElapsed(), historyFactor*m.usualLatency)
+	delay += historyFactor * m.client.getHandshakeDelay()
 	if len(m.answered) == 0 {
 		delay = max(delay, minForwarderDelay)
 	}

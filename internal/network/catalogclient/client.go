@@ -62,6 +62,12 @@ func New(scheduler sched.Scheduler, caller rpc.Caller, addresses []string, timeo
 // GetRetryBudget returns the budget that all requests of the client share, including those to block servers.
 func (c *Client) GetRetryBudget() *retry.Budget { return c.retries }
 
+// CountLeaderFailures returns the number of tries that have reached no leader.
+func (c *Client) CountLeaderFailures() uint64 { return c.leader.failureCount.Load() }
+
+// GetClientCount returns the estimate of ObserveClientCount.
+func (c *Client) GetClientCount() uint64 { return c.clientCount.Load() }
+
 // ObserveClientCount records an estimate of how many clients share the catalog. A lower estimate takes effect
 // gradually, because a new leader's is too low.
 func (c *Client) ObserveClientCount(count uint64) {

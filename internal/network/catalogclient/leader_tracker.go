@@ -3,6 +3,7 @@ package catalogclient
 import (
 	"container/list"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -33,6 +34,8 @@ type leaderTracker struct {
 	replicas  *addressList
 	// probeDelay is a time.Duration that is added to silenceThreshold and to the interval between probes.
 	probeDelay atomic.Int64
+	// failureCount counts the tries that have reached no leader.
+	failureCount atomic.Uint64
 
 	mutex sync.Mutex
 	// address is the presumed leader. It may be a member that replicas lacks.
@@ -76,6 +79,9 @@ func (l *leaderTracker) endTry(ended *try, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.tries.Remove(ended.element)
+	if rpc.IsUnanswered(err) || errors.Is(err, errcode.NotLeader) || errors.Is(err, errcode.NoQuorum) {
+		l.failureCount.Add(1)
+	}
 	if ended.address != l.address {
 		return
 	}

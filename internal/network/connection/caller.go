@@ -81,7 +81,7 @@ func (t *silenceTable) takeSilentAddress() (address string, startTime time.Durat
 func (c *Caller) reportSilentNodes(ctx context.Context, catalog *catalogclient.Client) {
 	for sched.Sleep(ctx, sched.System, reportInterval) == nil {
 		address, startTime := c.silences.takeSilentAddress()
-		if address == "" || c.answersPing(ctx, address) {
+		if address == "" || catalog.HasManyPeers() && c.GetHandshakeDelay() > 0 || c.answersPing(ctx, address) {
 			continue
 		}
 		reportContext, cancel := context.WithTimeout(ctx, reportTimeout)

@@ -47,6 +47,7 @@ type Client struct {
 	cancel   context.CancelFunc
 	// hasSucceeded is set by the first call that succeeds.
 	hasSucceeded atomic.Bool
+	handshakes   handshakeMeter
 
 	mutex       sync.Mutex
 	connections map[string]*pooledConnection
@@ -133,7 +134,7 @@ func (c *Client) acquireConnection(address string) *pooledConnection {
 }
 
 func (c *Client) addConnection(address string, clock *transferClock, mayPipeline bool) *pooledConnection {
-	pooled := &pooledConnection{connection: startConnection(c.lifetime, address, c.options, clock, mayPipeline)}
+	pooled := &pooledConnection{connection: startConnection(c, address, clock, mayPipeline)}
 	c.connections[address] = pooled
 	return pooled
 }

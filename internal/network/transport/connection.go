@@ -35,13 +35,11 @@ type connection struct {
 }
 
 // startConnection dials in the background. With mayPipeline, requests need not wait for the reply to the hello.
-func startConnection(
-	ctx context.Context, address string, options ClientOptions, clock *transferClock, mayPipeline bool,
-) *connection {
+func startConnection(owner *Client, address string, clock *transferClock, mayPipeline bool) *connection {
 	c := &connection{address: address, clock: clock, ready: make(chan struct{}), waiters: map[uint32]chan response{}}
-	c.lifetime, c.fail = context.WithCancelCause(ctx)
+	c.lifetime, c.fail = context.WithCancelCause(owner.lifetime)
 	go func() {
-		if c.dialError = c.dial(options, mayPipeline); c.dialError != nil {
+		if c.dialError = c.dial(owner, mayPipeline); c.dialError != nil {
 			c.fail(c.dialError)
 		}
 		close(c.ready)
@@ -53,18 +51,22 @@ func startConnection(
 	return c
 }
 
-func (c *connection) dial(options ClientOptions, mayPipeline bool) error {
+func (c *connection) dial(owner *Client, mayPipeline bool) error {
 	ctx, cancel := context.WithTimeout(c.lifetime, handshakeTimeout)
 	defer cancel()
 	socket, err := DialSocket(ctx, "tcp", c.address)
 	if err != nil {
 		return errcode.Unreachable.Errorf("%s", err.Error())
 	}
-	c.stream = newStream(socket, options.TLS, tls.Client)
+	c.stream = newStream(socket, owner.options.TLS, tls.Client)
 	c.stream.socket.clock, c.stream.socket.traffic = c.clock, &ClientTraffic
 	c.socket.Store(c.stream.socket)
 	context.AfterFunc(c.lifetime, c.stream.close)
-	return c.stream.sendHello(ctx, options, mayPipeline)
+	roundTrip, startTime := c.stream.socket.measureRoundTrip(), time.Now()
+	if err = c.stream.sendHello(ctx, owner.options, mayPipeline); err == nil {
+		owner.handshakes.recordHandshake(c.address, roundTrip, time.Since(startTime))
+	}
+	return err
 }
 
 func (c *connection) call(

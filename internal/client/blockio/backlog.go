@@ -1,0 +1,149 @@
+package blockio
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+)
+
+const (
+	// The gap between two retries is the lowest of: latencyFactor times the recent latency, so that they wait only while
+	// the cluster is busy; intervalFactor times the client's usual time between requests, so that they add little to its
+	// load; gapPerClient for each client of the cluster; and maxBacklogGap.
+	latencyFactor  = 200
+	intervalFactor = 32
+	gapPerClient   = 4 * time.Millisecond
+	maxBacklogGap  = 8 * time.Second
+	// Below minPacedClientCount, the clients' own concurrency limits bound the backlog that is in flight.
+	minPacedClientCount = 64
+	// minPacedOutage exceeds an election.
+	minPacedOutage = 2 * time.Second
+	// For recoveryPeriod after an outage, new operations join the backlog while requests take congestionMargin more than
+	// congestionFactor times the usual. Otherwise the reconnections would delay all of them.
+	recoveryPeriod   = time.Minute
+	congestionMargin = 200 * time.Millisecond
+	congestionFactor = 4
+	// maxBacklogDelay bounds the wait of an operation that outlasts outages.
+	maxBacklogDelay     = 5 * time.Minute
+	backlogPollInterval = 250 * time.Millisecond
+	// maxRequestInterval keeps an idle period from dominating the average.
+	maxRequestInterval = time.Second
+)
+
+// backlogQueue paces the operations that have found none of their servers. Thousands of quiet clients would otherwise
+// repeat all that an outage has delayed at once, each within its retry budget, and delay every new operation as long.
+type backlogQueue struct {
+	turn *sched.Semaphore
+
+	mutex sync.Mutex
+	// latency is a moving average. So are usualLatency and requestInterval, over the times at which no operation waits.
+	latency, usualLatency, requestInterval               time.Duration
+	lastLatency, lastSuccessAt, lastRetryAt, recoveryEnd time.Duration
+	waiterCount                                          int
+	// isFailing holds from an outage until the next success.
+	isFailing bool
+}
+
+func newBacklogQueue(scheduler sched.Scheduler) *backlogQueue {
+	now := scheduler.Now()
+	return &backlogQueue{
+		turn: sched.NewSemaphore(scheduler, 1), lastSuccessAt: now, lastRetryAt: now - maxBacklogGap, recoveryEnd: now,
+	}
+}
+
+func (q *backlogQueue) recordSuccess(sentAt, now time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.latency += (now - sentAt - q.latency) / 8
+	if q.waiterCount == 0 {
+		q.usualLatency += (now - sentAt - q.usualLatency) / 16
+		q.requestInterval += (min(now-q.lastSuccessAt, maxRequestInterval) - q.requestInterval) / 16
+	}
+	q.lastLatency, q.lastSuccessAt, q.isFailing = now-sentAt, now, false
+}
+
+func (q *backlogQueue) addWaiters(count int) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.waiterCount += count
+}
+
+func (q *backlogQueue) recordOutage(now time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.isFailing, q.recoveryEnd = true, now+recoveryPeriod
+}
+
+// isCongested reports whether, soon after an outage, a lookup or the latest request has been far slower than usual.
+func (q *backlogQueue) isCongested(lookupLatency, now time.Duration) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	limit := congestionMargin + congestionFactor*q.usualLatency
+	return now < q.recoveryEnd &&
+		(lookupLatency > limit || q.lastLatency > limit && now-q.lastSuccessAt < maxRequestInterval)
+}
+
+// takeRetry returns the remaining gap. If that is not positive, it starts the next one.
+func (q *backlogQueue) takeRetry(now time.Duration, clientCount uint64) time.Duration {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	gap := min(intervalFactor*q.requestInterval, time.Duration(clientCount)*gapPerClient, maxBacklogGap)
+	if !q.isFailing {
+		gap = min(gap, latencyFactor*q.latency)
+	}
+	remaining := q.lastRetryAt + gap - now
+	if remaining <= 0 {
+		q.lastRetryAt = now
+	}
+	return remaining
+}
+
+// waitInBacklog leaves an operation that began at startedAt half of its timeout, unless it outlasts outages.
+func (c *Client) waitInBacklog(ctx context.Context, startedAt time.Duration) {
+	q, clientCount := c.backlog, c.routes.catalog.GetClientCount()
+	q.addWaiters(1)
+	defer q.addWaiters(-1)
+	maxDelay := startedAt + c.timeout/2 - c.scheduler.Now()
+	if c.outage != nil {
+		maxDelay = maxBacklogDelay
+	}
+	ctx, cancel := c.scheduler.WithTimeout(ctx, max(0, maxDelay))
+	defer cancel()
+	if q.turn.Acquire(ctx) != nil {
+		return
+	}
+	defer q.turn.Release()
+	for {
+		remaining := q.takeRetry(c.scheduler.Now(), clientCount)
+		if remaining <= 0 || sched.Sleep(ctx, c.scheduler, min(remaining, backlogPollInterval)) != nil {
+			return
+		}
+	}
+}
+
+// PaceOperation follows the lookup with which an operation began at startedAt. It reports whether it has made the
+// operation wait in the backlog: after an outage of the catalog, or while the cluster is still slow after any outage.
+func (c *Client) PaceOperation(ctx context.Context, startedAt time.Duration, hasLackedLeader bool) bool {
+	switch now := c.scheduler.Now(); {
+	case !c.isPaced():
+		return false
+	case hasLackedLeader && now-startedAt >= minPacedOutage:
+		c.backlog.recordOutage(now)
+	case !c.backlog.isCongested(now-startedAt, now):
+		return false
+	}
+	c.waitInBacklog(ctx, startedAt)
+	return true
+}
+
+// paceRetry precedes the next round of a get or put that began at startedAt, and has found none of its servers.
+func (c *Client) paceRetry(ctx context.Context, startedAt time.Duration) {
+	if c.isPaced() {
+		c.backlog.recordOutage(c.scheduler.Now())
+		c.waitInBacklog(ctx, startedAt)
+	}
+}
+
+func (c *Client) isPaced() bool { return c.routes.catalog.GetClientCount() >= minPacedClientCount }

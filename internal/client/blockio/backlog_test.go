@@ -1,0 +1,103 @@
+package blockio_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
+	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
+)
+
+func (h *harness) newClientAmong(clientCount uint64, caller rpc.Caller) *blockio.Client {
+	catalog := catalogclient.New(sched.System, h, []string{blocklayer.CatalogAddress}, time.Minute)
+	catalog.ObserveClientCount(clientCount)
+	client := blockio.New(blockio.Options{
+		Scheduler: sched.System, Caller: caller, Catalog: catalog,
+		Outage: outage.NewWaiter(sched.System, 30*time.Second, func(string) {}),
+	})
+	h.t.Cleanup(client.Close)
+	return client
+}
+
+// newQuietClient returns one of clientCount clients, which has made a request every second.
+func (h *harness) newQuietClient(clientCount uint64) *blockio.Client {
+	client := h.newClientAmong(clientCount, h)
+	for _, pointer := range h.putBlocks(32) {
+		time.Sleep(time.Second)
+		require.NoError(h.t, getBlock(client, pointer))
+	}
+	return client
+}
+
+func TestBacklogOfAnOutageIsPacedOnlyInABusyCluster(t *testing.T) {
+	const operationCount = 20
+	for _, test := range []struct {
+		clientCount uint64
+		latency     time.Duration
+		isPaced     bool
+	}{{2000, time.Second, true}, {2000, 0, false}, {10, time.Second, false}} {
+		runOnCluster(t, 6, func(t *testing.T, h *harness) {
+			client, pointers := h.newQuietClient(test.clientCount), h.putBlocks(operationCount/2)
+			upload, results := blocklayer.NewUpload(client, 2), make(chan error, operationCount)
+			setFault(blocklayer.Fault{Err: errcode.Unreachable}, h.Servers...)
+			for _, pointer := range pointers {
+				go func() { results <- getBlock(client, pointer) }()
+				go func() {
+					_, err := putBlock(upload, "content")
+					results <- err
+				}()
+				time.Sleep(time.Second)
+			}
+			setFault(blocklayer.Fault{Delay: test.latency}, h.Servers...)
+			time.Sleep(15 * time.Second)
+			if test.isPaced {
+				require.LessOrEqual(t, len(results), 3)
+			} else {
+				require.Len(t, results, operationCount)
+			}
+			for range operationCount {
+				require.NoError(t, <-results)
+			}
+		})
+	}
+}
+
+func TestSlowLookupDefersAnOperationOnlySoonAfterAnOutage(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		client := h.newQuietClient(2000)
+		isPaced := func(lookupLatency time.Duration, hasLackedLeader bool) bool {
+			return client.PaceOperation(ctx, sched.System.Now()-lookupLatency, hasLackedLeader)
+		}
+		require.False(t, isPaced(5*time.Second, false))
+		require.False(t, isPaced(time.Second, true))
+		require.True(t, isPaced(5*time.Second, true))
+		require.True(t, isPaced(time.Second, false))
+		require.False(t, isPaced(time.Millisecond, false))
+		time.Sleep(time.Minute)
+		require.False(t, isPaced(time.Second, false))
+	})
+}
+
+// congestedPool is a fakePool whose handshakes take a second.
+type congestedPool struct{ *fakePool }
+
+func (congestedPool) GetHandshakeDelay() time.Duration { return time.Second }
+
+func TestGetOpensNoConnectionWhileHandshakesAreSlow(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		pointer := h.putBlocks(1)[0]
+		setFault(blocklayer.Fault{Delay: time.Second}, h.Servers...)
+		for _, connected := range h.GetRoute(pointer.ID.Partition).Members {
+			pool := congestedPool{&fakePool{Caller: h, connectionCount: 1, connectedAddress: connected.Address}}
+			require.NoError(t, getBlock(h.newClientAmong(2000, pool), pointer))
+			require.Equal(t, connected.Address, pool.lastGetAddress)
+		}
+	})
+}
