@@ -8,3 +8,6 @@ version was not empty, and the holder merged only into an empty one. It also mer
 base.
 
 `testHolderAroundTruncation` failed on the code without the fix, and passes with it. Its script passes. Cost: none.
+
+Four competing loops still left conflict copies. A refused job's draft was no longer empty after its first rebase, so a
+second one was a conflict. A draft without writes of its own counts as empty.

@@ -48,6 +48,8 @@ type draft struct {
 	writeLog []byte
 	// isInterrupted means that a producer was killed, or may have been. A close does not publish such a draft.
 	isInterrupted bool
+	// conflict is set once the truncation is known to conflict with a newer version.
+	conflict error
 	// mayBeObserved means that other holders of locks may rely on the killed one's writes, so those stay visible.
 	mayBeObserved bool
 }

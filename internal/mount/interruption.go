@@ -80,10 +80,13 @@ func (n *kernelInode) dismissKills(threadID int) {
 
 // getPendingError returns the error for a close that is not the last, if the last one is known not to publish.
 func (n *kernelInode) getPendingError() error {
-	if n.draft != nil && n.draft.isInterrupted {
+	switch {
+	case n.draft == nil:
+		return n.failure
+	case n.draft.isInterrupted:
 		return errWriterKilled
 	}
-	return n.failure
+	return n.draft.conflict
 }
 
 // recordWriter notes that a thread writes data through the handle, and so continues without the killed non-writers.

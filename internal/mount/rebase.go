@@ -20,10 +20,9 @@ var errWrittenAfterTruncation = errcode.Conflict.Errorf(
 var errBaseVersionLost = errcode.Conflict.Errorf(
 	"the uncommitted writes apply to a version that a restore of the catalog has removed")
 
-// deferTruncation precedes a request to lock all of n's file.
+// deferTruncation precedes a request to lock all of n's file, and follows its grant, at which another waiter may be
+// between its open and its request. It requires the mutex.
 func (n *kernelInode) deferTruncation() {
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
 	if n.draft != nil && time.Since(n.draft.changes.truncatedAt) < maxLockRequestDelay {
 		n.draft.changes.isTruncationDeferred = true
 	}
@@ -76,7 +75,9 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 	d.changes.hasEdits, d.changes.editors = old.changes.hasEdits, old.changes.editors
 	d.changes.hasWriteback = old.changes.hasWriteback
 	if old.changes.isTruncated() {
-		err = d.replayTruncation(old.changes, oldBase)
+		if err = d.replayTruncation(old.changes, oldBase); errors.Is(err, errWrittenAfterTruncation) {
+			old.conflict = err
+		}
 		d.changes.truncation, d.changes.ranges, d.changes.periods = old.changes.truncation, nil, nil
 		if d.size > old.changes.keptSize {
 			d.changes.survivingSize = d.size
@@ -121,7 +122,7 @@ func (d *draft) replayWrites(old *draft) error {
 	for _, appended := range old.changes.appends {
 		d.changes.addAppend(appended.Offset+shift, appended.Length)
 	}
-	if old.size+shift > d.size && (old.changes.isTruncated() || old.size > old.changes.baseSize) {
+	if old.size+shift > d.size && (old.changes.isTruncated() && old.changes.survivingSize == 0 || old.size > oldEnd) {
 		return d.truncate(old.size)
 	}
 	return nil
@@ -196,7 +197,9 @@ func (p *publisher) rebaseAfterConflict(ctx context.Context, n *kernelInode, fil
 		return err
 	}
 	mayMerge := p.locks.hasPartialLock(n) && p.locks.guardsEdits(n, (*lockHolder).hasPartialLock)
-	if min(n.info.Size, newest.Size()) == 0 {
+	// After a rebase, the draft of an emptied file has the bytes that other machines have written since.
+	hasOnlyEmptied := n.draft != nil && n.draft.changes.survivingSize == n.info.Size && len(n.draft.changes.ranges) == 0
+	if hasOnlyEmptied || min(n.info.Size, newest.Size()) == 0 {
 		mayMerge = n.info.Version == 0 || n.usesLocks && p.locks.guardsEdits(n, func(*lockHolder) bool { return true })
 	}
 	if !mayMerge && n.usesLocks && n.draft != nil && p.locks.guardsEdits(n, (*lockHolder).hasWholeLock) {

@@ -41,6 +41,9 @@ func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, n
 	n := handle.inode
 	takesName := handle.isWriter && !p.hasDraftOnOtherInode(n)
 	defer p.lockPathAndInode(n)()
+	if held, _ := locker.ListRanges(); !isPartial(held) {
+		n.deferTruncation()
+	}
 	newestPath := cowstore.JoinInodePath(newest.Inode, "")
 	if n.kind == kindEntry && !p.inodes.supportsInodePaths() {
 		// The catalog has no locks yet, so the client has granted this one without a lookup.

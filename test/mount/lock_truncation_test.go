@@ -148,6 +148,12 @@ func testHolderAroundTruncation(t *testing.T, m *mount) {
 			}
 			finishWaiter(holder, waiter)
 		},
+		"two rebases": func(holder, waiter *os.File) {
+			writeAt(t, holder, "111", 0)
+			require.NoError(t, cmp.Or(holder.Sync(), setRangeLock(waiter, unix.F_SETLK, unix.F_RDLCK, 0, 0), holder.Truncate(0)))
+			writeAt(t, holder, "3", 0)
+			require.NoError(t, cmp.Or(holder.Sync(), waiter.Sync(), waiter.Close(), holder.Close()))
+		},
 		"refused waiter": func(holder, waiter *os.File) {
 			writeAt(t, holder, "1", 2)
 			require.NoError(t, cmp.Or(holder.Sync(), waiter.Sync(), waiter.Close()))
