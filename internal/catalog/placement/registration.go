@@ -40,9 +40,9 @@ func (s *Service) validateRegistration(
 			registration.Name, server.row.Registration.Address)
 	}
 	if server != nil && server.row.State != protocol.ServerState_SERVER_STATE_REMOVED &&
-		isAnotherMachine(server.row.Registration, registration) {
-		return nil, errcode.Conflict.Errorf("the name %q belongs to the server at %s, and the one at %s has none of its "+
-			"stores: give each server its own name", registration.Name, server.row.Registration.Address, registration.Address)
+		isAnotherMachine(server.row.Registration, registration) && s.getSummary().hasUnavailableBlocks() {
+		return nil, errcode.Conflict.Errorf("the name %q belongs to the server at %s, which may have last copies: "+
+			"give the one at %s its own name", registration.Name, server.row.Registration.Address, registration.Address)
 	}
 	var response *protocol.ServerHeartbeatResponse
 	for index, registered := range registration.Stores {

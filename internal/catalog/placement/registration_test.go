@@ -2,6 +2,7 @@ package placement
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,23 +12,35 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-func TestAnotherMachineCannotTakeTheNameOfAStoppedServer(t *testing.T) {
-	h := newHarness(t, 4, 1)
-	stopped := h.requests[3]
-	h.requests = h.requests[:3]
-	for range 20 {
-		h.now += time.Second / 2
+func TestAnotherMachineTakesANameOnlyIfEveryBlockIsAvailable(t *testing.T) {
+	for runningCount, expectedError := range map[int]error{0: errcode.Conflict, 3: nil} {
+		h := newHarness(t, 4, 1)
+		for _, request := range h.requests {
+			request.MapVersion = 0
+			response, err := h.handleHeartbeat(t.Context(), request)
+			require.NoError(t, err)
+			request.MapVersion = response.MapVersion
+			for _, assignment := range response.Assignments {
+				request.Reports = append(request.Reports, &protocol.PartitionReport{
+					Store: assignment.Store, Partition: assignment.Partition, HasCopy: true, BlockCount: 1,
+				})
+			}
+		}
 		h.sendHeartbeats()
+		h.requests = append(h.requests[:runningCount], newHeartbeat(5, 1))
+		for range 20 {
+			h.now += time.Second / 2
+			h.sendHeartbeats()
+		}
+		request := newHeartbeat(4, 1)
+		request.Registration.Name = "server-3"
+		response, err := h.handleHeartbeat(t.Context(), request)
+		require.NoError(t, err)
+		request.Session = response.Session
+		_, err = h.handleHeartbeat(t.Context(), request)
+		require.ErrorIs(t, err, expectedError)
+		require.Equal(t, err != nil, strings.Contains(fmt.Sprint(h.getStatus().Alerts), "block_server_refused"))
 	}
-	request := newHeartbeat(4, 1)
-	request.Registration.Name = stopped.Registration.Name
-	response, err := h.handleHeartbeat(t.Context(), request)
-	require.NoError(t, err)
-	request.Session = response.Session
-	_, err = h.handleHeartbeat(t.Context(), request)
-	require.ErrorIs(t, err, errcode.Conflict)
-	require.Contains(t, fmt.Sprint(h.getStatus().Alerts), "block_server_refused")
-	require.Contains(t, h.clusterMap.storesByID, stopped.Registration.Stores[0].Id)
 }
 
 func TestServersWithOneAddressRaiseACriticalAlert(t *testing.T) {
