@@ -253,7 +253,6 @@ func (d *draft) recordWrite(offset, length int64) {
 	if d.spool.isUnused() {
 		// A new file has no path yet when its draft is created.
 		d.spool.header.Path = d.volume.inodes.getPath(d.inode)
-		d.spool.header.DirectoryInode = d.volume.inodes.findCatalogDirectory(d.inode)
 	}
 	d.changes.addWrite(offset, length)
 }

@@ -17,8 +17,6 @@ type journalHeader struct {
 	Path      string            `json:"path"`
 	Mode      os.FileMode       `json:"mode"`
 	Base      cowstore.FileInfo `json:"base"`
-	// DirectoryInode is that of the directory of Path, or 0 if it is unknown.
-	DirectoryInode uint64 `json:"directory_inode,omitempty"`
 }
 
 // journalRecord is one line of a spool's journal.
