@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"slices"
@@ -305,8 +306,12 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if d.inode.hasAbandonedRequest.Load() && d.inode.diversion == nil && !d.inode.hasOnlyAppends() {
-		return nil, errRequestAbandoned
+	ctx, cancel := context.WithCancel(d.volume.fileCtx)
+	defer cancel()
+	if d.inode.diversion == nil && !d.inode.hasOnlyAppends() {
+		if d.inode.cancelCommit.Store(&cancel); d.inode.hasAbandonedRequest.Load() {
+			return nil, errRequestAbandoned
+		}
 	}
 	if d.writeLog, err = d.encodeWriteLog(); isTransient(err) {
 		return nil, err
@@ -315,9 +320,13 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	_, err = d.transaction.Commit(d.volume.fileCtx)
+	_, err = d.transaction.Commit(ctx)
 	isUnknown := errors.Is(err, cowstore.ErrOutcomeUnknown)
 	d.hasLostTransaction = isUnknown || isTransactionClosed(err)
+	if errors.Is(err, context.Canceled) && !isTransient(err) && d.volume.fileCtx.Err() == nil {
+		d.hasLostTransaction = true
+		return nil, errRequestAbandoned
+	}
 	if !isUnknown {
 		return d.file.Committed(), err
 	}

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -54,6 +55,8 @@ type kernelInode struct {
 	// hasAbandonedRequest means that a write or a close has failed without its handler's knowledge. It diverts the draft.
 	hasAbandonedRequest atomic.Bool
 	appendCalls         appendCalls
+	// cancelCommit ends the attempts of the last commit that would publish a save under the file's name.
+	cancelCommit atomic.Pointer[context.CancelFunc]
 	// timedOutAt is when a request on one of the inode's handles last timed out.
 	timedOutAt atomic.Pointer[time.Time]
 

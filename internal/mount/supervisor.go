@@ -98,6 +98,7 @@ func (s *supervisor) serveFile(
 		switch {
 		case cause == syscall.ETIMEDOUT:
 			n.timedOutAt.Store(new(time.Now()))
+			defer n.cancelAbandonedCommit()
 		case kind == repeatableRequest || kind == unlockRequest || kind == closeRequest && cause == syscall.ESRCH:
 			// What the close of a killed process means is for the handler to decide.
 			return syscall.EINTR
@@ -110,6 +111,13 @@ func (s *supervisor) serveFile(
 		abandonDraft()
 	}
 	return status
+}
+
+// cancelAbandonedCommit keeps a commit that still waits for the catalog from publishing a save that has failed.
+func (n *kernelInode) cancelAbandonedCommit() {
+	if cancel := n.cancelCommit.Load(); cancel != nil && n.hasAbandonedRequest.Load() {
+		(*cancel)()
+	}
 }
 
 // isQueuedBehindTimeout reports whether a request fails with the one before it. The kernel serializes the writes to a
