@@ -1,6 +1,6 @@
 # writes-4: A job that is refused a lock makes the holder's save a conflict
 
-Status: fixed
+Status: open
 
 The tester of the fixes, a model, found this regression from [the list of locked
 writes](bug-recorded-4-truncation-before-lock.md). The refused job's truncation kept the holder's later writes, so its
@@ -11,3 +11,8 @@ base.
 
 Four competing loops still left conflict copies. A refused job's draft was no longer empty after its first rebase, so a
 second one was a conflict. A draft without writes of its own counts as empty.
+
+What remains: in 6,000 attempts of those loops on a loaded 8-core VM, 4 requests failed with `EBUSY` and 1 left a
+conflict copy. We first blamed a grant between another waiter's open and its request. A log then showed that the previous
+holder's close commits such a waiter's truncation. An attempt to leave that draft uncommitted gave more than 10 conflict
+copies in 3,000 attempts, so we removed it, and time ran out.

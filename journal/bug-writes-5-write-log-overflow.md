@@ -1,6 +1,6 @@
 # writes-5: A waiter's `flock` fails if the holder commits many times
 
-Status: fixed
+Status: open
 
 The tester of the fixes, a model, overflowed [the list of locked writes](bug-recorded-4-truncation-before-lock.md),
 which then dropped its oldest commits. It joins the entries that are closest in time instead, and identifies files of up
@@ -9,3 +9,5 @@ to 64 KiB by content. The lock still fails with `EBUSY`, and loses nothing, afte
 
 `testHolderAroundTruncation` failed on the code without the fix, and passes with it. Its script passes. Cost: a
 truncation within a joined period keeps its earlier writes too.
+
+Time ran out for those two cases.
