@@ -13,3 +13,8 @@ restore, raises `ValueError`.
 
 `test_operations_see_earlier_ones` failed without the fix. The script passes. Cost: in a transaction, a lookup for each
 path component that is not staged.
+
+The first version forced every write to a changed path. A reviewing model noticed that a new file in a moved directory could
+then replace one that another client had just created there. Such a write requires absence again, and
+`test_new_file_in_a_moved_directory_requires_absence` failed before that. Mode `w` still replaces an existing file that the
+transaction has moved or copied without checking its version.

@@ -83,6 +83,7 @@ class PlanningTransaction(Transaction):
 
     def open(self, path: StrPath, mode: Any, **options: Any) -> Any:
         """Like Transaction.open, but replace a path that an earlier operation has changed."""
+        requires_absence = False
         if self._find_node(path).origin != "/" + "/".join(_split_path(path)):
             access, exists = parse_mode(mode), self._find_entry(os.fspath(path)) is not None
             if access == "x" and exists:
@@ -90,8 +91,11 @@ class PlanningTransaction(Transaction):
             if access == "r+" or (access == "a" and exists):
                 raise ValueError(f"mode={mode!r} cannot open {path!r}, which this transaction has already changed")
             mode = mode.replace("x", "w").replace("a", "w")
+            requires_absence = not (exists or options.get("force") or options.get("if_version"))
             options["force"] = not options.get("if_version")
         file = super().open(path, mode, **options)
+        if requires_absence:
+            file.save_as(path)  # Unlike mode x, this leaves the check to the commit.
         self._set_node(path, _Node(_build_info("file")))
         return file
 

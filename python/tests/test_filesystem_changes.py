@@ -8,6 +8,7 @@ from typing import Any
 import fsspec
 import pytest
 
+from cowstore import ConflictError
 from cowstore.filesystem import CowstoreFileSystem
 
 
@@ -105,3 +106,12 @@ def test_move_of_a_symlink_keeps_its_target(filesystem: CowstoreFileSystem, path
     with pytest.raises(ValueError, match="its target"):
         filesystem.mv(path + "/shot/wood", path + "/library/wood")
     assert filesystem.cat(path + "/library/wood") == b"approved"
+
+
+@pytest.mark.parametrize("mode", ["xb", "ab", "wb"])
+def test_new_file_in_a_moved_directory_requires_absence(filesystem: CowstoreFileSystem, path: str, mode: str) -> None:
+    with pytest.raises(ConflictError), filesystem.transaction:
+        filesystem.mv(path + "/shot", path + "/moved", recursive=True)
+        filesystem.open(path + "/moved/new", mode).close()
+        filesystem.client.clone(path + "/shot/scene", path + "/shot/new")
+    assert filesystem.cat(path + "/shot/new") == b"scene"
