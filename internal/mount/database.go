@@ -9,6 +9,9 @@ import (
 // withhold the writes to one of them would corrupt it.
 const logSuffix, sharedMemorySuffix = "-wal", "-shm"
 
+// rollbackJournalSuffix ends the name of a rollback journal, which must stay readable after a refused write.
+const rollbackJournalSuffix = "-journal"
+
 func (v *volume) getDatabasePath(n *kernelInode) string {
 	return strings.TrimSuffix(strings.TrimSuffix(v.inodes.getPath(n), logSuffix), sharedMemorySuffix)
 }
@@ -21,9 +24,9 @@ func (v *volume) hasRangeLock(processID int, filePath string) bool {
 // editsDatabase reports whether the handle's opener has range locks on the database that its file belongs to, and has
 // not replaced the content by O_TRUNC. It requires the inode's mutex.
 func (v *volume) editsDatabase(handle *fileHandle) bool {
-	d := handle.inode.draft
+	d, databasePath := handle.inode.draft, strings.TrimSuffix(v.getDatabasePath(handle.inode), rollbackJournalSuffix)
 	return (d == nil || !d.changes.isTruncatedAtOpen) &&
-		v.hasRangeLock(handle.opener.processID, v.getDatabasePath(handle.inode))
+		v.hasRangeLock(handle.opener.processID, databasePath)
 }
 
 // detectWriteAheadLog precedes the first change of a draft through the handle. It requires the inode's mutex.

@@ -103,7 +103,7 @@ func testTruncationBeforeUnlockedSave(t *testing.T, m *mount) {
 	waiter := m.beginSave("file", "")
 	m.putContent("file", "later save")
 	require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX), unix.EBUSY)
-	require.ErrorIs(t, waiter.Sync(), unix.EBUSY)
+	require.ErrorIs(t, waiter.Close(), unix.EBUSY)
 	require.Equal(t, "later save", m.getSingleMatch("*"))
 }
 

@@ -73,7 +73,7 @@ func testTruncationBeforeOlderModifiedTime(t *testing.T, m *mount) {
 	later := peer.beginSave("file", "later save")
 	require.NoError(t, cmp.Or(os.Chtimes(peer.getPath("file"), time.Time{}, time.Unix(1e9, 0)), later.Close()))
 	require.ErrorIs(t, setRangeLock(truncator, unix.F_SETLK, unix.F_WRLCK, 0, 2), unix.EBUSY)
-	require.ErrorIs(t, truncator.Sync(), unix.EBUSY)
+	require.ErrorIs(t, truncator.Close(), unix.EBUSY)
 	require.Equal(t, "later save", m.getSingleMatch("*"))
 }
 

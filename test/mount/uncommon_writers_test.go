@@ -100,12 +100,14 @@ func testQuotaOfDatabase(t *testing.T, m *mount) {
 	m.putContent("database", "")
 	m.cluster.MustRun(t, "quota", "set", m.root, "1MiB")
 	require.NoError(t, setRangeLock(m.openFile("database", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 1, 1))
-	log := m.openFile("database-wal", os.O_RDWR|os.O_CREATE)
-	appendText(t, log, "transaction")
-	_, err := log.Write(make([]byte, 1<<20))
-	require.ErrorIs(t, err, unix.EDQUOT)
-	require.NoError(t, log.Close())
-	require.True(t, strings.HasPrefix(m.getContent("database-wal"), "transaction"))
+	for _, name := range []string{"database-wal", "database-journal"} {
+		log := m.openFile(name, os.O_RDWR|os.O_CREATE)
+		appendText(t, log, "transaction")
+		_, err := log.Write(make([]byte, 1<<20))
+		require.ErrorIs(t, err, unix.EDQUOT)
+		require.NoError(t, log.Close())
+		require.True(t, strings.HasPrefix(m.getContent(name), "transaction"))
+	}
 
 	m.putContent("scene", "old")
 	for _, name := range []string{"scene", "new"} {
