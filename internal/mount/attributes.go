@@ -165,6 +165,7 @@ func (h *attributeHandler) changeAttribute(n *kernelInode, change cowstore.Opera
 	} else if !n.isUnlinked {
 		if entry, err := h.commitAttribute(n, change); err == nil {
 			n.commitCount++
+			n.provenance.priorChangedTime = n.getPriorChangedTime()
 			info.ChangedTime, n.provenance.attributesChangedTime = entry.ChangedTime, entry.ChangedTime
 		} else if !h.isConcurrentRemoval(n, err) {
 			return replaceError(err, cowstore.ErrConflict, syscall.ESTALE)

@@ -22,8 +22,8 @@ type provenance struct {
 	// startTime is the catalog's time at the creation, or zero. firstInodeID is the ID of the inode that was created.
 	startTime    time.Time
 	firstInodeID uint64
-	// attributesChangedTime is the entry's ChangedTime after this mount's last change of attributes.
-	attributesChangedTime time.Time
+	// This mount's last changes of attributes took ChangedTime from priorChangedTime to attributesChangedTime.
+	priorChangedTime, attributesChangedTime time.Time
 	// overwritesTarget means that a new file is written to the one that it was renamed over, because the user may
 	// create no other name in that directory.
 	overwritesTarget bool
@@ -66,6 +66,14 @@ func (n *kernelInode) getChangedTime() time.Time {
 		return p.writtenAt
 	}
 	return cmp.Or(n.entriesChangedAt, n.info.ChangedTime, n.info.ModifiedTime)
+}
+
+// getPriorChangedTime returns ChangedTime as it was before this mount's changes of attributes. It requires the mutex.
+func (n *kernelInode) getPriorChangedTime() time.Time {
+	if n.info.ChangedTime.Equal(n.provenance.attributesChangedTime) {
+		return n.provenance.priorChangedTime
+	}
+	return n.info.ChangedTime
 }
 
 // recordSave notes that n's draft has become entry, the current version of its file. It requires n's mutex.

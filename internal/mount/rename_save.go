@@ -36,9 +36,9 @@ func isSaveConflict(temporary, target *kernelInode) bool {
 		return false
 	}
 	// A rename to an absent name changes only ChangedTime. An inode from before the save has had its name throughout.
-	changedTime := target.info.ChangedTime
+	changedTime := target.getPriorChangedTime()
 	mayBeRenamed := !save.startTime.IsZero() && changedTime.After(save.startTime) && target.id > save.firstInodeID &&
-		!changedTime.Equal(target.info.CommitTime) && !changedTime.Equal(target.provenance.attributesChangedTime)
+		!changedTime.Equal(target.info.CommitTime)
 	return target.info.Version > save.startVersion || mayBeRenamed
 }
 

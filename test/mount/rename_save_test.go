@@ -90,6 +90,9 @@ func testConflictAfterBackupSave(t *testing.T, m *mount) {
 		peer.writeFile(temporaryName, "winner")
 		m.writeFile("next", "loser")
 		peer.runScript(fmt.Sprintf("mv %[1]s %[1]s1; mv %[2]s %[1]s", name, temporaryName))
+		if name == "report" {
+			require.NoError(t, cmp.Or(os.Chmod(m.getPath(name), 0o600), os.Chmod(m.getPath(name), 0o664)))
+		}
 		require.ErrorIs(t, os.Rename(m.getPath("next"), m.getPath(name)), unix.EBUSY)
 		require.Equal(t, "winner", m.getContent(name))
 		require.Equal(t, "loser", m.getSingleMatch(name+".conflict-*"))

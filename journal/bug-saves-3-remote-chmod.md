@@ -1,0 +1,8 @@
+# saves-3: Another machine's `chmod` fails a save by rename
+
+Status: open
+
+Found by the saves tester, a model. It is a regression from the fix of [mount-20](bug-mount-20-save-with-backup.md).
+
+An entry shows a rename and a `chmod` alike, as a later change time. If the mount had not looked the target up before the save, it reports a conflict: `EBUSY`, and the work is under a conflict name.
+We keep that fix, because the earlier bug replaced another machine's save without an error. Telling the two apart needs the time of the last rename in the entry, a change of format for which time ran out.
