@@ -14,5 +14,5 @@ Each `bug-ID-*.md` covers one bug, and begins with its status: fixed, open, or n
 | Garbage collection | [coordination](gc-coordination.md), [marking](gc-marking.md) |
 | Interfaces | [command line](command-line.md), [large inputs](large-inputs.md), [the mount's inodes](mount-inodes-and-saves.md), [when the mount commits](mount-last-close.md), [large directories](mount-directories.md), [Python](python-package.md), [appends and outages in the mount](mount-appends-and-outages.md), [resumed downloads](resumed-downloads.md) |
 | Operations | [access control](access-control.md), [quotas and audit](quotas-and-audit.md), [monitoring](monitoring.md), [node authority](node-authority.md), [user limits](user-limits.md), [partial failures](partial-failures.md) |
-| Performance | [baseline](baseline.md), [roofline](roofline.md), [publish path](publish-path.md), [read path](read-path.md), [fan-out or forwarding](replication-topology.md), [overload](overload.md), [catalog speed and the cost of GC](catalog-speed.md), [metadata at scale](metadata-scale.md), [many machines](many-machines.md), [many clients](many-clients.md), [the second full-size run](full-size-run.md), [catalog headroom](catalog-headroom.md), [put protocol](put-protocol.md), [relays](relays.md), [cluster map downloads](cluster-map-downloads.md), [pipelined repair](pipelined-repair.md), [timings after slices](timings-after-slices.md) |
+| Performance | [baseline](baseline.md), [roofline](roofline.md), [publish path](publish-path.md), [read path](read-path.md), [fan-out or forwarding](replication-topology.md), [overload](overload.md), [catalog speed and the cost of GC](catalog-speed.md), [metadata at scale](metadata-scale.md), [many machines](many-machines.md), [many clients](many-clients.md), [the second full-size run](full-size-run.md), [catalog headroom](catalog-headroom.md), [put protocol](put-protocol.md), [relays](relays.md), [cluster map downloads](cluster-map-downloads.md), [pipelined repair](pipelined-repair.md), [timings after slices](timings-after-slices.md), [cost of the fixes](cost-of-fixes.md) |
 | Tests and reviews | [simulable production code](scheduler-and-state-machine.md), [seeded simulation](simulation.md), [deliberate mistakes](deliberate-mistakes.md), [independent check](independent-check.md), [design review](design-review.md), [review of assumptions](assumptions-review.md), [first use](first-use-review.md), [strict CI](strict-ci.md), [one test cluster](one-test-cluster.md), [consensus in the simulation](consensus-in-the-simulation.md), [mounts against a local file system](mount-differential-testing.md) |

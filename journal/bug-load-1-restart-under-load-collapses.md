@@ -11,9 +11,17 @@ caused hedges, probes and failovers, which opened more connections. Rewritten pu
 **Fix.** With 64 or more clients, operations that found no server or no leader resume from a paced queue on each client
 (`blockio/backlog.go`), which new operations join for a minute while requests are slow. While handshakes are slow, a client
 prefers connected servers and sends no probes (`blockio/congestion.go`). A small put that has failed three times reserves before
-it sends, so further failures leave no copies.  | Variant | Publishes/s of 400, within 60 s of the restart | |---|---| | unfixed |
-56; 152 | | fewer handshakes, longer backoff | 190 | | and paced retries | 302; 285 (43 if the catalog restarts too) | | and paced
-lookups | 218 if the catalog restarts too | | and deferred new operations | 331 after 40 s (362 if the catalog restarts too) |  In
+it sends, so further failures leave no copies.
+
+| Variant | Publishes/s of 400, within 60 s of the restart |
+|---|---|
+| unfixed | 56; 152 |
+| fewer handshakes, longer backoff | 190 |
+| and paced retries | 302; 285 (43 if the catalog restarts too) |
+| and paced lookups | 218 if the catalog restarts too |
+| and deferred new operations | 331 after 40 s (362 if the catalog restarts too) |
+
+In
 one run of 300 s the rate stayed near 400, and the used bytes peaked at 11.2 GB and fell to 8.6. All runs had their stores on
 tmpfs, on a VM with other load. recorded-35 and recorded-36 were not repeated on many machines.
 
