@@ -2,6 +2,7 @@
 
 Status: fixed
 
+Found by the `disks` tester, a model.
 A writer whose transaction spans a catalog outage and then the drain of all three members of a partition. No release has this bug:
 the fix of core-8 introduced it.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 
+Found by the `load` tester, a model.
 Every client of a cluster with many clients whose processors were about 80% busy before its block servers restarted.
 
 **Cause.** Measured with 2,000 clients on 8 cores: each client retried within its own budget, but together they repeated the whole

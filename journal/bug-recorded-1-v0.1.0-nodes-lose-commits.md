@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal and documents. A new leader now refuses `catalog add` and `catalog remove` while a running
 replica, or half of the block servers, run v0.1.0. `TestBlockServersOfThePreviousReleaseBlockOnlyMembershipChanges` and
 `TestReplicaThatSendsNoGenerationsIsAdmittedBeforeFinalizing` fail without that. Two other tests now set up their membership with

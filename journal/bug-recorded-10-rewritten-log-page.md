@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal and documents. `init` now syncs the directory in which it creates a node's directory. No test
 shows that. The log, the state and the stores already synced theirs.
 

@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Both were recorded with [their design](store-faults-and-repair-order.md).
 
 **Cause.** Only stores recorded mount points. And an image that was taken since the original's last start is identical to that

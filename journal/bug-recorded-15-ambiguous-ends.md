@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 The documentation recorded this. Under [the rule for kills](bug-mount-2-killed-script.md), the death of a script counts
 although only its children wrote. These cases remain, and no fix is possible from what the mount can observe:
 

@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal and documents. The fixes of durability-1, -2, -3 and -8 remove one cause, keep a divergence from
 spreading, and end it sooner when a command fails.
 

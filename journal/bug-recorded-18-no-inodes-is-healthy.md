@@ -2,6 +2,7 @@
 
 Status: fixed
 
+Collected from the journal by a model.
 Found by the simulation. A store's free space ignored refused writes, so the catalog kept its partitions writable.
 
 After such a write, a store now reports no free space until a probe can create and write a file, at most once a second. The

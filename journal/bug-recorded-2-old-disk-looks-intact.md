@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal and documents. No fix is possible within the other promises, and none was attempted in code.
 
 Let A and B acknowledge a commit that C and the witnesses have not seen, lose power, and return with disks from just before it.

@@ -2,6 +2,7 @@
 
 Status: not a bug
 
+Collected from the journal by a model.
 It was recorded with [a CI failure](strict-ci.md) and in the backup guide. It was judged by reading, and not reproduced again.
 
 The alert says that no running store has a copy of some partitions, and that is true in both recorded cases. A partition that moved

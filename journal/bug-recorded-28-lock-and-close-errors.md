@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 The documentation recorded both. Each fails clearly and loses nothing.
 
 Two read-only descriptors of one version share the kernel's pages, so a lock cannot move one while the other keeps its

@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal and documents. Since [operations-16](bug-operations-16-forced-restore-readmits-users.md), one
 server that has saved a revocation suffices, even if it returns after the restore.
 

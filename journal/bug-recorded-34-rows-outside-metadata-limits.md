@@ -2,5 +2,6 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal and documents. Not attempted. The usage rows are part of the log's format, so a fix needs a new
 feature level and a recount of every existing catalog.

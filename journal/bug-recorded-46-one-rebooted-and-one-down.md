@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal and documents. No fix is possible within C12. A rebooted replica cannot prove that its disk is
 current, and the replica that is down may hold the only other copy of a commit. Serving could then lose that commit, so the
 catalog waits, and `status` names the replica and `trust-disk`.

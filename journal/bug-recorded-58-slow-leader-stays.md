@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal. Not attempted. Those measurements look like load, which follows the leadership
 ([slow-leader.md](slow-leader.md)), so acting on them would break O4. A leader that is too slow to commit now raises
 `commits_stalled`.

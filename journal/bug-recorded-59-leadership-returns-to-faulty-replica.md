@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal. health-4 removed one cause of needless transfers. The rest was not attempted.
 
 `TestPermanentFault/follower_re` with `-first-seed 1 -seed-count 1060` fails 5 of 80 runs, both at fd9302c and with this round's

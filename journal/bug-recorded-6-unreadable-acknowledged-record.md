@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 It was recorded with [the quarantine](suspect-records.md#quarantine).
 
 **Cause.** A quarantined extent was freed after three cycles, although a record without a readable header may belong to a

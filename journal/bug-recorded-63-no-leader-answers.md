@@ -2,6 +2,7 @@
 
 Status: fixed
 
+Collected from the journal by a model.
 The seed failed in the campaign on c5331fb and had not been replayed. On that commit it fails again: catalog-2 leads, and a new client alternates between
 catalog-0 and catalog-4 for 30 s. That is the [stale hint of seed 502139](simulation.md#failed-seeds-of-c5331fb), which ffec0e0 fixed.
 

@@ -2,6 +2,7 @@
 
 Status: fixed
 
+Collected from the journal by a model.
 Five of 10,000 simulation seeds failed on c5331fb, and were attributed to the oracle. The proposal to restart a defect's age when the leader resumes was not
 adopted: three of them are a bug.
 

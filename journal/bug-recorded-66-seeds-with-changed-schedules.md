@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 The journal recorded six such seeds. Each was replayed on its commit, on a busy 32-core VM. A fix was enabled only after the failure had begun, so it could not change
 the schedule that led there.
 

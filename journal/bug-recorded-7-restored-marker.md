@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 Recorded in the project's journal and documents. A file beside the marker now holds the kernel's boot ID, so one that outlasts a reboot, on any
 file system or in a machine's disk image, counts as absent. Refusing other file systems than tmpfs would have broken existing
 configurations. `TestMarkerOfAnotherBootVerifiesNoDisk` fails without it.

@@ -2,6 +2,7 @@
 
 Status: open
 
+Collected from the journal by a model.
 The documentation recorded this. FUSE does not say which FLUSH is a handle's last, and `/proc` does not say which handle
 a descriptor belongs to. Two cases are fixed: [beside an appender](bug-mount-17-truncation-beside-appender.md), and
 [beside an unrelated non-dumpable process](bug-connectors-14-unrelated-non-dumpable-process.md).

@@ -2,6 +2,7 @@
 
 Status: fixed
 
+Collected from the journal by a model.
 The journal recorded the gap: replicas of two releases diverge if a constant that bounds a log entry's work differs, and the recorded logs are too small to reach most.
 
 `TestLimitsOfLogEntriesHaveTheirReleasedValues`, in the packages `namespace` and `gc`, fixes the released values of 18 such constants. It failed with

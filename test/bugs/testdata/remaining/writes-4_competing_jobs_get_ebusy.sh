@@ -15,5 +15,5 @@ for mount_point in "${mount_points[@]}"; do
   process_ids+=($!)
 done
 wait "${process_ids[@]}"
-[ ! -s errors ] && [ "$(ls b)" = lock ] || report_bug "errors: $(sort -u errors); files: $(ls b | xargs)"
+[ ! -s errors ] && [ "$(ls b)" = lock ] || report_bug "errors: $(sort -u errors); files: $(echo b/*)"
 report_pass "no request failed"
