@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -97,6 +98,21 @@ func TestRecordsOfAnUnlinkedSegmentAreCopied(t *testing.T) {
 		require.NoError(t, err)
 	}
 	require.NoError(t, reclaimAll(f.Store))
+	f.restart()
+	f.requireReadable(blocks...)
+}
+
+func TestFillDoesNotAppendToAnUnlinkedSegment(t *testing.T) {
+	f, blocks := newDiskFixture(t, smallCapacity), newBlocks(1, 2, 1500)
+	f.putBlocks(blocks, 1)
+	for _, path := range f.listFiles("segments") {
+		require.NoError(t, f.options.FS.Remove(path))
+	}
+	for _, b := range blocks {
+		require.ErrorIs(t, f.CheckBlock(b.Family, b.Pointer), errcode.Corrupt)
+	}
+	_, err := f.Fill(blocks)
+	require.NoError(t, err)
 	f.restart()
 	f.requireReadable(blocks...)
 }
