@@ -2,8 +2,7 @@
 
 Status: fixed
 
-Found by the `load` tester, a model.
-Every client of a cluster with many clients whose processors were about 80% busy before its block servers restarted.
+It takes many clients, and processors that were about 80% busy before the block servers restarted.
 
 **Cause.** Measured with 2,000 clients on 8 cores: each client retried within its own budget, but together they repeated the whole
 backlog of the outage at once. That doubled conflicts and lookups, while TLS handshakes took about 30% of the CPU time. The delays
@@ -22,9 +21,13 @@ it sends, so further failures leave no copies.
 | and paced lookups | 218 if the catalog restarts too |
 | and deferred new operations | 331 after 40 s (362 if the catalog restarts too) |
 
-In
-one run of 300 s the rate stayed near 400, and the used bytes peaked at 11.2 GB and fell to 8.6. All runs had their stores on
-tmpfs, on a VM with other load. recorded-35 and recorded-36 were not repeated on many machines.
+The unchanged script passed three times of three with `RECOVERY_SECONDS=60`, after 40, 40 and 60 s. In one run of 300 s the rate
+stayed near 400, and the used bytes peaked at 11.2 GB and fell to 8.6. The runs had their stores on tmpfs, on a VM with other
+load. recorded-35 and recorded-36 were not repeated on many machines.
+
+**Open: a cold start of all 2,000 clients at the full rate misses that bound.** Four runs served 315, 141, 39 and 59 publishes/s
+after 60 s. The second recovered after 100 s, and the third had reached 317 after 120 s. An earlier variant had passed in one
+run; the reason for the difference is unknown. A cold start is no outage, so the backlog queue does not pace it.
 
 **Test.** `TestBacklogOfAnOutageIsPacedOnlyInABusyCluster`, `TestSlowLookupDefersAnOperationOnlySoonAfterAnOutage`,
 `TestGetOpensNoConnectionWhileHandshakesAreSlow`, `TestHandshakeDelayExcludesOneSlowServerAndTheNetwork`. The script passes.
