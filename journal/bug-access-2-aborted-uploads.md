@@ -14,4 +14,4 @@ restarts too.
 **Test.** `TestAbortedUploadsCountUntilTheyAreSwept` failed without the fix. `TestAbortedTransactionsAreToldFromCommittedOnes`
 covers the catalog. The script passes.
 
-**Cost.** A user who aborts at the limit can upload again only after the next sweep.
+**Cost.** A user who aborts at the limit can save only small files until the next sweep (disks-3).

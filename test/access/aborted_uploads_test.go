@@ -21,6 +21,7 @@ func TestAbortedUploadsCountUntilTheyAreSwept(t *testing.T) {
 		require.ErrorContains(t, err, "limit on uncommitted bytes")
 		require.NoError(t, client.Close())
 	}
+	mira.runCommand(0, "put", writeLocalFile(t, 1), "/own/small")
 	addUser(t, cluster, "other", "/show").runCommand(0, "put", writeLocalFile(t, 8<<20/blockSize), "/show/file")
 
 	cluster.MustRun(t, "gc", "resume")

@@ -62,6 +62,22 @@ func (l *ledger) getBytes(target account) int64 {
 	return l.bytesByAccount[target] + l.bytesByAccount[account{unknownUser, target.store}]
 }
 
+// computeDiscount returns the aborted bytes that do not count against a put of size bytes, so that a user whose large
+// upload has failed at the limit can still save small files.
+func (l *ledger) computeDiscount(put charge, size int64) (byteCount int64) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if l.bytesByCharge[put]+size > smallTransactionSize {
+		return 0
+	}
+	for entry, entryBytes := range l.bytesByCharge {
+		if entry.isAborted && entry.account == put.account {
+			byteCount += entryBytes / 2
+		}
+	}
+	return byteCount
+}
+
 // listTransactions returns the sorted open transactions of the selected accounts.
 func (l *ledger) listTransactions(isSelected func(account) bool) (transactions []uint64) {
 	l.mutex.Lock()

@@ -24,6 +24,8 @@ import (
 const (
 	pruneInterval  = 10 * time.Second
 	pruneBatchSize = 16_384
+	// For a transaction of at most smallTransactionSize bytes on a store, half of the user's aborted bytes count.
+	smallTransactionSize = 1 << 20
 )
 
 // Options are the dependencies of a Limiter.
@@ -66,7 +68,7 @@ func (l *Limiter) handlePut(
 	peer := rpc.GetPeer(ctx)
 	target, size, err := decodeCharge(peer, method, body)
 	if err == nil && peer.Role == rpc.RoleUser {
-		err = l.admitUser(ctx, peer, target.account)
+		err = l.admitUser(ctx, peer, target, int64(size))
 	}
 	if err != nil {
 		return rpc.Message{}, err
@@ -102,7 +104,8 @@ func decodeCharge(peer rpc.Peer, method *rpc.Descriptor, body []byte) (target ch
 	return target, size, err
 }
 
-func (l *Limiter) admitUser(ctx context.Context, peer rpc.Peer, target account) error {
+func (l *Limiter) admitUser(ctx context.Context, peer rpc.Peer, put charge, size int64) error {
+	target := put.account
 	keptBytes, isWriter := l.options.GetIdentities().GetKeptBytesByWriter()[peer.CredentialID]
 	if !isWriter {
 		user := &protocol.User{Name: peer.Name, CredentialId: peer.CredentialID}
@@ -118,7 +121,7 @@ func (l *Limiter) admitUser(ctx context.Context, peer rpc.Peer, target account) 
 	if err := l.pruneLedger(ctx, isCounted); err != nil {
 		return err
 	}
-	return l.checkLimit(target, keptBytes)
+	return l.checkLimit(target, keptBytes-l.ledger.computeDiscount(put, size))
 }
 
 // checkLimit refuses with errcode.NoSpace, after which a client tries the partitions of other stores.
