@@ -2,6 +2,7 @@
 
 Status: fixed
 
+Found by the load tester, a model.
 It takes many clients, and processors that were about 80% busy before the block servers restarted.
 
 **Cause.** Measured with 2,000 clients on 8 cores: each client retried within its own budget, but together they repeated the whole

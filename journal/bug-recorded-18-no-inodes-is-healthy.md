@@ -1,6 +1,6 @@
 # recorded-18: Without inodes or disk quota, uploads fail under a healthy status
 
-Status: fixed
+Status: open
 
 Collected from the journal by a model.
 Found by the simulation. A store's free space ignored refused writes, so the catalog kept its partitions writable.
@@ -9,3 +9,5 @@ After such a write, a store now reports no free space until a probe can create a
 catalog then treats it as any full store. A timer alone would make the status flap.
 
 `TestStoreWithoutQuotaReportsNoFreeSpace` fails without the fix. The recorded seeds have other schedules now. No cost.
+
+What remains: seed 700304 on f321e47 is still healthy while a store cannot create a segment and uploads fail. Time ran out.

@@ -33,3 +33,5 @@ Two tests failed now and then under the race detector. The first guess was hedge
 
 `TestLifeCycle`'s hangup case waited without limit under `nohup`, because the mount inherited the ignored signal. The test process now
 installs a handler for it, so its children get the default action.
+
+`TestHungLockFileDoesNotBlockOtherStores` once failed to remove its directory, because the abandoned `store.Open` was still running. It now waits for that.

@@ -42,4 +42,15 @@ func TestHungLockFileDoesNotBlockOtherStores(t *testing.T) {
 	require.Less(t, time.Since(start), 30*time.Second)
 	// This makes the abandoned store.Open fail once the lease ends.
 	require.NoError(t, os.WriteFile(filepath.Join(hung, "STORE"), []byte("damaged"), 0o600))
+	// Until it has failed and closed its lock, it could create a store while the directory is being removed.
+	watch, err := unix.InotifyInit1(unix.IN_CLOEXEC | unix.IN_NONBLOCK)
+	require.NoError(t, err)
+	events := os.NewFile(uintptr(watch), "inotify")
+	defer events.Close()
+	_, err = unix.InotifyAddWatch(watch, leased.Name(), unix.IN_CLOSE_WRITE)
+	require.NoError(t, err)
+	require.NoError(t, leased.Close())
+	require.NoError(t, events.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = events.Read(make([]byte, 4096))
+	require.NoError(t, err)
 }

@@ -279,7 +279,9 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         rpath = self._strip_protocol(rpath)
         parents = list_parents_below(options.get("destination_root"), rpath)
         if parents is not None:
-            self._remove_symlinks(parents if mode == "create" else [*parents, rpath])
+            # fsspec uploads nothing below a local link to a directory, so that has no content to replace a link with.
+            is_directory_link = os.path.islink(lpath) and os.path.isdir(lpath)
+            self._remove_symlinks(parents if mode == "create" or is_directory_link else [*parents, rpath])
         if os.path.isdir(lpath):
             self.makedirs(rpath, exist_ok=True)
             return

@@ -115,3 +115,13 @@ def test_new_file_in_a_moved_directory_requires_absence(filesystem: CowstoreFile
         filesystem.open(path + "/moved/new", mode).close()
         filesystem.client.clone(path + "/shot/scene", path + "/shot/new")
     assert filesystem.cat(path + "/shot/new") == b"scene"
+
+
+def test_put_of_a_downloaded_tree_keeps_its_directory_symlink(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path
+) -> None:
+    filesystem.pipe_file(path + "/tree/first/file", b"content")
+    filesystem.client.symlink("first", path + "/tree/latest")
+    filesystem.get(path + "/tree", str(tmp_path / "tree"), recursive=True)
+    filesystem.put(str(tmp_path / "tree"), path, recursive=True)
+    assert filesystem.cat_file(path + "/tree/latest/file") == b"content"

@@ -1,0 +1,7 @@
+# recorded-96: The largest modelled farms and the peak reclamation rate are unmeasured
+
+Status: open
+
+Collected from the journal by a model: Modelled farms of 10,000 clients with 1 GiB or 2,000 with 4 GiB (never finished), the peak reclamation rate, a rerun of the bounded models. B5; relays.md:57, roofline.md:63, rejected-rules.md:3.
+
+No fix was attempted: time ran out.

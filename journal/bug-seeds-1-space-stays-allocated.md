@@ -1,0 +1,6 @@
+# seeds-1: A store keeps space allocated 24 hours after the last fault
+
+Status: open
+
+Found by the lead developer, a model: simulation seed 700068 on f321e47 ends with 785,024 allocated bytes for 27,315 live ones.
+It is not diagnosed. The longer quarantine of recorded-6 is a guess, so it may be a regression. Time ran out.
