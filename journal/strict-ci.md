@@ -35,3 +35,6 @@ Two tests failed now and then under the race detector. The first guess was hedge
 installs a handler for it, so its children get the default action.
 
 `TestHungLockFileDoesNotBlockOtherStores` once failed to remove its directory, because the abandoned `store.Open` was still running. It now waits for that.
+
+`test/history` once reported that a server had exited because its store was in use. From the log and the script: a nested fault had drawn
+the stopped server and started it, and the outer fault then started a second process. The outer fault now kills it first. No check changed.

@@ -67,7 +67,8 @@ change_membership() {
   fi
 } >> "$record/faults.log" 2>&1
 drain_server() { local node=$(draw_word $servers); log_fault $node; run_cli server drain $node --no-wait; kill_node; run_cli server drain $node --cancel; } > /dev/null 2>&1
-stop_server_past_repair_delay() { local node=$(draw_word $servers); log_fault $node; cut_power $node; sleep 6; kill_node; sleep_randomly 5; start_nodes $node; }
+# kill_node may draw the stopped server and start it, so that is killed again before its own start.
+stop_server_past_repair_delay() { local node=$(draw_word $servers); log_fault $node; cut_power $node; sleep 6; kill_node; sleep_randomly 5; kill_processes $node; start_nodes $node; }
 last_server=${server_count:-4}
 replace_server() {
   is_healthy || return; local added=b$((++last_server)) node=$(draw_word $servers); log_fault $node $added
