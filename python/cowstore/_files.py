@@ -33,6 +33,8 @@ def parse_mode(mode: str) -> str:
 class BinaryReader(RepeatableReads, io.BufferedReader):  # type: ignore[misc]  # The stubs of io conflict.
     """Reads the version that `info` describes until it is closed, even if the file is replaced or deleted."""
 
+    _read_buffered_line = io.BufferedReader.readline
+
     def __init__(self, raw: RawReader) -> None:
         super().__init__(raw, _READ_BUFFER_SIZE)
         self.info: FileInfo = raw.info
@@ -76,6 +78,8 @@ class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  #
 
     A file from Client.open commits when it is closed, and one from a Transaction commits with that.
     """
+
+    _read_buffered_line = io.BufferedRandom.readline
 
     def __init__(self, raw: RawWriter, commits_on_close: bool) -> None:
         self._writer = raw

@@ -6,6 +6,7 @@ import errno
 import os
 import posixpath
 import threading
+from collections.abc import Callable, Iterator
 from typing import Any, Literal
 
 from ._client import Client
@@ -26,6 +27,50 @@ def _split_path(path: StrPath) -> list[str]:
     return [name for name in os.fspath(path).split("/") if name not in ("", ".")]
 
 
+class UnknownEntryError(ValueError):
+    """Only the commit decides whether a staged restore brings back an entry."""
+
+
+def _build_unknown_entry_error(path: str) -> UnknownEntryError:
+    return UnknownEntryError(f"{path!r} depends on a restore of this transaction: commit that first")
+
+
+def _find_entry(stat: Callable[[str], FileInfo], path: str) -> FileInfo | None:
+    with contextlib.suppress(NotFoundError, NotDirectoryError, PermissionDeniedError):
+        return stat(path)
+    return None
+
+
+def _require_directory(stat: Callable[[str], FileInfo], path: str) -> None:
+    if stat(path).type != "directory":
+        raise NotDirectoryError(errno.ENOTDIR, f"{path!r} is not a directory")
+
+
+def trace_symlinks(stat: Callable[[str], FileInfo], path: str, follow_last: bool = True) -> Iterator[str]:
+    """Yield each symlink that the resolution of `path` follows, and then the resolved path."""
+    resolved, remaining, symlink_count = "/", _split_path(path), 0
+    if ".." in remaining:
+        raise InvalidArgumentError(errno.EINVAL, f'path {path!r} contains "..": name the directory itself')
+    while remaining:
+        name = remaining.pop(0)
+        if name in ("", ".", ".."):
+            _require_directory(stat, resolved)
+            resolved = posixpath.dirname(resolved) if name == ".." else resolved
+            continue
+        child = posixpath.join(resolved, name)
+        entry = _find_entry(stat, child) if remaining or follow_last else None
+        if entry is None or entry.type != "symlink":
+            resolved = child
+            continue
+        symlink_count += 1
+        if symlink_count > _MAX_SYMLINK_COUNT:
+            raise InvalidArgumentError(errno.E2BIG, f"{path!r} has over {_MAX_SYMLINK_COUNT} levels of symlinks")
+        yield child
+        resolved = "/" if entry.symlink_target.startswith("/") else resolved
+        remaining = entry.symlink_target.split("/") + remaining
+    yield resolved
+
+
 @dataclasses.dataclass
 class _Node:
     """A path after the staged operations. Without `info` and `origin`, it is absent."""
@@ -38,6 +83,10 @@ class _Node:
     def get_child(self, name: str) -> "_Node":
         origin = self.origin and posixpath.join(self.origin, name)
         return self.children.get(name) or _Node(origin=origin, is_restored=self.is_restored)
+
+    def copy_as_restored(self) -> "_Node":
+        children = {name: child.copy_as_restored() for name, child in self.children.items()}
+        return dataclasses.replace(self, children=children, is_restored=True)
 
 
 class PlanningTransaction(Transaction):
@@ -79,13 +128,19 @@ class PlanningTransaction(Transaction):
         elif method == "symlink":
             self._set_node(path, _Node(_build_info("symlink", os.fspath(source))))
         elif method == "restore":
-            self._set_node(path, _Node(is_restored=True))
+            self._set_node(path, self._find_node(path).copy_as_restored())
 
     def open(self, path: StrPath, mode: Any, **options: Any) -> Any:
         """Like Transaction.open, but replace a path that an earlier operation has changed."""
-        requires_absence = False
-        if self._find_node(path).origin != "/" + "/".join(_split_path(path)):
-            access, exists = parse_mode(mode), self._find_entry(os.fspath(path)) is not None
+        node, requires_absence = self._find_node(path), False
+        if node.is_restored or node.origin != "/" + "/".join(_split_path(path)):
+            access = parse_mode(mode)
+            try:
+                exists = _find_entry(self.stat, os.fspath(path)) is not None
+            except UnknownEntryError:
+                if access not in ("w", "x"):
+                    raise
+                exists = access == "w"  # Mode w accepts either state, and the commit checks mode x.
             if access == "x" and exists:
                 raise AlreadyExistsError(errno.EEXIST, f"an earlier operation of this transaction has created {path!r}")
             if access == "r+" or (access == "a" and exists):
@@ -106,50 +161,42 @@ class PlanningTransaction(Transaction):
 
     def stat(self, path: str, *, version: int | None = None) -> FileInfo:
         node = self._find_node(path)
-        if node.is_restored:
-            raise ValueError(f"{path!r} depends on a restore of this transaction: commit that first")
+        if self._list_restorable_entries(path):
+            raise _build_unknown_entry_error(path)
         info = node.info or (self._client.stat(node.origin, version=version) if node.origin else None)
         if info is None:
             raise NotFoundError(errno.ENOENT, f"{path!r} does not exist after this transaction's earlier operations")
         return dataclasses.replace(info, path="/" + "/".join(_split_path(path)))
 
-    def _find_entry(self, path: str) -> FileInfo | None:
-        with contextlib.suppress(NotFoundError, NotDirectoryError, PermissionDeniedError):
-            return self.stat(path)
-        return None
+    def _list_restorable_entries(self, path: str) -> list[FileInfo]:
+        """Return the deleted entries that a staged restore may bring back at `path`. It replaces no existing one."""
+        node = self._find_node(path)
+        if not node.is_restored or node.info:
+            return []
+        if node.origin is None:
+            raise _build_unknown_entry_error(path)
+        with contextlib.suppress(NotFoundError, NotDirectoryError):
+            if _find_entry(self._client.stat, node.origin) is None:
+                return self._client.list_history(node.origin)
+        return []
 
-    def _require_directory(self, path: str) -> None:
-        if self.stat(path).type != "directory":
-            raise NotDirectoryError(errno.ENOTDIR, f"{path!r} is not a directory")
+    def _stat_component(self, path: str) -> FileInfo:
+        """Like stat, but assume that a restore brings back an entry, if no symlink depends on that."""
+        entries = self._list_restorable_entries(path)
+        return entries[0] if entries and all(entry.type != "symlink" for entry in entries) else self.stat(path)
 
     def list_directory(self, path: str) -> list[FileInfo]:
-        self._require_directory(path)
+        _require_directory(self.stat, path)
         node = self._find_node(path)
+        if node.is_restored:
+            raise _build_unknown_entry_error(path)
         entries: dict[str, FileInfo | None] = {}
         if node.origin:
             with contextlib.suppress(NotFoundError):
                 entries = {posixpath.basename(entry.path): entry for entry in self._client.list_directory(node.origin)}
-        entries |= {name: self._find_entry(posixpath.join(path, name)) for name in node.children}
+        entries |= {name: _find_entry(self.stat, posixpath.join(path, name)) for name in node.children}
         listed = sorted(entries.items())
         return [dataclasses.replace(entry, path=posixpath.join(path, name)) for name, entry in listed if entry]
 
     def resolve_symlinks(self, path: str, *, follow_last: bool = True) -> str:
-        resolved, remaining, symlink_count = "/", _split_path(path), 0
-        if ".." in remaining:
-            raise InvalidArgumentError(errno.EINVAL, f'path {path!r} contains "..": name the directory itself')
-        while remaining:
-            name = remaining.pop(0)
-            if name in ("", ".", ".."):
-                self._require_directory(resolved)
-                resolved = posixpath.dirname(resolved) if name == ".." else resolved
-                continue
-            entry = self._find_entry(posixpath.join(resolved, name)) if remaining or follow_last else None
-            if entry is None or entry.type != "symlink":
-                resolved = posixpath.join(resolved, name)
-                continue
-            symlink_count += 1
-            if symlink_count > _MAX_SYMLINK_COUNT:
-                raise InvalidArgumentError(errno.E2BIG, f"{path!r} has over {_MAX_SYMLINK_COUNT} levels of symlinks")
-            resolved = "/" if entry.symlink_target.startswith("/") else resolved
-            remaining = entry.symlink_target.split("/") + remaining
-        return resolved
+        return list(trace_symlinks(self._stat_component, path, follow_last))[-1]

@@ -1,6 +1,7 @@
 """Keeps a recursive copy inside its destination, below which it follows no symlink."""
 
 import os
+from pathlib import PurePosixPath
 from typing import Any
 
 
@@ -16,6 +17,14 @@ def list_parents_below(root: str | None, path: Any) -> list[str] | None:
         parent = os.path.dirname(parent)
         parents.append(parent)
     return parents[::-1]
+
+
+def resolve_source(roots: dict[str, str], path: str) -> str:
+    """Replace the longest key of `roots` that is `path` or one of its parents by its value."""
+    for root in PurePosixPath(path), *PurePosixPath(path).parents:
+        if str(root) in roots:
+            return str(roots[str(root)] / PurePosixPath(path).relative_to(root))
+    return path
 
 
 def remove_local_symlinks(root: str | None, path: Any) -> None:

@@ -39,14 +39,20 @@ class WriteMonitor:
         return result
 
 
+def _build_seek_error() -> Error:
+    return Error(errno.EIO, "a failed read has dropped buffered text: seek, or open the file again")
+
+
 class RepeatableReads:
     """A mixin for a buffered file, whose failed reads leave the offset unchanged."""
 
     _needs_seek = False
+    _read_buffered_line: Callable[..., bytes]  # The readline method of the buffered class.
+    tell: Callable[..., int]
 
     def _call_read(self, method: str, argument: Any) -> Any:
         if self._needs_seek:
-            raise Error(errno.EIO, "a failed read has dropped buffered text: seek, or open the file again")
+            raise _build_seek_error()
         file: Any = super()
         offset = file.tell()
         try:
@@ -64,8 +70,15 @@ class RepeatableReads:
         return count
 
     def readline(self, size: int | None = -1) -> bytes:
-        line: bytes = self._call_read("readline", size)
-        return line
+        # Iteration calls this for each line, so it avoids the indirections of _call_read.
+        if self._needs_seek:
+            raise _build_seek_error()
+        offset = self.tell()
+        try:
+            return self._read_buffered_line(size)
+        except BaseException:
+            self.seek(offset)
+            raise
 
     def readlines(self, hint: int = -1) -> list[bytes]:
         lines: list[bytes] = self._call_read("readlines", hint)

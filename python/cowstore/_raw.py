@@ -50,6 +50,9 @@ class _RawFile(io.RawIOBase):
         self._offset = origin + offset
         return self._offset
 
+    def tell(self) -> int:
+        return self._offset
+
     def readinto(self, buffer: Any) -> int:
         # The length grows with the sequential run, so that a small read after a seek does not fill the whole buffer.
         if self._offset != self._run.stop:

@@ -24,8 +24,8 @@ from ._errors import InvalidArgumentError, NotDirectoryError, NotFoundError
 from ._files import parse_mode
 from ._fsspec_files import CacheableReader, open_deferred_writer
 from ._fsspec_moves import check_renames, drop_descendants, pair_paths
-from ._fsspec_transaction import PlanningTransaction
-from ._fsspec_trees import list_parents_below, remove_local_symlinks
+from ._fsspec_transaction import PlanningTransaction, UnknownEntryError, trace_symlinks
+from ._fsspec_trees import list_parents_below, remove_local_symlinks, resolve_source
 from ._info import FileInfo, StrPath
 from ._transaction import Transaction
 
@@ -244,7 +244,11 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
 
     @_plan_changes
     def makedirs(self, path: str, exist_ok: bool = False) -> None:
-        if not self.lexists(path):
+        try:
+            exists = self.lexists(path)
+        except UnknownEntryError:
+            exists = False  # The commit evaluates `exist_ok`.
+        if not exists:
             self._get_target().mkdir(self._resolve_path(path), exist_ok=exist_ok)
         elif not (exist_ok and self.isdir(path)):
             self._get_target().mkdir(self._resolve_path(path))  # Raises, unless the transaction has removed the entry.
@@ -267,26 +271,51 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         options["destination_root"] = _get_destination_root(self, rpath, recursive)
         super().put(lpath, rpath, recursive, *arguments, **options)
 
-    def _remove_symlinks(self, paths: list[str]) -> None:
-        """Remove the first symlink among `paths`, each of which is the parent of the next."""
-        if paths and (self.islink(paths[-1]) or self._resolve_path(paths[-1]) != paths[-1]):
-            for path in paths:
-                if self.islink(path):
-                    return self.rm_file(path)
+    def _find_symlink(self, paths: list[str]) -> str | None:
+        """Return the first symlink among `paths`, each of which is the parent of the next."""
+        with contextlib.suppress(*_ABSENCE_ERRORS, InvalidArgumentError):
+            if not paths or self._resolve_path(paths[-1], follow_last=True) == paths[-1]:
+                return None
+        return next((path for path in paths if self.islink(path)), None)
+
+    @contextlib.contextmanager
+    def _replace_symlink(self, link: str, path: str) -> Iterator[tuple[Transaction, str]]:
+        """Yield a transaction that removes `link`, and the resolved form of `path`, which is at or below `link`."""
+        entry, target = self._stat_link(link), self._get_target()
+        with contextlib.ExitStack() as stack:
+            if isinstance(target, Transaction):
+                stack.enter_context(target._pending.abort_on_error())
+                target.remove(entry.path)
+            else:
+                target = stack.enter_context(PlanningTransaction(self.client))
+                target.remove(entry.path, if_version=entry.version)
+            yield target, entry.path + path.removeprefix(link)
+
+    def _copy_directory(self, path: str, link: str | None) -> None:
+        """Create the directory `path`, and remove `link` in the same commit."""
+        if link is None:
+            return self.makedirs(path, exist_ok=True)
+        with self._replace_symlink(link, path) as (transaction, destination):
+            transaction.mkdir(destination)
 
     @_plan_changes
     def put_file(self, lpath: str, rpath: str, callback: Any = None, mode: str = "overwrite", **options: Any) -> None:
-        rpath = self._strip_protocol(rpath)
+        rpath, link = self._strip_protocol(rpath), None
         parents = list_parents_below(options.get("destination_root"), rpath)
         if parents is not None:
             # fsspec uploads nothing below a local link to a directory, so that has no content to replace a link with.
             is_directory_link = os.path.islink(lpath) and os.path.isdir(lpath)
-            self._remove_symlinks(parents if mode == "create" or is_directory_link else [*parents, rpath])
+            link = self._find_symlink(parents if mode == "create" or is_directory_link else [*parents, rpath])
         if os.path.isdir(lpath):
-            self.makedirs(rpath, exist_ok=True)
-            return
-        with open(lpath, "rb") as source, self.open(rpath, "xb" if mode == "create" else "wb", **options) as output:
-            self._copy_stream(source, output, os.path.getsize(lpath), callback)
+            return self._copy_directory(rpath, link)
+        with open(lpath, "rb") as source, contextlib.ExitStack() as stack:
+            if link is None:
+                output = self.open(rpath, "xb" if mode == "create" else "wb", **options)
+            else:
+                transaction, destination = stack.enter_context(self._replace_symlink(link, rpath))
+                output = transaction.open(destination, "wb", **_select_options(options, _OPEN_OPTIONS))
+            with output:
+                self._copy_stream(source, output, os.path.getsize(lpath), callback)
 
     def _copy_stream(self, source: Any, output: Any, size: int | None, callback: Any) -> None:
         callback = callback or NoOpCallback()
@@ -331,22 +360,34 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     @_plan_changes
     def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         options["destination_root"] = _get_destination_root(self, path2, recursive)
-        super().copy(path1, path2, recursive, *arguments, roots=self._list_roots(path1, recursive), **options)
+        # The copy may replace a symlink that leads to its sources, so they are resolved first.
+        roots = {}
+        for root in self._list_roots(path1, recursive) or ():
+            with contextlib.suppress(*_ABSENCE_ERRORS):
+                roots[root] = self.info(root)["path"]
+        super().copy(path1, path2, recursive, *arguments, roots=roots if recursive else None, **options)
 
     @_plan_changes
-    def cp_file(self, path1: str, path2: str, roots: set[str] | None = None, **options: Any) -> None:
+    def cp_file(self, path1: str, path2: str, roots: dict[str, str] | None = None, **options: Any) -> None:
         """Below `roots`, copy a symlink and not its target. Replace one below the destination of a recursive copy."""
-        entry, path2 = self.info(path1), self._strip_protocol(path2)
+        path1, path2, link = self._strip_protocol(path1), self._strip_protocol(path2), None
+        entry = self.info(resolve_source(roots or {}, path1))
         is_link = entry["islink"] and roots is not None and path1 not in roots
+        is_directory = entry["type"] == "directory" and not is_link
         parents = list_parents_below(options.get("destination_root"), path2)
         if parents is not None:
-            self._remove_symlinks([*parents, path2] if entry["type"] == "directory" and not is_link else parents)
-        if is_link:
-            self._get_target().symlink(entry["symlink_target"], self._resolve_path(path2), force=True)
-        elif entry["type"] == "directory":
-            self.makedirs(path2, exist_ok=True)
-        else:
-            self._get_target().clone(entry["path"], self._resolve_path(path2, follow_last=parents is None), force=True)
+            link = self._find_symlink([*parents, path2] if is_directory else parents)
+        if is_directory:
+            return self._copy_directory(path2, link)
+        with contextlib.ExitStack() as stack:
+            if link is None:
+                target, destination = self._get_target(), self._resolve_path(path2, follow_last=parents is None)
+            else:
+                target, destination = stack.enter_context(self._replace_symlink(link, path2))
+            if is_link:
+                target.symlink(entry["symlink_target"], destination, force=True)
+            else:
+                target.clone(entry["path"], destination, force=True)
 
     @_plan_changes
     def rmdir(self, path: str) -> None:
@@ -369,6 +410,13 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             else:
                 self._get_target().remove(root, recursive=recursive)
 
+    def _is_link_to(self, path: str, target: str) -> bool:
+        """Report whether `path` is a symlink whose resolution reaches the existing entry `target`."""
+        with contextlib.suppress(*_ABSENCE_ERRORS, InvalidArgumentError):
+            visited = trace_symlinks(self._get_namespace().stat, path)
+            return self.islink(path) and self.lexists(target) and target in visited
+        return False
+
     @_plan_changes
     def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
         """Rename each source. With `maxdepth`, rename only the files of a directory down to that depth."""
@@ -379,9 +427,8 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             renames += [(path, destination + path.removeprefix(source)) for path in paths]
         check_renames(renames)
         for source, destination in renames:
-            if source != destination and self.islink(source) and self.exists(source):
-                if self._resolve_path(source, follow_last=True) == destination:
-                    raise ValueError(f"moving the symlink {source!r} would replace its target {destination!r}")
+            if source != destination and self._is_link_to(source, destination):
+                raise ValueError(f"moving the symlink {source!r} would replace its target {destination!r}")
         for source, destination in renames:
             if source == destination:
                 self._stat_link(source)  # Raises if it is absent.

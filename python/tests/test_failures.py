@@ -119,6 +119,27 @@ def test_failed_read_keeps_the_offset(client: Client, path: str, mode: Any) -> N
         assert file.read() == LINES[16:]
 
 
+def test_failed_line_iteration_keeps_the_offset(client: Client, path: str) -> None:
+    write_file(client, path, LINES)
+    with client.open(path, "rb") as file:
+        lines = [next(file)]
+        with inject_error("read", cowstore.UnavailableError), pytest.raises(cowstore.UnavailableError):
+            lines.extend(file)
+        assert b"".join([*lines, *file]) == LINES
+
+
+def test_line_iteration_makes_few_python_calls(client: Client, path: str) -> None:
+    write_file(client, path, b"line\n" * 10_000)
+    events: list[str] = []
+    with client.open(path, "rb") as file:
+        sys.setprofile(lambda frame, event, argument: events.append(event))
+        try:
+            line_count = len(list(file))
+        finally:
+            sys.setprofile(None)
+    assert events.count("call") < 2.1 * line_count
+
+
 def test_text_reader_needs_a_seek_after_a_failed_read(client: Client, path: str) -> None:
     write_file(client, path, LINES)
     with client.open(path) as file:

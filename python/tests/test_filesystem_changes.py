@@ -2,13 +2,15 @@
 
 import concurrent.futures
 import contextlib
+import os
 import pathlib
 from typing import Any
 
 import fsspec
 import pytest
+from support import run_command
 
-from cowstore import ConflictError
+from cowstore import ConflictError, QuotaExceededError
 from cowstore.filesystem import CowstoreFileSystem
 
 
@@ -125,3 +127,61 @@ def test_put_of_a_downloaded_tree_keeps_its_directory_symlink(
     filesystem.get(path + "/tree", str(tmp_path / "tree"), recursive=True)
     filesystem.put(str(tmp_path / "tree"), path, recursive=True)
     assert filesystem.cat_file(path + "/tree/latest/file") == b"content"
+
+
+@pytest.mark.parametrize("target", ["wood", "../shot/wood", "textures/../shot/wood"])
+def test_move_of_a_symlink_keeps_an_intermediate_link(filesystem: CowstoreFileSystem, path: str, target: str) -> None:
+    filesystem.client.symlink(target, path + "/shot/alias")
+    with pytest.raises(ValueError, match="its target"):
+        filesystem.mv(path + "/shot/alias", path + "/shot/wood")
+    filesystem.mv(path + "/shot/wood", path + "/shot/alias")
+    assert filesystem.cat(path + "/shot/alias") == b"approved"
+
+
+@pytest.mark.parametrize("is_transaction", [False, True])
+@pytest.mark.parametrize("name", ["wood", "textures/wood"])
+def test_failed_put_keeps_a_symlink(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path, name: str, is_transaction: bool
+) -> None:
+    context: Any = filesystem.transaction if is_transaction else contextlib.nullcontext()
+    with context, pytest.raises(FileNotFoundError):
+        filesystem.put_file(f"{tmp_path}/absent", f"{path}/shot/{name}", destination_root=path)
+    assert filesystem.cat(f"{path}/shot/{name}") == b"approved"
+
+
+def test_refused_put_keeps_a_symlink(filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path) -> None:
+    (tmp_path / "shot").mkdir()
+    (tmp_path / "shot/wood").write_bytes(bytes(1000))
+    run_command(os.environ["COWSTORE_BINARY"], "quota", "set", path, "100")
+    with pytest.raises(QuotaExceededError):
+        filesystem.put(f"{tmp_path}/shot", path, recursive=True)
+    assert filesystem.cat(path + "/shot/wood") == b"approved"
+
+
+def test_copy_replaces_the_symlink_that_leads_to_its_sources(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.pipe(path + "/library/textures/oak", b"oak")
+    filesystem.copy(path + "/shot/textures/*", path + "/shot/", recursive=True)
+    expected = {"/scene": b"scene", "/textures/oak": b"oak", "/wood": b"approved"}
+    assert read_files(filesystem, path + "/shot") == expected
+
+
+def test_transaction_writes_below_a_restored_directory(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.pipe(path + "/shot/takes/first", b"first")
+    filesystem.rm(path + "/shot", recursive=True)
+    with filesystem.transaction as transaction:
+        transaction.restore(path + "/shot", recursive=True)
+        filesystem.mv(path + "/library/wood", path + "/shot/moved")
+        filesystem.makedirs(path + "/shot/takes", exist_ok=True)
+        filesystem.pipe({path + "/shot/takes/second": b"second", path + "/shot/scene": b"new"})
+        for name, mode in ("wood", "wb"), ("textures/oak", "wb"), ("takes/first", "ab"):
+            with pytest.raises(ValueError, match="restore"):
+                filesystem.open(f"{path}/shot/{name}", mode)
+    expected = {"/moved": b"approved", "/scene": b"new", "/takes/first": b"first", "/takes/second": b"second"}
+    assert read_files(filesystem, path + "/shot") == expected
+
+
+def test_exclusive_write_does_not_replace_a_restored_file(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.rm(path + "/shot", recursive=True)
+    with pytest.raises(ConflictError), filesystem.transaction as transaction:
+        transaction.restore(path + "/shot", recursive=True)
+        filesystem.pipe_file(path + "/shot/scene", b"new", mode="create")
