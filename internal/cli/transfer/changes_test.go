@@ -104,3 +104,38 @@ func TestGetTreeKeepsAStoredFileWithTheNameOfAPartialOne(t *testing.T) {
 	require.NoError(t, err)
 	require.FileExists(t, destination+stored.Path)
 }
+
+func TestGetRefusesADirectoryPathForAFile(t *testing.T) {
+	copier, client, _ := newTestCopier(t)
+	client.PutFile("/scene", []byte("stored"))
+	directory := t.TempDir()
+	for _, name := range []string{"/absent/", "/absent/.", "/absent/child/.."} {
+		err := copier.GetFile(client.MustOpen("/scene"), cowstore.Range{Length: 6}, directory+name)
+		require.ErrorIs(t, err, os.ErrInvalid, name)
+		_, err = copier.GetTree(t.Context(), "/scene", directory+name)
+		require.ErrorIs(t, err, os.ErrInvalid, name)
+		require.NoFileExists(t, directory+"/absent")
+	}
+}
+
+func TestGetTreeAcceptsTheParentOfAnAbsentDirectory(t *testing.T) {
+	copier, client, _ := newTestCopier(t)
+	client.PutFile("/show/scene", []byte("stored"))
+	t.Chdir(t.TempDir())
+	require.NoError(t, os.MkdirAll("real/work", 0o700))
+	require.NoError(t, os.Symlink("real/work", "link"))
+	for localRoot, expected := range map[string]string{
+		"absent/../new": "new", "absent/../link": "real/work", "absent/../link/../new": "real/new",
+	} {
+		_, err := copier.GetTree(t.Context(), "/show", localRoot)
+		require.NoError(t, err)
+		require.FileExists(t, expected+"/scene")
+	}
+	existing, err := os.Stat("real/work")
+	require.NoError(t, err)
+	require.EqualValues(t, 0o700, existing.Mode().Perm())
+
+	require.NoError(t, os.Symlink("real/absent", "dangling"))
+	_, err = copier.GetTree(t.Context(), "/show", "dangling/../other")
+	require.ErrorIs(t, err, os.ErrNotExist)
+}

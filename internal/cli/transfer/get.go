@@ -24,22 +24,26 @@ func (c *Copier) GetStream(reader *cowstore.Reader, selection cowstore.Range, de
 // GetFile atomically replaces localPath with the bytes of selection that exist in reader. As with cp, a symlink is
 // followed, and an existing file keeps its permissions.
 func (c *Copier) GetFile(reader *cowstore.Reader, selection cowstore.Range, localPath string) error {
+	if err := checkFilePath(localPath); err != nil {
+		return err
+	}
+	localPath, err := resolveLocalPath(localPath)
+	if err != nil {
+		return err
+	}
 	existing, err := os.Stat(localPath)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 	case err != nil:
 		return err
 	case existing.IsDir():
-		return errcode.InvalidArgument.Errorf("%q is a directory; name the local file itself", localPath)
+		return newDirectoryError(localPath)
 	case !existing.Mode().IsRegular():
 		return errcode.InvalidArgument.Errorf("%q is not a regular file", localPath)
 	}
 	mode := reader.Info().Mode.Perm()
 	if existing != nil {
 		mode = existing.Mode().Perm()
-	}
-	if localPath, err = resolveLocalPath(localPath); err != nil {
-		return err
 	}
 	selection = clipRange(selection, reader.Size())
 	c.progress.AddTotal(selection.Length)

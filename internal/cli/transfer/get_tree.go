@@ -54,6 +54,12 @@ func (c *Copier) planDownload(ctx context.Context, plan *listing, root, localRoo
 	if err != nil {
 		return err
 	}
+	if err := checkFilePath(localRoot); err != nil && rootInfo.Type != cowstore.TypeDirectory {
+		return err
+	}
+	if localRoot, err = resolveLocalParents(localRoot); err != nil {
+		return err
+	}
 	if existing, err := os.Stat(localRoot); err == nil && existing.IsDir() && rootInfo.Type == cowstore.TypeDirectory {
 		// An existing destination, such as a home directory, must not become accessible to more or fewer users.
 		rootInfo.Mode, plan.hasExistingRoot = existing.Mode()&storedModeBits, true
@@ -64,9 +70,7 @@ func (c *Copier) planDownload(ctx context.Context, plan *listing, root, localRoo
 	if existing, err := os.Lstat(localRoot); err == nil && existing.Mode().Type()&^(fs.ModeDir|fs.ModeSymlink) != 0 {
 		return errcode.InvalidArgument.Errorf("%q is a socket, FIFO or device, which a tree cannot replace", localRoot)
 	}
-	if plan.localRoot, err = resolveLocalParents(localRoot); err != nil {
-		return err
-	}
+	plan.localRoot = localRoot
 	return c.listStoredTree(ctx, plan, &entry{LocalPath: plan.localRoot, Info: rootInfo})
 }
 
