@@ -9,3 +9,6 @@ the fix. Cost: local reads for each inode path while any file is contended.
 
 What remains: an append of over 1 MiB that loses gets `ErrConflict`, as documented, and a program that starts again can
 keep losing. Moving such an append on the client was not attempted.
+
+The combiner's turn (`HoldTurn`) had no timeout, so a batch that hung would have blocked its file's strict commits. It now ends
+after 20 s. `TestHeldTurnExpires` was seen to fail before that fix. Cost: a longer batch can lose to a strict writer.

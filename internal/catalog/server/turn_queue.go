@@ -137,12 +137,18 @@ func (q *TurnQueue) expireTurn(turn *ticket) {
 	q.releaseTicket(turn)
 }
 
-// HoldTurn waits for the turn on path, and keeps it until done is called. Commits to path wait meanwhile.
+// HoldTurn waits for the turn on path, and keeps it until done is called, for at most protocol.MaxTurnDuration.
+// Commits to path wait meanwhile.
 func (q *TurnQueue) HoldTurn(ctx context.Context, path string) (done func()) {
 	turn, err := q.waitForTurn(ctx, q.ExpandPath(path), writer{user: rpc.GetPeer(ctx).GetPrincipal()})
 	if err != nil {
 		return func() {}
 	}
+	q.scheduler.Go(func() {
+		if !q.scheduler.Wait(context.Background(), turn.released, protocol.MaxTurnDuration) {
+			q.releaseTicket(turn)
+		}
+	})
 	return func() { q.releaseTicket(turn) }
 }
 

@@ -58,3 +58,18 @@ func TestTurnsAreFIFOAndEndByCommitOrTimeout(t *testing.T) {
 		require.Empty(t, queue.tickets)
 	})
 }
+
+func TestHeldTurnExpires(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
+		defer queue.HoldTurn(t.Context(), "/hot")()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		start := time.Now()
+		queue.GateCommit(ctx, &protocol.CommitRequest{
+			Attempt:    &protocol.Attempt{Transaction: 1},
+			Operations: []*protocol.Operation{{Path: "/hot"}},
+		})()
+		require.Equal(t, protocol.MaxTurnDuration, time.Since(start))
+	})
+}
