@@ -12,3 +12,5 @@ sweep.
 **Test.** `TestAbortedUploadsCountUntilTheyAreSwept` has a small save. The script passes.
 
 **Cost.** Small aborted transactions can take two thirds of the free space instead of half.
+
+On f321e47, which lacks the fix, the test failed: the small save exited with code 5.

@@ -11,3 +11,6 @@ catalog then treats it as any full store. A timer alone would make the status fl
 `TestStoreWithoutQuotaReportsNoFreeSpace` fails without the fix. The recorded seeds have other schedules now. No cost.
 
 What remains: seed 700304 on f321e47 is still healthy while a store cannot create a segment and uploads fail. Time ran out.
+
+A replay of that seed failed again. The probable cause, from reading: `isRefusingWrites` probes the store's root directory, but the
+simulated fault refuses writes only in `segments/` and the spool, as a quota on that directory would. Probing `segments/` was not tried.

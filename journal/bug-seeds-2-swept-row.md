@@ -4,3 +4,5 @@ Status: open
 
 Seen once by the catalog's developer, a model: `TestCampaign` seed 5 violated R11 in a working tree whose commit was not recorded.
 It is not diagnosed. Seeds 700001 to 700400 did not show it on f321e47, but other schedules are no fix. Time ran out.
+
+The lead saw R11 violated again with seed 800200 on d2eca42.

@@ -46,9 +46,7 @@ func (l *writeLog) leadGroup(writes []any) {
 		selected := l.selectHead(request)
 		groups[selected] = append(groups[selected], request)
 		for _, head := range l.listHeads() {
-			// The removal of the active segment may be what a fill repairs.
-			if head.active != nil &&
-				(head.active.id == request.source || request.kind == writeFill && l.disk.files.IsAbsent(head.active.id)) {
+			if head.active != nil && head.active.id == request.source {
 				err = errors.Join(err, l.sealSegment(head))
 			}
 		}

@@ -143,7 +143,8 @@ func (l *writeLog) encodeRecords(active *segmentState, records []pendingRecord, 
 
 func (l *writeLog) prepareSegment(head *logHead) error {
 	if head.active != nil {
-		if head.active.Length < l.disk.limits.segmentSize {
+		// Records in an unlinked file would be lost when it is closed.
+		if head.active.Length < l.disk.limits.segmentSize && !head.writer.IsUnlinked() {
 			return nil
 		}
 		if err := l.sealSegment(head); err != nil {

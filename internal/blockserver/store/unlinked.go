@@ -2,8 +2,8 @@ package store
 
 import "github.com/timbrel-animation/cowstore/internal/blockserver/store/segment"
 
-// detectUnlinkedSegment reports whether another program has removed a segment that is in use. Its open file would be
-// gone after a restart, so Reclaim then copies its records.
+// detectUnlinkedSegment reports whether another program has removed or replaced a segment that is in use. Its open file
+// would be gone after a restart, so Reclaim then copies its records.
 func (t *tables) detectUnlinkedSegment(id segment.ID) bool {
 	if !t.disk.files.IsAbsent(id) {
 		return false

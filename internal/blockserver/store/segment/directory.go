@@ -208,10 +208,25 @@ func (d *Directory) evictReader(id ID) {
 	}
 }
 
-// IsAbsent reports whether the directory lacks the segment. Read succeeds nevertheless while its file is cached.
+// IsAbsent reports whether the directory lacks the segment, or has another file under its name than the cached one.
+// Read succeeds nevertheless while the file is cached.
 func (d *Directory) IsAbsent(id ID) bool {
-	_, err := d.fs.Stat(d.getPath(id))
-	return errors.Is(err, fs.ErrNotExist)
+	shared := d.findReader(id)
+	if shared == nil {
+		return d.isUnlinked(id, nil)
+	}
+	defer d.releaseReader(shared)
+	return d.isUnlinked(id, shared.file)
+}
+
+// isUnlinked reports whether the path of id names no file, or another inode than openFile, which may be nil.
+func (d *Directory) isUnlinked(id ID, openFile vfs.File) bool {
+	pathInfo, err := d.fs.Stat(d.getPath(id))
+	if err != nil || openFile == nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	openInfo, err := openFile.Stat()
+	return err == nil && areDifferentInodes(pathInfo, openInfo)
 }
 
 // PunchHoles deallocates extents of a segment. It returns errors.ErrUnsupported if the file system cannot.

@@ -18,6 +18,7 @@ const minPreallocationSize = 256 << 10
 // Writer appends whole pages to a new segment. It never rewrites a record's page, so a torn write damages no other.
 type Writer struct {
 	directory      *Directory
+	id             ID
 	file           vfs.File
 	isEntryDurable bool
 	isDirect       bool
@@ -31,7 +32,7 @@ func (d *Directory) Create(id ID) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Writer{directory: d, file: file}, nil
+	return &Writer{directory: d, id: id, file: file}, nil
 }
 
 // Append writes the concatenation of parts, followed by zeros up to a page boundary. A direct write bypasses the page
@@ -82,6 +83,9 @@ func (w *Writer) FillAheadIfGrown(length int64) error {
 	_, err := w.file.WriteAt(zeros, w.appendedLength)
 	return err
 }
+
+// IsUnlinked reports whether another program has removed or replaced the file.
+func (w *Writer) IsUnlinked() bool { return w.directory.isUnlinked(w.id, w.file) }
 
 // GetFileLength returns an upper bound on the length of the file.
 func (w *Writer) GetFileLength() int64 { return w.fileLength }

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package segment
+
+import "io/fs"
+
+func areDifferentInodes(_, _ fs.FileInfo) bool { return false }
