@@ -37,8 +37,8 @@ var defaultMemoryLimits = memoryLimits{
 
 // Client creates the Readers, Writers and Folds that share one memory budget. It is safe for concurrent use.
 type Client struct {
-	// IsResumable keeps a Writer usable after any timeout, even that of a write, and keeps the blocks of a closed
-	// transaction for CopyPatch. It must be set before the first Writer is created.
+	// IsResumable keeps a Writer usable after any timeout or cancellation, even that of a write, and keeps the blocks of
+	// a closed transaction for CopyPatch. It must be set before the first Writer is created.
 	IsResumable bool
 
 	scheduler       sched.Scheduler

@@ -13,7 +13,7 @@ import (
 func (c *Client) keepsBlocksAfter(err error) bool {
 	code := errcode.Classify(err)
 	return code == errcode.NoQuorum || code == errcode.Overloaded ||
-		c.IsResumable && (code == errcode.Unavailable || code == errcode.Aborted)
+		c.IsResumable && (code == errcode.Unavailable || code == errcode.Aborted || errors.Is(err, context.Canceled))
 }
 
 // recordWriteError returns err. Unless the client is resumable, a timeout is permanent: the write has left a gap.
@@ -36,9 +36,13 @@ func (b *writeBuffer) restoreBlocks(sealed []*dirtyBlock, err error) {
 		b.removeBlocks(sealed)
 		return
 	}
-	if errors.Is(err, errcode.Aborted) {
+	b.cancellation = nil
+	switch {
+	case errors.Is(err, errcode.Aborted):
 		b.refusal = err
-	} else {
+	case errors.Is(err, context.Canceled):
+		b.cancellation = err
+	default:
 		b.client.lastTimeout.Store(&err)
 	}
 	b.unsealBlocks(slices.Concat(sealed, b.takeQueuedBlocks())...)

@@ -77,7 +77,7 @@ func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []*sl
 		b.finishBlocks(last, err)
 		return err
 	}
-	hasRestoredBlocks, refusal := len(b.blocks) > len(last), b.refusal
+	hasRestoredBlocks, refusal := len(b.blocks) > len(last), cmp.Or(b.refusal, b.cancellation)
 	if hasRestoredBlocks {
 		b.unsealBlocks(last...)
 	}

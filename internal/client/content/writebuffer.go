@@ -67,6 +67,8 @@ type writeBuffer struct {
 	element *list.Element
 	// refusal means that the transaction is closed. The blocks stay readable until another file needs their memory.
 	refusal error
+	// cancellation is set if the last upload whose blocks were kept was canceled. That fails no other file.
+	cancellation error
 	// err is permanent, because the bytes of a failed upload are gone.
 	err error
 }
