@@ -6,5 +6,9 @@ The saves tester, a model, found this regression from [writes-10](bug-writes-10-
 locks a byte outside its data, and is killed beside another holder on its mount. `mayBeObserved` takes its writes for
 shared memory, so the other's next unlock commits them.
 
-Requiring a writeback of a mapping there may fix it. Time ran out before that could be tested against the corruption of
-writes-10, which is the worse bug.
+Any exclusive lock of the killed process now guards all of its writes, so they go to a recovery name, unless another
+holder has a writable mapping of the file. `testKilledHolderOfLockByte` failed without the fix, and passes with it.
+Cost: a read of the other holders' `/proc/PID/maps` after a kill.
+
+What remains: a writer with only a shared lock, and one beside a holder that has the file mapped. A revert there would
+remove bytes that the survivors rely on, as in writes-10, or their own stores (`testKilledHolderOfSharedMemory`).

@@ -10,4 +10,5 @@ to 64 KiB by content. The lock still fails with `EBUSY`, and loses nothing, afte
 `testHolderAroundTruncation` failed on the code without the fix, and passes with it. Its script passes. Cost: a
 truncation within a joined period keeps its earlier writes too.
 
-Time ran out for those two cases.
+A `touch` on a mount now updates the list's fingerprint in the same commit. `testTruncationBeforeTouch` failed without
+that, and passes with it. What remains, because time ran out: the 2,000 writes, and a change of the time by the library.

@@ -163,7 +163,11 @@ func (h *attributeHandler) changeAttribute(n *kernelInode, change cowstore.Opera
 		n.draft.attributeChanges = append(n.draft.attributeChanges, change)
 		n.attributeEdits = append(n.attributeEdits, apply)
 	} else if !n.isUnlinked {
-		if entry, err := h.commitAttribute(n, change); err == nil {
+		encodedLog := encodeTouchedWriteLog(n.info, info.ModifiedTime)
+		if entry, err := h.commitAttribute(n, change, encodedLog); err == nil {
+			if encodedLog != nil {
+				info.ExtendedAttributes = addWriteLog(info, encodedLog)
+			}
 			n.commitCount++
 			n.provenance.priorChangedTime = n.getPriorChangedTime()
 			info.ChangedTime, n.provenance.attributesChangedTime = entry.ChangedTime, entry.ChangedTime
@@ -182,12 +186,18 @@ func (h *attributeHandler) isConcurrentRemoval(n *kernelInode, err error) bool {
 		time.Since(n.refreshedAt) < attributeTimeout && h.inodes.supportsInodePaths()
 }
 
-// commitAttribute applies change to any version of n's file, but not to a file that has replaced it. It requires n's
-// mutex.
-func (h *attributeHandler) commitAttribute(n *kernelInode, change cowstore.OperationOption) (cowstore.FileInfo, error) {
+// commitAttribute applies change to any version of n's file, but not to a file that has replaced it. Only n's own
+// version gets encodedLog, which may be nil. It requires n's mutex.
+func (h *attributeHandler) commitAttribute(
+	n *kernelInode, change cowstore.OperationOption, encodedLog []byte,
+) (cowstore.FileInfo, error) {
 	for version := n.info.Version; ; {
+		options := []cowstore.OperationOption{change, cowstore.IfVersion(version)}
+		if encodedLog != nil && version == n.info.Version {
+			options = append(options, cowstore.WithExtendedAttribute(writeLogAttribute, encodedLog))
+		}
 		entry, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-			return transaction.SetAttributes(h.inodes.getFilePath(n), change, cowstore.IfVersion(version))
+			return transaction.SetAttributes(h.inodes.getFilePath(n), options...)
 		})
 		conflict, ok := errors.AsType[*cowstore.ConflictError](err)
 		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() ||

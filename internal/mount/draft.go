@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"syscall"
+	"time"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -40,7 +41,9 @@ type draft struct {
 	isUnresolved bool
 
 	baseVersion cowstore.Version
-	changes     changeSet
+	// baseModifiedTime includes a touch that followed the open of the inode's reader.
+	baseModifiedTime time.Time
+	changes          changeSet
 	// requiredLocks fence the next commit.
 	requiredLocks []*cowstore.Lock
 	// attributeChanges are committed together with the content.
@@ -60,7 +63,7 @@ func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
 	blockSize, err := p.client.GetBlockSize(p.fileCtx)
 	d := &draft{volume: p.volume, inode: n, size: n.info.Size, baseVersion: n.info.Version}
 	d.staged = stagingBuffer{budget: p.stagingBudget, blockSize: blockSize}
-	d.changes.baseSize = d.size
+	d.changes.baseSize, d.baseModifiedTime = d.size, n.info.ModifiedTime
 	base := n.info
 	base.Path = p.inodes.getPath(n)
 	d.spool = p.spools.newSpool(base)

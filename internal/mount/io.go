@@ -34,9 +34,11 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	failure := n.failure
 	// Any other request fills the page cache, which all handles share. Its error could raise SIGBUS.
 	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
-		if failure = cmp.Or(failure, handle.getFailure()); failure == nil && handle.isOutdated {
-			failure = errOutdatedReader
-		}
+		failure = cmp.Or(failure, handle.getFailure())
+	}
+	if handle.isOutdated {
+		// sendfile and page faults must not return parts of two versions either.
+		failure = cmp.Or(failure, errOutdatedReader)
 	}
 	if failure != nil {
 		return nil, h.convertError(failure)

@@ -105,6 +105,7 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 	if isExclusive {
 		h.writeBackMappings(n)
 	}
+	isSharedMemory := h.hasSurvivingMapper(n, holder)
 	defer h.lockBetweenAppends(n)()
 	locked := holder.handle
 	hasWritten := locked.inode == n && (locked.isDirty || locked.opener.isAppending && n.draft != nil)
@@ -116,7 +117,7 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 			return publish(n)
 		}
 		switch d := n.draft; {
-		case !d.mayBeObserved && !h.mayBeObserved(n, holder):
+		case !d.mayBeObserved && !h.mayBeObserved(n, holder, isSharedMemory):
 			h.publisher.revertInterruptedDraft(n)
 		case d.mayBeObserved && !holder.mayBeKilled():
 			n.clearInterruption()
@@ -133,14 +134,17 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 }
 
 // mayBeObserved reports whether holder was killed beside others on this mount, whom no exclusive lock has kept from
-// reading the writes to n, as in shared memory.
-func (h *lockHandler) mayBeObserved(n *kernelInode, holder *lockHolder) bool {
+// reading the writes to n. Unless isSharedMemory, an exclusive lock of its process guards all of them, as a mutex does.
+func (h *lockHandler) mayBeObserved(n *kernelInode, holder *lockHolder, isSharedMemory bool) bool {
 	var exclusive [][2]int64
 	hasOtherHolder := false
 	for _, other := range h.locks.listHolders(n) {
 		held, _ := other.ListRanges()
 		hasOtherHolder = hasOtherHolder || other.processID != holder.processID && other.kind == holder.kind && len(held) > 0
 		for _, locked := range other.listExclusiveRanges() {
+			if other.processID == holder.processID && !isSharedMemory {
+				return false
+			}
 			exclusive = append(exclusive, [2]int64{locked.Offset, getLockEnd(locked.Range)})
 		}
 	}
@@ -149,6 +153,17 @@ func (h *lockHandler) mayBeObserved(n *kernelInode, holder *lockHolder) bool {
 		return !coversInterval(exclusive, [2]int64{written.Offset, written.Offset + written.Length})
 	}
 	return hasOtherHolder && holder.mayBeKilled() && slices.ContainsFunc(n.draft.changes.ranges, isUnlocked)
+}
+
+// hasSurvivingMapper reports whether holder was killed beside another holder that may have a writable mapping of n. The
+// caller must not hold n's mutex: /proc/PID/maps can wait for a page fault, and that for a READ.
+func (h *lockHandler) hasSurvivingMapper(n *kernelInode, holder *lockHolder) bool {
+	others := slices.DeleteFunc(h.locks.listHolders(n),
+		func(other *lockHolder) bool { return other.processID == holder.processID || other.processID == 0 })
+	return len(others) > 0 && holder.mayBeKilled() && slices.ContainsFunc(others, func(other *lockHolder) bool {
+		isMapped, err := hasWritableMapping(int(other.processID), fileIdentity{h.device, n.inodeNumber})
+		return isMapped || err != nil && !isReaped(int(other.processID))
+	})
 }
 
 func (h *lockHolder) mayBeKilled() bool {

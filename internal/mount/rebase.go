@@ -138,7 +138,7 @@ func (d *draft) replayTruncation(changes changeSet, oldBase *cowstore.Reader) er
 	if !changes.isTruncatedAtOpen && newest.Info().CommitTime.Before(changes.truncatedAt) {
 		return d.truncate(changes.keptSize)
 	}
-	log, err := readWriteLog(newest, newest.Info().ExtendedAttributes)
+	log, err := readWriteLog(newest, newest.Info())
 	switch {
 	case err != nil:
 		return err
@@ -204,7 +204,7 @@ func (p *publisher) rebaseAfterConflict(ctx context.Context, n *kernelInode, fil
 	}
 	if !mayMerge && n.usesLocks && n.draft != nil && p.locks.guardsEdits(n, (*lockHolder).hasWholeLock) {
 		// A job that was refused the lock has committed its truncation.
-		log, err := readWriteLog(newest, newest.Info().ExtendedAttributes)
+		log, err := readWriteLog(newest, newest.Info())
 		if isTransient(err) {
 			return errors.Join(err, newest.Close())
 		}

@@ -55,15 +55,15 @@ func computeFingerprint(content io.ReaderAt, info cowstore.FileInfo) (int64, err
 	return int64(crc32.ChecksumIEEE(data)), err
 }
 
-// readWriteLog returns the log among attributes if it describes version, and otherwise an empty one.
-func readWriteLog(version *cowstore.Reader, attributes map[string][]byte) (log writeLog, err error) {
-	if json.Unmarshal(attributes[writeLogAttribute], &log) == nil && log.Size == version.Size() {
+// readWriteLog returns the log among the attributes of info if it describes that version, and otherwise an empty one.
+func readWriteLog(content io.ReaderAt, info cowstore.FileInfo) (log writeLog, err error) {
+	if json.Unmarshal(info.ExtendedAttributes[writeLogAttribute], &log) == nil && log.Size == info.Size {
 		var fingerprint int64
-		if fingerprint, err = computeFingerprint(version, version.Info()); fingerprint == log.Fingerprint {
+		if fingerprint, err = computeFingerprint(content, info); fingerprint == log.Fingerprint {
 			return log, err
 		}
 	}
-	return writeLog{Since: version.Info().Version}, err
+	return writeLog{Since: info.Version}, err
 }
 
 // encodeWriteLog returns the attribute for the commit of the draft, or nil if that has none.
@@ -75,7 +75,9 @@ func (d *draft) encodeWriteLog() (encoded []byte, err error) {
 	}
 	var log writeLog
 	if d.changes.getRemainingBaseSize() > 0 {
-		if log, err = readWriteLog(n.reader, n.info.ExtendedAttributes); err != nil {
+		base := n.reader.Info()
+		base.ExtendedAttributes, base.ModifiedTime = n.info.ExtendedAttributes, d.baseModifiedTime
+		if log, err = readWriteLog(n.reader, base); err != nil {
 			return nil, err
 		}
 	}
@@ -83,11 +85,31 @@ func (d *draft) encodeWriteLog() (encoded []byte, err error) {
 	if log.Fingerprint, err = computeFingerprint(d, n.info); err != nil {
 		return nil, err
 	}
-	encoded, err = json.Marshal(log)
-	if len(encoded) > maxWriteLogSize || checkExtendedAttributes(addWriteLog(n.info, encoded)) != nil {
-		encoded = nil
+	return log.encodeAttribute(n.info), nil
+}
+
+// encodeAttribute returns nil if the log does not fit among the extended attributes of info.
+func (l *writeLog) encodeAttribute(info cowstore.FileInfo) []byte {
+	encoded, err := json.Marshal(l)
+	if err != nil || len(encoded) > maxWriteLogSize || checkExtendedAttributes(addWriteLog(info, encoded)) != nil {
+		return nil
 	}
-	return encoded, err
+	return encoded
+}
+
+// encodeTouchedWriteLog returns the attribute that describes the version info once that has modifiedTime, or nil if
+// its attribute needs no change.
+func encodeTouchedWriteLog(info cowstore.FileInfo, modifiedTime time.Time) []byte {
+	if info.Size <= maxChecksummedSize || modifiedTime.Equal(info.ModifiedTime) {
+		return nil
+	}
+	// The fingerprint of a file of this size needs no content.
+	log, err := readWriteLog(nil, info)
+	if err != nil || log.Size != info.Size {
+		return nil
+	}
+	log.Fingerprint = modifiedTime.UnixNano()
+	return log.encodeAttribute(info)
 }
 
 // addWriteLog returns the extended attributes of info with the log encoded.

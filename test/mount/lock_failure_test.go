@@ -21,6 +21,7 @@ func TestFailureOfOneLockHolder(t *testing.T) {
 		"a killed mapper fails no other":              testMapperBesideKilledHolder,
 		"a waiter keeps its truncation after a kill":  testWaiterAfterKilledHolder,
 		"a lapsed lock's write returns at no lock":    testLockAfterLapse,
+		"a lock byte guards writes outside its range": testKilledHolderOfLockByte,
 	})
 }
 
@@ -56,6 +57,25 @@ func testHolderBesideKilledHolder(t *testing.T, m *mount) {
 	writeAt(t, survivor, "2", 2)
 	require.NoError(t, survivor.Close())
 	require.Equal(t, "..2", m.getContent("file"))
+}
+
+func testKilledHolderOfLockByte(t *testing.T, m *mount) {
+	for name, store := range map[string]string{
+		"written": `os.write(descriptor, b"k")`, "mapped": `mapping = mmap.mmap(descriptor, 0); mapping[:1] = b"k"`,
+	} {
+		m.putContent(name, "..")
+		survivor := m.openFile(name, os.O_RDWR)
+		require.NoError(t, setRangeLock(survivor, unix.F_SETLK, unix.F_RDLCK, 100, 1))
+		m.runScript(`python3 -c '
+import fcntl, mmap, os
+descriptor = os.open("` + name + `", os.O_RDWR)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 101); ` + store + `; os.kill(os.getpid(), 9)' || [ $? = 137 ]`)
+		require.NoError(t, setRangeLock(survivor, unix.F_SETLKW, unix.F_WRLCK, 101, 1))
+		require.Equal(t, "..", readContent(t, survivor), name)
+		require.NoError(t, setRangeLock(survivor, unix.F_SETLK, unix.F_UNLCK, 101, 1))
+		require.Equal(t, "..", m.getContent(name))
+		require.Equal(t, "k.", m.getSingleMatch(name+".recovered-*"))
+	}
 }
 
 func testMapperBesideKilledHolder(t *testing.T, m *mount) {

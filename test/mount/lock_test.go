@@ -99,6 +99,7 @@ func TestLocks(t *testing.T) {
 		"a queue of truncators is as on one disk":    testQueueOfTruncators,
 		"a truncation divides a holder's writes":     testHolderAroundTruncation,
 		"a truncation removes no other range":        testTruncationBeforeRangeLock,
+		"a touch fails no truncator":                 testTruncationBeforeTouch,
 		"a lapsed holder cannot commit":              testLapsedLock,
 		"a killed holder publishes nothing":          testKilledLockHolder,
 		"O_EXCL excludes other mounts":               testExclusiveCreate,

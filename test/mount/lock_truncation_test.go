@@ -107,6 +107,22 @@ func testTruncationBeforeUnlockedSave(t *testing.T, m *mount) {
 	require.Equal(t, "later save", m.getSingleMatch("*"))
 }
 
+// The file is so large that its list of writes identifies it by the modification time.
+func testTruncationBeforeTouch(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	holder, content := m.openFile("file", os.O_RDWR), strings.Repeat("h", 100<<10)
+	require.NoError(t, setFlock(holder, unix.LOCK_EX))
+	waiter := m.startPeer().beginSave("file", "")
+	require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	for _, written := range []string{content, content[:1]} {
+		writeAt(t, holder, written, 1)
+		require.NoError(t, holder.Sync())
+		m.runScript("touch -c file; touch -d yesterday file")
+	}
+	require.NoError(t, cmp.Or(holder.Close(), setFlock(waiter, unix.LOCK_EX)))
+	require.Equal(t, "\x00"+content, readContent(t, waiter))
+}
+
 // Each job of a queue opens the lock file with O_TRUNC before the first has written its process ID.
 func testQueueOfTruncators(t *testing.T, m *mount) {
 	runQueue := func(mounts ...*mount) (contents []string) {

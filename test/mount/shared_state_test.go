@@ -12,6 +12,7 @@ func TestKillKeepsWritesThatOthersRelyOn(t *testing.T) {
 		"beside a holder of a shared lock": testKilledWriterBesideSharedLock,
 		"in a partial checkpoint":          testKillAfterPartialCheckpoint,
 		"in a write-ahead log":             testKillBeforeUnsyncedCommit,
+		"in shared memory":                 testKilledHolderOfSharedMemory,
 	})
 }
 
@@ -31,6 +32,25 @@ print(mapping[:].decode(), open("`+m.startPeer().getPath("file")+`").read())
 mapping[2] = ord("s")
 fcntl.lockf(descriptor, fcntl.LOCK_UN)`))
 	require.Equal(t, ".ks", m.getSingleMatch("*"))
+}
+
+// As in LMDB's lock file, the exclusive lock only shows that its process is alive.
+func testKilledHolderOfSharedMemory(t *testing.T, m *mount) {
+	m.putContent("file", "...")
+	require.Equal(t, "sk.", m.runMappingProgram(`
+import subprocess
+fcntl.lockf(descriptor, fcntl.LOCK_SH, 1)
+mapping[0] = ord("s")
+subprocess.run(["python3", "-c", """
+import fcntl, mmap, os
+descriptor = os.open("file", os.O_RDWR)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 100)
+mapping = mmap.mmap(descriptor, 0)
+mapping[1] = ord("k")
+os.kill(os.getpid(), 9)"""])
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 100)
+print(mapping[:].decode())
+fcntl.lockf(descriptor, fcntl.LOCK_UN)`))
 }
 
 // runAroundKilledConnection runs the SQL statements before and after on one connection to a database in WAL mode, and

@@ -47,6 +47,9 @@ func testHandlesBesideActiveAppender(t *testing.T, m *mount) {
 	require.ErrorIs(t, editor.Sync(), unix.EBUSY)
 	_, err := reader.Read(make([]byte, 1))
 	require.ErrorIs(t, err, unix.ESTALE)
+	local := &mount{t: t, directory: t.TempDir()}
+	_, err = unix.Sendfile(int(local.beginSave("copy", "").Fd()), int(reader.Fd()), nil, 1)
+	require.ErrorIs(t, err, unix.ESTALE)
 	appendText(t, appender, "2")
 	require.NoError(t, appender.Sync())
 	require.Equal(t, "new12", m.getContent("file"))

@@ -1,6 +1,6 @@
 #!/bin/bash
 # shellcheck disable=SC2154 # common.sh assigns script_directory and is_control.
-# Trigger: a process is killed in a transaction under an exclusive lock byte, and another process on its mount then takes and releases that lock.
+# Trigger: a process is killed in a transaction under an exclusive lock byte, and another process on its mount, which has the file mapped, then takes and releases that lock.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/../writes/writes.bash"
 
@@ -8,8 +8,9 @@ run_mount_case <<'PYTHON'
 Path("a/accounts").write_bytes(b"100 100")
 descriptor = os.open("a/accounts", os.O_RDWR)
 presence_offset, mutex_offset = 1 << 30, (1 << 30) + 1
+fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, presence_offset)
 if not is_control:
-    fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, presence_offset)
+    mapping = mmap.mmap(descriptor, 0)
 subprocess.run(["python3", "-c", f"""import fcntl, os
 descriptor = os.open("a/accounts", os.O_RDWR)
 fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, {mutex_offset})
