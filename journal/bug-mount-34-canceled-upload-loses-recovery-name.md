@@ -14,3 +14,6 @@ does not fail other files' writes as a timeout does.
 
 `TestAbandonedUploadIsStoredUnderRecoveryName` forces that order in virtual time. I saw it fail without the fix, with CI's
 "context canceled", and pass with it. Cost: none.
+
+A flush that waited for the background uploads of a larger file had the same mistake. The case with 9 MiB failed until that was
+fixed too.

@@ -14,3 +14,5 @@ What remains: seed 700304 on f321e47 is still healthy while a store cannot creat
 
 A replay of that seed failed again. The probable cause, from reading: `isRefusingWrites` probes the store's root directory, but the
 simulated fault refuses writes only in `segments/` and the spool, as a quota on that directory would. Probing `segments/` was not tried.
+
+On d2eca42, seed 801132 stays healthy while a new client cannot publish.

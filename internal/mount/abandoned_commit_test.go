@@ -1,6 +1,7 @@
 package mount
 
 import (
+	"bytes"
 	"os"
 	"testing"
 	"time"
@@ -14,18 +15,19 @@ import (
 )
 
 func TestAbandonedCommitIsNotSentAfterTheOutage(t *testing.T) {
-	testAbandonedCommit(t, protocol.Commit.Descriptor)
+	testAbandonedCommit(t, protocol.Commit.Descriptor, []byte("2"))
 }
 
 func TestAbandonedUploadIsStoredUnderRecoveryName(t *testing.T) {
-	testAbandonedCommit(t, protocol.PutBlocks.Descriptor)
+	testAbandonedCommit(t, protocol.PutBlocks.Descriptor, []byte("2"))
+	testAbandonedCommit(t, protocol.PutBlocks.Descriptor, bytes.Repeat([]byte("234"), 3<<20))
 }
 
 // testAbandonedCommit abandons a commit while its calls of method are refused.
-func testAbandonedCommit(t *testing.T, method *rpc.Descriptor) {
+func testAbandonedCommit(t *testing.T, method *rpc.Descriptor, content []byte) {
 	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
 		header := fuse.InHeader{Caller: fuse.Caller{Pid: uint32(os.Getpid())}}
-		_, status := fs.Write(nil, &fuse.WriteIn{InHeader: header, Fh: handleID}, []byte("2"))
+		_, status := fs.Write(nil, &fuse.WriteIn{InHeader: header, Fh: handleID}, content)
 		require.Equal(t, fuse.OK, status)
 		n := fs.files.getHandle(handleID).inode
 		client.Link.SetInterceptor(method, clienttest.RefuseRequest)
@@ -38,6 +40,6 @@ func testAbandonedCommit(t *testing.T, method *rpc.Descriptor) {
 			require.Equal(t, fuse.EIO, fs.Fsync(nil, &fuse.FsyncIn{InHeader: header, Fh: handleID}))
 		}
 		client.RequireContent("/file", []byte("1"))
-		client.RequireContent("/"+n.diversion.name, []byte("2"))
+		client.RequireContent("/"+n.diversion.name, content)
 	})
 }

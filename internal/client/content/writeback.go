@@ -74,7 +74,11 @@ func (b *writeBuffer) flush(ctx context.Context, put func(context.Context, []*sl
 	b.mutex.Unlock()
 
 	if err := b.lockWhen(ctx, func() bool { return b.sealedCount == len(last) }); err != nil {
-		b.finishBlocks(last, err)
+		if b.client.keepsBlocksAfter(err) {
+			b.restoreBlocks(last, err)
+		} else {
+			b.finishBlocks(last, err)
+		}
 		return err
 	}
 	hasRestoredBlocks, refusal := len(b.blocks) > len(last), cmp.Or(b.refusal, b.cancellation)
