@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 )
 
@@ -30,7 +31,7 @@ func (c *Copier) GetTree(ctx context.Context, root, localRoot string) (Summary, 
 		err := c.downloadFiles(ctx, &plan)
 		return plan.summary, err
 	}
-	ancestors := listChangingAncestors(plan.localRoot)
+	ancestors := atomicfile.ListChangingAncestors(plan.localRoot)
 	if err := forEachDirectory(ctx, &plan.preorder, prepareDirectory); err != nil {
 		return Summary{}, err
 	}

@@ -16,6 +16,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 )
 
 // maxConcurrentSyncs lets the kernel merge the cache flushes of several files.
@@ -57,7 +59,7 @@ func writeAtomically(localPath string, mode fs.FileMode, write func(partialFile)
 	if err := partials.publishFiles(); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(localPath))
+	return atomicfile.SyncDirectoryIfPossible(filepath.Dir(localPath))
 }
 
 // partialSet holds temporary files that are made durable together, and only then get their final names.

@@ -14,9 +14,9 @@ const childVariable = "COWSTORE_TRACED_TEST"
 
 var callPattern = regexp.MustCompile(`(fsync|rename)\w*\(`)
 
-// TraceCalls runs the test again under strace, up to the end of operation, and returns "fsync" or "rename" for each
-// such call. It skips the test on a machine without a working strace.
-func TraceCalls(t *testing.T, operation func() error) (calls []string) {
+// RecordTrace runs the test again under strace, up to the end of operation, and returns the output, which has each
+// descriptor's path. It skips the test on a machine without a working strace.
+func RecordTrace(t *testing.T, operation func() error) string {
 	if os.Getenv(childVariable) != "" {
 		require.NoError(t, operation())
 		t.SkipNow()
@@ -24,11 +24,16 @@ func TraceCalls(t *testing.T, operation func() error) (calls []string) {
 	if err := exec.Command("strace", "true").Run(); err != nil {
 		t.Skipf("strace is unavailable: %v", err)
 	}
-	command := exec.Command("strace", "-f", "-e", "trace=fsync,/^rename", os.Args[0], "-test.run=^"+t.Name()+"$")
+	command := exec.Command("strace", "-fy", "-e", "trace=fsync,/^rename", os.Args[0], "-test.run=^"+t.Name()+"$")
 	command.Env = append(os.Environ(), childVariable+"=1")
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "%s", output)
-	for _, match := range callPattern.FindAllStringSubmatch(string(output), -1) {
+	return string(output)
+}
+
+// TraceCalls returns "fsync" or "rename" for each such call in the output of RecordTrace.
+func TraceCalls(t *testing.T, operation func() error) (calls []string) {
+	for _, match := range callPattern.FindAllStringSubmatch(RecordTrace(t, operation), -1) {
 		calls = append(calls, match[1])
 	}
 	return calls
