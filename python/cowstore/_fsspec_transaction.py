@@ -11,7 +11,14 @@ from typing import Any, Literal
 
 from ._client import Client
 from ._commit import PendingCommit
-from ._errors import AlreadyExistsError, InvalidArgumentError, NotDirectoryError, NotFoundError, PermissionDeniedError
+from ._errors import (
+    AlreadyExistsError,
+    ConflictError,
+    InvalidArgumentError,
+    NotDirectoryError,
+    NotFoundError,
+    PermissionDeniedError,
+)
 from ._files import BinaryWriter, parse_mode
 from ._info import FileInfo, StrPath
 from ._transaction import Transaction
@@ -25,6 +32,10 @@ def _build_info(entry_type: Literal["file", "directory", "symlink"], symlink_tar
 
 def _split_path(path: StrPath) -> list[str]:
     return [name for name in os.fspath(path).split("/") if name not in ("", ".")]
+
+
+def _normalize_path(path: StrPath) -> str:
+    return "/" + "/".join(_split_path(path))
 
 
 class UnknownEntryError(ValueError):
@@ -79,6 +90,7 @@ class _Node:
     origin: str | None = None  # The committed path that supplies whatever is not staged.
     children: dict[str, "_Node"] = dataclasses.field(default_factory=dict)
     is_restored: bool = False  # Only the catalog knows what a restore brings back.
+    is_target: bool = False  # A rename, copy or restore has named this path, and may give it a new version.
 
     def get_child(self, name: str) -> "_Node":
         origin = self.origin and posixpath.join(self.origin, name)
@@ -97,6 +109,8 @@ class PlanningTransaction(Transaction):
         self.thread = threading.current_thread()
         self._client = client
         self._root = _Node(_build_info("directory"), "/")
+        # For a file whose path a restore may bring back: the versions left to try as its precondition. 0 is absence.
+        self._alternative_versions: dict[str, tuple[BinaryWriter, list[int]]] = {}
 
     def _find_node(self, path: StrPath) -> _Node:
         node = self._root
@@ -118,9 +132,10 @@ class PlanningTransaction(Transaction):
         if method == "rename":
             moved = self._find_node(source)
             self._set_node(source, _Node())
-            self._set_node(path, moved)
+            self._set_node(path, dataclasses.replace(moved, is_target=True))
         elif method == "copy":
-            self._set_node(path, _Node(_build_info("file")) if arguments["version"] else self._find_node(source))
+            copied = _Node(_build_info("file")) if arguments["version"] else self._find_node(source)
+            self._set_node(path, dataclasses.replace(copied, is_target=True))
         elif method == "remove":
             self._set_node(path, _Node())
         elif method == "mkdir":
@@ -128,31 +143,63 @@ class PlanningTransaction(Transaction):
         elif method == "symlink":
             self._set_node(path, _Node(_build_info("symlink", os.fspath(source))))
         elif method == "restore":
-            self._set_node(path, self._find_node(path).copy_as_restored())
+            self._set_node(path, dataclasses.replace(self._find_node(path).copy_as_restored(), is_target=True))
 
     def open(self, path: StrPath, mode: Any, **options: Any) -> Any:
         """Like Transaction.open, but replace a path that an earlier operation has changed."""
-        node, requires_absence = self._find_node(path), False
-        if node.is_restored or node.origin != "/" + "/".join(_split_path(path)):
-            access = parse_mode(mode)
-            try:
-                exists = _find_entry(self.stat, os.fspath(path)) is not None
-            except UnknownEntryError:
-                if access not in ("w", "x"):
-                    raise
-                exists = access == "w"  # Mode w accepts either state, and the commit checks mode x.
-            if access == "x" and exists:
-                raise AlreadyExistsError(errno.EEXIST, f"an earlier operation of this transaction has created {path!r}")
-            if access == "r+" or (access == "a" and exists):
-                raise ValueError(f"mode={mode!r} cannot open {path!r}, which this transaction has already changed")
-            mode = mode.replace("x", "w").replace("a", "w")
-            requires_absence = not (exists or options.get("force") or options.get("if_version"))
-            options["force"] = not options.get("if_version")
-        file = super().open(path, mode, **options)
-        if requires_absence:
-            file.save_as(path)  # Unlike mode x, this leaves the check to the commit.
+        node, path = self._find_node(path), os.fspath(path)
+        may_be_restored = node.is_restored and (node.is_target or node.origin and self._list_restorable_entries(path))
+        if may_be_restored or node.origin != _normalize_path(path):
+            file = self._open_changed_path(path, mode, **options)
+        else:
+            file = super().open(path, mode, **options)
         self._set_node(path, _Node(_build_info("file")))
         return file
+
+    def _open_changed_path(self, path: str, mode: Any, **options: Any) -> Any:
+        access = parse_mode(mode)
+        try:
+            exists = _find_entry(self.stat, path) is not None
+        except UnknownEntryError:
+            if access not in ("w", "x"):
+                raise
+            exists = access == "w"  # Mode w accepts either state, and the commit checks mode x.
+        if access == "x" and exists:
+            raise AlreadyExistsError(errno.EEXIST, f"an earlier operation of this transaction has created {path!r}")
+        if access == "r+" or (access == "a" and exists):
+            raise ValueError(f"mode={mode!r} cannot open {path!r}, which this transaction has already changed")
+        versions = []
+        if not (options.get("force") or options.get("if_version")):
+            versions = self._list_possible_versions(path) if exists else [0]
+        options["force"] = not options.get("if_version")
+        file = super().open(path, mode.replace("x", "w").replace("a", "w"), **options)
+        if versions:
+            writer = file if "b" in mode else file.buffer
+            # Unlike the options of open, this leaves the check to the commit.
+            writer._writer.save_as(path, if_version=versions[0])
+            self._alternative_versions[_normalize_path(path)] = writer, versions[1:]
+        return file
+
+    def _list_possible_versions(self, path: str) -> list[int]:
+        """Return the versions that `path` can have unless another commit changes it, the likeliest first.
+
+        0 stands for absence. The result is empty if a staged operation writes the path itself.
+        """
+        node = self._find_node(path)
+        if node.origin is None or node.info or node.is_target:
+            return []
+        versions = [entry.version for entry in self._list_restorable_entries(path)]
+        return [versions[0], 0, *versions[1:]] if versions else [self.stat(path).version]
+
+    def commit(self) -> list[FileInfo]:
+        while True:
+            try:
+                return super().commit()
+            except ConflictError as conflict:
+                writer, versions = self._alternative_versions.get(conflict.path, (None, []))
+                if conflict.current or writer is None or not versions:
+                    raise
+                writer._writer.save_as(conflict.path, if_version=versions.pop(0))
 
     def open_clone(self, source: StrPath, path: StrPath, **options: Any) -> BinaryWriter:
         file = super().open_clone(source, path, **options)
@@ -166,7 +213,7 @@ class PlanningTransaction(Transaction):
         info = node.info or (self._client.stat(node.origin, version=version) if node.origin else None)
         if info is None:
             raise NotFoundError(errno.ENOENT, f"{path!r} does not exist after this transaction's earlier operations")
-        return dataclasses.replace(info, path="/" + "/".join(_split_path(path)))
+        return dataclasses.replace(info, path=_normalize_path(path))
 
     def _list_restorable_entries(self, path: str) -> list[FileInfo]:
         """Return the deleted entries that a staged restore may bring back at `path`. It replaces no existing one."""

@@ -150,7 +150,7 @@ class RawWriter(_RawFile):
         """Commit a transaction that has no other operation."""
         self.pending.commit(self._handle)
 
-    def save_as(self, path: StrPath) -> None:
+    def save_as(self, path: StrPath, if_version: int = 0) -> None:
         self.pending.check_open()
-        self._handle.call_method("save_as", path=path)
+        self._handle.call_method("save_as", path=path, if_version=if_version)
         self.name = os.fspath(path)

@@ -8,9 +8,9 @@ from typing import Any
 
 import fsspec
 import pytest
-from support import run_command
+from support import run_command, write_file
 
-from cowstore import ConflictError, QuotaExceededError
+from cowstore import Client, ConflictError, QuotaExceededError
 from cowstore.filesystem import CowstoreFileSystem
 
 
@@ -185,3 +185,66 @@ def test_exclusive_write_does_not_replace_a_restored_file(filesystem: CowstoreFi
     with pytest.raises(ConflictError), filesystem.transaction as transaction:
         transaction.restore(path + "/shot", recursive=True)
         filesystem.pipe_file(path + "/shot/scene", b"new", mode="create")
+
+
+@pytest.mark.parametrize("mode", ["wb", "ab", "r+b"])
+@pytest.mark.parametrize("has_other_writer", [False, True])
+def test_existing_file_below_a_restore_keeps_its_precondition(
+    filesystem: CowstoreFileSystem, path: str, mode: str, has_other_writer: bool
+) -> None:
+    filesystem.rm(path + "/shot", recursive=True)
+    filesystem.pipe(path + "/shot/notes", b"base")
+    context: Any = pytest.raises(ConflictError) if has_other_writer else contextlib.nullcontext()
+    with context, filesystem.transaction as transaction:
+        transaction.restore(path + "/shot", recursive=True)
+        with filesystem.open(path + "/shot/notes", mode) as file:
+            file.write(b"1")
+        if has_other_writer:
+            write_file(filesystem.client, path + "/shot/notes", b"other")
+    expected = b"other" if has_other_writer else {"wb": b"1", "ab": b"base1", "r+b": b"1ase"}[mode]
+    assert filesystem.cat(path + "/shot/notes") == expected
+
+
+@pytest.mark.parametrize("has_other_writer", [False, True])
+def test_write_of_a_file_that_a_restore_omits(
+    filesystem: CowstoreFileSystem, path: str, has_other_writer: bool
+) -> None:
+    with Client() as other:
+        other.remove(path + "/shot/scene")  # A restore does not undo another client's deletion.
+    filesystem.rm(path + "/shot", recursive=True)
+    context: Any = pytest.raises(ConflictError) if has_other_writer else contextlib.nullcontext()
+    with context, filesystem.transaction as transaction:
+        transaction.restore(path + "/shot", recursive=True)
+        filesystem.pipe(path + "/shot/scene", b"new")
+        if has_other_writer:
+            write_file(filesystem.client, path + "/shot/scene", b"other")
+    assert filesystem.cat(path + "/shot/scene") == (b"other" if has_other_writer else b"new")
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_transaction_replaces_a_file_that_it_has_restored(
+    filesystem: CowstoreFileSystem, path: str, is_deleted: bool
+) -> None:
+    filesystem.pipe(path + "/shot/scene", b"second")
+    if is_deleted:
+        filesystem.rm(path + "/shot/scene")
+    with filesystem.transaction as transaction:
+        transaction.restore(path + "/shot/scene")
+        with pytest.raises(ValueError):
+            filesystem.open(path + "/shot/scene", "ab")
+        filesystem.pipe(path + "/shot/scene", b"new")
+    assert filesystem.cat(path + "/shot/scene") == b"new"
+
+
+@pytest.mark.parametrize("has_other_writer", [False, True])
+def test_file_below_a_moved_directory_keeps_its_precondition(
+    filesystem: CowstoreFileSystem, path: str, has_other_writer: bool
+) -> None:
+    context: Any = pytest.raises(ConflictError) if has_other_writer else contextlib.nullcontext()
+    with context, filesystem.transaction:
+        filesystem.mv(path + "/shot", path + "/moved", recursive=True)
+        filesystem.pipe(path + "/moved/scene", b"new")
+        if has_other_writer:
+            write_file(filesystem.client, path + "/shot/scene", b"other")
+    name, expected = ("/shot/scene", b"other") if has_other_writer else ("/moved/scene", b"new")
+    assert filesystem.cat(path + name) == expected
