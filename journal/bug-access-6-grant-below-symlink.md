@@ -8,3 +8,5 @@ They resolve symlinks first, and print the resolved path. `quota set PATH none` 
 under the literal path. Grants and quotas that were set through a symlink must be set again.
 
 `TestCommandsOfSeveralUsers` failed without the fix. The script passes. Cost: a few lookups.
+
+That fix caused users-1 and users-2. The commands now refuse such a path instead of resolving it.

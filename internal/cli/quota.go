@@ -43,7 +43,10 @@ func (a *application) setQuota(ctx context.Context, cluster *connection.Connecti
 		quota.LimitBytes = new(uint64(size))
 	}
 	var err error
-	if quota.Path, err = a.resolveQuotaPath(ctx, cluster, arguments[0], quota.LimitBytes == nil); err != nil {
+	if quota.Path, err = limits.CleanPath(arguments[0]); err != nil {
+		return err
+	}
+	if err := a.checkQuotaPath(ctx, cluster, quota); err != nil {
 		return err
 	}
 	if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetQuota, quota); err != nil {
@@ -53,21 +56,16 @@ func (a *application) setQuota(ctx context.Context, cluster *connection.Connecti
 		"%s: quota %s", quota.Path, limit)
 }
 
-// resolveQuotaPath follows symbolic links, except to remove a quota whose own path has come to contain one.
-func (a *application) resolveQuotaPath(
-	ctx context.Context, cluster *connection.Connection, path string, isRemoval bool,
-) (string, error) {
-	path, err := limits.CleanPath(path)
-	if err != nil {
-		return "", err
-	}
-	if isRemoval {
+// checkQuotaPath refuses a path through a symbolic link, except to remove a quota that is stored at that path.
+func (a *application) checkQuotaPath(ctx context.Context, cluster *connection.Connection, quota *protocol.Quota) error {
+	if quota.LimitBytes == nil {
 		list, err := catalogclient.Call(ctx, cluster.Catalog, protocol.ListQuotas, &protocol.Empty{})
-		if err != nil || slices.ContainsFunc(list.Quotas, func(quota *protocol.Quota) bool { return quota.Path == path }) {
-			return path, err
+		hasPath := func(stored *protocol.Quota) bool { return stored.Path == quota.Path }
+		if err != nil || slices.ContainsFunc(list.Quotas, hasPath) {
+			return err
 		}
 	}
-	return a.resolvePath(ctx, path, true)
+	return a.checkLiteralPath(ctx, quota.Path, true)
 }
 
 func (a *application) listQuotas(ctx context.Context, cluster *connection.Connection, _ []string) error {

@@ -29,14 +29,19 @@ func resolveArguments(command *cobra.Command, client *cowstore.Client, arguments
 	return nil
 }
 
-// resolvePath follows the symbolic links in the argument of an administrative command.
-func (a *application) resolvePath(ctx context.Context, path string, followLast bool) (string, error) {
+// checkLiteralPath returns a usage error if the canonical path leads through a symbolic link. A grant or quota would
+// have no effect at such a path, and at the resolved path it would apply wherever the link's author has chosen.
+func (a *application) checkLiteralPath(ctx context.Context, path string, includesLast bool) error {
 	client, err := a.dialClient(ctx)
 	if err != nil {
-		return "", err
+		return err
 	}
 	defer client.Close()
-	return client.EvalSymlinks(ctx, path, followLast)
+	resolved, err := client.EvalSymlinks(ctx, path, includesLast)
+	if err == nil && resolved != path {
+		return newUsageError("PATH %q leads through a symlink to %q; name that path if you mean it", path, resolved)
+	}
+	return err
 }
 
 // followsLastSymlink reports whether command acts on the target of a link that argument names, and not on the link.

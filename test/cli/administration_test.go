@@ -16,19 +16,44 @@ func TestCommandsOfSeveralUsers(t *testing.T) {
 	client, configPath := cluster.Dial(t), filepath.Join(t.TempDir(), "mira.toml")
 	cluster.MustRun(t, "user", "add", "mira", "--output", configPath)
 
-	t.Run("grant and quota follow symlinks", func(t *testing.T) {
-		putContent(t, cluster, "/shows/v2/contracts/fees", []byte("secret"))
+	createSymlink := func(t *testing.T, target, path string) {
 		_, err := client.Update(t.Context(), func(transaction *cowstore.Transaction) error {
-			return transaction.Symlink("v2", "/shows/latest")
+			return transaction.Symlink(target, path)
 		})
 		require.NoError(t, err)
+	}
+
+	t.Run("grant and quota refuse a path through a symlink", func(t *testing.T) {
+		putContent(t, cluster, "/shows/v2/contracts/fees", []byte("secret"))
+		createSymlink(t, "v2", "/shows/latest")
 		cluster.MustRun(t, "grant", "mira", "write", "/shows")
-		cluster.MustRun(t, "grant", "mira", "none", "/shows/latest/contracts")
-		cluster.MustFail(t, exitRefused, "get", "/shows/latest/contracts/fees", "-", "--config", configPath)
-		cluster.MustRun(t, "quota", "set", "/shows/latest/cache", "1")
-		cluster.MustFail(t, exitRefused, "put", writeLocalFile(t, []byte("large")), "/shows/latest/cache/file")
-		cluster.MustRun(t, "quota", "set", "/shows/latest/cache", "none")
+		users := cluster.MustRun(t, "user", "ls")
+		cluster.MustFail(t, exitUsage, "grant", "mira", "none", "/shows/latest/contracts")
+		cluster.MustFail(t, exitUsage, "grant", "mira", "read", "/shows/latest/contracts")
+		require.Equal(t, users, cluster.MustRun(t, "user", "ls"))
+		cluster.MustFail(t, exitUsage, "quota", "set", "/shows/latest", "1")
+		cluster.MustFail(t, exitUsage, "quota", "set", "/shows/latest/cache", "none")
 		putContent(t, cluster, "/shows/latest/cache/file", []byte("large"))
+
+		cluster.MustRun(t, "grant", "mira", "none", "/shows/v2/contracts/")
+		cluster.MustFail(t, exitRefused, "get", "/shows/latest/contracts/fees", "-", "--config", configPath)
+		cluster.MustRun(t, "quota", "set", "/shows/v2/cache", "1")
+		cluster.MustFail(t, exitRefused, "put", writeLocalFile(t, []byte("large")), "/shows/latest/cache/second")
+		cluster.MustRun(t, "quota", "set", "/shows/v2/cache", "none")
+		putContent(t, cluster, "/shows/latest/cache/second", []byte("large"))
+	})
+	t.Run("grant and quota below a later symlink can be removed", func(t *testing.T) {
+		for index, target := range []string{"/shows/v2", "/current1"} { // The second symlink is a loop.
+			link := fmt.Sprint("/current", index)
+			cluster.MustRun(t, "grant", "mira", "write", link+"/shot/scene")
+			cluster.MustRun(t, "quota", "set", link+"/shot", "1")
+			createSymlink(t, target, link)
+			cluster.MustRun(t, "grant", "mira", "none", link+"/shot")
+			cluster.MustRun(t, "quota", "set", link+"/shot", "none")
+			cluster.MustRun(t, "rm", link)
+			putContent(t, cluster, link+"/shot/scene", []byte("large"))
+			cluster.MustFail(t, exitRefused, "rm", link+"/shot/scene", "--config", configPath)
+		}
 	})
 	t.Run("resolve as another user settles nothing", func(t *testing.T) {
 		transaction, err := client.Begin(t.Context())
