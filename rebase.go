@@ -56,34 +56,42 @@ func (t *Transaction) stopExtendingTurns() {
 	}
 }
 
-// rebaseFiles rebases every file that has one of the options kinds. It takes their turns in the order of their paths,
-// so that two transactions cannot wait for each other.
+// rebaseFiles rebases every file that has one of the options kinds. The first request takes one turn for the paths of
+// all operations. A leader of v0.2.0 grants a turn for each request, so the sort keeps it free of deadlocks.
 func (t *Transaction) rebaseFiles(ctx context.Context, kinds optionKind) error {
 	files := slices.DeleteFunc(t.listFiles(), func(f *File) bool {
 		return !f.options.has(kinds) || f.options.expectedVersion == 0
 	})
 	slices.SortFunc(files, func(a, b *File) int { return strings.Compare(a.base.File.Path, b.base.File.Path) })
+	var additionalPaths []string
+	for _, operation := range t.operations {
+		additionalPaths = append(additionalPaths, operation.getPath())
+	}
 	for _, file := range files {
-		if _, err := file.rebase(ctx); err != nil {
+		if _, err := file.rebase(ctx, additionalPaths...); err != nil {
 			return err
 		}
+		additionalPaths = nil
 	}
 	return nil
 }
 
 // rebase waits for the file's turn and moves its edit onto the current version, if that is not its base already. It
-// returns false, and changes nothing, if that would overwrite another writer's change.
-func (f *File) rebase(ctx context.Context) (bool, error) {
-	isRebased, err := f.moveToCurrentVersion(ctx)
+// returns false, and changes nothing, if that would overwrite another writer's change. The turn also covers
+// additionalPaths.
+func (f *File) rebase(ctx context.Context, additionalPaths ...string) (bool, error) {
+	isRebased, err := f.moveToCurrentVersion(ctx, additionalPaths)
 	if err != nil {
 		return false, fmt.Errorf("rebase %q: %w", f.options.path, f.transaction.lease.ExplainError(ctx, f.base, err))
 	}
 	return isRebased, nil
 }
 
-func (f *File) moveToCurrentVersion(ctx context.Context) (bool, error) {
+func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []string) (bool, error) {
 	t := f.transaction
-	request := &protocol.WaitForTurnRequest{Path: f.options.path, Transaction: uint64(t.ID())}
+	request := &protocol.WaitForTurnRequest{
+		Path: f.options.path, Transaction: uint64(t.ID()), AdditionalPaths: additionalPaths,
+	}
 	current, err := t.client.session.OpenVersion(ctx, func() (*protocol.LookupResponse, error) {
 		return catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request)
 	})

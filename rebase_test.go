@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
@@ -14,6 +15,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
+
+func delayUploads(client *clienttest.Client, delay time.Duration) {
+	client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+		response, err := deliver()
+		time.Sleep(delay)
+		return response, err
+	})
+}
 
 // commitBesideWriters edits fileCount files in one transaction, whose uploads take uploadDelay. Meanwhile another
 // client commits to each file every 200 ms, by the path that getPath returns.
@@ -36,11 +45,7 @@ func commitBesideWriters(
 				}
 			})
 		}
-		client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
-			response, err := deliver()
-			time.Sleep(uploadDelay)
-			return response, err
-		})
+		delayUploads(client, uploadDelay)
 		_, err = transaction.Commit(ctx)
 		cancel()
 		writers.Wait()
@@ -63,4 +68,43 @@ func TestWriterOfAnInodePathWaitsForItsTurn(t *testing.T) {
 	require.NoError(t, commitBesideWriters(t, 1, time.Second, func(info cowstore.FileInfo) string {
 		return cowstore.JoinInodePath(info.Inode, "")
 	}))
+}
+
+func TestRebaseBesideAnotherOperationDoesNotStarve(t *testing.T) {
+	for _, paths := range [][2]string{{"/a", "/b"}, {"/b", "/a"}} {
+		runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+			client.PutFile("/a", original)
+			client.PutFile("/b", original)
+			transaction, _ := client.BeginEdit(paths[0], 0, patchA, cowstore.Rebase())
+			require.NoError(t, transaction.SetAttributes(paths[1], cowstore.WithMode(0o600)))
+
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			var writers sync.WaitGroup
+			for blockIndex := 1; blockIndex <= 3; blockIndex++ {
+				other := cluster.Dial(t)
+				delayUploads(other, time.Duration(20+blockIndex)*time.Millisecond)
+				writers.Go(func() {
+					for seed := byte(0); ctx.Err() == nil; seed++ {
+						patch := clienttest.GenerateBlocks(seed, 1)
+						both, _ := other.BeginEdit("/a", blockIndex, patch, cowstore.Rebase())
+						file, err := both.Edit(t.Context(), "/b", cowstore.Rebase())
+						if assert.NoError(t, err) {
+							assert.NoError(t, getError(file.WriteAt(patch, int64(blockIndex*len(patch)))))
+							assert.NoError(t, getError(both.Commit(t.Context())))
+						}
+					}
+				})
+			}
+			delayUploads(client, 50*time.Millisecond)
+			time.Sleep(time.Second)
+			start := time.Now()
+			_, err := transaction.Commit(ctx)
+			elapsed := time.Since(start)
+			cancel()
+			writers.Wait()
+			time.Sleep(time.Minute)
+			require.NoError(t, err)
+			require.Less(t, elapsed, protocol.TurnTimeout)
+		})
+	}
 }

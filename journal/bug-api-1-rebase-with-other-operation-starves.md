@@ -1,9 +1,17 @@
 # api-1: A transaction with `Rebase` and another operation starves, and slows its files' writers to 1 commit/s
 
-Status: open
+Status: fixed
 
-Found by a tester, a model, on d2eca42. The cause comes from reading. No fix was attempted, because time ran out.
+Found by a tester, a model, on d2eca42: `Edit(/b, Rebase)` with `SetAttributes(/a)` had not committed after 30 s beside 4 writers that
+rebase both files, and those fell from 100-200 commits/s to 1. It was a regression of the fix of library-4.
 
-- Script: `rebase_with_other_operation_starves.sh`. Promises: O12, GO9. Passes on fd9302c: a regression of the fix of library-4.
-- Harm: without a fault, `Edit(/b, Rebase)` with `SetAttributes(/a)` has not committed after 30 s beside 4 writers that rebase both files. They fall from about 100-200 commits/s to 1.
-- Cause: `rebaseFiles` (rebase.go) takes turns only on files with `Rebase`, but `GateCommit` (internal/catalog/server/turn_queue.go) waits for all contended paths. The commit holds /b and waits for /a, whose holder waits for /b. The turn on /b expires after 2 s, and the commit loses again.
+**Cause.** A rebase took turns only on its files with `Rebase`, but its commit waited for all contended paths. It held /b and waited
+for /a, whose holder waited for /b, until the turn on /b expired.
+
+**Fix.** A ticket covers several paths and enters all their queues at once, and its holder never waits for another, so there is no
+cycle. The first `WaitForTurn` of a rebase names the paths of all operations, in a new field. Taking each turn in sorted order was
+rejected: it costs a round trip for each operation, and a rename can make the client's order differ from the leader's.
+
+**Test.** `TestRebaseBesideAnotherOperationDoesNotStarve` took 59 s of virtual time without the fix. The script failed before and passes.
+
+**Cost.** The writers of every path of a transaction wait for its rebase, and while it is queued.

@@ -1,9 +1,15 @@
 # api-3: A large `Merge` starves beside merges that name the file by an inode path
 
-Status: open
+Status: fixed
 
-Found by a tester, a model, on d2eca42. The cause comes from reading. No fix was attempted, because time ran out.
+Found by a tester, a model, on d2eca42: a merge of 2,000 blocks had no result after 30 s beside thousands of merges by an inode path.
 
-- Script: `merge_starves_beside_inode_path.sh`. Promises: GO9, B12. Also on fd9302c. A variant of load-2 and of the fixed part of recorded-50.
-- Harm: a merge of 2,000 blocks has no result after 30 s and about 6,000-8,000 other commits. With one form of the path it takes 0.3 s. One of 700 blocks took up to 19.5 s.
-- Cause: the combiner has a queue for each text of the path (combiner/service.go), and all take turns as `writer{user, 0}`. `acquireTurn` therefore gives the second queue the ticket that `HoldTurn` took for the first, and the second releases it.
+**Cause.** The combiner has a queue for each text of a path, and all took turns as one writer. The second queue got the ticket of the
+first, and released it. Reading also showed that a first batch lost its turn after 2 s, and could then void the next holder's batch.
+
+**Fix.** Each batch has its own ticket, which lasts until the batch ends, for at most 20 s.
+
+**Test.** `TestMergeByAnInodePathWaitsForARepeatedBatch` failed without the fix. `TestBatchesOfOneFileDoNotShareATurn` covers the
+duration. The script failed before and passes.
+
+**Cost.** A slow batch of a contended file delays its other writers for up to 20 s instead of 2.

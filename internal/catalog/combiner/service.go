@@ -45,11 +45,9 @@ type Options struct {
 	// Caller reaches the block servers and the other replicas, which ReportReplicas lists.
 	Caller         rpc.Caller
 	ReportReplicas func(*protocol.ClusterStatus)
-	// GateCommit waits for a turn among the strict writers that compete for the request's path, as it does for
-	// namespace.Options. Without turns, back-to-back batches would starve those writers.
-	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
-	// HoldTurn takes a turn although no writer waits. Without it, one fast strict writer would void every batch.
-	HoldTurn func(ctx context.Context, path string) (done func())
+	// HoldTurn waits for a turn among the writers that compete for path, if there are any or if isRequired. Without
+	// turns, back-to-back batches would starve strict writers, and one fast writer would void every batch.
+	HoldTurn func(ctx context.Context, path string, isRequired bool) (done func())
 }
 
 // Statistics counts a Service's work since it was created.
@@ -156,16 +154,11 @@ func (s *Service) mergePatch(ctx context.Context, request *protocol.MergeRequest
 	return queued.outcome.Result, queued.outcome.Err
 }
 
-// drainQueue is the only goroutine that works on path, so one batch per file is in flight.
+// drainQueue is the only goroutine that works on path. Another path of the same file competes with it for turns.
 func (l *leader) drainQueue(path string) {
 	var undecided []*patch
 	for batch := l.queues.takeBatch(path, nil); len(batch) > 0; batch = l.queues.takeBatch(path, undecided) {
-		var endTurn func()
-		if len(undecided) > 0 {
-			endTurn = l.options.HoldTurn(l.ctx, path)
-		} else {
-			endTurn = l.options.GateCommit(l.ctx, &protocol.CommitRequest{Operations: []*protocol.Operation{{Path: path}}})
-		}
+		endTurn := l.options.HoldTurn(l.ctx, path, len(undecided) > 0)
 		undecided = l.processBatch(path, batch)
 		endTurn()
 	}

@@ -203,7 +203,6 @@ func New(options Options) *Server {
 		Identity:       options.Identity,
 		TokenKey:       options.TokenKey,
 		ReportReplicas: options.Log.ReportStatus,
-		GateCommit:     server.turns.GateCommit,
 		HoldTurn:       server.turns.HoldTurn,
 		Caller:         options.Caller,
 	})

@@ -2,12 +2,15 @@ package server
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -16,11 +19,13 @@ const turnTimeout = protocol.TurnTimeout
 // LookupFunc resolves a path with the permissions of ctx's peer.
 type LookupFunc func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error)
 
-// TurnQueue orders the writers that compete for one path with strict commits, so that none starves.
+// TurnQueue orders the writers that compete for one path, so that none starves.
 //
 // The loser of a compare-and-swap waits for its turn, rebuilds its tree on the current version and commits. While any
 // writer waits, new commits to that path queue behind it. The order is advisory: correctness rests on the
 // compare-and-swap, so a turn can time out and the queue is not replicated.
+//
+// There is no deadlock, because a ticket enters the queues of all its paths at once, and its holder waits for no other.
 type TurnQueue struct {
 	// ExpandPath gives the absolute and the inode paths of a file one queue. It is set before the first request.
 	ExpandPath func(path string) string
@@ -29,8 +34,10 @@ type TurnQueue struct {
 	authorizeWrite func(ctx context.Context, path string) error
 
 	mutex sync.Mutex
-	// The first ticket of each path has the turn.
+	// tickets has a queue for each expanded path. A ticket has the turn once it is the first in all of its queues.
 	tickets map[string][]*ticket
+	// heldTurns has the turns that protocol.WaitForTurn has granted, which the writer's next commit ends.
+	heldTurns map[writer]*ticket
 }
 
 type writer struct {
@@ -39,19 +46,26 @@ type writer struct {
 }
 
 type ticket struct {
-	writer   writer
-	path     string
+	// paths are expanded, sorted and distinct.
+	paths    []string
 	granted  sched.Signal
 	released sched.Signal
-	// extendedAt is the time of the grant or of the last extension. TurnQueue.mutex guards it.
+
+	// TurnQueue.mutex guards the remaining fields.
+	writer writer
+	// blockedPathCount is the number of queues in which another ticket is the first.
+	blockedPathCount int
+	// extendedAt is the time of the grant or of the last extension.
 	extendedAt time.Duration
+	isReleased bool
 }
 
 // NewTurnQueue returns an empty TurnQueue. A caller that authorizeWrite refuses gets no turn, and so delays nobody.
 func NewTurnQueue(scheduler sched.Scheduler, authorizeWrite func(ctx context.Context, path string) error) *TurnQueue {
 	return &TurnQueue{
 		ExpandPath: func(path string) string { return path },
-		scheduler:  scheduler, authorizeWrite: authorizeWrite, tickets: map[string][]*ticket{},
+		scheduler:  scheduler, authorizeWrite: authorizeWrite,
+		tickets: map[string][]*ticket{}, heldTurns: map[writer]*ticket{},
 	}
 }
 
@@ -62,144 +76,190 @@ func (q *TurnQueue) RegisterHandlers(mux *rpc.Mux, lookup LookupFunc) {
 	) (*protocol.LookupResponse, error) {
 		caller := writer{rpc.GetPeer(ctx).GetPrincipal(), request.Transaction}
 		if request.Path == "" {
-			q.extendTurns(caller)
+			q.extendTurn(caller)
 			return &protocol.LookupResponse{}, nil
 		}
-		turn, err := q.acquireTurn(ctx, request.Path, caller)
+		turn, err := q.acquireWriterTurn(ctx, request, caller)
 		if err != nil {
 			return nil, err
 		}
 		current, err := lookup(ctx, &protocol.LookupRequest{Path: request.Path})
-		if err != nil {
+		// The writer of a deleted file still commits, to learn its conflict.
+		if err != nil && !errors.Is(err, errcode.NotFound) {
 			q.releaseTicket(turn)
 		}
 		return current, err
 	})
 }
 
-// GateCommit waits for the turns on the commit's contended paths, in the order in which a rebase takes them. done ends
-// the turns.
-func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequest) (done func()) {
-	caller := writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction()}
-	var turns []*ticket
-	for _, path := range q.listContendedPaths(request) {
-		if turn, err := q.acquireTurn(ctx, path, caller); err == nil {
-			turns = append(turns, turn)
+// acquireWriterTurn returns the turn that caller holds if it covers request.Path, and otherwise replaces it.
+func (q *TurnQueue) acquireWriterTurn(
+	ctx context.Context, request *protocol.WaitForTurnRequest, caller writer,
+) (*ticket, error) {
+	if count := len(request.AdditionalPaths); count > limits.MaxOperationsPerCommit {
+		return nil, errcode.LimitExceeded.Errorf("additional_paths has %d paths, the limit is %d",
+			count, limits.MaxOperationsPerCommit)
+	}
+	if held := q.getHeldTurn(caller); held != nil {
+		if _, isCovered := slices.BinarySearch(held.paths, q.ExpandPath(request.Path)); isCovered {
+			return held, nil
+		}
+		q.releaseTicket(held)
+	}
+	if err := q.authorizeWrite(ctx, request.Path); err != nil {
+		return nil, err
+	}
+	paths := []string{request.Path}
+	for _, path := range request.AdditionalPaths {
+		if path != request.Path && q.authorizeWrite(ctx, path) == nil {
+			paths = append(paths, path)
 		}
 	}
-	return func() {
-		for _, turn := range turns {
-			q.releaseTicket(turn)
-		}
+	turn, err := q.waitForTurn(ctx, paths, turnTimeout)
+	if err != nil {
+		return nil, err
 	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !turn.isReleased {
+		turn.writer, q.heldTurns[caller] = caller, turn
+	}
+	return turn, nil
 }
 
-func (q *TurnQueue) listContendedPaths(request *protocol.CommitRequest) (paths []string) {
+// GateCommit waits for a turn on the commit's contended paths, unless its transaction holds one. done ends the turn.
+func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequest) (done func()) {
+	if held := q.getHeldTurn(writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction()}); held != nil {
+		return func() { q.releaseTicket(held) }
+	}
+	var paths []string
+	for _, operation := range request.Operations {
+		if q.isContended(operation.Path) && q.authorizeWrite(ctx, operation.Path) == nil {
+			paths = append(paths, operation.Path)
+		}
+	}
+	return q.holdPaths(ctx, paths, turnTimeout)
+}
+
+// HoldTurn waits for the turn on path, and keeps it until done is called, for at most protocol.MaxTurnDuration.
+// Commits to path wait meanwhile. Unless isRequired, it takes no turn on a path that is not contended.
+func (q *TurnQueue) HoldTurn(ctx context.Context, path string, isRequired bool) (done func()) {
+	var paths []string
+	if isRequired || q.isContended(path) {
+		paths = []string{path}
+	}
+	return q.holdPaths(ctx, paths, protocol.MaxTurnDuration)
+}
+
+// holdPaths is waitForTurn for a caller that proceeds without a turn if paths is empty or ctx ends.
+func (q *TurnQueue) holdPaths(ctx context.Context, paths []string, timeout time.Duration) (done func()) {
+	if len(paths) > 0 {
+		if turn, err := q.waitForTurn(ctx, paths, timeout); err == nil {
+			return func() { q.releaseTicket(turn) }
+		}
+	}
+	return func() {}
+}
+
+func (q *TurnQueue) isContended(path string) bool {
 	q.mutex.Lock()
 	isEmpty := len(q.tickets) == 0
 	q.mutex.Unlock()
 	if isEmpty {
-		return nil
+		return false
 	}
-	for _, operation := range request.Operations {
-		if path := q.ExpandPath(operation.Path); q.getHolder(path) != nil {
-			paths = append(paths, path)
-		}
-	}
-	slices.Sort(paths)
-	return slices.Compact(paths)
-}
-
-func (q *TurnQueue) extendTurns(holder writer) {
+	path = q.ExpandPath(path)
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for _, tickets := range q.tickets {
-		if tickets[0].writer == holder {
-			tickets[0].extendedAt = q.scheduler.Now()
-		}
+	return len(q.tickets[path]) > 0
+}
+
+func (q *TurnQueue) getHeldTurn(holder writer) *ticket {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.heldTurns[holder]
+}
+
+func (q *TurnQueue) extendTurn(holder writer) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if turn := q.heldTurns[holder]; turn != nil {
+		turn.extendedAt = q.scheduler.Now()
 	}
 }
 
-// expireTurn releases a granted turn turnTimeout after its last extension, or after protocol.MaxTurnDuration.
-func (q *TurnQueue) expireTurn(turn *ticket) {
+// expireTurn releases a granted turn timeout after its last extension, or after protocol.MaxTurnDuration.
+func (q *TurnQueue) expireTurn(turn *ticket, timeout time.Duration) {
 	q.mutex.Lock()
 	turn.extendedAt = q.scheduler.Now()
 	finalDeadline := turn.extendedAt + protocol.MaxTurnDuration
 	q.mutex.Unlock()
-	for timeout := turnTimeout; timeout > 0; {
-		if q.scheduler.Wait(context.Background(), turn.released, timeout) {
+	for remaining := timeout; remaining > 0; {
+		if q.scheduler.Wait(context.Background(), turn.released, remaining) {
 			return
 		}
 		q.mutex.Lock()
-		timeout = min(turn.extendedAt+turnTimeout, finalDeadline) - q.scheduler.Now()
+		remaining = min(turn.extendedAt+timeout, finalDeadline) - q.scheduler.Now()
 		q.mutex.Unlock()
 	}
 	q.releaseTicket(turn)
 }
 
-// HoldTurn waits for the turn on path, and keeps it until done is called, for at most protocol.MaxTurnDuration.
-// Commits to path wait meanwhile.
-func (q *TurnQueue) HoldTurn(ctx context.Context, path string) (done func()) {
-	turn, err := q.waitForTurn(ctx, q.ExpandPath(path), writer{user: rpc.GetPeer(ctx).GetPrincipal()})
-	if err != nil {
-		return func() {}
+// waitForTurn returns one turn for all paths, which expires timeout after its grant or its last extension.
+func (q *TurnQueue) waitForTurn(ctx context.Context, paths []string, timeout time.Duration) (*ticket, error) {
+	waiting := &ticket{granted: sched.NewSignal(), released: sched.NewSignal()}
+	for _, path := range paths {
+		waiting.paths = append(waiting.paths, q.ExpandPath(path))
 	}
-	q.scheduler.Go(func() {
-		if !q.scheduler.Wait(context.Background(), turn.released, protocol.MaxTurnDuration) {
-			q.releaseTicket(turn)
-		}
-	})
-	return func() { q.releaseTicket(turn) }
-}
-
-func (q *TurnQueue) getHolder(path string) *ticket {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if tickets := q.tickets[path]; len(tickets) > 0 {
-		return tickets[0]
-	}
-	return nil
-}
-
-func (q *TurnQueue) acquireTurn(ctx context.Context, path string, caller writer) (*ticket, error) {
-	key := q.ExpandPath(path)
-	if holder := q.getHolder(key); holder != nil && holder.writer == caller {
-		return holder, nil
-	}
-	if err := q.authorizeWrite(ctx, path); err != nil {
-		return nil, err
-	}
-	turn, err := q.waitForTurn(ctx, key, caller)
-	if err != nil {
-		return nil, err
-	}
-	q.scheduler.Go(func() { q.expireTurn(turn) })
-	return turn, nil
-}
-
-func (q *TurnQueue) waitForTurn(ctx context.Context, key string, caller writer) (*ticket, error) {
-	waiting := &ticket{writer: caller, path: key, granted: sched.NewSignal(), released: sched.NewSignal()}
-	q.mutex.Lock()
-	q.tickets[key] = append(q.tickets[key], waiting)
-	q.tickets[key][0].granted.Notify()
-	q.mutex.Unlock()
-
+	slices.Sort(waiting.paths)
+	waiting.paths = slices.Compact(waiting.paths)
+	q.enqueueTicket(waiting)
 	if !q.scheduler.Wait(ctx, waiting.granted, sched.NoTimeout) {
 		q.releaseTicket(waiting)
 		return nil, ctx.Err()
 	}
+	q.scheduler.Go(func() { q.expireTurn(waiting, timeout) })
 	return waiting, nil
 }
 
+func (q *TurnQueue) enqueueTicket(waiting *ticket) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, path := range waiting.paths {
+		if len(q.tickets[path]) > 0 {
+			waiting.blockedPathCount++
+		}
+		q.tickets[path] = append(q.tickets[path], waiting)
+	}
+	if waiting.blockedPathCount == 0 {
+		waiting.granted.Notify()
+	}
+}
+
+// releaseTicket accepts a ticket that waits, has the turn, or has been released.
 func (q *TurnQueue) releaseTicket(released *ticket) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	released.released.Notify()
-	remaining := slices.DeleteFunc(q.tickets[released.path], func(other *ticket) bool { return other == released })
-	if len(remaining) == 0 {
-		delete(q.tickets, released.path)
+	if released.isReleased {
 		return
 	}
-	q.tickets[released.path] = remaining
-	remaining[0].granted.Notify()
+	released.isReleased = true
+	released.released.Notify()
+	if q.heldTurns[released.writer] == released {
+		delete(q.heldTurns, released.writer)
+	}
+	for _, path := range released.paths {
+		index := slices.Index(q.tickets[path], released)
+		remaining := slices.Delete(q.tickets[path], index, index+1)
+		if len(remaining) == 0 {
+			delete(q.tickets, path)
+			continue
+		}
+		q.tickets[path] = remaining
+		if next := remaining[0]; index == 0 {
+			if next.blockedPathCount--; next.blockedPathCount == 0 {
+				next.granted.Notify()
+			}
+		}
+	}
 }

@@ -56,13 +56,14 @@ func TestTurnsAreFIFOAndEndByCommitOrTimeout(t *testing.T) {
 		time.Sleep(turnTimeout)
 		requireGranted(3)
 		require.Empty(t, queue.tickets)
+		require.Empty(t, queue.heldTurns)
 	})
 }
 
 func TestHeldTurnExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
-		defer queue.HoldTurn(t.Context(), "/hot")()
+		defer queue.HoldTurn(t.Context(), "/hot", true)()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		start := time.Now()
@@ -71,5 +72,20 @@ func TestHeldTurnExpires(t *testing.T) {
 			Operations: []*protocol.Operation{{Path: "/hot"}},
 		})()
 		require.Equal(t, protocol.MaxTurnDuration, time.Since(start))
+	})
+}
+
+// The combiner has a goroutine for each path of a file, and all of them have one identity.
+func TestBatchesOfOneFileDoNotShareATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
+		queue.ExpandPath = func(string) string { return "/hot" }
+		const foldTime = 2 * turnTimeout
+		start := time.Now()
+		time.AfterFunc(foldTime, queue.HoldTurn(t.Context(), "/hot", true))
+		time.AfterFunc(foldTime, queue.HoldTurn(t.Context(), "/alias", false))
+		require.Equal(t, foldTime, time.Since(start))
+		queue.HoldTurn(t.Context(), "/hot", true)()
+		require.Equal(t, 2*foldTime, time.Since(start))
 	})
 }

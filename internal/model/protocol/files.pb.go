@@ -629,11 +629,13 @@ func (x *ListResponse) GetNextPageToken() []byte {
 
 // WaitForTurnRequest queues the loser of a strict commit behind earlier losers on the same path.
 type WaitForTurnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
-	Transaction   uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Path        string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Transaction uint64                 `protobuf:"varint,2,opt,name=transaction,proto3" json:"transaction,omitempty"`
+	// The paths of the transaction's operations, which the turn covers too. A leader of v0.2.0 ignores them.
+	AdditionalPaths []string `protobuf:"bytes,3,rep,name=additional_paths,json=additionalPaths,proto3" json:"additional_paths,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *WaitForTurnRequest) Reset() {
@@ -678,6 +680,13 @@ func (x *WaitForTurnRequest) GetTransaction() uint64 {
 		return x.Transaction
 	}
 	return 0
+}
+
+func (x *WaitForTurnRequest) GetAdditionalPaths() []string {
+	if x != nil {
+		return x.AdditionalPaths
+	}
+	return nil
 }
 
 var File_internal_model_protocol_files_proto protoreflect.FileDescriptor
@@ -732,10 +741,11 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x06family\x18\b \x01(\x04R\x06family\"`\n" +
 	"\fListResponse\x12(\n" +
 	"\x05files\x18\x01 \x03(\v2\x12.cowstore.FileInfoR\x05files\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"J\n" +
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"u\n" +
 	"\x12WaitForTurnRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12 \n" +
-	"\vtransaction\x18\x02 \x01(\x04R\vtransaction*N\n" +
+	"\vtransaction\x18\x02 \x01(\x04R\vtransaction\x12)\n" +
+	"\x10additional_paths\x18\x03 \x03(\tR\x0fadditionalPaths*N\n" +
 	"\bFileType\x12\x12\n" +
 	"\x0eFILE_TYPE_FILE\x10\x00\x12\x17\n" +
 	"\x13FILE_TYPE_DIRECTORY\x10\x01\x12\x15\n" +

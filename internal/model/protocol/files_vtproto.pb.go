@@ -546,6 +546,15 @@ func (m *WaitForTurnRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AdditionalPaths) > 0 {
+		for iNdEx := len(m.AdditionalPaths) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.AdditionalPaths[iNdEx])
+			copy(dAtA[i:], m.AdditionalPaths[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AdditionalPaths[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.Transaction != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Transaction))
 		i--
@@ -770,6 +779,12 @@ func (m *WaitForTurnRequest) SizeVT() (n int) {
 	}
 	if m.Transaction != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Transaction))
+	}
+	if len(m.AdditionalPaths) > 0 {
+		for _, s := range m.AdditionalPaths {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2096,6 +2111,38 @@ func (m *WaitForTurnRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AdditionalPaths", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AdditionalPaths = append(m.AdditionalPaths, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,7 @@ package protocol
 
 import "time"
 
-// A WaitForTurnRequest without a path restarts the timeout of every turn that its transaction holds.
+// A WaitForTurnRequest without a path restarts the timeout of the turn that its transaction holds.
 const (
 	// TurnTimeout bounds how long a stalled writer delays the other writers of its file.
 	TurnTimeout = 2 * time.Second
