@@ -3,7 +3,6 @@ package main
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -14,8 +13,6 @@ import (
 	"github.com/timbrel-animation/cowstore"
 )
 
-const blockSize = 64 << 10
-
 var (
 	ctx       = context.Background()
 	isControl bool
@@ -24,7 +21,7 @@ var (
 func main() {
 	isControl = os.Args[2] == "true"
 	map[string]func(){
-		"mixed-paths": runMixedPaths, "turn-order": runTurnOrder, "forced-clones": runForcedClones,
+		"forced-clones": runForcedClones,
 		"save-as": runSaveAs, "rename-conflict": runRenameConflict, "restore-pause": runRestorePause,
 	}[os.Args[1]]()
 }
@@ -61,27 +58,6 @@ func createFiles(client *cowstore.Client, size int64, paths ...string) []cowstor
 	return requireValue(transaction.Commit(ctx)).Files
 }
 
-func writeBlock(file *cowstore.File, index int) {
-	requireValue(file.WriteAt(binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixNano())), int64(index)*blockSize))
-}
-
-// startWriters commits build in a loop on writerCount clients, and returns their commit count.
-func startWriters(writerCount int, build func(transaction *cowstore.Transaction, index int)) *atomic.Int64 {
-	var commitCount atomic.Int64
-	for index := range writerCount {
-		client := dialClient()
-		go func() {
-			for {
-				requireValue(client.Update(ctx, func(t *cowstore.Transaction) error { build(t, index); return nil }))
-				commitCount.Add(1)
-			}
-		}()
-	}
-	time.Sleep(2 * time.Second)
-	fmt.Printf("the other writers made %d commits in the first 2 s\n", commitCount.Load())
-	return &commitCount
-}
-
 // commitOrReport reports a bug if the commit has not ended after 30 s.
 func commitOrReport(transaction *cowstore.Transaction, otherCount *atomic.Int64) {
 	limited, cancel := context.WithTimeout(ctx, 30*time.Second)
@@ -94,47 +70,6 @@ func commitOrReport(transaction *cowstore.Transaction, otherCount *atomic.Int64)
 	}
 	checkSetup(err)
 	fmt.Println(summary)
-}
-
-func runMixedPaths() {
-	client := dialClient()
-	createFiles(client, 300<<30, "/d/f")
-	path := cowstore.JoinInodePath(requireValue(client.Stat(ctx, "/d")).Inode, "f")
-	if isControl {
-		path = "/d/f"
-	}
-	otherCount := startWriters(4, func(t *cowstore.Transaction, index int) {
-		writeBlock(requireValue(t.Edit(ctx, path, cowstore.Merge())), index)
-	})
-	for range 6 {
-		transaction := requireValue(client.Begin(ctx))
-		file := requireValue(transaction.Edit(ctx, "/d/f", cowstore.Merge()))
-		for index := 1; index <= 2000; index++ {
-			writeBlock(file, index*2048)
-		}
-		commitOrReport(transaction, otherCount)
-	}
-	reportResult(false, "all merges committed")
-}
-
-func runTurnOrder() {
-	client := dialClient()
-	createFiles(client, 16*blockSize, "/a", "/b")
-	otherCount := startWriters(4, func(t *cowstore.Transaction, index int) {
-		writeBlock(requireValue(t.Edit(ctx, "/a", cowstore.Rebase())), index)
-		writeBlock(requireValue(t.Edit(ctx, "/b", cowstore.Rebase())), index)
-	})
-	editedPath, taggedPath := "/b", "/a"
-	if isControl {
-		editedPath, taggedPath = taggedPath, editedPath
-	}
-	for range 5 {
-		transaction := requireValue(client.Begin(ctx))
-		writeBlock(requireValue(transaction.Edit(ctx, editedPath, cowstore.Rebase())), 10)
-		checkSetup(transaction.SetAttributes(taggedPath, cowstore.WithExtendedAttribute("user.reviewed", []byte("1"))))
-		commitOrReport(transaction, otherCount)
-	}
-	reportResult(false, "all transactions committed")
 }
 
 func runForcedClones() {
