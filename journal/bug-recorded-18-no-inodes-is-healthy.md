@@ -1,6 +1,6 @@
 # recorded-18: Without inodes or disk quota, uploads fail under a healthy status
 
-Status: open
+Status: fixed
 
 Collected from the journal by a model.
 Found by the simulation. A store's free space ignored refused writes, so the catalog kept its partitions writable.
@@ -16,3 +16,6 @@ A replay of that seed failed again. The probable cause, from reading: `isRefusin
 simulated fault refuses writes only in `segments/` and the spool, as a quota on that directory would. Probing `segments/` was not tried.
 
 On d2eca42, seed 801132 stays healthy while a new client cannot publish.
+
+**Second fix.** The probe now writes in `segments/`. With it, seed 801132 passes on d2eca42. `TestStoreWithoutQuotaReportsNoFreeSpace`
+now refuses writes only in that directory, and failed without the fix. No cost.

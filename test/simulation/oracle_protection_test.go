@@ -9,6 +9,7 @@ import (
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace/catalogpb"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
@@ -35,6 +36,13 @@ type protectionOracle struct {
 	// expiryTimes holds, for each user, when the expiry of a lease was last noticed.
 	expiryTimes  map[string]time.Duration
 	refreshIndex uint64
+	openFiles    []openFile
+}
+
+// openFile is a file of an open transaction. pin applies to its current base, which a rebase replaces.
+type openFile struct {
+	pin  *pinRecord
+	file *cowstore.File
 }
 
 type blockRecord struct {
@@ -205,11 +213,21 @@ func (p *protectionOracle) refreshLeases(closed frontier.Set) {
 	}
 }
 
+func (p *protectionOracle) listPins(version *versionRecord) []*pinRecord {
+	pins := slices.Clone(version.pins)
+	for _, open := range p.openFiles {
+		if base, _ := open.file.Base(); uint64(base.Version) == version.id {
+			pins = append(pins, open.pin)
+		}
+	}
+	return pins
+}
+
 func (p *protectionOracle) recordPurge(version *versionRecord) {
 	if p.Now() < version.retainUntil {
 		p.Failf("promise 4: version %d was purged before its retention ends at time=%s", version.id, version.retainUntil)
 	}
-	for _, pin := range version.pins {
+	for _, pin := range p.listPins(version) {
 		if !p.hasLostLease(pin) {
 			p.Failf("R4: version %d was purged while %s had it open under a live lease", version.id, pin.user)
 		}

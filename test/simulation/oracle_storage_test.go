@@ -118,6 +118,13 @@ func (s *storageOracle) inspectReplica(
 		maps.DeleteFunc(current.freedCycles, func(_ block.Key, cycle uint64) bool { return cycle > summary.cycle })
 		s.countEvent(eventSweepUndone)
 	}
+	if block.GetCycleEra(summary.cycle) > block.GetCycleEra(old.summary.cycle) {
+		// The full pass of a new era replaces the tombstone (R11), and has none for a family that it skipped.
+		maps.DeleteFunc(current.freedCycles, func(key block.Key, _ uint64) bool {
+			_, isSkipped := replica.SweepState.Skipped[key.Family]
+			return isSkipped
+		})
+	}
 	for _, row := range mustSucceed(source.ListRows(replica.Partition, store.AllRows, block.Key{}, math.MaxInt)).Rows {
 		current.rows[row.Key] = !row.IsMissing || row.IsSuspect && areSuspectsIntact
 		s.checkNotSwept(server, row.Key, replica.SweepState, current)

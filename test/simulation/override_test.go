@@ -79,6 +79,9 @@ func (s *simulation) trustDisk(target *catalogHost) error {
 		_, err = protocol.TrustCatalogDisk.Call(ctx, caller, target.name, request)
 	}
 	s.logf("trust-disk %v: error=%v", request, err)
+	if err == nil {
+		s.overrideTime = s.Now()
+	}
 	if errors.Is(err, errcode.NoResponse) || errors.Is(err, errcode.OutcomeUnknown) {
 		// The command must not continue once faults affect the replicas again.
 		target.killProcess()

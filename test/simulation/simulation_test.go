@@ -54,6 +54,8 @@ type simulation struct {
 	leavingCatalog string
 	// mayNeedOverride means that the last damage to the catalog left no majority of its disks intact.
 	mayNeedOverride bool
+	// overrideTime is when trust-disk last succeeded.
+	overrideTime time.Duration
 
 	// These options vary between seeds. A pollInterval of 0 selects the production timers, also for Raft.
 	initialLevel                      feature.Level

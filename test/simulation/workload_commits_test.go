@@ -105,7 +105,8 @@ func (c *commit) expectForcedWrite(path string, content fileContent) {
 // pinBase returns the version that file derives from, which is empty for a new file.
 func (c *commit) pinBase(file *cowstore.File) *versionRecord {
 	if base, hasBase := file.Base(); hasBase {
-		return c.pinVersion(base.Version)
+		c.oracle.protection.openFiles = append(c.oracle.protection.openFiles, openFile{c.pin, file})
+		return c.findVersion(base.Version)
 	}
 	return &versionRecord{}
 }

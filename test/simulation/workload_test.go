@@ -163,19 +163,26 @@ func (o *operation) checkError(err error) {
 	}
 }
 
-// pinVersion tells the oracle that the operation has a version open, and returns its record.
-func (o *operation) pinVersion(version cowstore.Version) *versionRecord {
+func (o *operation) findVersion(version cowstore.Version) *versionRecord {
 	record := o.oracle.protection.versions[uint64(version)]
 	if record == nil {
 		// The version was superseded within the commit that created it.
 		o.oracle.protection.refresh()
 		record = o.oracle.protection.versions[uint64(version)]
 	}
+	return record
+}
+
+// pinVersion tells the oracle that the operation has a version open, and returns its record.
+func (o *operation) pinVersion(version cowstore.Version) *versionRecord {
+	record := o.findVersion(version)
 	record.pins, o.pinnedVersions = append(record.pins, o.pin), append(o.pinnedVersions, record)
 	return record
 }
 
 func (o *operation) releasePins() {
+	protection := o.oracle.protection
+	protection.openFiles = slices.DeleteFunc(protection.openFiles, func(open openFile) bool { return open.pin == o.pin })
 	for _, record := range o.pinnedVersions {
 		record.pins = removeElement(record.pins, o.pin)
 	}

@@ -128,7 +128,7 @@ func (d *disk) measureAvailableBytes() int64 {
 }
 
 // isRefusingWrites detects a lack of inodes or of quota, which the free space does not show. After a refused write, it
-// probes the file system until that accepts a new file.
+// probes the directory of the segments, which may have its own quota, until that accepts a new file.
 func (d *disk) isRefusingWrites() bool {
 	const probeInterval = time.Second
 	due := d.nextProbeTime.Load()
@@ -137,7 +137,7 @@ func (d *disk) isRefusingWrites() bool {
 	}
 	now := d.options.Scheduler.Now()
 	if now < *due || !d.nextProbeTime.CompareAndSwap(due, new(now+probeInterval)) ||
-		fulldisk.IsFull(d.options.FS, d.options.Directory) {
+		fulldisk.IsFull(d.options.FS, d.options.getPath(segmentDirectoryName)) {
 		return true
 	}
 	d.nextProbeTime.Store(nil)

@@ -1,6 +1,7 @@
 package store_test
 
 import (
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -14,7 +15,7 @@ import (
 func TestStoreWithoutQuotaReportsNoFreeSpace(t *testing.T) {
 	f := newFixture(t)
 	f.getDisk().SetFault(func(operation storetest.Operation) error {
-		if operation.Kind == storetest.Write {
+		if operation.Kind == storetest.Write && strings.Contains(operation.Path, "/segments/") {
 			return syscall.EDQUOT
 		}
 		return nil
