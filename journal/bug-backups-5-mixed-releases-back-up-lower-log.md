@@ -1,0 +1,15 @@
+# backups-5: During an upgrade, an unconfirmed backup takes an upgraded replica's lower log
+
+Status: open
+
+Found by a tester, a model, in two of two runs. It needs replicas of this release and of fd9302c. backup.md promises the running
+replica with the highest log (BR4).
+
+One replica of a cluster on fd9302c was stopped, and a file was committed. After a power loss, one disk was lost. The stopped
+replica started on this release, and the current one on fd9302c. `catalog backup` chose the first, and the restored catalog lacked
+the file. With both on this release, or with the releases exchanged, it had the file.
+
+**Cause**, from reading. `chooseSurvivor` compares the last term, the last index and the applied index. fd9302c reports 0 for
+the first two, so any upgraded replica with a log wins.
+
+There is no script, because it would have to build fd9302c. No fix was attempted.

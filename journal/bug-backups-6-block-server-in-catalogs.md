@@ -1,0 +1,14 @@
+# backups-6: A block server's address in `catalogs` fails every command
+
+Status: open
+
+Found by a tester, a model. It shows on fd9302c too. It breaks C19: a client needs only one current replica in `catalogs`.
+
+A user's `catalogs` listed a block server before a current replica, as a mistyped port or a reused address would. `get`, `put`,
+`status` and `catalog backup` exited 1 with "this node has no method", and the advice to use another release. If nothing listens at
+that address, the client finds the replica.
+
+**Cause**, from reading. The catalog client takes the block server's `UnsupportedVersion` for the catalog's answer, and tries no
+other address.
+
+**Test.** `test/bugs/testdata/backups/block_server_in_catalogs_fails_client.sh`. No fix was attempted.

@@ -1,0 +1,12 @@
+# backups-7: `ls --deleted` omits the files of a directory whose name a file had later
+
+Status: open
+
+Found by a tester, a model, with random commands. It shows on fd9302c too. It breaks CL15: `ls --deleted` lists what can be restored.
+
+After `rm -r /show/cache`, a file of that name was written and removed. `ls -r --deleted /show` listed only that file, although
+`restore /show/cache/scene` succeeded. `history` of the exact path works too, so only the name is hidden.
+
+**Cause**, from reading. A listing has the newest entry of each name, and the command descends only if that is a directory.
+
+**Test.** `test/bugs/testdata/backups/deleted_listing_omits_restorable_file.sh`. No fix was attempted.
