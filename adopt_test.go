@@ -104,3 +104,34 @@ func TestAdoptionOfCollectedBlocksIsNotReportedAsCorruption(t *testing.T) {
 		})
 	}
 }
+
+func TestAdoptedFileKeepsTheRemovalOfSaveAsDeleted(t *testing.T) {
+	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		_, file := client.BeginEdit("/a", 0, patchA)
+		require.NoError(t, file.SaveAsDeleted("/recovered"))
+		expireLease(client, func() {})
+		require.NoError(t, commitAdoptedFile(t, client, file))
+		require.ErrorIs(t, getError(client.Stat(t.Context(), "/recovered")), fs.ErrNotExist)
+		client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Restore("/recovered") })
+		client.RequireContent("/recovered", patchA, original[blockSize:])
+	})
+}
+
+func TestSecondAdoptionKeepsTheAttributesOfAPurgedBase(t *testing.T) {
+	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		client.PutFile("/source", patchA, cowstore.WithMode(0o700))
+		file, err := client.MustBegin().Clone(t.Context(), "/source", "/copy")
+		require.NoError(t, err)
+		require.NoError(t, file.Truncate(0))
+		cluster.Dial(t).PutFile("/source", patchB)
+		expireLease(client, func() { cluster.CollectGarbage(t) })
+		file, err = client.MustBegin().Adopt(t.Context(), file)
+		require.NoError(t, err)
+		_, hasBase := file.Base()
+		require.False(t, hasBase)
+
+		expireLease(client, func() {})
+		require.NoError(t, commitAdoptedFile(t, client, file))
+		require.EqualValues(t, 0o700, client.MustOpen("/copy").Info().Mode.Perm())
+	})
+}

@@ -33,6 +33,9 @@ func (t *Transaction) CommitDirectoryClone(ctx context.Context, source, path str
 		if len(t.operations) > 0 {
 			return errcode.InvalidArgument.Errorf("the clone of directory %q must be alone in its transaction", source)
 		}
+		if len(t.lease.UnlockedNames) > 0 {
+			return errcode.InvalidArgument.Errorf("the clone of directory %q does not support RequireUnlockedName", source)
+		}
 		t.state = stateCommitting
 		return nil
 	})

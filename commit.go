@@ -78,7 +78,7 @@ func isRetryable(err error) bool {
 }
 
 func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error) {
-	t.turns = turnState{}
+	t.turns, t.lostRaceCount = turnState{}, 0
 	defer t.stopExtendingTurns()
 	if slices.ContainsFunc(t.operations, func(o operation) bool { return o.file != nil }) {
 		ctx = t.client.NewTransferContext(ctx)
@@ -107,6 +107,10 @@ func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult
 		if result, err := t.commitStrict(ctx, kindNone); !errors.Is(err, ErrConflict) {
 			return result, err
 		}
+	}
+	if len(t.lease.UnlockedNames) > 0 {
+		// A merge request has no such condition.
+		return t.commitStalePatch(ctx, file)
 	}
 	if t.hasAdditionalUploads && file.options.allowsGrowth && file.writer.IsMovableAppend(ctx) {
 		if err := file.copyToMainUpload(ctx); err != nil {
@@ -171,39 +175,49 @@ func (t *Transaction) commitStalePatch(ctx context.Context, file *File) (CommitR
 func (t *Transaction) commitStrict(ctx context.Context, rebasedKinds optionKind) (CommitResult, error) {
 	for {
 		result, err := t.submitOperations(ctx)
-		failed := t.operations[min(int(result.GetFailedOperation()), len(t.operations)-1)]
+		failedIndex := min(int(result.GetFailedOperation()), len(t.operations)-1)
+		failed, current := t.operations[failedIndex], Version(result.GetCurrent().GetVersion())
 		decoded, err := decodeOutcome(t.ID(), failed.getPath(), result, err)
 		switch {
 		case !errors.Is(err, ErrConflict):
 			return decoded, err
-		case failed.file != nil && failed.file.destination.isPredicted():
-			failed.file.destination.recordConflict(Version(result.GetCurrent().GetVersion()))
+		case failed.file != nil && failed.file.destination.isPredicted:
+			failed.file.correctDestination(current)
 			continue
 		case !failed.hasOption(rebasedKinds) || t.turns.expiredCount >= maxExpiredTurnCount:
-			return decoded, t.completeConflict(ctx, failed, err)
+			return decoded, t.completeConflict(ctx, failedIndex, current, err)
+		case failedIndex > 0 && current == failed.getExpectedVersion():
+			// The edit conflicts with an earlier operation of this transaction, as it would after any rebase.
+			return decoded, t.completeConflict(ctx, failedIndex, current, err)
 		}
 		refusedBase := failed.file.base
 		if err := t.rebaseFiles(ctx, rebasedKinds); err != nil {
 			return CommitResult{}, err
 		}
 		if failed.file.base == refusedBase {
-			// The edit conflicts with another writer, or with an earlier operation of this transaction. One more attempt
-			// reports the newest conflict and ends this writer's turn.
+			// The edit conflicts with another writer. One more attempt reports the newest conflict and ends this writer's
+			// turn.
 			rebasedKinds = kindNone
 		}
 	}
 }
 
-// completeConflict attributes a conflict to the source of a rename, or records that the path had to be absent.
-func (t *Transaction) completeConflict(ctx context.Context, failed operation, conflict error) error {
+// completeConflict attributes the conflict of the operation at index to the source of a rename, or records that the
+// path had to be absent. current is the version that the path had before the commit.
+func (t *Transaction) completeConflict(ctx context.Context, index int, current Version, conflict error) error {
+	failed, earlier := t.operations[index], t.operations[:index]
 	if rename := failed.encoded.GetRename(); rename.GetSourceVersion() != 0 {
-		// The catalog checks the source first, but describes only the destination.
-		source, err := t.client.sendLookup(ctx, &protocol.LookupRequest{Path: rename.SourcePath})
-		if errcode.IsTransient(err) {
+		// The catalog checks the source first, but describes only the destination. An absent source is not a conflict.
+		source := findOrigin(earlier, rename.SourcePath)
+		entry, err := t.client.lookUpOrigin(ctx, source)
+		if err != nil {
 			return err
 		}
-		if source.GetFile().GetVersion() != rename.SourceVersion {
-			return newConflictError(rename.SourcePath, source.GetFile(), conflict.Error())
+		hasSourceChanged := source == origin{isWritten: true} || entry != nil && entry.Version != rename.SourceVersion
+		isDestinationAccepted := failed.encoded.Precondition.Force ||
+			current == failed.getExpectedVersion() && findOrigin(earlier, failed.getPath()) == origin{path: failed.getPath()}
+		if hasSourceChanged || isDestinationAccepted {
+			return newConflictError(rename.SourcePath, entry, conflict.Error())
 		}
 	}
 	if failed.getExpectedVersion() == 0 {
@@ -262,10 +276,10 @@ func (t *Transaction) flushOperations(ctx context.Context) (encoded []*protocol.
 			encoded[index] = operation.encoded
 		case index == len(t.operations)-1:
 			// The common commit of one file starts no goroutine.
-			encoded[index], err = operation.file.flushOperation(ctx)
+			encoded[index], err = operation.file.flushOperation(ctx, t.operations[:index])
 		default:
 			group.Go(func() (err error) {
-				encoded[index], err = operation.file.flushOperation(ctx)
+				encoded[index], err = operation.file.flushOperation(ctx, t.operations[:index])
 				return err
 			})
 		}
@@ -273,12 +287,12 @@ func (t *Transaction) flushOperations(ctx context.Context) (encoded []*protocol.
 	return encoded, cmp.Or(group.Wait(), err)
 }
 
-func (f *File) flushOperation(ctx context.Context) (*protocol.Operation, error) {
+func (f *File) flushOperation(ctx context.Context, earlier []operation) (*protocol.Operation, error) {
 	root, err := f.writer.Flush(ctx)
 	if err != nil {
 		return nil, f.describeFlushError(ctx, err)
 	}
-	if err := f.predictDestination(ctx); err != nil {
+	if err := f.predictDestination(ctx, earlier); err != nil {
 		return nil, err
 	}
 	write, options, inherited := &protocol.WriteFile{Root: root}, f.options, f.purgedBase
@@ -286,8 +300,8 @@ func (f *File) flushOperation(ctx context.Context) (*protocol.Operation, error) 
 		write.BaseVersion, write.BaseChecksum = f.base.File.Version, f.base.File.Root.ComputeChecksum()
 		inherited = f.base.File
 	}
-	if f.destination.isPredicted() {
-		options.force, options.expectedVersion = false, f.destination.version
+	if f.destination.isPredicted {
+		options.force, options.expectedVersion = false, f.destination.expectedVersion
 	}
 	if !options.requiresAbsence() {
 		inherited = nil

@@ -136,9 +136,20 @@ func (f *File) SaveAs(path string, options ...OperationOption) error {
 // changeDestination requires the transaction's mutex.
 func (f *File) changeDestination(options operationOptions) {
 	options.kinds |= f.options.kinds & kindKeepOpen
+	options.isClone = f.options.isClone
 	options.attributeEdits = slices.Concat(f.options.attributeEdits, options.attributeEdits)
 	f.options = options
 	f.cancelRemoval()
+}
+
+// findRemoval returns the operation that SaveAsDeleted has added, if any. It requires the transaction's mutex.
+func (f *File) findRemoval() *protocol.Operation {
+	for _, operation := range f.transaction.operations {
+		if operation.removedFile == f {
+			return operation.encoded
+		}
+	}
+	return nil
 }
 
 // cancelRemoval deletes the operation that SaveAsDeleted has added. It requires the transaction's mutex.

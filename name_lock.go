@@ -45,6 +45,8 @@ func (l *NameLock) Close() error { return l.lock.Close() }
 
 // RequireUnlockedName makes Commit fail with ErrLocked if another client has a NameLock on name in the directory with
 // that inode or, if name is empty, on any name in it. It has no effect until an upgrade from v0.1.0 is finalized.
+// An edit with Merge or MergeAppends is then rebased by the client, which moves no append. CommitDirectoryClone fails
+// with fs.ErrInvalid.
 func (t *Transaction) RequireUnlockedName(directory uint64, name string) error {
 	return t.modify(func() error {
 		if t.lease.Level >= feature.Level2 {

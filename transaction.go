@@ -36,8 +36,10 @@ type Transaction struct {
 	operations []operation
 	// hasAdditionalUploads means that a file has blocks of another ID, which a merge request cannot close.
 	hasAdditionalUploads bool
-	// turns belongs to the running Commit.
+	// turns and lostRaceCount belong to the running Commit.
 	turns turnState
+	// lostRaceCount is the number of attempts in which another writer had changed the path of a clone with Force.
+	lostRaceCount int
 }
 
 type transactionState uint8

@@ -1,6 +1,7 @@
 package cowstore
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -124,7 +125,8 @@ func (t *Transaction) Adopt(ctx context.Context, source *File) (file *File, err 
 	source.transaction.mutex.Lock()
 	options := source.options
 	writer := source.writer
-	base := source.base
+	base, purgedBase := source.base, source.purgedBase
+	removal := source.findRemoval()
 	source.transaction.mutex.Unlock()
 	switch {
 	case source.transaction.client != t.client:
@@ -140,6 +142,15 @@ func (t *Transaction) Adopt(ctx context.Context, source *File) (file *File, err 
 	err = file.useWriter(func(target *content.Writer) error {
 		return source.transaction.lease.ExplainError(ctx, base, writer.CopyPatch(ctx, target))
 	})
+	if err == nil {
+		err = t.modify(func() error {
+			file.purgedBase = cmp.Or(file.purgedBase, purgedBase)
+			if removal == nil {
+				return nil
+			}
+			return t.appendOperation(operation{encoded: removal, removedFile: file})
+		})
+	}
 	if err != nil {
 		file.Discard()
 		return nil, err

@@ -1,0 +1,43 @@
+package cowstore_test
+
+import (
+	"io/fs"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
+)
+
+func TestContendedMergeRequiresItsUnlockedNames(t *testing.T) {
+	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		other := cluster.Dial(t)
+		directory := other.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Mkdir("/d") })
+		stageMerge := func(blockIndex int) *cowstore.Transaction {
+			transaction, _ := client.BeginEdit("/a", blockIndex, patchA, cowstore.Merge())
+			require.NoError(t, transaction.RequireUnlockedName(directory.Inode, "name"))
+			return transaction
+		}
+		// The combiner's version is marked as contended, so the next merge makes no strict attempt first.
+		first, _ := other.BeginEdit("/a", 0, patchB, cowstore.Merge())
+		second := stageMerge(1)
+		other.CommitEdit("/a", 2, patchB)
+		require.NoError(t, getError(first.Commit(t.Context())))
+		refused := stageMerge(3)
+		require.NoError(t, getError(second.Commit(t.Context())))
+
+		require.NoError(t, getError(other.TryLockName(t.Context(), directory.Inode, "name", cowstore.LockExclusive)))
+		require.ErrorIs(t, getError(refused.Commit(t.Context())), cowstore.ErrLocked)
+		client.RequireContent("/a", patchB, patchA, patchB, original[3*blockSize:])
+	})
+}
+
+func TestDirectoryCloneRefusesUnlockedNames(t *testing.T) {
+	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		directory := client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Mkdir("/d") })
+		transaction := client.MustBegin()
+		require.NoError(t, transaction.RequireUnlockedName(directory.Inode, ""))
+		require.ErrorIs(t, getError(transaction.CommitDirectoryClone(t.Context(), "/d", "/copy")), fs.ErrInvalid)
+	})
+}
