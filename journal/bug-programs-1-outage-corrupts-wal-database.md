@@ -14,4 +14,5 @@ Three writers for 120 s, with `--timeout 2s` and pauses of up to 6 s, damaged 3 
 commits, or a failed `integrity_check`. There `NAME-shm` and `NAME-wal` were diverted too. With the default timeout, the same
 pauses and 166 signals damaged none.
 
-`test/bugs/testdata/programs/outage_corrupts_wal_database.sh` shows it. That script passed once on fd9302c.
+`test/bugs/testdata/programs/outage_corrupts_wal_database.sh` shows it. That script passed once on fd9302c, where
+the three writers damaged 3 of 3 databases too.

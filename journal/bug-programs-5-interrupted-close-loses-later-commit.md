@@ -1,0 +1,13 @@
+# programs-5: A reader's interrupted `close` loses another process's later commit
+
+Status: open
+
+Found by a tester, a model, on 762d099. It shows on fd9302c too, and breaks L3 and M27. It needs no `--timeout`.
+
+The block servers are paused for 5 s. A process that has only read an SQLite database in WAL mode closes `NAME-shm` behind
+another's commit, and gets SIGTERM. `serveFile` sets the inode's `hasAbandonedRequest`. `modifyDraft` clears that at the next
+save, but `writeBack` does not, so the next stores through any mapping go to a recovery name, however late they are. SQLite
+ignores the error of its unlock and reports the commit. The next connection overwrites it. In a variant without an open
+cursor, the survivor failed with "locking protocol" instead.
+
+`test/bugs/testdata/programs/interrupted_close_loses_later_commit.sh` showed it in 3 of 3 runs.
