@@ -1,0 +1,12 @@
+# records-9: an unlock succeeds after another process's refused commit has dropped its write
+
+Status: open
+
+Found by a tester, a model, on 762d099, by reading.
+
+- Script: `unlock_hides_refused_write.sh`; its control, on two mounts, passes. Promises: L4, M8. Also on fd9302c.
+- Trigger: two range holders share a draft, and its commit fails for good. The script uses a quota.
+- Harm: the second holder's unlock returns 0, and the next holder reads the old content. The refused draft is kept as usual, but
+  this process is not told at its unlock.
+- Cause: `failInode` (internal/mount/commit.go) drops the draft and the handles' contributions, and sets only `n.failure`.
+  `publishBeforeRelease` (lock_release.go) looks for a draft or a diversion, and never at that.
