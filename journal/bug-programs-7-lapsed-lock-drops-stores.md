@@ -1,0 +1,12 @@
+# programs-7: After a lock has lapsed, stores through a mapping vanish without an error
+
+Status: open
+
+Found by a tester, a model, on 762d099. It shows on fd9302c too, and breaks L7 and M4.
+
+A holder stores through a mapping, and its mount is suspended beyond `lease_ttl`. `changeDraft` refuses the writeback before it
+creates a draft, so no handle is dirty. The unlock, `munmap` and `close` all succeed, and there is no conflict name and no local
+copy. Only `msync` or `fsync` reports an error. If the holder has also called `write`, it gets `EIO`, but the conflict copy
+lacks the stores.
+
+`test/bugs/testdata/programs/lapsed_lock_drops_stores.sh` showed it in 3 of 3 runs.
