@@ -31,7 +31,10 @@ type changeSet struct {
 
 // truncation is the removal of the bytes of truncatedVersion from keptSize on, unless truncatedAt is zero.
 type truncation struct {
-	truncatedAt      time.Time
+	truncatedAt time.Time
+	// leaderTimes has truncatedAt on the clocks of the catalog's leaders, by term.
+	leaderTimes map[uint64]time.Time
+	// truncatedVersion is the newest version that is known to precede the truncation.
 	truncatedVersion cowstore.Version
 	keptSize         int64
 	hasRemovedBytes  bool
@@ -69,7 +72,7 @@ func (c *changeSet) addTruncation(base cowstore.Version, oldSize, size int64) {
 	c.addPeriod(size, size)
 	if (size < oldSize || size == 0) && (!c.isTruncated() || size <= c.keptSize) {
 		c.truncatedAt, c.truncatedVersion, c.keptSize, c.isTruncatedAtOpen = time.Now(), base, size, false
-		c.survivingSize, c.hasRemovedBytes = 0, size < c.baseSize
+		c.survivingSize, c.hasRemovedBytes, c.leaderTimes = 0, size < c.baseSize, map[uint64]time.Time{}
 	} else if size < c.survivingSize {
 		// Two truncations with other machines' writes between them cannot move to another version.
 		c.survivingSize, c.isTruncationDeferred = size, false

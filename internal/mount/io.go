@@ -2,6 +2,7 @@ package mount
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"io"
 	"os"
@@ -222,7 +223,30 @@ func (n *kernelInode) listExtents() (extents []cowstore.Range, err error) {
 
 func (p *publisher) truncateFile(handle *fileHandle, size int64) error {
 	p.publishBeforeTruncation(handle.inode)
-	return p.modifyFile(handle, size, func(d *draft) error { return d.truncate(size) })
+	current := p.findTruncatedVersion(handle.inode, size)
+	return p.modifyFile(handle, size, func(d *draft) error {
+		previousTime := d.changes.truncatedAt
+		err := d.truncate(size)
+		if !d.changes.truncatedAt.Equal(previousTime) {
+			d.changes.truncatedVersion = max(d.changes.truncatedVersion, current)
+		}
+		return err
+	})
+}
+
+// findTruncatedVersion returns the current version of n's file, which precedes a truncation to size. It returns 0 if
+// that removes nothing, or the catalog does not answer: a newer version then counts as a later one.
+func (v *volume) findTruncatedVersion(n *kernelInode, size int64) cowstore.Version {
+	n.mutex.RLock()
+	filePath, isExtension := v.inodes.getFilePath(n), size > 0 && size >= n.info.Size
+	n.mutex.RUnlock()
+	if isExtension {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(v.ctx, refreshTimeout)
+	defer cancel()
+	entry, _ := v.client.Stat(ctx, filePath)
+	return entry.Version
 }
 
 // truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.

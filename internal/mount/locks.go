@@ -91,9 +91,7 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 	}
 	handle.usesLocks.Store(true)
 	if bytes == (cowstore.Range{}) {
-		handle.inode.mutex.Lock()
-		handle.inode.deferTruncation()
-		handle.inode.mutex.Unlock()
+		h.prepareWholeLock(ctx, handle.inode)
 	}
 	if err := h.prepareConversion(holder, mode); err != nil {
 		return err

@@ -21,10 +21,30 @@ var errBaseVersionLost = errcode.Conflict.Errorf(
 	"the uncommitted writes apply to a version that a restore of the catalog has removed")
 
 // deferTruncation precedes a request to lock all of n's file, and follows its grant, at which another waiter may be
-// between its open and its request. It requires the mutex.
-func (n *kernelInode) deferTruncation() {
-	if n.draft != nil && time.Since(n.draft.changes.truncatedAt) < maxLockRequestDelay {
+// between its open and its request. It reports whether n has a recent truncation. It requires the mutex.
+func (n *kernelInode) deferTruncation() bool {
+	isRecent := n.draft != nil && time.Since(n.draft.changes.truncatedAt) < maxLockRequestDelay
+	if isRecent {
 		n.draft.changes.isTruncationDeferred = true
+	}
+	return isRecent
+}
+
+// prepareWholeLock is deferTruncation for a request. It compares the clocks at once, because the leader may change
+// during the wait.
+func (v *volume) prepareWholeLock(ctx context.Context, n *kernelInode) {
+	n.mutex.Lock()
+	isRecent := n.deferTruncation()
+	n.mutex.Unlock()
+	if !isRecent {
+		return
+	}
+	// The request meets the same error, and the rebase compares again.
+	clock, err := v.compareClocks(ctx)
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	if err == nil && n.draft != nil {
+		n.draft.changes.recordClock(clock)
 	}
 }
 
@@ -135,7 +155,7 @@ func (d *draft) replayTruncation(changes changeSet, oldBase *cowstore.Reader) er
 	if d.size <= changes.keptSize {
 		return nil
 	}
-	if !changes.isTruncatedAtOpen && newest.Info().CommitTime.Before(changes.truncatedAt) {
+	if !changes.isTruncatedAtOpen && newest.Info().Version <= changes.truncatedVersion {
 		return d.truncate(changes.keptSize)
 	}
 	log, err := readWriteLog(newest, newest.Info())

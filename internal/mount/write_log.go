@@ -36,14 +36,16 @@ type writeLog struct {
 // writePeriod has consecutive writes, of which the last was to the version Base.
 type writePeriod struct {
 	Base cowstore.Version `json:"base"`
-	// ChangedAt is the time of its last write or truncation.
+	// ChangedAt is the time of its last write or truncation, on the leader's clock in Term or, if that is 0, the writer's.
 	ChangedAt time.Time `json:"changed_at"`
+	Term      uint64    `json:"term,omitempty"`
 	// Writes has the start and the end of each range. An empty one is a size that the commit has set.
 	Writes [][2]int64 `json:"writes"`
 }
 
+// followsTruncation is also true if the two times are not comparable, so that no later write is removed.
 func (p writePeriod) followsTruncation(changes changeSet) bool {
-	return p.Base >= changes.truncatedVersion && !p.ChangedAt.Before(changes.truncatedAt)
+	return p.Base >= changes.truncatedVersion && !p.ChangedAt.Before(changes.getTime(p.Term))
 }
 
 // computeFingerprint tells the version of a log from a later one that has inherited the attribute.
@@ -81,7 +83,11 @@ func (d *draft) encodeWriteLog() (encoded []byte, err error) {
 			return nil, err
 		}
 	}
-	log.addCommit(d)
+	clock, err := d.volume.compareClocks(d.volume.fileCtx)
+	if err != nil {
+		return nil, err
+	}
+	log.addCommit(d, clock)
 	if log.Fingerprint, err = computeFingerprint(d, n.info); err != nil {
 		return nil, err
 	}
@@ -121,10 +127,10 @@ func addWriteLog(info cowstore.FileInfo, encoded []byte) map[string][]byte {
 }
 
 // addCommit adds the changes of d, and removes the writes that these replace.
-func (l *writeLog) addCommit(d *draft) {
+func (l *writeLog) addCommit(d *draft, clock clockComparison) {
 	earlierCount := len(l.Periods)
 	for _, period := range d.changes.periods {
-		period.Base = d.baseVersion
+		period.Base, period.Term, period.ChangedAt = d.baseVersion, clock.term, clock.convertWriteTime(period.ChangedAt)
 		l.Periods = append(l.Periods, period)
 	}
 	var later [][2]int64
@@ -188,6 +194,11 @@ func mergeIntervals(intervals [][2]int64) (merged [][2]int64) {
 // truncateBeforeWrites gives the unmodified draft the content that results if the truncation in changes precedes the
 // later periods of log.
 func (d *draft) truncateBeforeWrites(changes changeSet, log writeLog) error {
+	clock, err := d.volume.compareClocks(d.volume.fileCtx)
+	if err != nil {
+		return err
+	}
+	changes.recordClock(clock)
 	kept := [][2]int64{{0, changes.keptSize}}
 	for _, period := range log.Periods {
 		if period.followsTruncation(changes) {

@@ -22,7 +22,7 @@ import (
 // "unlisted" a catalog replica that is not a member.
 var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
-		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
+		ReportLocks SetLocks TestLock ListLocks ReadClock ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
 		ListDamagedPartitions`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,

@@ -100,6 +100,7 @@ func TestLocks(t *testing.T) {
 		"a truncation divides a holder's writes":     testHolderAroundTruncation,
 		"a truncation removes no other range":        testTruncationBeforeRangeLock,
 		"a touch fails no truncator":                 testTruncationBeforeTouch,
+		"wrong clocks reorder no truncation":         testTruncationWithWrongClocks,
 		"a lapsed holder cannot commit":              testLapsedLock,
 		"a killed holder publishes nothing":          testKilledLockHolder,
 		"O_EXCL excludes other mounts":               testExclusiveCreate,

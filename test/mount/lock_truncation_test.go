@@ -5,9 +5,12 @@ import (
 	"crypto/rand"
 	"fmt"
 	"os"
+	"os/exec"
+	"runtime"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -189,4 +192,41 @@ func testHolderAroundTruncation(t *testing.T, m *mount) {
 		}
 		require.Equal(t, runSaves(local, local), runSaves(m, peer), name)
 	}
+}
+
+// startPeerWithClockOffset returns a peer whose wall clock is ahead by offsetSeconds.
+func (m *mount) startPeerWithClockOffset(offsetSeconds int) *mount {
+	if runtime.GOARCH != "amd64" || os.Geteuid() != 0 {
+		m.t.Skip("offsetting the clock of a process requires x86-64 and root")
+	}
+	peer := m.startPeer()
+	output, err := exec.Command("python3", "../bugs/testdata/core/set_clock_offset.py",
+		fmt.Sprint(peer.process.Process.Pid), fmt.Sprint(offsetSeconds)).CombinedOutput()
+	require.NoError(m.t, err, "%s", output)
+	return peer
+}
+
+func testTruncationWithWrongClocks(t *testing.T, m *mount) {
+	behind, ahead := m.startPeerWithClockOffset(-30), m.startPeerWithClockOffset(30)
+	for index, mounts := range [][2]*mount{{behind, m}, {m, ahead}} {
+		name := fmt.Sprint(index)
+		m.putContent(name, "old content")
+		holder := mounts[0].openFile(name, os.O_RDWR)
+		require.NoError(t, setFlock(holder, unix.LOCK_EX))
+		waiter := mounts[1].beginSave(name, "")
+		require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+		writeAt(t, holder, "later", 0)
+		require.NoError(t, cmp.Or(holder.Close(), setFlock(waiter, unix.LOCK_EX)))
+		assert.Equal(t, "later", readContent(t, waiter))
+	}
+
+	m.putContent("earlier", "old")
+	m.putContent("later", "old")
+	afterSave, beforeSave := behind.openFile("earlier", os.O_RDWR), ahead.openFile("later", os.O_RDWR)
+	m.putContent("earlier", "save")
+	require.NoError(t, cmp.Or(afterSave.Truncate(0), beforeSave.Truncate(0)))
+	m.putContent("later", "save")
+	assert.NoError(t, setFlock(afterSave, unix.LOCK_EX))
+	assert.Empty(t, readContent(t, afterSave))
+	assert.ErrorIs(t, setFlock(beforeSave, unix.LOCK_EX), unix.EBUSY)
 }

@@ -53,6 +53,16 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.SetLocks, s.SetLocks)
 	rpc.Handle(mux, protocol.TestLock, s.TestLock)
 	rpc.Handle(mux, protocol.ListLocks, s.ListLocks)
+	rpc.Handle(mux, protocol.ReadClock, s.ReadClock)
+}
+
+// ReadClock returns the wall time at which the term began, advanced by the monotonic clock.
+func (s *Service) ReadClock(ctx context.Context, _ *protocol.Empty) (*protocol.ClockReading, error) {
+	t, err := s.getTerm(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.ClockReading{Term: t.id, Time: t.clockOrigin.Add(s.scheduler.Now()).UnixNano()}, nil
 }
 
 // RunLeader is called while this replica is the leader. It logs nothing in a cluster that uses no locks.

@@ -26,6 +26,8 @@ type term struct {
 	scheduler sched.Scheduler
 	database  *state.Database
 	id        uint64
+	// clockOrigin is the wall time at which the scheduler's monotonic clock was 0.
+	clockOrigin time.Time
 	// Files with an identity above lastOldIdentity were created in this term, so they have no unreported locks.
 	lastOldIdentity uint64
 	// evicting serializes the evictions.
@@ -89,7 +91,7 @@ func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.D
 	t := &term{
 		scheduler: scheduler, database: database, id: *id, evicting: sched.NewSemaphore(scheduler, 1),
 		files: lockTable{}, holders: map[uint64]*holder{}, unreported: map[uint64]*holder{},
-		directories:  map[uint64]lockedDirectory{},
+		directories: map[uint64]lockedDirectory{}, clockOrigin: scheduler.WallTime().Add(-scheduler.Now()),
 		level1Leases: level1Leases, level1ReportDeadline: scheduler.Now() + level1ReportTimeout,
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)

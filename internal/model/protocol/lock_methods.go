@@ -9,4 +9,5 @@ var (
 	TestLock    = rpc.NewMethod[TestLockRequest, TestLockResponse](192, "TestLock", rpc.RoleUser)
 	// ListLocks returns one page of the locks on the readable files at or below a path.
 	ListLocks = rpc.NewMethod[ListRequest, ListLocksResponse](193, "ListLocks", rpc.RoleUser)
+	ReadClock = rpc.NewMethod[Empty, ClockReading](194, "ReadClock", rpc.RoleUser)
 )

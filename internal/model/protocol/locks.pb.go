@@ -920,6 +920,61 @@ func (x *ListLocksResponse) GetNextPageToken() []byte {
 	return nil
 }
 
+// ClockReading is a time on the clock of one leader, which does not step. Two leaders' clocks may differ.
+type ClockReading struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in LockView.
+	Term uint64 `protobuf:"varint,1,opt,name=term,proto3" json:"term,omitempty"`
+	// Unix nanoseconds.
+	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockReading) Reset() {
+	*x = ClockReading{}
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockReading) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockReading) ProtoMessage() {}
+
+func (x *ClockReading) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_locks_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockReading.ProtoReflect.Descriptor instead.
+func (*ClockReading) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_locks_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *ClockReading) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ClockReading) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 var File_internal_model_protocol_locks_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_locks_proto_rawDesc = "" +
@@ -988,7 +1043,10 @@ const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\x05range\x18\x05 \x01(\v2\x13.cowstore.LockRangeR\x05range\"e\n" +
 	"\x11ListLocksResponse\x12(\n" +
 	"\x05locks\x18\x01 \x03(\v2\x12.cowstore.LockInfoR\x05locks\x12&\n" +
-	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageTokenB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x0fnext_page_token\x18\x02 \x01(\fR\rnextPageToken\"6\n" +
+	"\fClockReading\x12\x12\n" +
+	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04timeB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_locks_proto_rawDescOnce sync.Once
@@ -1003,7 +1061,7 @@ func file_internal_model_protocol_locks_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_locks_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_model_protocol_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_internal_model_protocol_locks_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_model_protocol_locks_proto_goTypes = []any{
 	(LockRange_Kind)(0),          // 0: cowstore.LockRange.Kind
 	(SetLocksResponse_Status)(0), // 1: cowstore.SetLocksResponse.Status
@@ -1019,8 +1077,9 @@ var file_internal_model_protocol_locks_proto_goTypes = []any{
 	(*TestLockResponse)(nil),     // 11: cowstore.TestLockResponse
 	(*LockInfo)(nil),             // 12: cowstore.LockInfo
 	(*ListLocksResponse)(nil),    // 13: cowstore.ListLocksResponse
-	(*FileInfo)(nil),             // 14: cowstore.FileInfo
-	(*LookupResponse)(nil),       // 15: cowstore.LookupResponse
+	(*ClockReading)(nil),         // 14: cowstore.ClockReading
+	(*FileInfo)(nil),             // 15: cowstore.FileInfo
+	(*LookupResponse)(nil),       // 16: cowstore.LookupResponse
 }
 var file_internal_model_protocol_locks_proto_depIdxs = []int32{
 	0,  // 0: cowstore.LockRange.kind:type_name -> cowstore.LockRange.Kind
@@ -1032,8 +1091,8 @@ var file_internal_model_protocol_locks_proto_depIdxs = []int32{
 	4,  // 6: cowstore.SetLocksRequest.set:type_name -> cowstore.LockSet
 	1,  // 7: cowstore.SetLocksResponse.status:type_name -> cowstore.SetLocksResponse.Status
 	12, // 8: cowstore.SetLocksResponse.conflict:type_name -> cowstore.LockInfo
-	14, // 9: cowstore.SetLocksResponse.file:type_name -> cowstore.FileInfo
-	15, // 10: cowstore.SetLocksResponse.name:type_name -> cowstore.LookupResponse
+	15, // 9: cowstore.SetLocksResponse.file:type_name -> cowstore.FileInfo
+	16, // 10: cowstore.SetLocksResponse.name:type_name -> cowstore.LookupResponse
 	4,  // 11: cowstore.TestLockRequest.set:type_name -> cowstore.LockSet
 	12, // 12: cowstore.TestLockResponse.conflict:type_name -> cowstore.LockInfo
 	2,  // 13: cowstore.LockInfo.range:type_name -> cowstore.LockRange
@@ -1057,7 +1116,7 @@ func file_internal_model_protocol_locks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_locks_proto_rawDesc), len(file_internal_model_protocol_locks_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
