@@ -1,12 +1,15 @@
 package mount
 
 import (
+	"context"
 	"errors"
 	"slices"
 	"syscall"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/timbrel-animation/cowstore"
 )
 
 var errUnmounted = errors.New("the file system was unmounted while the file was open")
@@ -35,11 +38,37 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	hasWritten, err := handle.isDirty || handle.opener.isAppending, n.getPendingError()
 	if isLast {
 		err = h.publisher.closeDraft(n)
+	} else if err == nil && closer.isProducer && handle.hasOtherWriter() {
+		err = h.publisher.detectConflict(handle)
 	}
 	if errors.Is(err, errWriterKilled) && !hasWritten && handle.diversion == nil {
 		return fuse.OK
 	}
 	return h.convertError(handle.selectError(err))
+}
+
+// detectConflict serves a close that may be the last one of its handle, although another handle's descriptor remains.
+// It returns the conflict that the handle's edits will meet at their commit, if that exists already and no lock can
+// resolve it. It requires the inode's mutex.
+func (p *publisher) detectConflict(handle *fileHandle) error {
+	n := handle.inode
+	if n.draft == nil || !handle.hasEdited() || n.draft.isUnresolved || n.isUnlinked || n.usesLocks {
+		return nil
+	}
+	if n.diversion != nil {
+		return n.diversion.cause
+	}
+	ctx, cancel := context.WithTimeout(p.ctx, refreshTimeout)
+	defer cancel()
+	filePath := p.inodes.getFilePath(n)
+	entry, err := p.client.Stat(ctx, filePath)
+	if entry.Version == n.info.Version || isTransient(err) || ctx.Err() != nil {
+		return nil
+	}
+	if err := p.rebaseAfterConflict(p.ctx, n, filePath, cowstore.ErrConflict); errors.Is(err, cowstore.ErrConflict) {
+		return err
+	}
+	return nil
 }
 
 // closingThread is the sender of a FLUSH.
@@ -130,8 +159,13 @@ func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 // empty file. Its opener may have passed it on to the producer. It requires the inode's mutex.
 func (h *fileHandle) hasOnlyEmptiedFile() bool {
 	d := h.inode.draft
+	return d != nil && d.size == 0 && d.changes.baseSize > 0 && !h.hasOtherWriter()
+}
+
+// hasOtherWriter requires the inode's mutex.
+func (h *fileHandle) hasOtherWriter() bool {
 	isOtherWriter := func(other *fileHandle) bool { return other != h && other.isWriter && !other.isClosed }
-	return d != nil && d.size == 0 && d.changes.baseSize > 0 && !slices.ContainsFunc(h.inode.handles, isOtherWriter)
+	return slices.ContainsFunc(h.inode.handles, isOtherWriter)
 }
 
 // mayHaveBeenSent rules out a shell's `: > file`. The search for recipients is slow on a busy machine, and takes any

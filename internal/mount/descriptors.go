@@ -45,14 +45,14 @@ func listDescriptors(processID int) (threadID int, descriptors []os.DirEntry, er
 }
 
 // findWritableDescriptor returns the open flags of a descriptor through which the process can write to file, or 0. It
-// skips those that have one of ignoredFlags.
-func findWritableDescriptor(processID int, file fileIdentity, ignoredFlags int) (flags int, err error) {
+// skips those whose flags do not match.
+func findWritableDescriptor(processID int, file fileIdentity, matches func(flags int) bool) (flags int, err error) {
 	threadID, descriptors, err := listDescriptors(processID)
 	for _, descriptor := range descriptors {
 		switch flags, err := readOpenFlags(threadID, descriptor.Name(), file); {
 		case errors.Is(err, os.ErrNotExist):
 			// The descriptor has just been closed.
-		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY && flags&ignoredFlags == 0:
+		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY && matches(flags):
 			return flags, err
 		}
 	}

@@ -41,7 +41,7 @@ func identifyOpener(threadID int, flags uint32) (opener, error) {
 	}
 	processes, err := listProcesses()
 	return opener{
-		processID: state.processID, olderProcesses: processes, canMap: flags&syscall.O_ACCMODE == syscall.O_RDWR,
+		processID: state.processID, olderProcesses: processes, canMap: isReadWrite(int(flags)),
 		isAppending: flags&syscall.O_APPEND != 0, isSynchronous: flags&syscall.O_DSYNC != 0,
 	}, err
 }
@@ -145,7 +145,7 @@ func (s *holderSearch) findRecipient() searchResult {
 			if hasQueuedDescriptor(processID) {
 				isQueued.Store(true)
 			}
-			if flags, _ := findWritableDescriptor(processID, s.file, s.ignoredFlags); flags != 0 {
+			if flags, _ := findWritableDescriptor(processID, s.file, s.mayBeOwnDescriptor); flags != 0 {
 				isFound.Store(true)
 			}
 			return nil
@@ -170,6 +170,14 @@ func (s *holderSearch) canMap() bool {
 	return slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap })
 }
 
+// mayBeOwnDescriptor rules out some writable descriptors of other handles. No call changes the access mode.
+func (s *holderSearch) mayBeOwnDescriptor(flags int) bool {
+	return flags&s.ignoredFlags == 0 &&
+		slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap == isReadWrite(flags) })
+}
+
+func isReadWrite(flags int) bool { return flags&syscall.O_ACCMODE == syscall.O_RDWR }
+
 // mayHaveInherited rules out the unrelated processes that can never be scanned: non-dumpable ones, and those of other
 // users.
 func (s *holderSearch) mayHaveInherited(processID int, scanError error) bool {
@@ -185,7 +193,7 @@ func (s *holderSearch) mayHaveInherited(processID int, scanError error) bool {
 }
 
 func (s *holderSearch) scanProcess(processID int) (searchResult, error) {
-	flags, err := findWritableDescriptor(processID, s.file, s.ignoredFlags)
+	flags, err := findWritableDescriptor(processID, s.file, s.mayBeOwnDescriptor)
 	if flags != 0 || err != nil || !s.canMap() {
 		return searchResult{isHeld: flags != 0, isCloseOnExec: flags&syscall.O_CLOEXEC != 0}, err
 	}

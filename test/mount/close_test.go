@@ -14,6 +14,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
@@ -22,6 +23,7 @@ import (
 func TestCommitPoints(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"LastClose":                 testLastClose,
+		"CloseBesideIdleWriter":     testCloseBesideIdleWriter,
 		"Fsync":                     testFsync,
 		"Redirection":               testRedirection,
 		"BackgroundChild":           testBackgroundChild,
@@ -59,6 +61,26 @@ func testLastClose(t *testing.T, m *mount) {
 
 	require.NoError(t, m.openFile("a", os.O_RDWR).Close())
 	require.Equal(t, 2, m.countVersions("a"))
+}
+
+func testCloseBesideIdleWriter(t *testing.T, m *mount) {
+	for index, modes := range [][2]int{{os.O_RDWR, os.O_WRONLY}, {os.O_WRONLY, os.O_RDWR}, {os.O_RDWR, os.O_RDWR}} {
+		name := fmt.Sprint(index)
+		m.putContent(name, "old")
+		m.openFile(name, modes[0])
+		saver := m.openFile(name, modes[1])
+		writeAt(t, saver, "own", 0)
+		m.putContent(name, "other")
+		assert.ErrorIs(t, saver.Close(), unix.EBUSY, name)
+		require.Equal(t, "own", m.waitForSingleMatch(name+".conflict-*"))
+	}
+
+	m.putContent("refused", "")
+	m.openFile("refused", os.O_RDWR)
+	saver := m.openFile("refused", os.O_WRONLY)
+	writeAt(t, saver, strings.Repeat("x", 200), 0)
+	m.cluster.MustRun(t, "quota", "set", m.root, "100")
+	require.ErrorIs(t, saver.Close(), unix.EDQUOT)
 }
 
 func testFsync(t *testing.T, m *mount) {

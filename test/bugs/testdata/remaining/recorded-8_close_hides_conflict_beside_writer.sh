@@ -1,20 +1,20 @@
 #!/bin/bash
-# Trigger: a save conflicts while another descriptor has the file open for writing.
-# Expected (M4): close gives EBUSY. Observed: it succeeds.
+# Trigger: a quota refuses a save while another descriptor has the file open with the same access mode.
+# Expected (M4): close gives EDQUOT. Observed: it succeeds.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 start_cluster
 start_mount a
 echo old > a/file
 python3 - "$is_control" <<'PYTHON'
 import os, subprocess, sys
-idle = sys.argv[1] == "true" or os.open("a/file", os.O_RDWR)
+idle = sys.argv[1] == "true" or os.open("a/file", os.O_WRONLY)
 saver = os.open("a/file", os.O_WRONLY)
-os.write(saver, b"mine")
-subprocess.run(["cowstore", "put", "--force", "-", "/file"], input=b"theirs", check=True, capture_output=True)
+os.write(saver, b"x" * 200)
+subprocess.run(["cowstore", "quota", "set", "/", "100"], check=True, capture_output=True)
 try:
     os.close(saver)
 except OSError:
     sys.exit(0)
 sys.exit(3)
 PYTHON
-case $? in 0) report_pass "close reported the conflict" ;; 3) report_bug "close succeeded" ;; *) report_setup_error "the program failed" ;; esac
+case $? in 0) report_pass "close reported the refusal" ;; 3) report_bug "close succeeded" ;; *) report_setup_error "the program failed" ;; esac
