@@ -10,5 +10,9 @@ Any exclusive lock of the killed process now guards all of its writes, so they g
 holder has a writable mapping of the file. `testKilledHolderOfLockByte` failed without the fix, and passes with it.
 Cost: a read of the other holders' `/proc/PID/maps` after a kill.
 
-What remains: a writer with only a shared lock, and one beside a holder that has the file mapped. A revert there would
-remove bytes that the survivors rely on, as in writes-10, or their own stores (`testKilledHolderOfSharedMemory`).
+A mapping now counts only if the uncommitted writes include a store to one. `testKilledHolderBesideUnusedMapping` failed
+without that, and passes with it, as does the script in its earlier form.
+
+What remains: a writer with only a shared lock, and stores to a mapping beside a holder that has the file mapped. A revert
+there would remove bytes that the survivors rely on, as in writes-10, or their own stores. A writeback names no process,
+and `testKilledHolderOfSharedMemory`, which must keep the stores, makes the same calls as the present script.

@@ -105,7 +105,7 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 	if isExclusive {
 		h.writeBackMappings(n)
 	}
-	isSharedMemory := h.hasSurvivingMapper(n, holder)
+	hasMapper := h.hasSurvivingMapper(n, holder)
 	defer h.lockBetweenAppends(n)()
 	locked := holder.handle
 	hasWritten := locked.inode == n && (locked.isDirty || locked.opener.isAppending && n.draft != nil)
@@ -117,7 +117,7 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 			return publish(n)
 		}
 		switch d := n.draft; {
-		case !d.mayBeObserved && !h.mayBeObserved(n, holder, isSharedMemory):
+		case !d.mayBeObserved && !h.mayBeObserved(n, holder, hasMapper && d.changes.hasWriteback):
 			h.publisher.revertInterruptedDraft(n)
 		case d.mayBeObserved && !holder.mayBeKilled():
 			n.clearInterruption()

@@ -21,6 +21,7 @@ func TestFailureOfOneLockHolder(t *testing.T) {
 		"a killed mapper fails no other":              testMapperBesideKilledHolder,
 		"a waiter keeps its truncation after a kill":  testWaiterAfterKilledHolder,
 		"a lapsed lock's write returns at no lock":    testLockAfterLapse,
+		"an unused mapping keeps no killed write":     testKilledHolderBesideUnusedMapping,
 		"a lock byte guards writes outside its range": testKilledHolderOfLockByte,
 	})
 }
@@ -76,6 +77,26 @@ fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 101); ` + store + `; os.kill(os.getpid
 		require.Equal(t, "..", m.getContent(name))
 		require.Equal(t, "k.", m.getSingleMatch(name+".recovered-*"))
 	}
+}
+
+func testKilledHolderBesideUnusedMapping(t *testing.T, m *mount) {
+	m.putContent("file", "..")
+	require.Equal(t, "..", m.runMappingProgram(`
+import subprocess
+fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 100)
+assert mapping[:] == b".."
+subprocess.run(["python3", "-c", """
+import fcntl, os
+descriptor = os.open("file", os.O_RDWR)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 101)
+os.write(descriptor, b"k")
+os.kill(os.getpid(), 9)"""])
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 101)
+print(mapping[:].decode())
+mapping[1] = ord("s")
+fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, 101)`))
+	require.Equal(t, ".s", m.getContent("file"))
+	require.Equal(t, "k.", m.getSingleMatch("file.recovered-*"))
 }
 
 func testMapperBesideKilledHolder(t *testing.T, m *mount) {
