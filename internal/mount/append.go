@@ -133,6 +133,26 @@ func (p *publisher) markOutdatedHandles(n *kernelInode, base *cowstore.Reader) {
 	}
 }
 
+// canRead requires the inode's mutex.
+func (h *fileHandle) canRead() bool { return !h.isWriter || h.opener.canMap }
+
+// hasOutdatedReader reports whether n's page cache must stay empty. The kernel would serve its pages to the mappings
+// and the sendfile calls of an outdated handle without a request. It requires the mutex, at least for reading.
+func (n *kernelInode) hasOutdatedReader() bool {
+	return slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isOutdated && h.canRead() && !h.isClosed })
+}
+
+// publishBeforeSeparateReader commits the appends that a reader must see although it gets its own inode (joinInode).
+func (p *publisher) publishBeforeSeparateReader(n *kernelInode) error {
+	n.mutex.RLock()
+	isSeparate := n.hasOutdatedReader()
+	n.mutex.RUnlock()
+	if !isSeparate {
+		return nil
+	}
+	return p.publishAppends(n)
+}
+
 // followAppends moves an inode whose writers only append to entry, if that is a newer version of its file, and reports
 // whether it did. On two inodes, the appends of one process could change their order. It requires n's mutex.
 func (p *publisher) followAppends(n *kernelInode, entry cowstore.FileInfo) bool {
@@ -155,8 +175,7 @@ func (p *publisher) followAppends(n *kernelInode, entry cowstore.FileInfo) bool 
 		return false
 	}
 	// A reader must not get parts of two versions.
-	canRead := func(h *fileHandle) bool { return !h.isWriter || h.opener.canMap }
-	if slices.ContainsFunc(n.handles, canRead) && n.reader != nil && !isPrefixOf(n.reader, newest) {
+	if slices.ContainsFunc(n.handles, (*fileHandle).canRead) && n.reader != nil && !isPrefixOf(n.reader, newest) {
 		newest.Close()
 		return false
 	}

@@ -123,12 +123,25 @@ func (t *inodeTable) insertChild(parent *kernelInode, name string, expected, chi
 	if parent.link.children[name] != expected {
 		return false
 	}
-	t.lastID++
-	child.id, child.link.referenceCount = t.lastID, 1
-	t.numberInode(child)
-	t.byID[child.id] = child
+	t.registerInode(child)
 	addLink(child, parent, name)
 	return true
+}
+
+// insertDetachedChild adds a new inode with one reference, and leaves name to its present inode.
+func (t *inodeTable) insertDetachedChild(parent *kernelInode, name string, child *kernelInode) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.registerInode(child)
+	child.link.parent, child.link.name = parent, name
+}
+
+// registerInode requires the mutex.
+func (t *inodeTable) registerInode(n *kernelInode) {
+	t.lastID++
+	n.id, n.link.referenceCount = t.lastID, 1
+	t.numberInode(n)
+	t.byID[n.id] = n
 }
 
 // detachInode makes the next lookup of n's name return another inode.

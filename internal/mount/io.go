@@ -34,10 +34,11 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	defer n.mutex.RUnlock()
 	failure := n.failure
 	// Any other request fills the page cache, which all handles share. Its error could raise SIGBUS.
-	if in.ReadFlags&fuse.READ_LOCKOWNER != 0 {
+	fillsCache := in.ReadFlags&fuse.READ_LOCKOWNER == 0
+	if !fillsCache {
 		failure = cmp.Or(failure, handle.getFailure())
 	}
-	if handle.isOutdated {
+	if handle.isOutdated || fillsCache && n.hasOutdatedReader() {
 		// sendfile and page faults must not return parts of two versions either.
 		failure = cmp.Or(failure, errOutdatedReader)
 	}

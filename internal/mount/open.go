@@ -126,6 +126,9 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 // ESTALE (retry.go).
 func (h *openHandler) openInode(header *fuse.InHeader, flags uint32) (*fileHandle, error) {
 	if flags&(syscall.O_ACCMODE|syscall.O_TRUNC) == syscall.O_RDONLY {
+		if err := h.publisher.publishBeforeSeparateReader(h.inodes.getInode(header.NodeId)); err != nil {
+			return nil, err
+		}
 		isReopened := h.isReopen(header)
 		handle, err := h.acquireHandle(header, false)
 		if err == nil {
@@ -216,27 +219,35 @@ func (h *openHandler) openEntry(parent *kernelInode, name string) (*cowstore.Rea
 	return reader, reader.Info(), nil
 }
 
-// joinInode adds a handle to n or, for a writer that would disturb n's readers, to a successor. It takes *reader if
-// that inode has no content yet. It returns nil if a concurrent change requires another attempt.
+// joinInode adds a handle to n or, for a writer that would disturb n's readers, to a successor. A reader that could
+// not use n's page cache gets a detached one. It takes *reader if that inode has no content yet.
+// It returns nil if a concurrent change requires another attempt.
 func (h *openHandler) joinInode(n *kernelInode, reader **cowstore.Reader, isWriter bool) *fileHandle {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	parent, name := h.inodes.getLocation(n)
 	// A database's reader advances its inode with each lock, so a later reader needs its own.
 	needsSuccessor := (isWriter || n.usesPOSIXLocks) && n.hasOnlyReaders()
+	// The name stays with the appenders, whose writes could otherwise change their order.
+	isSeparate := !isWriter && n.hasOutdatedReader() && (n.draft == nil || n.hasOnlyAppends())
 	switch {
 	case h.inodes.getChild(parent, name) != n:
 		return nil
-	case !needsSuccessor && (n.reader != nil || n.draft != nil):
+	case !needsSuccessor && !isSeparate && (n.reader != nil || n.draft != nil):
 		return h.attachHandle(n, isWriter)
 	case *reader == nil || (*reader).Info().Version != n.info.Version:
 		return nil
-	case needsSuccessor:
+	case needsSuccessor || isSeparate:
 		successor := newInode(kindEntry, n.info)
+		if isSeparate {
+			successor.info = (*reader).Info()
+		}
 		successor.inodeNumber, successor.provenance = n.inodeNumber, n.provenance
 		successor.mutex.Lock()
 		defer successor.mutex.Unlock()
-		if !h.inodes.insertChild(parent, name, n, successor) {
+		if isSeparate {
+			h.inodes.insertDetachedChild(parent, name, successor)
+		} else if !h.inodes.insertChild(parent, name, n, successor) {
 			return nil
 		}
 		defer h.inodes.releaseInode(successor, 1)

@@ -3,10 +3,13 @@ package mount_test
 import (
 	"cmp"
 	"os"
+	"runtime/debug"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -17,6 +20,7 @@ func TestUncommonWriters(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"a released lock permits no merge":              testSaveAfterReleasedLock,
 		"an appender's commit hides no conflict":        testHandlesBesideActiveAppender,
+		"an outdated reader gets no cached page":        testCachedPagesBesideOutdatedReader,
 		"a process without its main thread is a holder": testHolderWithoutMainThread,
 		"no commit splits a writev":                     testAppendOfManyBuffers,
 		"RWF_NOAPPEND writes at its offset":             testWriteWithoutAppend,
@@ -53,6 +57,40 @@ func testHandlesBesideActiveAppender(t *testing.T, m *mount) {
 	appendText(t, appender, "2")
 	require.NoError(t, appender.Sync())
 	require.Equal(t, "new12", m.getContent("file"))
+}
+
+func testCachedPagesBesideOutdatedReader(t *testing.T, m *mount) {
+	requireLevel2(t)
+	copied := (&mount{t: t, directory: t.TempDir()}).beginSave("copy", "")
+	sendFile := func(source *os.File) error {
+		_, err := unix.Sendfile(int(copied.Fd()), int(source.Fd()), new(int64), blockSize)
+		return err
+	}
+	m.putContent("file", "old")
+	appender, outdated := m.openFile("file", os.O_WRONLY|os.O_APPEND), m.openFile("file", os.O_RDONLY)
+	mapping, err := unix.Mmap(int(outdated.Fd()), 0, 1, unix.PROT_READ, unix.MAP_SHARED)
+	require.NoError(t, err)
+	unmap := sync.OnceValue(func() error { return unix.Munmap(mapping) })
+	defer func() { require.NoError(t, unmap()) }()
+	m.putContent("file", "new")
+	appendText(t, appender, "1")
+	require.NoError(t, appender.Sync())
+
+	appendText(t, appender, "2")
+	require.NoError(t, sendFile(m.openFile("file", os.O_RDONLY)))
+	require.Equal(t, "new12", readContent(t, copied))
+	appendText(t, appender, "3")
+	second := m.openFile("file", os.O_RDWR|os.O_APPEND)
+	appendText(t, second, "4")
+	require.Equal(t, "new1234", readContent(t, second))
+	assert.ErrorIs(t, sendFile(second), unix.ESTALE)
+	assert.ErrorIs(t, sendFile(outdated), unix.ESTALE)
+	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
+	assert.Panics(t, func() { t.Logf("the mapping has %q", mapping[0]) }, "a page fault raises SIGBUS")
+
+	require.NoError(t, cmp.Or(unmap(), outdated.Close(), second.Sync()))
+	waitUntil(t, func() bool { return sendFile(second) == nil })
+	require.Equal(t, "new1234", m.getSingleMatch("*"))
 }
 
 func testHolderWithoutMainThread(t *testing.T, m *mount) {
