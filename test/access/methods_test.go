@@ -22,8 +22,8 @@ import (
 // "unlisted" a catalog replica that is not a member.
 var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
-		ReportLocks SetLocks TestLock ListLocks ReadClock ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
-		ListDamagedPartitions`,
+		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
+		ListDamagedPartitions ReadClock`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog block-server":                  `GetRouteTable RenewCertificate`,
