@@ -16,6 +16,7 @@ import (
 const (
 	defaultMaxLogSize = 64 << 20
 	segmentsPerLog    = 16
+	logPageSize       = 4096
 )
 
 // StateMachine is the replicated state.
@@ -65,7 +66,7 @@ func (o Options) buildLogOptions() raftlog.Options {
 	return raftlog.Options{
 		BootID: bootID,
 		FS:     o.FS, Directory: o.Directory, MarkerFS: o.FS, MarkerDirectory: o.MarkerDirectory,
-		Owner: raftlog.NewOwner(o.ClusterID, o.Name), SegmentSize: o.MaxLogSize / segmentsPerLog,
+		Owner: raftlog.NewOwner(o.ClusterID, o.Name), SegmentSize: o.MaxLogSize / segmentsPerLog, PageSize: logPageSize,
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -260,4 +261,21 @@ func TestBootstrappedStateSurvivesACrash(t *testing.T) {
 	defer restarted.Close()
 	index, _ := restarted.GetApplied()
 	require.EqualValues(t, 1, index)
+}
+
+func TestPaddedRecordsLeaveTheDiskAndStayInMemory(t *testing.T) {
+	const valueCount, maxLogSize = 200, 256 << 10
+	g := startGroup(t, rpctest.NewNetwork(), 1, maxLogSize)
+	r, values := g.replicas[0], map[uint64][]byte{}
+	for index := range valueCount {
+		values[g.commitValue([]byte{byte(index)})] = []byte{byte(index)}
+	}
+	g.waitUntil("the oldest segments are recycled", func() bool {
+		paths, _ := filepath.Glob(filepath.Join(r.options.Directory, "*.log"))
+		return len(paths) <= 16 && !strings.HasSuffix(paths[0], "0003.log")
+	})
+	require.GreaterOrEqual(t, r.Statistics().LogEntryCount, uint64(valueCount))
+	r.stop()
+	g.startReplica(r)
+	g.requireValues(values)
 }

@@ -19,7 +19,9 @@ type truncation struct {
 	checkpoints []uint64
 	// appliedSize is the size of the entries that were applied since the last checkpoint.
 	appliedSize int
-	isRunning   bool
+	// recycledPaddingSize is the log's padding size when segments were last recycled for their padding.
+	recycledPaddingSize int64
+	isRunning           bool
 	// isLowOnSpace is true if the last task failed for lack of space.
 	isLowOnSpace bool
 }
@@ -37,9 +39,21 @@ func (t *truncation) maintainLog() {
 			t.truncateLog()
 			t.recycleSegments(n.storage.getBaseIndex())
 		})
+	case n.config.Log.GetPaddingSize()-t.recycledPaddingSize >= int64(n.config.MaxLogSize/2):
+		t.recyclePaddedSegments()
 	case n.config.Log.NeedsMaintenance(baseIndex):
 		t.recycleSegments(baseIndex)
 	}
+}
+
+// recyclePaddedSegments bounds the disk space of small records. Their entries stay in memory for the followers.
+func (t *truncation) recyclePaddedSegments() {
+	n := t.engine
+	index, paddingSize := n.storage.applied.index, n.config.Log.GetPaddingSize()
+	t.submitMaintenance("sync the state machine", n.config.Machine.Sync, func() {
+		t.recycledPaddingSize = paddingSize
+		t.recycleSegments(min(index, n.storage.applied.index))
+	})
 }
 
 func (t *truncation) recycleSegments(baseIndex uint64) {

@@ -15,6 +15,8 @@ const (
 	formatVersion   = 1
 	checksumSize    = 4
 	entryHeaderSize = 8 + 1 + 4
+	// paddingByte differs from the zeros of unused space.
+	paddingByte = 0xff
 )
 
 var (

@@ -10,6 +10,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -35,6 +36,9 @@ type Options struct {
 	Owner  Owner
 	// SegmentSize is the allocated size of a segment. A larger record gets a segment of its own.
 	SegmentSize int
+	// PageSize, if nonzero, aligns the records. A power loss can damage every byte of a page that is being written, so
+	// no write may touch the page of an acknowledged record.
+	PageSize int
 }
 
 // State is stored with every record.
@@ -79,6 +83,8 @@ type Log struct {
 	writtenSequence uint64
 	// isCurrent is true while the marker accepts this log.
 	isCurrent bool
+	// paddingSize counts the bytes between the records that were read or written since Open began.
+	paddingSize atomic.Int64
 
 	mutex sync.Mutex // guards the fields below
 	// segments is ordered by number, and ends with the active one.
@@ -94,6 +100,11 @@ func (l *Log) Write(batch Batch) error {
 		// A crash on either side of the fsync must still lead to an ordinary start.
 		both := marker{Incarnation: l.incarnation, Sequence: l.sequence, NextIncarnation: batch.State.Incarnation}
 		if err := l.writeMarker(both); err != nil {
+			return err
+		}
+	}
+	if !l.isCurrent {
+		if err := l.setWriteFlag(); err != nil {
 			return err
 		}
 	}
@@ -120,7 +131,8 @@ func (l *Log) Write(batch Batch) error {
 
 func (l *Log) writeRecord(header recordHeader, entries []*raftpb.Entry) error {
 	header.Salt = l.activeSalt
-	record := appendRecord(l.buffer[:0], header, entries)
+	l.activeOffset = l.alignOffset(l.activeOffset) // An opened log ends with a record, not with its padding.
+	record := l.appendPadding(appendRecord(l.buffer[:0], header, entries))
 	if l.activeFile == nil || l.activeOffset+len(record) > l.options.SegmentSize {
 		return l.beginSegment(header, entries)
 	}
@@ -131,6 +143,24 @@ func (l *Log) writeRecord(header recordHeader, entries []*raftpb.Entry) error {
 	l.activeOffset += len(record)
 	return nil
 }
+
+func (l *Log) alignOffset(offset int) int {
+	pageSize := max(l.options.PageSize, 1)
+	return (offset + pageSize - 1) / pageSize * pageSize
+}
+
+// appendPadding completes the last page of content, so that the kernel need not read that page before the write.
+func (l *Log) appendPadding(content []byte) []byte {
+	size := l.alignOffset(len(content)) - len(content)
+	l.paddingSize.Add(int64(size))
+	for range size {
+		content = append(content, paddingByte)
+	}
+	return content
+}
+
+// GetPaddingSize returns the bytes of padding that this Log has read or written. It may run concurrently with Write.
+func (l *Log) GetPaddingSize() int64 { return l.paddingSize.Load() }
 
 // trackRecord accounts for a durable record in the last segment.
 func (l *Log) trackRecord(header recordHeader, entryCount int) {

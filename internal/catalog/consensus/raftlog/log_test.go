@@ -74,12 +74,22 @@ func (m modelLog) drawBatch(random *rand.Rand, incarnation uint64) (Batch, model
 // Each run of a process ends at a random operation, with or without a power loss. Transient ENOSPC errors occur
 // throughout. The next process must read the acknowledged log, with or without the whole interrupted batch.
 func TestScenario10LogSurvivesAFailureAtEveryOperation(t *testing.T) {
+	checkFailureAtEveryOperation(t, 300, func(*rand.Rand) int { return 0 })
+}
+
+// An earlier release writes no padding, and may alternate with this one.
+func TestPaddedAndUnpaddedRecordsSurviveAFailureAtEveryOperation(t *testing.T) {
+	checkFailureAtEveryOperation(t, 60, func(random *rand.Rand) int { return []int{0, 200, 200}[random.IntN(3)] })
+}
+
+func checkFailureAtEveryOperation(t *testing.T, seedCount uint64, drawPageSize func(*rand.Rand) int) {
 	failureCounts := map[logtest.Operation]int{}
-	for seed := range uint64(300) {
+	for seed := range seedCount {
 		random := rand.New(rand.NewPCG(seed, 0))
 		options, disk := newTestOptions()
 		var acknowledged, attempted modelLog
 		for run := range uint64(30) {
+			options.PageSize = drawPageSize(random)
 			log, contents := openLog(t, options)
 			if acknowledged.state.Incarnation != 0 {
 				require.Equal(t, Current, contents.Freshness, "seed=%d run=%d", seed, run)

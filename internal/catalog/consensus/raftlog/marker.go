@@ -10,8 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// progressOffset is the offset in the marker file of the highest progress of any unverified log since the reboot.
-const progressOffset = 32
+// These are offsets in the marker file.
+const (
+	// progressOffset has the highest progress of any unverified log since the reboot.
+	progressOffset = 32
+	// writeFlagOffset has 1 once a process has begun a Write without a marker that accepts its log.
+	writeFlagOffset = 60
+)
 
 // Owner identifies one replica of one cluster.
 type Owner [16]byte
@@ -54,32 +59,43 @@ func (o Options) getMarkerPath() string {
 	return o.MarkerFS.PathJoin(o.MarkerDirectory, o.Owner.FormatMarkerName())
 }
 
-// openMarker opens or creates the marker file, and compares it with the replayed log.
-func (l *Log) openMarker() (Freshness, error) {
+// openMarker opens or creates the marker file, and compares it with the replayed log. isSynced is false if the fsync of
+// the last record may have failed.
+func (l *Log) openMarker() (freshness Freshness, isSynced bool, err error) {
+	content, err := l.readMarkerFile()
+	var stored marker
+	switch {
+	case err != nil:
+		return 0, false, err
+	case !decodeCheckedStruct(content, &stored):
+		return Unverified, len(content) <= writeFlagOffset || content[writeFlagOffset] == 0, nil
+	case stored.Version != formatVersion:
+		return 0, false, newVersionError(l.options.getMarkerPath(), stored.Version)
+	case stored.acceptsDisk(l.incarnation, l.sequence):
+		return Current, stored.Incarnation == l.incarnation && stored.Sequence == l.sequence, nil
+	}
+	return Stale, false, nil
+}
+
+func (l *Log) readMarkerFile() ([]byte, error) {
 	err := l.options.MarkerFS.MkdirAll(l.options.MarkerDirectory, directoryMode)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	l.markerFile, err = l.options.MarkerFS.OpenReadWrite(l.options.getMarkerPath(), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	content, err := readContent(l.markerFile)
 	if err == nil && len(l.options.BootID) > 0 {
 		err = l.bindMarkerToBoot(content)
 	}
-	var stored marker
-	switch {
-	case err != nil:
-		return 0, err
-	case !decodeCheckedStruct(content, &stored):
-		return Unverified, nil
-	case stored.Version != formatVersion:
-		return 0, newVersionError(l.options.getMarkerPath(), stored.Version)
-	case stored.acceptsDisk(l.incarnation, l.sequence):
-		return Current, nil
-	}
-	return Stale, nil
+	return content, err
+}
+
+func (l *Log) setWriteFlag() error {
+	_, err := l.markerFile.WriteAt([]byte{1}, writeFlagOffset)
+	return err
 }
 
 // bindMarkerToBoot erases the marker, and its content, if another boot wrote it. It stores the boot ID beside it.

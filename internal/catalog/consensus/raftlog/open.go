@@ -56,11 +56,11 @@ func (l *Log) load(contents *Contents) error {
 	if err := l.replaySegments(contents); err != nil {
 		return err
 	}
-	var err error
-	if contents.Freshness, err = l.openMarker(); err != nil {
+	freshness, isSynced, err := l.openMarker()
+	if err != nil {
 		return fmt.Errorf("open restart marker: %w", err)
 	}
-	if len(l.segments) > 0 && l.activeFile == nil {
+	if contents.Freshness = freshness; len(l.segments) > 0 && l.activeFile == nil {
 		contents.Freshness = Stale
 	}
 	if err := l.loadLocalState(contents); err != nil {
@@ -68,7 +68,11 @@ func (l *Log) load(contents *Contents) error {
 	}
 	l.isCurrent = contents.Freshness == Current
 	// The previous process may have ended between a write and its fsync, or because that fsync failed. Linux then keeps
-	// the pages in its cache as clean, and another fsync alone would succeed without writing them.
+	// the pages in its cache as clean, and another fsync alone would succeed without writing them. A record that is known
+	// to be synced may have been acknowledged, and is not written again.
+	if isSynced {
+		l.buffer = nil
+	}
 	if l.activeFile != nil {
 		err = writeDurably(l.activeFile, l.buffer, l.activeOffset-len(l.buffer))
 	}
@@ -152,8 +156,10 @@ func (l *Log) replaySegment(number uint64, contents *Contents) error {
 		if err := l.replayRecord(record, entries, contents); err != nil {
 			return err
 		}
-		l.buffer = append(l.buffer[:0], content[l.activeOffset:len(content)-len(rest)]...)
-		l.activeOffset += len(l.buffer)
+		endOffset := len(content) - len(rest)
+		startOffset := endOffset - checksumSize - len(entries) - recordHeaderSize
+		l.paddingSize.Add(int64(startOffset - l.activeOffset))
+		l.buffer, l.activeOffset = append(l.buffer[:0], content[startOffset:endOffset]...), endOffset
 	}
 }
 

@@ -39,7 +39,7 @@ func (l *Log) beginSegment(header recordHeader, entries []*raftpb.Entry) error {
 	number := l.allocateNumber()
 	header.Salt = header.State.Incarnation + number
 	content := appendStruct(nil, &segmentHeader{segmentMagic, formatVersion, l.options.Owner, header.Salt})
-	content = appendRecord(appendChecksum(content, 0), header, entries)
+	content = l.appendPadding(appendRecord(appendChecksum(content, 0), header, entries))
 
 	spareNumber := l.takeSpare(number)
 	file, err := l.writeAndRename(l.getPath(spareNumber, spareExtension), l.getPath(number, segmentExtension), content)

@@ -84,6 +84,16 @@ func (d *Disk) Crash(random *rand.Rand) *Disk {
 	return crashed
 }
 
+// ZeroUnsyncedPages damages every synced page that has an unsynced write, as a power loss during that write can.
+func (d *Disk) ZeroUnsyncedPages(pageSize int) {
+	for _, target := range d.files {
+		for _, sector := range target.unsynced {
+			target.synced = overwriteBytes(target.synced, make([]byte, pageSize), sector.offset-sector.offset%pageSize)
+		}
+	}
+	d.MarkPagesClean()
+}
+
 // MarkPagesClean does what Linux does after a failed fsync: unsynced writes stay readable,
 // and no later fsync stores them.
 func (d *Disk) MarkPagesClean() {
