@@ -184,6 +184,12 @@ func (r *Replica) ListOtherVoters() []*protocol.CatalogReplica {
 	return r.node.ListOtherVoters()
 }
 
+// IsLearner reports whether the newest membership lists name without a vote.
+func (r *Replica) IsLearner(name string) bool {
+	member := r.getMembership().FindByName(name)
+	return member != nil && !member.IsVoter()
+}
+
 func (r *Replica) getMembership() *consensuspb.Membership {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()

@@ -161,9 +161,11 @@ func requestHash[Request any](
 
 // ConfirmGCInput returns nil once two replicas that are not unconfirmed copies, or all replicas, have derived the
 // expected hash for input. It returns errcode.Corrupt if the states differ, and errcode.Unavailable if too few replicas
-// answer. It is called on the leader.
+// answer. A learner that is down does not count. It is called on the leader.
 func (s *Service) ConfirmGCInput(ctx context.Context, input *protocol.GCInput, expected *protocol.StateHash) error {
-	replicas := s.listReplicas()
+	replicas := slices.DeleteFunc(s.listReplicas(), func(replica *protocol.NodeStatus) bool {
+		return !replica.Up && s.options.IsLearner != nil && s.options.IsLearner(replica.Name)
+	})
 	if isMismatch(s.getResult(s.options.Name)) {
 		return errcode.Corrupt.Errorf("the state of catalog leader %s differs from another replica's: see `cowstore status`",
 			s.options.Name)

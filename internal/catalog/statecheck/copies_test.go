@@ -99,3 +99,18 @@ func TestPanicIsADivergenceOnlyIfAnotherVoterAppliedTheEntry(t *testing.T) {
 	require.ErrorIs(t, applyCommand(&protocol.CatalogReplica{Current: true, AppliedIndex: 2}), ErrDivergent)
 	require.Panics(t, func() { _ = applyCommand(&protocol.CatalogReplica{Current: true, AppliedIndex: 1}) })
 }
+
+func TestGCInputNeedsNoLearnerThatIsDown(t *testing.T) {
+	g := newTestGroup(t)
+	isSecondUp := false
+	g.leader.options.ReportReplicas = func(status *protocol.ClusterStatus) {
+		reportReplicas(status)
+		status.Nodes[1].Up, status.Nodes[2].Up = isSecondUp, false
+	}
+	g.leader.options.IsLearner = func(name string) bool { return name == "2" }
+	require.ErrorIs(t, g.confirmInput(), errcode.Unavailable, "a voter that is down counts")
+	g.leader.options.IsLearner = func(name string) bool { return name != "0" }
+	require.NoError(t, g.confirmInput())
+	isSecondUp, g.gcDigests[1] = true, 1
+	require.ErrorIs(t, g.confirmInput(), errcode.Corrupt, "a learner that is up counts")
+}

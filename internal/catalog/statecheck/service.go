@@ -66,7 +66,9 @@ type Options struct {
 	ReportReplicas func(*protocol.ClusterStatus)
 	// ListOtherVoters is that of consensus.Replica. It is nil without replication.
 	ListOtherVoters func() []*protocol.CatalogReplica
-	GetSettings     func(state.Reader) settings.Settings
+	// IsLearner is that of consensus.Replica. It may be nil.
+	IsLearner   func(name string) bool
+	GetSettings func(state.Reader) settings.Settings
 	// HasQuarantinedState reports whether this replica keeps a divergent state that it has replaced. It may be nil.
 	HasQuarantinedState func() bool
 	// RangeSize is the number of bytes in one comparison, and must be equal on all replicas. 0 selects 64 MiB.
