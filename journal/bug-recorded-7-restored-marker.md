@@ -2,10 +2,16 @@
 
 Status: open
 
-Collected from the journal by a model.
-Recorded in the project's journal and documents. A file beside the marker now holds the kernel's boot ID, so one that outlasts a reboot, on any
-file system or in a machine's disk image, counts as absent. Refusing other file systems than tmpfs would have broken existing
-configurations. `TestMarkerOfAnotherBootVerifiesNoDisk` fails without it.
+Collected from the journal by a model. Three checks now narrow it.
 
-What remains: a memory image, or a marker that is copied back with its disk during one boot, restores everything that the machine
-can compare. Only a recovery at every start could detect the second, against C10, and nothing the first.
+- A file beside the marker holds the kernel's boot ID, so a marker that outlasts a reboot counts as absent. Refusing other file systems
+  than tmpfs would have broken existing configurations. `TestMarkerOfAnotherBootVerifiesNoDisk` fails without it.
+- A marker whose modification time differs from its change time counts as absent. `cp -a`, `tar` and `rsync -a` leave it so, and a write
+  does not. `TestRestoredMarkerVerifiesNoDisk` was seen to fail without it, and the bug's first script passes. Cost: `chown` or `chmod`
+  of the marker makes the next start a recovery.
+- A process that starts asks the witnesses anyway. It now neither campaigns with, nor votes for, a log that ends below what they have
+  stored. `TestRollbackWithItsMarkerElectsNoLogBelowTheWitnesses` was seen to fail without either rule.
+
+What remains: a memory image, or a marker that is copied with new times, loses commits that no answering witness has stored; a memory
+image also others, if no voter restarts. For the first no fix is possible. Let A and B acknowledge a commit, B stop, and A return to its
+image. A, C and the witnesses are then byte for byte as in a run without that commit, in which B's failure must not stop the catalog (O1).

@@ -77,7 +77,7 @@ func (e *election) tickElection() {
 	if e.silentTicks >= leaderTimeoutTicks && e.leaderID != raft.None {
 		assertNoError(n.raft.ForgetLeader())
 	}
-	if n.eraCheck.isPending() {
+	if n.eraCheck.isPending() || n.eraCheck.lacksWitnessedEntry(n.storage.getEnd()) {
 		e.campaignTicks++
 		return
 	}

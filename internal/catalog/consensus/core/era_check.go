@@ -26,6 +26,8 @@ type eraCheck struct {
 	deadline   time.Duration
 	// hasAnswered is keyed by name, and is false for a witness that does not run.
 	hasAnswered map[string]bool
+	// witnessedEnd is the highest committed entry that they reported. It outlasts the check.
+	witnessedEnd position
 }
 
 func (n *Engine) beginEraCheck() {
@@ -42,6 +44,10 @@ func (c *eraCheck) pollWitness(witness *consensuspb.Witness) {
 	n, startTime := c.engine, c.engine.env.Now()
 	n.env.CallWitness(witness.Address, &protocol.SyncWitnessRequest{}, func(state *protocol.WitnessState, err error) {
 		ownEra := block.GetEra(max(n.storage.getEnd().index, n.state.AssignedIndex))
+		if witnessed := getRecordPosition(state.GetRecord()); block.GetEra(witnessed.index) == ownEra &&
+			c.witnessedEnd.isBelow(witnessed) {
+			c.witnessedEnd = witnessed
+		}
 		switch {
 		case !c.isPending():
 		case err != nil && n.env.Now()-startTime >= refusalTimeout:
@@ -66,4 +72,10 @@ func (c *eraCheck) isPending() bool {
 		c.membership = nil
 	}
 	return c.membership != nil
+}
+
+// lacksWitnessedEntry reports whether a log that ends at end lacks a committed entry. Raft would elect it only with the
+// vote of a replica that was rolled back together with its marker.
+func (c *eraCheck) lacksWitnessedEntry(end position) bool {
+	return end.isBelow(c.witnessedEnd) && block.GetEra(end.index) == block.GetEra(c.witnessedEnd.index)
 }

@@ -27,6 +27,10 @@ func (r *raftRouter) handleRaftMessage(p *peer, message *raftpb.Message) {
 		n.images.fetchSnapshot(p, message)
 		return
 	}
+	if (kind == raftpb.MsgPreVote || kind == raftpb.MsgVote) &&
+		n.eraCheck.lacksWitnessedEntry(position{message.GetLogTerm(), message.GetIndex()}) {
+		return
+	}
 	if kind == raftpb.MsgReadIndex {
 		n.reads.handleReadRequest(p, message)
 		return

@@ -1,7 +1,9 @@
 package raftlog
 
 import (
+	"os"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -21,4 +23,21 @@ func TestMarkerOfAnotherBootVerifiesNoDisk(t *testing.T) {
 		require.NoError(t, log.Write(Batch{State: State{Incarnation: 1}, ResetIndex: 1}))
 		require.NoError(t, log.Close())
 	}
+}
+
+func TestRestoredMarkerVerifiesNoDisk(t *testing.T) {
+	options := Options{
+		FS: vfs.NewMem(), Directory: "/raft", MarkerFS: vfs.Default, MarkerDirectory: t.TempDir(), SegmentSize: 4096,
+	}
+	requireStart := func(expected Freshness) {
+		log, contents := openLog(t, options)
+		require.Equal(t, expected, contents.Freshness)
+		require.NoError(t, log.Write(Batch{State: State{Incarnation: 1}, ResetIndex: 1}))
+		require.NoError(t, log.Close())
+	}
+	requireStart(Unverified)
+	requireStart(Current)
+	require.NoError(t, os.Chtimes(options.getMarkerPath(), time.Time{}, time.Now().Add(-time.Minute)))
+	requireStart(Unverified)
+	requireStart(Current)
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -87,10 +88,32 @@ func (l *Log) readMarkerFile() ([]byte, error) {
 		return nil, err
 	}
 	content, err := readContent(l.markerFile)
+	if err == nil {
+		err = l.eraseRestoredMarker(content)
+	}
 	if err == nil && len(l.options.BootID) > 0 {
 		err = l.bindMarkerToBoot(content)
 	}
 	return content, err
+}
+
+// eraseRestoredMarker erases the marker, and its content, if a program has set the file's modification time, as one that
+// restores a backup does. A write gives it the change time, which no program can set.
+func (l *Log) eraseRestoredMarker(content []byte) error {
+	info, err := l.markerFile.Stat()
+	if err != nil {
+		return err
+	}
+	if status, ok := info.Sys().(*syscall.Stat_t); ok && status.Mtim != status.Ctim {
+		return l.eraseMarker(content)
+	}
+	return nil
+}
+
+func (l *Log) eraseMarker(content []byte) error {
+	clear(content)
+	_, err := l.markerFile.WriteAt(content, 0)
+	return err
 }
 
 func (l *Log) setWriteFlag() error {
@@ -106,8 +129,7 @@ func (l *Log) bindMarkerToBoot(content []byte) error {
 	}
 	storedID, err := readContent(file)
 	if err == nil && len(storedID) > 0 && !bytes.Equal(storedID, l.options.BootID) {
-		clear(content)
-		_, err = l.markerFile.WriteAt(content, 0)
+		err = l.eraseMarker(content)
 	}
 	if err == nil {
 		_, err = file.WriteAt(l.options.BootID, 0)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -145,4 +146,32 @@ func TestLargeClusterSpreadsItsWitnessesAndReplacesDeadOnes(t *testing.T) {
 	}
 	require.Len(t, racks, core.MaxWitnessCount)
 	require.Len(t, w.history.membership.Witnesses, core.MaxWitnessCount)
+}
+
+func TestRollbackWithItsMarkerElectsNoLogBelowTheWitnesses(t *testing.T) {
+	for _, isThirdRestarted := range []bool{true, false} {
+		w, a, b, c := startThree(t)
+		w.connectOnly(a, b)
+		b.kill()
+		image := b.copyImage()
+		markerPath := "/markers/" + b.getLogOptions().Owner.FormatMarkerName()
+		oldMarkers := vfs.NewMem()
+		require.NoError(t, oldMarkers.MkdirAll("/markers", 0o700))
+		require.NoError(t, vfs.CopyAcrossFS(b.markers, markerPath, oldMarkers, markerPath))
+		b.start()
+		w.requireProgress(a, b)
+		w.runFor(3 * time.Second)
+		a.kill()
+		b.replaceDisk(image)
+		b.markers = oldMarkers
+		b.start()
+		if w.runFor(time.Second); isThirdRestarted {
+			c.restart()
+		}
+		w.blockPackets(nil)
+		w.requireNoService(10 * time.Second)
+		require.False(t, b.getStatistics().IsRecovering || c.getStatistics().IsRecovering, "neither has led")
+		a.start()
+		w.requireProgress(a, b, c)
+	}
 }

@@ -12,12 +12,14 @@ wait_until 60 grep -qs ready clients.out || report_setup_error "the clients did 
 cowstore catalog backup catalog.backup >/dev/null || report_setup_error "catalog backup failed"
 stop_nodes "${catalog_names[@]}"
 # The restore deletes the markers of its own machine, which is not one of the old replicas' in a deployment.
-cp -a "$(get_marker_directory)" old_markers
+old_markers=$(get_marker_directory).old
+add_cleanup "rm -rf '$old_markers'"
+mv "$(get_marker_directory)" "$old_markers"
 mkdir studio && cp cluster/authority.toml cluster/admin.toml studio/
 for address in $(sed -n 's/^address = "\(.*\)"/\1/p' studio/authority.toml); do sed -i "s/\"$address\"/\"$(get_free_address)\"/" studio/*.toml; done
 cowstore catalog restore catalog.backup --dir studio >/dev/null || report_setup_error "catalog restore failed"
 # In the control, the old machines have rebooted.
-$is_control || cp -aT old_markers "$(get_marker_directory)"
+$is_control || { rm -rf "$(get_marker_directory)" && mv "$old_markers" "$(get_marker_directory)"; }
 for name in "${catalog_names[@]}"; do
   sed -i "s|^marker_directory = .*|marker_directory = \"$(get_marker_directory)/new\"|" "studio/$name/node.toml"
   cowstore catalog run --config "studio/$name/node.toml" 2>>"$name.log" &
