@@ -1,9 +1,10 @@
-# api-2: After a catalog restart, a recursive `Restore` revives a file that was deleted earlier
+# api-2: After a catalog restart, a recursive `Restore` revived a file that was deleted earlier
 
-Status: open
+Status: fixed
 
-Found by a tester, a model, on d2eca42. The cause comes from reading. No fix was attempted, because time ran out.
+Found by a tester, a model, on d2eca42: a file that was deleted 25 s before its directory was restored (CL16). No clock was wrong. It
+was a regression of the first fix of [core-7](bug-core-7-clock-skew-splits-restore.md), whose `measurePause` took a delay of the epochs
+by 10 to 70 s for a clock step. Epochs stop in an outage, so they now give only a lower bound, and the leader deals with a forward step
+when it stamps the removal.
 
-- Script: `restore_revives_earlier_deletion.sh`. Promise: CL16. Passes on fd9302c: a regression of the fix of core-7.
-- Harm: a file that was deleted 25 s before its directory is restored, and `OmittedDeletionCount` is 0. No clock is wrong.
-- Cause: `measurePause` (internal/catalog/namespace/relink.go) takes a delay of the epochs by 10 to 70 s (at `epoch_interval=10s`) for a clock step. Epochs stop in an outage.
+`TestOutageBetweenRemovalsIsAPause` was seen to fail with the earlier rule, and the tester's script passes. There is no cost.

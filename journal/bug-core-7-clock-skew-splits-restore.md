@@ -2,12 +2,16 @@
 
 Status: open
 
-The tester of the core, a model, found it. The pause between two removals was measured with the wall clocks of two
-leaders.
+The tester of the core, a model, found it. The pause between two removals was measured with the wall clocks of two leaders.
 
-If the removals' epochs contradict their wall times, the epochs decide. What remains: a step of under two epochs cannot
-be told from a pause if an epoch also ends between the removals, and one of over a minute, which raises `clock_skew`, is
-taken for an outage. A first attempt without that bound failed `TestRestoreUndoesRemovalEntryByEntry`. An exact fix
-needs a monotonic time in the trash row, and so a feature level.
+The first fix let the epochs overrule the wall times within a minute. An outage stops the epochs, so that caused
+[api-2](bug-api-2-restore-revives-earlier-deletion.md). The stored times cannot tell an outage from a step, but the running leader can, with its monotonic
+clock. It now stamps a lease's removal less than 10 s after the previous one unless 10 s have really passed. A new leader starts from its
+predecessor's clock, which it learned from the node checks. The epochs remain a lower bound, for a clock that goes back.
 
-`TestEpochsOverruleAClockStepBetweenRemovals` failed without the fix. The script passes. There is no cost.
+`TestNewLeaderContinuesTheRemovalTimesOfItsPredecessor` and `TestEpochsOverruleAClockStepBetweenRemovals` were seen to fail without
+that. Cost: after a forward step, the audit and directory times of a lease's removals lag, and catch up by 10 s with each removal.
+
+What remains: a new leader that no predecessor has checked in the last 20 s, as after a restart of the whole catalog, has no other
+clock to compare. A backward step can hide a pause of under two epochs. Only the client knows the pause then. Storing its monotonic
+time needs a feature level, and letting it choose the commit's time would let it forge the audit log.

@@ -64,7 +64,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.SyncWitness, followWitness(options.Catalog, openWitness(node.Name, directories)))
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
-	registerCheckHandler(&mux, node.Node, caller, new(nodecheck.ClientCounters))
+	registerCheckHandler(&mux, node.Node, caller, new(nodecheck.ClientCounters), new(nodecheck.LeaderClock))
 	registerProgramHandler(&mux, server.GetLevel)
 	var filter *revocationFilter
 	limiter := uploads.InstallLimiter(&mux, uploads.Options{

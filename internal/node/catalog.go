@@ -135,6 +135,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 
 		SetUnfitReplicas:     replica.SetUnfitReplicas,
 		ListOtherVoters:      replica.ListOtherVoters,
+		IsLearner:            replica.IsLearner,
 		ListPeerAddresses:    replica.ListPeerAddresses,
 		ListCommands:         replica.ListCommands,
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
@@ -144,7 +145,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	registerProgramHandler(&mux, server.Database.GetLocalLevel)
 	replica.RegisterHandlers(&mux)
 	server.RegisterHandlers(&mux)
-	registerCheckHandler(&mux, node.Node, caller, &server.NodeCheck.Clients)
+	registerCheckHandler(&mux, node.Node, caller, &server.NodeCheck.Clients, &server.NodeCheck.LeaderClock)
 	mux.Wrap(replica.ObserveHeartbeats)
 	filter := installRevocationFilter(&mux, server.RefreshRevocations)
 	httpTask := newHTTPTask(node.Node, "catalog", &mux, server.CheckReadiness, metrics.NewCatalogSource(replica, server))

@@ -67,9 +67,12 @@ func serveNode(
 var WrapHandler = func(_ *rpc.Descriptor, next rpc.Handler) rpc.Handler { return next }
 
 // registerCheckHandler must follow the handlers whose results the check reports.
-func registerCheckHandler(mux *rpc.Mux, node config.Node, caller rpc.Caller, clients *nodecheck.ClientCounters) {
+func registerCheckHandler(
+	mux *rpc.Mux, node config.Node, caller rpc.Caller, clients *nodecheck.ClientCounters,
+	leaderClock *nodecheck.LeaderClock,
+) {
 	mux.Wrap(WrapHandler)
-	nodecheck.RegisterHandler(mux, sched.System, caller, node.GetCertificate, clients)
+	nodecheck.RegisterHandler(mux, sched.System, caller, node.GetCertificate, clients, leaderClock)
 }
 
 func registerProgramHandler(mux *rpc.Mux, getLevel func() feature.Level) {

@@ -98,7 +98,8 @@ func (s *simulation) startServer(
 	}
 	mux.Wrap(s.newMethodFaultWrapper(process.Name))
 	caller, _ := s.connectProcess(process, rpc.RoleServer)
-	nodecheck.RegisterHandler(&mux, process, caller, func() *tls.Certificate { return nil }, clients)
+	nodecheck.RegisterHandler(&mux, process, caller, func() *tls.Certificate { return nil }, clients,
+		new(nodecheck.LeaderClock))
 	s.network.Listen(process, &mux)
 	process.Go(func() { run(context.Background()) })
 }

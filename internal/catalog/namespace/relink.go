@@ -20,9 +20,7 @@ import (
 
 const (
 	// maxRemovalPause is the longest time between two removals that count as the removal of one tree.
-	maxRemovalPause = 10 * time.Second
-	// A wall time that is further ahead of the epochs than maxClockStep counts as an outage, during which they stop.
-	maxClockStep      = time.Minute
+	maxRemovalPause   = 10 * time.Second
 	relinkBatchLength = 256
 	// maxVisitedEntries bounds the search of what one recursive removal has deleted, which needs no relinking.
 	maxVisitedEntries = 1 << 18
@@ -35,14 +33,10 @@ type removal struct {
 	epoch uint64
 }
 
-// measurePause returns the time from r to next. Two leaders' clocks may differ, so if the epochs contradict the wall
-// times, it returns the least that the epochs allow.
+// measurePause returns the time from r to next. The epochs give a lower bound, in case a clock went back. They give no
+// upper bound, because they stop in an outage: removalClock prevents a forward step.
 func (r removal) measurePause(next removal, epochInterval time.Duration) time.Duration {
-	pause, estimate := time.Duration(next.time-r.time), time.Duration(next.epoch-r.epoch)*epochInterval
-	if step := pause - estimate; step.Abs() >= epochInterval && step < epochInterval+maxClockStep {
-		return estimate - epochInterval
-	}
-	return pause
+	return max(time.Duration(next.time-r.time), time.Duration(next.epoch-r.epoch)*epochInterval-epochInterval)
 }
 
 // relinkPlan collects the deletions below one deleted directory.

@@ -28,3 +28,27 @@ func TestEpochsOverruleAClockStepBetweenRemovals(t *testing.T) {
 	alice.requireCommit(newRestore("/shot", 0))
 	require.Equal(t, []string{"/shot/a"}, alice.listTree("/shot"))
 }
+
+func TestOutageBetweenRemovalsIsAPause(t *testing.T) {
+	alice := newFixture(t, "epoch_interval=10s").newClient("alice")
+	clock := alice.stopClock()
+	alice.requireCommit(newCreate("/shot/early", 1), newCreate("/shot/a", 1), newRemove("/shot/early", false))
+	clock.wallTime, clock.skippedTime = clock.wallTime.Add(25*time.Second), 25*time.Second
+	alice.requireCommit(newRemove("/shot", true))
+	alice.requireCommit(newRestore("/shot", 0))
+	require.Equal(t, []string{"/shot/a"}, alice.listTree("/shot"))
+}
+
+func TestNewLeaderContinuesTheRemovalTimesOfItsPredecessor(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	clock := alice.stopClock()
+	alice.requireCommit(newCreate("/shot/a", 1), newCreate("/shot/b", 1), newRemove("/shot/a", false))
+	previousTime := clock.wallTime.Add(time.Second)
+	clear(alice.removalClock.latest)
+	alice.options.EstimatePreviousLeaderTime = func(time.Duration) (int64, bool) { return previousTime.UnixNano(), true }
+	clock.wallTime = clock.wallTime.Add(10 * time.Minute)
+	alice.requireCommit(newRemove("/shot/b", false))
+	alice.requireCommit(newRemove("/shot", false))
+	alice.requireCommit(newRestore("/shot", 0))
+	require.Equal(t, []string{"/shot/a", "/shot/b"}, alice.listTree("/shot"))
+}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -47,6 +48,8 @@ type Options struct {
 	GateNames func(ctx context.Context, lease uint64, names []*protocol.DirectoryName) (done func(), refusal, err error)
 	// VerifyTree, if set, reads the tree nodes that root adds to base. It returns errcode.Corrupt for a missing one.
 	VerifyTree func(ctx context.Context, base, root *protocol.Root) error
+	// EstimatePreviousLeaderTime, if set, is nodecheck.LeaderClock.EstimateTime.
+	EstimatePreviousLeaderTime func(now time.Duration) (unixTime int64, ok bool)
 }
 
 // Service answers the catalog's RPCs. Its handlers may be called directly, with a context that carries an rpc.Peer.
@@ -55,13 +58,17 @@ type Service struct {
 	counters counters
 	origins  originCache
 	// cloneRuns maps a cloneKey to its *cloneRun.
-	cloneRuns sync.Map
-	abandoned *abandonedTransactions
+	cloneRuns    sync.Map
+	abandoned    *abandonedTransactions
+	removalClock removalClock
 }
 
 // NewService returns the service of one catalog replica.
 func NewService(options Options) *Service {
-	return &Service{options: options, abandoned: newAbandonedTransactions()}
+	return &Service{
+		options: options, abandoned: newAbandonedTransactions(),
+		removalClock: removalClock{latest: map[block.LeaseID]removalTime{}},
+	}
 }
 
 // RegisterHandlers adds the service's methods to mux.

@@ -14,7 +14,11 @@ import (
 type manualClock struct {
 	sched.Scheduler
 	wallTime time.Time
+	// skippedTime is added to the monotonic clock.
+	skippedTime time.Duration
 }
+
+func (c *manualClock) Now() time.Duration { return c.Scheduler.Now() + c.skippedTime }
 
 func (c *manualClock) WallTime() time.Time { return c.wallTime }
 

@@ -16,13 +16,14 @@ import (
 // getCertificate returns nil without TLS.
 func RegisterHandler(
 	mux *rpc.Mux, scheduler sched.Scheduler, caller rpc.Caller, getCertificate func() *tls.Certificate,
-	clients *ClientCounters,
+	clients *ClientCounters, leaderClock *LeaderClock,
 ) {
 	methods := installMethodMonitor(mux, scheduler)
 	rpc.HandleWithPayload(mux, protocol.CheckNode, func(
 		ctx context.Context, request *protocol.CheckNodeRequest, _ []byte,
 	) (*protocol.CheckNodeResponse, *buffer.Buffer, error) {
 		clients.recordCheck(scheduler.Now())
+		leaderClock.addSample(rpc.GetPeer(ctx).Name, request.LeaderTime, scheduler.Now())
 		deadline := time.Duration(clients.faultDeadline.Load())
 		response := &protocol.CheckNodeResponse{
 			PeerErrors: pingPeers(ctx, scheduler, caller, request.PeerAddresses), WallTime: scheduler.WallTime().Unix(),

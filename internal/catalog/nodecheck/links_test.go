@@ -26,6 +26,7 @@ type linkCluster struct {
 	muxes           map[string]*rpc.Mux
 	service         *Service
 	followerClients ClientCounters
+	followerClock   LeaderClock
 	// cuts has "SOURCE DESTINATION" for each link that fails.
 	cuts []string
 	// resignationCount counts the rounds in which the leader was unfit and the follower was not.
@@ -46,7 +47,8 @@ func (c linkCaller) Call(
 	if method == protocol.Ping.Descriptor {
 		return rpc.Message{}, nil
 	}
-	return c.cluster.muxes[address].Dispatch(rpc.WithPeer(ctx, rpc.Peer{Role: rpc.RoleServer}), method.ID, body, nil)
+	peer := rpc.Peer{Name: c.source, Role: rpc.RoleServer}
+	return c.cluster.muxes[address].Dispatch(rpc.WithPeer(ctx, peer), method.ID, body, nil)
 }
 
 func startLinkCluster(t *testing.T, cuts ...string) *linkCluster {
@@ -63,13 +65,15 @@ func startLinkCluster(t *testing.T, cuts ...string) *linkCluster {
 		},
 	})
 	counters := map[string]*ClientCounters{"leader": &c.service.Clients, "follower": &c.followerClients}
+	clocks := map[string]*LeaderClock{"leader": &c.service.LeaderClock, "follower": &c.followerClock}
 	for name := range counters {
 		c.nodes = append(c.nodes, &protocol.NodeStatus{Name: name, Address: name, Role: catalogRole})
 	}
 	for _, node := range c.nodes {
 		node.Up, c.muxes[node.Address] = !slices.Contains(cuts, "leader "+node.Address), new(rpc.Mux)
 		RegisterHandler(c.muxes[node.Address], sched.System, linkCaller{c, node.Address},
-			func() *tls.Certificate { return nil }, cmp.Or(counters[node.Address], new(ClientCounters)))
+			func() *tls.Certificate { return nil }, cmp.Or(counters[node.Address], new(ClientCounters)),
+			cmp.Or(clocks[node.Address], new(LeaderClock)))
 	}
 	go c.service.RunLeader(t.Context())
 	return c
@@ -143,5 +147,21 @@ func TestLeaderThatOnlyABusyMinorityReachesResigns(t *testing.T) {
 			time.Sleep(30 * time.Second)
 		}
 		require.Positive(t, c.resignationCount.Load())
+	})
+}
+
+func TestFollowerKnowsTheClockOfARecentLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLinkCluster(t)
+		time.Sleep(5*time.Second + time.Millisecond)
+		now := sched.System.Now()
+		c.followerClock.addSample("leader", time.Now().Add(-time.Minute).UnixNano(), now) // A delayed request.
+		unixTime, ok := c.followerClock.EstimateTime(now + time.Second)
+		require.True(t, ok)
+		require.Equal(t, time.Now().Add(time.Second).UnixNano(), unixTime)
+		_, ok = c.followerClock.EstimateTime(now + leaderClockLifetime + 1)
+		require.False(t, ok)
+		_, ok = c.service.LeaderClock.EstimateTime(now)
+		require.False(t, ok, "a leader's check of itself does not count")
 	})
 }

@@ -49,8 +49,9 @@ type Options struct {
 
 // Service runs the checks on the catalog leader.
 type Service struct {
-	Clients ClientCounters
-	options Options
+	Clients     ClientCounters
+	LeaderClock LeaderClock
+	options     Options
 	// surveyVerdict has the replicas that the last survey found unfit, until the next round takes it.
 	surveyVerdict atomic.Pointer[[]string]
 
@@ -84,7 +85,7 @@ func NewService(options Options) *Service {
 	if options.SetUnfitReplicas == nil {
 		options.SetUnfitReplicas = func([]string) {}
 	}
-	return &Service{options: options, results: map[string]result{}}
+	return &Service{options: options, results: map[string]result{}, LeaderClock: LeaderClock{ownName: options.Name}}
 }
 
 // RunLeader checks the nodes that are up until ctx ends.
@@ -192,7 +193,8 @@ func (s *Service) callNode(ctx context.Context, address string, peers []string) 
 	ctx, cancel := s.options.Scheduler.WithTimeout(ctx, checkTimeout)
 	defer cancel()
 	response, payload, err := protocol.CheckNode.CallWithPayload(ctx, s.options.Caller, address,
-		&protocol.CheckNodeRequest{PeerAddresses: peers}, [][]byte{padding})
+		&protocol.CheckNodeRequest{PeerAddresses: peers, LeaderTime: s.options.Scheduler.WallTime().UnixNano()},
+		[][]byte{padding})
 	payload.Release()
 	return response, err
 }

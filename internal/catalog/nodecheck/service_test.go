@@ -62,7 +62,7 @@ func (n testNode) Call(
 		return rpc.Message{}, errcode.NoResponse
 	}
 	var mux rpc.Mux
-	RegisterHandler(&mux, destination, destination, destination.getCertificate, new(ClientCounters))
+	RegisterHandler(&mux, destination, destination, destination.getCertificate, new(ClientCounters), new(LeaderClock))
 	return mux.Dispatch(rpc.WithPeer(ctx, rpc.Peer{Role: rpc.RoleServer}), method.ID, body, nil)
 }
 

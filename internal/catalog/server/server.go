@@ -58,7 +58,8 @@ type Options struct {
 	ListCommands func(baseIndex uint64) ([][]byte, error)
 	// ListPeerAddresses returns those of the other replicas and the witnesses. It may be nil.
 	ListPeerAddresses func() []string
-	// ListOtherVoters and HasQuarantinedState are those of statecheck.Options.
+	// ListOtherVoters, IsLearner and HasQuarantinedState are those of statecheck.Options.
+	IsLearner           func(name string) bool
 	ListOtherVoters     func() []*protocol.CatalogReplica
 	HasQuarantinedState func() bool
 	// SetUnfitReplicas is that of nodecheck.Options. It is nil without replication.
@@ -162,6 +163,7 @@ func New(options Options) *Server {
 		VerifyTree: func(ctx context.Context, base, root *protocol.Root) error {
 			return server.Combiner.VerifyTree(ctx, base, root)
 		},
+		EstimatePreviousLeaderTime: server.NodeCheck.LeaderClock.EstimateTime,
 	})
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
@@ -177,6 +179,7 @@ func New(options Options) *Server {
 		ReportReplicas:      options.Log.ReportStatus,
 		HasQuarantinedState: options.HasQuarantinedState,
 		ListOtherVoters:     options.ListOtherVoters,
+		IsLearner:           options.IsLearner,
 		Interval:            options.StateCheckInterval,
 		GetSettings:         namespace.GetSettings,
 	})

@@ -25,6 +25,8 @@ type CheckNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Block servers that the node pings.
 	PeerAddresses []string `protobuf:"bytes,1,rep,name=peer_addresses,json=peerAddresses,proto3" json:"peer_addresses,omitempty"`
+	// The leader's Unix time in nanoseconds.
+	LeaderTime    int64 `protobuf:"varint,2,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (x *CheckNodeRequest) GetPeerAddresses() []string {
 		return x.PeerAddresses
 	}
 	return nil
+}
+
+func (x *CheckNodeRequest) GetLeaderTime() int64 {
+	if x != nil {
+		return x.LeaderTime
+	}
+	return 0
 }
 
 type CheckNodeResponse struct {
@@ -247,9 +256,11 @@ var File_internal_model_protocol_node_check_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\n" +
-	"(internal/model/protocol/node_check.proto\x12\bcowstore\"9\n" +
+	"(internal/model/protocol/node_check.proto\x12\bcowstore\"Z\n" +
 	"\x10CheckNodeRequest\x12%\n" +
-	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\"\x95\x04\n" +
+	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\x12\x1f\n" +
+	"\vleader_time\x18\x02 \x01(\x03R\n" +
+	"leaderTime\"\x95\x04\n" +
 	"\x11CheckNodeResponse\x12L\n" +
 	"\vpeer_errors\x18\x01 \x03(\v2+.cowstore.CheckNodeResponse.PeerErrorsEntryR\n" +
 	"peerErrors\x12\x1b\n" +
