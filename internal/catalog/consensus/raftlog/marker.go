@@ -97,7 +97,7 @@ func (l *Log) readMarkerFile() ([]byte, error) {
 	return content, err
 }
 
-// eraseRestoredMarker erases the marker, and its content, if a program has set the file's modification time, as one that
+// eraseRestoredMarker erases the marker, and its content, if a program has set its modification time, as one that
 // restores a backup does. A write gives it the change time, which no program can set.
 func (l *Log) eraseRestoredMarker(content []byte) error {
 	info, err := l.markerFile.Stat()
