@@ -35,6 +35,8 @@ type failover struct {
 	rewriteCount, unreachableCount int
 	// refusedAddress is the last server that refused the handshake.
 	refusedAddress string
+	// denials are the failures with errcode.PermissionDenied, of all rounds.
+	denials []putFailure
 	// failedRefreshCount is the refreshCount of the routes on which the last round failed.
 	failedRefreshCount int
 	// creationDeadline ends the wait for a partition without a full member. It is 0 before that wait.
@@ -142,7 +144,8 @@ func (f *failover) recordFailures(failures []putFailure) error {
 	return nil
 }
 
-// isFinal attributes a refused handshake to the server, until a second one has refused too.
+// isFinal attributes a refused handshake to the server, until a second one has refused too. It attributes a denial to
+// the server, whose token_key may be wrong, until every partition has a member that has denied the put.
 func (f *failover) isFinal(failure putFailure) bool {
 	if errors.Is(failure.err, rpc.ErrHandshakeRefused) {
 		previous := cmp.Or(f.refusedAddress, failure.member.Address)
@@ -150,7 +153,10 @@ func (f *failover) isFinal(failure putFailure) bool {
 		return previous != f.refusedAddress && !f.hasRouteWithout([]putFailure{failure})
 	}
 	switch errcode.Classify(failure.err) {
-	case errcode.Aborted, errcode.LeaseExpired, errcode.PermissionDenied, errcode.InvalidArgument, errcode.LimitExceeded:
+	case errcode.PermissionDenied:
+		f.denials = append(f.denials, failure)
+		return !hasUsableRoute(f.client.writable.getSnapshot().routes, f.denials)
+	case errcode.Aborted, errcode.LeaseExpired, errcode.InvalidArgument, errcode.LimitExceeded:
 		return true
 	default:
 		return false

@@ -205,8 +205,15 @@ func TestOfflineStoreRefusesOneReservationInEachRound(t *testing.T) {
 }
 
 func TestRefusedHandshakeFailsAPutOnlyIfNoPartitionCanServeIt(t *testing.T) {
+	checkRefusalFailsOver(t, errcode.PermissionDenied.Errorf("%w", rpc.ErrHandshakeRefused))
+}
+
+func TestDeniedTokenFailsAPutOnlyIfNoPartitionCanServeIt(t *testing.T) {
+	checkRefusalFailsOver(t, errcode.PermissionDenied)
+}
+
+func checkRefusalFailsOver(t *testing.T, refusal error) {
 	runOnCluster(t, 6, func(t *testing.T, h *harness) {
-		refusal := errcode.PermissionDenied.Errorf("%w", rpc.ErrHandshakeRefused)
 		h.interceptCalls(func(_ context.Context, request blocklayer.Request) error {
 			if request.Destination == h.Servers[0].Address || request.Destination == h.Servers[1].Address {
 				return refusal
