@@ -41,7 +41,7 @@ create_block_server() {
 create_cluster() { # The arguments go to `cowstore init`.
   local name options=(); catalogs=$(seq -f c%g "${catalog_count:-3}"); servers=$(seq -f b%g "${server_count:-5}")
   for name in $catalogs; do add_host "$name"; options+=(--catalog "$name=$(get_ip "$name"):7400"); done
-  cowstore init --dir cluster "${options[@]}" --set "block_size=${block_size:-64KiB}" "$@" > /dev/null
+  "${INIT_BINARY:-cowstore}" init --dir cluster "${options[@]}" --set "block_size=${block_size:-64KiB}" "$@" > /dev/null
   for name in $servers; do create_block_server "$name"; done
   add_host w1; add_host w2
 }

@@ -16,7 +16,7 @@ start_client() { sed -i "/^catalogs/c $(grep ^catalogs cluster/admin.toml)" $1.t
 is_healthy() { run_cli status --wait --timeout "${1:-25s}" > status.log 2>&1 || { log_fault "not healthy"; cat status.log >> "$record/faults.log"; false; }; }
 
 inject_nothing() { sleep 1; }
-kill_node() { local node=$(draw_node); log_fault $node; kill_processes $node; sleep_randomly 3; start_nodes $node; }
+kill_node() { local node=${1:-$(draw_node)}; log_fault $node; kill_processes $node; sleep_randomly 3; start_nodes $node; }
 pause_node() { local node=$(draw_node); log_fault $node; kill -STOP ${process_ids[$node]}; sleep_randomly 4; kill -CONT ${process_ids[$node]}; }
 isolate_node() { local node=$(draw_node); log_fault $node; drop_between $(get_ip $node) $(draw_word $all_hosts $all_catalogs $all_catalogs); sleep_randomly 5; heal_network; }
 cut_one_way() {
@@ -67,8 +67,10 @@ change_membership() {
   fi
 } >> "$record/faults.log" 2>&1
 drain_server() { local node=$(draw_word $servers); log_fault $node; run_cli server drain $node --no-wait; kill_node; run_cli server drain $node --cancel; } > /dev/null 2>&1
-# kill_node may draw the stopped server and start it, so that is killed again before its own start.
-stop_server_past_repair_delay() { local node=$(draw_word $servers); log_fault $node; cut_power $node; sleep 6; kill_node; sleep_randomly 5; kill_processes $node; start_nodes $node; }
+stop_server_past_repair_delay() {
+  local node=$(draw_word $servers) other; log_fault $node; cut_power $node; sleep 6
+  until other=$(draw_node); [ $other != $node ]; do :; done; kill_node $other; sleep_randomly 5; start_nodes $node
+}
 last_server=${server_count:-4}
 replace_server() {
   is_healthy || return; local added=b$((++last_server)) node=$(draw_word $servers); log_fault $node $added
@@ -77,11 +79,24 @@ replace_server() {
   run_on w1 timeout 90 cowstore server drain $node && run_cli server remove $node || { run_cli server drain $node --cancel; return; }
   kill_processes $node; servers=$(tr ' ' '\n' <<< $servers | grep -vx $node)
 } >> "$record/faults.log" 2>&1
+# The newest scheduled backup must refer to no freed block, although the catalog's disks are lost under load.
+restore_catalog() {
+  local name backup; mkdir unchecked; cp "$record/settings.json" unchecked
+  for name in w2 w3 w4; do record=unchecked start_client $name; done; sleep 5; sleep_randomly 3
+  cut_power $catalogs; sleep 2; kill_processes w2 w3 w4; for name in $catalogs; do rm -rf cluster/$name/data; done
+  backup=$(printf '%s\n' backups/*.backup | tail -1)
+  run_cli catalog restore $backup --dir cluster > restore.log 2>&1 || { echo "VIOLATION: restore of $backup failed"; cat restore.log; }
+  start_nodes $catalogs
+  run_cli verify --data --timeout 60s > verify.log 2>&1 || { echo "VIOLATION: verify --data failed after the restore of $backup"; head verify.log; }
+  run_cli gc resume > /dev/null
+}
+finalize_upgrade() { log_fault; run_cli upgrade finalize --timeout 60s >> "$record/faults.log" 2>&1 || echo "VIOLATION: upgrade finalize failed"; }
 report_exited_nodes() {
   local name; for name in $catalogs $servers w2 w3 w4; do
     kill -0 ${process_ids[$name]} 2> /dev/null || { echo "VIOLATION O7: $name has exited"; tail -5 $name.log; [[ $name = w* ]] && start_client $name || start_nodes $name; }
   done
 }
+inject_faults() { local deadline=$((SECONDS + $1)); while ((SECONDS < deadline)); do sleep_randomly 3; $(draw_word "${faults[@]}"); report_exited_nodes; done; }
 
 echo "{\"Retention\": $((${RETENTION:=3} * 10 ** 9)), \"Quotas\": {\"/t\": $((170 * BLOCK_SIZE)), \"/t/d0\": $((40 * BLOCK_SIZE)), \"/t/d1/d0\": $((14 * BLOCK_SIZE))}}" > "$record/settings.json"
 block_size=$BLOCK_SIZE server_count=${server_count:-4} create_cluster --set epoch_interval=200ms --set lease_ttl=${LEASE_TTL:-6}s --set retention=${RETENTION}s \
@@ -90,16 +105,18 @@ add_host w3; add_host w4; create_node_disks $catalogs $servers; start_nodes $cat
 jq -r '.Quotas | to_entries[] | "\(.key) \(.value)"' "$record/settings.json" | while read -r path size; do run_cli quota set $path $size > /dev/null; done
 cp cluster/admin.toml w2.toml; for name in w3 w4; do run_cli user add $name --output $name.toml --dir cluster; run_cli grant $name write /; done > /dev/null
 run_on w1 cowstore-history setup "$record"
+[ "${RESTORE:-0}" = 0 ] || { mkdir backups; run_cli catalog backup-schedule --directory "$PWD/backups" --keep 3 > /dev/null; }
 [ "${MANY_LEASES:-0}" = 0 ] || { start_on w1 idle cowstore-history idle "$record"; until (($(run_cli lease ls | wc -l) > 520)); do sleep 1; done; }
 [ "${BULK_WRITES:-0}" = 0 ] || start_on w1 bulk cowstore-history bulk "$record"
 for client in w2 w3 w4; do start_client $client; done; start_on w1 cli cowstore-history cli "$record"
-for ((deadline = SECONDS + duration; SECONDS < deadline;)); do sleep_randomly 3; $(draw_word "${faults[@]}"); report_exited_nodes; done
+if [ -z "$INIT_BINARY" ]; then inject_faults $duration; else inject_faults $((duration / 2)); is_healthy 90s; finalize_upgrade; inject_faults $((duration / 2)); fi
 for name in $catalogs; do run_on $name curl -s 127.0.0.1:9400/metrics > "$record/$name.metrics"; done
 client_ids=$(for name in w2 w3 w4 cli idle bulk; do echo ${process_ids[$name]}; done); kill -CONT $client_ids; kill $client_ids
 is_healthy 90s || echo "VIOLATION O7: not healthy 90 s after the last fault"; wait $client_ids
 run_on w1 cowstore-history final "$record"
 run_cli audit --after 0 --limit 10000000 --json > "$record/audit.json"; echo "record complete"
 run_cli verify --data > verify.log 2>&1 || { sleep 10; run_cli verify --data > verify.log 2>&1; } || { echo "VIOLATION O7: verify --data failed"; head verify.log; }
+[ "${RESTORE:-0}" = 0 ] || restore_catalog
 run_cli gc status --json | jq -c .; run_cli mkdir /clones > /dev/null; run_cli rm -r /t /hot /locks /clones > /dev/null
 for ((deadline = SECONDS + 60; SECONDS < deadline;)); do used=$(run_cli status --json | jq .used_bytes); [ "$used" != 0 ] || break; sleep 1; done
 [ "$used" = 0 ] || { echo "VIOLATION B5: used_bytes=$used 60 s after the deletion of all files"; run_cli gc status; run_cli status; run_cli lease ls; }
