@@ -9,7 +9,8 @@ import (
 )
 
 // Classes of errors, for errors.Is. The library also returns errors that match fs.ErrNotExist, fs.ErrPermission,
-// fs.ErrInvalid and fs.ErrClosed. Only ErrOutcomeUnknown leaves open whether a commit took effect.
+// fs.ErrInvalid and fs.ErrClosed, and errors.ErrUnsupported for a call that needs a later feature level or release.
+// Only ErrOutcomeUnknown leaves open whether a commit took effect.
 var (
 	// ErrConflict means that a precondition failed. The error is a *ConflictError.
 	ErrConflict error = errcode.Conflict

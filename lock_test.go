@@ -2,6 +2,7 @@ package cowstore_test
 
 import (
 	"context"
+	"errors"
 	"io/fs"
 	"sync"
 	"sync/atomic"
@@ -338,6 +339,7 @@ func TestSharedLockFromBeforeTheUpgradeExcludesAfterIt(t *testing.T) {
 		}
 		_, err := client.Lock(t.Context(), "/a", exclusive)
 		require.ErrorIs(t, err, errcode.UnsupportedVersion)
+		require.ErrorIs(t, err, errors.ErrUnsupported)
 		_, err = client.Lock(t.Context(), "/a", shared)
 		require.NoError(t, err)
 		for _, method := range methods {

@@ -88,9 +88,10 @@ var descriptions = map[Code]string{
 }
 
 var standardErrors = map[Code]error{
-	NotFound:         fs.ErrNotExist,
-	PermissionDenied: fs.ErrPermission,
-	InvalidArgument:  fs.ErrInvalid,
+	NotFound:           fs.ErrNotExist,
+	PermissionDenied:   fs.ErrPermission,
+	InvalidArgument:    fs.ErrInvalid,
+	UnsupportedVersion: errors.ErrUnsupported,
 }
 
 func (c Code) Error() string {
@@ -120,7 +121,7 @@ func (e *Error) Error() string { return e.Message }
 
 func (e *Error) Unwrap() error { return e.cause }
 
-// Is matches the error's Code and its equivalent in io/fs.
+// Is matches the error's Code and its equivalent in the standard library.
 func (e *Error) Is(target error) bool {
 	return target == e.Code || target == standardErrors[e.Code]
 }
