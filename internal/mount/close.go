@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"syscall"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/errgroup"
@@ -34,6 +35,9 @@ func (h *fileHandler) Flush(_ <-chan struct{}, in *fuse.FlushIn) fuse.Status {
 	n.closeMutex.Lock()
 	defer n.closeMutex.Unlock()
 	isLast := detectLastClose(handle, closer, h.device)
+	if isLast {
+		waitForExitingSupervisors(n)
+	}
 	defer h.lockBetweenAppends(n)()
 	hasWritten, err := handle.isDirty || handle.opener.isAppending, n.getPendingError()
 	if isLast {
@@ -128,6 +132,18 @@ func detectLastClose(flushed *fileHandle, closer closingThread, device uint64) b
 		}
 	}
 	return true
+}
+
+// waitForExitingSupervisors lets each FLUSH that can still dismiss a kill of n's producers be recorded.
+func waitForExitingSupervisors(n *kernelInode) {
+	for start := time.Now(); time.Since(start) < searchTimeout; time.Sleep(rescanInterval) {
+		n.mutex.RLock()
+		isPending := slices.ContainsFunc(n.handles, (*fileHandle).hasExitingSupervisor)
+		n.mutex.RUnlock()
+		if !isPending {
+			return
+		}
+	}
 }
 
 // addHandles adds and returns the handles that must all be closed for the draft to be complete. It returns none if one

@@ -195,6 +195,17 @@ func (h *fileHandle) hasRunningSupervisor(killed killedProcess) bool {
 	})
 }
 
+// hasExitingSupervisor reports whether a supervisor that exits normally may still send a FLUSH, which would dismiss a
+// kill. An exiting process shows no descriptors before it has closed them.
+func (h *fileHandle) hasExitingSupervisor() bool {
+	return slices.ContainsFunc(h.kills, func(killed killedProcess) bool {
+		return slices.ContainsFunc(append([]int{h.opener.processID}, killed.lineage[1:]...), func(processID int) bool {
+			state := inspectProcess(processID)
+			return state.hasOrdinaryStatus() && !state.isZombie
+		})
+	})
+}
+
 // isWrapper reports whether closer has written nothing, has run killed as its last command, and shows no exit status of
 // its own. A shell closes the descriptor of a redirection once before it runs the command.
 func (h *fileHandle) isWrapper(closer threadState, killed killedProcess) bool {

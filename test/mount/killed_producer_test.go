@@ -17,6 +17,7 @@ func TestKilledProducers(t *testing.T) {
 		"a killed non-writer blocks no truncation or rename": testKilledNonWriter,
 		"a job outlives its launcher and a killed step":      testJobWithoutLauncher,
 		"a zombie opener interrupts no later writeback":      testWritebackBesideZombieOpener,
+		"a killed step waits for its exiting supervisor":     testKillBesideExitingSupervisor,
 	})
 }
 
