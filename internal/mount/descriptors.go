@@ -121,12 +121,22 @@ func hasQueuedDescriptor(processID int) bool {
 	})
 }
 
+var inodeNumberPattern = regexp.MustCompile(`\nino:\s+(\d+)`)
+
 // readOpenFlags returns 0 if descriptor does not refer to file.
 func readOpenFlags(processID int, descriptor string, file fileIdentity) (flags int, err error) {
-	if identity, err := identifyFile(getProcPath(processID, "fd/"+descriptor)); err != nil || identity != file {
-		return 0, err
+	identity, statError := identifyFile(getProcPath(processID, "fd/"+descriptor))
+	if statError == nil && identity != file {
+		return 0, nil
 	}
 	info, err := os.ReadFile(getProcPath(processID, "fdinfo/"+descriptor))
+	if statError != nil && err == nil {
+		// Its file system has failed, or is the FUSE mount of another user. From Linux 5.14 on, info has the inode number.
+		if match := inodeNumberPattern.FindSubmatch(info); match == nil || string(match[1]) == fmt.Sprint(file.inodeNumber) {
+			return 0, statError
+		}
+		return 0, nil
+	}
 	if err == nil {
 		_, err = fmt.Sscanf(string(info), "pos: %d\nflags: %o", new(int64), &flags)
 	}
