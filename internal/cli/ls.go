@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io/fs"
 	"iter"
@@ -57,29 +56,6 @@ func listFiles(
 		return transfer.ListDescendants(ctx, client, root)
 	}
 	return client.ReadDir(ctx, root.Path)
-}
-
-// listWithDeleted is listFiles for a path that may have been deleted, and with the deleted entries.
-func listWithDeleted(
-	ctx context.Context, client *cowstore.Client, path string, recursive bool,
-) iter.Seq2[cowstore.FileInfo, error] {
-	root, err := client.Stat(ctx, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		for root, err = range client.History(ctx, path) {
-			root.IsDeleted = true
-			break
-		}
-	}
-	if err != nil {
-		return func(yield func(cowstore.FileInfo, error) bool) { yield(root, err) }
-	}
-	return listFiles(ctx, deletedEntryReader{client}, root, recursive)
-}
-
-type deletedEntryReader struct{ client *cowstore.Client }
-
-func (r deletedEntryReader) ReadDir(ctx context.Context, path string) iter.Seq2[cowstore.FileInfo, error] {
-	return r.client.ReadDirWithDeleted(ctx, path)
 }
 
 // printFiles prints a table or a JSON array, one page at a time. An error leaves the array unterminated, so that a

@@ -137,6 +137,12 @@ func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.
 		if err != nil {
 			return false, err
 		}
+		isActiveAgain := func(server serverReport) bool {
+			return server.Name == name && server.State == formatServerState(protocol.ServerState_SERVER_STATE_ACTIVE)
+		}
+		if slices.ContainsFunc(servers, isActiveAgain) {
+			return false, fmt.Errorf("the drain of block server %q was canceled, and the server is active again", name)
+		}
 		remainingCount := countUndrainedReplicas(servers, name)
 		if remainingCount > 0 && elapsed%drainProgressInterval == 0 {
 			fmt.Fprintf(a.stderr, "%d partitions to move; %s\n", remainingCount, explainDrainDelay(servers))

@@ -1,8 +1,11 @@
 """Keeps a recursive copy inside its destination, below which it follows no symlink."""
 
+import contextlib
 import os
+import tempfile
+from collections.abc import Iterator
 from pathlib import PurePosixPath
-from typing import Any
+from typing import Any, BinaryIO
 
 
 def list_parents_below(root: str | None, path: Any) -> list[str] | None:
@@ -27,10 +30,31 @@ def resolve_source(roots: dict[str, str], path: str) -> str:
     return path
 
 
-def remove_local_symlinks(root: str | None, path: Any) -> None:
-    """Remove a symlink below `root` that is at `path` or at one of its parents."""
+def _find_local_symlink(root: str | None, path: Any) -> str | None:
+    """Return the first symlink below `root` that is at `path` or at one of its parents."""
     parents = list_parents_below(root, path)
-    if parents is not None:
-        for candidate in *parents, os.fspath(path).rstrip("/"):
-            if os.path.islink(candidate):
-                os.remove(candidate)
+    candidates = [] if parents is None else [*parents, os.fspath(path).rstrip("/")]
+    return next(filter(os.path.islink, candidates), None)
+
+
+def create_local_parents(root: str | None, path: Any) -> None:
+    """Create the parents of `path`, after removing a symlink below `root` that is at `path` or at one of them."""
+    if link := _find_local_symlink(root, path):
+        os.remove(link)
+    os.makedirs(os.path.dirname(path) or ".", exist_ok=True)
+
+
+@contextlib.contextmanager
+def open_local_output(root: str | None, path: Any) -> Iterator[BinaryIO]:
+    """Open `path` for writing. A symlink below `root` that is in its way is replaced only after the last write."""
+    link = _find_local_symlink(root, path)
+    if link is None:
+        create_local_parents(root, path)
+        with open(path, "wb") as output:
+            yield output
+        return
+    with tempfile.TemporaryDirectory(prefix=".cowstore-", dir=os.path.dirname(link) or ".") as directory:
+        with open(os.path.join(directory, "download"), "wb") as output:
+            yield output
+        create_local_parents(root, path)
+        os.replace(output.name, path)

@@ -25,7 +25,7 @@ from ._files import parse_mode
 from ._fsspec_files import CacheableReader, open_deferred_writer
 from ._fsspec_moves import check_renames, drop_descendants, pair_paths
 from ._fsspec_transaction import PlanningTransaction, UnknownEntryError, trace_symlinks
-from ._fsspec_trees import list_parents_below, remove_local_symlinks, resolve_source
+from ._fsspec_trees import create_local_parents, list_parents_below, open_local_output, resolve_source
 from ._info import FileInfo, StrPath
 from ._transaction import Transaction
 
@@ -342,19 +342,19 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         **options: Any,
     ) -> None:
         """Below `roots`, recreate a symlink unless its target is a file."""
-        outfile = lpath if isfilelike(lpath) else outfile
+        outfile, root = lpath if isfilelike(lpath) else outfile, options.get("destination_root")
         if outfile is None:
             entry = self.info(rpath, **options)
-            remove_local_symlinks(options.get("destination_root"), lpath)
-            os.makedirs(os.path.dirname(lpath) or ".", exist_ok=True)
             if entry["islink"] and entry["type"] != "file" and roots is not None and rpath not in roots:
+                create_local_parents(root, lpath)
                 if os.path.islink(lpath):
                     os.remove(lpath)
                 return os.symlink(entry["symlink_target"], lpath)
             if entry["type"] == "directory":
+                create_local_parents(root, lpath)
                 return os.makedirs(lpath, exist_ok=True)
         with self.open(rpath, "rb", **options) as source, contextlib.ExitStack() as stack:
-            output = stack.enter_context(open(lpath, "wb")) if outfile is None else outfile
+            output = stack.enter_context(open_local_output(root, lpath)) if outfile is None else outfile
             self._copy_stream(source, output, getattr(source, "size", None), callback)
 
     @_plan_changes

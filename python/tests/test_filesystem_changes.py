@@ -248,3 +248,24 @@ def test_file_below_a_moved_directory_keeps_its_precondition(
             write_file(filesystem.client, path + "/shot/scene", b"other")
     name, expected = ("/shot/scene", b"other") if has_other_writer else ("/moved/scene", b"new")
     assert filesystem.cat(path + name) == expected
+
+
+@pytest.mark.parametrize("name", ["scene", "shot/scene"])
+def test_failed_get_keeps_a_local_symlink(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path, name: str
+) -> None:
+    link, destination = tmp_path / name.split("/")[0], tmp_path / name
+    link.symlink_to("target")
+
+    def interrupt(*_: Any, **__: Any) -> None:
+        raise KeyboardInterrupt
+
+    with pytest.raises(KeyboardInterrupt):
+        callback = fsspec.Callback(hooks={"interrupt": interrupt})
+        filesystem.get_file(path + "/shot/scene", str(destination), callback, destination_root=str(tmp_path))
+    assert os.readlink(link) == "target"
+    assert list(tmp_path.iterdir()) == [link]
+
+    filesystem.get_file(path + "/shot/scene", str(destination), destination_root=str(tmp_path))
+    assert destination.read_bytes() == b"scene"
+    assert list(tmp_path.iterdir()) == [link] and not link.is_symlink()

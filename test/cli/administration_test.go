@@ -1,13 +1,16 @@
 package cli_test
 
 import (
+	"bufio"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 func TestCommandsOfSeveralUsers(t *testing.T) {
@@ -61,4 +64,28 @@ func TestCommandsOfSeveralUsers(t *testing.T) {
 		defer transaction.Abort()
 		cluster.MustFail(t, exitOutcomeUnknown, "resolve", fmt.Sprint(transaction.ID()), "--config", configPath)
 	})
+}
+
+func TestWaitingDrainEndsWhenItIsCanceled(t *testing.T) {
+	t.Parallel()
+	options := clustertest.NewOptions()
+	options.CatalogCount, options.BlockServerCount = 1, 4
+	cluster := clustertest.Start(t, options)
+	// The drain cannot finish while one of the three remaining servers is stopped.
+	cluster.MustRun(t, "dev", "stop", "block-server-4", "--dir", filepath.Dir(cluster.AdminConfigPath()))
+	command := cluster.NewCommand(t, "server", "drain", "block-server-1")
+	progress, err := command.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, command.Start())
+	lines := bufio.NewScanner(progress)
+	require.True(t, lines.Scan())
+	require.Contains(t, lines.Text(), "partitions to move")
+
+	cluster.MustRun(t, "server", "drain", "block-server-1", "--cancel")
+	// A command that keeps waiting prints its progress every 10 s.
+	for lineCount := 1; lines.Scan() && !strings.Contains(lines.Text(), "canceled"); lineCount++ {
+		require.Less(t, lineCount, 3, "the command keeps waiting")
+	}
+	require.Error(t, command.Wait())
+	require.Equal(t, exitFailure, command.ProcessState.ExitCode())
 }

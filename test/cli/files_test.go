@@ -238,3 +238,23 @@ func testUsageErrors(t *testing.T, cluster *clustertest.Cluster) {
 	}
 	require.Contains(t, runWithoutConfig(t, exitUsage, "ls").Stderr, "COWSTORE_CONFIG")
 }
+
+func TestDeletedListingIncludesADirectoryWhoseNameAFileHadLater(t *testing.T) {
+	t.Parallel()
+	cluster := startSingleCatalogCluster(t)
+	cluster.MustRun(t, "config", "set", "retention=1h")
+	for _, path := range []string{"/show/cache/takes/scene", "/show/cache/takes", "/show/cache"} {
+		putContent(t, cluster, path, []byte("content"))
+		cluster.MustRun(t, "rm", "-r", "/show")
+	}
+	listPaths := func(arguments ...string) (paths []string) {
+		for _, info := range runJSON[[]fileInfo](t, cluster, append([]string{"ls", "--deleted"}, arguments...)...) {
+			paths = append(paths, info.Path)
+		}
+		return paths
+	}
+	require.Equal(t, []string{"/show/cache", "/show/cache/takes", "/show/cache/takes/scene"}, listPaths("-r", "/show"))
+	require.Equal(t, []string{"/show/cache"}, listPaths("/show"))
+	require.Equal(t, []string{"/show/cache", "/show/cache/takes"}, listPaths("/show/cache"))
+	require.Equal(t, []string{"/show/cache/takes/scene"}, listPaths("-r", "/show/cache/takes/scene"))
+}

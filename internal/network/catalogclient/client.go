@@ -110,8 +110,8 @@ func callWithRetries[Request, Response any](
 			// The replica is at fault, and resigns if it leads.
 			err = errcode.NoResponse.Errorf("catalog replica at %s failed: %s", address, err.Error())
 		}
-		if errors.Is(err, errcode.UnsupportedVersion) && !protocol.IsServedByFollowers(method.Descriptor) {
-			err = client.confirmRefusal(ctx, address, err)
+		if errors.Is(err, errcode.UnsupportedVersion) {
+			err = client.confirmRefusal(ctx, address, method.Descriptor, err)
 		}
 		return refusals.classifyResult(client, address, err)
 	}
@@ -139,11 +139,14 @@ func callWithRetries[Request, Response any](
 	}
 }
 
-// confirmRefusal returns refusal if the replica at address leads, and otherwise errcode.NotLeader. A replica of an
-// earlier release refuses an unknown method whatever its role.
-func (c *Client) confirmRefusal(ctx context.Context, address string, refusal error) error {
+// confirmRefusal returns refusal if the replica at address may serve method, and otherwise errcode.NotLeader or
+// errNotCatalog. A replica of an earlier release refuses an unknown method whatever its role.
+func (c *Client) confirmRefusal(ctx context.Context, address string, method *rpc.Descriptor, refusal error) error {
 	_, err := protocol.GetSettings.Call(ctx, c.caller, address, &protocol.Empty{})
-	if isAnswer(err) {
+	switch {
+	case errors.Is(err, errcode.UnsupportedVersion) && !errors.Is(err, rpc.ErrHandshakeRefused):
+		return errcode.UnsupportedVersion.Errorf("the node at %s %w", address, errNotCatalog)
+	case isAnswer(err) || protocol.IsServedByFollowers(method):
 		return refusal
 	}
 	redirection := errcode.Convert(errcode.NotLeader.Errorf("replica at %s does not lead: %s", address, err.Error()))

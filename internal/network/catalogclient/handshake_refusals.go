@@ -7,13 +7,17 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 )
 
-// handshakeRefusals has, for each replica to which a request could not be sent, whether it refused the handshake.
+// errNotCatalog means that a node lacks a method that the catalog replicas of every release have.
+var errNotCatalog = errors.New("is not a catalog replica: correct `catalogs` in the configuration file")
+
+// handshakeRefusals has, for each replica to which a request could not be sent, whether it refused the handshake or is
+// another kind of node.
 type handshakeRefusals map[string]bool
 
 // classifyResult makes a refused handshake the request's answer only if no replica is left to ask, and most have
 // refused. Until then the replica is at fault, and counts as unreachable.
 func (h *handshakeRefusals) classifyResult(client *Client, address string, err error) error {
-	isRefused := errors.Is(err, rpc.ErrHandshakeRefused)
+	isRefused := errors.Is(err, rpc.ErrHandshakeRefused) || errors.Is(err, errNotCatalog)
 	if !isRefused && !errors.Is(err, errcode.Unreachable) {
 		delete(*h, address)
 		return err

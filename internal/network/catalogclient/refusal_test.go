@@ -25,3 +25,12 @@ func TestOnlyTheLeadersLackOfAMethodIsAnAnswer(t *testing.T) {
 		require.ErrorIs(t, err, expected)
 	}
 }
+
+func TestAddressOfAnotherKindOfNodeIsSkipped(t *testing.T) {
+	_, err := sendCommit(t, func(_ context.Context, address string, _ *rpc.Descriptor) error {
+		return map[string]error{"a": errcode.UnsupportedVersion}[address]
+	})
+	require.NoError(t, err)
+	_, err = sendCommit(t, func(context.Context, string, *rpc.Descriptor) error { return errcode.UnsupportedVersion })
+	require.ErrorIs(t, err, errcode.UnsupportedVersion)
+}

@@ -1,0 +1,7 @@
+# calls-13: `server drain` keeps waiting after the drain is canceled
+
+Status: fixed
+
+A tester, a model, suspected it from reading. The command only counted the server's partitions, and printed its progress for ever.
+
+It exits 1 once the server is active again. `TestWaitingDrainEndsWhenItIsCanceled` was seen to fail before the fix. No cost.
