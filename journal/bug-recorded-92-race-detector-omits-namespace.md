@@ -1,7 +1,9 @@
-# recorded-92: The race detector omits the namespace and most of GC and repair
+# recorded-92: The race detector omitted the namespace and most of GC and repair
 
-Status: open
+Status: fixed
 
-Collected from the journal by a model: The race detector omits namespace, policy, most GC and repair, model, crash and random-fault tests; four `measurements` files escape `--forbid-skips`; without root, `make test` passes with skips. scripts/test.sh:49, c231267.
+Collected from the journal by a model. `make test` now runs the namespace, placement policy, GC and repair under the detector, without
+the tests that exist for their volume. On c94b695 those five packages passed under it whole, in 15 minutes on 2 cores, and it reported no race.
 
-No fix was attempted: time ran out.
+Still outside it are the simulations, which are single-threaded, and the value types of `internal/model`. The `measurements` files are
+benchmarks, not tests. Without root, `make test` lists what it skipped, and `.ci/run` fails.

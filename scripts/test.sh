@@ -44,14 +44,13 @@ run_go_tests ./...
 
 if has_program gcc "race detector"; then
 	# The detector and Pebble's checks under it are 10 times slower. This leaves out the packages and tests that exist
-	# mostly for their volume of data, cases or virtual time. The next two runs sample those packages' concurrent services.
-	mapfile -t concurrent_packages < <(go list . ./internal/... |
-		grep -vE '/(model/.*|simulation|policy|namespace|gc|repair)$')
+	# mostly for their volume of data, cases or virtual time.
+	mapfile -t concurrent_packages < <(go list . ./internal/... | grep -vE '/(model/.*|simulation)$')
 	volume_tests='MatchesModel|MatchModel|Crash|RandomFaults|SpaceReturns|Scenario1[23]|LeaseRecordIsGone|PagesListEvery'
 	volume_tests+='|TailLatency|SaturatedCluster|HoldTheirPeak|Repeated|InterleavedWriters|MoveFewBytes'
-	volume_tests+='|KeepOpenReportsTheLimit|FullTransaction'
+	volume_tests+='|KeepOpenReportsTheLimit|FullTransaction|TreeAboveTheLimits|WorkOfOneCommit|UsageDoesNotOverflow'
+	volume_tests+='|QuotaBoundsEntries|WalkOfNestedDeleted|FullPassRunsDaily|Scenario09|ListingsArePaged|ForSilentServer'
 	CGO_ENABLED=1 RAPID_CHECKS=3 run_go_tests -race -skip "$volume_tests" "${concurrent_packages[@]}"
-	CGO_ENABLED=1 run_go_tests -race ./internal/blockserver/{gc,repair} -run 'Scenario0[237]|Scenario11|R1[123]'
 	CGO_ENABLED=1 run_go_tests -race ./test/cli -run 'TestFileCommands|TestDemo'
 fi
 

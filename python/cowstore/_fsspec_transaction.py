@@ -196,8 +196,10 @@ class PlanningTransaction(Transaction):
             try:
                 return super().commit()
             except ConflictError as conflict:
-                writer, versions = self._alternative_versions.get(conflict.path, (None, []))
-                if conflict.current or writer is None or not versions:
+                if conflict.current or conflict.path not in self._alternative_versions:
+                    raise
+                writer, versions = self._alternative_versions[conflict.path]
+                if not versions:
                     raise
                 writer._writer.save_as(conflict.path, if_version=versions.pop(0))
 

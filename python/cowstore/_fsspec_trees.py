@@ -34,7 +34,7 @@ def _find_local_symlink(root: str | None, path: Any) -> str | None:
     """Return the first symlink below `root` that is at `path` or at one of its parents."""
     parents = list_parents_below(root, path)
     candidates = [] if parents is None else [*parents, os.fspath(path).rstrip("/")]
-    return next(filter(os.path.islink, candidates), None)
+    return next((candidate for candidate in candidates if os.path.islink(candidate)), None)
 
 
 def create_local_parents(root: str | None, path: Any) -> None:
