@@ -1,6 +1,6 @@
 # backups-5: During an upgrade, an unconfirmed backup takes an upgraded replica's lower log
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, in two of two runs. It needs replicas of this release and of fd9302c. backup.md promises the running
 replica with the highest log (BR4).
@@ -12,4 +12,6 @@ the file. With both on this release, or with the releases exchanged, it had the 
 **Cause**, from reading. `chooseSurvivor` compares the last term, the last index and the applied index. fd9302c reports 0 for
 the first two, so any upgraded replica with a log wins.
 
-There is no script, because it would have to build fd9302c. No fix was attempted.
+**Fix.** Terms are compared only if both replicas report one. Otherwise the higher of the last and the applied index decides.
+`TestLogEndsOfBothReleasesAreOrdered` was seen to fail without that. There is no cost. An earlier release does not report the entries that it
+has not applied, so the backup may still lack acknowledged commits, as its warning says.

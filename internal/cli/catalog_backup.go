@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,13 +74,25 @@ func findLeaderAddress(ctx context.Context, cluster *connection.Connection) (str
 	return status.Nodes[index].Address, nil
 }
 
+// logEnd is what a replica reports about its log. Earlier releases report only appliedIndex.
+type logEnd struct{ term, index, appliedIndex uint64 }
+
+// isAbove compares the terms only if both are known.
+func (e logEnd) isAbove(other logEnd) bool {
+	if e.term != other.term && e.term != 0 && other.term != 0 {
+		return e.term > other.term
+	}
+	return cmp.Or(cmp.Compare(max(e.index, e.appliedIndex), max(other.index, other.appliedIndex)),
+		cmp.Compare(e.appliedIndex, other.appliedIndex)) > 0
+}
+
 // chooseSurvivor returns the address of the running replica with the highest log, and prints a warning.
 func (a *application) chooseSurvivor(
 	ctx context.Context, cluster *connection.Connection, path string, leaderError error,
 ) (string, error) {
 	replicas, _ := listCatalogReplicas(ctx, cluster) // leaderError explains an empty list.
 	var survivor *protocol.CatalogReplica
-	highestEnd := []uint64{0, 0, 0}
+	var highestEnd logEnd
 	for _, replica := range replicas {
 		if !replica.Up {
 			continue
@@ -90,8 +103,7 @@ func (a *application) chooseSurvivor(
 		if err != nil {
 			return "", fmt.Errorf("ask catalog replica %s for the end of its log: %w", replica.Name, err)
 		}
-		// Earlier releases report only the applied index.
-		if end := []uint64{list.LastTerm, list.LastIndex, replica.AppliedIndex}; slices.Compare(end, highestEnd) > 0 {
+		if end := (logEnd{list.LastTerm, list.LastIndex, replica.AppliedIndex}); end.isAbove(highestEnd) {
 			survivor, highestEnd = replica, end
 		}
 	}
