@@ -5,6 +5,10 @@ Status: open
 The tester of access control, a model, found it. The quota's initial usage is measured when the inode path is resolved,
 after an earlier rename has lowered it.
 
-The fix is to measure the quotas of a rename's source before the first operation. That changes the effect of a log
-entry, so it needs a new feature level, and was not made. The commit is refused and loses nothing; two commits, or
-absolute paths, pass. The script still shows the bug.
+Measuring earlier would change the effect of a log entry. But both releases measure the quotas of a source that is an inode path before
+the rename, so the leader now proposes the source as a path from the root's inode, if a later operation has an inode path.
+`TestCommitThatLowersAQuotaPassesWithAnInodePath` was seen to fail without that, and the tester's script passes. Cost: such a rename's
+refusal for a missing grant names the source as `inode:1/...`.
+
+What remains: a quota strictly below a directory that the commit removes or renames, and then recreates by an inode path. No logged
+operation measures those, so that needs a feature level. The commit is refused and loses nothing; two commits, or absolute paths, pass.

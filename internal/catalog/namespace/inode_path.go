@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
@@ -143,6 +144,22 @@ func (e *editor) resolveOperation(operation *protocol.Operation) (*resolvedPath,
 		e.quotas.addPath(e.tx, rename.SourcePath, false)
 	}
 	return target, err
+}
+
+// convertRenameSources gives each rename that precedes an inode path an equivalent source that starts at the root's
+// inode. resolveOperation then measures the source's quotas before the rename lowers them, and not when the later
+// operation first affects them.
+func convertRenameSources(operations []*protocol.Operation) {
+	precedesInodePath := false
+	for _, operation := range slices.Backward(operations) {
+		if hasInodePath(operation) {
+			precedesInodePath = true
+		} else if rename := operation.GetRename(); rename != nil && precedesInodePath {
+			if relativePath, ok := strings.CutPrefix(rename.SourcePath, "/"); ok {
+				rename.SourcePath = limits.JoinInodePath(rootInode, relativePath)
+			}
+		}
+	}
 }
 
 func hasInodePath(operation *protocol.Operation) bool {

@@ -61,6 +61,17 @@ func TestInodePathHasTheGrantsAndQuotasOfItsCurrentPath(t *testing.T) {
 	alice.requireCommit(newRename(directory+"a", "/a"), newCreate(directory+"b", 9))
 }
 
+func TestCommitThatLowersAQuotaPassesWithAnInodePath(t *testing.T) {
+	alice := newFixture(t).newClient("alice")
+	directory := limits.JoinInodePath(alice.requireCommit(newMakeDirectory("/show")).Inode, "")
+	alice.requireCommit(newCreate("/show/a", 500), newCreate("/show/b", 500))
+	alice.setQuota("/show", 100)
+	alice.requireRefusal(errcode.QuotaExceeded, newRename("/show/a", "/archive/a"), newCreate(directory+"note", 501))
+	alice.requireRefusal(errcode.NotFound, newRename("/show/absent/a", "/archive/a"), newCreate(directory+"note", 0))
+	alice.requireCommit(newRename("/show/a", "/archive/a"), newCreate(directory+"note", 1))
+	require.Equal(t, []string{"/show/b", "/show/note"}, alice.listTree("/show"))
+}
+
 func TestInodePathIsNotLoggedBeforeFinalizing(t *testing.T) {
 	alice := newFixtureAtLevel(t, feature.Level1).newClient("alice")
 	_, err := alice.Commit(alice.ctx, alice.newCommit(newMakeDirectory(limits.JoinInodePath(rootInode, "a"))))

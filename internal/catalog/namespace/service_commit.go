@@ -34,6 +34,7 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 	if err != nil {
 		return nil, err
 	}
+	convertRenameSources(request.Operations)
 	result, err := s.proposeCommit(ctx, &catalogpb.Commit{Caller: s.newCaller(ctx), Request: request})
 	if omittedCount > 0 && err == nil {
 		result.OmittedDeletionCount = uint64(omittedCount)
