@@ -72,7 +72,31 @@ func (c *ClientCounters) WrapHandler(method *rpc.Descriptor, next rpc.Handler) r
 }
 
 // linkEvidence counts the rounds of one term in which block servers, and clients, seemed cut off from the leader.
-type linkEvidence struct{ serverRoundCount, clientRoundCount int }
+type linkEvidence struct {
+	serverRoundCount, clientRoundCount int
+	// isUnreachable is this round's result of isUnreachableByReplicas.
+	isUnreachable bool
+}
+
+// isUnreachableByReplicas reports whether this leader keeps failing its own check, and every follower that passes its
+// check fails to ping it. The first alone may only mean that a machine cannot call its own address.
+func (s *Service) isUnreachableByReplicas(ctx context.Context, nodes []*protocol.NodeStatus) (isUnreachable bool) {
+	ownAddress := s.findOwnAddress(nodes)
+	if own := s.getResult(ownAddress); !own.isSilent() || own.failureCount < minFailureCount {
+		return false
+	}
+	for _, node := range nodes {
+		if node.Role != catalogRole || !node.Up || s.getResult(node.Address).err != nil {
+			continue
+		}
+		if response, err := s.callNode(ctx, node.Address, []string{ownAddress}); err == nil {
+			if isUnreachable = len(response.PeerErrors) > 0; !isUnreachable {
+				break
+			}
+		}
+	}
+	return isUnreachable
+}
 
 // listUnfitReplicas returns the addresses of the catalog replicas that should not lead, after one more round.
 func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *linkEvidence) (addresses []string) {
@@ -98,6 +122,9 @@ func (s *Service) listUnfitReplicas(nodes []*protocol.NodeStatus, evidence *link
 	}
 	if evidence.serverRoundCount >= minSuspectRoundCount {
 		return append(addresses, ownAddress)
+	}
+	if evidence.isUnreachable {
+		addresses = append(addresses, ownAddress)
 	}
 	// The leader's link works, so a lost check is the follower's fault.
 	for _, node := range nodes {

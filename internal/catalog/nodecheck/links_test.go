@@ -165,3 +165,16 @@ func TestFollowerKnowsTheClockOfARecentLeader(t *testing.T) {
 		require.False(t, ok, "a leader's check of itself does not count")
 	})
 }
+
+func TestLeaderThatNoReplicaCanCallResigns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		unreachable := startLinkCluster(t, "leader leader", "follower leader")
+		withoutOwnAddress := startLinkCluster(t, "leader leader")
+		for _, node := range slices.Concat(unreachable.nodes, withoutOwnAddress.nodes) {
+			node.Up = true
+		}
+		time.Sleep(15 * time.Second)
+		require.Positive(t, unreachable.resignationCount.Load())
+		require.Zero(t, withoutOwnAddress.resignationCount.Load())
+	})
+}

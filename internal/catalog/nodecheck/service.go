@@ -112,7 +112,8 @@ func (s *Service) RunLeader(ctx context.Context) {
 		}
 		s.checkBlockServers(ctx, *nodes.Load(), round)
 	}), newListedLoop(replicaRoundInterval, func(ctx context.Context, listed []*protocol.NodeStatus) {
-		if s.checkReplicas(ctx, listed); ctx.Err() == nil {
+		s.checkReplicas(ctx, listed)
+		if evidence.isUnreachable = s.isUnreachableByReplicas(ctx, listed); ctx.Err() == nil {
 			s.options.SetUnfitReplicas(s.listUnfitReplicas(listed, &evidence))
 		}
 	}), newListedLoop(defaultRoundInterval, survey.runRound), newListedLoop(defaultRoundInterval, s.checkPeerLinks))

@@ -38,6 +38,7 @@ func (r *raftRouter) handleRaftMessage(p *peer, message *raftpb.Message) {
 	if (kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat) && message.GetTerm() >= n.state.Term {
 		n.election.hasHeardLeader = true
 	}
+	n.transfer.observeTransfer(message)
 	_ = n.raft.Step(message) // It fails only for a response from a replica that is no longer a member.
 }
 
@@ -54,6 +55,7 @@ func (r *raftRouter) hasCapacityFor(kind raftpb.MessageType) bool {
 func (r *raftRouter) sendRaftMessage(message *raftpb.Message) {
 	n := r.engine
 	p := n.peers.findPeer(message.GetTo())
+	n.transfer.markTransfer(message)
 	switch {
 	case p == nil:
 	case p.takeAwaitedCommit(message) || message.GetType() != raftpb.MsgApp:

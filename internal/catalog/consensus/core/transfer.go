@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
 )
 
@@ -23,14 +25,19 @@ const (
 	largeAppendSize = 1 << 20
 )
 
+// slowTransferContext marks the MsgTimeoutNow of a slow leader. Raft and earlier releases ignore it.
+const slowTransferContext = "slow"
+
 // leaderTransfer decides when, and to which follower, a leader hands over.
 type leaderTransfer struct {
 	engine *Engine
 	// transferDeadline is the timeout of the last transfer that this replica began because it was slow.
 	transferDeadline time.Duration
 	nextTransferTime time.Duration
-	backoff          roundTripBackoff
-	unfitAddresses   []string
+	// inheritedLimitEnd is transferInterval after this replica took over from a slow leader.
+	inheritedLimitEnd time.Duration
+	backoff           roundTripBackoff
+	unfitAddresses    []string
 }
 
 // replaceSlowLeader runs at the end of each health period.
@@ -45,10 +52,29 @@ func (t *leaderTransfer) replaceSlowLeader() {
 			p.health.fasterPeriodCount = 0
 		}
 	}
-	if now >= t.nextTransferTime && t.transferToFastest(slowPeriodCount) {
+	isLimited := now < t.inheritedLimitEnd && !n.monitor.report.IsLowOnSpace && !t.isWriteStalled()
+	if now >= t.nextTransferTime && !isLimited && t.transferToFastest(slowPeriodCount) {
 		// Proposals wait during a transfer, so one that fails must not be repeated at once.
 		t.transferDeadline = now + checkQuorumTicks*TickInterval
 		t.nextTransferTime = t.transferDeadline + slowPeriodCount*healthPeriod
+	}
+}
+
+func (t *leaderTransfer) isWriteStalled() bool {
+	return time.Duration(t.engine.monitor.report.WriteLatency) >= stalledWriteLatency
+}
+
+// markTransfer tells the recipient of a MsgTimeoutNow if slowness is the reason.
+func (t *leaderTransfer) markTransfer(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgTimeoutNow && t.engine.env.Now() < t.transferDeadline {
+		message.Context = []byte(slowTransferContext)
+	}
+}
+
+// observeTransfer applies transferInterval to the successor too, because load follows the leadership.
+func (t *leaderTransfer) observeTransfer(message *raftpb.Message) {
+	if message.GetType() == raftpb.MsgTimeoutNow && string(message.Context) == slowTransferContext {
+		t.inheritedLimitEnd = t.engine.env.Now() + transferInterval
 	}
 }
 
@@ -110,7 +136,7 @@ func (t *leaderTransfer) transferToFastest(minFasterPeriodCount int) bool {
 	if !n.election.isLeader() {
 		return false
 	}
-	acceptsUnfit := minFasterPeriodCount > 0 && time.Duration(n.monitor.report.WriteLatency) >= stalledWriteLatency
+	acceptsUnfit := minFasterPeriodCount > 0 && t.isWriteStalled()
 	var target *consensuspb.Member
 	var targetReport *consensuspb.Health
 	for _, member := range n.storage.membership.Members {

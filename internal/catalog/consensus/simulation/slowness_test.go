@@ -224,6 +224,24 @@ func TestLeaderTransfersAtMostOnceInTenSeconds(t *testing.T) {
 	require.EqualValues(t, 2, a.getStatistics().TransferCount)
 }
 
+func TestTransferLimitAppliesToTheSuccessorUnlessItsDiskStalls(t *testing.T) {
+	w := startWorld(t, 3)
+	w.startLoad()
+	for range 100 {
+		leader := w.findLeader()
+		for _, r := range w.replicas {
+			if r.syncDelay = 0; r == leader {
+				r.syncDelay = 20 * time.Millisecond
+			}
+		}
+		w.runFor(50 * time.Millisecond)
+	}
+	require.EqualValues(t, 2, w.counts["election"])
+	w.findLeader().stallEnd = never
+	w.runFor(2 * time.Second)
+	require.EqualValues(t, 3, w.counts["election"])
+}
+
 func TestScenario17SlowFollowerCostsNothing(t *testing.T) {
 	w, a, b, c := startThree(t, limitLogSize)
 	load := w.startLoad()
