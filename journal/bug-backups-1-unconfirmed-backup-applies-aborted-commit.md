@@ -12,4 +12,9 @@ acknowledged version.
 **Cause**, from reading. The fix of [recovery-14](bug-recovery-14-trust-disk-applies-aborted-commit.md) covers only `trust-disk`.
 `Engine.ListCommands` returns the whole log without terms, and `backup.Load` applies it before it has asked the witnesses.
 
-**Test.** `test/bugs/testdata/backups/unconfirmed_backup_applies_aborted_commit.sh`. No fix was attempted.
+**Fix.** The replica now asks the witnesses for their changes of term when the download begins, and omits the entries that those
+contradict. `TestBackupOmitsEntriesThatALaterLeaderOverwrote` was seen to fail without it, and the tester's script passes. Cost: silent
+witnesses delay an unconfirmed backup by 1 s.
+
+**What remains.** If no witness answers during the download, the backup has the entry. The restore could drop it only if the backup stored
+the terms, which needs a new format. `backup_without_witnesses_applies_aborted_commit.sh` shows that.

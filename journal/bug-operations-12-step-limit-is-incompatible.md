@@ -5,3 +5,5 @@ Status: open
 Found by the operations tester, a model: 4,000 removals at depth 140 exceed the limit on steps. Lifting it at level 1 would let
 one commit stop the catalog again, and level 2 has it in the log's format. So it stays, and is in the changelog's table of
 incompatible changes.
+
+`commit_within_earlier_limits_is_refused.sh` shows it.

@@ -11,3 +11,6 @@ newer block servers.
 What remains is decided by v0.1.0 alone: changes under its leader, and a majority of its processes on old disks or a replaced
 machine. No new node takes part, so none can refuse. Making a spare wait until every replica is upgraded would break C12 and U2.
 Cost: upgrade before changing the membership.
+
+`recorded-1_first_release_serves_old_disks.sh` shows the loss on a cluster whose every node runs v0.1.0. No code of this release runs
+in it, so no fix is possible here: the remedy is the upgrade.

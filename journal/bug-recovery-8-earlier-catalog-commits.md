@@ -12,3 +12,7 @@ What remains: if no witness of the restore runs or answers when the old processe
 processes cannot tell that from the case of C10, in which they must serve without block servers, so no fix keeps both promises.
 
 Cost: a catalog whose processes all restart while most witnesses are silent serves 20 s later.
+
+Two more ways were considered. Waiting for a witness without a timeout prevents the loss, and stops a catalog whose block servers are
+powered off (C10). A restored leader could call the earlier addresses, but the partition that hides the witnesses can hide it too.
+The script now moves the markers instead of copying them, because a copied marker no longer counts (recorded-7).

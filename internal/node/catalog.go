@@ -138,6 +138,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		IsLearner:            replica.IsLearner,
 		ListPeerAddresses:    replica.ListPeerAddresses,
 		ListCommands:         replica.ListCommands,
+		ListBackupCommands:   replica.ListBackupCommands,
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
 		HasQuarantinedState:  getQuarantine(node).hasState,
 	})

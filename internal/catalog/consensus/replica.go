@@ -31,6 +31,7 @@ type Replica struct {
 	name       string
 	log        *raftlog.Log
 	isDiskFull func() bool
+	cluster    core.Cluster
 	// inputs are executed in order by Run.
 	inputs      *queue[func()]
 	environment *environment
@@ -53,7 +54,7 @@ func Open(options Options) (*Replica, error) {
 		return nil, err
 	}
 	r := &Replica{
-		name: options.Name, log: log, inputs: newQueue[func()](), images: newImageServer(),
+		name: options.Name, log: log, cluster: options.Cluster, inputs: newQueue[func()](), images: newImageServer(),
 		leadership: newLeadership(0), isDiskFull: func() bool { return fulldisk.IsFull(options.FS, options.Directory) },
 	}
 	r.reads = readBarrier{replica: r, startRead: (*core.Engine).Read}

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
@@ -278,4 +279,36 @@ func TestPaddedRecordsLeaveTheDiskAndStayInMemory(t *testing.T) {
 	r.stop()
 	g.startReplica(r)
 	g.requireValues(values)
+}
+
+func TestBackupOmitsEntriesThatALaterLeaderOverwrote(t *testing.T) {
+	g := startGroup(t, rpctest.NewNetwork(), 3, 0)
+	committedIndex := g.commitValue([]byte("committed"))
+	leader := g.waitForLeader()
+	for _, r := range g.replicas {
+		if r != leader {
+			r.stop()
+		}
+	}
+	var commands [][]byte
+	g.waitUntil("the replica has no leader", func() bool {
+		var err error
+		commands, err = leader.ListBackupCommands(committedIndex - 1)
+		return err == nil
+	})
+	require.NotEmpty(t, commands)
+
+	// Its witness learns that the next term began with the entry at committedIndex.
+	term, mux := leader.Statistics().Term, &rpc.Mux{}
+	rpc.Handle(mux, protocol.SyncWitness, func(
+		context.Context, *protocol.SyncWitnessRequest,
+	) (*protocol.WitnessState, error) {
+		starts := []*protocol.TermStart{{Term: term + 1, Index: committedIndex, PreviousTerm: term}}
+		return &protocol.WitnessState{TermStarts: starts}, nil
+	})
+	g.network.Attach(leader.options.Address, mux)
+	g.waitUntil("the entry is omitted", func() bool {
+		commands, err := leader.ListBackupCommands(committedIndex - 1)
+		return err == nil && len(commands) == 0
+	})
 }

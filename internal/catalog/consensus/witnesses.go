@@ -2,6 +2,8 @@ package consensus
 
 import (
 	"context"
+	"slices"
+	"sync"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -11,7 +13,11 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-const witnessCallTimeout = 3 * time.Second
+const (
+	witnessCallTimeout = 3 * time.Second
+	// termQueryTimeout bounds the delay of an unconfirmed backup, which must also work without block servers.
+	termQueryTimeout = time.Second
+)
 
 // CallWitness implements core.Environment.
 func (e *environment) CallWitness(
@@ -38,4 +44,43 @@ func (r *Replica) ObserveHeartbeats(method *rpc.Descriptor, next rpc.Handler) rp
 		}
 		return next(ctx, body, payload)
 	}
+}
+
+// ListBackupCommands is ListCommands without the entries that a witness knows to have been overwritten. Their
+// transactions may have been resolved as aborted.
+func (r *Replica) ListBackupCommands(baseIndex uint64) ([][]byte, error) {
+	addresses, err := r.listWitnessAddresses()
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), termQueryTimeout)
+	defer cancel()
+	starts := make([][]*protocol.TermStart, len(addresses))
+	var calls sync.WaitGroup
+	for index, address := range addresses {
+		calls.Go(func() {
+			// A witness that does not answer contradicts no entry.
+			state, _ := protocol.SyncWitness.Call(ctx, r.environment.caller, address, &protocol.SyncWitnessRequest{})
+			starts[index] = state.GetTermStarts()
+		})
+	}
+	calls.Wait()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.node.ListCommands(baseIndex, slices.Concat(starts...)...)
+}
+
+// listWitnessAddresses returns the first block servers if the membership lists no witness, as at feature level 1.
+func (r *Replica) listWitnessAddresses() (addresses []string, err error) {
+	for _, witness := range r.getMembership().GetWitnesses() {
+		addresses = append(addresses, witness.Address)
+	}
+	if len(addresses) > 0 {
+		return addresses, nil
+	}
+	_, servers, err := r.cluster.ListBlockServers()
+	for _, server := range servers[:min(len(servers), core.MaxWitnessCount)] {
+		addresses = append(addresses, server.Address)
+	}
+	return addresses, err
 }

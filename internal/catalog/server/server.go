@@ -54,8 +54,8 @@ type Options struct {
 	Authority auth.KeyPair
 	// LocalBackupDirectory is backup.Options.LocalDirectory.
 	LocalBackupDirectory string
-	// ListCommands is that of backup.Options.
-	ListCommands func(baseIndex uint64) ([][]byte, error)
+	// ListCommands and ListBackupCommands are those of consensus.Replica. They are nil without replication.
+	ListCommands, ListBackupCommands func(baseIndex uint64) ([][]byte, error)
 	// ListPeerAddresses returns those of the other replicas and the witnesses. It may be nil.
 	ListPeerAddresses func() []string
 	// ListOtherVoters, IsLearner and HasQuarantinedState are those of statecheck.Options.
@@ -167,7 +167,7 @@ func New(options Options) *Server {
 	})
 	server.Backups = backup.NewService(backup.Options{
 		Scheduler: scheduler, Database: database, Logger: logger, ClusterID: options.ClusterID,
-		LocalDirectory: options.LocalBackupDirectory, ListCommands: options.ListCommands,
+		LocalDirectory: options.LocalBackupDirectory, ListCommands: options.ListBackupCommands,
 	})
 	server.StateCheck = statecheck.NewService(statecheck.Options{
 		Scheduler:           scheduler,
@@ -236,6 +236,7 @@ func (s *Server) RegisterHandlers(mux *rpc.Mux) {
 	s.StateCheck.RegisterHandlers(mux)
 	s.Upgrade.RegisterHandlers(mux)
 	s.turns.RegisterHandlers(mux, s.Catalog.Lookup)
+	rpc.Handle(mux, protocol.Ping, func(context.Context, *protocol.Empty) (*protocol.Empty, error) { return nil, nil })
 	rpc.Handle(mux, protocol.GetStatus, s.GetStatus)
 	rpc.Handle(mux, protocol.ReportUnreachable, s.recordUnreachable)
 	rpc.Handle(mux, protocol.GetReplicaStatus, s.getReplicaStatus)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // imageCopier serves this replica's state to others, and fetches theirs.
@@ -157,14 +158,15 @@ func (c *imageCopier) retrySnapshots() {
 }
 
 // ListCommands returns the command of each durable entry after baseIndex, whether it is committed or not. It is refused
-// while this replica has a leader.
-func (n *Engine) ListCommands(baseIndex uint64) ([][]byte, error) {
+// while this replica has a leader. It ends before the first entry that starts show to have been overwritten.
+func (n *Engine) ListCommands(baseIndex uint64, starts ...*protocol.TermStart) ([][]byte, error) {
 	if n.election.leaderID != raft.None {
 		return nil, errcode.Conflict.Errorf("catalog replica %s has a leader: run the command again", n.config.Name)
 	}
 	if baseIndex < n.storage.getBaseIndex() {
 		return nil, errcode.Unavailable.Errorf("the log of %s no longer has index=%d", n.config.Name, baseIndex+1)
 	}
-	commands, _ := splitEntries(n.storage.getEntries(baseIndex, n.storage.getEnd().index), nil)
+	entries := n.storage.getEntries(baseIndex, n.storage.getEnd().index)
+	commands, _ := splitEntries(dropOverwrittenEntries(entries, starts), nil)
 	return commands, nil
 }

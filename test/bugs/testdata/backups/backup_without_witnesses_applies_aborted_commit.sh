@@ -1,7 +1,8 @@
 #!/bin/bash
 # shellcheck disable=SC2154
 # backups-1: a `put --force` reaches only the leader, and the next leader's `resolve` aborts it. After the loss of the
-# other two disks, a restore from the first leader's unconfirmed backup applies it.
+# other two disks, a restore from the first leader's unconfirmed backup applies it, if no witness
+# answered during the backup.
 # Control: the first leader rejoins before the other disks are lost.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/../recovery/catalog_functions.sh"
@@ -27,8 +28,10 @@ cowstore resolve "$transaction" --timeout 60s
 sleep 2
 kill_nodes "${followers[@]}"
 erase_disks "${followers[@]}"
+stop_nodes block-server-{1..4}
 start_nodes "$leader"
 wait_until 60 cowstore catalog backup catalog.backup --timeout 2s || report_setup_error "no unconfirmed backup"
+start_nodes block-server-{1..4}
 restore_catalog catalog.backup
 content=$(cowstore get /file -) || report_setup_error "get failed"
 [ "$content" = acknowledged ] || report_bug "/file has the content '$content', although resolve exited 5"
