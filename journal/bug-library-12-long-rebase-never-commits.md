@@ -11,3 +11,7 @@ attempted.
 
 `TestRebaseLongerThanTheTurnTimeoutDoesNotStarve` failed without the fix. The script passes. Cost: a file's other
 writers wait for up to 20 s.
+
+**Second look.** A second rebase that only applies the other writer's changes to the first one's tree was designed and not built. It could keep a node of
+the intermediate version that the newest one no longer has, which garbage collection would free (R2). A safe form needs a three-way merge of
+subtrees in the writer's draft. A mistake there loses data, whereas the present failure is explicit and keeps it.

@@ -15,3 +15,5 @@ list of each lost store's partitions, and so a new feature level, for which ther
 **Test.** A script shows the bug.
 
 **Cost.** None.
+
+**Second look.** Ignoring only a drained server would pass the script, but leave the bug for every other stopped server, so it was not done.

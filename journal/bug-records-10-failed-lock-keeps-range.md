@@ -1,6 +1,6 @@
 # records-10: a lock request that discovers a lapse fails and keeps its range
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on 762d099, by reading.
 
@@ -10,3 +10,8 @@ Found by a tester, a model, on 762d099, by reading.
 - Cause: `sendRanges` (internal/client/session/lock_file.go) learns of the lapse from its report, sends the request again and records
   the grant. `endCall` then returns `ErrLockLost`, and nothing releases the range.
 - Also seen: after it unlocks the lapsed range, the owner's further locks still fail. Only a release of all bytes clears `hasLapsed`.
+
+**Fix.** `composeRequest` fails for an owner that has lost its ranges, so the request is not sent again. No cost. That such an owner fails
+until it releases all bytes is unchanged: it is the documented way in which a holder learns of a lapse.
+
+**Test.** `TestRequestThatDiscoversALapseHoldsNoRange` was seen to fail before the fix. The script passes.

@@ -90,6 +90,10 @@ func (f *lockedFile) composeRequest(added *lockrange.Range) (*lockRequest, error
 	defer t.session.mutex.Unlock()
 	ranges := f.ranges
 	if added != nil {
+		// The request of an owner that has lost its ranges fails, so it must not add one.
+		if err := f.owners[added.Owner].checkHeld(); err != nil {
+			return nil, err
+		}
 		ranges = lockrange.Add(ranges, added)
 		if err := f.checkLimits(ranges); err != nil {
 			return nil, err
