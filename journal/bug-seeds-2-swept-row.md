@@ -20,3 +20,6 @@ The oracle had kept the replica's record of the freed block across the era.
 **Change to the oracle.** When a replica's swept cycle enters a new era, it forgets what that replica has freed of the families that the sweep
 skipped, and nothing else. A row that remains after a sweep covers the family still fails the run. With that change alone, the seed passes on
 d2eca42, with the same trace up to the copy, and the block is freed again. The run with seed 5 cannot be replayed, so its cause is unknown.
+
+**Review**, by a second reader, a model, from reading. The old form was wrong: a store discards the frontiers of an earlier era, as repair-2
+requires. The new form exempts only skipped families at a change of era, and is otherwise as strict.

@@ -12,3 +12,6 @@ purge was right. The oracle counted the first base as open until `Commit` return
 
 **Change to the oracle.** At each purge it asks every file of an open transaction for its base. So it also checks the version onto which a
 file has been rebased, which it did not before. With that change alone, the seed passes on d2eca42, with the same trace up to the purge.
+
+**Review**, by a second reader, a model, from reading. The old form was wrong, because a rebase releases the first base. The new form is as
+strict: only a rebase changes the result of `Base`, and releasing the pin does not, so an early release still fails the run.

@@ -12,3 +12,7 @@ partition had a member on one of two destroyed servers, which the leader replace
 
 **Change to the simulation.** The 30 minutes of `settlingTime` now count from the last successful `trust-disk`, if that is later than the last
 fault. The limit of 24 hours still counts from the fault. With that change alone, the seed passes on d2eca42.
+
+**Review**, by a second reader, a model, from reading. The old form was wrong to count the wait for the operator against the commit.
+As changed in 4c34c5d, the test is weaker in one respect: the check that earlier operations have returned is also postponed, by up to
+30 minutes, although this seed passed it. That check can precede the added wait.

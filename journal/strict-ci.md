@@ -38,3 +38,10 @@ installs a handler for it, so its children get the default action.
 
 `test/history` once reported that a server had exited because its store was in use. From the log and the script: a nested fault had drawn
 the stopped server and started it, and the outer fault then started a second process. The outer fault now kills it first. No check changed.
+
+A second reader, a model, read two changes of tests, and ran neither:
+
+- `stop_server_past_repair_delay` was wrong to start a server twice. Its correction was as strict. The present form is stricter, because
+  the nested fault always kills another node.
+- `TestCopyOfAFileWithALostBlockFails` is as strict with 3 block servers: no assertion changed. With 6, it required exactly 3 copies,
+  although a move makes a fourth. The other two callers of `CorruptCopies` already use 3 servers, so they do not share the race.
