@@ -118,6 +118,16 @@ func (l *Lock) FindConflict(ctx context.Context, mode LockMode, bytes Range) (_ 
 	return decodeLockInfo(conflict), true, nil
 }
 
+// CheckHeld returns ErrLockLost if the lock on the name has ended with its lease. It makes a round trip.
+func (l *NameLock) CheckHeld(ctx context.Context) error {
+	_, _, err := l.lock.FindConflict(ctx, l.Mode, Range{})
+	return err
+}
+
+// SetInode tells l the file's Inode after a rename over another file. The catalog finds the file by an earlier one only
+// until the retention ends.
+func (l *Lock) SetInode(inode uint64) { l.owner.SetInode(inode) }
+
 // ListRanges returns what l holds, without a round trip. It returns ErrLockLost if the client knows of a lapse.
 func (l *Lock) ListRanges() (ranges []LockInfo, err error) {
 	set, err := l.owner.GetSet()

@@ -1,6 +1,6 @@
 # backups-4: After a restore, a mount's copy of an open, lost version is stored nowhere
 
-Status: open
+Status: fixed
 
 Found by a tester, a model. It shows on fd9302c too. It breaks M8.
 
@@ -11,4 +11,8 @@ file on the same mount accepted every byte, and `close` gave `ENOENT`. There was
 **Cause**, inferred. The copy is a clone of a version that the catalog no longer has. Its bytes are not in the spool, and the mount
 does not fall back to reading and uploading them.
 
-**Test.** `test/bugs/testdata/backups/copy_of_lost_version_vanishes.sh`. No fix was attempted.
+**Test.** `copy_of_lost_version_vanishes.sh`.
+
+**Fix.** `copy_file_range` clones only a version that the catalog still has; otherwise the kernel copies the bytes.
+`TestLockFollowsRestoredVersion` failed without the fix, and passes with it. The script passes. Cost: one request for each clone. A restore between a clone and its commit
+still refuses that commit, as it does any change of a lost version.

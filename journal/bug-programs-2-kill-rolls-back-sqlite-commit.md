@@ -10,4 +10,10 @@ other mounts see a hot journal, and their reads fail with "database is locked". 
 recovery name, and the next connection rolls the transaction back. With `synchronous=OFF` and `locking_mode=EXCLUSIVE`, a
 kill reverts all of the connection's transactions, in each rollback mode.
 
-`test/bugs/testdata/programs/kill_rolls_back_sqlite_commit.sh` shows the first case.
+The script showed the first case, and now shows `locking_mode=EXCLUSIVE`.
+
+The release or downgrade of an exclusive range now commits the holder's writes to `NAME-journal`, after the database.
+`testKillAfterJournalTruncation` failed without that, and passes with it, as does the script in its earlier form.
+
+What remains is `locking_mode=EXCLUSIVE`, which releases nothing, so the rule for kills applies to its unsynced writes. Exempting only the
+journal would pair it with an older database under `synchronous=OFF`, and corrupt that. We added no further exception to the rule.

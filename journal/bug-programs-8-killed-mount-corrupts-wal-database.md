@@ -1,6 +1,6 @@
 # programs-8: Killing and restarting a mount corrupts an SQLite database in WAL mode
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on 762d099. It shows on fd9302c too, and breaks L3 and M27. It needs no special setting, and one
 machine. Three writers under repeated kills and stops of their mount damaged 3 of 3 databases in WAL mode, two of them with
@@ -13,4 +13,8 @@ unsynced pages the kill has removed from the database. The next checkpoint skips
 Ending the killed mount's lease before the database is opened avoids the loss, as did stopping the mount with SIGTERM in the
 one run that tried it.
 
-`test/bugs/testdata/programs/killed_mount_corrupts_wal_database.sh` shows it.
+`killed_mount_corrupts_wal_database.sh` showed it.
+
+Fix: a commit of `NAME-shm` first commits the writes to `NAME-wal` and `NAME`. Never publishing it would leave a draft for as long as the
+file exists. `testCommitOfWriteAheadLogIndex` failed without the fix, and passes with it. The script passes. Cost: with `synchronous=NORMAL`,
+each transaction now commits the log too.

@@ -1,6 +1,6 @@
 # records-1: an open after an interrupted one gets an old version
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on 762d099, as one stale read in a record of three mounts under faults. The cause comes from reading.
 
@@ -10,3 +10,7 @@ Found by a tester, a model, on 762d099, as one stale read in a record of three m
 - Cause: the handler reserves a handle for the kernel's repetition (`expectRetry` in internal/mount/retry.go), which never comes.
   `serveName` undoes only a late success, not a late `ESTALE`. For `retryTimeout`, the thread's next lookup and open of that name
   take the reserved handle without asking the catalog.
+
+Fix: an `OPEN` that the watchdog has answered reserves nothing. A failed or interrupted lookup of the repetition had the same
+effect, and now ends the reservation too.
+`TestOpenThatIsNotRepeatedReservesNoVersion` failed without the fix, and passes with it. The script passes. Cost: none.

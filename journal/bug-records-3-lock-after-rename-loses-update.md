@@ -1,6 +1,6 @@
 # records-3: a lock that outlives a rename over a file loses an update
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on 762d099, by reading. It needs no fault.
 
@@ -12,3 +12,8 @@ Found by a tester, a model, on 762d099, by reading. It needs no fault.
   (internal/mount/refresh.go) takes that for a removal and keeps the old content, although the inode knows the new number.
 - By the same reading, not run: `Lock.Acquire` reports such a file as removed; a `restore` of the source's name has the effect at once;
   and a read-only descriptor from before another machine's rename stays stale at its first lock.
+
+Fix: each request of a mount carries its inode's present number (`Lock.SetInode`), and a grant without a file is checked by a lookup.
+`TestLockOutlivesRetentionOfRenamedEntry` failed without the fix, and passes with it. The script passes. Cost: one request for a lock on a
+removed file. A holder that has never learned the new number is [recorded-13](bug-recorded-13-beyond-the-retention.md): the file
+looks removed, and a mount's writes to it are a conflict.

@@ -1,6 +1,6 @@
 # records-4: a creation with O_EXCL commits after its name lock has lapsed
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on 762d099, by reading.
 
@@ -8,3 +8,6 @@ Found by a tester, a model, on 762d099, by reading.
 - Harm: two machines create one claim file with `O_EXCL`, and neither gets an error from any call.
 - Cause: the commit does not require the name lock, and `rebaseAfterConflict` (internal/mount/rebase.go) merges two new files
   if either is empty. That rule is meant for `touch`, and does not test `hasExclusiveName`.
+
+Fix: a new file with an exclusive name lock moves to another machine's file, also with appends, only if the catalog confirms that lock.
+`testExclusiveCreateAfterLapse` failed without the fix, and passes with it. The script passes. Cost: one request for each such merge.

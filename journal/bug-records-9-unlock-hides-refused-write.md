@@ -1,6 +1,6 @@
 # records-9: an unlock succeeds after another process's refused commit has dropped its write
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on 762d099, by reading.
 
@@ -10,3 +10,6 @@ Found by a tester, a model, on 762d099, by reading.
   this process is not told at its unlock.
 - Cause: `failInode` (internal/mount/commit.go) drops the draft and the handles' contributions, and sets only `n.failure`.
   `publishBeforeRelease` (lock_release.go) looks for a draft or a diversion, and never at that.
+
+Fix: a release returns the failure of an inode that its holder can write to, if that happened since the holder's first request.
+`testUnlockAfterRefusedCommit` failed without the fix, and passes with it. The script passes. Cost: a holder that has written nothing gets the error too.

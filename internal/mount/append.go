@@ -37,6 +37,12 @@ func (n *kernelInode) hasOnlyAppends() bool {
 		!n.draft.isInterrupted && len(n.listDirtyHandles()) == 0
 }
 
+// hasLostBaseOfAppends reports whether err may mean that GC has freed the base of a draft with only appends, which need
+// none of its bytes. It requires the mutex.
+func (n *kernelInode) hasLostBaseOfAppends(err error) bool {
+	return errors.Is(err, cowstore.ErrLeaseExpired) && n.hasOnlyAppends()
+}
+
 // isOpenAppender requires the inode's mutex.
 func (h *fileHandle) isOpenAppender() bool { return h.opener.isAppending && !h.isClosed }
 
@@ -49,7 +55,11 @@ func (p *publisher) appendData(handle *fileHandle, length int64, write func(d *d
 	// A refusal leaves the earlier appends intact.
 	err := p.checkQuota(n, n.info.Size+length)
 	if err == nil && n.hasOnlyAppends() && n.draft.file != nil {
-		err = n.draft.renewTransaction()
+		if err = n.draft.renewTransaction(); n.hasLostBaseOfAppends(err) {
+			base := n.reader
+			err = p.rebaseAppends(n, p.inodes.getFilePath(n), 0, err)
+			p.markOutdatedHandles(n, base)
+		}
 	}
 	if err != nil && !handle.isDirty {
 		return err

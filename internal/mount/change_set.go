@@ -20,6 +20,8 @@ type changeSet struct {
 	// editors have edited the draft since it was last empty. The writeback of a mapping has no known handle.
 	editors      []*fileHandle
 	hasWriteback bool
+	// followsResolvedCommit means that the base is newer than the inode's reader.
+	followsResolvedCommit bool
 	// hasEditedAppends means that an edit has removed or overwritten appended bytes.
 	hasEditedAppends bool
 	// periods has the writes and the sizes by their time, while ranges has at most maxLoggedRangeCount elements.

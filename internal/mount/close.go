@@ -229,6 +229,7 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 		n.dropDraft()
 		n.setReader(nil)
 		n.hasAbandonedRequest.Store(false)
+		n.usesWriteAheadLog.Store(false)
 	}
 	return err
 }
@@ -271,8 +272,11 @@ func (p *publisher) finishDraft(n *kernelInode) error {
 	}
 	err := p.publishDraft(n)
 	if n.draft != nil && isTransient(err) {
-		// The application is told that the save failed, so the data must not appear under its name later.
-		p.divertUnlessAppending(n, err)
+		// The application is told that the save failed, so the data must not appear under its name later. A database
+		// relies on it nevertheless.
+		if !n.usesWriteAheadLog.Load() {
+			p.divertUnlessAppending(n, err)
+		}
 		p.recoverInBackground(n)
 	}
 	return err

@@ -3,6 +3,7 @@ package mount
 import (
 	"cmp"
 	"errors"
+	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sync/semaphore"
@@ -54,6 +55,9 @@ func (p *publisher) publishDraft(n *kernelInode) error {
 func (p *publisher) commitDraft(n *kernelInode) error {
 	if n.draft == nil || n.isUnlinked {
 		return n.failure
+	}
+	if err := p.commitIndexedFiles(n); err != nil {
+		return err
 	}
 	parent, name := p.inodes.getLocation(n)
 	if n.diversion != nil {
@@ -110,7 +114,7 @@ func (v *volume) recordDraftCommit(n *kernelInode, entry cowstore.FileInfo) {
 // inode. It requires n's mutex.
 func (p *publisher) failInode(n *kernelInode, cause error) {
 	p.recordFailedSave(n, cause)
-	n.failure = cmp.Or(n.failure, cause)
+	n.failure, n.failedAt = cmp.Or(n.failure, cause), time.Now()
 	if n.diversion != nil && n.draft != nil && len(n.draft.changes.appends) > 0 {
 		n.failAppenders(n.diversion)
 	}

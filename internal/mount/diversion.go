@@ -163,8 +163,8 @@ func (v *volume) logDiversion(intendedPath, actualPath string, cause error) {
 	v.logger.Warn("saved under another name", "path", intendedPath, "saved_as", actualPath, "cause", cause)
 }
 
-// recoverInBackground retries the commit of a diverted draft, or of appends, until the catalog answers. A handle of its
-// own keeps the draft alive, and visible to shutDown. It requires n's mutex.
+// recoverInBackground retries the commit of a diverted draft, of appends or of a database, until the catalog answers. A
+// handle of its own keeps the draft alive, and visible to shutDown. It requires n's mutex.
 func (p *publisher) recoverInBackground(n *kernelInode) {
 	for _, handle := range n.handles {
 		handle.isDirty = false
@@ -172,7 +172,10 @@ func (p *publisher) recoverInBackground(n *kernelInode) {
 	handle := p.attachHandle(n, false)
 	id := p.files.addHandle(handle)
 	// A save that has begun since is incomplete until its own close.
-	isPending := func() bool { return n.draft != nil && !n.isUnlinked && (n.diversion != nil || n.hasOnlyAppends()) }
+	isPending := func() bool {
+		return n.draft != nil && !n.isUnlinked &&
+			(n.diversion != nil || n.hasOnlyAppends() || n.usesWriteAheadLog.Load() && !n.isInterrupted())
+	}
 	go func() {
 		for willRetry := true; willRetry; {
 			select {

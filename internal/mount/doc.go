@@ -9,6 +9,6 @@
 //
 // A request passes through supervisor, which bounds its duration, and permissionFilter to a handler of fileSystem.
 //
-// Locks are taken in this order: kernelInode.closeMutex, volume.pathLock, kernelInode.mutex (two by ascending ID), and
-// last the mutex of one table.
+// Locks are taken in this order: kernelInode.closeMutex, volume.pathLock, kernelInode.mutex (two by ascending ID, but a
+// database's NAME-shm before its other files), and last the mutex of one table.
 package mount

@@ -66,7 +66,9 @@ func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
 	d.changes.baseSize, d.baseModifiedTime = d.size, n.info.ModifiedTime
 	base := n.info
 	base.Path = p.inodes.getPath(n)
-	d.spool = p.spools.newSpool(base)
+	if d.spool = p.spools.newSpool(base); n.isUnlinked {
+		d.spool.recordError(errSpoolUnlinked)
+	}
 	if err == nil && d.size > 0 {
 		err = d.beginFile(n.reader)
 	}
@@ -366,7 +368,7 @@ func (d *draft) resolveCommit() error {
 func (d *draft) recordResolvedCommit(result cowstore.CommitResult) {
 	committed := result.Files[len(result.Files)-1]
 	d.volume.recordDraftCommit(d.inode, committed)
-	d.baseVersion, d.changes = committed.Version, changeSet{baseSize: d.size}
+	d.baseVersion, d.changes = committed.Version, changeSet{baseSize: d.size, followsResolvedCommit: true}
 }
 
 // listOptions returns the precondition and the attributes of the commit.

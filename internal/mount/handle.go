@@ -89,6 +89,17 @@ func (h *fileHandle) abandonDraft() {
 	h.inode.hasAbandonedRequest.Store(true)
 }
 
+// updateAbandonment precedes an edit of the inode's draft. A timeout before its first edit concerns only the saves
+// through the handle that had it. It requires the inode's mutex.
+func (h *fileHandle) updateAbandonment() {
+	if !h.inode.draft.changes.hasEdits {
+		h.inode.hasAbandonedRequest.Store(false)
+	}
+	if h.hasAbandonedRequest.Load() {
+		h.inode.hasAbandonedRequest.Store(true)
+	}
+}
+
 // listWriters returns the IDs of the processes that wrote through the handle.
 func (h *fileHandle) listWriters() []int {
 	return slices.Compact(slices.Sorted(maps.Values(h.writers)))

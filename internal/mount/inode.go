@@ -54,7 +54,9 @@ type kernelInode struct {
 	flushCount atomic.Uint64
 	// hasAbandonedRequest means that a write or a close has failed without its handler's knowledge. It diverts the draft.
 	hasAbandonedRequest atomic.Bool
-	appendCalls         appendCalls
+	// usesWriteAheadLog means that an outage diverts no write to the file, which is a part of a database (database.go).
+	usesWriteAheadLog atomic.Bool
+	appendCalls       appendCalls
 	// cancelCommit ends the attempts of the last commit that would publish a save under the file's name.
 	cancelCommit atomic.Pointer[context.CancelFunc]
 	// timedOutAt is when a request on one of the inode's handles last timed out.
@@ -96,7 +98,8 @@ type kernelInode struct {
 	// diversion is set once the inode's writes can no longer be published under its name.
 	diversion *diversion
 	// failure is set once uncommitted writes cannot be stored. Every later read, write and close returns it.
-	failure error
+	failure  error
+	failedAt time.Time
 }
 
 func newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {

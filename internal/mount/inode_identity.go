@@ -111,6 +111,9 @@ func (t *inodeTable) acquireMovedDirectory(identity uint64, parent *kernelInode,
 func (t *inodeTable) markUnlinked(n *kernelInode) {
 	n.isUnlinked = true
 	n.releaseName()
+	if n.draft != nil {
+		n.draft.spool.recordError(errSpoolUnlinked)
+	}
 	n.provenance.pin.release()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()

@@ -65,7 +65,7 @@ func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	handle := h.files.getHandle(in.Fh)
 	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
 		// An invalidation would wait for the end of this writeback.
-		return in.Size, h.convertError(h.writeBack(handle.inode, data, int64(in.Offset)))
+		return in.Size, h.convertError(h.writeBack(handle, data, int64(in.Offset)))
 	}
 	update, err := h.writeData(handle, in, data)
 	switch {
@@ -98,11 +98,17 @@ func (h *fileHandler) invalidateWrite(handle *fileHandle, nodeID uint64, update 
 	h.server.InodeNotify(handle.inode.id, update.written.Offset, update.written.Length)
 }
 
-func (h *fileHandler) writeBack(n *kernelInode, pages []byte, offset int64) error {
+// writeBack accepts pages after a lapse too: the kernel would discard them, and tell only an fsync.
+func (h *fileHandler) writeBack(handle *fileHandle, pages []byte, offset int64) error {
+	n := handle.inode
 	n.followMappers(h.device)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	return h.publisher.changeDraft(n, func(d *draft) error {
+	return h.publisher.applyChange(n, func(d *draft) error {
+		handle.updateAbandonment()
+		if _, lapse := h.locks.listRequiredLocks(n); lapse != nil {
+			h.publisher.divertInode(n, conflictLabel, lapse)
+		}
 		writers, err := d.writePages(pages, offset)
 		n.recordWriteback(writers)
 		return err
@@ -178,7 +184,7 @@ func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 	}
 	if offset == 0 {
 		// A clone would hide a lost block. The kernel's reads report it, and any error of this check that persists.
-		if isAvailable, _ := source.reader.IsAvailable(); !isAvailable {
+		if isAvailable, _ := source.reader.IsAvailable(); !isAvailable || !h.isRetained(source) {
 			return 0, fuse.ENOTSUP
 		}
 	}
@@ -186,6 +192,14 @@ func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 		handle.recordWriter(int(in.Pid))
 		return d.clonePrefix(source.reader, offset+int64(length))
 	}))
+}
+
+// isRetained reports whether the catalog is known to have the version of n's reader. After a restore from a backup it
+// may not, and would refuse a clone. It requires n's mutex.
+func (v *volume) isRetained(n *kernelInode) bool {
+	version, filePath := n.info.Version, v.inodes.getFilePath(n)
+	_, err := v.client.StatVersion(v.ctx, filePath, version)
+	return err == nil
 }
 
 // Lseek implements fuse.RawFileSystem, for SEEK_DATA and SEEK_HOLE.
@@ -254,6 +268,7 @@ func (v *volume) findTruncatedVersion(n *kernelInode, size int64) cowstore.Versi
 func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
 	p.publishBeforeTruncation(handle.inode)
 	err := p.modifyFile(handle, 0, func(d *draft) error {
+		d.inode.usesWriteAheadLog.Store(false)
 		defer func() { d.changes.isTruncatedAtOpen = true }()
 		return d.truncate(0)
 	})
@@ -285,13 +300,7 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) e
 			// An empty draft has no data of a killed process.
 			d.inode.clearInterruption()
 		}
-		if !d.changes.hasEdits {
-			// An earlier timeout concerns only the saves through its handle.
-			d.inode.hasAbandonedRequest.Store(false)
-		}
-		if handle.hasAbandonedRequest.Load() {
-			d.inode.hasAbandonedRequest.Store(true)
-		}
+		handle.updateAbandonment()
 		if !handle.isDirty || !d.changes.hasEdits {
 			p.detectWriteAheadLog(handle)
 		}
@@ -310,15 +319,20 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) e
 	})
 }
 
-// changeDraft runs modify on the draft of n, whose mutex it requires. A failure diverts or discards the draft, so that
-// a program which ignores the error cannot publish a file with a gap.
-func (p *publisher) changeDraft(n *kernelInode, modify func(*draft) error) (err error) {
+// changeDraft is applyChange, unless a lock has lapsed.
+func (p *publisher) changeDraft(n *kernelInode, modify func(*draft) error) error {
 	if _, err := p.locks.listRequiredLocks(n); err != nil {
 		if n.draft != nil {
 			p.divertInode(n, conflictLabel, err)
 		}
 		return err
 	}
+	return p.applyChange(n, modify)
+}
+
+// applyChange runs modify on the draft of n, whose mutex it requires. A failure diverts or discards the draft, so that
+// a program which ignores the error cannot publish a file with a gap.
+func (p *publisher) applyChange(n *kernelInode, modify func(*draft) error) (err error) {
 	if n.draft == nil && n.failure == nil {
 		n.draft, err = p.newDraft(n)
 	}
@@ -334,6 +348,11 @@ func (p *publisher) changeDraft(n *kernelInode, modify func(*draft) error) (err 
 	switch {
 	case errors.Is(err, syscall.EFBIG):
 		// The draft has refused the change as a whole.
+	case isTransient(err) && n.failure == nil && n.usesWriteAheadLog.Load():
+		// The database handles the error, and relies on its earlier writes.
+		if n.draft != nil {
+			n.info.Size = n.draft.size
+		}
 	case n.draft != nil && isTransient(err):
 		p.divertInode(n, recoveryLabel, err)
 	case err != nil:

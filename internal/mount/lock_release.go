@@ -97,7 +97,10 @@ func (h *lockHandler) publishWrites(holder *lockHolder, publish func(*kernelInod
 	for _, n := range h.listWrittenInodes(holder) {
 		err = cmp.Or(err, h.publishBeforeRelease(n, holder, publish))
 	}
-	return err
+	if err != nil {
+		return err
+	}
+	return h.publishRollbackJournal(holder)
 }
 
 func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, publish func(*kernelInode) error) error {
@@ -129,6 +132,11 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 	}
 	if failed := holder.listFailedHandles(n); len(failed) > 0 {
 		return failed[0].diversion.cause
+	}
+	// Another holder's call may have failed the draft that had this one's writes.
+	isOwnWriter := func(handle *fileHandle) bool { return handle.isWriter && holder.ownsHandle(handle) }
+	if n.diversion == nil && n.failedAt.After(holder.createdAt) && slices.ContainsFunc(n.handles, isOwnWriter) {
+		return n.failure
 	}
 	return nil
 }

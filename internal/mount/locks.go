@@ -83,7 +83,7 @@ func (h *lockHandler) setLock(cancel <-chan struct{}, in *fuse.LkIn, waits bool)
 }
 
 // lockRange leaves holder with its previous ranges, unless the process is told that it has got the requested one.
-func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fuse.LkIn, waits bool) (err error) {
+func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fuse.LkIn, waits bool) error {
 	handle, mode, bytes := h.files.getHandle(in.Fh), decodeLockMode(in.Lk), decodeLockRange(in.Lk)
 	if handle == nil {
 		// The watchdog has answered, and the process has closed the file.
@@ -97,12 +97,7 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 		return err
 	}
 	previous, _ := holder.ListRanges()
-	var newest cowstore.FileInfo
-	if waits {
-		newest, err = holder.Acquire(ctx, mode, bytes)
-	} else {
-		newest, err = h.tryLock(ctx, holder.Lock, holder.kind, mode, bytes)
-	}
+	newest, err := h.acquireRange(ctx, holder, mode, bytes, waits)
 	if err != nil {
 		return err
 	}
@@ -113,6 +108,19 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 		err = errRequestAbandoned
 	}
 	return cmp.Or(err, h.restoreRanges(holder, previous, mode, bytes))
+}
+
+// acquireRange counts a downgrade as a release, because a concurrent commit may require the exclusive range.
+func (h *lockHandler) acquireRange(
+	ctx context.Context, holder *lockHolder, mode cowstore.LockMode, bytes cowstore.Range, waits bool,
+) (cowstore.FileInfo, error) {
+	if mode == cowstore.LockShared && len(holder.listExclusiveRanges()) > 0 {
+		defer h.locks.beginRelease()()
+	}
+	if waits {
+		return holder.Acquire(ctx, mode, bytes)
+	}
+	return h.tryLock(ctx, holder.Lock, holder.kind, mode, bytes)
 }
 
 // prepareConversion precedes a request for mode. A downgrade commits as a release does. As on Linux, a flock is
@@ -183,6 +191,7 @@ func (h *lockHandler) serveRequest(
 	holder.isOwnedByHandle.Store(kind == cowstore.LockKindFlock)
 	holder = h.locks.acquireHolder(holder)
 	defer h.locks.releaseHolder(holder)
+	holder.SetInode(file.Inode)
 	ctx, stop := context.WithCancel(h.client.NewTransferContext(&fuse.Context{Cancel: cancel}))
 	defer stop()
 	h.watchdog.setAnswerHook(in.Unique, stop)

@@ -73,7 +73,7 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 
 // startServer mounts fs, and returns a channel that is closed when the kernel has ended the connection.
 func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
-	reservation, err := reserveMountPoint(options.Directory)
+	reservation, err := reserveMountPoint(options.Directory, false)
 	if err != nil {
 		return nil, fmt.Errorf("cannot mount on %q: %s", options.Directory, err.Error())
 	}
@@ -92,6 +92,7 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	if err != nil {
 		return nil, errors.Join(err, detachMount(options.Directory))
 	}
+	logHiddenEntries(options.Logger, reservation)
 	if err := raiseReadAhead(fs.device); err != nil {
 		options.Logger.Debug("keeping the kernel's default read-ahead", "error", err)
 	}

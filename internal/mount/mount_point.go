@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"os"
 	"os/exec"
 
@@ -21,25 +22,26 @@ func resolveLocalPath(path string) (string, error) {
 }
 
 // reserveMountPoint checks that a mount on directory would hide nothing, after removing the disconnected mounts that
-// killed processes have left there. Other processes cannot reserve directory until the result is closed.
-func reserveMountPoint(directory string) (io.Closer, error) {
+// killed processes have left there. Other processes cannot reserve directory until the result is closed. isRemount
+// permits entries: programs that retry their calls create them at once, and would continue on the local disk.
+func reserveMountPoint(directory string, isRemount bool) (*os.File, error) {
 	opened, err := os.OpenFile(directory, unix.O_DIRECTORY, 0)
 	if errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED) {
 		if err := detachMount(directory); err != nil {
 			return nil, err
 		}
-		return reserveMountPoint(directory)
+		return reserveMountPoint(directory, true)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := checkMountPoint(opened); err != nil {
+	if err := checkMountPoint(opened, isRemount); err != nil {
 		return nil, errors.Join(err, opened.Close())
 	}
 	return opened, nil
 }
 
-func checkMountPoint(directory *os.File) error {
+func checkMountPoint(directory *os.File, permitsEntries bool) error {
 	// Any other error means that the file system, such as NFS, cannot lock a directory.
 	if errors.Is(unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
 		return errors.New("another process is mounting it")
@@ -55,6 +57,9 @@ func checkMountPoint(directory *os.File) error {
 			return errors.New("it is already mounted")
 		}
 	}
+	if permitsEntries {
+		return nil
+	}
 	names, err := directory.Readdirnames(1)
 	if err == nil {
 		return fmt.Errorf("it is not empty, and the mount would hide %q", names[0])
@@ -63,6 +68,17 @@ func checkMountPoint(directory *os.File) error {
 		return nil
 	}
 	return err
+}
+
+// logHiddenEntries follows the mount on the reserved directory.
+func logHiddenEntries(logger *slog.Logger, reserved *os.File) {
+	const maxLoggedNameCount = 100
+	// The directory has been listed, or has just been opened.
+	_, _ = reserved.Seek(0, io.SeekStart)
+	if names, _ := reserved.Readdirnames(maxLoggedNameCount); len(names) > 0 {
+		logger.Error("the mount hides entries that were created on the local disk during its start: unmount to move them",
+			"directory", reserved.Name(), "names", names)
+	}
 }
 
 // detachOwnMount leaves directory alone if the mount with st_dev device is no longer there: after a lazy unmount,

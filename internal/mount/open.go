@@ -20,7 +20,6 @@ type openHandler struct {
 	*volume
 	publisher *publisher
 	resolver  *resolver
-	retries   retryTable
 	// lastLookups has the node ID that each thread has looked up last, by thread ID modulo its length.
 	lastLookups [4096]atomic.Uint64
 }
@@ -162,7 +161,9 @@ func (h *openHandler) openInode(header *fuse.InHeader, flags uint32) (*fileHandl
 
 func (h *openHandler) acquireHandle(header *fuse.InHeader, isWriter bool) (*fileHandle, error) {
 	requested := h.inodes.getInode(header.NodeId)
-	if pending := h.retries.takeRetry(header.Pid, nil); pending != nil {
+	if pending := h.retries.takeRetry(header.Pid, nil); pending != nil && pending.isAbandoned {
+		h.cancelRetry(pending)
+	} else if pending != nil {
 		if handle := pending.handle; handle != nil && handle.inode == requested && handle.isWriter == isWriter {
 			return handle, nil
 		}
@@ -174,7 +175,7 @@ func (h *openHandler) acquireHandle(header *fuse.InHeader, isWriter bool) (*file
 	handle, err := h.openCurrentInode(requested, isWriter)
 	isAbsent := errors.Is(err, os.ErrNotExist) || errors.Is(err, cowstore.ErrIsDirectory) || errors.Is(err, os.ErrInvalid)
 	if isAbsent || err == nil && handle.inode != requested {
-		h.expectRetry(header.Pid, &retry{staleInode: requested, handle: handle})
+		h.expectRetry(header, &retry{staleInode: requested, handle: handle})
 		return nil, syscall.ESTALE
 	}
 	return handle, err

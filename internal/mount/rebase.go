@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -104,7 +105,7 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 		}
 	}
 	if err == nil {
-		err = d.replayWrites(old)
+		err = d.replayWrites(old, oldBase)
 	}
 	if d.changes.hasEditedAppends = old.changes.hasEditedAppends; len(old.changes.appends) == 0 &&
 		len(old.changes.ranges) <= maxLoggedRangeCount {
@@ -117,8 +118,8 @@ func (p *publisher) replayDraft(n *kernelInode, old *draft, oldBase *cowstore.Re
 	return d, nil
 }
 
-// replayWrites repeats the edits of old at their offsets, and its appends at the end of the draft.
-func (d *draft) replayWrites(old *draft) error {
+// replayWrites repeats the edits of old at their offsets, and its appends at the end of the draft. oldBase may be nil.
+func (d *draft) replayWrites(old *draft, oldBase *cowstore.Reader) error {
 	oldEnd, appendedSize := old.changes.getRemainingBaseSize(), int64(0)
 	for _, appended := range old.changes.appends {
 		appendedSize += appended.Length
@@ -129,13 +130,17 @@ func (d *draft) replayWrites(old *draft) error {
 			return errcode.Conflict.Errorf("appends cannot move behind a newer version: other writes have extended the file")
 		}
 	}
+	var edits io.ReaderAt = old
+	if c := old.changes; c.hasWriteback && oldBase != nil && !c.isTruncated() && !c.followsResolvedCommit {
+		edits = mergedContent{base: oldBase, edited: old, newest: d}
+	}
 	for _, written := range clipRanges(old.changes.ranges, 0, oldEnd) {
-		if err := d.copyRange(old, written, written.Offset); err != nil {
+		if err := d.copyRange(edits, written, written.Offset); err != nil {
 			return err
 		}
 	}
 	for _, written := range clipRanges(old.changes.ranges, oldEnd, old.size) {
-		if err := d.copyRange(old, written, written.Offset+shift); err != nil {
+		if err := d.copyRange(draftExtension{old}, written, written.Offset+shift); err != nil {
 			return err
 		}
 	}
@@ -146,6 +151,40 @@ func (d *draft) replayWrites(old *draft) error {
 		return d.truncate(old.size)
 	}
 	return nil
+}
+
+// draftExtension reads the bytes that a draft has beyond its base. If they are all appends, the spool has them even
+// after GC has freed the base's last block.
+type draftExtension struct{ draft *draft }
+
+// ReadAt implements io.ReaderAt.
+func (e draftExtension) ReadAt(p []byte, offset int64) (int, error) {
+	d := e.draft
+	count, err := d.ReadAt(p, offset)
+	if errors.Is(err, cowstore.ErrLeaseExpired) && !d.changes.hasEdits && d.spool.data != nil {
+		return d.spool.data.ReadAt(p, offset)
+	}
+	return count, err
+}
+
+// mergedContent has the bytes of edited that differ from base, and otherwise those of newest. The ranges of a writeback
+// include locked bytes that no process has stored, and that another holder may have changed.
+type mergedContent struct{ base, edited, newest io.ReaderAt }
+
+// ReadAt implements io.ReaderAt.
+func (c mergedContent) ReadAt(p []byte, offset int64) (int, error) {
+	base, baseError := readPadded(c.base, offset, len(p))
+	edited, editedError := readPadded(c.edited, offset, len(p))
+	newest, newestError := readPadded(c.newest, offset, len(p))
+	if err := cmp.Or(baseError, editedError, newestError); err != nil {
+		return 0, err
+	}
+	for index := range p {
+		if p[index] = edited[index]; edited[index] == base[index] {
+			p[index] = newest[index]
+		}
+	}
+	return len(p), nil
 }
 
 // replayTruncation applies the truncation in changes to the unmodified draft of a newer version than oldBase. It
@@ -185,6 +224,14 @@ func (p *publisher) openSameFile(
 		return nil, conflict
 	case identity != 0 && newest.Info().Identity != identity, p.mayBeReplacedBy(n, newest):
 		return nil, errors.Join(conflict, newest.Close())
+	case identity == 0 && n.hasExclusiveName():
+		// After a lapse, the other file may have been created with O_EXCL too.
+		if err := n.nameLock.CheckHeld(ctx); err != nil {
+			if !isTransient(err) {
+				err = conflict
+			}
+			return nil, errors.Join(err, newest.Close())
+		}
 	}
 	return newest, nil
 }
@@ -262,6 +309,8 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 			return nil, errcode.Conflict.Errorf("%s", err.Error())
 		}
 		switch {
+		case n.hasLostBaseOfAppends(err):
+			err = p.rebaseAppends(n, filePath, attemptIndex, err)
 		case !errors.Is(err, cowstore.ErrConflict):
 			return reader, err
 		case n.hasOnlyAppends():

@@ -45,9 +45,10 @@ func (p *publisher) refreshLockedInode(locker *lockHolder, handle *fileHandle, n
 		n.deferTruncation()
 	}
 	newestPath := cowstore.JoinInodePath(newest.Inode, "")
-	if n.kind == kindEntry && !p.inodes.supportsInodePaths() {
-		// The catalog has no locks yet, so the client has granted this one without a lookup.
-		newestPath = p.inodes.getCatalogPath(n)
+	if n.kind == kindEntry && (!p.inodes.supportsInodePaths() || newest.Version == 0 && !n.isUnlinked) {
+		// Below feature level 2, the client has granted the lock without a lookup. Otherwise, the request may have had
+		// another holder's outdated inode number.
+		newestPath = p.inodes.getFilePath(n)
 		entry, err := p.client.Stat(p.ctx, newestPath)
 		if entry.Identity == n.identity.Load() {
 			newest = entry

@@ -205,6 +205,7 @@ func (h *renameHandler) completeDraft(n *kernelInode, threadID int) {
 		n.mutex.Lock()
 		defer n.mutex.Unlock()
 		n.dismissKills(threadID)
+		n.usesWriteAheadLog.Store(false)
 	}
 }
 

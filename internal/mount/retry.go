@@ -3,6 +3,8 @@ package mount
 import (
 	"sync"
 	"time"
+
+	"github.com/hanwen/go-fuse/v2/fuse"
 )
 
 // retryTimeout ends the reservation of a thread that did not repeat its open, for example because it was killed.
@@ -15,6 +17,8 @@ type retry struct {
 	staleInode *kernelInode
 	// handle is nil if the name no longer has a regular file.
 	handle *fileHandle
+	// isAbandoned means that the system call has ended without its repetition. The table's mutex guards it.
+	isAbandoned bool
 }
 
 // retryTable holds at most one retry for each thread. The zero value is empty.
@@ -35,6 +39,15 @@ func (t *retryTable) takeRetry(threadID uint32, expected *retry) *retry {
 	return pending
 }
 
+// abandonRetry keeps the thread's next system call from getting the version that has been reserved for its last one.
+func (t *retryTable) abandonRetry(threadID uint32) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if pending := t.byThread[threadID]; pending != nil {
+		pending.isAbandoned = true
+	}
+}
+
 // swapRetry returns the retry that it replaces. There can be one, because all threads of other PID
 // namespaces have ID 0.
 func (t *retryTable) swapRetry(threadID uint32, pending *retry) *retry {
@@ -48,7 +61,13 @@ func (t *retryTable) swapRetry(threadID uint32, pending *retry) *retry {
 	return replaced
 }
 
-func (h *openHandler) expectRetry(threadID uint32, pending *retry) {
+// expectRetry takes over pending. No repetition follows a request that the watchdog has answered.
+func (h *openHandler) expectRetry(header *fuse.InHeader, pending *retry) {
+	if !h.watchdog.reserveReply(header.Unique) {
+		h.cancelRetry(pending)
+		return
+	}
+	threadID := header.Pid
 	h.cancelRetry(h.retries.swapRetry(threadID, pending))
 	time.AfterFunc(retryTimeout, func() { h.cancelRetry(h.retries.takeRetry(threadID, pending)) })
 }
@@ -65,7 +84,7 @@ func (h *openHandler) acquireReservedInode(threadID uint32, parent *kernelInode,
 	h.retries.mutex.Lock()
 	defer h.retries.mutex.Unlock()
 	pending := h.retries.byThread[threadID]
-	if pending == nil || pending.handle == nil {
+	if pending == nil || pending.handle == nil || pending.isAbandoned {
 		return nil
 	}
 	reserved := pending.handle.inode

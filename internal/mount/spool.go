@@ -26,6 +26,8 @@ const (
 
 var (
 	errSpoolDisabled = errors.New("the recovery directory is not set")
+	// errSpoolUnlinked keeps the next mount from recovering the file.
+	errSpoolUnlinked = errors.New("the file has been removed")
 	errTooManySpools = errors.New("too many open files: local copies may use half of the mount's RLIMIT_NOFILE")
 )
 
@@ -132,7 +134,7 @@ func (s *spool) createFiles() (err error) {
 	if err := s.addRecord(journalRecord{Header: &s.header, BaseSize: &s.baseSize}); err != nil {
 		return err
 	}
-	s.data, err = os.OpenFile(getDataPath(s.journal), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	s.data, err = os.OpenFile(getDataPath(s.journal), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil || s.size == s.baseSize {
 		return err
 	}

@@ -44,7 +44,7 @@ func (s *supervisor) serveName(header *fuse.InHeader, handle func() fuse.Status,
 	}
 	start := time.Now()
 	status, isLate := s.watchdog.runHandler(header, s.timeout, handle, func(cause syscall.Errno) syscall.Errno {
-		if cause != syscall.ETIMEDOUT {
+		if s.volume.retries.abandonRetry(header.Pid); cause != syscall.ETIMEDOUT {
 			return syscall.EINTR
 		}
 		s.breaker.recordFailure()
@@ -67,6 +67,8 @@ const (
 	// If a writeRequest or a closeRequest does not complete, the draft is not published under its name.
 	writeRequest
 	closeRequest
+	// A writebackRequest is a writeRequest that always runs, because the kernel then discards its pages.
+	writebackRequest
 	// An unlockRequest always runs, because the process does not repeat it.
 	unlockRequest
 )
@@ -78,9 +80,11 @@ func (s *supervisor) serveFile(
 	file := s.volume.files.getHandle(handleID)
 	n, start, hasCompleted := file.inode, time.Now(), false
 	abandonDraft := func() {
-		if file.isWriter && kind == writeRequest {
+		switch {
+		case !file.isWriter || n.usesWriteAheadLog.Load():
+		case kind == writeRequest || kind == writebackRequest:
 			file.abandonDraft()
-		} else if file.isWriter && kind == closeRequest {
+		case kind == closeRequest:
 			n.hasAbandonedRequest.Store(true)
 		}
 	}

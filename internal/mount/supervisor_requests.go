@@ -13,7 +13,11 @@ type cancellation = <-chan struct{}
 
 func (s *supervisor) Lookup(c cancellation, in *fuse.InHeader, name string, out *fuse.EntryOut) fuse.Status {
 	handle := func() fuse.Status { return s.RawFileSystem.Lookup(c, in, name, out) }
-	return s.serveName(in, handle, func() { s.Forget(out.NodeId, 1) })
+	status := s.serveName(in, handle, func() { s.Forget(out.NodeId, 1) })
+	if !status.Ok() {
+		s.volume.retries.abandonRetry(in.Pid)
+	}
+	return status
 }
 
 func (s *supervisor) Mkdir(c cancellation, in *fuse.MkdirIn, name string, out *fuse.EntryOut) fuse.Status {
@@ -146,7 +150,11 @@ func (s *supervisor) Write(c cancellation, in *fuse.WriteIn, data []byte) (count
 		count, status = s.RawFileSystem.Write(c, in, data)
 		return status
 	}
-	status = s.serveFile(&in.InHeader, in.Fh, writeRequest, handle)
+	kind := writeRequest
+	if in.WriteFlags&fuse.WRITE_CACHE != 0 {
+		kind = writebackRequest
+	}
+	status = s.serveFile(&in.InHeader, in.Fh, kind, handle)
 	return count, status
 }
 

@@ -1,11 +1,15 @@
 package mount
 
 import (
+	"os"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
+
+	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
 func TestPanicInAWriteOrACloseAbandonsTheDraft(t *testing.T) {
@@ -16,5 +20,41 @@ func TestPanicInAWriteOrACloseAbandonsTheDraft(t *testing.T) {
 		require.False(t, n.hasAbandonedRequest.Load())
 		require.Panics(t, func() { s.serveFile(&fuse.InHeader{}, handleID, kind, func() fuse.Status { panic("injected") }) })
 		require.Equal(t, kind != repeatableRequest, n.hasAbandonedRequest.Load())
+	}
+}
+
+func TestWritebackAfterAnotherHandlesTimeoutIsCommitted(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
+		s, handle := newSupervisor(fs, fs.volume, Options{FileTimeout: time.Hour}), fs.files.getHandle(handleID)
+		handle.opener.canMap = true
+		handle.inode.timedOutAt.Store(new(time.Now()))
+		handle.inode.hasAbandonedRequest.Store(true)
+		_, status := s.Write(nil, &fuse.WriteIn{Fh: handleID, WriteFlags: fuse.WRITE_CACHE}, []byte("2"))
+		require.Equal(t, fuse.OK, status)
+		require.Equal(t, fuse.OK, fs.Fsync(nil, &fuse.FsyncIn{Fh: handleID}))
+		client.RequireContent("/file", []byte("2"))
+	})
+}
+
+func TestOpenThatIsNotRepeatedReservesNoVersion(t *testing.T) {
+	for _, end := range []string{"interrupted", "failed lookup"} {
+		t.Run(end, func(t *testing.T) {
+			runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
+				s, n := newSupervisor(fs, fs.volume, Options{Timeout: time.Hour}), fs.files.getHandle(handleID).inode
+				header := fuse.InHeader{Unique: 1, NodeId: n.id, Caller: fuse.Caller{Pid: uint32(os.Getpid())}}
+				client.PutFile("/file", []byte("2"))
+				s.watchdog.requests[header.Unique] = &watchedRequest{isAnswered: end == "interrupted"}
+				_, err := fs.acquireHandle(&header, false)
+				require.ErrorIs(t, err, syscall.ESTALE)
+				if header.NodeId = fuse.FUSE_ROOT_ID; end == "failed lookup" {
+					require.Equal(t, fuse.ENOENT, s.Lookup(nil, &header, "absent", &fuse.EntryOut{}))
+				}
+				client.PutFile("/file", []byte("333"))
+				var entry fuse.EntryOut
+				require.Equal(t, fuse.OK, s.Lookup(nil, &header, "file", &entry))
+				time.Sleep(2 * retryTimeout)
+				require.EqualValues(t, len("333"), entry.Size)
+			})
+		})
 	}
 }

@@ -37,6 +37,7 @@ type volume struct {
 	inodes      *inodeTable
 	files       handleTable[fileHandle]
 	locks       lockTable
+	retries     retryTable
 	watchdog    watchdog
 }
 

@@ -1,6 +1,7 @@
 package mount_test
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,6 +13,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
 func (m *mount) waitForSize(name string, size int) {
@@ -96,4 +99,28 @@ func TestAppendsThroughTwoDescriptorsKeepTheirOrder(t *testing.T) {
 	require.NoError(t, err)
 	m.runScript("printf 4 >> log")
 	require.Equal(t, "1234", m.getSingleMatch("*"))
+}
+
+func TestAppendsOutliveTheirFreedBase(t *testing.T) {
+	requireLevel2(t)
+	m := startMount(t, startCluster(t, "epoch_interval=100ms", "lease_ttl=5s"))
+	const baseSize = 50*blockSize + 1
+	var appenders []*os.File
+	for _, name := range []string{"synced", "written"} {
+		m.putContent(name, string(clustertest.GenerateContent(baseSize)))
+		appenders = append(appenders, m.openFile(name, os.O_WRONLY|os.O_APPEND))
+	}
+	m.cluster.WaitUntil(t, func(status *protocol.ClusterStatus) bool { return status.UsedBytes >= 2*3*baseSize })
+	appendText(t, appenders[0], "1")
+	appendText(t, appenders[1], "1")
+	require.NoError(t, m.process.Process.Signal(unix.SIGSTOP))
+	for _, name := range []string{"synced", "written"} {
+		m.putContent(name, "")
+		m.putContent(name, "0")
+	}
+	m.cluster.WaitUntil(t, func(status *protocol.ClusterStatus) bool { return status.UsedBytes < baseSize })
+	require.NoError(t, m.process.Process.Signal(unix.SIGCONT))
+	appendText(t, appenders[1], "2")
+	require.NoError(t, errors.Join(appenders[0].Sync(), appenders[1].Sync()))
+	require.Equal(t, "01 012", m.getContent("synced")+" "+m.getContent("written"))
 }

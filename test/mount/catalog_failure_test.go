@@ -33,6 +33,11 @@ func TestLockFollowsRestoredVersion(t *testing.T) {
 		m.cluster.MustRun(t, "catalog", "restore", backupPath, "--dir", filepath.Dir(m.cluster.AdminConfigPath()))
 	})
 	waitUntil(t, func() bool { return os.WriteFile(m.getPath("probe"), []byte("probe"), 0o644) == nil })
+	copied := m.beginSave("copy", "")
+	_, err := unix.CopyFileRange(int(file.Fd()), new(int64), int(copied.Fd()), nil, blockSize, 0)
+	require.NoError(t, cmp.Or(err, copied.Close()))
+	require.Equal(t, "lost", m.getContent("copy"))
+
 	require.NoError(t, setRangeLock(file, unix.F_SETLKW, unix.F_WRLCK, 0, 1))
 	require.Equal(t, "kept", readContent(t, file))
 	writeAt(t, file, "K", 0)

@@ -261,6 +261,15 @@ func testKilledMount(t *testing.T, m *mount) {
 	file, patched := m.beginSave("a", content), m.openFile("patched", os.O_WRONLY)
 	_, err := patched.WriteString("new")
 	require.NoError(t, errors.Join(err, patched.Truncate(5), patched.Truncate(6)))
+	for _, name := range []string{"unlinked", "unlinked-first"} {
+		temporary := m.beginSave(name, "private")
+		if name == "unlinked-first" {
+			require.NoError(t, temporary.Sync())
+		}
+		require.NoError(t, os.Remove(m.getPath(name)))
+		writeAt(t, temporary, "more", 0)
+		defer temporary.Close()
+	}
 	peer := newMount(t, m.cluster)
 	peer.recoveryDirectory = m.recoveryDirectory
 	peer.start(peer.newCommand())
@@ -274,6 +283,11 @@ func testKilledMount(t *testing.T, m *mount) {
 	require.True(t, content == m.waitForSingleMatch("a.recovered-*"))
 	require.True(t, content == m.readLocalCopy("a"))
 	require.Equal(t, "new c\x00", m.waitForSingleMatch("patched.recovered-*"))
+	waitUntil(t, func() bool {
+		journals, _ := filepath.Glob(m.recoveryDirectory + "/*.journal")
+		return len(journals) == 1
+	})
+	require.Empty(t, m.findNames("unlinked*"))
 	m.stop()
 	require.NoError(t, running.Close())
 	require.Equal(t, "work", peer.getSingleMatch("*"))

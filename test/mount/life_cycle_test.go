@@ -18,6 +18,7 @@ func TestLifeCycle(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"MountHidesNothing":       testMountHidesNothing,
 		"RemountAfterLazyUnmount": testRemountAfterLazyUnmount,
+		"RemountBesideLocalFile":  testRemountBesideLocalFile,
 		"Hangup":                  testHangup,
 		"WorkingDirectory":        testMountOnWorkingDirectory,
 	})
@@ -44,6 +45,21 @@ func testRemountAfterLazyUnmount(t *testing.T, m *mount) {
 	require.NoError(t, m.process.Process.Signal(unix.SIGTERM))
 	require.NoError(t, m.process.Wait())
 	require.Equal(t, "partial", next.getSingleMatch("a.recovered-*"))
+}
+
+// The local file stands for one that a program creates between the removal of the dead mount and the new one.
+func testRemountBesideLocalFile(t *testing.T, m *mount) {
+	m.stop()
+	local, err := os.OpenRoot(m.directory)
+	require.NoError(t, err)
+	defer local.Close()
+	m.start(m.newCommand())
+	require.NoError(t, m.process.Process.Kill())
+	require.Error(t, m.process.Wait())
+	require.NoError(t, local.WriteFile("local", nil, 0o644))
+	m.start(m.newCommand())
+	m.writeFile("a", "stored")
+	require.Equal(t, "stored", m.getSingleMatch("*"))
 }
 
 func testHangup(t *testing.T, m *mount) {

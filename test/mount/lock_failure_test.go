@@ -2,9 +2,12 @@ package mount_test
 
 import (
 	"cmp"
+	"fmt"
 	"os"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 
@@ -22,6 +25,10 @@ func TestFailureOfOneLockHolder(t *testing.T) {
 		"a waiter keeps its truncation after a kill":  testWaiterAfterKilledHolder,
 		"a lapsed lock's write returns at no lock":    testLockAfterLapse,
 		"an unused mapping keeps no killed write":     testKilledHolderBesideUnusedMapping,
+		"a lapse keeps the stores to a mapping":       testStoresAfterLapse,
+		"a lapsed O_EXCL merges no other creation":    testExclusiveCreateAfterLapse,
+		"an unlock reports another's refused commit":  testUnlockAfterRefusedCommit,
+		"a downgrade fails no other's commit":         testCommitsBesideDowngrades,
 		"a lock byte guards writes outside its range": testKilledHolderOfLockByte,
 	})
 }
@@ -171,6 +178,89 @@ func testLockAfterLapse(t *testing.T, m *mount) {
 	require.NoError(t, lapsed.Close())
 	require.Equal(t, "new", m.getContent("file"))
 	require.Equal(t, "bad", m.getSingleMatch("*conflict*"))
+}
+
+func testStoresAfterLapse(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	file := m.openFile("file", os.O_RDWR)
+	require.NoError(t, setFlock(file, unix.LOCK_EX))
+	m.cluster.MustRun(t, "lease", "end", fmt.Sprint(m.listLocks()[0].Lease))
+	waitUntil(t, func() bool { return setFlock(file, unix.LOCK_EX) != nil })
+	mapping, err := unix.Mmap(int(file.Fd()), 0, 3, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_SHARED)
+	require.NoError(t, err)
+	copy(mapping, "new")
+	unlockError := setFlock(file, unix.LOCK_UN)
+	require.NoError(t, unix.Munmap(mapping))
+	require.ErrorIs(t, unlockError, unix.EIO)
+	require.Equal(t, "old", m.getContent("file"))
+	require.Equal(t, "new", m.getSingleMatch("*conflict*"))
+}
+
+func testExclusiveCreateAfterLapse(t *testing.T, m *mount) {
+	const flags = os.O_WRONLY | os.O_CREATE | os.O_EXCL
+	touched := m.openFile("touched", flags)
+	m.putContent("touched", "")
+	writeAt(t, touched, "merged", 0)
+	require.NoError(t, touched.Close())
+	waitUntil(t, func() bool { return len(m.listLocks()) == 0 })
+
+	peer, lapsed := m.startPeer(), m.openFile("claim", flags)
+	m.cluster.MustRun(t, "lease", "end", fmt.Sprint(m.listLocks()[0].Lease))
+	require.NoError(t, peer.openFile("claim", flags).Close())
+	writeAt(t, lapsed, "lapsed", 0)
+	require.ErrorIs(t, lapsed.Close(), unix.EBUSY)
+	require.Empty(t, m.getContent("claim"))
+	require.Equal(t, "lapsed", m.getSingleMatch("*conflict*"))
+}
+
+func testUnlockAfterRefusedCommit(t *testing.T, m *mount) {
+	m.putContent("file", "old")
+	editor, extender := m.openFile("file", os.O_RDWR), m.openFile("file", os.O_RDWR)
+	require.NoError(t, setRangeLock(editor, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 3))
+	writeAt(t, editor, "new", 0)
+	writeAt(t, extender, "longer", 3)
+	m.cluster.MustRun(t, "quota", "set", m.root, "5")
+	require.ErrorIs(t, extender.Sync(), unix.EDQUOT)
+	require.ErrorIs(t, setRangeLock(editor, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0), unix.EDQUOT)
+
+	next := m.openFile("file", os.O_RDWR)
+	require.NoError(t, setRangeLock(next, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 3))
+	require.NoError(t, setRangeLock(next, unix.F_OFD_SETLK, unix.F_UNLCK, 0, 0))
+}
+
+func testCommitsBesideDowngrades(t *testing.T, m *mount) {
+	m.putContent("file", "..")
+	writer, converter := m.openFile("file", os.O_RDWR), m.openFile("file", os.O_RDWR)
+	require.NoError(t, setRangeLock(writer, unix.F_OFD_SETLK, unix.F_WRLCK, 0, 1))
+	defer runRepeatedly(t, func() {
+		assert.NoError(t, setRangeLock(converter, unix.F_OFD_SETLK, unix.F_WRLCK, 1, 1))
+		assert.NoError(t, setRangeLock(converter, unix.F_OFD_SETLK, unix.F_RDLCK, 1, 1))
+	})()
+	for index := range 60 {
+		writeAt(t, writer, fmt.Sprint(index%10), 0)
+		require.NoError(t, writer.Sync())
+		// The commits would otherwise keep the converter waiting for the inode.
+		time.Sleep(time.Duration(index%10) * time.Millisecond)
+	}
+}
+
+func TestLockOutlivesRetentionOfRenamedEntry(t *testing.T) {
+	requireLevel2(t)
+	m := startMount(t, startCluster(t))
+	m.putContent("next", "old")
+	m.putContent("file", "replaced")
+	source, err := m.statEntry("next")
+	require.NoError(t, err)
+	holder := m.openFile("next", os.O_RDWR)
+	require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_RDLCK, 100, 1))
+	require.NoError(t, os.Rename(m.getPath("next"), m.getPath("file")))
+	m.putContent("file", "new")
+	waitUntil(t, func() bool {
+		_, err := m.client.Stat(t.Context(), cowstore.JoinInodePath(source.Inode, ""))
+		return err != nil
+	})
+	require.NoError(t, setRangeLock(holder, unix.F_SETLK, unix.F_WRLCK, 0, 3))
+	require.Equal(t, "new", readContent(t, holder))
 }
 
 func TestUnlocksDuringBlockServerOutage(t *testing.T) {

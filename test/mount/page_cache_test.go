@@ -26,6 +26,8 @@ func TestPageCache(t *testing.T) {
 		"a copy after a lock has the new size":        testCopyAfterLock,
 		"a mapping reverts no write":                  testMappingBesideWrites,
 		"a mapping reverts no other mount's range":    testMappingBesideRemoteRange,
+		"a second lock reverts no remote range":       testSecondLockInMappedPage,
+		"a mapping reverts no other inode's range":    testMappingBesideRangeOfOtherInode,
 		"a rename commits mapped writes":              testRenameOfMappedFile,
 		"SEEK_DATA finds mapped writes":               testSeekInMappedFile,
 		"a writeback keeps a later modification time": testModifiedTimeOfMappedFile,
@@ -173,6 +175,48 @@ finally:
 os.wait()
 mapping.flush()`)
 	require.Equal(t, "mm"+strings.Repeat("r", 20), m.getSingleMatch("*"))
+}
+
+func testSecondLockInMappedPage(t *testing.T, m *mount) {
+	requireLevel2(t)
+	m.putContent("file", "00")
+	m.runMappingProgram(`
+remote = os.open("` + m.startPeer().getPath("file") + `", os.O_RDWR)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
+fcntl.lockf(remote, fcntl.LOCK_EX, 1, 1)
+os.pwrite(remote, b"1", 1)
+os.close(remote)
+mapping[0] += 1
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1)
+mapping[1] += 1
+fcntl.lockf(descriptor, fcntl.LOCK_UN)`)
+	require.Equal(t, "12", m.getSingleMatch("*"))
+}
+
+// The child opens a newer version than its parent, and so another inode.
+func testMappingBesideRangeOfOtherInode(t *testing.T, m *mount) {
+	requireLevel2(t)
+	m.putContent("file", "---")
+	m.runMappingProgram(`
+import subprocess
+with open("` + m.startPeer().getPath("file") + `", "r+b") as remote:
+    remote.write(b"--c")
+child = subprocess.Popen(["python3", "-uc", """
+import fcntl, os, sys
+descriptor = os.open("file", os.O_RDWR)
+print(fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 1))
+sys.stdin.readline()
+os.pwrite(descriptor, b"b", 1)
+print(os.fsync(descriptor))
+sys.stdin.readline()"""], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=0)
+child.stdout.readline()
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 0)
+child.stdin.write(b"\n")
+child.stdout.readline()
+mapping[0] = ord("a")
+fcntl.lockf(descriptor, fcntl.LOCK_UN)
+child.communicate()`)
+	require.Equal(t, "abc", m.getSingleMatch("*"))
 }
 
 func testRenameOfMappedFile(t *testing.T, m *mount) {

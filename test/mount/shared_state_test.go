@@ -1,18 +1,25 @@
 package mount_test
 
 import (
+	"cmp"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
+
+	"github.com/timbrel-animation/cowstore/internal/cli/devcluster"
 )
 
 func TestKillKeepsWritesThatOthersRelyOn(t *testing.T) {
 	requireLevel2(t)
 	runScenarios(t, map[string]func(*testing.T, *mount){
-		"beside a holder of a shared lock": testKilledWriterBesideSharedLock,
-		"in a partial checkpoint":          testKillAfterPartialCheckpoint,
-		"in a write-ahead log":             testKillBeforeUnsyncedCommit,
-		"in shared memory":                 testKilledHolderOfSharedMemory,
+		"beside a holder of a shared lock":     testKilledWriterBesideSharedLock,
+		"in a partial checkpoint":              testKillAfterPartialCheckpoint,
+		"in a write-ahead log":                 testKillBeforeUnsyncedCommit,
+		"in a truncated journal":               testKillAfterJournalTruncation,
+		"in the files that an index describes": testCommitOfWriteAheadLogIndex,
+		"in shared memory":                     testKilledHolderOfSharedMemory,
 	})
 }
 
@@ -86,4 +93,49 @@ func testKillBeforeUnsyncedCommit(t *testing.T, m *mount) {
 	require.Equal(t, "1", m.runAroundKilledConnection("",
 		`pragma synchronous=normal; insert into items values(1);
 		pragma cache_size=5; begin; insert into items values(randomblob(200000))`, ""))
+}
+
+// The cursor keeps the journal open, and SQLite does not sync its truncation.
+func testKillAfterJournalTruncation(t *testing.T, m *mount) {
+	require.Equal(t, "4", m.runScript(`python3 -c '
+import os, sqlite3
+connection = sqlite3.connect("db", isolation_level=None)
+connection.executescript("""pragma journal_mode=truncate; pragma synchronous=normal;
+    create table items(value); insert into items values (1), (2), (3)""")
+cursor = connection.execute("select * from items")
+connection.execute("insert into items values (4)")
+os.kill(os.getpid(), 9)' 2>/dev/null & wait $! 2>/dev/null || [ $? = 137 ]
+		python3 -c 'import sqlite3; print(*sqlite3.connect("db").execute("select count(*) from items").fetchone())'`))
+}
+
+// After a kill of the mount, SQLite would trust the committed db-shm.
+func testCommitOfWriteAheadLogIndex(t *testing.T, m *mount) {
+	index := m.beginSave("db-shm", "")
+	require.NoError(t, setRangeLock(index, unix.F_SETLK, unix.F_WRLCK, 120, 1))
+	for _, name := range []string{"db", "db-wal"} {
+		m.putContent(name, "old")
+	}
+	database, log := m.openFile("db", os.O_RDWR), m.openFile("db-wal", os.O_RDWR)
+	require.NoError(t, setRangeLock(database, unix.F_SETLK, unix.F_RDLCK, 1000, 1))
+	for _, file := range []*os.File{database, log, index} {
+		writeAt(t, file, "new", 0)
+	}
+	require.NoError(t, setRangeLock(index, unix.F_SETLK, unix.F_UNLCK, 120, 1))
+	require.Equal(t, "newnewnew", m.getContent("db")+m.getContent("db-wal")+m.getContent("db-shm"))
+}
+
+// The calls are those of a connection that closes after a partial checkpoint.
+func TestOutageDivertsNoWriteToDatabaseInWALMode(t *testing.T) {
+	requireLevel2(t)
+	m := startMount(t, startCluster(t, "lease_ttl=5m"), "--timeout=4s")
+	m.putContent("db", "old")
+	m.putContent("db-shm", "")
+	database, sharedMemory := m.openFile("db", os.O_RDWR), m.openFile("db-shm", os.O_RDWR)
+	require.NoError(t, cmp.Or(setRangeLock(sharedMemory, unix.F_SETLK, unix.F_RDLCK, 128, 1),
+		setRangeLock(database, unix.F_SETLK, unix.F_RDLCK, 1000, 1)))
+	writeAt(t, database, "new", 0)
+	m.runDuringOutage(devcluster.RoleBlockServer, func() { require.ErrorIs(t, database.Close(), unix.EIO) })
+	require.Equal(t, "new", m.readFile("db"))
+	waitUntil(t, func() bool { return m.getContent("db") == "new" })
+	require.Equal(t, []string{"db", "db-shm"}, m.findNames("*"))
 }

@@ -21,13 +21,13 @@ var waitBackoff = sched.Backoff{Initial: time.Millisecond, Limit: 500 * time.Mil
 
 // LockOwner holds ranges of one file, which conflict with those of every other owner. It is safe for concurrent use.
 type LockOwner struct {
-	session         *Session
-	identity, inode uint64
+	session  *Session
+	identity uint64
 
 	// Session.mutex guards the remaining fields. file is nil while the owner has neither ranges nor calls. The owner gets
 	// a new id with each file, so that a commit which required released ranges cannot match later ones.
 	file      *lockedFile
-	id        uint64
+	id, inode uint64
 	callCount int
 	hasLapsed bool
 }
@@ -35,6 +35,16 @@ type LockOwner struct {
 // NewLockOwner returns an owner without ranges, for the file that has identity and was last seen at inode.
 func (s *Session) NewLockOwner(identity, inode uint64) *LockOwner {
 	return &LockOwner{session: s, identity: identity, inode: inode}
+}
+
+// SetInode changes the inode at which the owner's later requests look for the file.
+func (o *LockOwner) SetInode(inode uint64) {
+	o.session.mutex.Lock()
+	defer o.session.mutex.Unlock()
+	if inode != o.inode && o.file != nil {
+		o.file.inode = inode
+	}
+	o.inode = inode
 }
 
 // AcquireRange requests a lock, whose owner field it ignores. Unless waits is set, the response may have a conflict.

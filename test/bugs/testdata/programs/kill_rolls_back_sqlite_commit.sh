@@ -1,6 +1,6 @@
 #!/bin/bash
 # shellcheck disable=SC2154 # common.sh assigns script_directory and is_control.
-# Trigger: a process commits with journal_mode=TRUNCATE and synchronous=NORMAL while it has a cursor open, and is then killed.
+# Trigger: a process commits with journal_mode=TRUNCATE and synchronous=NORMAL in locking_mode=EXCLUSIVE, and is then killed.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/../writes/writes.bash"
 
@@ -8,8 +8,7 @@ run_mount_case <<'PYTHON'
 subprocess.run(["python3", "-c", f"""import os, sqlite3
 database = sqlite3.connect("a/jobs.db")
 database.executescript('''PRAGMA journal_mode=TRUNCATE; PRAGMA synchronous={"FULL" if is_control else "NORMAL"};
-    CREATE TABLE jobs(name); INSERT INTO jobs VALUES (1), (2), (3)''')
-cursor = database.execute("SELECT * FROM jobs")
+    PRAGMA locking_mode=EXCLUSIVE; CREATE TABLE jobs(name); INSERT INTO jobs VALUES (1), (2), (3)''')
 database.execute("INSERT INTO jobs VALUES (4)")
 database.commit()
 os.kill(os.getpid(), 9)"""])
