@@ -1,0 +1,13 @@
+# logs-2: A follower that was paused backdates removals when it becomes the leader
+
+Status: open
+
+Found by a tester, a model, on 029ca6e, in 6 of 7 trials. The control and fd9302c (2 runs) pass: it is a regression of 6f23bb7, a fix of core-7.
+
+- Script: `paused_follower_backdates_removal.sh`. Promises: A19, D13. No clock is wrong.
+- Harm: after a pause of 11 s, the audit record of a removal is 7 s earlier than the start of the command. From reading, the
+  commit's modification times and the removal time that `restore -r` compares have the same error.
+- Cause, from reading: `LeaderClock` (internal/catalog/nodecheck/leader_clock.go) dates a check by its arrival. Two checks that waited in
+  the socket during the pause displace both samples, so the previous leader's clock seems to be behind, and `limitRemovalTime` adopts it.
+
+No fix was attempted.
