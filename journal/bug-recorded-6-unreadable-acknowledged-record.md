@@ -1,6 +1,6 @@
 # recorded-6: Recovery discards an acknowledged record that it cannot read
 
-Status: open
+Status: fixed
 
 Collected from the journal by a model.
 It was recorded with [the quarantine](suspect-records.md#quarantine).
@@ -18,3 +18,7 @@ keeping those would hold a segment for each crash for as long as any client runs
 is no script for the fixed part.
 
 **Cost.** A torn write can keep its segment from being compacted until the clients of that time have exited.
+
+**Second fix**, by the block store's developer, a model. Since the fix of seeds-1, a quarantine waits only for the transactions from before the start, and not for their
+leases. So zeros are now kept like any other unidentified bytes. `TestZeroedRecordIsKeptUntilEarlierTransactionsClose` failed without the fix, and the script
+passes. After a crash, a segment with unused zeros is not compacted until those transactions have closed, or the clients of earlier releases have exited.

@@ -41,7 +41,7 @@ type serverReport struct {
 	UsedBytes             int64    `json:"used_bytes"`
 	CapacityBytes         int64    `json:"capacity_bytes"`
 
-	incompleteMoveCount int64
+	incompleteMoveCount, unreadableMoveCount int64
 }
 
 func newServerCommand(app *application) *cobra.Command {
@@ -148,8 +148,21 @@ func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.
 			fmt.Fprintf(a.stderr, "%d partitions to move; %s\n", remainingCount, explainDrainDelay(servers))
 		}
 		elapsed += drainPollInterval
-		return remainingCount == 0, nil
+		return remainingCount == 0, checkDrainCanEnd(servers, name)
 	})
+}
+
+// checkDrainCanEnd returns an error if only unreadable blocks keep the remaining partitions on the server.
+func checkDrainCanEnd(servers []serverReport, name string) error {
+	for _, server := range servers {
+		if count := server.unreadableMoveCount; server.Name == name && server.Up && count > 0 &&
+			count == countUndrainedReplicas(servers, name) {
+			return fmt.Errorf("block server %q keeps %d partitions because they have blocks of which no copy is readable: "+
+				"`cowstore verify` names the files; the drain ends once those are readable or freed, or "+
+				"stop the server and remove it to give them up", name, count)
+		}
+	}
+	return nil
 }
 
 func explainDrainDelay(servers []serverReport) string {
@@ -189,6 +202,7 @@ func listServers(ctx context.Context, cluster *connection.Connection) ([]serverR
 			ReplicaCount: server.MemberCount, FormerReplicaCount: server.FormerMemberCount,
 			AwaitingFullPassCount: server.AwaitingFullPassCount, ProbeError: server.ProbeError, Refusal: server.Refusal,
 			UsedBytes: server.UsedBytes, CapacityBytes: server.CapacityBytes, incompleteMoveCount: server.IncompleteMoveCount,
+			unreadableMoveCount: server.UnreadableMoveCount,
 		})
 	}
 	return reports, err

@@ -10,3 +10,10 @@ func TestDrainOfStoppedServerWaitsForIncompleteMoves(t *testing.T) {
 	servers := []serverReport{{Name: "stopped", FormerReplicaCount: 4, incompleteMoveCount: 3}}
 	require.EqualValues(t, 3, countUndrainedReplicas(servers, "stopped"))
 }
+
+func TestDrainFailsOnceOnlyUnreadableBlocksRemain(t *testing.T) {
+	servers := []serverReport{{Name: "damaged", Up: true, FormerReplicaCount: 3, unreadableMoveCount: 2}}
+	require.NoError(t, checkDrainCanEnd(servers, "damaged"))
+	servers[0].FormerReplicaCount = 2
+	require.ErrorContains(t, checkDrainCanEnd(servers, "damaged"), "no copy is readable")
+}

@@ -39,7 +39,7 @@ var methodsByCallers = map[string]string{
 	"catalog":                `CheckNode FoldPatches VerifyTree ReportAgreement`,
 	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
-		PollGC ScanShard GetSweepPlan ReadNodes DeliverChunk ForwardPayload`,
+		PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
 	"block-server removed":          `ListClosedTransactions AuthorizeUpload`,
 	"block-server removed unlisted": `SendServerHeartbeat ListRevocations`,
 }

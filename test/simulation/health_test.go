@@ -21,6 +21,9 @@ const (
 	productionCheckInterval = 2 * time.Second
 	healthSampleInterval    = 10 * time.Minute
 	probePath               = "/probe"
+	probeDefect             = "a new client cannot publish and read"
+	// backlogDelay is how long a leader observes a server's backlog of sweeps before it reports that.
+	backlogDelay = 20 * time.Second
 )
 
 // getHealthDelay scales healthDelay to the run's pollInterval.
@@ -56,13 +59,16 @@ func (s *simulation) superviseHealth() {
 		}
 		if probeError = nil; status.GetHealthy() && mayProbe() && (hasFailedProbe || s.DrawBool(0.15)) {
 			if err := s.probeCluster(); err != nil && mayProbe() {
-				probeError, defects, status = err, append(defects, "a new client cannot publish and read"), s.fetchStatus()
+				probeError, defects, status = err, append(defects, probeDefect), s.fetchStatus()
 			}
 		}
 		current := map[string]time.Duration{}
+		// A new leader learns of overdue garbage from two polls, which take at most healthDelay in production.
+		isLeaderNew := s.Now()-s.oracle.log.electionTime < 2*s.pollInterval+backlogDelay
 		for _, defect := range defects {
 			current[defect] = cmp.Or(startTimes[defect], s.Now())
-			if startTimes[defect] != 0 && status.GetHealthy() && s.Now()-current[defect] > s.getHealthDelay() {
+			isKnowable := defect == probeDefect || !isLeaderNew
+			if isKnowable && startTimes[defect] != 0 && status.GetHealthy() && s.Now()-current[defect] > s.getHealthDelay() {
 				s.Failf("the status is healthy, but since time=%s %s; probe_error=%v alerts=%v",
 					current[defect], defect, probeError, status.Alerts)
 			}

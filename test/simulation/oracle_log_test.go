@@ -20,7 +20,9 @@ type logOracle struct {
 	// leaders is keyed by term.
 	leaders     map[uint64]string
 	highestTerm uint64
-	membership  *consensuspb.Membership
+	// electionTime is when the leader of highestTerm took office.
+	electionTime time.Duration
+	membership   *consensuspb.Membership
 	// witnessedIndex is that of the previous membership, which a majority of the witnesses has stored.
 	witnessedIndex uint64
 	// firstWitnessIndex is that of the first membership with a witness. Most of R14 applies only from then on.
@@ -71,6 +73,9 @@ func (l *logOracle) recordMetadata(encoded []byte) {
 func (l *logOracle) checkElection(name string, term uint64) {
 	if other, exists := l.leaders[term]; exists {
 		l.Failf("R14: %s leads term=%d, which %s has already led", name, term, other)
+	}
+	if term > l.highestTerm {
+		l.electionTime = l.Now()
 	}
 	l.leaders[term], l.highestTerm = name, max(l.highestTerm, term)
 	l.countEventIf(l.isMarking, eventElectionDuringMark)

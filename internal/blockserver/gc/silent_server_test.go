@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -40,6 +41,28 @@ func TestOneTimeoutMakesTheWorkerProbeEveryServer(t *testing.T) {
 		cluster.RunCycle()
 		require.EqualValues(t, serverCount-1, probeCount.Load())
 		cluster.RequireBlocks(file)
+	})
+}
+
+func TestShortOutageOfEachWorkerSkipsNoFamily(t *testing.T) {
+	gctest.Run(t, gctest.Options{ServerCount: 3}, func(t *testing.T, cluster *gctest.Cluster) {
+		cluster.CreateFile("/file", 2)
+		var outageEnds sync.Map
+		cluster.SetInterceptor(func(ctx context.Context, request gctest.Request) error {
+			if request.Method != protocol.ReadNodes.Descriptor {
+				return nil
+			}
+			// The outage covers one read and the probes after it, which time out after 8 s each.
+			end, _ := outageEnds.LoadOrStore(request.Source, time.Now().Add(15*time.Second))
+			if time.Now().After(end.(time.Time)) {
+				return nil
+			}
+			<-ctx.Done()
+			return errcode.NoResponse.Errorf("injected packet loss")
+		})
+		cycle := cluster.RequestCycle()
+		cluster.WaitUntil(func() bool { return cluster.GetStatus().ReleasedCycle >= cycle })
+		require.Zero(t, cluster.GetStatus().SkippedFamilyCount)
 	})
 }
 

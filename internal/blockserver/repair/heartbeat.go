@@ -215,7 +215,7 @@ func (h *heartbeatLoop) applySettings(response *protocol.ServerHeartbeatResponse
 func (h *heartbeatLoop) applyMap(response *protocol.ServerHeartbeatResponse) {
 	isComplete := h.mapVersion == 0
 	h.mapVersion = response.MapVersion
-	down := downPeers{response.DownServers, response.DownStores}
+	down := downPeers{response.DownServers, response.DownStores, response.FaultyServers}
 	if isComplete {
 		clear(h.assignments)
 	} else if len(response.Assignments) == 0 && h.down.equals(down) {
@@ -230,5 +230,8 @@ func (h *heartbeatLoop) applyMap(response *protocol.ServerHeartbeatResponse) {
 	h.updatePeerAddresses()
 	for _, replica := range h.replicas {
 		replica.setTarget(newTarget(h.assignments[replica], h.down))
+	}
+	for _, localStore := range h.listStores() {
+		localStore.hasMap.Store(true)
 	}
 }

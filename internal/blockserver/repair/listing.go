@@ -69,14 +69,16 @@ func (t target) newListRequest(peer *protocol.PartitionAssignment_Peer) *protoco
 }
 
 // listPeers is step 1 of a sync. It returns the listings that succeeded, and the first error of the others.
-func (r *replica) listPeers(ctx context.Context, current target) ([]*listing, error) {
+func (r *replica) listPeers(
+	ctx context.Context, current target, peers []*protocol.PartitionAssignment_Peer,
+) ([]*listing, error) {
 	digest, digestCycle, err := r.computeDigest()
 	if err != nil {
 		return nil, err
 	}
-	listings := make([]*listing, len(current.upPeers))
+	listings := make([]*listing, len(peers))
 	group := sched.NewGroup(r.service.options.Scheduler, 0)
-	for index, peer := range current.upPeers {
+	for index, peer := range peers {
 		group.Go(func() (err error) {
 			request := current.newListRequest(peer)
 			request.Digest, request.DigestCycle = digest, digestCycle

@@ -10,16 +10,24 @@ import (
 type downPeers struct {
 	servers []string
 	stores  []uint64
+	// faultyServers count as down, and may still answer some calls.
+	faultyServers []string
 }
 
 func (d downPeers) equals(other downPeers) bool {
-	return slices.Equal(d.servers, other.servers) && slices.Equal(d.stores, other.stores)
+	return slices.Equal(d.servers, other.servers) && slices.Equal(d.stores, other.stores) &&
+		slices.Equal(d.faultyServers, other.faultyServers)
+}
+
+func (d downPeers) isFaulty(peer *protocol.PartitionAssignment_Peer) bool {
+	_, isFaulty := slices.BinarySearch(d.faultyServers, peer.Server)
+	return isFaulty
 }
 
 func (d downPeers) contains(peer *protocol.PartitionAssignment_Peer) bool {
 	_, isServerDown := slices.BinarySearch(d.servers, peer.Server)
 	_, isStoreDown := slices.BinarySearch(d.stores, peer.Store)
-	return isServerDown || isStoreDown
+	return isServerDown || isStoreDown || d.isFaulty(peer)
 }
 
 // ListRelays returns the addresses that the catalog has listed, or else those of the peers that are up.

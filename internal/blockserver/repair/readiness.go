@@ -3,7 +3,11 @@ package repair
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
 // A server is not ready once maxMissedHeartbeatCount intervals and minReadinessTimeout have passed without an answer.
@@ -26,13 +30,30 @@ func (s *Service) CheckReadiness() error {
 		if err := entry.CheckOnline(); err != nil {
 			return err
 		}
-		for _, stored := range entry.Store.ListReplicas() {
-			if stored.IsMember && !stored.IsSynced {
-				return fmt.Errorf("partition %d has not been synced yet", stored.Partition)
+		localStore, err := s.findStore(uint64(entry.ID))
+		if err != nil || !localStore.hasMap.Load() {
+			return fmt.Errorf("store %016x has not received its partitions yet", uint64(entry.ID))
+		}
+		for _, partition := range s.listMemberships(localStore) {
+			if stored, _ := localStore.GetReplica(partition); !stored.IsSynced {
+				return fmt.Errorf("partition %d has not been synced yet", partition)
 			}
 		}
 	}
 	return nil
+}
+
+// listMemberships returns the sorted partitions that the map assigns to localStore, which may not have them yet.
+func (s *Service) listMemberships(localStore *managedStore) (partitions []block.PartitionID) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for partition, replica := range localStore.replicas {
+		if replica.target.GetRole() == protocol.PartitionAssignment_MEMBER {
+			partitions = append(partitions, partition)
+		}
+	}
+	slices.Sort(partitions)
+	return partitions
 }
 
 // The leader counts a server as up for upHeartbeatCount intervals of at least minUpInterval after its heartbeat.

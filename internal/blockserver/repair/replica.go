@@ -29,8 +29,8 @@ const (
 type target struct {
 	// PartitionAssignment is nil if the map does not list the store, or has not been read.
 	*protocol.PartitionAssignment
-	// upPeers are the Peers that are not down.
-	upPeers []*protocol.PartitionAssignment_Peer
+	// upPeers are the Peers that are not down. A sync lists faultyPeers too if upPeers lack a block, and may fail to.
+	upPeers, faultyPeers []*protocol.PartitionAssignment_Peer
 }
 
 func newTarget(assignment *protocol.PartitionAssignment, down downPeers) target {
@@ -38,16 +38,18 @@ func newTarget(assignment *protocol.PartitionAssignment, down downPeers) target 
 	for _, peer := range assignment.GetPeers() {
 		if !down.contains(peer) {
 			result.upPeers = append(result.upPeers, peer)
+		} else if down.isFaulty(peer) {
+			result.faultyPeers = append(result.faultyPeers, peer)
 		}
 	}
 	return result
 }
 
 func (t target) equals(other target) bool {
+	isSameStore := func(a, b *protocol.PartitionAssignment_Peer) bool { return a.Store == b.Store }
 	return proto.Equal(t.PartitionAssignment, other.PartitionAssignment) &&
-		slices.EqualFunc(t.upPeers, other.upPeers, func(a, b *protocol.PartitionAssignment_Peer) bool {
-			return a.Store == b.Store
-		})
+		slices.EqualFunc(t.upPeers, other.upPeers, isSameStore) &&
+		slices.EqualFunc(t.faultyPeers, other.faultyPeers, isSameStore)
 }
 
 // replica maintains one partition on one store.

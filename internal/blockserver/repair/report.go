@@ -45,7 +45,7 @@ type report struct {
 
 // condition is the part of a report whose changes the leader needs at once.
 type condition struct {
-	hasCopy, isUnaudited           bool
+	hasCopy, isUnaudited, isEmpty  bool
 	writableGeneration             uint64
 	sync                           *protocol.SyncResult
 	missingCount, unavailableCount int64
@@ -64,7 +64,7 @@ func (r *replica) pollReport() report {
 	}
 	result := report{blockCount: stored.BlockCount, liveBytes: stored.LiveBytes}
 	result.hasCopy, result.sync = true, known.sync
-	result.isUnaudited = stored.IsUnaudited
+	result.isUnaudited, result.isEmpty = stored.IsUnaudited, stored.BlockCount == 0
 	if stored.IsMember {
 		result.writableGeneration = stored.Generation
 	}

@@ -98,6 +98,8 @@ type managedStore struct {
 	putLatency       latencyAverage
 	// isUpdating is true during syncEraAndLevel.
 	isUpdating atomic.Bool
+	// hasMap is true once the replicas have the targets of a whole cluster map.
+	hasMap atomic.Bool
 }
 
 func newManagedStore(blockStore *store.Store, options Options) *managedStore {

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
 
 func (c *cluster) waitForAlert(name string) {
@@ -30,6 +31,11 @@ func TestUnreadableLastCopyIsKeptAndRetried(t *testing.T) {
 				if isDrained {
 					c.drainServer(holder)
 					c.waitUntil("the other replicas are dropped", func() bool { return len(holder.Store.ListReplicas()) <= 1 })
+					c.waitUntil("the cause is reported", func() bool {
+						response, err := catalogclient.Call(t.Context(), c.catalog, protocol.ListServers, &protocol.Empty{})
+						require.NoError(t, err)
+						return response.Servers[slices.Index(c.Servers, holder)].UnreadableMoveCount == 1
+					})
 				}
 
 				holder.Disk.SetReadFault(nil)

@@ -61,7 +61,13 @@ func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPla
 	}
 	defer r.service.listingPermits.Release()
 	stored, hasCopy := r.store.GetReplica(r.partition)
-	listings, listingError := r.listPeers(ctx, current)
+	listings, listingError := r.listPeers(ctx, current, current.upPeers)
+	lacksSource := (!hasCopy || stored.IsUnaudited) && !hasAuditedSource(listings)
+	if len(current.faultyPeers) > 0 && (lacksSource || r.getProgress().unavailableCount > 0) {
+		// A faulty peer that does not answer is skipped like one that is down.
+		faultyListings, _ := r.listPeers(ctx, current, current.faultyPeers)
+		listings = append(listings, faultyListings...)
+	}
 	if listingError != nil && !hasSource(listings) {
 		return nil, listingError
 	}
@@ -204,7 +210,7 @@ func (r *replica) publishSyncResult(current target, listings []*listing, plan *f
 		if listed.peer.IsMember {
 			memberCount++
 			hasSyncedMember = hasSyncedMember || listed.isSynced
-		} else if !plan.needsSource(index) {
+		} else if !plan.needsSource(index) && slices.Contains(current.upPeers, listed.peer) {
 			// Each block of the former member is now dead or has a local row, and none of those rows is missing.
 			result.Confirmations = append(result.Confirmations, &protocol.ReleaseConfirmation{
 				FormerStore: listed.peer.Store, BootId: listed.bootID, OldestSweptCycle: sweptCycle,

@@ -294,8 +294,7 @@ func (r *blockReader) readRecord(
 	return content, nil
 }
 
-// readCachedRecord returns nil unless the record is in the page cache and intact. Unlike a read that may block, it
-// wakes no other thread.
+// readCachedRecord returns nil unless the record is in the page cache and intact. It does not enter the disk queue.
 func (r *blockReader) readCachedRecord(row index.Row, spans []block.Span) *buffer.Buffer {
 	content, offset := newRecordBuffer(row, spans)
 	if !r.disk.files.ReadCached(row.Segment, content.Bytes, offset) || r.extractContent(content, row, spans) != nil {

@@ -144,7 +144,9 @@ func (l *writeLog) encodeRecords(active *segmentState, records []pendingRecord, 
 func (l *writeLog) prepareSegment(head *logHead) error {
 	if head.active != nil {
 		// Records in an unlinked file would be lost when it is closed.
-		if head.active.Length < l.disk.limits.segmentSize && !head.writer.IsUnlinked() {
+		if head.writer.IsUnlinked() {
+			l.tables.recordUnlinkedSegment(head.active.id)
+		} else if head.active.Length < l.disk.limits.segmentSize {
 			return nil
 		}
 		if err := l.sealSegment(head); err != nil {

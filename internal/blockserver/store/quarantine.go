@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -47,10 +48,10 @@ func (v *salvager) runStep() error {
 		return nil
 	}
 	v.nextScanCycle = sweptCycle + 1
-	haveLeasesEnded := isComplete && v.haveEarlierLeasesEnded()
+	haveTransactionsClosed := isComplete && v.haveEarlierTransactionsClosed()
 	for _, id := range slices.Sorted(maps.Keys(quarantined)) {
 		isNeeded, hasUnknownBytes := v.salvageSegment(id, quarantined[id])
-		if isNeeded || !isComplete || hasUnknownBytes && !haveLeasesEnded {
+		if isNeeded || !isComplete || hasUnknownBytes && !haveTransactionsClosed {
 			continue
 		}
 		if err := v.tables.applyEdit(func(e *edit) { e.releaseQuarantine(id) }); err != nil {
@@ -77,24 +78,42 @@ func (v *salvager) inspectReplicas() (lowestCycle uint64, isComplete bool) {
 	return min(lowestCycle, highestCycle), isComplete && areAllSwept && lowestCycle >= v.releaseCycle
 }
 
-// haveEarlierLeasesEnded reports whether every replica has swept a cycle in which all leases from before Open had
-// ended. Until then, a record without a readable header may belong to a commit that is pending.
-func (v *salvager) haveEarlierLeasesEnded() bool {
+// HasQuarantine reports whether the store keeps extents in which recovery found no record.
+func (t *tables) HasQuarantine() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return len(t.quarantined) > 0
+}
+
+// RecordUnusedTransactions takes the catalog's answer to a request that was sent after Open: no ID in unused was
+// allocated before reportEpoch began. Without it, a quarantine waits for the end of every lease from before Open.
+func (t *tables) RecordUnusedTransactions(currentEpoch, reportEpoch uint64, unused frontier.Set) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.openEpoch = cmp.Or(t.openEpoch, currentEpoch); reportEpoch > t.openEpoch {
+		t.laterTransactions = frontier.NewSet(slices.Concat(t.laterTransactions.Ranges(), unused.Ranges())...)
+	}
+}
+
+// haveEarlierTransactionsClosed reports whether every replica has swept a cycle in which all transactions from before
+// Open were closed. Until then, a record without a readable header may belong to a commit that is pending.
+func (v *salvager) haveEarlierTransactionsClosed() bool {
 	v.tables.mutex.Lock()
 	defer v.tables.mutex.Unlock()
 	first, _ := block.LeaseID(1).Transactions()
 	_, end := v.tables.lastEarlierLease.Transactions()
 	coversLeases := func(closed frontier.Range) bool { return closed.First <= first && closed.End >= end }
 	for _, r := range v.tables.replicas {
-		if first < end && !slices.ContainsFunc(r.state.Closed.Ranges(), coversLeases) {
+		excluded := frontier.NewSet(slices.Concat(r.state.Closed.Ranges(), v.tables.laterTransactions.Ranges())...)
+		if first < end && !slices.ContainsFunc(excluded.Ranges(), coversLeases) {
 			return false
 		}
 	}
 	return true
 }
 
-// salvageSegment reports whether extents may still hold a block that the store needs, and whether they have bytes other
-// than zeros outside of the records with an intact header.
+// salvageSegment reports whether extents may still hold a block that the store needs, and whether they have bytes
+// outside of the records with an intact header. Zeros count too, because a faulty controller returns them for a record.
 func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNeeded, hasUnknownBytes bool) {
 	err := v.disk.files.Read(id, func(file io.ReaderAt) error {
 		reader := &extentReader{ctx: context.Background(), disk: v.disk, file: &pageSubstituter{file: file}, extents: extents}
@@ -111,8 +130,7 @@ func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNe
 				}
 				records = append(records, found)
 			}
-			hasUnknownBytes = hasUnknownBytes ||
-				slices.ContainsFunc(listGaps(extent, records), func(gap segment.Extent) bool { return !hasOnlyZeros(reader, gap) })
+			hasUnknownBytes = hasUnknownBytes || len(listGaps(extent, records)) > 0
 		}
 		return nil
 	})

@@ -96,6 +96,9 @@ func isSparse(space segment.Space) bool {
 }
 
 func (r *reclaimer) reclaimSegment(state *segmentState) error {
+	if err := r.verifyUnlinkedSegment(state); err != nil {
+		return err
+	}
 	if space, _ := r.tables.cloneSpace(state); isSparse(space) || r.disk.files.IsAbsent(state.id) {
 		if err := r.compactSegment(state); !isCompactionDeferred(err) {
 			return err

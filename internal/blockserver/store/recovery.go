@@ -32,6 +32,9 @@ func (c recovery) recoverIndex() error {
 	if err == nil && metadata.Header == nil && len(ids)+len(metadata.Segments) > 0 {
 		err = errcode.Corrupt.Errorf("the index is lost or incomplete")
 	}
+	if err == nil {
+		err = checkSegmentsAreIndexed(metadata, ids)
+	}
 	if errors.Is(err, errcode.Corrupt) {
 		s.options.Logger.Warn("rebuilding the index from the segments", "segment_count", len(ids), "cause", err)
 		metadata, err = c.replaceIndex()
@@ -55,6 +58,17 @@ func (c recovery) recoverIndex() error {
 	// A store on a full file system still serves reads. What this flush would have stored is replayed again.
 	if err := s.flushIndex(); !errors.Is(err, errcode.NoSpace) {
 		return err
+	}
+	return nil
+}
+
+// checkSegmentsAreIndexed returns errcode.Corrupt if the index has passed over one of ids. A segment leaves the index
+// only once its removal is durable, so that file was put back and may have the last copy of a block.
+func checkSegmentsAreIndexed(metadata index.Metadata, ids []segment.ID) error {
+	for _, id := range ids {
+		if _, isIndexed := metadata.Segments[id]; !isIndexed && id <= metadata.Header.LastSegment {
+			return errcode.Corrupt.Errorf("the index lacks segment=%d", id)
+		}
 	}
 	return nil
 }
@@ -120,15 +134,10 @@ func (c recovery) loadMetadata(metadata index.Metadata) {
 func (c recovery) replaySegments(ids []segment.ID) error {
 	s := c.store
 	for _, id := range ids {
-		var err error
-		switch state := s.segments[id]; {
-		case state == nil && id <= s.header.LastSegment:
-			// The crash undid the unlinking of an empty segment.
-			err = s.files.Remove(id)
-		case state == nil || !state.IsSealed:
-			err = c.replaySegment(id)
+		if state := s.segments[id]; state != nil && state.IsSealed {
+			continue
 		}
-		if err != nil {
+		if err := c.replaySegment(id); err != nil {
 			return fmt.Errorf("recover segment %d: %w", id, err)
 		}
 	}
@@ -214,12 +223,12 @@ func (e *edit) resetSweepStates() {
 	}
 }
 
-// markLostSegments turns the rows of the segments whose files are not among the sorted ids into suspects.
+// markLostSegments finds the suspects in the segments whose files are too short, or not among the sorted ids.
 func (c recovery) markLostSegments(ids []segment.ID) error {
 	s := c.store
 	lost := map[segment.ID]bool{}
 	for id, state := range s.segments {
-		if _, exists := slices.BinarySearch(ids, id); !exists {
+		if _, exists := slices.BinarySearch(ids, id); !exists || c.isShortened(state) {
 			lost[id] = state.UsedBytes > 0
 		}
 	}
@@ -233,4 +242,11 @@ func (c recovery) markLostSegments(ids []segment.ID) error {
 		_, err = s.verifySegments(lost)
 	}
 	return err
+}
+
+// isShortened reports whether a segment's file ends before its last live record does.
+func (c recovery) isShortened(state *segmentState) bool {
+	extents := state.ListLiveExtents()
+	fileLength, err := c.store.files.GetLength(state.id)
+	return err == nil && len(extents) > 0 && fileLength < extents[len(extents)-1].End
 }

@@ -2,6 +2,7 @@ package store_test
 
 import (
 	"bytes"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -13,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
+	"github.com/timbrel-animation/cowstore/internal/model/frontier"
 )
 
 func TestDamagedManifestRebuildsTheIndex(t *testing.T) {
@@ -85,6 +87,60 @@ func TestRecordWithoutHeaderIsKeptUntilEarlierLeasesEnd(t *testing.T) {
 	}
 }
 
+func TestZeroedRecordIsKeptUntilEarlierTransactionsClose(t *testing.T) {
+	const lease block.LeaseID = 3
+	transaction, end := lease.Transactions()
+	f, blocks := newFixture(t), newBlocks(transaction, 1, 15000)
+	runCycles := func(closedEnd block.TransactionID) {
+		for range 4 {
+			plan := newFullPass(f.getSweptCycle()+1, closedEnd)
+			plan.LastLease = lease
+			f.sweepPartition(plan, nil)
+			require.NoError(t, reclaimAll(f.Store))
+		}
+	}
+	f.putBlocks(blocks, 1)
+	f.cutPower()
+	f.getDisk().SetReadFault(func(data []byte) error {
+		clear(data)
+		return nil
+	})
+	f.restart()
+	// A report of the epoch in which the store has opened may be older than the transaction.
+	f.RecordUnusedTransactions(10, 10, frontier.NewSet(frontier.Range{First: transaction, End: end}))
+	f.RecordUnusedTransactions(12, 11, frontier.NewSet(frontier.Range{First: transaction + 1, End: end}))
+	runCycles(transaction)
+	require.Len(t, f.listFiles("segments"), 1)
+	runCycles(transaction + 1)
+	require.Empty(t, f.listFiles("segments"))
+}
+
+func TestSegmentThatReturnsAfterARebuildIsIndexed(t *testing.T) {
+	f, blocks := newFixture(t), newBlocks(1, 2, 15000)
+	f.putBlocks(blocks[:1], 1)
+	f.restart()
+	path := f.listFiles("segments")[0]
+	f.putBlocks(blocks[1:], 1)
+	require.NoError(t, f.Close())
+	require.NoError(t, f.options.FS.Rename(path, f.options.Directory+"/moved"))
+	require.NoError(t, f.options.FS.RemoveAll(f.options.Directory+"/index"))
+	f.restart()
+	require.NoError(t, f.Close())
+	require.NoError(t, f.options.FS.Rename(f.options.Directory+"/moved", path))
+	f.restart()
+	f.requireReadable(blocks...)
+}
+
+func TestStartDetectsAShortenedSegment(t *testing.T) {
+	f, blocks := newDiskFixture(t, smallCapacity), newBlocks(1, 2, 15000)
+	f.putBlocks(blocks, 1)
+	require.NoError(t, f.Close())
+	require.NoError(t, os.Truncate(f.listFiles("segments")[0], 20000))
+	f.restart()
+	require.EqualValues(t, 1, f.Usage().MissingCount)
+	f.requireReadable(blocks[0])
+}
+
 func TestRecordsOfAnUnlinkedSegmentAreCopied(t *testing.T) {
 	f, blocks := newDiskFixture(t, smallCapacity), newBlocks(1, 10, 15000)
 	f.putBlocks(blocks, 1)
@@ -100,6 +156,15 @@ func TestRecordsOfAnUnlinkedSegmentAreCopied(t *testing.T) {
 	require.NoError(t, reclaimAll(f.Store))
 	f.restart()
 	f.requireReadable(blocks...)
+}
+
+func TestBlocksOfARemovedActiveSegmentAreMissingAfterTheNextPut(t *testing.T) {
+	f, blocks := newDiskFixture(t, smallCapacity), newBlocks(1, 4, 1500)
+	f.putBlocks(blocks[:3], 1)
+	require.NoError(t, f.options.FS.Remove(f.listFiles("segments")[0]))
+	f.putBlocks(blocks[3:], 1)
+	require.NoError(t, reclaimAll(f.Store))
+	require.EqualValues(t, 3, f.Usage().MissingCount)
 }
 
 func TestFillDoesNotAppendToAnUnlinkedSegment(t *testing.T) {

@@ -25,6 +25,9 @@ type tables struct {
 	quarantined map[segment.ID][]segment.Extent
 	// lastEarlierLease bounds the leases that existed at Open. It is 0 until the first sweep.
 	lastEarlierLease block.LeaseID
+	// openEpoch is a catalog epoch from after Open, or 0. No ID in laterTransactions was allocated before Open.
+	openEpoch         uint64
+	laterTransactions frontier.Set
 	// isRebuilding keeps the header out of an index that is still incomplete.
 	isRebuilding    bool
 	lastIncarnation uint64
@@ -66,6 +69,8 @@ type segmentState struct {
 	// lastFreeingEdit numbers the edit that must be durable before the dead extents are deallocated.
 	lastFreeingEdit uint64
 	isQueued        bool
+	// isUnlinked means that its file was removed or replaced. Reclaim then reads its rows once, and sets isVerified.
+	isUnlinked, isVerified bool
 	// suspectCount is also read without the mutex. A segment with suspects is not compacted.
 	suspectCount atomic.Int64
 }

@@ -60,13 +60,14 @@ type Service struct {
 	// cloneRuns maps a cloneKey to its *cloneRun.
 	cloneRuns    sync.Map
 	abandoned    *abandonedTransactions
+	allocations  *allocationReports
 	removalClock removalClock
 }
 
 // NewService returns the service of one catalog replica.
 func NewService(options Options) *Service {
 	return &Service{
-		options: options, abandoned: newAbandonedTransactions(),
+		options: options, abandoned: newAbandonedTransactions(), allocations: newAllocationReports(),
 		removalClock: removalClock{latest: map[block.LeaseID]removalTime{}},
 	}
 }
@@ -79,6 +80,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListLeases, s.ListLeases)
 	rpc.Handle(mux, protocol.EndLease, s.EndLease)
 	rpc.Handle(mux, protocol.ListClosedTransactions, s.listClosedTransactions)
+	rpc.Handle(mux, protocol.GetUnusedTransactions, s.getUnusedTransactions)
 	rpc.Handle(mux, protocol.Lookup, s.Lookup)
 	rpc.Handle(mux, protocol.ListDirectory, s.ListDirectory)
 	rpc.Handle(mux, protocol.ListHistory, s.ListHistory)
@@ -128,6 +130,8 @@ func (s *Service) RenewLease(
 	if err := validateRenewal(request); err != nil {
 		return nil, err
 	}
+	allocation := allocationReport{epoch: request.ObservedEpoch, next: block.TransactionID(request.NextTransaction)}
+	request.NextTransaction = 0
 	command := &catalogpb.RenewLease{Caller: s.newCaller(ctx), Request: request}
 	if err := s.screenPins(ctx, command); err != nil {
 		return nil, err
@@ -136,6 +140,7 @@ func (s *Service) RenewLease(
 	if err != nil {
 		return nil, err
 	}
+	s.allocations.addReport(block.LeaseID(request.Lease), allocation)
 	// At feature level 1, the logged request lacks the refused pins.
 	response.RejectedPins = append(response.RejectedPins, subtractSorted(command.RefusedPins, response.RejectedPins)...)
 	s.completeGrant(ctx, response.Grant)

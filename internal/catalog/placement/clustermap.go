@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/placementpb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
@@ -65,6 +66,8 @@ type partitionEntry struct {
 	// unlisted are the other replicas that may have a copy.
 	unlisted []*replicaEntry
 	summary  memberSummary
+	// standbyUploadDeadline is the time until which clients may upload to it as a standby partition.
+	standbyUploadDeadline time.Duration
 }
 
 func newClusterMap() *clusterMap {

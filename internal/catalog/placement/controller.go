@@ -81,7 +81,7 @@ func (s *Service) endTerm() {
 	defer s.mutex.Unlock()
 	s.detector.isLeading = false
 	s.detector.downServers, s.detector.downAddresses, s.detector.downStores = nil, nil, nil
-	s.summary = nil
+	s.detector.faultyServers, s.summary = nil, nil
 	clear(s.sessions)
 	for _, server := range s.clusterMap.servers {
 		s.clusterMap.clearReports(server)
@@ -96,6 +96,7 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		now := s.options.Scheduler.Now()
 		s.detector.recordActivity(s.clusterMap.servers, now)
 		s.detector.updateDownServers(s.clusterMap.servers, now)
+		s.detector.faultyServers = s.listFaultyServers(now)
 		cluster, routes := s.buildSnapshot(), s.clusterMap.listRoutes()
 		formerMemberUpdates := s.clusterMap.planFormerMemberUpdates(cluster.Stores)
 		serverUpdates, adoptions := s.planServerUpdates(now), s.clusterMap.planAdoptions()
@@ -103,7 +104,9 @@ func (s *Service) planPass() (proposals []proposal, err error) {
 		isAwaitingServers := cluster.IsGrowing || s.detector.isAwaitingServers(now)
 		unlock()
 
-		s.writable.Store(findWritableRoutes(cluster, routes))
+		writable := findWritableRoutes(cluster, routes)
+		s.recordStandbyOffer(writable.Writable, now)
+		s.writable.Store(writable)
 		s.moves.annotateStores(cluster, now)
 		plan := policy.ComputePlan(cluster, s.options.Scheduler)
 		s.moves.recordMoves(plan, now)
@@ -188,7 +191,7 @@ func (s *Service) encodeCreations(reader state.Reader, partitionCount int, creat
 	if len(creations) == 0 {
 		return nil
 	}
-	sweepState := s.options.GetReleasedSweepState(reader)
+	sweepState := s.options.GetReleasedSweepState(reader).LimitSize(state.GetLevel(reader))
 	initialState := &protocol.InitialSweepState{Encoded: sweepState.Encode(state.GetLevel(reader))}
 	var proposals []proposal
 	for batch := range slices.Chunk(creations, maxBatchSize) {

@@ -70,6 +70,32 @@ func TestOutageOfAllCopiesIsReportedAsUnavailable(t *testing.T) {
 	}
 }
 
+func TestOutageOfOneOfTwoRacksLeavesOnlyUsedStandbyPartitionsUnavailable(t *testing.T) {
+	h := newUnstartedHarness(t, 6, 1)
+	for index, request := range h.requests {
+		request.Registration.Rack = fmt.Sprint("rack-", index/3)
+	}
+	h.runFor(time.Minute, h.requests)
+	h.runFor(5*time.Second, h.requests[:3])
+	require.True(t, h.GetWritablePartitions().IsStandby)
+	require.NotContains(t, fmt.Sprint(h.getStatus().Alerts), "blocks_unavailable")
+	// The first rack may have taken an upload that it has not reported.
+	h.runFor(5*time.Second, h.requests[3:])
+	require.Contains(t, fmt.Sprint(h.getStatus().Alerts), "blocks_unavailable")
+}
+
+func TestHeartbeatNamesServersThatFailedTheirChecksForRepairDelay(t *testing.T) {
+	h := newHarness(t, 5, 1)
+	h.setRepairDelay(time.Minute)
+	h.options.ListFaultDurations = func() map[string]time.Duration {
+		return map[string]time.Duration{"server-1": time.Minute, "server-2": time.Second}
+	}
+	h.runFor(time.Second, h.requests)
+	response, err := h.handleHeartbeat(t.Context(), h.requests[0])
+	require.NoError(t, err)
+	require.Equal(t, []string{"server-1"}, response.FaultyServers)
+}
+
 func TestClusterThatRefusesUploadsIsNotHealthy(t *testing.T) {
 	h := newHarness(t, 3, 1)
 	h.requests[0].Usage[0].FreeBytes = 0

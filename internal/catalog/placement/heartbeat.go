@@ -145,6 +145,7 @@ func (s *Service) buildHeartbeatResponse(
 		Assignments:         s.clusterMap.listAssignments(server, request.MapVersion),
 		LostBlockPartitions: s.filterLostBlockPartitions(request.IncompletePartitions),
 		DownServers:         s.detector.downServers,
+		FaultyServers:       s.detector.faultyServers,
 		DownStores:          s.detector.downStores,
 		RelayAddresses:      s.detector.relayAddresses,
 		HeartbeatInterval:   int64(s.detector.interval),

@@ -84,8 +84,8 @@ type failureDetector struct {
 	listeningSince time.Duration
 	// inheritedDowntimes are the outages that earlier leaders had recorded by listeningSince.
 	inheritedDowntimes map[*serverEntry]time.Duration
-	// downServers has sorted names. These lists are replaced and never modified.
-	downServers, downAddresses, relayAddresses []string
+	// downServers and faultyServers have sorted names. These lists are replaced and never modified.
+	downServers, faultyServers, downAddresses, relayAddresses []string
 	// downStores is ServerHeartbeatResponse.DownStores.
 	downStores []uint64
 }

@@ -92,3 +92,15 @@ func (p *partitionEntry) isAwaitingFullPass(former *storeEntry, minSweptCycle ui
 	bootID := former.getBootID()
 	return p.isReleaseConfirmed(former.id, bootID, 0) && !p.isReleaseConfirmed(former.id, bootID, minSweptCycle)
 }
+
+// isHeldByUnreadableBlock reports whether a member has copied all that it can, and withholds its confirmation because
+// former has an unreadable record of a block that no peer can supply.
+func (p *partitionEntry) isHeldByUnreadableBlock(former *replicaEntry) bool {
+	confirmsFormer := func(confirmation *protocol.ReleaseConfirmation) bool {
+		return confirmation.FormerStore == former.store.id
+	}
+	return former.report.GetMissingCount() > 0 && slices.ContainsFunc(p.members, func(member *replicaEntry) bool {
+		return p.isComplete(member) && member.report.UnavailableCount > 0 &&
+			!slices.ContainsFunc(member.report.Sync.Confirmations, confirmsFormer)
+	})
+}

@@ -21,7 +21,7 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 	for _, server := range s.clusterMap.servers {
 		liveness, downtime := s.detector.getLiveness(server, now)
 		faultDuration, isFaulty := faultDurations[server.row.Registration.Address]
-		if liveness == policy.Up && isFaulty && faultDuration >= cluster.RepairDelay {
+		if s.isDownByFault(server, faultDurations, now) {
 			liveness, downtime = policy.Down, faultDuration
 		}
 		isFaulty = isFaulty || s.detector.isUnreachable(server)
@@ -47,6 +47,23 @@ func (s *Service) buildSnapshot() *policy.Cluster {
 		cluster.Partitions[index] = partition.buildSnapshot(cluster.Stores, members[index][:0])
 	}
 	return cluster
+}
+
+// isDownByFault reports whether server sends heartbeats, and has failed its checks for repair_delay.
+func (s *Service) isDownByFault(server *serverEntry, faultDurations map[string]time.Duration, now time.Duration) bool {
+	faultDuration, isFaulty := faultDurations[server.row.Registration.Address]
+	return isFaulty && faultDuration >= s.settings.RepairDelay && s.detector.isUp(server, now)
+}
+
+// listFaultyServers returns ServerHeartbeatResponse.FaultyServers.
+func (s *Service) listFaultyServers(now time.Duration) (names []string) {
+	faultDurations := s.options.ListFaultDurations()
+	for _, server := range s.clusterMap.servers {
+		if s.isDownByFault(server, faultDurations, now) {
+			names = append(names, server.row.Registration.Name)
+		}
+	}
+	return names
 }
 
 // memberSummary is what a partition's row and its members' reports imply. It is cached inline, because following the

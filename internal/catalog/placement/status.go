@@ -72,7 +72,7 @@ func (s *Service) computeSummary() *summary {
 	isAwaitingServers := s.detector.isAwaitingServers(s.options.Scheduler.Now())
 	for index, partition := range s.clusterMap.partitions {
 		result.addPartition(partition, &cluster.Partitions[index], serversByStore, s.clusterMap.eraBase)
-		if partition.isUnreadable(cluster.Stores) {
+		if partition.isUnreadable(cluster.Stores) && !partition.isEmptyStandby(&cluster.Partitions[index]) {
 			result.unreadablePartitionCount++
 			if !partition.hasReportedCopy() {
 				result.underReplicatedBlockCount += unknownBlockCount
@@ -151,6 +151,9 @@ func (s *summary) addPartition(
 		serversByStore[former.store.index].FormerMemberCount++
 		if !partition.hasCompleteMembers() {
 			serversByStore[former.store.index].IncompleteMoveCount++
+		}
+		if partition.isHeldByUnreadableBlock(former) {
+			serversByStore[former.store.index].UnreadableMoveCount++
 		}
 		if partition.isAwaitingFullPass(former.store, eraBase) {
 			serversByStore[former.store.index].AwaitingFullPassCount++

@@ -154,6 +154,7 @@ func (s *Session) composeRenewal(held *lease) *protocol.RenewLeaseRequest {
 		Lease:                 uint64(held.id),
 		Sequence:              held.sequence,
 		ObservedEpoch:         held.computeObservedEpoch(),
+		NextTransaction:       uint64(held.nextTransaction),
 		PinnedVersions:        versions,
 		PinChecksums:          checksums,
 		ReceivedTransactions:  held.received[:min(len(held.received), limits.MaxTransactionsPerRenewal)],

@@ -51,6 +51,30 @@ func (s SweepState) Advance(cycle uint64, closed Set, skipped []block.FamilyID) 
 	return next
 }
 
+// maxSkippedRangeCount keeps the frontiers of the skipped families within a quarter of the limit on messages.
+const maxSkippedRangeCount = 200_000
+
+// LimitSize returns s with an empty frontier for each skipped family beyond maxSkippedRangeCount ranges in the encoding
+// of level. Repair may then copy that family's garbage from a stale peer, until a cycle covers the family again.
+func (s SweepState) LimitSize(level feature.Level) SweepState {
+	limited := SweepState{Cycle: s.Cycle, Closed: s.Closed}
+	var frontiers setTable
+	rangeCount := 0
+	for _, family := range slices.Sorted(maps.Keys(s.Skipped)) {
+		earlier, knownCount := s.Skipped[family], len(frontiers)
+		isShared := frontiers.internSet(earlier) < knownCount && level >= feature.Level2
+		switch {
+		case isShared:
+		case rangeCount+len(earlier.ranges) <= maxSkippedRangeCount:
+			rangeCount += len(earlier.ranges)
+		default:
+			earlier, frontiers = Set{}, frontiers[:knownCount]
+		}
+		limited.addSkipped(family, earlier)
+	}
+	return limited
+}
+
 func (s *SweepState) addSkipped(family block.FamilyID, earlier Set) {
 	if s.Skipped == nil {
 		s.Skipped = map[block.FamilyID]Set{}

@@ -208,9 +208,11 @@ type RenewLeaseRequest struct {
 	ReceivedTransactions  []uint64 `protobuf:"varint,5,rep,packed,name=received_transactions,json=receivedTransactions,proto3" json:"received_transactions,omitempty"`
 	AbandonedTransactions []uint64 `protobuf:"varint,6,rep,packed,name=abandoned_transactions,json=abandonedTransactions,proto3" json:"abandoned_transactions,omitempty"`
 	// The root checksum of each of pinned_versions, which proves that the client has opened it. The leader does not log it.
-	PinChecksums  []uint64 `protobuf:"fixed64,7,rep,packed,name=pin_checksums,json=pinChecksums,proto3" json:"pin_checksums,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PinChecksums []uint64 `protobuf:"fixed64,7,rep,packed,name=pin_checksums,json=pinChecksums,proto3" json:"pin_checksums,omitempty"`
+	// The lowest ID of the lease that the client has not allocated. The leader does not log it. An earlier release leaves it 0.
+	NextTransaction uint64 `protobuf:"varint,8,opt,name=next_transaction,json=nextTransaction,proto3" json:"next_transaction,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RenewLeaseRequest) Reset() {
@@ -290,6 +292,13 @@ func (x *RenewLeaseRequest) GetPinChecksums() []uint64 {
 		return x.PinChecksums
 	}
 	return nil
+}
+
+func (x *RenewLeaseRequest) GetNextTransaction() uint64 {
+	if x != nil {
+		return x.NextTransaction
+	}
+	return 0
 }
 
 type RenewLeaseResponse struct {
@@ -700,6 +709,68 @@ func (x *UncommittedBytes) GetBytesByLease() map[uint64]int64 {
 	return nil
 }
 
+// UnusedTransactions is what the live leases' renewals have reported about the IDs that their clients had not allocated.
+type UnusedTransactions struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	CurrentEpoch uint64                 `protobuf:"varint,1,opt,name=current_epoch,json=currentEpoch,proto3" json:"current_epoch,omitempty"`
+	// An encoded frontier.Set. None of its IDs was allocated before report_epoch began.
+	Transactions  []byte `protobuf:"bytes,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	ReportEpoch   uint64 `protobuf:"varint,3,opt,name=report_epoch,json=reportEpoch,proto3" json:"report_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnusedTransactions) Reset() {
+	*x = UnusedTransactions{}
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnusedTransactions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnusedTransactions) ProtoMessage() {}
+
+func (x *UnusedTransactions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_leases_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnusedTransactions.ProtoReflect.Descriptor instead.
+func (*UnusedTransactions) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_leases_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *UnusedTransactions) GetCurrentEpoch() uint64 {
+	if x != nil {
+		return x.CurrentEpoch
+	}
+	return 0
+}
+
+func (x *UnusedTransactions) GetTransactions() []byte {
+	if x != nil {
+		return x.Transactions
+	}
+	return nil
+}
+
+func (x *UnusedTransactions) GetReportEpoch() uint64 {
+	if x != nil {
+		return x.ReportEpoch
+	}
+	return 0
+}
+
 var File_internal_model_protocol_leases_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_leases_proto_rawDesc = "" +
@@ -721,7 +792,7 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x05error\x18\x02 \x01(\v2\x0f.cowstore.ErrorR\x05error\x120\n" +
 	"\x14can_create_partition\x18\x03 \x01(\bR\x12canCreatePartition\x12\x1d\n" +
 	"\n" +
-	"is_standby\x18\x04 \x01(\bR\tisStandby\"\xa6\x02\n" +
+	"is_standby\x18\x04 \x01(\bR\tisStandby\"\xd1\x02\n" +
 	"\x11RenewLeaseRequest\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x04R\x05lease\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12%\n" +
@@ -729,7 +800,8 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x0fpinned_versions\x18\x04 \x03(\x04R\x0epinnedVersions\x123\n" +
 	"\x15received_transactions\x18\x05 \x03(\x04R\x14receivedTransactions\x125\n" +
 	"\x16abandoned_transactions\x18\x06 \x03(\x04R\x15abandonedTransactions\x12#\n" +
-	"\rpin_checksums\x18\a \x03(\x06R\fpinChecksums\"e\n" +
+	"\rpin_checksums\x18\a \x03(\x06R\fpinChecksums\x12)\n" +
+	"\x10next_transaction\x18\b \x01(\x04R\x0fnextTransaction\"e\n" +
 	"\x12RenewLeaseResponse\x12*\n" +
 	"\x05grant\x18\x01 \x01(\v2\x14.cowstore.LeaseGrantR\x05grant\x12#\n" +
 	"\rrejected_pins\x18\x02 \x03(\x04R\frejectedPins\"+\n" +
@@ -759,7 +831,11 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x0ebytes_by_lease\x18\x01 \x03(\v2,.cowstore.UncommittedBytes.BytesByLeaseEntryR\fbytesByLease\x1a?\n" +
 	"\x11BytesByLeaseEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01B?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x80\x01\n" +
+	"\x12UnusedTransactions\x12#\n" +
+	"\rcurrent_epoch\x18\x01 \x01(\x04R\fcurrentEpoch\x12\"\n" +
+	"\ftransactions\x18\x02 \x01(\fR\ftransactions\x12!\n" +
+	"\freport_epoch\x18\x03 \x01(\x04R\vreportEpochB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_leases_proto_rawDescOnce sync.Once
@@ -773,7 +849,7 @@ func file_internal_model_protocol_leases_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_leases_proto_rawDescData
 }
 
-var file_internal_model_protocol_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_model_protocol_leases_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_model_protocol_leases_proto_goTypes = []any{
 	(*LeaseGrant)(nil),          // 0: cowstore.LeaseGrant
 	(*WritablePartitions)(nil),  // 1: cowstore.WritablePartitions
@@ -786,22 +862,23 @@ var file_internal_model_protocol_leases_proto_goTypes = []any{
 	(*LeasePage)(nil),           // 8: cowstore.LeasePage
 	(*TransactionList)(nil),     // 9: cowstore.TransactionList
 	(*UncommittedBytes)(nil),    // 10: cowstore.UncommittedBytes
-	nil,                         // 11: cowstore.TransactionList.UsersByLeaseEntry
-	nil,                         // 12: cowstore.UncommittedBytes.BytesByLeaseEntry
-	(*Settings)(nil),            // 13: cowstore.Settings
-	(*Route)(nil),               // 14: cowstore.Route
-	(*Error)(nil),               // 15: cowstore.Error
+	(*UnusedTransactions)(nil),  // 11: cowstore.UnusedTransactions
+	nil,                         // 12: cowstore.TransactionList.UsersByLeaseEntry
+	nil,                         // 13: cowstore.UncommittedBytes.BytesByLeaseEntry
+	(*Settings)(nil),            // 14: cowstore.Settings
+	(*Route)(nil),               // 15: cowstore.Route
+	(*Error)(nil),               // 16: cowstore.Error
 }
 var file_internal_model_protocol_leases_proto_depIdxs = []int32{
-	13, // 0: cowstore.LeaseGrant.settings:type_name -> cowstore.Settings
+	14, // 0: cowstore.LeaseGrant.settings:type_name -> cowstore.Settings
 	1,  // 1: cowstore.LeaseGrant.writable:type_name -> cowstore.WritablePartitions
-	14, // 2: cowstore.WritablePartitions.routes:type_name -> cowstore.Route
-	15, // 3: cowstore.WritablePartitions.error:type_name -> cowstore.Error
+	15, // 2: cowstore.WritablePartitions.routes:type_name -> cowstore.Route
+	16, // 3: cowstore.WritablePartitions.error:type_name -> cowstore.Error
 	0,  // 4: cowstore.RenewLeaseResponse.grant:type_name -> cowstore.LeaseGrant
 	5,  // 5: cowstore.LeaseInfo.client:type_name -> cowstore.ClientInfo
 	7,  // 6: cowstore.LeasePage.leases:type_name -> cowstore.LeaseInfo
-	11, // 7: cowstore.TransactionList.users_by_lease:type_name -> cowstore.TransactionList.UsersByLeaseEntry
-	12, // 8: cowstore.UncommittedBytes.bytes_by_lease:type_name -> cowstore.UncommittedBytes.BytesByLeaseEntry
+	12, // 7: cowstore.TransactionList.users_by_lease:type_name -> cowstore.TransactionList.UsersByLeaseEntry
+	13, // 8: cowstore.UncommittedBytes.bytes_by_lease:type_name -> cowstore.UncommittedBytes.BytesByLeaseEntry
 	9,  // [9:9] is the sub-list for method output_type
 	9,  // [9:9] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
@@ -821,7 +898,7 @@ func file_internal_model_protocol_leases_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_leases_proto_rawDesc), len(file_internal_model_protocol_leases_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

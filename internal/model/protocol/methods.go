@@ -53,6 +53,9 @@ var (
 	// ListClosedTransactions returns those of the request's transactions that are closed, and the users of the others.
 	ListClosedTransactions = rpc.NewMethod[TransactionList, TransactionList](15,
 		"ListClosedTransactions", rpc.RoleServer, rpc.KindBlockServer, rpc.KindRemoved)
+	// GetUnusedTransactions lets a store tell an idle lease from one with an open transaction.
+	GetUnusedTransactions = rpc.NewMethod[Empty, UnusedTransactions](19,
+		"GetUnusedTransactions", rpc.RoleServer, rpc.KindBlockServer)
 
 	Lookup        = rpc.NewMethod[LookupRequest, LookupResponse](20, "Lookup", rpc.RoleUser)
 	ListDirectory = rpc.NewMethod[ListRequest, ListResponse](21, "ListDirectory", rpc.RoleUser)

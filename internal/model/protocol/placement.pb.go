@@ -856,8 +856,10 @@ type ServerHeartbeatResponse struct {
 	DownStores []uint64 `protobuf:"fixed64,30,rep,packed,name=down_stores,json=downStores,proto3" json:"down_stores,omitempty"`
 	// The addresses of all block servers that are not down, if there are few. They serve as relays.
 	RelayAddresses []string `protobuf:"bytes,31,rep,name=relay_addresses,json=relayAddresses,proto3" json:"relay_addresses,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The sorted names of the servers that send heartbeats, and count as down after failing their checks for repair_delay.
+	FaultyServers []string `protobuf:"bytes,32,rep,name=faulty_servers,json=faultyServers,proto3" json:"faulty_servers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ServerHeartbeatResponse) Reset() {
@@ -970,6 +972,13 @@ func (x *ServerHeartbeatResponse) GetDownStores() []uint64 {
 func (x *ServerHeartbeatResponse) GetRelayAddresses() []string {
 	if x != nil {
 		return x.RelayAddresses
+	}
+	return nil
+}
+
+func (x *ServerHeartbeatResponse) GetFaultyServers() []string {
+	if x != nil {
+		return x.FaultyServers
 	}
 	return nil
 }
@@ -1251,6 +1260,8 @@ type ServerInfo struct {
 	OpeningStores []string `protobuf:"bytes,23,rep,name=opening_stores,json=openingStores,proto3" json:"opening_stores,omitempty"`
 	// The former memberships of partitions whose members still lack blocks.
 	IncompleteMoveCount int64 `protobuf:"varint,24,opt,name=incomplete_move_count,json=incompleteMoveCount,proto3" json:"incomplete_move_count,omitempty"`
+	// The former memberships that are kept because their copy of a block is unreadable, and no other copy is intact.
+	UnreadableMoveCount int64 `protobuf:"varint,25,opt,name=unreadable_move_count,json=unreadableMoveCount,proto3" json:"unreadable_move_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -1379,6 +1390,13 @@ func (x *ServerInfo) GetOpeningStores() []string {
 func (x *ServerInfo) GetIncompleteMoveCount() int64 {
 	if x != nil {
 		return x.IncompleteMoveCount
+	}
+	return 0
+}
+
+func (x *ServerInfo) GetUnreadableMoveCount() int64 {
+	if x != nil {
+		return x.UnreadableMoveCount
 	}
 	return 0
 }
@@ -1644,7 +1662,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x06MEMBER\x10\x01\x12\x11\n" +
 	"\rFORMER_MEMBER\x10\x02\x12\f\n" +
-	"\bRELEASED\x10\x03\"\xf5\x04\n" +
+	"\bRELEASED\x10\x03\"\x9c\x05\n" +
 	"\x17ServerHeartbeatResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\x06R\asession\x12\x1a\n" +
 	"\brevision\x18\x02 \x01(\x04R\brevision\x12\x1f\n" +
@@ -1659,7 +1677,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x15lost_block_partitions\x18\x15 \x03(\rR\x13lostBlockPartitions\x12\x1f\n" +
 	"\vdown_stores\x18\x1e \x03(\x06R\n" +
 	"downStores\x12'\n" +
-	"\x0frelay_addresses\x18\x1f \x03(\tR\x0erelayAddresses\x1a@\n" +
+	"\x0frelay_addresses\x18\x1f \x03(\tR\x0erelayAddresses\x12%\n" +
+	"\x0efaulty_servers\x18  \x03(\tR\rfaultyServers\x1a@\n" +
 	"\x12RefusedStoresEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x06R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"3\n" +
@@ -1676,7 +1695,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x0edown_addresses\x18\x04 \x03(\tR\rdownAddresses\"X\n" +
 	"\x15SetServerStateRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12+\n" +
-	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xb0\x04\n" +
+	"\x05state\x18\x02 \x01(\x0e2\x15.cowstore.ServerStateR\x05state\"\xe4\x04\n" +
 	"\n" +
 	"ServerInfo\x12@\n" +
 	"\fregistration\x18\x01 \x01(\v2\x1c.cowstore.ServerRegistrationR\fregistration\x12+\n" +
@@ -1694,7 +1713,8 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\arefusal\x18\x15 \x01(\tR\arefusal\x127\n" +
 	"\x18awaiting_full_pass_count\x18\x16 \x01(\x03R\x15awaitingFullPassCount\x12%\n" +
 	"\x0eopening_stores\x18\x17 \x03(\tR\ropeningStores\x122\n" +
-	"\x15incomplete_move_count\x18\x18 \x01(\x03R\x13incompleteMoveCount\"E\n" +
+	"\x15incomplete_move_count\x18\x18 \x01(\x03R\x13incompleteMoveCount\x122\n" +
+	"\x15unreadable_move_count\x18\x19 \x01(\x03R\x13unreadableMoveCount\"E\n" +
 	"\x13ListServersResponse\x12.\n" +
 	"\aservers\x18\x01 \x03(\v2\x14.cowstore.ServerInfoR\aservers*[\n" +
 	"\vServerState\x12\x17\n" +

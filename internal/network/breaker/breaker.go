@@ -26,11 +26,15 @@ type Breaker struct {
 	// retryTimes has an entry for every server that did not answer some call.
 	retryTimes    map[string]time.Duration
 	downAddresses []string
+	// isRetried has the servers that RetryAvoided has readmitted, and that have not answered since.
+	isRetried map[string]bool
 }
 
 // New returns a Breaker that stops retrying a call after timeout.
 func New(scheduler sched.Scheduler, timeout time.Duration) *Breaker {
-	return &Breaker{scheduler: scheduler, timeout: timeout, retryTimes: map[string]time.Duration{}}
+	return &Breaker{
+		scheduler: scheduler, timeout: timeout, retryTimes: map[string]time.Duration{}, isRetried: map[string]bool{},
+	}
 }
 
 // CallServer retries an idempotent call to address until the server answers, refuses the connection or times out. It
@@ -51,8 +55,29 @@ func (b *Breaker) CallServer(ctx context.Context, address string, call func(cont
 	})
 	if !isDone || errcode.Classify(err) == errcode.Unreachable {
 		b.avoidUntil(address, startTime+avoidanceFactor*(b.scheduler.Now()-startTime))
+	} else {
+		b.recordAnswer(address)
 	}
 	return err
+}
+
+// RetryAvoided readmits the avoided servers, for a caller that has no other source. It does so only once for a server
+// that keeps failing.
+func (b *Breaker) RetryAvoided() {
+	now := b.scheduler.Now()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	for address, retryTime := range b.retryTimes {
+		if now < retryTime && !b.isRetried[address] {
+			b.retryTimes[address], b.isRetried[address] = now, true
+		}
+	}
+}
+
+func (b *Breaker) recordAnswer(address string) {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	delete(b.isRetried, address)
 }
 
 // SetDownAddresses replaces the servers that are avoided without a failed call,

@@ -44,6 +44,7 @@ func (f *fetcher) FetchNodes(ctx context.Context, references []mark.Reference) (
 		if err := f.worker.updateRoutes(ctx, f.servers); err != nil {
 			return nil, err
 		}
+		f.servers.RetryAvoided()
 		f.tryHolders(ctx, references, contents)
 	}
 	f.worker.fetchedNodeCount.Add(uint64(len(references)))

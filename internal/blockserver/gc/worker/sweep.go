@@ -90,6 +90,7 @@ func (w *Worker) sweepCycle(ctx context.Context, cycle uint64, openSource source
 			result.firstFailure = cmp.Or(result.firstFailure, localStore.Flush())
 		}
 	}
+	w.updateQuarantines(ctx)
 	return result, err
 }
 

@@ -101,6 +101,15 @@ func (d *Directory) Sync(id ID) (int64, error) {
 	return info.Size(), errors.Join(file.SyncData(), atomicfile.SyncDirectory(d.fs.OpenDir, d.path))
 }
 
+// GetLength returns the length of a segment's file.
+func (d *Directory) GetLength(id ID) (int64, error) {
+	info, err := d.fs.Stat(d.getPath(id))
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
+
 // Read calls read with the segment's file, which comes from a bounded cache of open files.
 func (d *Directory) Read(id ID, read func(io.ReaderAt) error) error {
 	shared, err := d.acquireReader(id)
@@ -248,13 +257,16 @@ func (d *Directory) PunchHoles(id ID, holes []Extent) error {
 	return nil
 }
 
-// Remove unlinks a segment if it exists. The removal is not durable.
+// Remove durably unlinks a segment if it exists.
 func (d *Directory) Remove(id ID) error {
 	// The last close frees the file's blocks, which is slow. Holding a descriptor keeps that close outside the mutex.
 	if file, err := d.fs.Open(d.getPath(id)); err == nil {
 		defer file.Close()
 	}
 	if err := d.fs.Remove(d.getPath(id)); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := atomicfile.SyncDirectory(d.fs.OpenDir, d.path); err != nil {
 		return err
 	}
 	d.openMutex.Lock()

@@ -33,8 +33,8 @@ func punchHole(descriptor uintptr, hole Extent) error {
 	}
 }
 
-// readPageCache fills destination if that needs no disk read. Because the call cannot block, it is not announced to the
-// Go scheduler, which would wake another thread.
+// readPageCache fills destination if that needs no disk read. The read is announced to the Go scheduler: if a page is
+// evicted just before it, it may wait for a hung disk, which in a raw system call would stop the whole process.
 func readPageCache(descriptor uintptr, destination []byte, offset int64) bool {
 	if descriptor == vfs.InvalidFd {
 		return false
@@ -47,7 +47,7 @@ func readPageCache(descriptor uintptr, destination []byte, offset int64) bool {
 	vector := unix.Iovec{Base: unsafe.SliceData(destination)}
 	vector.SetLen(len(destination))
 	// A 64-bit kernel ignores the argument for the upper half of the offset.
-	count, _, errno := syscall.RawSyscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1,
+	count, _, errno := syscall.Syscall6(unix.SYS_PREADV2, descriptor, uintptr(unsafe.Pointer(&vector)), 1,
 		uintptr(offset), uintptr(offset>>32), unix.RWF_NOWAIT)
 	return errno == 0 && int(count) == len(destination)
 }

@@ -97,7 +97,7 @@ func (p *planner) keepWritableWithout(excludedRack string, requiredBytes int64) 
 			continue
 		}
 		hasWritablePartition = true
-		if excludedRack == "" && len(p.racks) > 1 && partition.isStandby() {
+		if excludedRack == "" && len(p.racks) > 1 && partition.IsStandby() {
 			continue // FindWritable omits it while any other partition is writable.
 		}
 		if partition.Bytes <= maxBytes {

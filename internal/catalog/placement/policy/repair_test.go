@@ -154,7 +154,7 @@ func TestPartitionsCreatedDuringAnOutageUseEveryStore(t *testing.T) {
 func TestStandbyPartitionsDoNotPreventCreation(t *testing.T) {
 	m := newBalancedModel(t, 6, 1, 2)
 	for index := range m.Partitions {
-		if partition := &m.Partitions[index]; !partition.isStandby() {
+		if partition := &m.Partitions[index]; !partition.IsStandby() {
 			partition.Bytes = m.computeMaxPartitionBytes() + 1
 		}
 	}

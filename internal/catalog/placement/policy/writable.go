@@ -38,6 +38,9 @@ type Writable struct {
 	IsStandby bool
 }
 
+// ListPartitions returns the writable partitions. The caller must not modify them.
+func (w Writable) ListPartitions() []block.PartitionID { return w.partitions }
+
 // FindWritable returns the writable partitions. If there is none, it returns errcode.NoSpace or errcode.Unavailable.
 // A store of Unknown liveness counts as writable, so that a change of leader interrupts no upload.
 func FindWritable(cluster *Cluster) (Writable, error) {
@@ -52,10 +55,10 @@ func FindWritable(cluster *Cluster) (Writable, error) {
 	return Writable{}, explainUnwritable(cluster)
 }
 
-// isStandby reports whether the partition has all its members in one rack, to be writable without the only other rack.
+// IsStandby reports whether the partition has all its members in one rack, to be writable without the only other rack.
 // It takes uploads only if no other partition can: a large file with a few blocks in it is unreadable without
 // that one rack.
-func (p *Partition) isStandby() bool {
+func (p *Partition) IsStandby() bool {
 	return p.ExcludedRack != "" &&
 		!slices.ContainsFunc(p.Members, func(member Member) bool { return member.Store.Rack != p.Members[0].Store.Rack })
 }
@@ -66,7 +69,7 @@ func collectWritable(cluster *Cluster, shares []float64, isStandby bool) Writabl
 	fill, maxBytes := cluster.ComputeFill(), cluster.computeMaxPartitionBytes()
 	for index := range cluster.Partitions {
 		partition := &cluster.Partitions[index]
-		if weight := computeWriteWeight(partition, shares); weight > 0 && partition.isStandby() == isStandby {
+		if weight := computeWriteWeight(partition, shares); weight > 0 && partition.IsStandby() == isStandby {
 			if partition.Bytes > maxBytes {
 				weight *= oversizedShare
 			}
