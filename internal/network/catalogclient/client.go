@@ -116,6 +116,7 @@ func callWithRetries[Request, Response any](
 		return refusals.classifyResult(client, address, err)
 	}
 	start, isRead := client.scheduler.Now(), protocol.IsServedByFollowers(method.Descriptor)
+	wasRefused := false
 	for tryCount, firstStart := 1, start; ; tryCount++ {
 		err = client.search.runTry(ctx, client, start+client.timeout, func() error {
 			if isRead {
@@ -127,8 +128,13 @@ func callWithRetries[Request, Response any](
 		ambiguous = ambiguous || code == errcode.NoResponse || code == errcode.OutcomeUnknown || code == errcode.Internal
 		if isAnswer(err) {
 			client.retries.RecordSuccess()
+			if wasRefused {
+				// Only a refused retry wastes work. Otherwise a backlog would drain at a tenth of the rate of new calls.
+				client.retries.AddTokens(retry.RefusalCost)
+			}
 			return response, ambiguous, err
 		}
+		wasRefused = code == errcode.Overloaded
 		if !client.waitForRetry(ctx, start, tryCount, err) {
 			err = client.describeFailure(ctx, method.Name, err)
 			if !outage.FromContext(ctx).WaitForRetry(ctx, firstStart, err) {
