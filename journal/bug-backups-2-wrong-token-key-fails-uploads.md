@@ -1,13 +1,17 @@
 # backups-2: One block server with a wrong `token_key` fails uploads under a healthy status
 
-Status: open
+Status: fixed
 
-Found by a tester, a model. It shows on fd9302c too. It breaks D3 and O6.
+Found by a tester, a model. It showed on fd9302c too, and broke D3 and O6. One digit of `token_key` was changed on one of four block
+servers. Every upload of 2 MB exited 5 with `user "admin" has no valid token`, and `status` stayed healthy.
 
-One digit of `token_key` was changed in the `node.toml` of one of four block servers. The server started, and every upload of 2 MB
-exited 5 with `user "admin" has no valid token`, and the advice to check the user's configuration. `status` stayed healthy.
+**Cause.** Nothing compared the nodes' keys, and `failover.isFinal` took one server's `PermissionDenied` as final.
 
-**Cause**, from reading. Nothing compares the nodes' keys, so the server stays in the writable partitions. `failover.isFinal` takes
-one server's `PermissionDenied` as final, and tries no partition without it.
+**Fix.** A denial is final only once every known partition has a member that has denied the put. The leader's check of a node returns
+a fingerprint of its key, and a difference raises the critical alert `token_key_differs`.
 
-**Test.** `test/bugs/testdata/backups/wrong_token_key_fails_uploads.sh`. No fix was attempted.
+**Test.** `TestDeniedTokenFailsAPutOnlyIfNoPartitionCanServeIt` failed without the failover, and the case `token_key_differs` of
+`TestAlertNamesTheNodeWithin30SecondsAndEndsWithItsFault` without the alert. The script passes with the failover alone, and with both.
+
+**Cost.** A put that every server denies tries several partitions before it fails. If the leader's own key is wrong, uploads still fail,
+and the alert names every other node. A node of v0.2.0 is not compared.

@@ -72,7 +72,7 @@ func registerCheckHandler(
 	leaderClock *nodecheck.LeaderClock,
 ) {
 	mux.Wrap(WrapHandler)
-	nodecheck.RegisterHandler(mux, sched.System, caller, node.GetCertificate, clients, leaderClock)
+	nodecheck.RegisterHandler(mux, sched.System, caller, node.GetCertificate, clients, leaderClock, []byte(node.TokenKey))
 }
 
 func registerProgramHandler(mux *rpc.Mux, getLevel func() feature.Level) {

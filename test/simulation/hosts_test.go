@@ -99,7 +99,7 @@ func (s *simulation) startServer(
 	mux.Wrap(s.newMethodFaultWrapper(process.Name))
 	caller, _ := s.connectProcess(process, rpc.RoleServer)
 	nodecheck.RegisterHandler(&mux, process, caller, func() *tls.Certificate { return nil }, clients,
-		new(nodecheck.LeaderClock))
+		new(nodecheck.LeaderClock), auth.LeaseTokenKey(tokenKey))
 	s.network.Listen(process, &mux)
 	process.Go(func() { run(context.Background()) })
 }

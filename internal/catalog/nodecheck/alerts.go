@@ -1,6 +1,7 @@
 package nodecheck
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -17,7 +18,7 @@ const (
 
 // ReportStatus appends alerts about the nodes that status lists as up.
 func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
-	peers := s.listPeerAddresses(status.Nodes)
+	peers, fingerprint := s.listPeerAddresses(status.Nodes), s.options.TokenKey.ComputeFingerprint()
 	for _, node := range status.Nodes {
 		if !node.Up {
 			continue
@@ -26,6 +27,7 @@ func (s *Service) ReportStatus(status *protocol.ClusterStatus) {
 		for _, alert := range []*protocol.Alert{
 			latest.buildNetworkAlert(subject, status.Leader, peers),
 			latest.buildMethodAlert(subject),
+			latest.buildTokenKeyAlert(subject, status.Leader, fingerprint),
 			latest.buildClientAlert(subject, s.options.Scheduler.Now()),
 			latest.buildClockAlert(subject, status.Leader),
 			latest.buildCertificateAlert(subject, s.options.Scheduler.WallTime()),
@@ -75,6 +77,17 @@ func (r result) buildMethodAlert(subject string) *protocol.Alert {
 	return &protocol.Alert{
 		Name: "node_requests_failed", Critical: true, Message: subject + " has failed " + r.response.MethodFault,
 		Remedy: "read its log, and restart or stop it",
+	}
+}
+
+func (r result) buildTokenKeyAlert(subject, leader string, expected []byte) *protocol.Alert {
+	if actual := r.response.GetTokenKeyFingerprint(); len(actual) == 0 || bytes.Equal(actual, expected) {
+		return nil
+	}
+	return &protocol.Alert{
+		Name: "token_key_differs", Critical: true,
+		Message: fmt.Sprintf("the token_key of %s differs from that of %s, which makes uploads fail", subject, leader),
+		Remedy:  "correct the node.toml whose token_key differs from that of the other nodes, and restart that node",
 	}
 }
 

@@ -10,13 +10,14 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
 // RegisterHandler adds a node's side of the check to mux, which must have its other handlers.
 // getCertificate returns nil without TLS.
 func RegisterHandler(
 	mux *rpc.Mux, scheduler sched.Scheduler, caller rpc.Caller, getCertificate func() *tls.Certificate,
-	clients *ClientCounters, leaderClock *LeaderClock,
+	clients *ClientCounters, leaderClock *LeaderClock, tokenKey auth.LeaseTokenKey,
 ) {
 	methods := installMethodMonitor(mux, scheduler)
 	rpc.HandleWithPayload(mux, protocol.CheckNode, func(
@@ -31,6 +32,7 @@ func RegisterHandler(
 			EssentialCount:         clients.essentialCount.Load(),
 			IsUnreachableByClients: deadline != 0 && scheduler.Now() < deadline, MethodFault: methods.describeFault(),
 		}
+		response.TokenKeyFingerprint = tokenKey.ComputeFingerprint()
 		response.RedirectedHosts = clients.hosts.listRedirected()
 		if tracker, ok := caller.(interface{ ListSilentAddresses() []string }); ok {
 			response.SilentAddresses = tracker.ListSilentAddresses()

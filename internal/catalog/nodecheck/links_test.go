@@ -73,7 +73,7 @@ func startLinkCluster(t *testing.T, cuts ...string) *linkCluster {
 		node.Up, c.muxes[node.Address] = !slices.Contains(cuts, "leader "+node.Address), new(rpc.Mux)
 		RegisterHandler(c.muxes[node.Address], sched.System, linkCaller{c, node.Address},
 			func() *tls.Certificate { return nil }, cmp.Or(counters[node.Address], new(ClientCounters)),
-			cmp.Or(clocks[node.Address], new(LeaderClock)))
+			cmp.Or(clocks[node.Address], new(LeaderClock)), nil)
 	}
 	go c.service.RunLeader(t.Context())
 	return c

@@ -14,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
 )
 
 const (
@@ -41,6 +42,8 @@ type Options struct {
 	// Name is that of this catalog replica.
 	Name      string
 	ListNodes func() []*protocol.NodeStatus
+	// TokenKey is this replica's, which every node must share.
+	TokenKey auth.LeaseTokenKey
 	// SetUnfitReplicas receives, after each round, the addresses of the catalog replicas that should not lead.
 	SetUnfitReplicas func(addresses []string)
 	// RoundInterval overrides the intervals that are shorter.

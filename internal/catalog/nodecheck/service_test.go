@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/testutil/testwait"
 )
 
@@ -25,6 +26,7 @@ const faultyAddress = "server-2"
 type nodeFault struct {
 	isIsolated, losesPayloads bool
 	clockSkew, certificateAge time.Duration
+	tokenKey                  auth.LeaseTokenKey
 }
 
 // testNode is the scheduler and the caller of one node.
@@ -62,7 +64,8 @@ func (n testNode) Call(
 		return rpc.Message{}, errcode.NoResponse
 	}
 	var mux rpc.Mux
-	RegisterHandler(&mux, destination, destination, destination.getCertificate, new(ClientCounters), new(LeaderClock))
+	RegisterHandler(&mux, destination, destination, destination.getCertificate, new(ClientCounters), new(LeaderClock),
+		destination.getFault().tokenKey)
 	return mux.Dispatch(rpc.WithPeer(ctx, rpc.Peer{Role: rpc.RoleServer}), method.ID, body, nil)
 }
 
@@ -70,6 +73,7 @@ func TestAlertNamesTheNodeWithin30SecondsAndEndsWithItsFault(t *testing.T) {
 	for alertName, fault := range map[string]nodeFault{
 		"node_isolated":        {isIsolated: true},
 		"node_link_failed":     {losesPayloads: true},
+		"token_key_differs":    {tokenKey: auth.LeaseTokenKey("mistyped")},
 		"clock_skew":           {clockSkew: -time.Hour},
 		"certificate_expiring": {certificateAge: 2 * time.Hour},
 	} {

@@ -135,7 +135,7 @@ func New(options Options) *Server {
 	}
 	server.NodeCheck = nodecheck.NewService(nodecheck.Options{
 		Scheduler: scheduler, Caller: options.Caller, ListNodes: server.listNodes, RoundInterval: options.PollInterval,
-		Name: options.Identity.Name, SetUnfitReplicas: options.SetUnfitReplicas,
+		Name: options.Identity.Name, SetUnfitReplicas: options.SetUnfitReplicas, TokenKey: options.TokenKey,
 	})
 	server.Placement = placement.NewService(placement.Options{
 		Caller:                options.Caller,

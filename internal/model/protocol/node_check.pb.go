@@ -95,8 +95,10 @@ type CheckNodeResponse struct {
 	SilentAddresses []string `protobuf:"bytes,12,rep,name=silent_addresses,json=silentAddresses,proto3" json:"silent_addresses,omitempty"`
 	// The client hosts that a catalog replica has kept redirecting for several seconds.
 	RedirectedHosts []string `protobuf:"bytes,13,rep,name=redirected_hosts,json=redirectedHosts,proto3" json:"redirected_hosts,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Identifies the node's token_key. It is empty from v0.2.0 and earlier.
+	TokenKeyFingerprint []byte `protobuf:"bytes,14,opt,name=token_key_fingerprint,json=tokenKeyFingerprint,proto3" json:"token_key_fingerprint,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *CheckNodeResponse) Reset() {
@@ -199,6 +201,13 @@ func (x *CheckNodeResponse) GetRedirectedHosts() []string {
 	return nil
 }
 
+func (x *CheckNodeResponse) GetTokenKeyFingerprint() []byte {
+	if x != nil {
+		return x.TokenKeyFingerprint
+	}
+	return nil
+}
+
 type ReportUnreachableRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
@@ -260,7 +269,7 @@ const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	"\x10CheckNodeRequest\x12%\n" +
 	"\x0epeer_addresses\x18\x01 \x03(\tR\rpeerAddresses\x12\x1f\n" +
 	"\vleader_time\x18\x02 \x01(\x03R\n" +
-	"leaderTime\"\x95\x04\n" +
+	"leaderTime\"\xc9\x04\n" +
 	"\x11CheckNodeResponse\x12L\n" +
 	"\vpeer_errors\x18\x01 \x03(\v2+.cowstore.CheckNodeResponse.PeerErrorsEntryR\n" +
 	"peerErrors\x12\x1b\n" +
@@ -273,7 +282,8 @@ const file_internal_model_protocol_node_check_proto_rawDesc = "" +
 	" \x01(\tR\vmethodFault\x12'\n" +
 	"\x0fessential_count\x18\v \x01(\x04R\x0eessentialCount\x12)\n" +
 	"\x10silent_addresses\x18\f \x03(\tR\x0fsilentAddresses\x12)\n" +
-	"\x10redirected_hosts\x18\r \x03(\tR\x0fredirectedHosts\x1a=\n" +
+	"\x10redirected_hosts\x18\r \x03(\tR\x0fredirectedHosts\x122\n" +
+	"\x15token_key_fingerprint\x18\x0e \x01(\fR\x13tokenKeyFingerprint\x1a=\n" +
 	"\x0fPeerErrorsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"P\n" +

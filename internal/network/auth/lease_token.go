@@ -23,6 +23,11 @@ func (k LeaseTokenKey) SignReservation(address string, id uint64) []byte {
 	return k.computeMAC("cowstore reservation 1", id, address)
 }
 
+// ComputeFingerprint returns a value by which nodes compare their keys without disclosing them.
+func (k LeaseTokenKey) ComputeFingerprint() []byte {
+	return k.computeMAC("cowstore fingerprint 1", 0, "")
+}
+
 func (k LeaseTokenKey) computeMAC(domain string, id uint64, name string) []byte {
 	mac := hmac.New(sha256.New, k)
 	mac.Write(append(binary.BigEndian.AppendUint64([]byte(domain), id), name...))
