@@ -55,7 +55,7 @@ if has_program gcc "race detector"; then
 fi
 
 # These time real processes, so each package has the machine to itself.
-run_go_tests -tags bugs -count 1 -p 1 ./test/history ./test/bugs
+run_go_tests -tags bugs -count 1 -p 1 -parallel $((2 * $(nproc))) ./test/history ./test/bugs
 echo "Open bugs that did not show in this run; remove those that are fixed from the README's known issues:"
 grep -oP 'UNEXPECTED PASS:\K[^\\]*' "$output_directory/events" || echo " none"
 
