@@ -12,7 +12,12 @@ three regressions (names-1, -2, -3), and that Word's names were not recognized (
 The second saver now detects the rename: the lock on its temporary name returns the catalog's time, and a target whose change time is later is a conflict. `chmod` changes that time too, so a target that the mount
 knew at that name before the save, and the mount's own change, are exempt. The differential test's model counts those changes as possible conflicts.
 
-What remains: feature level 1 stores no change time, so the conflict is not detected before `upgrade finalize`.
+Feature level 1 stores no change time. There, each new file lists the first 1,024 entries of its directory, and a target that had another version in that listing is a conflict.
+The test below now runs at level 1 too, where it failed without this, and the script passes in its earlier form. A listing of 4,096 entries made a creation take 82 ms instead of 29 ms
+on an overloaded 8-core VM, so we lowered the limit.
+
+What remains, before `upgrade finalize`: a target that sorts after the listed entries or is in another directory, and a save during which the mount creates 4,096 other files.
+Listing everything would make filling a directory take quadratic time.
 
 Test: `TestSavesByRename`, "a save with a backup causes a conflict". It fails without the fix and passes with it. Both bugs' scripts pass.
 

@@ -9,6 +9,9 @@ Writes and `fchmod` now move only to a version that begins with the content of t
 
 What remains: a replacement that begins with the old content, as any does if that was empty, or that looks like a truncation, still gets the appends. Level 1 stores nothing that tells it from an append.
 
+We considered a token in an extended attribute, which a rename over the file replaces and an append keeps. We did not build it: each `open` for appending
+could then change the file, and the token would stay on it after the upgrade.
+
 Test: `TestSavesByRename`, "a replacement gets no earlier writer's changes", at level 1. It fails without the fix and passes with it. The bug's script passes.
 
 Cost: at level 1, appends after another machine's rewrite are a conflict, as with v0.1.0's mount.

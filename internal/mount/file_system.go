@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/timbrel-animation/cowstore"
@@ -35,6 +36,7 @@ func newFileSystem(ctx context.Context, client *cowstore.Client, root cowstore.F
 		fileCtx: client.NewTransferContext(ctx), pathLock: newPathLock(),
 		segmentBudget: semaphore.NewWeighted(maxLoadingSegments), pinBudget: semaphore.NewWeighted(maxPinnedVersionCount),
 	}
+	v.snapshots, _ = lru.New[uint64, *directorySnapshot](maxSnapshotCount) // It fails only for a size of 0.
 	v.inodes = newInodeTable(root, &v.locks)
 	v.inodes.supportsInodePaths = newInodePathCheck(ctx, client, v.inodes)
 	publisher := &publisher{

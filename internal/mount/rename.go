@@ -147,7 +147,7 @@ func (h *renameHandler) isAttached(o operand) bool {
 // renameNewFile changes no entry of the catalog: the file is still being written, and its commit will replace target.
 // Until then the inode stands for target's entry, which must therefore be absent or a regular file.
 func (h *renameHandler) renameNewFile(source, target operand) error {
-	if isSaveConflict(source.inode, target.inode) {
+	if h.isSaveConflict(source.inode, target.inode) {
 		return h.divertSave(source, target)
 	}
 	denial := h.checkGrant(path.Join(path.Dir(target.path), rand.Text()),
@@ -171,7 +171,7 @@ func (h *renameHandler) renameCommittedEntry(source, target operand, isBackup bo
 	if err := h.publishBeforeRename(source.inode); err != nil {
 		return err
 	}
-	if isSaveConflict(source.inode, target.inode) {
+	if h.isSaveConflict(source.inode, target.inode) {
 		return h.divertSave(source, target)
 	}
 	moved, err := h.commitOperations(func(transaction *cowstore.Transaction) error {

@@ -29,7 +29,7 @@ func (p provenance) isTemporary() bool {
 
 // isSaveConflict reports whether another machine has committed target, which may be nil, or renamed it to its name,
 // since this mount began to save it by creating temporary. It requires the mutexes of both.
-func isSaveConflict(temporary, target *kernelInode) bool {
+func (v *volume) isSaveConflict(temporary, target *kernelInode) bool {
 	save := temporary.provenance
 	if target == nil || target.fileType != cowstore.TypeFile || !save.isTemporary() ||
 		!target.provenance.committedAt.IsZero() {
@@ -39,7 +39,7 @@ func isSaveConflict(temporary, target *kernelInode) bool {
 	changedTime := target.getPriorChangedTime()
 	mayBeRenamed := !save.startTime.IsZero() && changedTime.After(save.startTime) && target.id > save.firstInodeID &&
 		!changedTime.Equal(target.info.CommitTime)
-	return target.info.Version > save.startVersion || mayBeRenamed
+	return target.info.Version > save.startVersion || mayBeRenamed || v.isAbsentFromSnapshot(save, target)
 }
 
 // divertSave moves a temporary file to a conflict name beside target, because an application deletes its temporary file
@@ -87,7 +87,7 @@ func (h *renameHandler) checkBackup(source, target operand) (isBackup bool, err 
 			continue
 		}
 		defer lockInodes(sibling, source.inode)()
-		if isSaveConflict(sibling, source.inode) {
+		if h.isSaveConflict(sibling, source.inode) {
 			path := h.inodes.getChildPath(source.parent, name)
 			err = h.divertSave(operand{parent: source.parent, name: name, path: path, inode: sibling}, source)
 		}

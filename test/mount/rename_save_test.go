@@ -82,7 +82,6 @@ func testRotation(t *testing.T, m *mount) {
 }
 
 func testConflictAfterBackupSave(t *testing.T, m *mount) {
-	requireLevel2(t)
 	peer := m.startPeer()
 	for name, temporaryName := range map[string]string{"scene": "scene@", "report": "WRD0001"} {
 		m.putContent(name, "old")
