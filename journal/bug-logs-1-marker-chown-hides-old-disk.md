@@ -1,6 +1,6 @@
 # logs-1: `chown` of a current restart marker hides an old catalog disk
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on 029ca6e, in 3 of 3 runs. The control and fd9302c pass: it is a regression of 2acc3d3, a fix of recorded-7.
 
@@ -10,4 +10,5 @@ Found by a tester, a model, on 029ca6e, in 3 of 3 runs. The control and fd9302c 
 - Cause, from reading: `eraseRestoredMarker` (internal/catalog/consensus/raftlog/marker.go) erases a marker whose change time differs from its
   modification time, also one that rejects the log. The log is then `Unverified`, which counts as intact, instead of `Stale`.
 
-No fix was attempted. Such a marker could lose only its power to accept a log.
+Such a marker now loses only its power to accept a log: one that rejects the log stays, and so does the progress row.
+`TestMarkerWithChangedTimesStillRejectsAnOldDisk` was seen to fail without the fix, and the script passes. There is no cost.

@@ -6,7 +6,7 @@ Collected from the journal by a model. Three checks now narrow it.
 
 - A file beside the marker holds the kernel's boot ID, so a marker that outlasts a reboot counts as absent. Refusing other file systems
   than tmpfs would have broken existing configurations. `TestMarkerOfAnotherBootVerifiesNoDisk` fails without it.
-- A marker whose modification time differs from its change time counts as absent. `cp -a`, `tar` and `rsync -a` leave it so, and a write
+- A marker whose modification time differs from its change time verifies no disk. `cp -a`, `tar` and `rsync -a` leave it so, and a write
   does not. `TestRestoredMarkerVerifiesNoDisk` was seen to fail without it, and the bug's first script passes. Cost: `chown` or `chmod`
   of the marker makes the next start a recovery.
 - A process that starts asks the witnesses anyway. It now neither campaigns with, nor votes for, a log that ends below what they have

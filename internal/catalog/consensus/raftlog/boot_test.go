@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"math/rand/v2"
 	"os"
 	"testing"
 	"time"
@@ -40,4 +41,28 @@ func TestRestoredMarkerVerifiesNoDisk(t *testing.T) {
 	require.NoError(t, os.Chtimes(options.getMarkerPath(), time.Time{}, time.Now().Add(-time.Minute)))
 	requireStart(Unverified)
 	requireStart(Current)
+}
+
+func TestMarkerWithChangedTimesStillRejectsAnOldDisk(t *testing.T) {
+	options, disk := newTestOptions()
+	options.MarkerFS, options.MarkerDirectory = vfs.Default, t.TempDir()
+	log, _ := openLog(t, options)
+	writeEntries(t, log, 1, 1)
+	oldDisk := disk.Crash(rand.New(rand.NewPCG(0, 0)))
+	writeEntries(t, log, 2, 2)
+	for _, start := range []struct {
+		disk     vfs.FS
+		expected Freshness
+	}{{oldDisk, Stale}, {disk, Unverified}, {oldDisk, Stale}, {disk, Unverified}} {
+		require.NoError(t, log.Close())
+		require.NoError(t, os.Chtimes(options.getMarkerPath(), time.Time{}, time.Now().Add(-time.Minute)))
+		options.FS = start.disk
+		var contents Contents
+		log, contents = openLog(t, options)
+		require.Equal(t, start.expected, contents.Freshness)
+	}
+	require.NoError(t, log.Close())
+	log, contents := openLog(t, options)
+	require.Equal(t, Unverified, contents.Freshness, "the erasure outlasts the process")
+	require.NoError(t, log.Close())
 }

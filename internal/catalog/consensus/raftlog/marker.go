@@ -73,7 +73,8 @@ func (l *Log) openMarker() (freshness Freshness, isSynced bool, err error) {
 	case stored.Version != formatVersion:
 		return 0, false, newVersionError(l.options.getMarkerPath(), stored.Version)
 	case stored.acceptsDisk(l.incarnation, l.sequence):
-		return Current, stored.Incarnation == l.incarnation && stored.Sequence == l.sequence, nil
+		freshness, err = l.checkMarkerTimes()
+		return freshness, stored.Incarnation == l.incarnation && stored.Sequence == l.sequence, err
 	}
 	return Stale, false, nil
 }
@@ -88,26 +89,24 @@ func (l *Log) readMarkerFile() ([]byte, error) {
 		return nil, err
 	}
 	content, err := readContent(l.markerFile)
-	if err == nil {
-		err = l.eraseRestoredMarker(content)
-	}
 	if err == nil && len(l.options.BootID) > 0 {
 		err = l.bindMarkerToBoot(content)
 	}
 	return content, err
 }
 
-// eraseRestoredMarker erases the marker, and its content, if a program has set its modification time, as one that
-// restores a backup does. A write gives it the change time, which no program can set.
-func (l *Log) eraseRestoredMarker(content []byte) error {
+// checkMarkerTimes erases a marker that accepts the log if a program has set its modification time, as one that
+// restores a backup does. A write gives it the change time, which no program can set. A marker that rejects the log is
+// evidence at any age, and so is the progress.
+func (l *Log) checkMarkerTimes() (Freshness, error) {
 	info, err := l.markerFile.Stat()
 	if err != nil {
-		return err
+		return 0, err
 	}
 	if status, ok := info.Sys().(*syscall.Stat_t); ok && status.Mtim != status.Ctim {
-		return l.eraseMarker(content)
+		return Unverified, l.eraseMarker(make([]byte, progressOffset))
 	}
-	return nil
+	return Current, nil
 }
 
 func (l *Log) eraseMarker(content []byte) error {
