@@ -5,20 +5,26 @@ import (
 	"time"
 )
 
-// leaderClockLifetime exceeds the longest pause that the removal of one tree may have.
-const leaderClockLifetime = 20 * time.Second
+const (
+	// leaderClockLifetime exceeds the longest pause that the removal of one tree may have.
+	leaderClockLifetime = 20 * time.Second
+	// Two checks that arrive minSampleInterval apart, and whose offsets differ by at most maxOffsetDifference, were not
+	// delayed. Those that a paused process finds queued arrive together.
+	minSampleInterval   = replicaRoundInterval / 2
+	maxOffsetDifference = minSampleInterval / 2
+)
 
 // LeaderClock follows the wall clock of the last other catalog replica that checked this one.
 type LeaderClock struct {
 	ownName string
 	mutex   sync.Mutex
-	// samples has the last two, newest first. A request that was delayed gives an early time, so the later one counts.
-	samples [2]clockSample
+	// confirmed is the last sample that its predecessor agreed with. A zero offset means that there is no sample.
+	previous, confirmed clockSample
 }
 
 type clockSample struct {
-	unixTime    int64
-	receiveTime time.Duration
+	// offset is the leader's Unix time minus receiveTime. A delay lowers it.
+	offset, receiveTime time.Duration
 }
 
 func (c *LeaderClock) addSample(leaderName string, unixTime int64, now time.Duration) {
@@ -27,18 +33,19 @@ func (c *LeaderClock) addSample(leaderName string, unixTime int64, now time.Dura
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.samples = [2]clockSample{{unixTime, now}, c.samples[0]}
+	sample := clockSample{time.Duration(unixTime) - now, now}
+	if now-c.previous.receiveTime >= minSampleInterval && (sample.offset-c.previous.offset).Abs() <= maxOffsetDifference {
+		c.confirmed = sample
+	} else if c.confirmed.offset != 0 {
+		c.confirmed.offset = max(c.confirmed.offset, sample.offset)
+	}
+	c.previous = sample
 }
 
-// EstimateTime returns that clock's Unix time in nanoseconds at the scheduler time now. ok is false unless a check
-// arrived within leaderClockLifetime.
+// EstimateTime returns that clock's Unix time in nanoseconds at the scheduler time now. ok is false unless a sample was
+// confirmed within leaderClockLifetime.
 func (c *LeaderClock) EstimateTime(now time.Duration) (unixTime int64, ok bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	for _, sample := range c.samples {
-		if sample.unixTime != 0 {
-			unixTime = max(unixTime, sample.unixTime+int64(now-sample.receiveTime))
-		}
-	}
-	return unixTime, unixTime != 0 && now-c.samples[0].receiveTime <= leaderClockLifetime
+	return int64(c.confirmed.offset + now), c.confirmed.offset != 0 && now-c.confirmed.receiveTime <= leaderClockLifetime
 }

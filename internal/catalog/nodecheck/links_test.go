@@ -178,3 +178,21 @@ func TestLeaderThatNoReplicaCanCallResigns(t *testing.T) {
 		require.Zero(t, withoutOwnAddress.resignationCount.Load())
 	})
 }
+
+func TestChecksThatWereQueuedDuringAPauseSetNoClock(t *testing.T) {
+	const startTime = 1e9 * time.Second
+	var informed, uninformed LeaderClock
+	for now := time.Second; now <= 2*time.Second; now += replicaRoundInterval {
+		informed.addSample("leader", int64(startTime+now), now)
+	}
+	const resumeTime = 15 * time.Second
+	for _, sendTime := range []time.Duration{3 * time.Second, 3 * time.Second, 7 * time.Second, 11 * time.Second} {
+		informed.addSample("leader", int64(startTime+sendTime), resumeTime)
+		uninformed.addSample("leader", int64(startTime+sendTime), resumeTime)
+	}
+	unixTime, ok := informed.EstimateTime(resumeTime)
+	require.True(t, ok)
+	require.EqualValues(t, startTime+resumeTime, unixTime)
+	_, ok = uninformed.EstimateTime(resumeTime)
+	require.False(t, ok)
+}
