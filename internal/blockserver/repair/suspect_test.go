@@ -45,6 +45,25 @@ func TestUnreadableLastCopyIsKeptAndRetried(t *testing.T) {
 	}
 }
 
+func TestUnreadableBlocksDoNotStopTheDrainOfOtherPartitions(t *testing.T) {
+	const damagedCount = 6
+	runCluster(t, 4, func(t *testing.T, c *cluster) {
+		drained := c.Servers[0]
+		for _, replica := range drained.Store.ListReplicas()[:damagedCount] {
+			route := c.listRoutes()[replica.Partition-1]
+			damaged := c.newBlock(route.Partition, 0)
+			require.NoError(t, c.putBlocks(route, damaged))
+			for _, member := range route.Members {
+				c.corruptBlock(c.findServer(member), damaged)
+			}
+		}
+		c.drainServer(drained)
+		c.waitUntil("only the damaged partitions remain", func() bool {
+			return len(drained.Store.ListReplicas()) == damagedCount
+		})
+	})
+}
+
 func TestServerThatAcceptsNoCallsIsNotHealthy(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		allow := c.refuseCalls(protocol.Ping.Descriptor, nil)

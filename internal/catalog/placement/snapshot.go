@@ -124,6 +124,7 @@ func (p *partitionEntry) buildSnapshot(stores []*policy.Store, memberBuffer []po
 		snapshot.FormerMembers = append(snapshot.FormerMembers, policy.FormerMember{
 			Store: stores[former.store.index], Substitute: block.StoreID(row.Substitute),
 			IsComplete: row.IsComplete && former.report.GetMissingCount() == 0, IsReleased: isReleased(row),
+			IsStalled: p.isHeldByUnreadableBlock(former),
 		})
 		snapshot.BlockCount = max(snapshot.BlockCount, former.report.GetBlockCount())
 		snapshot.Bytes = max(snapshot.Bytes, former.report.GetLiveBytes())

@@ -142,6 +142,9 @@ func (s *summary) addPartition(
 	for index, member := range snapshot.Members {
 		server := serversByStore[member.Store.Index]
 		server.MemberCount++
+		if slices.ContainsFunc(partition.formerMembers, partition.isHeldByUnreadableBlock) {
+			server.UnreadableMoveCount++
+		}
 		isMoveDestination := index == len(snapshot.Members)-1 && snapshot.IsMoving()
 		if !isMoveDestination && (!member.IsCurrent || member.MissingCount > 0) {
 			server.Current = false

@@ -1260,7 +1260,7 @@ type ServerInfo struct {
 	OpeningStores []string `protobuf:"bytes,23,rep,name=opening_stores,json=openingStores,proto3" json:"opening_stores,omitempty"`
 	// The former memberships of partitions whose members still lack blocks.
 	IncompleteMoveCount int64 `protobuf:"varint,24,opt,name=incomplete_move_count,json=incompleteMoveCount,proto3" json:"incomplete_move_count,omitempty"`
-	// The former memberships that are kept because their copy of a block is unreadable, and no other copy is intact.
+	// The memberships and former ones that cannot end, because a former member has an unreadable last copy of a block.
 	UnreadableMoveCount int64 `protobuf:"varint,25,opt,name=unreadable_move_count,json=unreadableMoveCount,proto3" json:"unreadable_move_count,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache

@@ -112,6 +112,8 @@ type FormerMember struct {
 	// IsComplete means that the store has every block that its successor lacks.
 	IsComplete bool
 	IsReleased bool
+	// IsStalled means that it has sent all that it can, and is kept for an unreadable block.
+	IsStalled bool
 }
 
 // Partition is one entry of the cluster map.

@@ -148,7 +148,9 @@ func (p *planner) addPartition(partition *Partition) {
 		p.allocate(partition, member.Store, member.IsComplete)
 	}
 	for _, former := range partition.FormerMembers {
-		p.allocations[former.Store.Index].outgoingCount++
+		if !former.IsStalled {
+			p.allocations[former.Store.Index].outgoingCount++
+		}
 	}
 }
 
