@@ -300,6 +300,9 @@ func (f *File) flushOperation(ctx context.Context, earlier []operation) (*protoc
 		write.BaseVersion, write.BaseChecksum = f.base.File.Version, f.base.File.Root.ComputeChecksum()
 		inherited = f.base.File
 	}
+	if err := f.awaitVerification(ctx, write); err != nil {
+		return nil, err
+	}
 	if f.destination.isPredicted {
 		options.force, options.expectedVersion = false, f.destination.expectedVersion
 	}

@@ -91,6 +91,7 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.Merge, s.mergePatch)
 	rpc.Handle(mux, protocol.FoldPatches, s.serveFold)
 	rpc.Handle(mux, protocol.VerifyTree, s.serveVerification)
+	rpc.Handle(mux, protocol.AwaitVerification, s.options.Catalog.AwaitVerification)
 }
 
 // Statistics returns the counters.

@@ -81,8 +81,11 @@ func (s *Service) VerifyTree(ctx context.Context, base, root *protocol.Root) err
 			detached, cancel := scheduler.WithTimeout(term.ctx, outage.Timeout)
 			defer cancel()
 			start := scheduler.Now()
-			if entry.err = verify(detached); detached.Err() != nil {
-				entry.err = errcode.Unavailable.Errorf("the verification of a tree has outlasted its timeout or its leader")
+			switch entry.err = verify(detached); {
+			case term.ctx.Err() != nil:
+				entry.err = errcode.NotLeader.Errorf("the verification of a tree has outlasted its leader")
+			case detached.Err() != nil:
+				entry.err = errcode.Unavailable.Errorf("the verification of a tree has outlasted its timeout")
 			}
 			close(entry.done)
 			if entry.err == nil && scheduler.Now()-start >= longVerification {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
@@ -16,7 +17,11 @@ import (
 // to a family. So the leader reads the new nodes of a foreign write: one by a user who may not write the file that has
 // the family's oldest version.
 
-const maxCachedOriginCount = 1 << 16
+const (
+	maxCachedOriginCount = 1 << 16
+	// verificationWaitTimeout bounds one AwaitVerification request.
+	verificationWaitTimeout = time.Second
+)
 
 // originCache maps a family to the inode of its oldest version. Finding that skips the rows of all purged versions.
 type originCache struct {
@@ -69,6 +74,35 @@ func (s *Service) verifyForeignTrees(ctx context.Context, command *catalogpb.Com
 		}
 	}
 	return nil, nil
+}
+
+// AwaitVerification serves protocol.AwaitVerification. It leaves the report of a failed verification to the commit.
+func (s *Service) AwaitVerification(
+	ctx context.Context, write *protocol.WriteFile,
+) (*protocol.VerificationStatus, error) {
+	caller, status := s.newCaller(ctx), &protocol.VerificationStatus{}
+	if err := validateRoot(write.Root); err != nil || caller.Admin || s.options.VerifyTree == nil {
+		return status, err
+	}
+	var base *protocol.Root
+	// A replica that does not lead may lack the base.
+	err := s.options.Database.Read(ctx, func(reader state.Reader) error {
+		if permissions := loadCallerPermissions(reader, caller); permissions.CheckTree(writeLevel, "/") != nil {
+			base = s.findForeignBase(reader, permissions, write.BaseVersion)
+		}
+		return nil
+	})
+	if err != nil || base == nil {
+		return status, err
+	}
+	ctx, cancel := s.options.Scheduler.WithTimeout(ctx, verificationWaitTimeout)
+	defer cancel()
+	if err := s.options.VerifyTree(ctx, base, write.Root); errors.Is(err, errcode.NotLeader) {
+		return nil, err
+	} else if err != nil {
+		status.IsRunning = ctx.Err() != nil
+	}
+	return status, nil
 }
 
 // findForeignBases returns, by operation, the base of each foreign write of an undecided attempt.

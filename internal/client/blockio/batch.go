@@ -53,6 +53,9 @@ func (u *Upload) Transaction() block.TransactionID { return u.transaction }
 // HasBlocks reports whether a server may hold a block of the transaction.
 func (u *Upload) HasBlocks() bool { return u.issuedCount.Load() > 0 }
 
+// CountBlocks returns the number of block IDs that the transaction has used.
+func (u *Upload) CountBlocks() uint64 { return u.issuedCount.Load() }
+
 // Block is content with its checksums, which stay valid when it is rewritten under another ID.
 type Block struct {
 	content []byte

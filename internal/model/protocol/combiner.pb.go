@@ -232,6 +232,51 @@ func (x *VerifyTreeRequest) GetRoot() *Root {
 	return nil
 }
 
+type VerificationStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The leader is still reading the tree.
+	IsRunning     bool `protobuf:"varint,1,opt,name=is_running,json=isRunning,proto3" json:"is_running,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VerificationStatus) Reset() {
+	*x = VerificationStatus{}
+	mi := &file_internal_model_protocol_combiner_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VerificationStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VerificationStatus) ProtoMessage() {}
+
+func (x *VerificationStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_combiner_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VerificationStatus.ProtoReflect.Descriptor instead.
+func (*VerificationStatus) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_combiner_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VerificationStatus) GetIsRunning() bool {
+	if x != nil {
+		return x.IsRunning
+	}
+	return false
+}
+
 type FoldRequest_Patch struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Request *MergeRequest          `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -245,7 +290,7 @@ type FoldRequest_Patch struct {
 
 func (x *FoldRequest_Patch) Reset() {
 	*x = FoldRequest_Patch{}
-	mi := &file_internal_model_protocol_combiner_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_combiner_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -257,7 +302,7 @@ func (x *FoldRequest_Patch) String() string {
 func (*FoldRequest_Patch) ProtoMessage() {}
 
 func (x *FoldRequest_Patch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_combiner_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_combiner_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -306,7 +351,7 @@ type FoldResponse_Outcome struct {
 
 func (x *FoldResponse_Outcome) Reset() {
 	*x = FoldResponse_Outcome{}
-	mi := &file_internal_model_protocol_combiner_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_combiner_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -318,7 +363,7 @@ func (x *FoldResponse_Outcome) String() string {
 func (*FoldResponse_Outcome) ProtoMessage() {}
 
 func (x *FoldResponse_Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_combiner_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_combiner_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +428,10 @@ const file_internal_model_protocol_combiner_proto_rawDesc = "" +
 	"\fappend_shift\x18\x03 \x01(\x03R\vappendShift\"[\n" +
 	"\x11VerifyTreeRequest\x12\"\n" +
 	"\x04base\x18\x01 \x01(\v2\x0e.cowstore.RootR\x04base\x12\"\n" +
-	"\x04root\x18\x02 \x01(\v2\x0e.cowstore.RootR\x04rootB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\x04root\x18\x02 \x01(\v2\x0e.cowstore.RootR\x04root\"3\n" +
+	"\x12VerificationStatus\x12\x1d\n" +
+	"\n" +
+	"is_running\x18\x01 \x01(\bR\tisRunningB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_combiner_proto_rawDescOnce sync.Once
@@ -397,28 +445,29 @@ func file_internal_model_protocol_combiner_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_combiner_proto_rawDescData
 }
 
-var file_internal_model_protocol_combiner_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_model_protocol_combiner_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_model_protocol_combiner_proto_goTypes = []any{
 	(*FoldRequest)(nil),          // 0: cowstore.FoldRequest
 	(*FoldResponse)(nil),         // 1: cowstore.FoldResponse
 	(*VerifyTreeRequest)(nil),    // 2: cowstore.VerifyTreeRequest
-	(*FoldRequest_Patch)(nil),    // 3: cowstore.FoldRequest.Patch
-	(*FoldResponse_Outcome)(nil), // 4: cowstore.FoldResponse.Outcome
-	(*Root)(nil),                 // 5: cowstore.Root
-	(*Error)(nil),                // 6: cowstore.Error
-	(*MergeRequest)(nil),         // 7: cowstore.MergeRequest
+	(*VerificationStatus)(nil),   // 3: cowstore.VerificationStatus
+	(*FoldRequest_Patch)(nil),    // 4: cowstore.FoldRequest.Patch
+	(*FoldResponse_Outcome)(nil), // 5: cowstore.FoldResponse.Outcome
+	(*Root)(nil),                 // 6: cowstore.Root
+	(*Error)(nil),                // 7: cowstore.Error
+	(*MergeRequest)(nil),         // 8: cowstore.MergeRequest
 }
 var file_internal_model_protocol_combiner_proto_depIdxs = []int32{
-	5,  // 0: cowstore.FoldRequest.current:type_name -> cowstore.Root
-	3,  // 1: cowstore.FoldRequest.patches:type_name -> cowstore.FoldRequest.Patch
-	4,  // 2: cowstore.FoldResponse.outcomes:type_name -> cowstore.FoldResponse.Outcome
-	5,  // 3: cowstore.FoldResponse.root:type_name -> cowstore.Root
-	6,  // 4: cowstore.FoldResponse.upload_error:type_name -> cowstore.Error
-	5,  // 5: cowstore.VerifyTreeRequest.base:type_name -> cowstore.Root
-	5,  // 6: cowstore.VerifyTreeRequest.root:type_name -> cowstore.Root
-	7,  // 7: cowstore.FoldRequest.Patch.request:type_name -> cowstore.MergeRequest
-	5,  // 8: cowstore.FoldRequest.Patch.base:type_name -> cowstore.Root
-	6,  // 9: cowstore.FoldResponse.Outcome.refusal:type_name -> cowstore.Error
+	6,  // 0: cowstore.FoldRequest.current:type_name -> cowstore.Root
+	4,  // 1: cowstore.FoldRequest.patches:type_name -> cowstore.FoldRequest.Patch
+	5,  // 2: cowstore.FoldResponse.outcomes:type_name -> cowstore.FoldResponse.Outcome
+	6,  // 3: cowstore.FoldResponse.root:type_name -> cowstore.Root
+	7,  // 4: cowstore.FoldResponse.upload_error:type_name -> cowstore.Error
+	6,  // 5: cowstore.VerifyTreeRequest.base:type_name -> cowstore.Root
+	6,  // 6: cowstore.VerifyTreeRequest.root:type_name -> cowstore.Root
+	8,  // 7: cowstore.FoldRequest.Patch.request:type_name -> cowstore.MergeRequest
+	6,  // 8: cowstore.FoldRequest.Patch.base:type_name -> cowstore.Root
+	7,  // 9: cowstore.FoldResponse.Outcome.refusal:type_name -> cowstore.Error
 	10, // [10:10] is the sub-list for method output_type
 	10, // [10:10] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
@@ -439,7 +488,7 @@ func file_internal_model_protocol_combiner_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_combiner_proto_rawDesc), len(file_internal_model_protocol_combiner_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

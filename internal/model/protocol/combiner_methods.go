@@ -8,3 +8,7 @@ var (
 	// VerifyTree fails with errcode.Corrupt if a node that the root adds to the base is missing or malformed.
 	VerifyTree = rpc.NewMethod[VerifyTreeRequest, Empty](226, "VerifyTree", rpc.RoleServer, rpc.KindCatalog)
 )
+
+// AwaitVerification starts the verification of its tree that the commit of a write would need, if any, and waits for it
+// for up to a second. That commit then finds the result, and does not wait within its own timeout.
+var AwaitVerification = rpc.NewMethod[WriteFile, VerificationStatus](227, "AwaitVerification", rpc.RoleUser)
