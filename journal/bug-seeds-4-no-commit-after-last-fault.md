@@ -11,7 +11,8 @@ waits six heartbeat intervals before it declares a silent server down. That is 3
 partition had a member on one of two destroyed servers, which the leader replaced at 19:51.
 
 **Change to the simulation.** The 30 minutes of `settlingTime` now count from the last successful `trust-disk`, if that is later than the last
-fault. The limit of 24 hours still counts from the fault. With that change alone, the seed passes on d2eca42.
+fault. That applies only to the required commit: at the second reader's request, pending operations must still
+return within 30 minutes of the fault. The limit of 24 hours counts from the fault too. With that change alone, the seed passes on d2eca42.
 
 **Review**, by a second reader, a model, from reading. The old form was wrong to count the wait for the operator against the commit.
 As changed in 4c34c5d, the test is weaker in one respect: the check that earlier operations have returned is also postponed, by up to

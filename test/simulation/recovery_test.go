@@ -25,15 +25,15 @@ const (
 // checkRecovery runs after the last fault. The clients stay connected, so an idle lease must hold back no garbage.
 func (s *simulation) checkRecovery(findDivergence func() error) {
 	s.control.Sleep(settlingTime)
-	// The loss of the catalog's disks ends only with the operator's trust-disk.
-	if remaining := s.overrideTime + settlingTime - s.Now(); remaining > 0 {
-		s.control.Sleep(remaining)
-	}
 	for _, workstation := range slices.Concat(s.clients, s.temporaryClients) {
 		if workstation.operationCount > 0 {
 			s.Failf("%d operations of %s have not returned %s after the last fault",
 				workstation.operationCount, workstation.name, settlingTime)
 		}
+	}
+	// The loss of the catalog's disks ends only with the operator's trust-disk.
+	if remaining := s.overrideTime + settlingTime - s.Now(); remaining > 0 {
+		s.control.Sleep(remaining)
 	}
 	for _, workstation := range s.clients {
 		workstation.requireSuccess("commit", newCommitOperation((*commit).createFile))
