@@ -221,6 +221,10 @@ func (t *Transaction) completeConflict(ctx context.Context, index int, current V
 		}
 	}
 	if failed.getExpectedVersion() == 0 {
+		if typed, ok := errors.AsType[*ConflictError](conflict); ok && current == 0 {
+			// Only an entry violates this precondition, and the path had none before the commit.
+			typed.isCreatedEarlier = index > 0
+		}
 		return markAbsenceRequired(conflict)
 	}
 	return conflict

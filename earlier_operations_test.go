@@ -161,3 +161,12 @@ func TestConflictBetweenTwoEditsOfOneTransactionIsFinal(t *testing.T) {
 		require.Equal(t, 1, commitCount)
 	})
 }
+
+func TestConflictWithAPathThatAnEarlierOperationCreatedMatchesErrExist(t *testing.T) {
+	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		_, err := client.Update(t.Context(), func(transaction *cowstore.Transaction) error {
+			return errors.Join(transaction.Symlink("target", "/p"), transaction.Rename("/a", "/p"))
+		})
+		require.ErrorIs(t, err, fs.ErrExist)
+	})
+}

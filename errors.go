@@ -62,6 +62,8 @@ type ConflictError struct {
 	Message string
 
 	requiresAbsence bool
+	// isCreatedEarlier means that the entry is from an earlier operation of the transaction, so Current may be nil.
+	isCreatedEarlier bool
 }
 
 func (e *ConflictError) Error() string { return e.Message }
@@ -70,7 +72,7 @@ func (e *ConflictError) Unwrap() error { return ErrConflict }
 
 // Is reports whether target is fs.ErrExist and the conflict is that the path exists.
 func (e *ConflictError) Is(target error) bool {
-	return target == fs.ErrExist && e.requiresAbsence && e.Current != nil
+	return target == fs.ErrExist && e.requiresAbsence && (e.Current != nil || e.isCreatedEarlier)
 }
 
 // markAbsenceRequired records, if err is a conflict, that its operation expected no entry.
