@@ -42,6 +42,8 @@ type backlogQueue struct {
 	latency, usualLatency, requestInterval               time.Duration
 	lastLatency, lastSuccessAt, lastRetryAt, recoveryEnd time.Duration
 	waiterCount                                          int
+	// startupEnd is recoveryPeriod after the creation of the client. Until deferralEnd, new operations join the backlog.
+	startupEnd, deferralEnd, lastArrivalAt time.Duration
 	// isFailing holds from an outage until the next success.
 	isFailing bool
 }
@@ -50,15 +52,27 @@ func newBacklogQueue(scheduler sched.Scheduler) *backlogQueue {
 	now := scheduler.Now()
 	return &backlogQueue{
 		turn: sched.NewSemaphore(scheduler, 1), lastSuccessAt: now, lastRetryAt: now - maxBacklogGap, recoveryEnd: now,
+		startupEnd: now + recoveryPeriod, deferralEnd: now - maxBacklogGap, lastArrivalAt: now,
 	}
 }
 
-func (q *backlogQueue) recordSuccess(sentAt, now time.Duration) {
+func (c *Client) recordLatency(sentAt time.Duration) {
+	now := c.scheduler.Now()
+	isDelayed := c.isDelayedByStartup(now)
+	if isDelayed {
+		c.backlog.extendDeferral(now-sentAt, now)
+	}
+	c.backlog.recordSuccess(sentAt, now, !isDelayed)
+}
+
+func (q *backlogQueue) recordSuccess(sentAt, now time.Duration, isUsual bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.latency += (now - sentAt - q.latency) / 8
 	if q.waiterCount == 0 {
-		q.usualLatency += (now - sentAt - q.usualLatency) / 16
+		if isUsual {
+			q.usualLatency += (now - sentAt - q.usualLatency) / 16
+		}
 		q.requestInterval += (min(now-q.lastSuccessAt, maxRequestInterval) - q.requestInterval) / 16
 	}
 	q.lastLatency, q.lastSuccessAt, q.isFailing = now-sentAt, now, false
@@ -80,9 +94,14 @@ func (q *backlogQueue) recordOutage(now time.Duration) {
 func (q *backlogQueue) isCongested(lookupLatency, now time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	limit := congestionMargin + congestionFactor*q.usualLatency
+	limit := q.getLatencyLimit()
 	return now < q.recoveryEnd &&
 		(lookupLatency > limit || q.lastLatency > limit && now-q.lastSuccessAt < maxRequestInterval)
+}
+
+// getLatencyLimit requires the mutex.
+func (q *backlogQueue) getLatencyLimit() time.Duration {
+	return congestionMargin + congestionFactor*q.usualLatency
 }
 
 // takeRetry returns the remaining gap. If that is not positive, it starts the next one.
@@ -93,7 +112,7 @@ func (q *backlogQueue) takeRetry(now time.Duration, clientCount uint64) time.Dur
 	if !q.isFailing {
 		gap = min(gap, latencyFactor*q.latency)
 	}
-	remaining := q.lastRetryAt + gap - now
+	remaining := max(q.lastRetryAt, q.deferralEnd) + gap - now
 	if remaining <= 0 {
 		q.lastRetryAt = now
 	}
@@ -124,13 +143,15 @@ func (c *Client) waitInBacklog(ctx context.Context, startedAt time.Duration) {
 }
 
 // PaceOperation follows the lookup with which an operation began at startedAt. It reports whether it has made the
-// operation wait in the backlog: after an outage of the catalog, or while the cluster is still slow after any outage.
+// operation wait in the backlog: after an outage of the catalog, or while the cluster is still slow after any outage
+// or after the start of many clients.
 func (c *Client) PaceOperation(ctx context.Context, startedAt time.Duration, hasLackedLeader bool) bool {
 	switch now := c.scheduler.Now(); {
 	case !c.isPaced():
 		return false
 	case hasLackedLeader && now-startedAt >= minPacedOutage:
 		c.backlog.recordOutage(now)
+	case c.isDelayedByStartup(now) && c.backlog.extendDeferral(now-startedAt, now):
 	case !c.backlog.isCongested(now-startedAt, now):
 		return false
 	}

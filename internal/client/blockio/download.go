@@ -265,7 +265,7 @@ func (d *download) recordSuccess(winner *source) {
 	}
 	d.gate.Open()
 	client.retries.RecordSuccess()
-	client.backlog.recordSuccess(winner.sentAt, now)
+	client.recordLatency(winner.sentAt)
 	client.health.recordSuccess(winner.replica, getOperation)
 	d.mutex.Lock()
 	defer d.mutex.Unlock()

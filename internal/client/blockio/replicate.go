@@ -162,7 +162,7 @@ func (r *replication) sendPayload(ctx context.Context, forwarder int) []putFailu
 	r.deadline += r.transferTime.Truncate(time.Second)
 	switch {
 	case len(failures) == 0:
-		client.backlog.recordSuccess(calls.sentAt, client.scheduler.Now())
+		client.recordLatency(calls.sentAt)
 		client.putLatency.addSample(r.batch.size, calls.getElapsed())
 		if !slices.Contains(lacksContact[:], false) {
 			return r.upload.confirmRoute(ctx, r.batch)
