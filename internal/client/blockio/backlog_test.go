@@ -101,3 +101,33 @@ func TestGetOpensNoConnectionWhileHandshakesAreSlow(t *testing.T) {
 		}
 	})
 }
+
+func TestSlowGetDefersOperationsOnlyOfANewClientWithSlowHandshakes(t *testing.T) {
+	for _, test := range []struct {
+		clientCount                   uint64
+		age, latency                  time.Duration
+		hasSlowHandshakes, isDeferred bool
+	}{
+		{2000, time.Second, time.Second, true, true},
+		{2000, time.Second, time.Second, false, false},
+		{2000, time.Second, 0, true, false},
+		{2000, time.Minute, time.Second, true, false},
+		{10, time.Second, time.Second, true, false},
+	} {
+		runOnCluster(t, 3, func(t *testing.T, h *harness) {
+			var caller rpc.Caller = h
+			if test.hasSlowHandshakes {
+				caller = congestedPool{&fakePool{Caller: h}}
+			}
+			pointer, client := h.putBlocks(1)[0], h.newClientAmong(test.clientCount, caller)
+			setFault(blocklayer.Fault{Delay: test.latency}, h.Servers...)
+			time.Sleep(test.age)
+			require.False(t, client.DeferOperation(ctx))
+			require.NoError(t, getBlock(client, pointer))
+			start := time.Now()
+			require.Equal(t, test.isDeferred, client.DeferOperation(ctx))
+			require.Equal(t, test.isDeferred, time.Since(start) >= time.Second)
+			require.False(t, client.DeferOperation(ctx))
+		})
+	}
+}
