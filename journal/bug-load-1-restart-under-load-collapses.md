@@ -28,7 +28,8 @@ load. recorded-35 and recorded-36 were not repeated on many machines.
 
 **Open: a cold start of all 2,000 clients at the full rate misses that bound.** Four runs served 315, 141, 39 and 59 publishes/s
 after 60 s. Of the last three, two recovered after 100 and 120 s, and one was at 317 by then. An earlier variant had passed in one
-run; the reason for the difference is unknown. A cold start is no outage, so the backlog queue does not pace it.
+run; the reason for the difference is unknown. A cold start is no outage, so the backlog queue did not pace it.
+[recorded-35](bug-recorded-35-clients-that-start-once.md) has the later change and its runs.
 
 **Test.** `TestBacklogOfAnOutageIsPacedOnlyInABusyCluster`, `TestSlowLookupDefersAnOperationOnlySoonAfterAnOutage`,
 `TestGetOpensNoConnectionWhileHandshakesAreSlow`, `TestHandshakeDelayExcludesOneSlowServerAndTheNetwork`. The script passes.
