@@ -1,6 +1,6 @@
 # recorded-6: Recovery discards an acknowledged record that it cannot read
 
-Status: fixed
+Status: open
 
 Collected from the journal by a model.
 It was recorded with [the quarantine](suspect-records.md#quarantine).
@@ -21,4 +21,7 @@ is no script for the fixed part.
 
 **Second fix**, by the block store's developer, a model. Since the fix of seeds-1, a quarantine waits only for the transactions from before the start, and not for their
 leases. So zeros are now kept like any other unidentified bytes. `TestZeroedRecordIsKeptUntilEarlierTransactionsClose` failed without the fix, and the script
-passes. After a crash, a segment with unused zeros is not compacted until those transactions have closed, or the clients of earlier releases have exited.
+passes. After a crash, a segment with unused zeros is not compacted until those transactions have closed.
+
+**What remains.** Clients of v0.2.0 and earlier report no transaction IDs. Waiting for their leases kept space after every crash (segments-2), so zeros do not wait for them,
+and the bug remains for their transactions. `TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros` shows that the zeros are freed. There is no script, because time ran out.

@@ -20,7 +20,9 @@ import (
 const (
 	drainPollInterval     = 500 * time.Millisecond
 	drainProgressInterval = 10 * time.Second
-	noWaitUsage           = "return at once; the data moves in the background"
+	// drainStallTimeout outlasts the backoff after which a member that has copied its blocks confirms that.
+	drainStallTimeout = 10 * time.Second
+	noWaitUsage       = "return at once; the data moves in the background"
 )
 
 type serverReport struct {
@@ -132,6 +134,7 @@ func (a *application) setServerState(
 
 func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.Connection, name string) error {
 	var elapsed time.Duration
+	var stall drainStall
 	return sched.Poll(ctx, sched.System, drainPollInterval, func() (bool, error) {
 		servers, err := listServers(ctx, cluster)
 		if err != nil {
@@ -148,8 +151,21 @@ func (a *application) waitUntilDrained(ctx context.Context, cluster *connection.
 			fmt.Fprintf(a.stderr, "%d partitions to move; %s\n", remainingCount, explainDrainDelay(servers))
 		}
 		elapsed += drainPollInterval
-		return remainingCount == 0, checkDrainCanEnd(servers, name)
+		return remainingCount == 0, stall.recordPoll(checkDrainCanEnd(servers, name))
 	})
+}
+
+// drainStall is how long checkDrainCanEnd has kept failing.
+type drainStall struct{ duration time.Duration }
+
+// recordPoll returns cause once it has lasted for drainStallTimeout.
+func (s *drainStall) recordPoll(cause error) error {
+	if cause == nil {
+		s.duration = 0
+	} else if s.duration += drainPollInterval; s.duration >= drainStallTimeout {
+		return cause
+	}
+	return nil
 }
 
 // checkDrainCanEnd returns an error if only unreadable blocks keep the remaining partitions on the server.

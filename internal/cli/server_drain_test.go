@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,4 +17,15 @@ func TestDrainFailsOnceOnlyUnreadableBlocksRemain(t *testing.T) {
 	require.NoError(t, checkDrainCanEnd(servers, "damaged"))
 	servers[0].FormerReplicaCount = 2
 	require.ErrorContains(t, checkDrainCanEnd(servers, "damaged"), "no copy is readable")
+}
+
+func TestDrainOutlastsABriefStall(t *testing.T) {
+	var stall drainStall
+	cause := errors.New("stalled")
+	for _, last := range []error{nil, cause} {
+		for range drainStallTimeout/drainPollInterval - 1 {
+			require.NoError(t, stall.recordPoll(cause))
+		}
+		require.Equal(t, last, stall.recordPoll(last))
+	}
 }

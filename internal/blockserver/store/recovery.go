@@ -134,7 +134,7 @@ func (c recovery) loadMetadata(metadata index.Metadata) {
 func (c recovery) replaySegments(ids []segment.ID) error {
 	s := c.store
 	for _, id := range ids {
-		if state := s.segments[id]; state != nil && state.IsSealed {
+		if state := s.segments[id]; state != nil && state.IsSealed && !c.hasUnindexedTail(state) {
 			continue
 		}
 		if err := c.replaySegment(id); err != nil {
@@ -249,4 +249,10 @@ func (c recovery) isShortened(state *segmentState) bool {
 	extents := state.ListLiveExtents()
 	fileLength, err := c.store.files.GetLength(state.id)
 	return err == nil && len(extents) > 0 && fileLength < extents[len(extents)-1].End
+}
+
+// hasUnindexedTail reports whether a segment's file is longer than the index knows, because it was sealed while absent.
+func (c recovery) hasUnindexedTail(state *segmentState) bool {
+	fileLength, err := c.store.files.GetLength(state.id)
+	return err == nil && fileLength > state.Length
 }

@@ -131,6 +131,21 @@ func TestSegmentThatReturnsAfterARebuildIsIndexed(t *testing.T) {
 	f.requireReadable(blocks...)
 }
 
+func TestTailOfASegmentThatWasAbsentAfterACrashIsReplayed(t *testing.T) {
+	f, blocks := newFixture(t), newBlocks(1, 2, 15000)
+	f.putBlocks(blocks[:1], 1)
+	require.NoError(t, f.SyncRevision())
+	f.putBlocks(blocks[1:], 1)
+	f.cutPower()
+	path := f.listFiles("segments")[0]
+	require.NoError(t, f.options.FS.Rename(path, f.options.Directory+"/moved"))
+	f.restart()
+	require.NoError(t, f.Close())
+	require.NoError(t, f.options.FS.Rename(f.options.Directory+"/moved", path))
+	f.restart()
+	f.requireReadable(blocks...)
+}
+
 func TestStartDetectsAShortenedSegment(t *testing.T) {
 	f, blocks := newDiskFixture(t, smallCapacity), newBlocks(1, 2, 15000)
 	f.putBlocks(blocks, 1)

@@ -18,10 +18,13 @@ func (w *Worker) updateQuarantines(ctx context.Context) {
 	if len(stores) == 0 {
 		return
 	}
-	var unused frontier.Set
+	var unused, unreported frontier.Set
 	response, err := catalogclient.Call(ctx, w.options.Catalog, protocol.GetUnusedTransactions, &protocol.Empty{})
 	if err == nil {
 		unused, err = frontier.Decode(response.Transactions)
+	}
+	if err == nil {
+		unreported, err = frontier.Decode(response.UnreportedTransactions)
 	}
 	if err != nil {
 		// A leader of an earlier release lacks the method. The next sweep repeats the request.
@@ -30,5 +33,6 @@ func (w *Worker) updateQuarantines(ctx context.Context) {
 	}
 	for _, localStore := range stores {
 		localStore.RecordUnusedTransactions(response.CurrentEpoch, response.ReportEpoch, unused)
+		localStore.RecordUnreportedTransactions(unreported)
 	}
 }

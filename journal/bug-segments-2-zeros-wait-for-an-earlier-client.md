@@ -1,0 +1,11 @@
+# segments-2: After a crash, an idle v0.2.0 client keeps a segment from being compacted
+
+Status: fixed
+
+Found by a tester, a model, on 29ca742. The second fix of recorded-6 caused it. After one SIGKILL beside an idle v0.2.0 mount, a store kept 31 MB for 10 MB of live blocks
+through 60 cycles. The unused zeros of its segment waited for the end of that client's lease.
+
+**Fix.** The leader names the leases whose renewals report no transaction ID, and zeros do not wait for those. Other unidentified bytes still do.
+`TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros` failed without the fix.
+
+**Cost.** recorded-6 remains for the transactions of such clients, as in v0.2.0.
