@@ -1,0 +1,15 @@
+# pages-3: A killed mount loses a synced commit of an SQLite database in WAL mode
+
+Status: open
+
+Found by a tester, a model, on aba811d. It shows on 762d099 and fd9302c too, and breaks L3 and M27. It remains of
+[programs-8](bug-programs-8-killed-mount-corrupts-wal-database.md). Three writers with `synchronous=FULL`, whose mount was killed
+or stopped repeatedly, lost 1 of 255 acknowledged rows.
+
+SQLite syncs `NAME-wal`, records the transaction in `NAME-shm`, and unlocks. If the mount dies before that unlock has committed
+`NAME-shm`, `COMMIT` succeeds, because SQLite ignores the unlock's error. The dead mount's shared lock on byte 128 remains for
+`lease_ttl`. A connection that opens the database meanwhile therefore trusts the outdated `NAME-shm`, and overwrites the transaction.
+
+Ending the killed mount's lease before the database is opened avoids the loss.
+
+`killed_mount_loses_synced_wal_commit.sh` showed it in 3 of 3 runs on each of the three commits. Its control passed in 3 of 3.
