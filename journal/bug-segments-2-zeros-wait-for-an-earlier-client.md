@@ -6,6 +6,6 @@ Found by a tester, a model, on 29ca742. The second fix of recorded-6 caused it. 
 through 60 cycles. The unused zeros of its segment waited for the end of that client's lease.
 
 **Fix.** The leader names the leases whose renewals report no transaction ID, and zeros do not wait for those. Other unidentified bytes still do.
-`TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros` failed without the fix.
+`TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros` failed without the fix. With it, the tester's script leaves 10 MB on each store.
 
 **Cost.** recorded-6 remains for the transactions of such clients, as in v0.2.0.

@@ -2,7 +2,7 @@
 
 Status: fixed
 
-Found by a tester, a model, on 29ca742, in one of two runs. The fix of recorded-52 caused it. Beside a block that had only missing rows, a member that had just copied
+Found by a tester, a model, on 29ca742, once in about 25 drains. The fix of recorded-52 caused it. Beside a block that had only missing rows, a member that had just copied
 its blocks looked stalled until its next sync confirmed them.
 
 **Fix.** The command fails only once the stall has lasted 10 s. `TestDrainOutlastsABriefStall` failed without the fix. In one run of the tester's script, both drains ended without an error.

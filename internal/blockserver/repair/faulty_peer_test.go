@@ -57,3 +57,15 @@ func TestLastCopyIsFetchedFromAFaultyPeer(t *testing.T) {
 		c.waitUntil("the block has three copies", func() bool { return len(c.listHolders(damaged)) == 3 })
 	})
 }
+
+func TestRestartedMembersSyncWithAFaultyPeer(t *testing.T) {
+	runCluster(t, 3, func(t *testing.T, c *cluster) {
+		c.writeBlocks()
+		c.declareFaulty(c.Servers[0], false)
+		c.stop(c.Servers[1:]...)
+		c.start(c.Servers[1:]...)
+		for _, s := range c.Servers[1:] {
+			c.waitUntil("the restarted server is ready", func() bool { return s.Services.Repair.CheckReadiness() == nil })
+		}
+	})
+}

@@ -62,7 +62,8 @@ func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPla
 	defer r.service.listingPermits.Release()
 	stored, hasCopy := r.store.GetReplica(r.partition)
 	listings, listingError := r.listPeers(ctx, current, current.upPeers)
-	lacksSource := (!hasCopy || stored.IsUnaudited) && !hasAuditedSource(listings)
+	lacksSource := (!hasCopy || stored.IsUnaudited) && !hasAuditedSource(listings) ||
+		!stored.IsSynced && !slices.ContainsFunc(listings, (*listing).isSyncedMember)
 	if len(current.faultyPeers) > 0 && (lacksSource || r.getProgress().unavailableCount > 0) {
 		// A faulty peer that does not answer is skipped like one that is down.
 		faultyListings, _ := r.listPeers(ctx, current, current.faultyPeers)
@@ -108,6 +109,8 @@ func (r *replica) reconcileIndex(ctx context.Context, current target) (*fetchPla
 	}
 	return plan, listingError
 }
+
+func (l *listing) isSyncedMember() bool { return l.peer.IsMember && l.isSynced }
 
 func hasSource(listings []*listing) bool {
 	return slices.ContainsFunc(listings, func(listed *listing) bool { return listed.hasCopy })
