@@ -19,3 +19,5 @@ seed, polls are minutes apart. The oracle measured the delay from the start of t
 - It is weaker in one case. Each election renews the excuse, so a status that is healthy at every sample passes if each sample follows an election. That would break D3.
   From reading, the product does that if the leader changes more often than every 20 s beside an undated backlog; I did not run it.
   Excusing no two consecutive samples would close the gap.
+
+At the second reader's request, no two consecutive samples are excused.

@@ -47,6 +47,7 @@ func (s *simulation) fetchStatus() *protocol.ClusterStatus {
 func (s *simulation) superviseHealth() {
 	var startTimes map[string]time.Duration
 	var probeError error
+	var wasExcused bool
 	for {
 		s.control.Sleep(healthSampleInterval)
 		missingCopies, defects := s.sampleMissingCopies(), s.listOverdueGarbage()
@@ -64,7 +65,9 @@ func (s *simulation) superviseHealth() {
 		}
 		current := map[string]time.Duration{}
 		// A new leader learns of overdue garbage from two polls, which take at most healthDelay in production.
-		isLeaderNew := s.Now()-s.oracle.log.electionTime < 2*s.pollInterval+backlogDelay
+		isLeaderNew := !wasExcused && s.Now()-s.oracle.log.electionTime < 2*s.pollInterval+backlogDelay
+		// Repeated elections excuse no two consecutive samples.
+		wasExcused = isLeaderNew && status.GetHealthy() && len(defects) > 0
 		for _, defect := range defects {
 			current[defect] = cmp.Or(startTimes[defect], s.Now())
 			isKnowable := defect == probeDefect || !isLeaderNew
