@@ -70,7 +70,8 @@ func startLinkCluster(t *testing.T, cuts ...string) *linkCluster {
 		c.nodes = append(c.nodes, &protocol.NodeStatus{Name: name, Address: name, Role: catalogRole})
 	}
 	for _, node := range c.nodes {
-		node.Up, c.muxes[node.Address] = !slices.Contains(cuts, "leader "+node.Address), new(rpc.Mux)
+		node.Up = node.Address == "leader" || !slices.Contains(cuts, "leader "+node.Address)
+		c.muxes[node.Address] = new(rpc.Mux)
 		RegisterHandler(c.muxes[node.Address], sched.System, linkCaller{c, node.Address},
 			func() *tls.Certificate { return nil }, cmp.Or(counters[node.Address], new(ClientCounters)),
 			cmp.Or(clocks[node.Address], new(LeaderClock)), nil)
@@ -170,9 +171,6 @@ func TestLeaderThatNoReplicaCanCallResigns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		unreachable := startLinkCluster(t, "leader leader", "follower leader")
 		withoutOwnAddress := startLinkCluster(t, "leader leader")
-		for _, node := range slices.Concat(unreachable.nodes, withoutOwnAddress.nodes) {
-			node.Up = true
-		}
 		time.Sleep(15 * time.Second)
 		require.Positive(t, unreachable.resignationCount.Load())
 		require.Zero(t, withoutOwnAddress.resignationCount.Load())
