@@ -28,6 +28,10 @@ if its handshakes are slow too (`blockio/startup.go`). They resume from load-1's
 loop took 0.5 to 0.6 s around that run, and 0.3 to 0.5 s around those three. Whether the slower cores sustain the warm load was not
 measured. The case of 9,000 clients on 120 servers was not repeated.
 
+**Restarts.** With the change, load-1's script passed once, after 40 s, and **missed once,** with 293 of the required 303 publishes/s after
+60 s. That run served only 379 before the restart. Without the change it passed its one run, after 40 s. The clients are over a minute old
+at the restart, so they no longer defer for this reason.
+
 **Test.** `TestSlowGetDefersOperationsOnlyOfANewClientWithSlowHandshakes` failed without the change. No script shows the rest in 30 s.
 
 **Cost.** A deferred operation can wait half of its timeout, or 5 minutes without one.
