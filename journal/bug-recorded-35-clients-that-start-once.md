@@ -30,7 +30,7 @@ measured. The case of 9,000 clients on 120 servers was not repeated.
 
 **Restarts.** With the change, load-1's script passed once, after 40 s, and **missed once,** with 293 of the required 303 publishes/s after
 60 s. That run served only 379 before the restart. Without the change it passed its one run, after 40 s. The clients are over a minute old
-at the restart, so they no longer defer for this reason.
+at the restart, so they no longer defer for this reason. With every node restarted, the one run with the change passed after 40 s.
 
 **Test.** `TestSlowGetDefersOperationsOnlyOfANewClientWithSlowHandshakes` failed without the change. No script shows the rest in 30 s.
 
