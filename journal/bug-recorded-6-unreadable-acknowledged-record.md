@@ -23,5 +23,5 @@ is no script for the fixed part.
 leases. So zeros are now kept like any other unidentified bytes. `TestZeroedRecordIsKeptUntilEarlierTransactionsClose` failed without the fix, and the script
 passes. After a crash, a segment with unused zeros is not compacted until those transactions have closed.
 
-**What remains.** Clients of v0.2.0 and earlier report no transaction IDs. Waiting for their leases kept space after every crash (segments-2), so zeros do not wait for them,
-and the bug remains for their transactions. `TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros` shows that the zeros are freed. There is no script, because time ran out.
+**What remains.** Clients of v0.2.0 and earlier report no transaction IDs. Waiting for their leases kept space after every crash (segments-2), so runs of up to 1 MiB of zeros do not wait for them,
+and the bug remains for such records of their transactions. `TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros` shows that the zeros are freed. There is no script, because time ran out.

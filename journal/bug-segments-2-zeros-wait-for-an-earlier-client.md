@@ -8,4 +8,6 @@ through 60 cycles. The unused zeros of its segment waited for the end of that cl
 **Fix.** The leader names the leases whose renewals report no transaction ID, and zeros do not wait for those. Other unidentified bytes still do.
 `TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros` failed without the fix. With it, the tester's script leaves 10 MB on each store.
 
-**Cost.** recorded-6 remains for the transactions of such clients, as in v0.2.0.
+The tester then showed that this freed 48 MB of zeroed records of such a client's open transaction. So it now applies only to runs of up to 1 MiB, by which a segment grows.
+
+**Cost.** recorded-6 remains for those short runs in the transactions of such clients.

@@ -39,11 +39,13 @@ func TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros(t *testing.T) {
 		gctest.CallCatalog(cluster, protocol.RenewLease,
 			&protocol.RenewLeaseRequest{Lease: grant.Lease, Sequence: 1, ObservedEpoch: grant.Epoch})
 		cluster.CreateFile("/file", 2)
-		crashWithTail(t, cluster.Servers[0], make([]byte, 4096))
+		crashWithTail(t, cluster.Servers[0], make([]byte, 1<<20))
+		crashWithTail(t, cluster.Servers[2], make([]byte, 1<<20+4096))
 		crashWithTail(t, cluster.Servers[1], []byte("torn write"))
 		runCycles(cluster)
 		require.False(t, cluster.Servers[0].Store.HasQuarantine())
 		require.True(t, cluster.Servers[1].Store.HasQuarantine())
+		require.True(t, cluster.Servers[2].Store.HasQuarantine())
 	})
 }
 

@@ -126,8 +126,8 @@ func (v *salvager) haveEarlierTransactionsClosed(ignoresUnreported bool) bool {
 }
 
 // salvageSegment reports whether extents may still hold a block that the store needs, whether they have bytes
-// outside of the records with an intact header, and whether any of those is not zero. A faulty controller can return
-// zeros for a record.
+// outside of the records with an intact header, and whether those differ from the zeros by which a segment grows. A
+// faulty controller can return zeros for a record.
 func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNeeded, hasGaps, hasUnknownBytes bool) {
 	err := v.disk.files.Read(id, func(file io.ReaderAt) error {
 		reader := &extentReader{ctx: context.Background(), disk: v.disk, file: &pageSubstituter{file: file}, extents: extents}
@@ -145,7 +145,8 @@ func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNe
 				records = append(records, found)
 			}
 			for _, gap := range listGaps(extent, records) {
-				hasGaps, hasUnknownBytes = true, hasUnknownBytes || !hasOnlyZeros(reader, gap)
+				hasGaps = true
+				hasUnknownBytes = hasUnknownBytes || gap.Length() > zeroFillFactor*SmallBlockLength || !hasOnlyZeros(reader, gap)
 			}
 		}
 		return nil
