@@ -13,3 +13,6 @@ exceptions act on the literal path: lowering a grant that is stored at or below 
 
 **Test.** Both subtests on symlinks of `TestCommandsOfSeveralUsers` were seen to fail before the fix. The first replaces the one that
 required resolution, and keeps its checks for the resolved path. The scripts of users-1, users-2 and access-6 pass.
+
+A second reader, the lead, a model, compared the replaced subtest with the new one: it keeps each check of access and of the quota, on the
+resolved path, and adds the refusals.
