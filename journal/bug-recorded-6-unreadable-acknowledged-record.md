@@ -1,6 +1,6 @@
 # recorded-6: Recovery discards an acknowledged record that it cannot read
 
-Status: open
+Status: fixed
 
 Collected from the journal by a model.
 It was recorded with [the quarantine](suspect-records.md#quarantine).
@@ -23,5 +23,5 @@ is no script for the fixed part.
 leases. So zeros are now kept like any other unidentified bytes. `TestZeroedRecordIsKeptUntilEarlierTransactionsClose` failed without the fix, and the script
 passes. After a crash, a segment with unused zeros is not compacted until those transactions have closed.
 
-**What remains.** Clients of v0.2.0 and earlier report no transaction IDs. Waiting for their leases kept space after every crash (segments-2), so runs of up to 1 MiB of zeros do not wait for them,
-and the bug remains for such records of their transactions. `TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros` shows that the zeros are freed. There is no script, because time ran out.
+Clients of v0.2.0 and earlier report no transaction IDs, so zeros wait for the end of their leases. That causes
+[segments-2](bug-segments-2-zeros-wait-for-an-earlier-client.md), the milder bug. `TestLeaseOfAnEarlierReleaseKeepsTornWritesAndZeros` covers them.

@@ -33,7 +33,7 @@ func TestQuarantineWaitsForAnOpenTransactionButNotForItsLease(t *testing.T) {
 	})
 }
 
-func TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros(t *testing.T) {
+func TestLeaseOfAnEarlierReleaseKeepsTornWritesAndZeros(t *testing.T) {
 	gctest.Run(t, gctest.Options{ServerCount: 3}, func(t *testing.T, cluster *gctest.Cluster) {
 		grant := gctest.CallCatalog(cluster, protocol.OpenLease, &protocol.ClientInfo{})
 		gctest.CallCatalog(cluster, protocol.RenewLease,
@@ -43,7 +43,7 @@ func TestLeaseOfAnEarlierReleaseKeepsTornWritesButNoZeros(t *testing.T) {
 		crashWithTail(t, cluster.Servers[2], make([]byte, 1<<20+4096))
 		crashWithTail(t, cluster.Servers[1], []byte("torn write"))
 		runCycles(cluster)
-		require.False(t, cluster.Servers[0].Store.HasQuarantine())
+		require.True(t, cluster.Servers[0].Store.HasQuarantine())
 		require.True(t, cluster.Servers[1].Store.HasQuarantine())
 		require.True(t, cluster.Servers[2].Store.HasQuarantine())
 	})

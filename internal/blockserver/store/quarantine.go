@@ -48,12 +48,10 @@ func (v *salvager) runStep() error {
 		return nil
 	}
 	v.nextScanCycle = sweptCycle + 1
-	canFreeData := isComplete && v.haveEarlierTransactionsClosed(false)
-	// Every crash leaves zeros, so those must not wait for a client of an earlier release to exit.
-	canFreeZeros := isComplete && v.haveEarlierTransactionsClosed(true)
+	haveTransactionsClosed := isComplete && v.haveEarlierTransactionsClosed()
 	for _, id := range slices.Sorted(maps.Keys(quarantined)) {
-		isNeeded, hasGaps, hasUnknownBytes := v.salvageSegment(id, quarantined[id])
-		if isNeeded || !isComplete || hasGaps && !canFreeZeros || hasUnknownBytes && !canFreeData {
+		isNeeded, hasUnknownBytes := v.salvageSegment(id, quarantined[id])
+		if isNeeded || !isComplete || hasUnknownBytes && !haveTransactionsClosed {
 			continue
 		}
 		if err := v.tables.applyEdit(func(e *edit) { e.releaseQuarantine(id) }); err != nil {
@@ -97,27 +95,16 @@ func (t *tables) RecordUnusedTransactions(currentEpoch, reportEpoch uint64, unus
 	}
 }
 
-// RecordUnreportedTransactions adds the IDs of leases for which RecordUnusedTransactions will never have a report.
-func (t *tables) RecordUnreportedTransactions(unreported frontier.Set) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.unreportedTransactions = frontier.NewSet(slices.Concat(t.unreportedTransactions.Ranges(), unreported.Ranges())...)
-}
-
 // haveEarlierTransactionsClosed reports whether every replica has swept a cycle in which all transactions from before
 // Open were closed. Until then, a record without a readable header may belong to a commit that is pending.
-func (v *salvager) haveEarlierTransactionsClosed(ignoresUnreported bool) bool {
+func (v *salvager) haveEarlierTransactionsClosed() bool {
 	v.tables.mutex.Lock()
 	defer v.tables.mutex.Unlock()
 	first, _ := block.LeaseID(1).Transactions()
 	_, end := v.tables.lastEarlierLease.Transactions()
 	coversLeases := func(closed frontier.Range) bool { return closed.First <= first && closed.End >= end }
-	ignored := v.tables.laterTransactions.Ranges()
-	if ignoresUnreported {
-		ignored = slices.Concat(ignored, v.tables.unreportedTransactions.Ranges())
-	}
 	for _, r := range v.tables.replicas {
-		excluded := frontier.NewSet(slices.Concat(r.state.Closed.Ranges(), ignored)...)
+		excluded := frontier.NewSet(slices.Concat(r.state.Closed.Ranges(), v.tables.laterTransactions.Ranges())...)
 		if first < end && !slices.ContainsFunc(excluded.Ranges(), coversLeases) {
 			return false
 		}
@@ -125,10 +112,9 @@ func (v *salvager) haveEarlierTransactionsClosed(ignoresUnreported bool) bool {
 	return true
 }
 
-// salvageSegment reports whether extents may still hold a block that the store needs, whether they have bytes
-// outside of the records with an intact header, and whether those differ from the zeros by which a segment grows. A
-// faulty controller can return zeros for a record.
-func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNeeded, hasGaps, hasUnknownBytes bool) {
+// salvageSegment reports whether extents may still hold a block that the store needs, and whether they have bytes
+// outside of the records with an intact header. Zeros count too, because a faulty controller returns them for a record.
+func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNeeded, hasUnknownBytes bool) {
 	err := v.disk.files.Read(id, func(file io.ReaderAt) error {
 		reader := &extentReader{ctx: context.Background(), disk: v.disk, file: &pageSubstituter{file: file}, extents: extents}
 		for _, extent := range extents {
@@ -144,14 +130,11 @@ func (v *salvager) salvageSegment(id segment.ID, extents []segment.Extent) (isNe
 				}
 				records = append(records, found)
 			}
-			for _, gap := range listGaps(extent, records) {
-				hasGaps = true
-				hasUnknownBytes = hasUnknownBytes || gap.Length() > zeroFillFactor*SmallBlockLength || !hasOnlyZeros(reader, gap)
-			}
+			hasUnknownBytes = hasUnknownBytes || len(listGaps(extent, records)) > 0
 		}
 		return nil
 	})
-	return isNeeded || err != nil && !errors.Is(err, fs.ErrNotExist), hasGaps, hasUnknownBytes
+	return isNeeded || err != nil && !errors.Is(err, fs.ErrNotExist), hasUnknownBytes
 }
 
 func (v *salvager) needsBlock(b Block) bool {

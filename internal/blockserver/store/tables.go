@@ -28,8 +28,6 @@ type tables struct {
 	// openEpoch is a catalog epoch from after Open, or 0. No ID in laterTransactions was allocated before Open.
 	openEpoch         uint64
 	laterTransactions frontier.Set
-	// unreportedTransactions has the leases whose clients never say which IDs they have allocated.
-	unreportedTransactions frontier.Set
 	// isRebuilding keeps the header out of an index that is still incomplete.
 	isRebuilding    bool
 	lastIncarnation uint64

@@ -31,9 +31,9 @@ func newAllocationReports() *allocationReports {
 	return &allocationReports{byLease: lru.New[block.LeaseID, allocationReport](allocationCacheSize, nil)}
 }
 
-// addReport ignores a report whose next is neither an ID of owner nor the 0 of an earlier release.
+// addReport ignores a report whose next is not an ID of owner, such as the 0 of an earlier release.
 func (a *allocationReports) addReport(owner block.LeaseID, report allocationReport) {
-	if report.next == 0 || report.next.Lease() == owner {
+	if report.next.Lease() == owner {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
 		a.byLease.Add(owner, report, 0)
@@ -49,18 +49,15 @@ func (a *allocationReports) getReport(owner block.LeaseID) (allocationReport, bo
 func (s *Service) getUnusedTransactions(ctx context.Context, _ *protocol.Empty) (*protocol.UnusedTransactions, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.UnusedTransactions, error) {
 		response := &protocol.UnusedTransactions{CurrentEpoch: GetEpoch(reader), ReportEpoch: GetEpoch(reader)}
-		var ranges, unreported []frontier.Range
+		var ranges []frontier.Range
 		for id := range ScanLeaseUsers(reader) {
-			first, end := id.Transactions()
-			if report, hasReport := s.allocations.getReport(id); hasReport && report.next == 0 {
-				unreported = append(unreported, frontier.Range{First: first, End: end})
-			} else if hasReport {
+			if report, hasReport := s.allocations.getReport(id); hasReport {
+				_, end := id.Transactions()
 				ranges = append(ranges, frontier.Range{First: report.next, End: end})
 				response.ReportEpoch = min(response.ReportEpoch, report.epoch)
 			}
 		}
 		response.Transactions = frontier.NewSet(ranges...).Encode()
-		response.UnreportedTransactions = frontier.NewSet(unreported...).Encode()
 		return response, nil
 	})
 }

@@ -714,12 +714,10 @@ type UnusedTransactions struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	CurrentEpoch uint64                 `protobuf:"varint,1,opt,name=current_epoch,json=currentEpoch,proto3" json:"current_epoch,omitempty"`
 	// An encoded frontier.Set. None of its IDs was allocated before report_epoch began.
-	Transactions []byte `protobuf:"bytes,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
-	ReportEpoch  uint64 `protobuf:"varint,3,opt,name=report_epoch,json=reportEpoch,proto3" json:"report_epoch,omitempty"`
-	// An encoded frontier.Set with all IDs of the leases whose clients run an earlier release, and report nothing.
-	UnreportedTransactions []byte `protobuf:"bytes,4,opt,name=unreported_transactions,json=unreportedTransactions,proto3" json:"unreported_transactions,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	Transactions  []byte `protobuf:"bytes,2,opt,name=transactions,proto3" json:"transactions,omitempty"`
+	ReportEpoch   uint64 `protobuf:"varint,3,opt,name=report_epoch,json=reportEpoch,proto3" json:"report_epoch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UnusedTransactions) Reset() {
@@ -771,13 +769,6 @@ func (x *UnusedTransactions) GetReportEpoch() uint64 {
 		return x.ReportEpoch
 	}
 	return 0
-}
-
-func (x *UnusedTransactions) GetUnreportedTransactions() []byte {
-	if x != nil {
-		return x.UnreportedTransactions
-	}
-	return nil
 }
 
 var File_internal_model_protocol_leases_proto protoreflect.FileDescriptor
@@ -840,12 +831,11 @@ const file_internal_model_protocol_leases_proto_rawDesc = "" +
 	"\x0ebytes_by_lease\x18\x01 \x03(\v2,.cowstore.UncommittedBytes.BytesByLeaseEntryR\fbytesByLease\x1a?\n" +
 	"\x11BytesByLeaseEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xb9\x01\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\x80\x01\n" +
 	"\x12UnusedTransactions\x12#\n" +
 	"\rcurrent_epoch\x18\x01 \x01(\x04R\fcurrentEpoch\x12\"\n" +
 	"\ftransactions\x18\x02 \x01(\fR\ftransactions\x12!\n" +
-	"\freport_epoch\x18\x03 \x01(\x04R\vreportEpoch\x127\n" +
-	"\x17unreported_transactions\x18\x04 \x01(\fR\x16unreportedTransactionsB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\freport_epoch\x18\x03 \x01(\x04R\vreportEpochB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_leases_proto_rawDescOnce sync.Once

@@ -758,13 +758,6 @@ func (m *UnusedTransactions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UnreportedTransactions) > 0 {
-		i -= len(m.UnreportedTransactions)
-		copy(dAtA[i:], m.UnreportedTransactions)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreportedTransactions)))
-		i--
-		dAtA[i] = 0x22
-	}
 	if m.ReportEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReportEpoch))
 		i--
@@ -1060,10 +1053,6 @@ func (m *UnusedTransactions) SizeVT() (n int) {
 	}
 	if m.ReportEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReportEpoch))
-	}
-	l = len(m.UnreportedTransactions)
-	if l > 0 {
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3085,40 +3074,6 @@ func (m *UnusedTransactions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnreportedTransactions", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UnreportedTransactions = append(m.UnreportedTransactions[:0], dAtA[iNdEx:postIndex]...)
-			if m.UnreportedTransactions == nil {
-				m.UnreportedTransactions = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

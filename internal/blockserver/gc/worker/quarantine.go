@@ -18,13 +18,10 @@ func (w *Worker) updateQuarantines(ctx context.Context) {
 	if len(stores) == 0 {
 		return
 	}
-	var unused, unreported frontier.Set
+	var unused frontier.Set
 	response, err := catalogclient.Call(ctx, w.options.Catalog, protocol.GetUnusedTransactions, &protocol.Empty{})
 	if err == nil {
 		unused, err = frontier.Decode(response.Transactions)
-	}
-	if err == nil {
-		unreported, err = frontier.Decode(response.UnreportedTransactions)
 	}
 	if err != nil {
 		// A leader of an earlier release lacks the method. The next sweep repeats the request.
@@ -33,6 +30,5 @@ func (w *Worker) updateQuarantines(ctx context.Context) {
 	}
 	for _, localStore := range stores {
 		localStore.RecordUnusedTransactions(response.CurrentEpoch, response.ReportEpoch, unused)
-		localStore.RecordUnreportedTransactions(unreported)
 	}
 }
