@@ -21,3 +21,13 @@ BLOCK_SIZE=4MiB scripts/benchmark.sh "studio --concurrency 16 --duration 60s"
 No request failed. `studio` was faster in the only uncontended pair, so its 14% may be noise. Saves of 64 KiB were not kept.
 The largest costs are those of [uncached names](bug-names-5-slow-long-listing.md), and of small reads through a descriptor
 that can write: 5,000 repeated reads of 4 KiB took 2 to 3 s instead of 0.03 s, in single runs on a loaded 8-core VM.
+
+A later series, of `studio` alone, includes the padded Raft log. The processors waited for 5 to 226 s in each run.
+
+| measure | fd9302c | 0db939d | ratio of medians |
+| --- | --- | --- | --- |
+| `studio`, publishes/s | 74.0, 64.1, 65.9 | 69.6, 82.8, 83.2 | 1.26 |
+| publish p99, ms | 568, 765, 774 | 685, 684, 619 | 0.89 |
+| read p99, ms | 37, 29, 24 | 30, 23, 22 | 0.81 |
+
+No request failed. The two series disagree in direction, and no fix aimed at speed, so neither shows a difference.
