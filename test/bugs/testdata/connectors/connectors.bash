@@ -33,7 +33,7 @@ start_samba() {
     report_setup_error "pdbedit failed; install samba, samba-vfs-modules, smbclient and python3-samba"
   setsid /usr/sbin/smbd --foreground --no-process-group --configfile "$configuration" </dev/null >/dev/null 2>&1 &
   add_cleanup "kill -KILL -- -$!"
-  wait_until 30 run_smbclient "$1" store ls >/dev/null 2>&1 || report_setup_error "smbd did not start"
+  wait_until 30 run_smbclient "$1" store pwd >/dev/null 2>&1 || report_setup_error "smbd did not start"
 }
 
 # run_smbclient runs the commands $3 on the share $2 of the gateway $1.
