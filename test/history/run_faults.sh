@@ -83,7 +83,7 @@ replace_server() {
 restore_catalog() {
   local name backup; mkdir unchecked; cp "$record/settings.json" unchecked
   for name in w2 w3 w4; do record=unchecked start_client $name; done; sleep 5; sleep_randomly 3
-  cut_power $catalogs; sleep 2; kill_processes w2 w3 w4; for name in $catalogs; do rm -rf cluster/$name/data; done
+  cut_power $catalogs; sleep 2; kill_processes w2 w3 w4; rm -rf cluster/c[0-9]*/data
   backup=$(printf '%s\n' backups/*.backup | tail -1)
   run_cli catalog restore $backup --dir cluster > restore.log 2>&1 || { echo "VIOLATION: restore of $backup failed"; cat restore.log; }
   start_nodes $catalogs
