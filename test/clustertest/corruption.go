@@ -13,6 +13,7 @@ import (
 
 // CorruptCopies changes the first byte of each stored copy of content, and returns their number.
 func (c *Cluster) CorruptCopies(t testing.TB, content []byte) (copyCount int) {
+	content = bytes.TrimRight(content, "\x00") // A block is stored without its trailing zeros.
 	nodes, err := c.ListNodes()
 	require.NoError(t, err)
 	for _, node := range nodes {

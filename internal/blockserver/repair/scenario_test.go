@@ -1,6 +1,7 @@
 package repair_test
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -67,14 +68,16 @@ func TestScenario09PlacementRevertedDuringStaggeredRestarts(t *testing.T) {
 func TestScenario11ReturningServerRevivesNothing(t *testing.T) {
 	runCluster(t, 4, func(t *testing.T, c *cluster) {
 		c.blocks = c.writeBlocks()[:20]
-		c.stop(c.Servers[0])
+		// The live blocks are in so few partitions that one server may have none.
+		returning := c.Servers[slices.IndexFunc(c.Servers, func(s *server) bool { return holdsBlock(s, c.blocks[0]) })]
+		c.stop(returning)
 		c.collectGarbage()
-		c.start(c.Servers[0])
+		c.start(returning)
 		c.waitUntilStable()
 		require.Zero(t, c.countCopiedBlocks())
 
-		liveCount := len(c.listBlocksOn(c.Servers[0]))
-		c.drainServer(c.Servers[0])
+		liveCount := len(c.listBlocksOn(returning))
+		c.drainServer(returning)
 		c.waitUntilStable()
 		require.EqualValues(t, liveCount, c.countCopiedBlocks())
 		c.requireOnlyLiveBlocks()

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -56,8 +57,11 @@ func TestHungIndexLookupOfAPutBlocksNoHeartbeatAndFailsTheStore(t *testing.T) {
 	require.EqualValues(t, len(blocks), f.Usage().BlockCount)
 	require.Len(t, f.ListReplicas(), 1)
 	require.Zero(t, f.GetRevision())
-	for range 13 {
-		f.CheckForStall()
-	}
-	require.Error(t, f.Err())
+	// The first read to hang may be one of the index's own, before the put has begun its lookup.
+	require.Eventually(t, func() bool {
+		for range 13 {
+			f.CheckForStall()
+		}
+		return f.Err() != nil
+	}, time.Minute, 10*time.Millisecond)
 }
