@@ -1,6 +1,6 @@
 # load-1 (= recorded-36): the cluster stayed collapsed after a restart under load
 
-Status: fixed
+Status: open
 
 Found by the load tester, a model.
 It takes many clients, and processors that were about 80% busy before the block servers restarted.
@@ -35,3 +35,7 @@ run; the reason for the difference is unknown. A cold start is no outage, so the
 `TestGetOpensNoConnectionWhileHandshakesAreSlow`, `TestHandshakeDelayExcludesOneSlowServerAndTheNetwork`. The script passes.
 
 **Cost.** An operation from the outage or the next minute can wait half of its timeout, or 5 minutes without one.
+
+**Reopened: recovery can take over 60 s.** On 8 cores of a busy 32-core VM, the script with `RECOVERY_SECONDS=60` passed one of four runs of
+0db939d's code: 217, 215, 341 and 307 publishes/s, after 392 to 397 before the restart. The earlier 762d099 missed too, with 299 of 409.
+No run stayed collapsed. The script needs a whole machine for minutes, so CI does not run it.
