@@ -37,5 +37,5 @@ run; the reason for the difference is unknown. A cold start is no outage, so the
 **Cost.** An operation from the outage or the next minute can wait half of its timeout, or 5 minutes without one.
 
 **Reopened: recovery can take over 60 s.** On 8 cores of a busy 32-core VM, the script with `RECOVERY_SECONDS=60` passed one of four runs of
-0db939d's code: 217, 215, 341 and 307 publishes/s, after 392 to 397 before the restart. The earlier 762d099 missed too, with 299 of 409.
+0db939d's code: 217, 215, 341 and 307 publishes/s, after 392 to 397 before the restart. The earlier 762d099 passed one of two.
 No run stayed collapsed. The script needs a whole machine for minutes, so CI does not run it.
