@@ -30,6 +30,8 @@ type File struct {
 	purgedBase *protocol.FileInfo
 	// destination is what the current Commit knows about the path of a clone with Force.
 	destination destinationState
+	// guardedRename is the operation whose SourceVersion RequireRenamedVersion has set.
+	guardedRename *protocol.Rename
 }
 
 // WriteAt implements io.WriterAt, at any offset. A gap past the end of the file reads as zeros and occupies no space.
@@ -140,6 +142,7 @@ func (f *File) changeDestination(options operationOptions) {
 	options.attributeEdits = slices.Concat(f.options.attributeEdits, options.attributeEdits)
 	f.options = options
 	f.cancelRemoval()
+	f.cancelRenameGuard()
 }
 
 // findRemoval returns the operation that SaveAsDeleted has added, if any. It requires the transaction's mutex.
@@ -164,6 +167,7 @@ func (f *File) Discard() {
 		f.isDiscarded = true
 		f.releaseResources()
 		f.cancelRemoval()
+		f.cancelRenameGuard()
 		f.transaction.operations = slices.DeleteFunc(f.transaction.operations, func(o operation) bool { return o.file == f })
 	})
 }

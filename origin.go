@@ -19,6 +19,8 @@ type origin struct {
 	isWritten bool
 	// isRestored means that a deleted entry at path may have been brought back with one of its parents.
 	isRestored bool
+	// firstRename is the earliest operation that has the entry itself, not a parent, as its source.
+	firstRename *protocol.Rename
 }
 
 // findOrigin follows the canonical path back through operations.
@@ -29,10 +31,12 @@ func findOrigin(operations []operation, path string) origin {
 		remainder, isAtOrBelow := strings.TrimPrefix(result.path, target), limits.ContainsPath(target, result.path)
 		switch {
 		case isAtOrBelow && rename != nil:
-			result.path, result.isWritten = rename.SourcePath+remainder, result.isWritten || remainder == ""
+			if result.path = rename.SourcePath + remainder; remainder == "" {
+				result.isWritten, result.firstRename = true, rename
+			}
 		case isAtOrBelow && earlier.encoded.GetRemove() != nil,
 			rename != nil && limits.ContainsPath(rename.SourcePath, result.path):
-			result.path = ""
+			result.path, result.firstRename = "", nil
 			return result
 		case !isAtOrBelow || earlier.encoded.GetSetAttributes() != nil:
 		case remainder == "":
@@ -54,4 +58,34 @@ func (c *Client) lookUpOrigin(ctx context.Context, source origin) (*protocol.Fil
 		return nil, err
 	}
 	return response.GetFile(), nil
+}
+
+// RequireRenamedVersion applies to a file that replaces an entry which an earlier Rename of the transaction moves to
+// its path. Commit then fails with ErrConflict if that entry changes after this call. SaveAs and Discard cancel that.
+func (f *File) RequireRenamedVersion(ctx context.Context) error {
+	t := f.transaction
+	var source origin
+	err := f.modify(func() {
+		index := slices.IndexFunc(t.operations, func(o operation) bool { return o.file == f })
+		source = findOrigin(t.operations[:index], f.options.path)
+	})
+	if err != nil || source.firstRename == nil {
+		return err
+	}
+	entry, err := t.client.lookUpOrigin(ctx, source)
+	if entry == nil {
+		return err
+	}
+	return f.modify(func() {
+		if rename := source.firstRename; rename.SourceVersion == 0 {
+			rename.SourceVersion, f.guardedRename = entry.Version, rename
+		}
+	})
+}
+
+// cancelRenameGuard undoes RequireRenamedVersion. It requires the transaction's mutex.
+func (f *File) cancelRenameGuard() {
+	if f.guardedRename != nil {
+		f.guardedRename.SourceVersion, f.guardedRename = 0, nil
+	}
 }

@@ -8,6 +8,7 @@ Collected from the journal by a model: One disk hanging in an index lookup or `R
 `TestHungIndexLookupOfAPutBlocksNoHeartbeatAndFailsTheStore` now shows that, and passes without a change. The document was corrected.
 
 **`RWF_NOWAIT`.** The read was a raw system call, so a wait in it would stop Go's garbage collector and the whole process. It is now an ordinary one. That needs a page to be
-evicted between two system calls beside a hung disk. It was never reproduced, so no test fails without this change.
+evicted between two system calls beside a hung disk. That was never reproduced. `TestPageCacheReadIsAnnouncedToTheScheduler` finds the read in an execution trace,
+and was seen to fail with the raw call.
 
 **Cost.** A read from the page cache may wake the Go runtime's monitor thread. That was not measured.

@@ -139,6 +139,8 @@ func (s *server) callFile(ctx context.Context, file openFile, call *request) (an
 		return transferData(file.WriteAt, call)
 	case "truncate":
 		return nil, file.Truncate(call.Size)
+	case "require_renamed_version":
+		return nil, file.RequireRenamedVersion(ctx)
 	case "save_as":
 		return nil, file.SaveAs(call.Path, call.listOptions()...)
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/units"
 	"github.com/timbrel-animation/cowstore/internal/cli/provision"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
@@ -21,9 +22,25 @@ func registerDirectoryFlag(command *cobra.Command, directory *string) {
 			return errors.New("the directory name is empty")
 		}
 		*directory, err = filepath.Abs(text)
-		return err
+		return cmp.Or(checkDirectoryFlag(text), err)
 	})
 	_ = command.MarkPersistentFlagRequired("dir")
+}
+
+// checkDirectoryFlag refuses a path that would create an unintended directory, perhaps on another disk.
+func checkDirectoryFlag(path string) error {
+	if strings.HasPrefix(path, "~") {
+		return errcode.InvalidArgument.Errorf("~ is not expanded in %q: use an absolute path", path)
+	}
+	return checkTrimmed("directory", path)
+}
+
+// checkTrimmed refuses a value with the line ending or the byte order mark of the file that it was read from.
+func checkTrimmed(name, value string) error {
+	if strings.Trim(strings.TrimSpace(value), "\ufeff") != value {
+		return errcode.InvalidArgument.Errorf("%s=%q begins or ends with whitespace or a byte order mark", name, value)
+	}
+	return nil
 }
 
 // registerCreationFlags adds the flags that `init` and `dev up` share.
@@ -112,6 +129,9 @@ func newInitBlockServerCommand(app *application, directory *string) *cobra.Comma
 	command := newInitNodeCommand(app, directory, func(
 		authority *provision.Authority, options provision.NodeOptions,
 	) error {
+		if err := cmp.Or(checkTrimmed("machine", server.Machine), checkTrimmed("rack", server.Rack)); err != nil {
+			return err
+		}
 		// Servers on one host share a failure domain by default, so that a block's copies never share a machine.
 		host, _, _ := net.SplitHostPort(options.Address)
 		server.Machine = cmp.Or(server.Machine, host, options.Name)
@@ -129,7 +149,7 @@ func newInitBlockServerCommand(app *application, directory *string) *cobra.Comma
 		storeDirectory, capacityText, _ := strings.Cut(text, "=")
 		capacity, err := units.ParseSize(cmp.Or(capacityText, "0"))
 		server.Stores = append(server.Stores, config.Store{Directory: storeDirectory, Capacity: config.Size(capacity)})
-		return err
+		return cmp.Or(checkDirectoryFlag(storeDirectory), err)
 	})
 	_ = command.MarkFlagRequired("store")
 	return command

@@ -110,7 +110,7 @@ class PlanningTransaction(Transaction):
         self._client = client
         self._root = _Node(_build_info("directory"), "/")
         # For a file whose path a restore may bring back: the versions left to try as its precondition. 0 is absence.
-        self._alternative_versions: dict[str, tuple[BinaryWriter, list[int]]] = {}
+        self._alternative_versions: list[tuple[BinaryWriter, int]] = []
 
     def _find_node(self, path: StrPath) -> _Node:
         node = self._root
@@ -149,7 +149,8 @@ class PlanningTransaction(Transaction):
         """Like Transaction.open, but replace a path that an earlier operation has changed."""
         node, path = self._find_node(path), os.fspath(path)
         may_be_restored = node.is_restored and (node.is_target or node.origin and self._list_restorable_entries(path))
-        if may_be_restored or node.origin != _normalize_path(path):
+        may_have_new_version = node.is_target and parse_mode(mode) == "w"
+        if may_be_restored or may_have_new_version or node.origin != _normalize_path(path):
             file = self._open_changed_path(path, mode, **options)
         else:
             file = super().open(path, mode, **options)
@@ -168,16 +169,18 @@ class PlanningTransaction(Transaction):
             raise AlreadyExistsError(errno.EEXIST, f"an earlier operation of this transaction has created {path!r}")
         if access == "r+" or (access == "a" and exists):
             raise ValueError(f"mode={mode!r} cannot open {path!r}, which this transaction has already changed")
-        versions = []
-        if not (options.get("force") or options.get("if_version")):
+        versions, has_default_precondition = [], not (options.get("force") or options.get("if_version"))
+        if has_default_precondition:
             versions = self._list_possible_versions(path) if exists else [0]
         options["force"] = not options.get("if_version")
         file = super().open(path, mode.replace("x", "w").replace("a", "w"), **options)
+        writer = file if "b" in mode else file.buffer
         if versions:
-            writer = file if "b" in mode else file.buffer
             # Unlike the options of open, this leaves the check to the commit.
             writer._writer.save_as(path, if_version=versions[0])
-            self._alternative_versions[_normalize_path(path)] = writer, versions[1:]
+            self._alternative_versions += [(writer, version) for version in versions[1:]]
+        elif has_default_precondition:
+            writer._writer.require_renamed_version()
         return file
 
     def _list_possible_versions(self, path: str) -> list[int]:
@@ -196,12 +199,17 @@ class PlanningTransaction(Transaction):
             try:
                 return super().commit()
             except ConflictError as conflict:
-                if conflict.current or conflict.path not in self._alternative_versions:
+                if conflict.current or not self._select_alternative_version(conflict.path):
                     raise
-                writer, versions = self._alternative_versions[conflict.path]
-                if not versions:
-                    raise
-                writer._writer.save_as(conflict.path, if_version=versions.pop(0))
+
+    def _select_alternative_version(self, path: str) -> bool:
+        """Give the first file at `path` that has another possible precondition the next one."""
+        for index, (writer, version) in enumerate(self._alternative_versions):
+            if _normalize_path(writer._writer.name) == path:
+                del self._alternative_versions[index]
+                writer._writer.save_as(path, if_version=version)
+                return True
+        return False
 
     def open_clone(self, source: StrPath, path: StrPath, **options: Any) -> BinaryWriter:
         file = super().open_clone(source, path, **options)

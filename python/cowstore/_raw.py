@@ -1,5 +1,6 @@
 """Unbuffered streams over a reader or a file in the bridge. The buffered classes serialize calls to them."""
 
+import contextlib
 import errno
 import io
 import operator
@@ -149,6 +150,12 @@ class RawWriter(_RawFile):
     def commit(self) -> None:
         """Commit a transaction that has no other operation."""
         self.pending.commit(self._handle)
+
+    def require_renamed_version(self) -> None:
+        """Make the commit fail if the entry that an earlier rename moves to this file's path changes."""
+        # The bridge of an earlier release has no such method.
+        with self.pending.abort_on_error(), contextlib.suppress(InvalidArgumentError):
+            self._handle.call_method("require_renamed_version")
 
     def save_as(self, path: StrPath, if_version: int = 0) -> None:
         self.pending.check_open()

@@ -269,3 +269,46 @@ def test_failed_get_keeps_a_local_symlink(
     filesystem.get_file(path + "/shot/scene", str(destination), destination_root=str(tmp_path))
     assert destination.read_bytes() == b"scene"
     assert list(tmp_path.iterdir()) == [link] and not link.is_symlink()
+
+
+def test_second_write_of_a_file_that_a_restore_omits(filesystem: CowstoreFileSystem, path: str) -> None:
+    with Client() as other:
+        other.remove(path + "/shot/scene")
+    filesystem.rm(path + "/shot", recursive=True)
+    with filesystem.transaction as transaction:
+        transaction.restore(path + "/shot", recursive=True)
+        filesystem.pipe(path + "/shot/scene", b"first")
+        filesystem.rm(path + "/shot/scene")
+        filesystem.pipe(path + "/shot/scene", b"second")
+    assert filesystem.cat(path + "/shot/scene") == b"second"
+
+
+@pytest.mark.parametrize("names", [["new"], ["old"], ["new", "old"], ["new", "scene"], ["old", "scene"]], ids="-".join)
+@pytest.mark.parametrize("has_other_writer", [False, True])
+def test_moved_file_keeps_its_precondition(
+    filesystem: CowstoreFileSystem, path: str, names: list[str], has_other_writer: bool
+) -> None:
+    filesystem.pipe(path + "/shot/old", b"old")
+    paths = [f"{path}/shot/{name}" for name in ["scene", *names]]
+    context: Any = pytest.raises(ConflictError) if has_other_writer else contextlib.nullcontext()
+    with context, filesystem.transaction:
+        filesystem.pipe(path + "/unrelated", b"")
+        for source, destination in zip(paths, paths[1:]):
+            filesystem.mv(source, destination)
+        filesystem.pipe(paths[-1], b"new")
+        if has_other_writer:
+            write_file(filesystem.client, paths[0], b"other")
+    name, expected = (paths[0], b"other") if has_other_writer else (paths[-1], b"new")
+    assert filesystem.cat(name) == expected
+
+
+def test_save_as_cancels_the_precondition_of_a_moved_file(filesystem: CowstoreFileSystem, path: str) -> None:
+    with filesystem.transaction as transaction:
+        filesystem.mv(path + "/shot/scene", path + "/moved")
+        file = filesystem.open(path + "/moved", "wb")
+        file.write(b"new")
+        write_file(filesystem.client, path + "/shot/scene", b"other")
+        with pytest.raises(ConflictError):
+            transaction.commit()
+        file.save_as(path + "/copy")
+    assert [filesystem.cat(path + name) for name in ("/moved", "/copy")] == [b"other", b"new"]

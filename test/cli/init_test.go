@@ -98,3 +98,17 @@ func TestInitCreatesAClusterThatCanGrow(t *testing.T) {
 	site.waitUntilHealthy(7)
 	require.Equal(t, "content", site.runAsAdmin("get", "/file", "-"))
 }
+
+func TestInitRefusesAnUnexpandedTildeAndSurroundingWhitespace(t *testing.T) {
+	t.Parallel()
+	directory := filepath.Join(t.TempDir(), "studio")
+	runWithoutConfig(t, 0, "init", "--dir", directory, "--catalog", "c1=127.0.0.1:7400")
+	arguments := []string{"init", "block-server", "b1", "--dir", directory, "--address", "127.0.0.1:7410", "--store=a"}
+	for flag, expected := range map[string]string{
+		"--store=~/disk": "not expanded", "--store=/srv/disk\r": "whitespace", "--store=/srv/disk =1GiB": "whitespace",
+		"--machine=m1\r": "whitespace", "--rack=\ufeffr1": "whitespace", "--dir=" + directory + "\r": "whitespace",
+	} {
+		require.Contains(t, runWithoutConfig(t, exitUsage, append(arguments, flag)...).Stderr, expected)
+	}
+	runWithoutConfig(t, 0, append(arguments, "--store=./~/disk 1")...)
+}
