@@ -1,0 +1,13 @@
+# scripts-5: fsspec's `rm` and `mv` of the existing `take[1].exr` act on `take1.exr`
+
+Status: open
+
+Found by a tester, a model, on b44e182. Promises: PY15. Also on fd9302c. The cause comes from reading.
+
+- Trigger: a script passes a name from `ls` to `rm`. `mv` was seen by hand.
+- Harm: the other file is removed, the named one stays, and nothing is raised.
+- Cause: `rm` and `pair_paths` call `expand_path`, which takes the name as a pattern even if it exists. With fsspec 2026.9, `rm` of
+  the memory file system does the same, whereas `LocalFileSystem` removes the named file. docs/python.md does not mention patterns.
+
+`test/bugs/testdata/scripts/listed_name_removes_another_file.sh` showed it in 3 of 3 runs, and its control passes.
+No fix was attempted.

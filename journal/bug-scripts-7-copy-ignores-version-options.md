@@ -1,0 +1,12 @@
+# scripts-7: fsspec's `copy` and `mv` ignore `if_version`, and `copy` ignores `version`
+
+Status: open
+
+Found by a tester, a model, on b44e182. Promises: PY8. Also on fd9302c. The cause comes from reading.
+
+- Trigger: a script passes the options that `open`, `cat` and `pipe` apply. docs/python.md lists them for no fsspec method.
+- Harm: another writer's newer version is overwritten. By hand, `copy(..., version=V)` copied the current version instead of V.
+- Cause: `cp_file` and `mv` (python/cowstore/filesystem.py) drop these options, and always pass `force=True`.
+
+`test/bugs/testdata/scripts/copy_ignores_version_options.sh` showed it in 3 of 3 runs, and its control passes.
+No fix was attempted.
