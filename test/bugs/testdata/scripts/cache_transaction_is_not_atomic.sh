@@ -1,5 +1,5 @@
 #!/bin/bash
-# Trigger: an exception leaves a transaction of blockcache::. FSSPEC_PYTHON must have a recent fsspec: 2022.11 passes.
+# Trigger: an exception leaves a transaction of blockcache::. PYTHON_BINARY must have a recent fsspec: 2022.11 passes.
 # Expected (PY13): nothing changes. Observed: the removal is committed, and the new file is not.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/scripts.bash"

@@ -1,5 +1,5 @@
 # shellcheck disable=SC2154 # common.sh sets is_control.
-# Sourced after ../common.sh. FSSPEC_PYTHON selects an interpreter with another release of fsspec.
+# Sourced after ../common.sh. PYTHON_BINARY selects an interpreter with another release of fsspec.
 
 # run_python_case runs the program on stdin with `filesystem`, `client`, `is_control` and `report_bug` defined, and exits.
 run_python_case() {
@@ -16,7 +16,7 @@ filesystem = fsspec.filesystem("cowstore")
 client, is_control = filesystem.client, "$is_control" == "true"
 $(cat)
 PYTHON
-  timeout 120 "${FSSPEC_PYTHON:-/usr/bin/python3}" case.py || report_setup_error "the Python program failed"
+  timeout 120 "${PYTHON_BINARY:-/usr/bin/python3}" case.py || report_setup_error "the Python program failed"
   [ ! -e bug ] || report_bug "$(cat bug)"
   report_pass "$1"
 }
