@@ -9,10 +9,15 @@ creates its file in the bare mount point, and its `fsync` succeeds. The command 
 later saves go to the local disk too. From reading: a file that is created after that check is hidden by the mount.
 Five workers that ran `cp`, `rsync` and `tar` met it at the first restart.
 
-`test/bugs/testdata/programs/remount_exposes_local_directory.sh` showed it in 3 of 3 runs, and in 3 of 4 on fd9302c.
+`remount_exposes_local_directory.sh` showed it in 3 of 3 runs, and in 3 of 4 on fd9302c.
 
 After it has removed a dead mount, the command no longer refuses a directory with entries, so later saves reach the store. It logs an
 error with the names that it hides. `testRemountBesideLocalFile` failed without that, and passes with it.
 
-What remains: a file that is created in that moment is only on the local disk. As far as we know, `fusermount3` cannot mount over a
-disconnected mount, and needs write access to the directory. `MOVE_MOUNT_BENEATH` could serve root from Linux 6.5 on; we did not try it.
+For root, from Linux 6.5 on, the new mount is now attached beneath the dead one (`MOVE_MOUNT_BENEATH`), so no call reaches the local directory.
+`testRemountDuringRetries` failed without that, and passes with it, as does the first script.
+
+What remains: for any other user, a file that is created in that moment is only on the local disk. We tried two ways to close the interval with
+`fusermount3` 3.14, which is that user's only way to mount. Mounting over the dead mount fails with "failed to access mountpoint".
+Mounting on a directory that is read-only meanwhile fails with "user has no write access to mountpoint".
+`programs-3_unprivileged_remount_exposes_directory.sh` showed it in 3 of 4 runs.

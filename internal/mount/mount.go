@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -73,17 +72,11 @@ func Serve(ctx context.Context, client *cowstore.Client, options Options) error 
 
 // startServer mounts fs, and returns a channel that is closed when the kernel has ended the connection.
 func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
-	reservation, err := reserveMountPoint(options.Directory, false)
-	if err != nil {
-		return nil, fmt.Errorf("cannot mount on %q: %s", options.Directory, err.Error())
-	}
-	defer reservation.Close()
 	filtered := &parentFilter{RawFileSystem: permissionFilter{fs}, relocator: fs.relocator}
 	handlers := newSupervisor(filtered, fs.volume, options)
-	server, err := fuse.NewServer(handlers, options.Directory, newMountOptions(options.Logger))
+	server, err := attachMount(handlers, options.Directory, options.Logger)
 	if err != nil {
-		return nil, fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",
-			options.Directory, strings.TrimSpace(err.Error()))
+		return nil, err
 	}
 	root, err := identifyFile(options.Directory)
 	if fs.device = root.device; err == nil {
@@ -92,7 +85,6 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	if err != nil {
 		return nil, errors.Join(err, detachMount(options.Directory))
 	}
-	logHiddenEntries(options.Logger, reservation)
 	if err := raiseReadAhead(fs.device); err != nil {
 		options.Logger.Debug("keeping the kernel's default read-ahead", "error", err)
 	}

@@ -7,9 +7,13 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"strings"
 
+	"github.com/hanwen/go-fuse/v2/fuse"
 	"golang.org/x/sys/unix"
 )
+
+var errMountInProgress = errors.New("another process is mounting it")
 
 // resolveLocalPath returns an absolute path without symbolic links. It also accepts a disconnected mount.
 func resolveLocalPath(path string) (string, error) {
@@ -21,17 +25,53 @@ func resolveLocalPath(path string) (string, error) {
 	return os.Readlink(fmt.Sprint("/proc/self/fd/", descriptor))
 }
 
+// attachMount mounts handlers on directory. Calls wait until the result serves them.
+func attachMount(handlers fuse.RawFileSystem, directory string, logger *slog.Logger) (*fuse.Server, error) {
+	options := newMountOptions(logger)
+	if isDisconnected(directory) {
+		device, err := replaceDisconnectedMount(directory, options)
+		if err == nil {
+			return fuse.NewServer(handlers, fmt.Sprint("/dev/fd/", device), options)
+		}
+		if errors.Is(err, errMountInProgress) {
+			return nil, fmt.Errorf("cannot mount on %q: %w", directory, err)
+		}
+		logger.Warn("the local directory is exposed while the disconnected mount is replaced", "cause", err)
+	}
+	reservation, err := reserveMountPoint(directory, false)
+	if err != nil {
+		return nil, fmt.Errorf("cannot mount on %q: %s", directory, err.Error())
+	}
+	defer reservation.Close()
+	server, err := fuse.NewServer(handlers, directory, options)
+	if err != nil {
+		return nil, fmt.Errorf("mount %q, which requires fusermount3 (package fuse3) and access to /dev/fuse: %s",
+			directory, strings.TrimSpace(err.Error()))
+	}
+	logHiddenEntries(logger, reservation)
+	return server, nil
+}
+
+// isDisconnected reports whether directory has the FUSE mount of a process that has ended.
+func isDisconnected(directory string) bool {
+	opened, err := os.OpenFile(directory, unix.O_DIRECTORY, 0)
+	if err == nil {
+		opened.Close()
+	}
+	return errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED)
+}
+
 // reserveMountPoint checks that a mount on directory would hide nothing, after removing the disconnected mounts that
 // killed processes have left there. Other processes cannot reserve directory until the result is closed. isRemount
 // permits entries: programs that retry their calls create them at once, and would continue on the local disk.
 func reserveMountPoint(directory string, isRemount bool) (*os.File, error) {
-	opened, err := os.OpenFile(directory, unix.O_DIRECTORY, 0)
-	if errors.Is(err, unix.ENOTCONN) || errors.Is(err, unix.ECONNABORTED) {
+	if isDisconnected(directory) {
 		if err := detachMount(directory); err != nil {
 			return nil, err
 		}
 		return reserveMountPoint(directory, true)
 	}
+	opened, err := os.OpenFile(directory, unix.O_DIRECTORY, 0)
 	if err != nil {
 		return nil, err
 	}
@@ -41,10 +81,17 @@ func reserveMountPoint(directory string, isRemount bool) (*os.File, error) {
 	return opened, nil
 }
 
-func checkMountPoint(directory *os.File, permitsEntries bool) error {
+func lockMountPoint(directory *os.File) error {
 	// Any other error means that the file system, such as NFS, cannot lock a directory.
 	if errors.Is(unix.Flock(int(directory.Fd()), unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK) {
-		return errors.New("another process is mounting it")
+		return errMountInProgress
+	}
+	return nil
+}
+
+func checkMountPoint(directory *os.File, permitsEntries bool) error {
+	if err := lockMountPoint(directory); err != nil {
+		return err
 	}
 	var stat unix.Statx_t
 	if err := unix.Statx(unix.AT_FDCWD, directory.Name(), unix.AT_STATX_DONT_SYNC, 0, &stat); err != nil {

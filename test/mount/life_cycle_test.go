@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -19,6 +21,7 @@ func TestLifeCycle(t *testing.T) {
 		"MountHidesNothing":       testMountHidesNothing,
 		"RemountAfterLazyUnmount": testRemountAfterLazyUnmount,
 		"RemountBesideLocalFile":  testRemountBesideLocalFile,
+		"RemountDuringRetries":    testRemountDuringRetries,
 		"Hangup":                  testHangup,
 		"WorkingDirectory":        testMountOnWorkingDirectory,
 	})
@@ -60,6 +63,27 @@ func testRemountBesideLocalFile(t *testing.T, m *mount) {
 	m.start(m.newCommand())
 	m.writeFile("a", "stored")
 	require.Equal(t, "stored", m.getSingleMatch("*"))
+}
+
+func testRemountDuringRetries(t *testing.T, m *mount) {
+	if os.Geteuid() != 0 {
+		t.Skip("only root can replace a mount atomically")
+	}
+	const listOptions = `findmnt --noheadings --output SOURCE,FSTYPE,OPTIONS --mountpoint "$MOUNT"`
+	expectedOptions := m.runScript(listOptions)
+	require.NoError(t, m.process.Process.Kill())
+	require.Error(t, m.process.Wait())
+	var job sync.WaitGroup
+	job.Go(func() {
+		for t.Context().Err() == nil && os.Mkdir(m.getPath("frames"), 0o755) != nil {
+			runtime.Gosched()
+		}
+	})
+	m.start(m.newCommand())
+	job.Wait()
+	_, err := m.statEntry("frames")
+	require.NoError(t, err)
+	require.Equal(t, expectedOptions, m.runScript(listOptions))
 }
 
 func testHangup(t *testing.T, m *mount) {

@@ -139,3 +139,22 @@ func TestOutageDivertsNoWriteToDatabaseInWALMode(t *testing.T) {
 	waitUntil(t, func() bool { return m.getContent("db") == "new" })
 	require.Equal(t, []string{"db", "db-shm"}, m.findNames("*"))
 }
+
+// SQLite trusts db-shm beside a shared lock on byte 128, although only its own machine's connections share that memory.
+func TestConnectionLockOfAnotherMountIsExclusive(t *testing.T) {
+	requireLevel2(t)
+	m := startMount(t, startCluster(t, "lease_ttl=5m", "epoch_interval=10s"))
+	peer := m.startPeer()
+	findLockType := func(tester *mount, name string) int16 {
+		lock := unix.Flock_t{Type: unix.F_WRLCK, Start: 128, Len: 1}
+		require.NoError(t, unix.FcntlFlock(tester.openFile(name, os.O_RDWR).Fd(), unix.F_OFD_GETLK, &lock))
+		return lock.Type
+	}
+	for name, expected := range map[string]int16{"db-shm": unix.F_WRLCK, "other": unix.F_RDLCK} {
+		m.putContent(name, "")
+		require.EqualValues(t, unix.F_UNLCK, findLockType(peer, name))
+		require.NoError(t, setRangeLock(m.openFile(name, os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 128, 1))
+		require.EqualValues(t, unix.F_RDLCK, findLockType(m, name))
+		require.Equal(t, expected, findLockType(peer, name))
+	}
+}
