@@ -1,0 +1,17 @@
+# checks-1: An upgrade stops backups and garbage collection if the last backup was moved away
+
+Status: open
+
+Found by a tester, a model, by reading. It is a regression: fd9302c has no such check. It breaks B5 and the changelog's
+statement that an upgrade from v0.2.0 needs only restarts.
+
+A job moved each scheduled backup from the backup directory to an archive, and the catalog was then upgraded. The new leader
+reported `backup_failed` with "the leader's backup directory is not the one that received the last backup", although the
+directory was the same. It wrote no backup, and the requested GC cycle was not released. It showed from v0.1.0 and from
+fd9302c. The control, which moves the backups only after the new release has written one, passed from both.
+
+**Cause**, from reading. `checkSharedDirectory` accepts a moved backup only by `.newest-CLUSTER`, which earlier releases never
+write. Only a successful backup creates that file, so the refusal lasts until an operator sets the schedule again. The same
+should follow whenever a leader of an earlier release has written the last backup, because the file then has an older name.
+
+Test: `test/bugs/testdata/checks/upgrade_stops_archived_backups.sh`.
