@@ -1,0 +1,12 @@
+# scripts-15: fsspec's recursive `copy` returns normally with a partial tree if its source is renamed meanwhile
+
+Status: open
+
+Found by a tester, a model, on b44e182. Promises: PY14. Also on fd9302c. The cause comes from reading.
+
+- Trigger: another client renames the source directory after the copy has begun. In two runs, 0 of 100 files were copied.
+- Cause: with `recursive`, fsspec's `copy` defaults to `on_error="ignore"`, which drops each `NotFoundError` of `cp_file`.
+  `copy` (python/cowstore/filesystem.py) keeps that default.
+
+`test/bugs/testdata/scripts/copy_omits_renamed_source.sh` showed it in 3 of 3 runs, and its control passes.
+No fix was attempted.

@@ -1,0 +1,12 @@
+# scripts-17: if one file is restored before `restore -r`, its deleted parents return with mode 755
+
+Status: open
+
+Found by a tester, a model, on b44e182. Promises: CL16. Also on fd9302c. The cause comes from reading.
+
+- Trigger: `rm -r /show`, `restore /show/shot/scene`, `restore -r /show`. `/show/shot` had mode 2770.
+- Cause: `undeleteEntry` (internal/catalog/namespace/restore.go) creates the parents with default attributes, and
+  `mergeDirectories` keeps those of the existing directory.
+
+`test/bugs/testdata/scripts/restore_loses_directory_mode.sh` showed it in 3 of 3 runs, and its control passes.
+No fix was attempted.
