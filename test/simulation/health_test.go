@@ -52,14 +52,14 @@ func (s *simulation) superviseHealth() {
 		s.control.Sleep(healthSampleInterval)
 		missingCopies, defects := s.sampleMissingCopies(), s.listOverdueGarbage()
 		slices.Sort(defects)
-		// The status cannot know of a rule that affects only clients, so a probe counts only without rules.
-		mayProbe := func() bool { return s.Now() < s.faultDeadline && len(s.network.Rules) == 0 }
+		mayProbe := func() bool { return s.Now() < s.faultDeadline }
 		status, hasFailedProbe := s.fetchStatus(), probeError != nil
 		if status.GetHealthy() && len(missingCopies) > 0 {
 			s.Failf("the status is healthy, but %s; alerts=%v", missingCopies[0], status.Alerts)
 		}
 		if probeError = nil; status.GetHealthy() && mayProbe() && (hasFailedProbe || s.DrawBool(0.15)) {
-			if err := s.probeCluster(); err != nil && mayProbe() {
+			// The status cannot know of a rule that affects only clients, so the probe is exempt from the rules.
+			if err := s.probeCluster(true); err != nil && mayProbe() {
 				probeError, defects, status = err, append(defects, probeDefect), s.fetchStatus()
 			}
 		}
@@ -107,10 +107,13 @@ func (b *blockServer) hasOnlineCopy(key block.Key) bool {
 }
 
 // probeCluster has a new client publish a file and read it.
-func (s *simulation) probeCluster() (err error) {
+func (s *simulation) probeCluster(isExempt bool) (err error) {
 	finished := sched.NewSignal()
 	s.runTemporaryClient(func(o *operation) {
 		defer s.control.Notify(finished)
+		if isExempt {
+			s.network.ExemptHost = o.process.Name
+		}
 		if err = o.publishProbe(); err == nil {
 			o.hotPath = probePath
 			err = o.readFirstBlock()

@@ -102,7 +102,7 @@ func (s *simulation) checkStatusAroundFault(injected permanentFault) {
 	node, isEnded := s.injectPermanentFault(injected, 4*time.Second), false
 	sched.RunAll(context.Background(), s.control, func(context.Context) {
 		for count := 0; count < 5 || !isEnded; count++ {
-			if err := s.probeCluster(); err != nil {
+			if err := s.probeCluster(false); err != nil {
 				s.Failf("a new client failed beside the fault of %s: %w", node, err)
 			}
 			s.control.Sleep(time.Second)

@@ -50,6 +50,8 @@ type Exchange struct {
 // Network carries RPCs between processes.
 type Network struct {
 	Rules []*Rule
+	// ExemptHost, if set, names a host whose packets no rule affects.
+	ExemptHost string
 
 	world      *World
 	maxLatency time.Duration
@@ -90,11 +92,16 @@ func (n *Network) SendMessage(source, destination *Process, deliver func()) {
 	}
 }
 
+func (n *Network) isAffected(rule *Rule, packet Packet) bool {
+	isExempt := n.ExemptHost != "" && (packet.Source == n.ExemptHost || packet.Destination == n.ExemptHost)
+	return !isExempt && rule.Matches(packet)
+}
+
 // schedulePacket returns false if a rule loses the packet.
 func (n *Network) schedulePacket(packet Packet, deliver func()) bool {
 	delay := n.DrawLatency()
 	for _, rule := range n.Rules {
-		if !rule.Matches(packet) {
+		if !n.isAffected(rule, packet) {
 			continue
 		}
 		if n.world.DrawBool(rule.LossProbability) {
@@ -112,7 +119,7 @@ func (n *Network) schedulePacket(packet Packet, deliver func()) bool {
 
 func (n *Network) findRefusal(request Packet) error {
 	for _, rule := range n.Rules {
-		if rule.Refusal != nil && rule.Matches(request) {
+		if rule.Refusal != nil && n.isAffected(rule, request) {
 			rule.HitCount++
 			return rule.Refusal
 		}
@@ -122,7 +129,7 @@ func (n *Network) findRefusal(request Packet) error {
 
 func (n *Network) scheduleDuplicates(packet Packet, deliver func()) {
 	for _, rule := range n.Rules {
-		if rule.Matches(packet) && n.world.DrawBool(rule.DuplicationProbability) {
+		if n.isAffected(rule, packet) && n.world.DrawBool(rule.DuplicationProbability) {
 			rule.HitCount++
 			n.world.Schedule(n.world.DrawDuration(time.Millisecond, 10*time.Hour), deliver)
 		}
