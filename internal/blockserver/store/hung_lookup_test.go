@@ -1,10 +1,10 @@
 package store_test
 
 import (
+	"runtime/debug"
 	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -12,7 +12,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 )
 
-// hangingIndexFS makes each read of an index table wait for resumed while isHung is set.
+// hangingIndexFS makes a put's reads of index tables wait for resumed while isHung is set. The reads of a compaction
+// pass, or arrived could be signalled before the put has begun.
 type hangingIndexFS struct {
 	vfs.FS
 	isHung           atomic.Bool
@@ -33,7 +34,7 @@ func (h *hangingIndexFS) Open(path string, options ...vfs.OpenOption) (vfs.File,
 }
 
 func (h hangingTable) ReadAt(data []byte, offset int64) (int, error) {
-	if h.fileSystem.isHung.Load() {
+	if h.fileSystem.isHung.Load() && strings.Contains(string(debug.Stack()), ").Put(") {
 		select {
 		case h.fileSystem.arrived <- struct{}{}:
 		default:
@@ -57,11 +58,8 @@ func TestHungIndexLookupOfAPutBlocksNoHeartbeatAndFailsTheStore(t *testing.T) {
 	require.EqualValues(t, len(blocks), f.Usage().BlockCount)
 	require.Len(t, f.ListReplicas(), 1)
 	require.Zero(t, f.GetRevision())
-	// The first read to hang may be one of the index's own, before the put has begun its lookup.
-	require.Eventually(t, func() bool {
-		for range 13 {
-			f.CheckForStall()
-		}
-		return f.Err() != nil
-	}, time.Minute, 10*time.Millisecond)
+	for range 13 {
+		f.CheckForStall()
+	}
+	require.Error(t, f.Err())
 }
