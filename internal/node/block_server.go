@@ -16,6 +16,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/uploads"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/witness"
+	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/nodecheck"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/auth"
@@ -64,6 +65,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 	server.RegisterHandlers(&mux)
 	rpc.Handle(&mux, protocol.SyncWitness, followWitness(options.Catalog, openWitness(node.Name, directories)))
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
+	backup.RegisterCopyHandler(&mux, directories[len(directories)-1], node.ClusterID)
 	registerCheckHandler(&mux, node.Node, caller, new(nodecheck.ClientCounters), new(nodecheck.LeaderClock))
 	registerProgramHandler(&mux, server.GetLevel)
 	var filter *revocationFilter

@@ -121,6 +121,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		return err
 	}
 
+	authority := auth.KeyPair{Certificate: node.CA, Key: node.CAKey}
 	server := catalogserver.New(catalogserver.Options{
 		Scheduler: sched.System,
 		Logger:    slog.Default(),
@@ -131,7 +132,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		Caller:    caller,
 		Catalog:   catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout),
 		TokenKey:  auth.LeaseTokenKey(node.TokenKey),
-		Authority: auth.KeyPair{Certificate: node.CA, Key: node.CAKey},
+		Authority: authority,
 
 		SetUnfitReplicas:     replica.SetUnfitReplicas,
 		ListOtherVoters:      replica.ListOtherVoters,
@@ -155,7 +156,8 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	}
 	return serveNode(ctx, node.Node, &mux, serverOptions,
 		httpTask, watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),
-		newInfallibleTask(filter.Run))
+		newInfallibleTask(filter.Run),
+		newInfallibleTask(func(ctx context.Context) { server.Backups.CopyLocalBackups(ctx, caller, authority) }))
 }
 
 func openMachine(node config.Catalog, fileSystem vfs.FS) (*state.Machine, error) {

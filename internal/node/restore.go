@@ -11,7 +11,9 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/backup"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/consensuspb"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/network/auth"
 	"github.com/timbrel-animation/cowstore/internal/network/config"
 )
 
@@ -52,18 +54,13 @@ func RestoreCatalog(
 
 // restoreReplica uses the survey of the first replica for all, so that they have the same state.
 func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog, options RestoreOptions) error {
-	file, err := os.Open(options.BackupPath)
-	if err != nil {
-		return err
-	}
-	defer file.Close()
 	machine, err := openMachine(node, vfs.Default)
 	if err != nil {
 		return err
 	}
 	defer machine.Close()
-	if r.Header, err = backup.Load(machine, file, node.ClusterID); err != nil {
-		return fmt.Errorf("read %s: %w", options.BackupPath, err)
+	if err := r.loadBackup(machine, node, options.BackupPath); err != nil {
+		return err
 	}
 	if r.Survey == nil {
 		cluster := backup.Cluster{Scheduler: sched.System, Machine: machine, Client: options.Client}
@@ -84,4 +81,20 @@ func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog,
 	metadata, err := consensuspb.DecodeMetadata(encoded)
 	r.membership = metadata.GetMembership()
 	return err
+}
+
+func (r *RestoreResult) loadBackup(machine *state.Machine, node config.Catalog, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	content, err := backup.DecryptIfCopy(file, auth.KeyPair{Certificate: node.CA, Key: node.CAKey})
+	if err == nil {
+		r.Header, err = backup.Load(machine, content, node.ClusterID)
+	}
+	if err != nil {
+		return fmt.Errorf("read %s: %w", path, err)
+	}
+	return nil
 }

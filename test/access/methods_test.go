@@ -36,7 +36,7 @@ var methodsByCallers = map[string]string{
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
-	"catalog":                `CheckNode FoldPatches VerifyTree ReportAgreement`,
+	"catalog":                `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy`,
 	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
 		PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,

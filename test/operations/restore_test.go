@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -320,4 +321,45 @@ func TestRevokedInitialAdminStaysRevokedAfterARestore(t *testing.T) {
 	f.MustRun(t, "user", "add", "next", "--admin", "--output", namedPath+".next",
 		"--dir", filepath.Dir(f.AdminConfigPath()))
 	require.True(t, isAdminRevoked())
+}
+
+func TestDefaultBackupSurvivesTheLossOfEveryCatalogDisk(t *testing.T) {
+	f := startFixture(t, 3)
+	f.putFile("/file", 1)
+	listCopies := func() (paths []string) {
+		for _, server := range f.listNodes(blockServerRole) {
+			paths = append(paths, listBackups(t, server.DataDirectory)...)
+		}
+		return paths
+	}
+	var copyPath string
+	// A backup that was in progress during the commit may lack it, so the test waits for two.
+	for range 2 {
+		localPaths := f.expireLocalBackups()
+		waitUntil(t, "a block server has a new backup", func() bool {
+			for _, copyPath = range listCopies() {
+				isAsNew := func(path string) bool { return filepath.Base(path) >= filepath.Base(copyPath) }
+				if !slices.ContainsFunc(localPaths, isAsNew) {
+					return true
+				}
+			}
+			return false
+		})
+	}
+	require.NotContains(t, readText(t, copyPath), "cowstore backup\n")
+
+	f.destroyCatalog()
+	f.restoreCatalog(copyPath)
+	f.requireContent("/file")
+}
+
+// expireLocalBackups makes a default backup due, and returns the paths of the existing ones.
+func (f *fixture) expireLocalBackups() (paths []string) {
+	for _, replica := range f.listNodes(catalogRole) {
+		paths = append(paths, listBackups(f.t, filepath.Join(replica.DataDirectory, "backups"))...)
+	}
+	for _, path := range paths {
+		_ = os.Chtimes(path, time.Time{}, time.Now().Add(-2*time.Hour)) // A rotation may have deleted the file.
+	}
+	return paths
 }

@@ -11,8 +11,8 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-// Until a schedule is set, the leader writes backups to its own disk. They are not logged, and no GC cycle waits for
-// them, because they may be lost with the catalog.
+// Until a schedule is set, the leader writes backups to its own disk, and copies them to block servers. They are not
+// logged, and no GC cycle waits for them, because a full disk would then stop reclamation.
 const (
 	localInterval  = time.Hour
 	localKeepCount = 3
@@ -64,7 +64,7 @@ func (s *Service) findNewestLocalBackup() error {
 	entries, err := os.ReadDir(s.options.LocalDirectory)
 	var newest *localBackup
 	for _, entry := range entries {
-		if info, err := entry.Info(); err == nil && strings.HasPrefix(entry.Name(), s.getFilePrefix()) {
+		if info, err := entry.Info(); err == nil && strings.HasPrefix(entry.Name(), formatFilePrefix(s.options.ClusterID)) {
 			file := &localBackup{filepath.Join(s.options.LocalDirectory, entry.Name()), info.ModTime()}
 			if newest == nil || s.computeAge(file) < s.computeAge(newest) {
 				newest = file

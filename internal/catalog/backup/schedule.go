@@ -128,36 +128,41 @@ func (s *Service) saveBackup(
 	})
 }
 
-// rotateBackups follows each new backup. It keeps those of earlier eras while the operator may still restore one.
+// rotateBackups follows each new backup.
 func (s *Service) rotateBackups(
 	reader state.Reader, schedule *protocol.BackupSchedule, written *protocol.BackupRecord,
 ) {
 	s.options.Logger.Info("wrote catalog backup", "path", written.Path, "revision", written.Revision)
-	oldestName := ""
-	if gc.IsRestorePending(reader) {
-		oldestName = s.formatNamePrefix(block.GetEra(written.Revision) * block.RevisionStride)
-	}
-	if err := s.deleteOldFiles(schedule, oldestName, filepath.Base(written.Path)); err != nil {
+	prefix, oldestName := formatFilePrefix(s.options.ClusterID), s.getOldestDeletableName(reader)
+	if err := deleteOldFiles(schedule, prefix, oldestName, filepath.Base(written.Path)); err != nil {
 		s.options.Logger.Warn("old catalog backups were not deleted", "error", err)
 	}
 }
 
-// getFilePrefix lets clusters share a directory.
-func (s *Service) getFilePrefix() string { return "catalog-" + s.options.ClusterID + "-" }
+// getOldestDeletableName keeps the backups of earlier eras while the operator may still restore one.
+func (s *Service) getOldestDeletableName(reader state.Reader) string {
+	if !gc.IsRestorePending(reader) {
+		return ""
+	}
+	return s.formatNamePrefix(block.GetEra(reader.Revision()) * block.RevisionStride)
+}
+
+// formatFilePrefix lets clusters share a directory.
+func formatFilePrefix(clusterID string) string { return "catalog-" + clusterID + "-" }
 
 // formatNamePrefix makes names sort by revision, whatever the clocks did.
 func (s *Service) formatNamePrefix(revision uint64) string {
-	return fmt.Sprintf("%s%020d-", s.getFilePrefix(), revision)
+	return fmt.Sprintf("%s%020d-", formatFilePrefix(s.options.ClusterID), revision)
 }
 
 // deleteOldFiles deletes the surplus and the interrupted backups between oldestName and newestName.
-func (s *Service) deleteOldFiles(schedule *protocol.BackupSchedule, oldestName, newestName string) error {
+func deleteOldFiles(schedule *protocol.BackupSchedule, prefix, oldestName, newestName string) error {
 	entries, err := os.ReadDir(schedule.Directory)
 	keptCount := uint32(1)
 	for _, entry := range slices.Backward(entries) {
 		name, isTemporary := strings.CutPrefix(entry.Name(), ".")
 		switch {
-		case !strings.HasPrefix(name, s.getFilePrefix()) || name < oldestName || name >= newestName:
+		case !strings.HasPrefix(name, prefix) || name < oldestName || name >= newestName:
 		case !isTemporary && !strings.HasSuffix(name, fileSuffix):
 		case !isTemporary && keptCount < schedule.KeepCount:
 			keptCount++

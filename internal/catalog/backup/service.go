@@ -47,6 +47,8 @@ type Service struct {
 	// download is the download in progress, unless a request is reading from it.
 	download    atomic.Pointer[download]
 	newestLocal atomic.Pointer[localBackup]
+	// copyCount is the number of block servers that accepted the last local backup that was sent.
+	copyCount atomic.Int64
 	// writers are the goroutines that write backups. busyDirectories has the directory of each.
 	writers         *sched.Group
 	busyDirectories sync.Map
@@ -126,7 +128,7 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.BackupStatus {
 	return status
 }
 
-// ReportStatus adds an alert if the last backup failed, or if no backup would survive the catalog's machines.
+// ReportStatus adds an alert if the last backup failed, or if no backup would survive the cluster's machines.
 func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterStatus) {
 	const scheduleCommand = "cowstore catalog backup-schedule --directory DIRECTORY"
 	const scheduleRemedy = "mount a network file system on every catalog machine, and run: " + scheduleCommand
@@ -138,6 +140,8 @@ func (s *Service) ReportStatus(reader state.Reader, cluster *protocol.ClusterSta
 		addAlert("backups_disabled", "the catalog is not backed up: losing its machines loses every file", scheduleRemedy)
 	case status.IsLocal && status.Failure != "":
 		addAlert("backup_failed", "the catalog backup failed: "+status.Failure, scheduleRemedy)
+	case status.IsLocal && s.copyCount.Load() > 0:
+		addAlert("backups_local", "the catalog's backups are only on the cluster's own machines", scheduleRemedy)
 	case status.IsLocal:
 		addAlert("backups_local", "the catalog's backups are only on its own machines: losing those loses every file",
 			scheduleRemedy)

@@ -440,6 +440,79 @@ func (x *Revision) GetRevision() uint64 {
 	return 0
 }
 
+// WriteBackupCopyRequest appends its payload to the encrypted copy of a backup. An empty payload completes the copy.
+type WriteBackupCopyRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The backup's file name.
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// The number of bytes sent so far. 0 starts a new copy.
+	Offset uint64 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	// The size before encryption.
+	BackupSize uint64 `protobuf:"varint,3,opt,name=backup_size,json=backupSize,proto3" json:"backup_size,omitempty"`
+	// No copy with a lower name is deleted.
+	OldestDeletableName string `protobuf:"bytes,4,opt,name=oldest_deletable_name,json=oldestDeletableName,proto3" json:"oldest_deletable_name,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *WriteBackupCopyRequest) Reset() {
+	*x = WriteBackupCopyRequest{}
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *WriteBackupCopyRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*WriteBackupCopyRequest) ProtoMessage() {}
+
+func (x *WriteBackupCopyRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_backup_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use WriteBackupCopyRequest.ProtoReflect.Descriptor instead.
+func (*WriteBackupCopyRequest) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_backup_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *WriteBackupCopyRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *WriteBackupCopyRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *WriteBackupCopyRequest) GetBackupSize() uint64 {
+	if x != nil {
+		return x.BackupSize
+	}
+	return 0
+}
+
+func (x *WriteBackupCopyRequest) GetOldestDeletableName() string {
+	if x != nil {
+		return x.OldestDeletableName
+	}
+	return ""
+}
+
 var File_internal_model_protocol_backup_proto protoreflect.FileDescriptor
 
 const file_internal_model_protocol_backup_proto_rawDesc = "" +
@@ -472,7 +545,13 @@ const file_internal_model_protocol_backup_proto_rawDesc = "" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12%\n" +
 	"\x0eis_unconfirmed\x18\x03 \x01(\bR\risUnconfirmed\"&\n" +
 	"\bRevision\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevisionB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
+	"\brevision\x18\x01 \x01(\x04R\brevision\"\x99\x01\n" +
+	"\x16WriteBackupCopyRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x1f\n" +
+	"\vbackup_size\x18\x03 \x01(\x04R\n" +
+	"backupSize\x122\n" +
+	"\x15oldest_deletable_name\x18\x04 \x01(\tR\x13oldestDeletableNameB?Z=github.com/timbrel-animation/cowstore/internal/model/protocolb\x06proto3"
 
 var (
 	file_internal_model_protocol_backup_proto_rawDescOnce sync.Once
@@ -486,15 +565,16 @@ func file_internal_model_protocol_backup_proto_rawDescGZIP() []byte {
 	return file_internal_model_protocol_backup_proto_rawDescData
 }
 
-var file_internal_model_protocol_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_model_protocol_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_internal_model_protocol_backup_proto_goTypes = []any{
-	(*BackupSchedule)(nil),    // 0: cowstore.BackupSchedule
-	(*BackupHeader)(nil),      // 1: cowstore.BackupHeader
-	(*LoggedCommands)(nil),    // 2: cowstore.LoggedCommands
-	(*BackupRecord)(nil),      // 3: cowstore.BackupRecord
-	(*BackupStatus)(nil),      // 4: cowstore.BackupStatus
-	(*ReadBackupRequest)(nil), // 5: cowstore.ReadBackupRequest
-	(*Revision)(nil),          // 6: cowstore.Revision
+	(*BackupSchedule)(nil),         // 0: cowstore.BackupSchedule
+	(*BackupHeader)(nil),           // 1: cowstore.BackupHeader
+	(*LoggedCommands)(nil),         // 2: cowstore.LoggedCommands
+	(*BackupRecord)(nil),           // 3: cowstore.BackupRecord
+	(*BackupStatus)(nil),           // 4: cowstore.BackupStatus
+	(*ReadBackupRequest)(nil),      // 5: cowstore.ReadBackupRequest
+	(*Revision)(nil),               // 6: cowstore.Revision
+	(*WriteBackupCopyRequest)(nil), // 7: cowstore.WriteBackupCopyRequest
 }
 var file_internal_model_protocol_backup_proto_depIdxs = []int32{
 	0, // 0: cowstore.BackupStatus.schedule:type_name -> cowstore.BackupSchedule
@@ -517,7 +597,7 @@ func file_internal_model_protocol_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_backup_proto_rawDesc), len(file_internal_model_protocol_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

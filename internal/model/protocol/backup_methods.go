@@ -17,4 +17,7 @@ var (
 	// replica for the list at the end of its log.
 	GetSavedRevocations = rpc.NewMethod[Empty, RevocationList](167,
 		"GetSavedRevocations", rpc.RoleAdmin, rpc.KindCatalog, rpc.KindUnlisted)
+	// WriteBackupCopy stores part of an encrypted backup on a block server.
+	WriteBackupCopy = rpc.NewMethod[WriteBackupCopyRequest, Empty](173,
+		"WriteBackupCopy", rpc.RoleServer, rpc.KindCatalog)
 )
