@@ -1,0 +1,12 @@
+# promises-14: `RequireUnlockedName` refuses a concurrent append
+
+Status: open
+
+Found by a tester, a model, who compared the documents with those of v0.2.0.
+It breaks GO10.
+
+**Cause.** This is the cost of the fix of calls-10: the client rebases such a merge, which moves no append.
+
+v0.2.0 passes the script, because it ignores the condition. The tester attempted no fix.
+
+**Test.** `test/bugs/testdata/promises/unlocked_name_condition_refuses_append.sh`

@@ -1,0 +1,18 @@
+# promises-2: a restore readmits a revoked administrator
+
+Status: open
+
+Found by a tester, a model, who compared the documents with those of v0.2.0.
+It breaks BR10. An administrator was revoked while three of four block servers were down. A restore while the fourth was down
+needed no `--force`, although the guide said that only a forced one gives access back. The administrator added another, who
+could still read after the fourth server had returned.
+
+A forced restore without any block server serves only after `trust-disk --force`. The revoked administrator then deleted a file.
+If the servers start instead, the revocations apply within moments; one lookup succeeded before that.
+
+**Cause.** Only block servers save the list outside the catalog. `user revoke` waits for none of them, so the majority that a
+restore asks need not include one that knows.
+
+v0.2.0 has it too. The tester attempted no fix.
+
+**Test.** `test/bugs/testdata/promises/restore_readmits_revoked_administrator.sh`

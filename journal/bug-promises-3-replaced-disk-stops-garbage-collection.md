@@ -1,0 +1,14 @@
+# promises-3: a copied state and a failed replica stop garbage collection
+
+Status: open
+
+Found by a tester, a model, who compared the documents with those of v0.2.0.
+It breaks G7, O6 and G14. One replica copied the catalog onto an empty disk, and another was killed once the status was healthy.
+No cycle completed in 85 s. `gc_stalled` pointed to `gc status`, whose `failures` was empty. Cycles resumed after `catalog remove`.
+
+**Cause.** Since durability-3, `isConfirmed` needs two states that are no copies, or all replicas. With one replica down, no
+comparison can end the mark, so the wait lasts for the whole outage, not for one pass.
+
+v0.2.0 passes the script. The tester attempted no fix.
+
+**Test.** `test/bugs/testdata/promises/replaced_disk_stops_garbage_collection.sh`

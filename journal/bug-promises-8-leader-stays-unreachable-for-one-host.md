@@ -1,0 +1,14 @@
+# promises-8: one workstation stays cut off from the leader
+
+Status: open
+
+Found by a tester, a model, who compared the documents with those of v0.2.0.
+It breaks O5, O6 and D8. A command failed after a timeout of 40 s, under a healthy status with no alert about the link.
+While the other two workstations were idle, the command succeeded.
+
+**Cause.** The leader resigns only if the redirects outnumber its requests, or most hosts are cut off (`leader_link.go`), and the
+followers only redirect the client.
+
+v0.2.0 failed three of three runs of the script. Under a lighter load, its leader resigned in one run, and this one did not. The tester attempted no fix.
+
+**Test.** `test/bugs/testdata/promises/leader_stays_unreachable_for_one_host.sh`
