@@ -3,7 +3,7 @@
 Status: open
 
 Found by a tester, a model, who compared the documents with those of v0.2.0.
-It breaks O11. 10 s after the outage, 64 and 77 of 100 edits of one client still waited in two runs, while 20 later ones had committed.
+It breaks O11. Beside 100 idle clients, 10 s after the outage, 43 and 62 of 100 edits of one client still waited in two runs, while 20 later ones had committed.
 
 **Cause.** This is the cost of the fix of load-1. The gap in `takeRetry` is up to 200 times the recent latency, also if that is the usual one.
 

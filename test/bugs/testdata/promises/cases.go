@@ -84,7 +84,7 @@ func runAppend(isControl bool) string {
 
 func runBacklog(isControl bool) string {
 	const editCount = 100
-	for index := 0; index < 300 && !isControl; index++ {
+	for index := 0; index < 100 && !isControl; index++ {
 		createFiles(dialClient(), fmt.Sprint("/idle/", index), 1)
 	}
 	client := dialClient()
