@@ -32,6 +32,10 @@ has_program() {
 scripts/install-packages.sh "${packages[@]}" || ((EUID != 0))
 
 make --no-print-directory lint build
+# The next two steps use about one core, so the Go tests are compiled meanwhile. Their runs report any error.
+for has_race_detector in 0 1; do
+	CGO_ENABLED=$has_race_detector nice -n 19 go list -race=$has_race_detector -export -test ./... &>/dev/null &
+done
 if has_program shellcheck "lint of the shell scripts"; then
 	find .ci/run bench deploy scripts test \( -name '*.sh' -o -name '*.bash' -o -path .ci/run \) \
 		-exec shellcheck --shell bash --severity warning {} +
@@ -40,7 +44,8 @@ fi
 scripts/test-python.sh -rfEs | tee "$output_directory/python"
 sed -n 's/^SKIPPED //p' "$output_directory/python" >>"$skip_list"
 
-run_go_tests ./...
+# Packages start in this order, and the first takes longest.
+run_go_tests ./test/mount ./...
 
 if has_program gcc "race detector"; then
 	# The detector and Pebble's checks under it are 10 times slower. This leaves out the packages and tests that exist
@@ -50,6 +55,7 @@ if has_program gcc "race detector"; then
 	volume_tests+='|TailLatency|SaturatedCluster|HoldTheirPeak|Repeated|InterleavedWriters|MoveFewBytes'
 	volume_tests+='|KeepOpenReportsTheLimit|FullTransaction|TreeAboveTheLimits|WorkOfOneCommit|UsageDoesNotOverflow'
 	volume_tests+='|QuotaBoundsEntries|WalkOfNestedDeleted|FullPassRunsDaily|Scenario09|ListingsArePaged|ForSilentServer'
+	volume_tests+='|DiskHangsDuringASweep'
 	CGO_ENABLED=1 RAPID_CHECKS=3 run_go_tests -race -skip "$volume_tests" "${concurrent_packages[@]}"
 	CGO_ENABLED=1 run_go_tests -race ./test/cli -run 'TestFileCommands|TestDemo'
 fi
