@@ -36,6 +36,13 @@ type permanentFault struct {
 	isFlapping bool
 }
 
+// isAlertedBesideProbes reports whether the status must name the node at some time while new clients publish and read.
+func (f permanentFault) isAlertedBesideProbes() bool {
+	return f.isAlerted || f.isFlapping || slices.Contains([]*rpc.Descriptor{
+		protocol.PutBlocks.Descriptor, protocol.GetBlock.Descriptor, protocol.Lookup.Descriptor, protocol.Commit.Descriptor,
+	}, f.failingMethod)
+}
+
 func listPermanentFaults() (list []permanentFault) {
 	loss := virtual.Rule{LossProbability: 1}
 	refusal := virtual.Rule{Refusal: errcode.PermissionDenied.Errorf("TLS %w", rpc.ErrHandshakeRefused)}

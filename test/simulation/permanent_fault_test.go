@@ -108,7 +108,7 @@ func (s *simulation) checkStatusAroundFault(injected permanentFault) {
 			s.control.Sleep(time.Second)
 		}
 	}, func(context.Context) {
-		if injected.isAlerted {
+		if injected.isAlertedBesideProbes() {
 			s.waitForStatus("reporting "+node, func(status *protocol.ClusterStatus) bool { return reportsFault(status, node) })
 		}
 		isEnded = true
