@@ -1,6 +1,6 @@
 # final-1: an interrupted unlock succeeds although its commit fails
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on 6690dde, as one lost update in a record of three mounts under faults. The cause comes from reading.
 
@@ -13,6 +13,10 @@ Found by a tester, a model, on 6690dde, as one lost update in a record of three 
 - Cause: the watchdog answers an `unlockRequest` with `EINTR` (`serveFile` in internal/mount/supervisor.go), assuming that the process
   does not repeat it. The kernel or Python does repeat it. The first handler's error is discarded. The second waits on `orderMutex`,
   finds no range in `listWrittenInodes` (lock_release.go), and returns 0.
-- Possible fix, not tried: answer with `EIO`, or keep the first handler's error in the holder for the next unlock.
 
-`test/bugs/testdata/final/interrupted_unlock_hides_failed_commit.sh` shows the variant with a quota. No fix was attempted: time ran out.
+The watchdog answers an unlock, and a shared request by a holder of an exclusive range, with `EIO`, which nothing repeats. The
+handler runs on, so the writes may still be committed. A blocking downgrade had the same mistake: after any signal, its commit's
+error became `EINTR`. Only the wait for the lock now returns that.
+
+`TestInterruptedReleaseFails` and `TestInterruptedDowngradeReportsItsCommit` failed without the fix, and pass with it, as does the
+script. Cost: an interrupted unlock reports `EIO` even if its commit then succeeds.

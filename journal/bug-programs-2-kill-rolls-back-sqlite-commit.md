@@ -10,10 +10,14 @@ other mounts see a hot journal, and their reads fail with "database is locked". 
 recovery name, and the next connection rolls the transaction back. With `synchronous=OFF` and `locking_mode=EXCLUSIVE`, a
 kill reverts all of the connection's transactions, in each rollback mode.
 
-The script showed the first case, and now shows `locking_mode=EXCLUSIVE`.
-
 The release or downgrade of an exclusive range now commits the holder's writes to `NAME-journal`, after the database.
 `testKillAfterJournalTruncation` failed without that, and passes with it, as does the script in its earlier form.
 
-What remains is `locking_mode=EXCLUSIVE`, which releases nothing, so the rule for kills applies to its unsynced writes. Exempting only the
-journal would pair it with an older database under `synchronous=OFF`, and corrupt that. We added no further exception to the rule.
+`locking_mode=EXCLUSIVE` releases nothing. Exempting the journal from the rule for kills would pair it with an older database under
+`synchronous=OFF`, and corrupt that. Instead, the call that ends a transaction commits as a release does: a truncation of the journal
+to size 0, or the zeroing of its header, by a holder of SQLite's lock bytes. The rule for kills is unchanged, and an open
+transaction stays unpublished. `testKillInExclusiveLockingMode` failed without that, and passes with it, as does the script with
+`journal_mode=TRUNCATE`. Cost: up to two commits for each such transaction, also with `synchronous=OFF`.
+
+What remains is `locking_mode=EXCLUSIVE` with `synchronous=OFF` and `journal_mode=MEMORY` or `OFF`, which the script now shows. No fix
+is possible: a transaction is then only a series of writes to the database, and no call tells a complete one from a partial one.

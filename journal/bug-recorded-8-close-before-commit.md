@@ -12,8 +12,12 @@ same mode, `close` asks the catalog, and reports a conflict that exists already.
 `testCloseBesideIdleWriter` failed without these changes, and pass with them. The original script passes. Cost: one
 request for each such `close`; that of a duplicate can report the conflict too.
 
-What remains, beside a descriptor with the same mode: the commit follows `close`, so another refusal, such as a quota's,
-is only logged. So is a conflict of a file that is used with locks, and any error after `munmap`, which cannot return one.
-The work is kept under a conflict name or in a local copy. We considered counting
-descriptors against handles, and did not build it: a concurrent `open` or `close` makes the count wrong, and would
-publish half a file.
+We did not count descriptors against handles: a concurrent `open` or `close` makes the count wrong, and would publish half a
+file. Instead the mount takes a duplicate of each candidate with `pidfd_getfd` and closes it, and that FLUSH names its handle.
+`testCloseBesideSameAccessMode` failed without that, and passes with it, as does the script with a quota. Cost: two more
+requests for each such descriptor at a `close` with uncommitted writes.
+
+What remains: beside a writable mapping, or a descriptor of a process that the mount may not trace, the commit follows `close`,
+so a refusal is only logged. So is any error after `munmap`, which cannot return one. The work is kept under a conflict name or in
+a local copy. No fix is possible for these: nothing shows which handle such a holder has, so the `close` looks like that of a
+duplicate, which must not commit (M4). The script now has a mapping.

@@ -163,6 +163,11 @@ func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 		s.openers = append(s.openers, handle.opener)
 		s.knownIDs = slices.Concat(s.knownIDs, []int{handle.opener.processID}, handle.listWriters())
 	}
+	if flushed.isDirty && n.draft != nil {
+		s.probes = &n.draft.volume.probes
+		s.idleHandles = slices.DeleteFunc(slices.Clone(n.handles),
+			func(h *fileHandle) bool { return !h.isWriter || h.isDirty })
+	}
 	s.includesRecipients = flushed.hasOnlyEmptiedFile()
 	if slices.ContainsFunc(n.handles, (*fileHandle).isOpenAppender) &&
 		!slices.ContainsFunc(s.openers, func(o opener) bool { return o.isAppending }) {

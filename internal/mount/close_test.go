@@ -65,7 +65,7 @@ func startHolder(t *testing.T) heldFile {
 
 // writeAndClose simulates a WRITE and a FLUSH by one thread on a new handle.
 func (f heldFile) writeAndClose(threadID int) (handle *fileHandle, isLast bool) {
-	n := &kernelInode{inodeNumber: f.identity.inodeNumber, draft: &draft{}}
+	n := &kernelInode{inodeNumber: f.identity.inodeNumber, draft: &draft{volume: &volume{}}}
 	handle = &fileHandle{inode: n, isWriter: true, opener: f.opener, contribution: contribution{isDirty: true}}
 	n.handles = []*fileHandle{handle}
 	defer handle.setMapper(searchResult{})

@@ -83,6 +83,7 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 	case isTransient(err) && !protocol.IsResultDropped(err):
 		return err
 	case err != nil:
+		err = n.draft.describeFailure(err)
 		p.failInode(n, err)
 		return err
 	}

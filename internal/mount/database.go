@@ -1,8 +1,11 @@
 package mount
 
 import (
+	"bytes"
 	"slices"
 	"strings"
+
+	"github.com/timbrel-animation/cowstore"
 )
 
 // SQLite in WAL mode keeps one state in the files NAME, NAME-wal and NAME-shm, and recovers it after any kill. To
@@ -16,17 +19,28 @@ func (v *volume) getDatabasePath(n *kernelInode) string {
 	return strings.TrimSuffix(strings.TrimSuffix(v.inodes.getPath(n), logSuffix), sharedMemorySuffix)
 }
 
-func (v *volume) hasRangeLock(processID int, filePath string) bool {
-	return slices.ContainsFunc(v.locks.listRangeLockedInodes(processID),
-		func(locked *kernelInode) bool { return v.inodes.getPath(locked) == filePath })
+// listRangeHolders returns the process's holders of a part of the file at filePath.
+func (v *volume) listRangeHolders(processID int, filePath string) []*lockHolder {
+	return slices.DeleteFunc(v.locks.listPartialHolders(processID),
+		func(holder *lockHolder) bool { return v.inodes.getPath(holder.handle.inode) != filePath })
 }
 
-// editsDatabase reports whether the handle's opener has range locks on the database that its file belongs to, and has
-// not replaced the content by O_TRUNC. It requires the inode's mutex.
-func (v *volume) editsDatabase(handle *fileHandle) bool {
-	d, databasePath := handle.inode.draft, strings.TrimSuffix(v.getDatabasePath(handle.inode), rollbackJournalSuffix)
-	return (d == nil || !d.changes.isTruncatedAtOpen) &&
-		v.hasRangeLock(handle.opener.processID, databasePath)
+// findDatabaseHolder returns the holder of SQLite's locks, by the handle's opener, on the database that the handle's
+// file belongs to, or nil.
+func (v *volume) findDatabaseHolder(handle *fileHandle) *lockHolder {
+	databasePath := strings.TrimSuffix(v.getDatabasePath(handle.inode), rollbackJournalSuffix)
+	for _, holder := range v.listRangeHolders(handle.opener.processID, databasePath) {
+		if held, _ := holder.ListRanges(); slices.ContainsFunc(held, isDatabaseLock) {
+			return holder
+		}
+	}
+	return nil
+}
+
+// isDatabaseLock reports whether held is within the bytes that SQLite's file format reserves for locks.
+func isDatabaseLock(held cowstore.LockInfo) bool {
+	const lockBytesOffset, lockByteCount = 1 << 30, 512
+	return held.Offset >= lockBytesOffset && getLockEnd(held.Range) <= lockBytesOffset+lockByteCount
 }
 
 // detectWriteAheadLog precedes the first change of a draft through the handle. It requires the inode's mutex.
@@ -34,7 +48,7 @@ func (v *volume) detectWriteAheadLog(handle *fileHandle) {
 	n := handle.inode
 	_, name := v.inodes.getLocation(n)
 	handle.usesWriteAheadLog = (n.usesPOSIXLocks || strings.HasSuffix(name, logSuffix)) &&
-		v.hasRangeLock(handle.opener.processID, v.getDatabasePath(n)+sharedMemorySuffix)
+		len(v.listRangeHolders(handle.opener.processID, v.getDatabasePath(n)+sharedMemorySuffix)) > 0
 	if handle.usesWriteAheadLog || !n.draft.changes.hasEdits {
 		n.usesWriteAheadLog.Store(handle.usesWriteAheadLog)
 	}
@@ -76,4 +90,23 @@ func (h *lockHandler) publishRollbackJournal(holder *lockHolder) error {
 		return nil
 	}
 	return h.publisher.publishDraft(journal)
+}
+
+// rollbackJournalHeaderSize is how many bytes SQLite zeroes to invalidate a journal that it keeps.
+const rollbackJournalHeaderSize = 28
+
+func isJournalInvalidation(data []byte, offset uint64) bool {
+	return offset == 0 && bytes.Equal(data, make([]byte, rollbackJournalHeaderSize))
+}
+
+// publishTransaction follows a change by which SQLite would end a transaction, if the handle's file is its journal. It
+// commits as the release of the database's lock would, which locking_mode=EXCLUSIVE omits. The caller holds no mutex.
+func (p *publisher) publishTransaction(handle *fileHandle) error {
+	if _, name := p.inodes.getLocation(handle.inode); !strings.HasSuffix(name, rollbackJournalSuffix) {
+		return nil
+	}
+	if holder := p.findDatabaseHolder(handle); holder != nil && holder.hasPartialLock() {
+		return (&lockHandler{p.volume, p}).publishWrites(holder, p.publishDraft)
+	}
+	return nil
 }

@@ -45,14 +45,17 @@ func listDescriptors(processID int) (threadID int, descriptors []os.DirEntry, er
 }
 
 // findWritableDescriptor returns the open flags of a descriptor through which the process can write to file, or 0. It
-// skips those whose flags do not match.
-func findWritableDescriptor(processID int, file fileIdentity, matches func(flags int) bool) (flags int, err error) {
+// skips those that do not match.
+func findWritableDescriptor(
+	processID int, file fileIdentity, matches func(processID, descriptor, flags int) bool,
+) (flags int, err error) {
 	threadID, descriptors, err := listDescriptors(processID)
 	for _, descriptor := range descriptors {
+		number, _ := strconv.Atoi(descriptor.Name())
 		switch flags, err := readOpenFlags(threadID, descriptor.Name(), file); {
 		case errors.Is(err, os.ErrNotExist):
 			// The descriptor has just been closed.
-		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY && matches(flags):
+		case err != nil || flags&unix.O_ACCMODE != unix.O_RDONLY && matches(processID, number, flags):
 			return flags, err
 		}
 	}

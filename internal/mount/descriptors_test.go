@@ -20,9 +20,9 @@ func TestDescriptorThatCannotBeExaminedIsToldApartByItsInode(t *testing.T) {
 	info := "pos:\t0\nflags:\t0100001\nmnt_id:\t75\nino:\t131\n"
 	require.NoError(t, os.WriteFile(getProcPath(1, "fdinfo/3"), []byte(info), 0o600))
 
-	flags, err := findWritableDescriptor(1, fileIdentity{inodeNumber: 13}, func(int) bool { return false })
+	flags, err := findWritableDescriptor(1, fileIdentity{inodeNumber: 13}, func(_, _, _ int) bool { return false })
 	require.NoError(t, err)
 	require.Zero(t, flags)
-	_, err = findWritableDescriptor(1, fileIdentity{inodeNumber: 131}, func(int) bool { return false })
+	_, err = findWritableDescriptor(1, fileIdentity{inodeNumber: 131}, func(_, _, _ int) bool { return false })
 	require.Error(t, err)
 }

@@ -40,6 +40,7 @@ func (p *publisher) divertInode(n *kernelInode, label string, cause error) {
 	if n.diversion != nil || n.isUnlinked {
 		return
 	}
+	cause = n.draft.describeFailure(cause)
 	p.recordFailedSave(n, cause)
 	_, name := p.inodes.getLocation(n)
 	_, lapse := p.locks.listRequiredLocks(n)

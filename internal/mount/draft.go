@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"slices"
 	"sync"
@@ -16,6 +17,8 @@ import (
 
 // minConcurrentSpoolSize is the length of a write whose copy takes longer than waking another thread.
 const minConcurrentSpoolSize = 512 << 10
+
+var errMayBeCommitted = errors.New("a commit without a response may have stored the writes")
 
 // draft is the uncommitted content of an inode, whose mutex guards it.
 //
@@ -346,6 +349,17 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 		return nil, cowstore.ErrConflict
 	}
 	return reader, err
+}
+
+// describeFailure removes the class of cause if all changes may be committed already: its errno would tell a program
+// that the file is unchanged.
+func (d *draft) describeFailure(cause error) error {
+	mayBeCommitted := d.isUnresolved || d.changes.followsResolvedCommit && !d.changes.hasEdits && d.changes.ranges == nil ||
+		d.inode.diversion != nil && errors.Is(d.inode.diversion.cause, errMayBeCommitted)
+	if !mayBeCommitted || isTransient(cause) || errors.Is(cause, errWriterKilled) {
+		return cause
+	}
+	return fmt.Errorf("%w: %s", errMayBeCommitted, cause.Error())
 }
 
 // resolveCommit learns the outcome of the last commit, if that is unknown, so that none of its changes is repeated. It

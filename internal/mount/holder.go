@@ -59,6 +59,9 @@ type holderSearch struct {
 	includesRecipients bool
 	// ignoredFlags marks the descriptors of other handles.
 	ignoredFlags int
+	// idleHandles are other writable handles, whose descriptors probes can rule out.
+	idleHandles []*fileHandle
+	probes      *handleProbes
 }
 
 // searchResult is zero if the file has no holder.
@@ -171,9 +174,23 @@ func (s *holderSearch) canMap() bool {
 }
 
 // mayBeOwnDescriptor rules out some writable descriptors of other handles. No call changes the access mode.
-func (s *holderSearch) mayBeOwnDescriptor(flags int) bool {
+func (s *holderSearch) mayBeOwnDescriptor(processID, descriptor, flags int) bool {
 	return flags&s.ignoredFlags == 0 &&
-		slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap == isReadWrite(flags) })
+		slices.ContainsFunc(s.openers, func(o opener) bool { return o.canMap == isReadWrite(flags) }) &&
+		!s.isIdleDescriptor(processID, descriptor)
+}
+
+// isIdleDescriptor is false beside a writable mapping, which would otherwise be taken for one of the closed handle.
+func (s *holderSearch) isIdleDescriptor(processID, descriptor int) bool {
+	if len(s.idleHandles) == 0 {
+		return false
+	}
+	if s.canMap() {
+		if isMapped, err := hasWritableMapping(processID, s.file); isMapped || err != nil {
+			return false
+		}
+	}
+	return slices.Contains(s.idleHandles, s.probes.findHandle(processID, descriptor))
 }
 
 func isReadWrite(flags int) bool { return flags&syscall.O_ACCMODE == syscall.O_RDWR }

@@ -82,6 +82,9 @@ func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	if err == nil && handle.isDirect && in.Flags&syscall.O_DSYNC != 0 {
 		err = h.publisher.syncFile(handle, int(in.Pid))
 	}
+	if err == nil && isJournalInvalidation(data, in.Offset) {
+		err = h.publisher.publishTransaction(handle)
+	}
 	return in.Size, h.convertError(err)
 }
 
@@ -135,7 +138,7 @@ func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byt
 			return write(d, offset)
 		})
 	} else {
-		err = h.publisher.modifyFile(handle, int64(in.Offset)+int64(len(data)), func(d *draft) error {
+		err = h.publisher.modifyFile(handle, in.Unique, int64(in.Offset)+int64(len(data)), func(d *draft) error {
 			handle.recordWriter(int(in.Pid))
 			return write(d, int64(in.Offset))
 		})
@@ -158,7 +161,7 @@ func (h *fileHandler) Fallocate(_ <-chan struct{}, in *fuse.FallocateIn) fuse.St
 	if in.Mode&unix.FALLOC_FL_KEEP_SIZE != 0 {
 		newSize = 0
 	}
-	return h.convertError(h.publisher.modifyFile(handle, newSize, func(d *draft) (err error) {
+	return h.convertError(h.publisher.modifyFile(handle, in.Unique, newSize, func(d *draft) (err error) {
 		oldSize := d.size
 		if newSize > oldSize {
 			err = d.truncate(end)
@@ -236,10 +239,10 @@ func (n *kernelInode) listExtents() (extents []cowstore.Range, err error) {
 	return n.extents, err
 }
 
-func (p *publisher) truncateFile(handle *fileHandle, size int64) error {
+func (p *publisher) truncateFile(handle *fileHandle, requestID uint64, size int64) error {
 	p.publishBeforeTruncation(handle.inode)
 	current := p.findTruncatedVersion(handle.inode, size)
-	return p.modifyFile(handle, size, func(d *draft) error {
+	err := p.modifyFile(handle, requestID, size, func(d *draft) error {
 		previousTime := d.changes.truncatedAt
 		err := d.truncate(size)
 		if !d.changes.truncatedAt.Equal(previousTime) {
@@ -247,6 +250,10 @@ func (p *publisher) truncateFile(handle *fileHandle, size int64) error {
 		}
 		return err
 	})
+	if err != nil || size > 0 {
+		return err
+	}
+	return p.publishTransaction(handle)
 }
 
 // findTruncatedVersion returns the current version of n's file, which precedes a truncation to size. It returns 0 if
@@ -267,7 +274,9 @@ func (v *volume) findTruncatedVersion(n *kernelInode, size int64) cowstore.Versi
 // truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.
 func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
 	p.publishBeforeTruncation(handle.inode)
-	err := p.modifyFile(handle, 0, func(d *draft) error {
+	// The supervisor undoes an open that the watchdog has answered.
+	const noRequestID = 0
+	err := p.modifyFile(handle, noRequestID, 0, func(d *draft) error {
 		d.inode.usesWriteAheadLog.Store(false)
 		defer func() { d.changes.isTruncatedAtOpen = true }()
 		return d.truncate(0)
@@ -279,12 +288,16 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
 }
 
 // modifyFile is modifyDraft for an edit that extends a smaller file to size. In a database, a quota refuses only that
-// edit: its program handles the error, and relies on its earlier writes.
-func (p *publisher) modifyFile(handle *fileHandle, size int64, modify func(*draft) error) error {
+// edit: its program handles the error, and relies on its earlier writes. requestID is the request's Unique.
+func (p *publisher) modifyFile(handle *fileHandle, requestID uint64, size int64, modify func(*draft) error) error {
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if err := p.checkQuota(n, size); err != nil && p.editsDatabase(handle) {
+	if p.watchdog.hasAnswered(requestID) {
+		// Later edits may have overtaken this one.
+		return errRequestAbandoned
+	}
+	if err := p.checkQuota(n, size); err != nil && p.findDatabaseHolder(handle) != nil {
 		return err
 	}
 	return p.modifyDraft(handle, modify)

@@ -32,7 +32,15 @@ func (h *lockHandler) unlockRange(holder *lockHolder, bytes cowstore.Range, thre
 // releaseRange commits what was written under holder's locks, and then releases bytes even if that failed. The writes
 // then go to a recovery name, because a later commit could revert those of the next holders.
 func (h *lockHandler) releaseRange(holder *lockHolder, bytes cowstore.Range) error {
-	err := h.publishWrites(holder, h.publisher.finishDraft)
+	err := h.publishWrites(holder, func(n *kernelInode) error {
+		err := h.publisher.finishDraft(n)
+		isOwnAppender := func(handle *fileHandle) bool { return handle.opener.isAppending && holder.ownsHandle(handle) }
+		if isTransient(err) && n.hasOnlyAppends() && len(holder.listExclusiveRanges()) > 0 &&
+			slices.ContainsFunc(n.handles, isOwnAppender) {
+			h.publisher.divertInode(n, recoveryLabel, err)
+		}
+		return err
+	})
 	defer h.locks.beginRelease()()
 	return cmp.Or(err, holder.Release(h.ctx, bytes))
 }
@@ -116,10 +124,11 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 		for _, handle := range n.listDirtyHandles() {
 			handle.detectKills(0)
 		}
-		if !n.isInterrupted() {
-			return publish(n)
-		}
 		switch d := n.draft; {
+		case !n.isInterrupted():
+			if !h.isOtherHoldersDraft(n, holder) {
+				return publish(n)
+			}
 		case !d.mayBeObserved && !h.mayBeObserved(n, holder, hasMapper && d.changes.hasWriteback):
 			h.publisher.revertInterruptedDraft(n)
 		case d.mayBeObserved && !holder.mayBeKilled():
@@ -139,6 +148,22 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 		return n.failure
 	}
 	return nil
+}
+
+// isOtherHoldersDraft reports whether n's draft has only writes outside holder's ranges, by unrelated processes that
+// still hold exclusive ranges. Their transactions may be incomplete, and their releases commit. It requires n's mutex.
+func (h *lockHandler) isOtherHoldersDraft(n *kernelInode, holder *lockHolder) bool {
+	changes := &n.draft.changes
+	others := slices.DeleteFunc(h.locks.listHolders(n), func(other *lockHolder) bool {
+		return other.processID == holder.processID || !other.hasPartialLock() ||
+			slices.Contains(listAncestors(inspectProcess(int(other.processID))), int(holder.processID))
+	})
+	mayBeOwn := func(handle *fileHandle) bool { return holder.ownsHandle(handle) || !handle.isOwnedByAny(others) }
+	isWritten := func(held cowstore.LockInfo) bool {
+		return len(clipRanges(changes.ranges, held.Offset, getLockEnd(held.Range))) > 0
+	}
+	return len(changes.editors) > 0 && len(changes.appends) == 0 && !changes.isTruncated() && !changes.hasWriteback &&
+		!slices.ContainsFunc(changes.editors, mayBeOwn) && !slices.ContainsFunc(holder.listExclusiveRanges(), isWritten)
 }
 
 // mayBeObserved reports whether holder was killed beside others on this mount, whom no exclusive lock has kept from

@@ -133,18 +133,24 @@ func (t *lockTable) hasPartialLock(n *kernelInode) bool {
 	return slices.ContainsFunc(t.listHolders(n), (*lockHolder).hasPartialLock)
 }
 
-// listRangeLockedInodes returns the inodes through which the process has locked a part of a file.
-func (t *lockTable) listRangeLockedInodes(processID int) (inodes []*kernelInode) {
+// hasExclusiveLock reports whether the kernel's lock owner has an exclusive range of n's file.
+func (t *lockTable) hasExclusiveLock(n *kernelInode, owner uint64) bool {
+	return slices.ContainsFunc(t.listHolders(n),
+		func(holder *lockHolder) bool { return holder.owner == owner && len(holder.listExclusiveRanges()) > 0 })
+}
+
+// listPartialHolders returns the holders through which the process has locked a part of a file.
+func (t *lockTable) listPartialHolders(processID int) (partial []*lockHolder) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	for _, holders := range t.holders {
 		for _, holder := range holders {
 			if held, _ := holder.ListRanges(); int(holder.processID) == processID && isPartial(held) {
-				inodes = append(inodes, holder.handle.inode)
+				partial = append(partial, holder)
 			}
 		}
 	}
-	return inodes
+	return partial
 }
 
 // guardsEdits reports whether each edit in n's draft belongs to a holder that matches. It requires n's mutex.

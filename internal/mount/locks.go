@@ -53,7 +53,7 @@ func (h *lockHandler) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkO
 		if out.Lk.Typ = syscall.F_UNLCK; isFound {
 			out.Lk = h.encodeLock(conflict, holder.handle.inode)
 		}
-		return err
+		return convertInterruption(ctx, err)
 	})
 }
 
@@ -99,7 +99,7 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 	previous, _ := holder.ListRanges()
 	newest, err := h.acquireRange(ctx, holder, mode, bytes, waits)
 	if err != nil {
-		return err
+		return convertInterruption(ctx, err)
 	}
 	if err = h.refreshHandles(holder, handle, int(in.Lk.Pid), newest); err == nil {
 		if h.watchdog.reserveReply(in.Unique) {
@@ -108,6 +108,15 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 		err = errRequestAbandoned
 	}
 	return cmp.Or(err, h.restoreRanges(holder, previous, mode, bytes))
+}
+
+// convertInterruption returns EINTR for the error of a wait whose ctx has ended. The kernel then repeats the request,
+// so err must not be that of a commit.
+func convertInterruption(ctx context.Context, err error) error {
+	if err != nil && ctx.Err() != nil {
+		return syscall.EINTR
+	}
+	return err
 }
 
 // acquireRange counts a downgrade as a release, because a concurrent commit may require the exclusive range.
@@ -196,8 +205,6 @@ func (h *lockHandler) serveRequest(
 	defer stop()
 	h.watchdog.setAnswerHook(in.Unique, stop)
 	switch err = serve(ctx, holder); {
-	case err != nil && ctx.Err() != nil && in.Lk.Typ != syscall.F_UNLCK:
-		return fuse.EINTR
 	case errors.Is(err, cowstore.ErrLocked):
 		return fuse.EAGAIN
 	case !errors.Is(err, errcode.UnsupportedVersion) && !errors.Is(err, cowstore.ErrLimitExceeded):

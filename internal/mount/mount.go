@@ -90,6 +90,11 @@ func startServer(fs *fileSystem, options Options) (<-chan struct{}, error) {
 	}
 	unmounted := make(chan struct{})
 	go func() {
+		if err := abortConnectionAtExit(fs.device, unmounted); err != nil {
+			options.Logger.Warn("if this mount is killed, calls may wait until `umount -f`", "error", err)
+		}
+	}()
+	go func() {
 		defer close(unmounted)
 		server.Serve()
 	}()

@@ -69,8 +69,10 @@ const (
 	closeRequest
 	// A writebackRequest is a writeRequest that always runs, because the kernel then discards its pages.
 	writebackRequest
-	// An unlockRequest always runs, because the process does not repeat it.
+	// An unlockRequest always runs, because the process does not repeat it after EIO.
 	unlockRequest
+	// A downgradeRequest commits as an unlockRequest does, and may be repeated.
+	downgradeRequest
 )
 
 // serveFile runs the handler of a request on the open file handleID.
@@ -103,7 +105,10 @@ func (s *supervisor) serveFile(
 		case cause == syscall.ETIMEDOUT:
 			n.timedOutAt.Store(new(time.Now()))
 			defer n.cancelAbandonedCommit()
-		case kind == repeatableRequest || kind == unlockRequest || kind == closeRequest && cause == syscall.ESRCH:
+		case kind == unlockRequest || kind == downgradeRequest:
+			// The kernel would repeat it after EINTR, and the repetition would not report the failure of this commit.
+			return syscall.EIO
+		case kind == repeatableRequest || kind == closeRequest && cause == syscall.ESRCH:
 			// What the close of a killed process means is for the handler to decide.
 			return syscall.EINTR
 		}
@@ -129,7 +134,7 @@ func (n *kernelInode) cancelAbandonedCommit() {
 func (n *kernelInode) isQueuedBehindTimeout(kind fileRequestKind) bool {
 	last := n.timedOutAt.Load()
 	return last != nil && time.Since(*last) < queueDrainTimeout &&
-		(kind == repeatableRequest || kind == writeRequest && n.hasAbandonedRequest.Load())
+		(kind == repeatableRequest || kind == downgradeRequest || kind == writeRequest && n.hasAbandonedRequest.Load())
 }
 
 // isTimeout allows for a client that stops retrying when its next delay would pass the deadline.

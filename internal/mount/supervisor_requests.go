@@ -173,6 +173,9 @@ func (s *supervisor) CopyFileRange(c cancellation, in *fuse.CopyFileRangeIn) (co
 }
 
 func (s *supervisor) Flush(c cancellation, in *fuse.FlushIn) fuse.Status {
+	if s.volume.probes.recordFlush(int(in.Pid), s.volume.files.getHandle(in.Fh)) {
+		return fuse.OK
+	}
 	return s.serveFile(&in.InHeader, in.Fh, closeRequest, func() fuse.Status { return s.RawFileSystem.Flush(c, in) })
 }
 
@@ -185,6 +188,9 @@ func (s *supervisor) SetLk(c cancellation, in *fuse.LkIn) fuse.Status {
 	kind := repeatableRequest
 	if in.Lk.Typ == syscall.F_UNLCK {
 		kind = unlockRequest
+	} else if in.Lk.Typ == syscall.F_RDLCK &&
+		s.volume.locks.hasExclusiveLock(s.volume.files.getHandle(in.Fh).inode, in.Owner) {
+		kind = downgradeRequest
 	}
 	return s.serveFile(&in.InHeader, in.Fh, kind, func() fuse.Status { return s.RawFileSystem.SetLk(c, in) })
 }

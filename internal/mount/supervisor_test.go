@@ -58,3 +58,29 @@ func TestOpenThatIsNotRepeatedReservesNoVersion(t *testing.T) {
 		})
 	}
 }
+
+// delayedTruncation starts the handler of a SETATTR after a minute.
+type delayedTruncation struct{ *fileSystem }
+
+func (d delayedTruncation) SetAttr(c cancellation, in *fuse.SetAttrIn, out *fuse.AttrOut) fuse.Status {
+	time.Sleep(time.Minute)
+	return d.fileSystem.SetAttr(c, in, out)
+}
+
+func TestTimedOutTruncationRemovesNoLaterWrite(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
+		s := newSupervisor(delayedTruncation{fs}, fs.volume, Options{FileTimeout: time.Second})
+		s.watchdog.device = -1
+		fs.files.getHandle(handleID).inode.usesWriteAheadLog.Store(true)
+		truncation := &fuse.SetAttrIn{}
+		truncation.Unique, truncation.NodeId = 1, fs.files.getHandle(handleID).inode.id
+		truncation.Valid, truncation.Fh = fuse.FATTR_SIZE|fuse.FATTR_FH, handleID
+		go s.SetAttr(nil, truncation, &fuse.AttrOut{})
+		time.Sleep(time.Minute / 2)
+		_, status := s.Write(nil, &fuse.WriteIn{Fh: handleID}, []byte("2"))
+		require.Equal(t, fuse.OK, status)
+		time.Sleep(time.Minute)
+		require.Equal(t, fuse.OK, fs.Fsync(nil, &fuse.FsyncIn{Fh: handleID}))
+		client.RequireContent("/file", []byte("2"))
+	})
+}

@@ -40,6 +40,7 @@ type volume struct {
 	inodes      *inodeTable
 	files       handleTable[fileHandle]
 	locks       lockTable
+	probes      handleProbes
 	retries     retryTable
 	watchdog    watchdog
 }

@@ -84,6 +84,13 @@ func (w *watchdog) reserveReply(unique uint64) bool {
 	return request == nil || !request.isAnswered
 }
 
+func (w *watchdog) hasAnswered(unique uint64) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	request := w.requests[unique]
+	return request != nil && request.isAnswered
+}
+
 // setAnswerHook calls hook once the watchdog has answered the request.
 func (w *watchdog) setAnswerHook(unique uint64, hook func()) {
 	w.mutex.Lock()

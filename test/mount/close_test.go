@@ -24,6 +24,7 @@ func TestCommitPoints(t *testing.T) {
 	runScenarios(t, map[string]func(*testing.T, *mount){
 		"LastClose":                 testLastClose,
 		"CloseBesideIdleWriter":     testCloseBesideIdleWriter,
+		"CloseBesideSameAccessMode": testCloseBesideSameAccessMode,
 		"Fsync":                     testFsync,
 		"Redirection":               testRedirection,
 		"BackgroundChild":           testBackgroundChild,
@@ -75,12 +76,33 @@ func testCloseBesideIdleWriter(t *testing.T, m *mount) {
 		require.Equal(t, "own", m.waitForSingleMatch(name+".conflict-*"))
 	}
 
+	m.requireRefusedClose(t, os.O_RDWR)
+}
+
+// requireRefusedClose exceeds a quota through a write-only descriptor, beside an idle one that has idleMode.
+func (m *mount) requireRefusedClose(t *testing.T, idleMode int) {
 	m.putContent("refused", "")
-	m.openFile("refused", os.O_RDWR)
+	m.openFile("refused", idleMode)
 	saver := m.openFile("refused", os.O_WRONLY)
 	writeAt(t, saver, strings.Repeat("x", 200), 0)
 	m.cluster.MustRun(t, "quota", "set", m.root, "100")
 	require.ErrorIs(t, saver.Close(), unix.EDQUOT)
+}
+
+func testCloseBesideSameAccessMode(t *testing.T, m *mount) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount may need root to trace the test process")
+	}
+	m.putContent("a", "old")
+	m.openFile("a", os.O_RDWR)
+	saver := m.beginSave("a", "new")
+	duplicate, err := unix.FcntlInt(saver.Fd(), unix.F_DUPFD_CLOEXEC, 0)
+	require.NoError(t, errors.Join(err, saver.Close()))
+	assert.Equal(t, "old", m.getContent("a"))
+	require.NoError(t, unix.Close(duplicate))
+	assert.Equal(t, "new", m.getContent("a"))
+
+	m.requireRefusedClose(t, os.O_WRONLY)
 }
 
 func testFsync(t *testing.T, m *mount) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"os/exec"
 	"testing"
 	"time"
 
@@ -30,6 +31,7 @@ func TestFailureOfOneLockHolder(t *testing.T) {
 		"an unlock reports another's refused commit":  testUnlockAfterRefusedCommit,
 		"a downgrade fails no other's commit":         testCommitsBesideDowngrades,
 		"a lock byte guards writes outside its range": testKilledHolderOfLockByte,
+		"an idle holder commits no other's writes":    testUnlockBesideOpenTransaction,
 	})
 }
 
@@ -132,6 +134,27 @@ try:
 except OSError as error:
     print(errno.errorcode[error.errno])`))
 	}
+}
+
+func testUnlockBesideOpenTransaction(t *testing.T, m *mount) {
+	m.putContent("file", "..")
+	writer := m.openFile("file", os.O_RDWR)
+	require.NoError(t, setRangeLock(writer, unix.F_SETLK, unix.F_WRLCK, 100, 1))
+	idle := exec.CommandContext(t.Context(), "python3", "-c", `
+import fcntl, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 101)
+sys.stdin.read()
+fcntl.lockf(descriptor, fcntl.LOCK_UN)`, m.getPath("file"))
+	stdin, err := idle.StdinPipe()
+	require.NoError(t, cmp.Or(err, idle.Start()))
+	waitUntil(t, func() bool { return len(m.listLocks()) == 2 })
+	writeAt(t, writer, "1", 0)
+	require.NoError(t, cmp.Or(stdin.Close(), idle.Wait()))
+	require.Equal(t, "..", m.getContent("file"))
+	writeAt(t, writer, "1", 1)
+	require.NoError(t, setRangeLock(writer, unix.F_SETLK, unix.F_UNLCK, 0, 0))
+	require.Equal(t, "11", m.getContent("file"))
 }
 
 func testKilledWaiter(t *testing.T, m *mount) {

@@ -18,6 +18,7 @@ func TestKillKeepsWritesThatOthersRelyOn(t *testing.T) {
 		"in a partial checkpoint":              testKillAfterPartialCheckpoint,
 		"in a write-ahead log":                 testKillBeforeUnsyncedCommit,
 		"in a truncated journal":               testKillAfterJournalTruncation,
+		"in exclusive locking mode":            testKillInExclusiveLockingMode,
 		"in the files that an index describes": testCommitOfWriteAheadLogIndex,
 		"in shared memory":                     testKilledHolderOfSharedMemory,
 	})
@@ -106,6 +107,23 @@ cursor = connection.execute("select * from items")
 connection.execute("insert into items values (4)")
 os.kill(os.getpid(), 9)' 2>/dev/null & wait $! 2>/dev/null || [ $? = 137 ]
 		python3 -c 'import sqlite3; print(*sqlite3.connect("db").execute("select count(*) from items").fetchone())'`))
+}
+
+// The open transaction exceeds the cache, so it has written to the database.
+func testKillInExclusiveLockingMode(t *testing.T, m *mount) {
+	for _, name := range []string{"truncate.normal", "truncate.off", "delete.off", "persist.off", "delete.full"} {
+		require.Equal(t, "2 ok", m.runScript(`python3 -c '
+import os, sqlite3, sys
+connection = sqlite3.connect(sys.argv[1], isolation_level=None)
+connection.executescript("""pragma journal_mode=%s; pragma synchronous=%s; pragma locking_mode=exclusive;
+    pragma cache_size=2; create table items(value); insert into items values (1); insert into items values (2);
+    begin; insert into items values (zeroblob(100000))""" % tuple(sys.argv[1].split(".")))
+os.kill(os.getpid(), 9)' `+name+` & wait $! 2>/dev/null || [ $? = 137 ]
+python3 -c '
+import sqlite3, sys
+query = "select count(*), (select * from pragma_integrity_check) from items"
+print(*sqlite3.connect(sys.argv[1]).execute(query).fetchone())' `+name), name)
+	}
 }
 
 // After a kill of the mount, SQLite would trust the committed db-shm.

@@ -140,7 +140,7 @@ func testWriteWithoutAppend(t *testing.T, m *mount) {
 func testQuotaOfDatabase(t *testing.T, m *mount) {
 	m.putContent("database", "")
 	m.cluster.MustRun(t, "quota", "set", m.root, "1MiB")
-	require.NoError(t, setRangeLock(m.openFile("database", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 1, 1))
+	require.NoError(t, setRangeLock(m.openFile("database", os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 1<<30+2, 510))
 	for _, name := range []string{"database-wal", "database-journal"} {
 		log := m.openFile(name, os.O_RDWR|os.O_CREATE)
 		appendText(t, log, "transaction")
@@ -154,6 +154,12 @@ func testQuotaOfDatabase(t *testing.T, m *mount) {
 	for _, name := range []string{"scene", "new"} {
 		require.ErrorIs(t, os.WriteFile(m.getPath(name), make([]byte, 3<<20), 0o644), unix.EDQUOT)
 	}
+	locked := m.openFile("scene", os.O_RDWR)
+	require.NoError(t, setRangeLock(locked, unix.F_SETLK, unix.F_RDLCK, 0, 1))
+	appendText(t, locked, "partial")
+	_, err := locked.Write(make([]byte, 3<<20))
+	require.ErrorIs(t, err, unix.EDQUOT)
+	require.ErrorIs(t, locked.Close(), unix.EDQUOT)
 	require.Equal(t, "old", m.getContent("scene"))
 	require.Empty(t, m.findNames("new"))
 }

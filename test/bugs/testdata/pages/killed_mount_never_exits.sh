@@ -1,6 +1,6 @@
 #!/bin/bash
 # shellcheck disable=SC2154 # common.sh assigns is_control and mount_pid.
-# Trigger: a mount is killed while programs unlock files that they have changed through mappings. The control uses write.
+# Trigger: a mount and its child are killed while programs unlock files that they have changed through mappings. The control uses write.
 # Expected (M13, M15): calls give ENOTCONN. Observed: the mount never exits, and calls wait until `umount -f`.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 
@@ -29,6 +29,7 @@ for name in a b c; do
     add_cleanup "kill -KILL $!"
   done
   for index in 1 2 3 4; do wait_until 60 test -s "$name$index.log" || report_setup_error "writer $index did not unlock"; done
+  pgrep --parent "$mount_pid" | xargs -r kill -KILL
   kill -KILL "$mount_pid"
   wait_until 10 has_exited "$mount_pid" 2>/dev/null ||
     report_bug "10 s after SIGKILL, the mount waits in: $(grep -h '[a-z]' /proc/"$mount_pid"/task/*/wchan | xargs)"
