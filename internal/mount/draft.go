@@ -354,7 +354,8 @@ func (d *draft) tryCommit(path string) (*cowstore.Reader, error) {
 // describeFailure removes the class of cause if all changes may be committed already: its errno would tell a program
 // that the file is unchanged.
 func (d *draft) describeFailure(cause error) error {
-	mayBeCommitted := d.isUnresolved || d.changes.followsResolvedCommit && !d.changes.hasEdits && d.changes.ranges == nil ||
+	isCommitted := d.changes.followsResolvedCommit && !d.changes.hasEdits && len(d.changes.ranges) == 0
+	mayBeCommitted := isCommitted || d.isUnresolved ||
 		d.inode.diversion != nil && errors.Is(d.inode.diversion.cause, errMayBeCommitted)
 	if !mayBeCommitted || isTransient(cause) || errors.Is(cause, errWriterKilled) {
 		return cause
