@@ -37,10 +37,10 @@ type permanentFault struct {
 }
 
 // isAlertedBesideProbes reports whether the status must name the node at some time while new clients publish and read.
+// Their reads need not reach it.
 func (f permanentFault) isAlertedBesideProbes() bool {
-	return f.isAlerted || f.isFlapping || slices.Contains([]*rpc.Descriptor{
-		protocol.PutBlocks.Descriptor, protocol.GetBlock.Descriptor, protocol.Lookup.Descriptor, protocol.Commit.Descriptor,
-	}, f.failingMethod)
+	return f.isAlerted || f.isFlapping ||
+		f.failingMethod == protocol.PutBlocks.Descriptor || f.failingMethod == protocol.Commit.Descriptor
 }
 
 func listPermanentFaults() (list []permanentFault) {
