@@ -1,6 +1,6 @@
 # backups-1: A restore from an unconfirmed backup applies a commit that `resolve` had aborted
 
-Status: open
+Status: fixed
 
 Found by a tester, a model. It shows on fd9302c too. It breaks C4 and CL3: a refused commit never takes effect. backup.md says
 only that an unconfirmed backup may lack commits.
@@ -16,5 +16,10 @@ acknowledged version.
 contradict. `TestBackupOmitsEntriesThatALaterLeaderOverwrote` was seen to fail without it, and the tester's script passes. Cost: silent
 witnesses delay an unconfirmed backup by 1 s.
 
-**What remains.** If no witness answers during the download, the backup has the entry. The restore could drop it only if the backup stored
-the terms, which needs a new format. `backup_without_witnesses_applies_aborted_commit.sh` shows that.
+**Without witnesses during the download,** the backup has the entry. Storing the terms would change the format, and is not needed: a
+leader appends no command until its first entry, which is empty, is committed. So overwritten commands begin exactly at the index of a later
+term's start, and the restore ends the commands at the first such index whose command is not empty. Probes and membership changes are
+empty too, so a backup now writes those as an existing command that has no effect.
+`TestRestoreOmitsCommandsThatAWitnessContradicts` was seen to fail without it, and the second script passes. Cost: such a backup is
+loaded once more. As with `trust-disk`, only a term that a witness has stored contradicts an entry (recorded-2). A backup that v0.2.0
+wrote is checked too, unless its first overwritten entry is a membership change.

@@ -1,9 +1,13 @@
 # catalog-1: A backup that is downloaded without a leader is not audited
 
-Status: open
+Status: fixed
 
-Found by a model that read `recordCall`, and shown by `unconfirmed_backup_is_not_audited.sh`. It breaks A19.
+Found by a model that read `recordCall`. It breaks A19. Without a leader no record can be logged, and refusing the download would break BR4.
 
-Without a leader no record can be stored, and refusing the download would break BR4. The replica writes a warning with the user's name to its
-own log. Appending the record later needs a queue on that replica's disk, which is a new format, and the download must change no replica
-(BR4). A queue in memory would be lost by the restore that usually follows. No fix was made.
+**Fix.** The replica saves the record in the new file `AUDIT`, which earlier releases ignore, and forwards it once there is a leader. Its
+state and log do not change. Forwarding in the background alone failed the script, whose `audit` came first. So before the leader
+answers with the last page of the log, it has every voter forward its queue.
+
+`TestUnconfirmedBackupIsAuditedAfterItsReplicaRestarts` was seen to fail without the fix, and the bug's script passes.
+Cost: a paused replica delays `audit` by up to 1 s for each request at the end of the log. On a full disk the record is only in memory, and
+a restore that discards the replica's directory loses it, with every other record after the backup.

@@ -34,6 +34,7 @@ const (
 	stateDirectoryName  = "state"
 	logDirectoryName    = "raft"
 	backupDirectoryName = "backups"
+	auditQueueFileName  = "AUDIT"
 )
 
 // surveyTimeout keeps block servers that no longer exist from delaying trust-disk.
@@ -122,6 +123,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	}
 
 	authority := auth.KeyPair{Certificate: node.CA, Key: node.CAKey}
+	catalog := catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout)
 	server := catalogserver.New(catalogserver.Options{
 		Scheduler: sched.System,
 		Logger:    slog.Default(),
@@ -130,7 +132,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		Log:       replica,
 		Identity:  node.Peer(),
 		Caller:    caller,
-		Catalog:   catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout),
+		Catalog:   catalog,
 		TokenKey:  auth.LeaseTokenKey(node.TokenKey),
 		Authority: authority,
 
@@ -143,6 +145,8 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
 		HasQuarantinedState:  getQuarantine(node).hasState,
 	})
+	auditForwarder := server.Audit.NewForwarder(
+		filepath.Join(node.DataDirectory, auditQueueFileName), catalog, caller, replica.ListOtherVoters)
 	var mux rpc.Mux
 	registerProgramHandler(&mux, server.Database.GetLocalLevel)
 	replica.RegisterHandlers(&mux)
@@ -156,7 +160,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	}
 	return serveNode(ctx, node.Node, &mux, serverOptions,
 		httpTask, watch(replica.Run), watch(server.StateCheck.WaitForDivergence), newInfallibleTask(server.Run),
-		newInfallibleTask(filter.Run),
+		newInfallibleTask(filter.Run), newInfallibleTask(auditForwarder.Run),
 		newInfallibleTask(func(ctx context.Context) { server.Backups.CopyLocalBackups(ctx, caller, authority) }))
 }
 

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -63,11 +64,7 @@ func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog,
 		return err
 	}
 	if r.Survey == nil {
-		cluster := backup.Cluster{Scheduler: sched.System, Machine: machine, Client: options.Client}
-		if r.Survey, err = cluster.SurveyServers(ctx, options.Force); err != nil {
-			return err
-		}
-		if err := r.Survey.CheckRestore(ctx, options.Force); err != nil {
+		if err := r.surveyServers(ctx, machine, node, options); err != nil {
 			return err
 		}
 	}
@@ -83,6 +80,20 @@ func (r *RestoreResult) restoreReplica(ctx context.Context, node config.Catalog,
 	return err
 }
 
+// surveyServers loads the backup again if the answers may contradict its log entries.
+func (r *RestoreResult) surveyServers(
+	ctx context.Context, machine *state.Machine, node config.Catalog, options RestoreOptions,
+) (err error) {
+	cluster := backup.Cluster{Scheduler: sched.System, Machine: machine, Client: options.Client}
+	if r.Survey, err = cluster.SurveyServers(ctx, options.Force); err != nil {
+		return err
+	}
+	if err := r.Survey.CheckRestore(ctx, options.Force); err != nil || len(r.Survey.TermStarts) == 0 {
+		return err
+	}
+	return r.loadBackup(machine, node, options.BackupPath)
+}
+
 func (r *RestoreResult) loadBackup(machine *state.Machine, node config.Catalog, path string) error {
 	file, err := os.Open(path)
 	if err != nil {
@@ -91,7 +102,7 @@ func (r *RestoreResult) loadBackup(machine *state.Machine, node config.Catalog, 
 	defer file.Close()
 	content, err := backup.DecryptIfCopy(file, auth.KeyPair{Certificate: node.CA, Key: node.CAKey})
 	if err == nil {
-		r.Header, err = backup.Load(machine, content, node.ClusterID)
+		r.Header, err = backup.Load(machine, content, node.ClusterID, cmp.Or(r.Survey, &backup.Survey{}).TermStarts)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w", path, err)

@@ -36,8 +36,9 @@ var methodsByCallers = map[string]string{
 		AddUser ListUsers RevokeUser SetGrant SetQuota ListAuditRecords ListLeases EndLease GetUncommittedBytes
 		GetBackupStatus SetBackupSchedule ReadBackup RecordVerification GetUpgradeStatus FinalizeUpgrade`,
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
-	"catalog":                `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy`,
-	"catalog unlisted":       `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness`,
+	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy
+		ForwardAuditRecord FlushAuditQueue`,
+	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
 		PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
 	"block-server removed":          `ListClosedTransactions AuthorizeUpload`,

@@ -89,3 +89,19 @@ func TestBackupOfALoneSurvivorHasItsWholeLog(t *testing.T) {
 	f.restoreCatalog(path)
 	f.requireContent("/file")
 }
+
+func TestUnconfirmedBackupIsAuditedAfterItsReplicaRestarts(t *testing.T) {
+	f := startFixture(t, 3)
+	replicas := f.listNodes(catalogRole)
+	f.killNodes(replicas...)
+	f.startNodes(replicas[0])
+	path := filepath.Join(t.TempDir(), "unconfirmed.backup")
+	waitUntil(t, "the download succeeds", func() bool {
+		return f.Run(t, "catalog", "backup", path, "--timeout", "2s").ExitCode == 0
+	})
+	f.killNodes(replicas[0])
+	f.startNodes(replicas...)
+	waitUntil(t, "the audit log has the download", func() bool {
+		return strings.Contains(f.Run(t, "audit", "--json").Stdout, "is_unconfirmed")
+	})
+}

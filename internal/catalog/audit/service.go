@@ -22,6 +22,8 @@ const maxDetailLength = 2048
 type Service struct {
 	scheduler sched.Scheduler
 	database  *state.Database
+	// forwarder is nil until NewForwarder is called.
+	forwarder *Forwarder
 }
 
 // NewService returns the service of one catalog replica.
@@ -29,9 +31,13 @@ func NewService(scheduler sched.Scheduler, database *state.Database) *Service {
 	return &Service{scheduler: scheduler, database: database}
 }
 
-// RegisterHandlers adds ListAuditRecords to mux, and audits the administrative methods that mux already has.
+// RegisterHandlers adds the service's methods to mux, and audits the administrative methods that mux already has.
 func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 	rpc.Handle(mux, protocol.ListAuditRecords, s.listRecords)
+	if s.forwarder != nil {
+		rpc.Handle(mux, protocol.ForwardAuditRecord, s.appendRecord)
+		rpc.Handle(mux, protocol.FlushAuditQueue, s.forwarder.flushQueue)
+	}
 	mux.Wrap(func(method *rpc.Descriptor, next rpc.Handler) rpc.Handler {
 		if !isAudited(method) {
 			return next
@@ -64,14 +70,22 @@ func (s *Service) recordCall(ctx context.Context, method *rpc.Descriptor, body [
 	if err != nil {
 		return err
 	}
-	// An unconfirmed backup is served only while there is no leader that could store a record.
-	if download, ok := request.(*protocol.ReadBackupRequest); ok && (download.Offset > 0 || download.IsUnconfirmed) {
+	download, _ := request.(*protocol.ReadBackupRequest)
+	if download.GetOffset() > 0 {
 		return nil
 	}
-	_, err = appendCommand.Propose(ctx, s.database, &protocol.AuditRecord{
+	record := &protocol.AuditRecord{
 		Time: s.scheduler.WallTime().UnixNano(), User: rpc.GetPeer(ctx).Name, Action: method.Name,
 		Detail: fmt.Sprintf("%.*s", maxDetailLength, prototext.MarshalOptions{}.Format(request)),
-	})
+	}
+	// An unconfirmed backup is served only while there is no leader that could store a record.
+	if download.GetIsUnconfirmed() {
+		if s.forwarder != nil {
+			s.forwarder.queue.addRecord(record)
+		}
+		return nil
+	}
+	_, err = s.appendRecord(ctx, record)
 	if errors.Is(err, errcode.OutcomeUnknown) {
 		// Only the record's outcome is unknown.
 		return errcode.Unavailable.Errorf("%s was not executed, because its audit record was not confirmed: %s",
@@ -80,10 +94,18 @@ func (s *Service) recordCall(ctx context.Context, method *rpc.Descriptor, body [
 	return err
 }
 
+func (s *Service) appendRecord(ctx context.Context, record *protocol.AuditRecord) (*protocol.Empty, error) {
+	return appendCommand.Propose(ctx, s.database, record)
+}
+
 func (s *Service) listRecords(
 	ctx context.Context, request *protocol.ListAuditRecordsRequest,
 ) (*protocol.AuditPage, error) {
-	return state.Query(ctx, s.database, func(reader state.Reader) (*protocol.AuditPage, error) {
-		return readPage(reader, request), nil
-	})
+	read := func(reader state.Reader) (*protocol.AuditPage, error) { return readPage(reader, request), nil }
+	page, err := state.Query(ctx, s.database, read)
+	if err != nil || len(page.Records) == pageRecordCount || s.forwarder == nil {
+		return page, err
+	}
+	s.forwarder.flushReplicas(ctx)
+	return state.Query(ctx, s.database, read)
 }

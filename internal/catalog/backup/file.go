@@ -69,7 +69,10 @@ func (w cancelableWriter) Write(data []byte) (int, error) {
 }
 
 // Load replaces machine's state with a backup of the cluster, after verifying its checksum. BeginEra must follow.
-func Load(machine *state.Machine, input io.Reader, clusterID string) (*protocol.BackupHeader, error) {
+// It omits the commands that starts show to have been overwritten. The result has the revision that it has loaded.
+func Load(
+	machine *state.Machine, input io.Reader, clusterID string, starts []*protocol.TermStart,
+) (*protocol.BackupHeader, error) {
 	buffered := bufio.NewReader(input)
 	header, version, err := readHeader(buffered)
 	if err != nil {
@@ -83,10 +86,25 @@ func Load(machine *state.Machine, input io.Reader, clusterID string) (*protocol.
 		return nil, err
 	}
 	defer decompressor.Close()
-	return header, loadContent(machine, bufio.NewReader(decompressor), version)
+	err = loadContent(machine, bufio.NewReader(decompressor), version, starts)
+	header.Revision, _ = machine.GetApplied()
+	return header, err
 }
 
-func loadContent(machine *state.Machine, content *bufio.Reader, version byte) error {
+// dropOverwrittenCommands returns the prefix of the commands after baseIndex that starts do not contradict. It needs no
+// terms: a leader appends no command until its first entry, which is empty, is committed. So overwritten commands
+// begin exactly at the index of a later term's start.
+func dropOverwrittenCommands(commands [][]byte, baseIndex uint64, starts []*protocol.TermStart) [][]byte {
+	for _, start := range starts {
+		offset := start.Index - baseIndex - 1
+		if start.Index > baseIndex && offset < uint64(len(commands)) && len(commands[offset]) > 0 {
+			commands = commands[:offset]
+		}
+	}
+	return commands
+}
+
+func loadContent(machine *state.Machine, content *bufio.Reader, version byte, starts []*protocol.TermStart) error {
 	logged := &protocol.LoggedCommands{}
 	if version == commandsVersion {
 		if err := (protodelim.UnmarshalOptions{MaxSize: math.MaxInt32}).UnmarshalFrom(content, logged); err != nil {
@@ -103,9 +121,9 @@ func loadContent(machine *state.Machine, content *bufio.Reader, version byte) er
 	if err := machine.InstallSnapshot(); err != nil {
 		return err
 	}
-	if len(logged.Commands) > 0 {
-		appliedIndex, _ := machine.GetApplied()
-		machine.Apply(appliedIndex+1, logged.Commands, nil)
+	appliedIndex, _ := machine.GetApplied()
+	if commands := dropOverwrittenCommands(logged.Commands, appliedIndex, starts); len(commands) > 0 {
+		machine.Apply(appliedIndex+1, commands, nil)
 	}
 	// No other state remains to compare it with.
 	return machine.ConfirmCopy(machine.GetCopyIndex())

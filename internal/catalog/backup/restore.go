@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -40,6 +41,8 @@ type Survey struct {
 	SilentAddresses []string
 	// Witnesses are those of the newest membership that answered. They become the witnesses of a restored catalog.
 	Witnesses []*consensuspb.Witness
+	// TermStarts are those that the witnesses know after the term of the state, up to its revision.
+	TermStarts []*protocol.TermStart
 
 	client Client
 	// level is the highest feature level of the state and the servers, because a level never falls.
@@ -55,7 +58,7 @@ type Survey struct {
 // Unless isForced, a majority of both must answer.
 func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, error) {
 	level, servers, listError := c.listServers(true)
-	_, encoded := c.Machine.GetApplied()
+	revision, encoded := c.Machine.GetApplied()
 	metadata, err := consensuspb.DecodeMetadata(encoded)
 	if err := cmp.Or(listError, err); err != nil {
 		return nil, err
@@ -65,7 +68,7 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 		level: level, isPolled: map[string]bool{}, witnessStates: map[string]*protocol.WitnessState{},
 	}
 	addresses := listAddresses(servers)
-	for s.pollServers(ctx, addresses) > 0 {
+	for hasNewAnswers := true; hasNewAnswers; hasNewAnswers = s.pollServers(ctx, addresses) > 0 {
 		for _, witness := range s.membership.GetWitnesses() {
 			addresses = append(addresses, witness.Address)
 		}
@@ -75,6 +78,9 @@ func (c Cluster) SurveyServers(ctx context.Context, isForced bool) (*Survey, err
 			s.Witnesses = append(s.Witnesses, witness)
 		}
 	}
+	s.TermStarts = slices.DeleteFunc(s.TermStarts, func(start *protocol.TermStart) bool {
+		return start.Term <= metadata.AppliedTerm || start.Index > revision
+	})
 	if err := s.checkMajorities(); err != nil && !isForced {
 		return nil, fmt.Errorf("%w: start them, or pass --force if they no longer exist", err)
 	}
@@ -120,6 +126,7 @@ func (s *Survey) pollServers(ctx context.Context, addresses []string) int {
 func (s *Survey) addAnswer(answer *serverAnswer) {
 	record := answer.witness.GetRecord()
 	s.ServerCount++
+	s.TermStarts = append(s.TermStarts, answer.witness.GetTermStarts()...)
 	s.level = max(s.level, feature.Level(answer.program.GetLevel()))
 	s.SeenRevision = max(s.SeenRevision, answer.revision.GetRevision(), record.GetIndex())
 	s.Revocations = access.MergeRevocations(s.Revocations, access.OmitRestoreRevocations(answer.revocations))

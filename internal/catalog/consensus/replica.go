@@ -215,5 +215,5 @@ func (r *Replica) ListPeerAddresses() (addresses []string) {
 func (r *Replica) ListCommands(baseIndex uint64) ([][]byte, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.node.ListCommands(baseIndex)
+	return r.node.ListCommands(baseIndex, nil)
 }

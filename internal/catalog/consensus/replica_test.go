@@ -285,6 +285,11 @@ func TestBackupOmitsEntriesThatALaterLeaderOverwrote(t *testing.T) {
 	g := startGroup(t, rpctest.NewNetwork(), 3, 0)
 	committedIndex := g.commitValue([]byte("committed"))
 	leader := g.waitForLeader()
+	g.waitUntil("an empty command is committed", func() bool {
+		leader = g.waitForLeader()
+		_, err := leader.Propose(t.Context(), nil)
+		return err == nil
+	})
 	for _, r := range g.replicas {
 		if r != leader {
 			r.stop()
@@ -296,7 +301,7 @@ func TestBackupOmitsEntriesThatALaterLeaderOverwrote(t *testing.T) {
 		commands, err = leader.ListBackupCommands(committedIndex - 1)
 		return err == nil
 	})
-	require.NotEmpty(t, commands)
+	require.Contains(t, commands, state.EncodeNoOp())
 
 	// Its witness learns that the next term began with the entry at committedIndex.
 	term, mux := leader.Statistics().Term, &rpc.Mux{}

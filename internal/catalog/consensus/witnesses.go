@@ -10,6 +10,7 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -47,7 +48,8 @@ func (r *Replica) ObserveHeartbeats(method *rpc.Descriptor, next rpc.Handler) rp
 }
 
 // ListBackupCommands is ListCommands without the entries that a witness knows to have been overwritten. Their
-// transactions may have been resolved as aborted.
+// transactions may have been resolved as aborted. Only the first command of a term is empty, so that a restore can
+// repeat this check with the witnesses that are silent now.
 func (r *Replica) ListBackupCommands(baseIndex uint64) ([][]byte, error) {
 	addresses, err := r.listWitnessAddresses()
 	if err != nil {
@@ -67,7 +69,7 @@ func (r *Replica) ListBackupCommands(baseIndex uint64) ([][]byte, error) {
 	calls.Wait()
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return r.node.ListCommands(baseIndex, slices.Concat(starts...)...)
+	return r.node.ListCommands(baseIndex, state.EncodeNoOp(), slices.Concat(starts...)...)
 }
 
 // listWitnessAddresses returns the first block servers if the membership lists no witness, as at feature level 1.

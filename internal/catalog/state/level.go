@@ -41,6 +41,9 @@ func (d *Database) RaiseLevel(ctx context.Context, level feature.Level) error {
 	return err
 }
 
+// EncodeNoOp returns a command that is not empty and has no effect: it raises the level to feature.Level1.
+func EncodeNoOp() []byte { return []byte{raiseLevelCommand.id} }
+
 func applyRaiseLevel(tx *Tx, request *protocol.FeatureLevel) (*protocol.Empty, error) {
 	tx.RaiseLevel(feature.Decode(request.Level))
 	return &protocol.Empty{}, nil

@@ -28,6 +28,10 @@ var (
 	ListQuotas = rpc.NewMethod[Empty, QuotaList](151, "ListQuotas", rpc.RoleUser)
 
 	ListAuditRecords = rpc.NewMethod[ListAuditRecordsRequest, AuditPage](155, "ListAuditRecords", rpc.RoleAdmin)
+	// ForwardAuditRecord appends the record of a call that a replica served without a leader.
+	ForwardAuditRecord = rpc.NewMethod[AuditRecord, Empty](156, "ForwardAuditRecord", rpc.RoleServer, rpc.KindCatalog)
+	// FlushAuditQueue asks any replica to forward such records now.
+	FlushAuditQueue = rpc.NewMethod[Empty, Empty](157, "FlushAuditQueue", rpc.RoleServer, rpc.KindCatalog)
 )
 
 // ComputeFingerprint returns 0 for an empty list. Credential IDs are random, so a polynomial hash suffices.

@@ -159,7 +159,8 @@ func (c *imageCopier) retrySnapshots() {
 
 // ListCommands returns the command of each durable entry after baseIndex, whether it is committed or not. It is refused
 // while this replica has a leader. It ends before the first entry that starts show to have been overwritten.
-func (n *Engine) ListCommands(baseIndex uint64, starts ...*protocol.TermStart) ([][]byte, error) {
+// filler replaces each empty command that is not the first of its term.
+func (n *Engine) ListCommands(baseIndex uint64, filler []byte, starts ...*protocol.TermStart) ([][]byte, error) {
 	if n.election.leaderID != raft.None {
 		return nil, errcode.Conflict.Errorf("catalog replica %s has a leader: run the command again", n.config.Name)
 	}
@@ -168,5 +169,12 @@ func (n *Engine) ListCommands(baseIndex uint64, starts ...*protocol.TermStart) (
 	}
 	entries := n.storage.getEntries(baseIndex, n.storage.getEnd().index)
 	commands, _ := splitEntries(dropOverwrittenEntries(entries, starts), nil)
+	for offset, command := range commands {
+		previousTerm, err := n.storage.Term(baseIndex + uint64(offset))
+		assertNoError(err)
+		if len(command) == 0 && previousTerm == entries[offset].GetTerm() {
+			commands[offset] = filler
+		}
+	}
 	return commands, nil
 }
