@@ -25,3 +25,4 @@ passes. After a crash, a segment with unused zeros is not compacted until those 
 
 Clients of v0.2.0 and earlier report no transaction IDs, so zeros wait for the end of their leases. That causes
 [segments-2](bug-segments-2-zeros-wait-for-an-earlier-client.md), the milder bug. `TestLeaseOfAnEarlierReleaseKeepsTornWritesAndZeros` covers them.
+In its last form, that test failed with zeros no longer counted as unidentified bytes. The script passed again after segments-2's change was undone.

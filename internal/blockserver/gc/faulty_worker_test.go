@@ -127,3 +127,20 @@ func TestGarbagePastItsDeadlineIsCriticalUnlessPaused(t *testing.T) {
 		require.False(t, cluster.ListAlerts()[0].Critical)
 	})
 }
+
+func TestFrequentElectionsHideNoBacklog(t *testing.T) {
+	gctest.Run(t, gctest.Options{ServerCount: 4, Settings: []string{"cycle_interval=10s"}}, func(
+		t *testing.T, cluster *gctest.Cluster,
+	) {
+		cluster.Servers[2].Store.RecordRevision(1_000_000)
+		time.Sleep(11 * time.Minute)
+		// As after a restore, the swept cycle has no row, and no remaining row is overdue.
+		gctest.CallCatalog(cluster, protocol.SetSettings,
+			&protocol.SetSettingsRequest{Assignments: []string{"cycle_interval=200s"}})
+		for range 3 {
+			cluster.ChangeLeader()
+			time.Sleep(15 * time.Second)
+			requireAlert(t, cluster, "gc_stalled", `^1 block servers have swept no garbage`)
+		}
+	})
+}

@@ -31,6 +31,8 @@ type disk struct {
 	ballast       ballast
 	counters      counters
 
+	// isNew means that Open has formatted the directory.
+	isNew            bool
 	smallBlockLength atomic.Int64
 	// nextProbeTime is a time of the scheduler. It is nil unless the file system has refused a write for lack of space.
 	nextProbeTime atomic.Pointer[time.Duration]

@@ -114,6 +114,7 @@ func (d *disk) createIdentity() error {
 		return errcode.Corrupt.Errorf("the directory has %d segments but no file %s",
 			len(ids), identityFileName)
 	}
+	d.isNew = true
 	d.identity = identity{
 		level:     feature.Level1,
 		clusterID: options.ClusterID,

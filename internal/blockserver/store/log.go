@@ -20,6 +20,9 @@ const (
 	// A segment of small blocks grows by zeroFillFactor times their maximum length. The groups that overwrite those zeros
 	// change no metadata, so their sync needs no seek to the file system's journal.
 	zeroFillFactor = 4
+	// Each boot skips a random number of IDs below maxSegmentIDGap. The next ID may belong to a file that is absent and
+	// unknown to the index, which could otherwise return only by replacing a newer segment.
+	maxSegmentIDGap = 1 << 32
 )
 
 // SeparateSmallBlocks appends the writes whose blocks are all shorter than length to segments of their own, and leaves
@@ -38,6 +41,7 @@ type writeLog struct {
 	large, small         logHead
 	bytesSinceCheckpoint int64
 	waitForCheckpoint    func() error
+	hasCreatedSegment    bool
 }
 
 // logHead is a segment that is being appended to. It is zero from the sealing of a segment until the next write.
@@ -155,10 +159,14 @@ func (l *writeLog) prepareSegment(head *logHead) error {
 	}
 	// Only the leader changes LastSegment and an active segment's Length, so it may read them without l.tables.mutex.
 	id := l.tables.header.LastSegment + 1
+	if !l.hasCreatedSegment && !l.disk.isNew {
+		id += segment.ID(l.disk.bootID % maxSegmentIDGap)
+	}
 	writer, err := l.disk.files.Create(id)
 	if err != nil {
 		return l.disk.classifyWriteError(err)
 	}
+	l.hasCreatedSegment = true
 	return l.tables.applyEdit(func(e *edit) { *head = logHead{e.addSegment(id), writer} })
 }
 

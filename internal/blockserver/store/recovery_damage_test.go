@@ -131,6 +131,27 @@ func TestSegmentThatReturnsAfterARebuildIsIndexed(t *testing.T) {
 	f.requireReadable(blocks...)
 }
 
+func TestIDOfAnAbsentSegmentIsNotReused(t *testing.T) {
+	for _, losesIndex := range []bool{false, true} {
+		f, blocks := newFixture(t), newBlocks(1, 3, 15000)
+		f.putBlocks(blocks[:1], 1)
+		f.restart()
+		f.putBlocks(blocks[1:2], 1)
+		f.cutPower()
+		path := slices.Max(f.listFiles("segments"))
+		require.NoError(t, f.options.FS.Rename(path, f.options.Directory+"/moved"))
+		if losesIndex {
+			require.NoError(t, f.options.FS.RemoveAll(f.options.Directory+"/index"))
+		}
+		f.restart()
+		f.putBlocks(blocks[2:], 1)
+		require.NoError(t, f.Close())
+		require.NoError(t, f.options.FS.Rename(f.options.Directory+"/moved", path))
+		f.restart()
+		f.requireReadable(blocks...)
+	}
+}
+
 func TestTailOfASegmentThatWasAbsentAfterACrashIsReplayed(t *testing.T) {
 	f, blocks := newFixture(t), newBlocks(1, 2, 15000)
 	f.putBlocks(blocks[:1], 1)

@@ -17,7 +17,7 @@ type sweepProgress struct {
 	cycle uint64
 	// releaseEpoch is that of the newest release that the worker had swept at a poll since startTime, or 0.
 	releaseEpoch uint64
-	// startTime is that of the worker's first poll, or of the last decrease of cycle.
+	// startTime is that of the worker's first poll or of the last decrease of cycle, or the earlier start of its stall.
 	startTime time.Duration
 }
 
@@ -26,6 +26,7 @@ func (p *sweepProgress) recordPoll(report *protocol.PollGCRequest, control *gcpb
 	if cycle < p.cycle {
 		*p = sweepProgress{startTime: now}
 	}
+	p.startTime = min(p.startTime, now-time.Duration(report.StallTime))
 	if p.cycle = cycle; cycle == control.ReleasedCycle {
 		p.releaseEpoch = control.ReleaseEpoch
 	}

@@ -146,6 +146,8 @@ func (s *summary) addCapacityAlerts(alerts *alertList) {
 			machines[server.Registration.Machine] = true
 		}
 	}
+	// A file system may be smaller than the capacity, or hold other files. freeBytes omits a reserve of up to 1/16.
+	capacityBytes = min(capacityBytes, (usedBytes+s.freeBytes)/15*16)
 	switch usedPercent := 100 * float64(usedBytes) / float64(max(capacityBytes, 1)); {
 	case errors.Is(s.writeError, errcode.NoSpace):
 		alerts.add("cluster_full", "uploads are refused: "+s.writeError.Error(), spaceRemedy)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -167,4 +168,16 @@ func TestNewClusterIsHealthyOnlyOnceItsStoresHaveEveryPartition(t *testing.T) {
 	require.False(t, h.getStatus().Healthy, "before the stores have created them")
 	h.sendHeartbeats()
 	require.True(t, h.getStatus().Healthy)
+}
+
+func TestNearlyFullFileSystemsRaiseAnAlertDespiteAHigherCapacity(t *testing.T) {
+	h := newHarness(t, 4, 1)
+	for freeBytes, expectsAlert := range map[int64]bool{20 << 30: false, 5 << 30: true} {
+		for _, request := range h.requests {
+			usage := request.Usage[0]
+			usage.CapacityBytes, usage.UsedBytes, usage.FreeBytes = 1<<40, 80<<30, freeBytes
+		}
+		h.runFor(time.Second, h.requests)
+		require.Equal(t, expectsAlert, strings.Contains(fmt.Sprint(h.getStatus().Alerts), "cluster_nearly_full"))
+	}
 }

@@ -32,6 +32,8 @@ type summary struct {
 	// writeError is why no partition is writable.
 	writeError        error
 	damagedPartitions []uint32
+	// freeBytes is what uploads may still use on the active servers.
+	freeBytes int64
 
 	underReplicatedBlockCount, unavailableBlockCount int64
 	// Partitions that lack a member, that have an unaudited one, and in which a member has not listed every peer.
@@ -64,6 +66,9 @@ func (s *Service) computeSummary() *summary {
 		result.servers = append(result.servers, info)
 		for _, store := range server.stores {
 			serversByStore[store.index] = info
+			if isActive(server.row) {
+				result.freeBytes += store.usage.GetFreeBytes() / max(1, storeCounts[newFileSystemID(server, store.usage)])
+			}
 			if latency := time.Duration(store.usage.GetMinPutLatency()); info.Up && latency > latencyLimit {
 				result.slowPutLatencies[info] = latency
 			}

@@ -444,7 +444,9 @@ type PollGCRequest struct {
 	Outcome *ShardOutcome `protobuf:"bytes,6,opt,name=outcome,proto3" json:"outcome,omitempty"`
 	DryRun  *DryRunResult `protobuf:"bytes,7,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Why the newest released cycle was not swept.
-	SweepFailure  string `protobuf:"bytes,8,opt,name=sweep_failure,json=sweepFailure,proto3" json:"sweep_failure,omitempty"`
+	SweepFailure string `protobuf:"bytes,8,opt,name=sweep_failure,json=sweepFailure,proto3" json:"sweep_failure,omitempty"`
+	// Nanoseconds for which oldest_swept_cycle has stayed unchanged and below a released cycle that the worker knows of.
+	StallTime     int64 `protobuf:"varint,9,opt,name=stall_time,json=stallTime,proto3" json:"stall_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -533,6 +535,13 @@ func (x *PollGCRequest) GetSweepFailure() string {
 		return x.SweepFailure
 	}
 	return ""
+}
+
+func (x *PollGCRequest) GetStallTime() int64 {
+	if x != nil {
+		return x.StallTime
+	}
+	return 0
 }
 
 type PollGCResponse struct {
@@ -1393,7 +1402,7 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"blockCount\x12\x1d\n" +
 	"\n" +
 	"byte_count\x18\x03 \x01(\x04R\tbyteCount\x122\n" +
-	"\x15omitted_replica_count\x18\x04 \x01(\x04R\x13omittedReplicaCount\"\xe7\x02\n" +
+	"\x15omitted_replica_count\x18\x04 \x01(\x04R\x13omittedReplicaCount\"\x86\x03\n" +
 	"\rPollGCRequest\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12\x1f\n" +
@@ -1403,7 +1412,9 @@ const file_internal_model_protocol_gc_proto_rawDesc = "" +
 	"\x05shard\x18\x05 \x01(\v2\x11.cowstore.ShardIDR\x05shard\x120\n" +
 	"\aoutcome\x18\x06 \x01(\v2\x16.cowstore.ShardOutcomeR\aoutcome\x12/\n" +
 	"\adry_run\x18\a \x01(\v2\x16.cowstore.DryRunResultR\x06dryRun\x12#\n" +
-	"\rsweep_failure\x18\b \x01(\tR\fsweepFailureB\x15\n" +
+	"\rsweep_failure\x18\b \x01(\tR\fsweepFailure\x12\x1d\n" +
+	"\n" +
+	"stall_time\x18\t \x01(\x03R\tstallTimeB\x15\n" +
 	"\x13_oldest_swept_cycle\"\xde\x01\n" +
 	"\x0ePollGCResponse\x12#\n" +
 	"\rpoll_interval\x18\x01 \x01(\x03R\fpollInterval\x12'\n" +

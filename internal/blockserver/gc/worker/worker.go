@@ -72,6 +72,9 @@ type Worker struct {
 	task   *shardTask
 	marker *mark.Marker
 	routes routeTable
+	// The poll loop has reported stalledCycle as its oldest swept cycle since stallStart, which is nil without a backlog.
+	stalledCycle uint64
+	stallStart   *time.Duration
 
 	markedShardCount, fetchedNodeCount, sweptReplicaCount, freedBlockCount, freedBytes atomic.Uint64
 }
@@ -180,7 +183,7 @@ func (w *Worker) buildPollRequest() *protocol.PollGCRequest {
 			request.OldestSweptCycle = new(replica.sweptCycle)
 		}
 	}
-	request.FreedBytes = w.freedBytes.Load()
+	request.FreedBytes, request.StallTime = w.freedBytes.Load(), int64(w.measureStall(request.OldestSweptCycle))
 	request.DryRun, request.SweepFailure = w.sweeper.getReport()
 	if w.task == nil {
 		return request
@@ -192,4 +195,16 @@ func (w *Worker) buildPollRequest() *protocol.PollGCRequest {
 		w.task = nil
 	}
 	return request
+}
+
+func (w *Worker) measureStall(oldestSweptCycle *uint64) time.Duration {
+	if oldestSweptCycle == nil || *oldestSweptCycle >= w.directive.Load().ReleasedCycle {
+		w.stallStart = nil
+		return 0
+	}
+	now := w.options.Scheduler.Now()
+	if w.stallStart == nil || w.stalledCycle != *oldestSweptCycle {
+		w.stalledCycle, w.stallStart = *oldestSweptCycle, &now
+	}
+	return now - *w.stallStart
 }
