@@ -77,13 +77,21 @@ func (l *Lock) Acquire(ctx context.Context, mode LockMode, bytes Range) (FileInf
 	return l.acquireRange(ctx, mode, bytes, true)
 }
 
+// AcquireWhileHolding is Acquire for a caller that releases none of held, which are Locks of the same Client, while it
+// waits. Of such callers that wait for each other, one gets syscall.EDEADLK.
+func (l *Lock) AcquireWhileHolding(ctx context.Context, mode LockMode, bytes Range, held []*Lock) (FileInfo, error) {
+	return l.acquireRange(ctx, mode, bytes, true, held...)
+}
+
 // TryAcquire is Acquire, but returns ErrLocked instead of waiting for another holder.
 func (l *Lock) TryAcquire(ctx context.Context, mode LockMode, bytes Range) (FileInfo, error) {
 	return l.acquireRange(ctx, mode, bytes, false)
 }
 
-func (l *Lock) acquireRange(ctx context.Context, mode LockMode, bytes Range, waits bool) (FileInfo, error) {
-	response, err := l.requestRange(ctx, mode, bytes, waits)
+func (l *Lock) acquireRange(
+	ctx context.Context, mode LockMode, bytes Range, waits bool, held ...*Lock,
+) (FileInfo, error) {
+	response, err := l.requestRange(ctx, mode, bytes, waits, held...)
 	if err != nil || response.File == nil {
 		return FileInfo{}, err
 	}
@@ -91,13 +99,17 @@ func (l *Lock) acquireRange(ctx context.Context, mode LockMode, bytes Range, wai
 }
 
 func (l *Lock) requestRange(
-	ctx context.Context, mode LockMode, bytes Range, waits bool,
+	ctx context.Context, mode LockMode, bytes Range, waits bool, held ...*Lock,
 ) (*protocol.SetLocksResponse, error) {
 	requested, err := encodeLockRange(mode, bytes, l.options)
 	if err != nil {
 		return nil, err
 	}
-	response, err := l.owner.AcquireRange(ctx, requested, waits)
+	var blocked []*session.LockOwner
+	for _, lock := range held {
+		blocked = append(blocked, lock.owner)
+	}
+	response, err := l.owner.AcquireRange(ctx, requested, waits, blocked...)
 	if err == nil && response.Conflict != nil {
 		err = errcode.Locked.Errorf("%q is locked by user %q on host %q, with lease %d",
 			response.Conflict.Path, response.Conflict.User, response.Conflict.Host, response.Conflict.Lease)

@@ -19,10 +19,13 @@ type NameLock struct {
 	LatestVersion Version
 	// GrantedTime is that time on the clock of FileInfo.ChangedTime. It is zero if the leader does not report it.
 	GrantedTime time.Time
+	// Revision is the index in the catalog's log at that time, or 0 if the leader does not report it.
+	Revision uint64
 }
 
 // TryLockName locks name in the directory with that inode. LockShared is always granted, and costs no log entry.
-// LockExclusive fails with ErrLocked if the name has a holder. It requires SupportsInodePaths.
+// LockExclusive fails with ErrLocked if the name has a holder. Without SupportsInodePaths, a new leader learns of the
+// lock within 2 s, and one of v0.2.0 or earlier ignores it: the result then has only its Mode.
 func (c *Client) TryLockName(ctx context.Context, directory uint64, name string, mode LockMode) (*NameLock, error) {
 	file := FileInfo{Inode: directory, Identity: lockrange.ComputeNameIdentity(directory, name)}
 	lock := c.NewLock(file, LockOptions{Kind: LockKindName, name: name})
@@ -32,7 +35,7 @@ func (c *Client) TryLockName(ctx context.Context, directory uint64, name string,
 	}
 	granted := &NameLock{
 		lock: lock, Mode: mode, Entry: decodeFileInfo(response.Name.GetFile()),
-		LatestVersion: Version(response.Name.GetLatestVersion()),
+		LatestVersion: Version(response.Name.GetLatestVersion()), Revision: response.Name.GetRevision(),
 	}
 	if response.NameReadTime != 0 {
 		granted.GrantedTime = time.Unix(0, response.NameReadTime)

@@ -22,3 +22,13 @@ Listing everything would make filling a directory take quadratic time.
 Test: `TestSavesByRename`, "a save with a backup causes a conflict". It fails without the fix and passes with it. Both bugs' scripts pass.
 
 Cost: the field `name_read_time` in `SetLocksResponse`. Another machine's `chmod` of the target during a save is a conflict if this mount had not looked the target up before.
+
+## Renames in the replicas' memory
+
+Each replica now remembers, for the last 131,072 renamed files, the log index of the rename. A save compares that with the index at its start, in any directory
+and whatever the names. `testConflictAcrossDirectories` failed at level 1 without this, and passes with it. The script passes with upgraded replicas.
+
+The listing still decides if the replica that answers runs an earlier release, or has restarted or installed a snapshot during the save. No complete fix is possible there:
+at level 1, a rename to an absent name leaves the same rows whether it preceded the save's start or followed it. `mount-20_backup_save_beside_old_replicas.sh` shows that.
+
+Cost: up to about 16 MiB in each replica, and at level 1 one lookup for a save over a file that the mount did not know before.

@@ -1,6 +1,6 @@
 # recorded-13: Idle writers and overwritten temporary files depend on the retention
 
-Status: open
+Status: fixed
 
 Recorded by a developer, a model.
 
@@ -9,7 +9,8 @@ It also pins the version of a temporary file such as `NAME@` until its rename, s
 
 Tests: `TestIdleWriterFollowsARenameBeyondTheRetention` and `TestOverwrittenTemporaryFileIsKeptWithoutRetention`. Both fail without the fixes.
 
-What remains: with a retention under a minute, or a mount that is out of contact for the whole retention, the writer still gets `EBUSY` and a conflict name. Nothing is lost.
-A full fix needs an index by identity in the catalog, which we did not attempt.
+With a retention under a minute, the writer still got `EBUSY` and a conflict name. A rename over a file adds a version to the source's family, so the existing index by family
+finds the destination. A commit whose inode is gone now searches the next 1,024 versions of that family for its identity.
+`TestCommitFollowsARenameThatNoPollHasFound` failed without this, and passes with it. The script passes.
 
 Cost: one lookup a minute for each writable handle, and one for each commit of a temporary file.

@@ -5,4 +5,12 @@ Status: open
 Recorded in docs/locks.md by a developer, a model.
 
 Exclusive locks are log entries, which a v0.1.0 replica cannot apply, and any replica may go back to v0.1.0 before finalizing. Locks in a leader's memory would be lost when such a replica
-leads. The order of `history` is also that of `restore` in the log, so changing it at level 1 would make replicas diverge. We attempted no fix.
+leads. The order of `history` is also that of `restore` in the log, so changing it at level 1 would make replicas diverge.
+
+A leader of this release now keeps the locks on names in its memory at level 1, and clients report them every 2 s. `TestExclusiveCreationExcludesOtherMounts`
+failed at level 1 without this, and passes with it. The script passes with upgraded replicas.
+
+Cost, at level 1: two more requests for each new file. A file that was created with `O_EXCL` conflicts with any other creation of its name, also an empty one.
+
+What remains: a leader of an earlier release knows no names, as `recorded-22_exclusive_create_under_old_leader.sh` shows, and a new leader knows none for 2 s. `mkdir`,
+`symlink`, `rmdir` and `rename` ignore them. We rejected refusing `O_EXCL`, which `cp`, `tar` and `rsync` use, and committing the empty file at once, which would publish the saves of killed writers.

@@ -4,7 +4,9 @@ Status: open
 
 Recorded in docs/locks.md by a developer, a model.
 
-Two processes that wait for each other's POSIX locks wait until a signal, where Linux gives one `EDEADLK`. Detection needs a graph of the waiters in the leader, which we did not attempt:
-a request does not show whether it is for an open file description lock, for which Linux reports no deadlock, so valid programs with threads would get errors.
+Two processes that waited for each other's POSIX locks waited until a signal, where Linux gives one `EDEADLK`. That part is fixed: a waiting request lists the locks of its process,
+and the leader refuses the newest request of a cycle. The mount reads the waiter's system call to exempt open file description locks, which another thread may release.
+`TestLockCycles` failed without the fix, and passes with it, as does the first script. Cost: a waiter that holds other locks sends 4 to 5 requests a second.
 
+What remains, as `recorded-49_dead_client_delays_locks.sh` shows:
 Shared locks are only in memory, so a new leader cannot know which files a silent client has locked. Granting earlier would break mutual exclusion, and avoiding the wait needs a log entry for each shared lock.

@@ -6,3 +6,8 @@ Found by the saves tester, a model. It is a regression from the fix of [mount-20
 
 An entry shows a rename and a `chmod` alike, as a later change time. If the mount had not looked the target up before the save, it reports a conflict: `EBUSY`, and the work is under a conflict name.
 We keep that fix, because the earlier bug replaced another machine's save without an error. Telling the two apart needs the time of the last rename in the entry, a change of format for which time ran out.
+
+The mount now asks for the [renames in the replica's memory](bug-mount-20-save-with-backup.md#renames-in-the-replicas-memory) before it reports that conflict.
+`testChmodDuringSave` failed without this, and passes with it, as does the tester's script.
+
+What remains: a replica that runs v0.2.0, or has restarted during the save, cannot rule a rename out. `saves-3_chmod_and_restart_fail_save.sh` shows that.

@@ -15,3 +15,7 @@ could then change the file, and the token would stay on it after the upgrade.
 Test: `TestSavesByRename`, "a replacement gets no earlier writer's changes", at level 1. It fails without the fix and passes with it. The bug's script passes.
 
 Cost: at level 1, appends after another machine's rewrite are a conflict, as with v0.1.0's mount.
+
+The mount now also asks for the [renames in the replica's memory](bug-mount-20-save-with-backup.md#renames-in-the-replicas-memory), at the cost of one lookup for each lost race at level 1.
+The test covers replacements that extend or shorten the content. It failed without this, and the script for an empty file passes with upgraded replicas.
+The content still decides if the replica runs an earlier release or has restarted since the rename, as `upgrade-5_appends_enter_replacement_beside_old_replicas.sh` shows.

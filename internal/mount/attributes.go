@@ -201,7 +201,8 @@ func (h *attributeHandler) commitAttribute(
 		})
 		conflict, ok := errors.AsType[*cowstore.ConflictError](err)
 		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() ||
-			!h.inodes.supportsInodePaths() && n.reader != nil && !h.isExtendedBy(n.reader, *conflict.Current) {
+			!h.inodes.supportsInodePaths() && n.reader != nil &&
+				(h.wasReplacedAtLevel1(n) || !h.isExtendedBy(n.reader, *conflict.Current)) {
 			return entry, err
 		}
 		version = conflict.Current.Version

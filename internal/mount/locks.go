@@ -97,7 +97,7 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 		return err
 	}
 	previous, _ := holder.ListRanges()
-	newest, err := h.acquireRange(ctx, holder, mode, bytes, waits)
+	newest, err := h.acquireRange(ctx, holder, in, waits)
 	if err != nil {
 		return convertInterruption(ctx, err)
 	}
@@ -121,13 +121,14 @@ func convertInterruption(ctx context.Context, err error) error {
 
 // acquireRange counts a downgrade as a release, because a concurrent commit may require the exclusive range.
 func (h *lockHandler) acquireRange(
-	ctx context.Context, holder *lockHolder, mode cowstore.LockMode, bytes cowstore.Range, waits bool,
+	ctx context.Context, holder *lockHolder, in *fuse.LkIn, waits bool,
 ) (cowstore.FileInfo, error) {
+	mode, bytes := decodeLockMode(in.Lk), decodeLockRange(in.Lk)
 	if mode == cowstore.LockShared && len(holder.listExclusiveRanges()) > 0 {
 		defer h.locks.beginRelease()()
 	}
 	if waits {
-		return holder.Acquire(ctx, mode, bytes)
+		return holder.AcquireWhileHolding(ctx, mode, bytes, h.locks.listBlockedLocks(holder, int(in.Pid)))
 	}
 	return h.tryLock(ctx, holder.Lock, holder.kind, mode, bytes)
 }

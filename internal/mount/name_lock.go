@@ -17,27 +17,38 @@ func getNameLockMode(requiresAbsence bool) cowstore.LockMode {
 	return cowstore.LockShared
 }
 
-// claimName learns what a new file needs to know of its name, and locks that if the cluster has locks.
+// claimName learns what a new file needs to know of its name, and locks that.
 func (v *volume) claimName(created, parent *kernelInode, name string, mode cowstore.LockMode) error {
-	if !v.inodes.supportsInodePaths() {
-		directory, latestVersion, err := v.client.StatWithLatestVersion(v.ctx, v.inodes.getCatalogPath(parent))
-		created.provenance.startVersion, created.info.WriteAccess = latestVersion, directory.WriteAccess
-		return err
-	}
 	if err := v.moveNameLock(created, parent, name, mode); err != nil {
 		return err
 	}
 	lock := created.nameLock
 	created.provenance.startVersion, created.info.WriteAccess = lock.LatestVersion, lock.Entry.WriteAccess
-	created.provenance.startTime = lock.GrantedTime
+	created.provenance.startTime, created.provenance.startRevision = lock.GrantedTime, lock.Revision
 	return nil
+}
+
+// tryLockName is TryLockName in parent, which below feature level 2 is whichever directory has its path.
+func (v *volume) tryLockName(parent *kernelInode, name string, mode cowstore.LockMode) (*cowstore.NameLock, error) {
+	if v.inodes.supportsInodePaths() {
+		return v.client.TryLockName(v.ctx, parent.identity.Load(), name, mode)
+	}
+	directory, latestVersion, err := v.client.StatWithLatestVersion(v.ctx, v.inodes.getCatalogPath(parent))
+	if err != nil {
+		return nil, err
+	}
+	lock, err := v.client.TryLockName(v.ctx, directory.Inode, name, mode)
+	if err == nil && lock.LatestVersion == 0 {
+		lock.LatestVersion, lock.Entry.WriteAccess = latestVersion, directory.WriteAccess
+	}
+	return lock, err
 }
 
 // moveNameLock locks name for n, and releases its previous name. It requires n's mutex.
 func (v *volume) moveNameLock(n, parent *kernelInode, name string, mode cowstore.LockMode) error {
 	var lock *cowstore.NameLock
 	err := v.retryWhileClosing(v.ctx, cowstore.LockKindName, func() (err error) {
-		lock, err = v.client.TryLockName(v.ctx, parent.identity.Load(), name, mode)
+		lock, err = v.tryLockName(parent, name, mode)
 		return err
 	})
 	// Another machine may have committed the name since the kernel's lookup.

@@ -170,16 +170,22 @@ func inspectProcess(processID int) threadState {
 // hasNoAppendFlag reports whether the thread is known to wait in a pwritev2 with RWF_NOAPPEND, which no request shows.
 // It needs the permission to trace the thread.
 func hasNoAppendFlag(threadID int) bool {
-	var fields []string
-	closeBackoff.Retry(context.Background(), sched.System, time.Second, func() bool {
-		call, _ := os.ReadFile(getProcPath(threadID, "syscall"))
-		fields = strings.Fields(string(call))
-		return !slices.Contains(fields, "running")
-	})
+	fields := readSystemCall(threadID)
 	const flagsArgumentIndex = 6
 	if len(fields) <= flagsArgumentIndex || fields[0] != strconv.Itoa(unix.SYS_PWRITEV2) {
 		return false
 	}
 	flags, _ := strconv.ParseUint(fields[flagsArgumentIndex], 0, 64)
 	return flags&unix.RWF_NOAPPEND != 0
+}
+
+// readSystemCall returns the decimal number and the hexadecimal arguments of the call in which the thread waits for the
+// mount, or nothing if the mount may not trace it.
+func readSystemCall(threadID int) (fields []string) {
+	closeBackoff.Retry(context.Background(), sched.System, time.Second, func() bool {
+		call, _ := os.ReadFile(getProcPath(threadID, "syscall"))
+		fields = strings.Fields(string(call))
+		return !slices.Contains(fields, "running")
+	})
+	return fields
 }

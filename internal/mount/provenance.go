@@ -22,6 +22,8 @@ type provenance struct {
 	// startTime is the catalog's time at the creation, or zero. firstInodeID is the ID of the inode that was created.
 	startTime    time.Time
 	firstInodeID uint64
+	// startRevision is the index in the catalog's log at the creation, or 0.
+	startRevision uint64
 	// This mount's last changes of attributes took ChangedTime from priorChangedTime to attributesChangedTime.
 	priorChangedTime, attributesChangedTime time.Time
 	// overwritesTarget means that a new file is written to the one that it was renamed over, because the user may

@@ -240,8 +240,13 @@ func (p *publisher) openSameFile(
 // Below feature level 2, a file that is renamed over another takes its identity, so only the results of appends and
 // truncations count as the same file. It requires n's mutex.
 func (v *volume) mayBeReplacedBy(n *kernelInode, newest *cowstore.Reader) bool {
-	if n.reader == nil || n.diversion != nil || v.inodes.supportsInodePaths() ||
-		isPrefixOf(n.reader, newest) || isPrefixOf(newest, n.reader) {
+	if n.reader == nil || n.diversion != nil || v.inodes.supportsInodePaths() {
+		return false
+	}
+	if v.wasReplacedAtLevel1(n) {
+		return true
+	}
+	if isPrefixOf(n.reader, newest) || isPrefixOf(newest, n.reader) {
 		return false
 	}
 	for entry, err := range v.client.History(v.ctx, newest.Info().Path) {
@@ -304,6 +309,7 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 				continue
 			}
 		}
+		filePath, err = p.findMovedFile(n, filePath, err)
 		if errors.Is(err, cowstore.ErrLockLost) || errors.Is(err, cowstore.ErrStale) ||
 			errors.Is(err, os.ErrNotExist) && n.isReplacement() {
 			return nil, errcode.Conflict.Errorf("%s", err.Error())

@@ -35,11 +35,7 @@ func (v *volume) isSaveConflict(temporary, target *kernelInode) bool {
 		!target.provenance.committedAt.IsZero() {
 		return false
 	}
-	// A rename to an absent name changes only ChangedTime. An inode from before the save has had its name throughout.
-	changedTime := target.getPriorChangedTime()
-	mayBeRenamed := !save.startTime.IsZero() && changedTime.After(save.startTime) && target.id > save.firstInodeID &&
-		!changedTime.Equal(target.info.CommitTime)
-	return target.info.Version > save.startVersion || mayBeRenamed || v.isAbsentFromSnapshot(save, target)
+	return target.info.Version > save.startVersion || v.wasRenamedDuringSave(save, target)
 }
 
 // divertSave moves a temporary file to a conflict name beside target, because an application deletes its temporary file

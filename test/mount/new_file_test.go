@@ -98,3 +98,22 @@ func testKilledCreator(t *testing.T, m *mount) {
 	m.runScript(`fusermount3 -uz ` + peer.directory)
 	waitUntil(t, func() bool { return unix.Rmdir(m.getPath("shot")) == nil })
 }
+
+func TestExclusiveCreationExcludesOtherMounts(t *testing.T) {
+	m := startMount(t, startCluster(t, "lease_ttl=5m"))
+	peer := m.startPeer()
+	tryCreation := func() error {
+		file, err := os.OpenFile(peer.getPath("claim"), exclusiveFlags, 0o644)
+		if err == nil {
+			require.NoError(t, errors.Join(os.Remove(file.Name()), file.Close()))
+		}
+		return err
+	}
+	file := m.openFile("claim", exclusiveFlags)
+	// At feature level 1, a new leader knows the name only from the next report.
+	waitUntil(t, func() bool { return errors.Is(tryCreation(), unix.EEXIST) })
+	require.NoError(t, m.cluster.KillNode(t.Context(), m.cluster.WaitUntilHealthy(t).Leader))
+	waitUntil(t, func() bool { return errors.Is(tryCreation(), unix.EEXIST) })
+	require.NoError(t, errors.Join(os.Remove(file.Name()), file.Close()))
+	waitUntil(t, func() bool { return tryCreation() == nil })
+}

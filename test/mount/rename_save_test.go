@@ -32,6 +32,7 @@ func TestSavesByRename(t *testing.T) {
 		"a replacement needs only its own grant":          testReplacementWithoutDirectoryGrant,
 		"a reopened descriptor stays apart":               testReopenAfterRecreation,
 		"a moved temporary file is not copied":            testMovedTemporaryFile,
+		"a rename in another directory is a conflict":     testConflictAcrossDirectories,
 		"a replacement is not reopened for writing":       testReopenOfReplacedFile,
 	})
 }
@@ -114,10 +115,21 @@ func testLastStepOfSave(t *testing.T, m *mount) {
 
 func testChmodDuringSave(t *testing.T, m *mount) {
 	m.runScript("PEER=" + m.startPeer().directory + `
-		(cd "$PEER"; touch known local moved; mv moved earlier)
-		cat known; touch 1 2 3; chmod 600 "$PEER/known" local
-		mv 1 known; mv 2 local; mv 3 earlier`)
-	require.Len(t, m.findNames("*"), 3)
+		(cd "$PEER"; touch known unknown local moved; mv moved earlier)
+		cat known; touch 1 2 3 4; chmod 600 "$PEER"/{known,unknown,earlier} local
+		mv 1 known; mv 2 local; mv 3 earlier; mv 4 unknown`)
+	require.Len(t, m.findNames("*"), 4)
+}
+
+func testConflictAcrossDirectories(t *testing.T, m *mount) {
+	m.putContent("scene", "old")
+	m.putContent("WRD0001", "winner")
+	m.runScript("mkdir work; printf loser > work/next")
+	m.renameEntries("scene", "WRL0001")
+	m.renameEntries("WRD0001", "scene")
+	require.ErrorIs(t, os.Rename(m.getPath("work/next"), m.getPath("scene")), unix.EBUSY)
+	require.Equal(t, "winner", m.getContent("scene"))
+	require.Equal(t, "loser", m.getSingleMatch("scene.conflict-*"))
 }
 
 func testReplacementWithoutDirectoryGrant(t *testing.T, m *mount) {
@@ -183,17 +195,19 @@ func testEditorHistory(t *testing.T, m *mount) {
 }
 
 func testWritersOfReplacedFile(t *testing.T, m *mount) {
-	m.putContent("cache", "old")
-	m.putContent("next", "replacement")
-	appender := m.openFile("cache", os.O_WRONLY|os.O_APPEND)
-	m.renameEntries("next", "cache")
-	if err := appender.Chmod(0o600); err != nil {
-		require.ErrorIs(t, err, unix.ESTALE)
+	for _, replaced := range []string{"old", "", "replace", "replacement,more"} {
+		m.putContent("cache", replaced)
+		m.putContent("next", "replacement")
+		appender := m.openFile("cache", os.O_WRONLY|os.O_APPEND)
+		m.renameEntries("next", "cache")
+		if err := appender.Chmod(0o600); err != nil {
+			require.ErrorIs(t, err, unix.ESTALE)
+		}
+		_, err := appender.WriteString("line")
+		require.ErrorIs(t, cmp.Or(err, appender.Close()), unix.EBUSY)
+		require.Equal(t, "replacement", m.getContent("cache"))
+		require.EqualValues(t, 0o644, m.statName("cache").Mode&0o777)
 	}
-	_, err := appender.WriteString("line")
-	require.ErrorIs(t, cmp.Or(err, appender.Close()), unix.EBUSY)
-	require.Equal(t, "replacement", m.getContent("cache"))
-	require.EqualValues(t, 0o644, m.statName("cache").Mode&0o777)
 }
 
 func testAppendsAfterTruncation(t *testing.T, m *mount) {

@@ -3,12 +3,14 @@ package locks
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/catalog/locks/lockspb"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
@@ -29,6 +31,9 @@ const (
 func (s *Service) SetLocks(ctx context.Context, request *protocol.SetLocksRequest) (*protocol.SetLocksResponse, error) {
 	set := request.Set
 	t, denial, err := s.admitRequest(ctx, set)
+	if errors.Is(err, errcode.UnsupportedVersion) && set.Identity >= lockrange.MinNameIdentity {
+		return s.setLevel1Name(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -72,6 +77,7 @@ func (s *Service) TestLock(ctx context.Context, request *protocol.TestLockReques
 		return nil, err
 	}
 	found, err := t.testSet(request.Set)
+	t.addWaiter(request)
 	for deadline := s.scheduler.Now() + waitTimeout; err == nil && len(found.leases) > 0; {
 		timeout := deadline - s.scheduler.Now()
 		if timeout <= 0 || ctx.Err() != nil || found.conflict != nil && !request.Waits {
@@ -80,10 +86,12 @@ func (s *Service) TestLock(ctx context.Context, request *protocol.TestLockReques
 		s.scheduler.Wait(ctx, found.changed, min(timeout, recoveryPollInterval))
 		found = t.lockAndFindBlockers(request.Set)
 	}
+	response := &protocol.TestLockResponse{
+		IsRecovering: found.conflict == nil && len(found.leases) > 0, IsDeadlocked: t.removeWaiter(request),
+	}
 	if err != nil {
 		return nil, err
 	}
-	response := &protocol.TestLockResponse{IsRecovering: found.conflict == nil && len(found.leases) > 0}
 	return response, s.database.Read(ctx, func(reader state.Reader) error {
 		path, _, err := findFile(ctx, reader, request.Set)
 		response.Conflict = describeLock(reader, path, found.conflict)

@@ -2,6 +2,7 @@ package locks
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
 	"time"
@@ -34,6 +35,9 @@ func (s *Service) ReportLocks(
 		return nil, err
 	}
 	t, err := s.getTerm(ctx)
+	if errors.Is(err, errcode.UnsupportedVersion) {
+		s.reportLevel1Names(ctx, request)
+	}
 	if err != nil {
 		return nil, err
 	}

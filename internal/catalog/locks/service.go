@@ -40,11 +40,15 @@ type Service struct {
 	term       atomic.Pointer[term]
 	// beginning serializes the changes of term.
 	beginning *sched.Semaphore
+	// level1Names is replaced when the leadership ends.
+	level1Names atomic.Pointer[level1Names]
 }
 
 // NewService returns a Service that answers while RunLeader runs.
 func NewService(scheduler sched.Scheduler, database *state.Database, logger *slog.Logger) *Service {
-	return &Service{scheduler: scheduler, database: database, logger: logger, beginning: sched.NewSemaphore(scheduler, 1)}
+	s := &Service{scheduler: scheduler, database: database, logger: logger, beginning: sched.NewSemaphore(scheduler, 1)}
+	s.level1Names.Store(newLevel1Names())
+	return s
 }
 
 // RegisterHandlers adds the service's methods to mux.
@@ -69,6 +73,7 @@ func (s *Service) ReadClock(ctx context.Context, _ *protocol.Empty) (*protocol.C
 func (s *Service) RunLeader(ctx context.Context) {
 	s.leadership.Store(&ctx)
 	defer s.term.Store(nil)
+	defer s.level1Names.Store(newLevel1Names())
 	// Poll returns only ctx's error.
 	_ = sched.Poll(ctx, s.scheduler, cleanupInterval, func() (bool, error) {
 		if err := s.evictEndedLeases(ctx); err != nil && ctx.Err() == nil {

@@ -54,15 +54,20 @@ func (t lockTable) findConflicts(requested *protocol.LockSet) (conflicts []*prot
 	}
 	for _, lease := range slices.Sorted(maps.Keys(candidates)) {
 		for _, held := range candidates[lease].Ranges {
-			if slices.ContainsFunc(requested.Ranges, func(r *lockrange.Range) bool {
-				return (lease != requested.Lease || held.Owner != r.Owner) && lockrange.AreIncompatible(held, r)
-			}) {
+			if isConflict(lease, held, requested) {
 				conflicts = append(conflicts, &protocol.LockInfo{Lease: lease, Range: held})
 				break
 			}
 		}
 	}
 	return conflicts
+}
+
+// isConflict reports whether the range held of lease conflicts with a range of requested.
+func isConflict(lease uint64, held *lockrange.Range, requested *protocol.LockSet) bool {
+	return slices.ContainsFunc(requested.Ranges, func(r *lockrange.Range) bool {
+		return (lease != requested.Lease || held.Owner != r.Owner) && lockrange.AreIncompatible(held, r)
+	})
 }
 
 func hasExclusiveRange(ranges []*lockrange.Range) bool {

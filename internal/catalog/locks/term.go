@@ -39,6 +39,8 @@ type term struct {
 	directories map[uint64]lockedDirectory
 	// holders is indexed by lease. unreported has the registered holders whose shared locks are not known yet.
 	holders, unreported map[uint64]*holder
+	// waiters has, by lease, the requests in progress that have blocked owners.
+	waiters map[uint64][]*protocol.TestLockRequest
 	// level1Leases may have granted themselves shared locks before the upgrade was finalized. The first term awaits their
 	// reports until level1ReportDeadline.
 	level1Leases         []uint64
@@ -93,6 +95,7 @@ func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.D
 		files: lockTable{}, holders: map[uint64]*holder{}, unreported: map[uint64]*holder{},
 		directories: map[uint64]lockedDirectory{}, clockOrigin: scheduler.WallTime().Add(-scheduler.Now()),
 		level1Leases: level1Leases, level1ReportDeadline: scheduler.Now() + level1ReportTimeout,
+		waiters: map[uint64][]*protocol.TestLockRequest{},
 	}
 	t.ctx, t.cancel = context.WithCancel(ctx)
 	return t, database.ReadLocal(func(reader state.Reader) error {

@@ -18,6 +18,7 @@ func applyCommit(tx *state.Tx, command *catalogpb.Commit) (*protocol.CommitResul
 			for index, file := range result.Files {
 				action, sourcePath := describeOperation(request.Operations[index])
 				auditChange(tx, command.Caller, action, sourcePath, file)
+				recordRename(tx, request.Operations[index], file)
 			}
 			return result
 		})

@@ -90,7 +90,7 @@ func LookUpLockedName(
 	}
 	file := summarizeFile(path.String(), cmp.Or(proto.CloneOf(path.file), &protocol.FileInfo{}))
 	file.WriteAccess = findWriteAccess(reader, permissions, path)
-	return &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}, nil
+	return &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader), Revision: reader.Revision()}, nil
 }
 
 // checkLockGrant keeps path out of its error, because the caller has supplied only a number.

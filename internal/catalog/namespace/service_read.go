@@ -1,6 +1,7 @@
 package namespace
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"iter"
@@ -30,7 +31,11 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 			// A directory that is only visible may have replaced a file.
 			resolve = resolveHistoryPath
 		}
-		path, err := resolve(reader, permissions, request.Path)
+		text := request.Path
+		if request.MovedFile != nil {
+			text = cmp.Or(findMovedFile(reader, request.MovedFile), text)
+		}
+		path, err := resolve(reader, permissions, text)
 		if err != nil {
 			return nil, err
 		}
@@ -41,7 +46,11 @@ func (s *Service) Lookup(ctx context.Context, request *protocol.LookupRequest) (
 			}
 		}
 		file.Path, file.WriteAccess = path.String(), findWriteAccess(reader, permissions, path)
-		return &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}, nil
+		response := &protocol.LookupResponse{File: file, LatestVersion: lastID.Get(reader)}
+		if request.IncludesLastRename {
+			response.LastRename = s.findLastRename(file.Inode)
+		}
+		return response, nil
 	})
 }
 

@@ -120,6 +120,7 @@ func Open(options Options) (*Machine, error) {
 	if slices.Contains(fileNames, copyFileName) {
 		machine.updateCopyIndex()
 	}
+	machine.discardEvents()
 	raiseLevelCommand.Register(machine, applyRaiseLevel)
 	machine.adjustPrefetch()
 	return machine, nil

@@ -172,6 +172,8 @@ func TestInstalledSnapshotIsDurableAndLeavesOpenReadersIntact(t *testing.T) {
 	for _, machine := range []*Machine{target, recovered} {
 		applyEntries(t, machine, 100, 3)
 		require.Equal(t, describeState(source), describeState(machine))
+		_, completeAfter := NewDatabase(machine, nil).FindEvent(1)
+		require.Equal(t, index, completeAfter)
 	}
 }
 

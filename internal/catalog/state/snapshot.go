@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
+	"math"
 	"iter"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -86,6 +87,8 @@ func (m *Machine) InstallSnapshot() error {
 	paths := m.stagedFiles
 	m.stagedFiles = nil
 	clear(m.tx.references)
+	m.tx.recentEvents.resetEvents(math.MaxUint64)
+	defer m.discardEvents()
 	defer m.adjustPrefetch()
 	defer m.installationCount.Add(1)
 	return m.installCopy(func() error { return m.ingestFiles(paths) })

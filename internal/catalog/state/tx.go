@@ -21,6 +21,7 @@ type Tx struct {
 	// encoded is reused for the value of each write.
 	encoded       []byte
 	hasCostlyRows atomic.Bool
+	recentEvents  recentEvents
 }
 
 // undoRecord has either a write, or the change of one reference count.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"syscall"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -18,6 +19,9 @@ import (
 // waitBackoff spaces the requests of a long wait. The catalog holds each of them for a short time, and answers at once
 // when the lock is released.
 var waitBackoff = sched.Backoff{Initial: time.Millisecond, Limit: 500 * time.Millisecond, Factor: 1.2}
+
+// maxBlockedWaitDelay is short, because the catalog finds a deadlock only while it holds a request of each waiter.
+const maxBlockedWaitDelay = 40 * time.Millisecond
 
 // LockOwner holds ranges of one file, which conflict with those of every other owner. It is safe for concurrent use.
 type LockOwner struct {
@@ -48,8 +52,9 @@ func (o *LockOwner) SetInode(inode uint64) {
 }
 
 // AcquireRange requests a lock, whose owner field it ignores. Unless waits is set, the response may have a conflict.
+// The error is syscall.EDEADLK if the wait depends on a release by one of blocked.
 func (o *LockOwner) AcquireRange(
-	ctx context.Context, requested *lockrange.Range, waits bool,
+	ctx context.Context, requested *lockrange.Range, waits bool, blocked ...*LockOwner,
 ) (response *protocol.SetLocksResponse, err error) {
 	err = o.useFile(ctx, requested, func(file *lockedFile, added *lockrange.Range) error {
 		for {
@@ -63,7 +68,7 @@ func (o *LockOwner) AcquireRange(
 			if _, err := file.sendRanges(ctx, nil); err != nil || response.Conflict != nil && !waits {
 				return err
 			}
-			if _, err := file.testRange(ctx, added, waits); err != nil {
+			if _, err := file.testRange(ctx, added, waits, blocked...); err != nil {
 				return err
 			}
 		}
@@ -85,18 +90,35 @@ func (o *LockOwner) FindConflict(ctx context.Context, requested *lockrange.Range
 }
 
 // testRange returns a conflict with tested or, if waits is set, waits until there is none.
-func (f *lockedFile) testRange(ctx context.Context, tested *lockrange.Range, waits bool) (*protocol.LockInfo, error) {
+func (f *lockedFile) testRange(
+	ctx context.Context, tested *lockrange.Range, waits bool, blocked ...*LockOwner,
+) (*protocol.LockInfo, error) {
 	s := f.table.session
 	s.mutex.Lock()
-	request := &protocol.TestLockRequest{Set: f.encodeSet([]*lockrange.Range{tested}), Waits: waits}
+	set := f.encodeSet([]*lockrange.Range{tested})
+	var blockedIDs []uint64
+	for _, owner := range blocked {
+		if owner.file != nil && owner.file.table == f.table {
+			blockedIDs = append(blockedIDs, owner.id)
+		}
+	}
 	s.mutex.Unlock()
 	for retryCount := 0; ; retryCount++ {
+		request := &protocol.TestLockRequest{
+			Set: set, Waits: waits, BlockedOwners: blockedIDs, RetryCount: uint64(retryCount),
+		}
 		response, err := catalogclient.Call(ctx, s.options.Catalog, protocol.TestLock, request)
+		if response.GetIsDeadlocked() {
+			return nil, syscall.EDEADLK
+		}
 		if err != nil || !response.IsRecovering && (response.Conflict == nil || !waits) {
 			return response.GetConflict(), f.table.observeError(err)
 		}
-		scheduler := s.options.Scheduler
-		if err := sched.Sleep(ctx, scheduler, waitBackoff.DrawDelay(scheduler, retryCount)); err != nil {
+		scheduler, backoff := s.options.Scheduler, waitBackoff
+		if len(blockedIDs) > 0 {
+			backoff.Limit = maxBlockedWaitDelay
+		}
+		if err := sched.Sleep(ctx, scheduler, backoff.DrawDelay(scheduler, retryCount)); err != nil {
 			return nil, err
 		}
 	}

@@ -69,7 +69,7 @@ func (t *lockTable) runReports() {
 			return
 		}
 		err := t.sendReport(s.ctx)
-		if err == nil {
+		if err == nil || errors.Is(err, errcode.UnsupportedVersion) {
 			err = t.resendFiles(s.ctx)
 		}
 		if err != nil && s.ctx.Err() == nil && !errors.Is(err, errcode.UnsupportedVersion) {

@@ -376,8 +376,12 @@ type LookupRequest struct {
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// The response has only the path and write_access, and the path need not exist.
 	IsWriteAccessOnly bool `protobuf:"varint,3,opt,name=is_write_access_only,json=isWriteAccessOnly,proto3" json:"is_write_access_only,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Replicas of v0.2.0 and earlier ignore the remaining fields.
+	IncludesLastRename bool `protobuf:"varint,10,opt,name=includes_last_rename,json=includesLastRename,proto3" json:"includes_last_rename,omitempty"`
+	// An earlier version of the file. If a later one of its family has its identity, that file's path replaces path.
+	MovedFile     *FileInfo `protobuf:"bytes,11,opt,name=moved_file,json=movedFile,proto3" json:"moved_file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRequest) Reset() {
@@ -431,11 +435,28 @@ func (x *LookupRequest) GetIsWriteAccessOnly() bool {
 	return false
 }
 
+func (x *LookupRequest) GetIncludesLastRename() bool {
+	if x != nil {
+		return x.IncludesLastRename
+	}
+	return false
+}
+
+func (x *LookupRequest) GetMovedFile() *FileInfo {
+	if x != nil {
+		return x.MovedFile
+	}
+	return nil
+}
+
 type LookupResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	File  *FileInfo              `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	// No version in the cluster is higher, and every later commit gets a higher one.
 	LatestVersion uint64 `protobuf:"varint,3,opt,name=latest_version,json=latestVersion,proto3" json:"latest_version,omitempty"`
+	// The log index of the state that was read. Set for a locked name only.
+	Revision      uint64        `protobuf:"varint,10,opt,name=revision,proto3" json:"revision,omitempty"`
+	LastRename    *RenameRecord `protobuf:"bytes,11,opt,name=last_rename,json=lastRename,proto3" json:"last_rename,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +505,83 @@ func (x *LookupResponse) GetLatestVersion() uint64 {
 	return 0
 }
 
+func (x *LookupResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *LookupResponse) GetLastRename() *RenameRecord {
+	if x != nil {
+		return x.LastRename
+	}
+	return nil
+}
+
+// RenameRecord is what one replica has in memory about the last rename to a file's name.
+type RenameRecord struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rename's log index, and the file's version after it. Both are 0 if the replica knows of none.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Version  uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// A log index that no unknown rename exceeds.
+	CompleteAfter uint64 `protobuf:"varint,3,opt,name=complete_after,json=completeAfter,proto3" json:"complete_after,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenameRecord) Reset() {
+	*x = RenameRecord{}
+	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenameRecord) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenameRecord) ProtoMessage() {}
+
+func (x *RenameRecord) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenameRecord.ProtoReflect.Descriptor instead.
+func (*RenameRecord) Descriptor() ([]byte, []int) {
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RenameRecord) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *RenameRecord) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *RenameRecord) GetCompleteAfter() uint64 {
+	if x != nil {
+		return x.CompleteAfter
+	}
+	return 0
+}
+
 // ListRequest asks for one page of a directory (sorted by name) or of a file's history (newest first).
 type ListRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -504,7 +602,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -516,7 +614,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -529,7 +627,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListRequest) GetPath() string {
@@ -585,7 +683,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +695,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +708,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ListResponse) GetFiles() []*FileInfo {
@@ -640,7 +738,7 @@ type WaitForTurnRequest struct {
 
 func (x *WaitForTurnRequest) Reset() {
 	*x = WaitForTurnRequest{}
-	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -652,7 +750,7 @@ func (x *WaitForTurnRequest) String() string {
 func (*WaitForTurnRequest) ProtoMessage() {}
 
 func (x *WaitForTurnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_files_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_files_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -665,7 +763,7 @@ func (x *WaitForTurnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WaitForTurnRequest.ProtoReflect.Descriptor instead.
 func (*WaitForTurnRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_files_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *WaitForTurnRequest) GetPath() string {
@@ -722,14 +820,26 @@ const file_internal_model_protocol_files_proto_rawDesc = "" +
 	"\x10_remaining_bytes\"=\n" +
 	"\x11ExtendedAttribute\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"n\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd3\x01\n" +
 	"\rLookupRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12/\n" +
-	"\x14is_write_access_only\x18\x03 \x01(\bR\x11isWriteAccessOnly\"_\n" +
+	"\x14is_write_access_only\x18\x03 \x01(\bR\x11isWriteAccessOnly\x120\n" +
+	"\x14includes_last_rename\x18\n" +
+	" \x01(\bR\x12includesLastRename\x121\n" +
+	"\n" +
+	"moved_file\x18\v \x01(\v2\x12.cowstore.FileInfoR\tmovedFile\"\xb4\x01\n" +
 	"\x0eLookupResponse\x12&\n" +
 	"\x04file\x18\x01 \x01(\v2\x12.cowstore.FileInfoR\x04file\x12%\n" +
-	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\"\xb8\x01\n" +
+	"\x0elatest_version\x18\x03 \x01(\x04R\rlatestVersion\x12\x1a\n" +
+	"\brevision\x18\n" +
+	" \x01(\x04R\brevision\x127\n" +
+	"\vlast_rename\x18\v \x01(\v2\x16.cowstore.RenameRecordR\n" +
+	"lastRename\"k\n" +
+	"\fRenameRecord\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12%\n" +
+	"\x0ecomplete_after\x18\x03 \x01(\x04R\rcompleteAfter\"\xb8\x01\n" +
 	"\vListRequest\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x1d\n" +
 	"\n" +
@@ -764,7 +874,7 @@ func file_internal_model_protocol_files_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_files_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_model_protocol_files_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_internal_model_protocol_files_proto_goTypes = []any{
 	(FileType)(0),              // 0: cowstore.FileType
 	(*FileInfo)(nil),           // 1: cowstore.FileInfo
@@ -772,23 +882,26 @@ var file_internal_model_protocol_files_proto_goTypes = []any{
 	(*ExtendedAttribute)(nil),  // 3: cowstore.ExtendedAttribute
 	(*LookupRequest)(nil),      // 4: cowstore.LookupRequest
 	(*LookupResponse)(nil),     // 5: cowstore.LookupResponse
-	(*ListRequest)(nil),        // 6: cowstore.ListRequest
-	(*ListResponse)(nil),       // 7: cowstore.ListResponse
-	(*WaitForTurnRequest)(nil), // 8: cowstore.WaitForTurnRequest
-	(*Root)(nil),               // 9: cowstore.Root
+	(*RenameRecord)(nil),       // 6: cowstore.RenameRecord
+	(*ListRequest)(nil),        // 7: cowstore.ListRequest
+	(*ListResponse)(nil),       // 8: cowstore.ListResponse
+	(*WaitForTurnRequest)(nil), // 9: cowstore.WaitForTurnRequest
+	(*Root)(nil),               // 10: cowstore.Root
 }
 var file_internal_model_protocol_files_proto_depIdxs = []int32{
-	0, // 0: cowstore.FileInfo.type:type_name -> cowstore.FileType
-	9, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
-	3, // 2: cowstore.FileInfo.extended_attributes:type_name -> cowstore.ExtendedAttribute
-	2, // 3: cowstore.FileInfo.write_access:type_name -> cowstore.WriteAccess
-	1, // 4: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
-	1, // 5: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	0,  // 0: cowstore.FileInfo.type:type_name -> cowstore.FileType
+	10, // 1: cowstore.FileInfo.root:type_name -> cowstore.Root
+	3,  // 2: cowstore.FileInfo.extended_attributes:type_name -> cowstore.ExtendedAttribute
+	2,  // 3: cowstore.FileInfo.write_access:type_name -> cowstore.WriteAccess
+	1,  // 4: cowstore.LookupRequest.moved_file:type_name -> cowstore.FileInfo
+	1,  // 5: cowstore.LookupResponse.file:type_name -> cowstore.FileInfo
+	6,  // 6: cowstore.LookupResponse.last_rename:type_name -> cowstore.RenameRecord
+	1,  // 7: cowstore.ListResponse.files:type_name -> cowstore.FileInfo
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_files_proto_init() }
@@ -804,7 +917,7 @@ func file_internal_model_protocol_files_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_files_proto_rawDesc), len(file_internal_model_protocol_files_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

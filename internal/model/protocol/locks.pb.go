@@ -689,7 +689,11 @@ type TestLockRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Set   *LockSet               `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
 	// Delays the response for a short time, or until there is no conflict.
-	Waits         bool `protobuf:"varint,2,opt,name=waits,proto3" json:"waits,omitempty"`
+	Waits bool `protobuf:"varint,2,opt,name=waits,proto3" json:"waits,omitempty"`
+	// The lease's owners that release nothing until this wait ends.
+	BlockedOwners []uint64 `protobuf:"varint,3,rep,packed,name=blocked_owners,json=blockedOwners,proto3" json:"blocked_owners,omitempty"`
+	// The number of this wait's earlier requests.
+	RetryCount    uint64 `protobuf:"varint,4,opt,name=retry_count,json=retryCount,proto3" json:"retry_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -738,11 +742,27 @@ func (x *TestLockRequest) GetWaits() bool {
 	return false
 }
 
+func (x *TestLockRequest) GetBlockedOwners() []uint64 {
+	if x != nil {
+		return x.BlockedOwners
+	}
+	return nil
+}
+
+func (x *TestLockRequest) GetRetryCount() uint64 {
+	if x != nil {
+		return x.RetryCount
+	}
+	return 0
+}
+
 type TestLockResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Conflict *LockInfo              `protobuf:"bytes,1,opt,name=conflict,proto3" json:"conflict,omitempty"`
 	// A lease that has yet to report may have a conflict.
-	IsRecovering  bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	IsRecovering bool `protobuf:"varint,2,opt,name=is_recovering,json=isRecovering,proto3" json:"is_recovering,omitempty"`
+	// The holder of a conflicting lock waits, directly or through others, for a range of blocked_owners.
+	IsDeadlocked  bool `protobuf:"varint,3,opt,name=is_deadlocked,json=isDeadlocked,proto3" json:"is_deadlocked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +807,13 @@ func (x *TestLockResponse) GetConflict() *LockInfo {
 func (x *TestLockResponse) GetIsRecovering() bool {
 	if x != nil {
 		return x.IsRecovering
+	}
+	return false
+}
+
+func (x *TestLockResponse) GetIsDeadlocked() bool {
+	if x != nil {
+		return x.IsDeadlocked
 	}
 	return false
 }
@@ -1028,13 +1055,17 @@ const file_internal_model_protocol_locks_proto_rawDesc = "" +
 	"\x06Status\x12\v\n" +
 	"\aAPPLIED\x10\x00\x12\v\n" +
 	"\aBLOCKED\x10\x01\x12\t\n" +
-	"\x05STALE\x10\x02\"L\n" +
+	"\x05STALE\x10\x02\"\x94\x01\n" +
 	"\x0fTestLockRequest\x12#\n" +
 	"\x03set\x18\x01 \x01(\v2\x11.cowstore.LockSetR\x03set\x12\x14\n" +
-	"\x05waits\x18\x02 \x01(\bR\x05waits\"g\n" +
+	"\x05waits\x18\x02 \x01(\bR\x05waits\x12%\n" +
+	"\x0eblocked_owners\x18\x03 \x03(\x04R\rblockedOwners\x12\x1f\n" +
+	"\vretry_count\x18\x04 \x01(\x04R\n" +
+	"retryCount\"\x8c\x01\n" +
 	"\x10TestLockResponse\x12.\n" +
 	"\bconflict\x18\x01 \x01(\v2\x12.cowstore.LockInfoR\bconflict\x12#\n" +
-	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\"\x87\x01\n" +
+	"\ris_recovering\x18\x02 \x01(\bR\fisRecovering\x12#\n" +
+	"\ris_deadlocked\x18\x03 \x01(\bR\fisDeadlocked\"\x87\x01\n" +
 	"\bLockInfo\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05lease\x18\x02 \x01(\x04R\x05lease\x12\x12\n" +

@@ -1,11 +1,10 @@
 #!/bin/bash
-# Trigger: at level 1, a save by rename overlaps another machine's save with a backup, in a directory of over 1,024 entries. The control finalizes first.
+# Trigger: while the replicas run v0.1.0, a save by rename overlaps another machine's save with a backup, in a directory of over 1,024 entries. The control upgrades them first.
 # Expected (M18): EBUSY. Observed: the rename replaces the other save.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/../upgrade/releases.bash"
 start_cluster --set lease_ttl=60s
-upgrade_nodes
-! $is_control || finalize_upgrade
+! $is_control || upgrade_nodes
 mkdir shot && touch shot/frame{1..1024} && cowstore put -r shot /shot >/dev/null || report_setup_error "cannot create the files"
 start_mount a --root /shot
 start_mount b --root /shot

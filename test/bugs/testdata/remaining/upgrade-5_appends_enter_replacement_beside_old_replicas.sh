@@ -1,11 +1,10 @@
 #!/bin/bash
-# Trigger: at level 1, another machine renames a file over an empty one that an appender has open. The control finalizes first.
+# Trigger: while the replicas run v0.1.0, another machine renames a file over an empty one that an appender has open. The control upgrades them first.
 # Expected (M7): a conflict. Observed: the append enters the replacement.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/../upgrade/releases.bash"
 start_cluster --set lease_ttl=60s
-upgrade_nodes
-! $is_control || finalize_upgrade
+! $is_control || upgrade_nodes
 start_mount mount
 : > mount/cache && echo new | cowstore put - /next >/dev/null || report_setup_error "cannot prepare"
 exec 3>> mount/cache

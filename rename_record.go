@@ -1,0 +1,39 @@
+package cowstore
+
+import (
+	"context"
+	"math"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// RenameRecord is what a catalog replica knows of the last rename to a file's name. A mount uses it to detect
+// conflicts. Replicas keep these records only in memory.
+type RenameRecord struct {
+	// Revision compares with NameLock.Revision, and Version is the file's after the rename. Both are 0 if none is known.
+	Revision uint64
+	Version  Version
+	// CompleteAfter is a revision that no unknown rename exceeds.
+	CompleteAfter uint64
+}
+
+// FindLastRename returns the RenameRecord of the file at path.
+func (c *Client) FindLastRename(ctx context.Context, path string) (RenameRecord, error) {
+	response, err := c.sendLookup(ctx, &protocol.LookupRequest{Path: path, IncludesLastRename: true})
+	record := response.GetLastRename()
+	if record == nil {
+		return RenameRecord{CompleteAfter: math.MaxUint64}, err
+	}
+	return RenameRecord{record.Revision, Version(record.Version), record.CompleteAfter}, nil
+}
+
+// StatMovedFile is Stat of the inode path of reader's file. It also follows a rename over another file whose retention
+// has ended, unless the file has been rewritten since. It requires SupportsInodePaths.
+func (c *Client) StatMovedFile(ctx context.Context, reader *Reader) (FileInfo, error) {
+	file := reader.pin.File
+	response, err := c.sendLookup(ctx, &protocol.LookupRequest{Path: JoinInodePath(file.Inode, ""), MovedFile: file})
+	if err != nil {
+		return FileInfo{}, err
+	}
+	return decodeFileInfo(response.File), nil
+}
