@@ -19,3 +19,6 @@ test, which requires that save to succeed.
 
 `testReaderBesideReopenedWriter` failed on the code without the fix, and passes with it. Its script passes. Cost: each
 read-only `open` examines the descriptors of its process, and Samba's reads bypass the page cache.
+
+We also tried direct I/O for every reader. The script of the remaining race then passed, but a reader with a mapping got SIGBUS after the writer's truncation, because page faults use the shared size.
+It fixes too little for the loss of the page cache, so we discarded it.

@@ -10,7 +10,7 @@ It also pins the version of a temporary file such as `NAME@` until its rename, s
 Tests: `TestIdleWriterFollowsARenameBeyondTheRetention` and `TestOverwrittenTemporaryFileIsKeptWithoutRetention`. Both fail without the fixes.
 
 With a retention under a minute, the writer still got `EBUSY` and a conflict name. A rename over a file adds a version to the source's family, so the existing index by family
-finds the destination. A commit whose inode is gone now searches the next 1,024 versions of that family for its identity.
+finds the destination. A commit whose inode is gone now searches the next 4,096 versions of that family for its identity.
 `TestCommitFollowsARenameThatNoPollHasFound` failed without this, and passes with it. The script passes.
 
 Cost: one lookup a minute for each writable handle, and one for each commit of a temporary file.

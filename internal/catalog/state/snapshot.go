@@ -5,8 +5,8 @@ import (
 	"crypto/rand"
 	"errors"
 	"io"
-	"math"
 	"iter"
+	"math"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/fulldisk"

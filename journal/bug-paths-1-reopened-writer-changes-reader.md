@@ -1,0 +1,13 @@
+# paths-1: The mapping of a reopened writer changes what a reader sees
+
+Status: open
+
+Found by a developer, a model, during an attempt at [recorded-25](bug-recorded-25-stale-views.md). It breaks M2, and shows on fd9302c too.
+
+A writer that opens through `/proc/self/fd` shares the kernel's inode with the file's readers. Its reads and writes bypass the page cache,
+but its mappings and `sendfile` do not, so the readers then see its uncommitted bytes.
+
+A store to a cached page causes no request, so the mount can only refuse the open. It cannot know then whether the writer will map the file, and
+[that refusal](bug-connectors-2-reopened-writer-size.md) failed Samba's saves. We did not repeat it.
+
+`paths-1_reopened_writer_changes_reader.sh` showed it in 3 of 3 runs. Its control passed.
