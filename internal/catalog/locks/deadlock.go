@@ -27,7 +27,7 @@ func (t *term) removeWaiter(request *protocol.TestLockRequest) (isDeadlocked boo
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	isDeadlocked, lease := t.closesCycle(request), request.Set.Lease
-	remaining := slices.DeleteFunc(t.waiters[lease], func(other *protocol.TestLockRequest) bool { return other == request })
+	remaining := slices.DeleteFunc(t.waiters[lease], func(r *protocol.TestLockRequest) bool { return r == request })
 	if t.waiters[lease] = remaining; len(remaining) == 0 {
 		delete(t.waiters, lease)
 	}
