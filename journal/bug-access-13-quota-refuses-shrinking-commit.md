@@ -12,3 +12,6 @@ refusal for a missing grant names the source as `inode:1/...`.
 
 What remains: a quota strictly below a directory that the commit removes or renames, and then recreates by an inode path. No logged
 operation measures those, so that needs a feature level. The commit is refused and loses nothing; two commits, or absolute paths, pass.
+
+A new tester, a model, ran 500 random transactions of a user's renames, each with and without a later inode path: error
+classes and trees were equal; the remaining case still shows.

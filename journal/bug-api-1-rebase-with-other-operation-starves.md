@@ -15,3 +15,7 @@ rejected: it costs a round trip for each operation, and a rename can make the cl
 **Test.** `TestRebaseBesideAnotherOperationDoesNotStarve` took 59 s of virtual time without the fix. The script failed before and passes.
 
 **Cost.** The writers of every path of a transaction wait for its rebase, and while it is queued.
+
+A new tester, a model, ran 12 writers with `Merge`, or `Rebase` of up to three files, by absolute and inode paths, for
+70 s beside 8 kills and pauses of nodes: 2,196 commits lost no update, and none took over 2.5 s; but the fix slows
+released clients ([review-1](bug-review-1-earlier-client-rebase-starves.md)).

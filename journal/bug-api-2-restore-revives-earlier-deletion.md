@@ -8,3 +8,5 @@ by 10 to 70 s for a clock step. Epochs stop in an outage, so they now give only 
 when it stamps the removal.
 
 `TestOutageBetweenRemovalsIsAPause` was seen to fail with the earlier rule, and the tester's script passes. There is no cost.
+
+A new tester, a model, read the change and reran the script, which passed.

@@ -13,3 +13,6 @@ first, and released it. Reading also showed that a first batch lost its turn aft
 duration. The script failed before and passes.
 
 **Cost.** A slow batch of a contended file delays its other writers for up to 20 s instead of 2.
+
+A new tester, a model, reran the script, and ran 12 writers with `Merge`, or `Rebase` of up to three files, by absolute
+and inode paths, for 70 s beside 8 kills and pauses of nodes: 2,196 commits lost no update, and none took over 2.5 s.

@@ -1,6 +1,6 @@
 # backups-5: During an upgrade, an unconfirmed backup takes an upgraded replica's lower log
 
-Status: fixed
+Status: open
 
 Found by a tester, a model, in two of two runs. It needs replicas of this release and of fd9302c. backup.md promises the running
 replica with the highest log (BR4).
@@ -15,3 +15,8 @@ the first two, so any upgraded replica with a log wins.
 **Fix.** Terms are compared only if both replicas report one. Otherwise the higher of the last and the applied index decides.
 `TestLogEndsOfBothReleasesAreOrdered` was seen to fail without that. There is no cost. An earlier release does not report the entries that it
 has not applied, so the backup may still lack acknowledged commits, as its warning says.
+
+**Reopened.** A new tester, a model, reran the original case, and the restored catalog lacked the file in 4 of 4 runs.
+Both restarted replicas are recovering and report the applied index 3, so the upgraded one's last index still wins. A
+backup with only the current replica running has the file.
+`test/bugs/testdata/review/mixed_releases_back_up_lower_log.sh` shows it.

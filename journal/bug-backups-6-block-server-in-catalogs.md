@@ -17,3 +17,6 @@ other address.
 like one that refuses the handshake: it is skipped, and is the answer only if most addresses are such and none is left. Cost: one request after a refused read.
 
 `TestAddressOfAnotherKindOfNodeIsSkipped` was seen to fail before the fix. The script passes.
+
+A new tester, a model, ran 19 commands with two block servers before each of three replicas, and all 57 passed; with
+that replica stopped, a command fails at once and names `catalogs`.

@@ -15,3 +15,6 @@ After `rm -r /show/cache`, a file of that name was written and removed. `ls -r -
 A flag in the catalog's listing would avoid them, but would make each listing scan every retained entry of each name.
 
 `TestDeletedListingIncludesADirectoryWhoseNameAFileHadLater` was seen to fail with the fix reverted. The script passes.
+
+A new tester, a model, hid directories behind two nested deleted files and a deleted symlink: the listing had each
+entry, and both hidden files were restored.

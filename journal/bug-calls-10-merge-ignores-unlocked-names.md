@@ -8,3 +8,6 @@ A merge with such a condition is now rebased by the client, and sent as a strict
 
 `TestContendedMergeRequiresItsUnlockedNames` and `TestDirectoryCloneRefusesUnlockedNames` were seen to fail before the fix.
 Cost: such a merge waits for its turn, and such an append gets `ErrConflict` instead of being moved. The mount uses neither combination.
+
+A new tester, a model, got `ErrLocked` for a contended merge and `fs.ErrInvalid` for a directory clone on real
+processes.

@@ -6,3 +6,5 @@ A tester, a model, suspected it from reading. The second edit always conflicts w
 rebase found no newer version, so it made 21 attempts beside 19 other commits.
 
 A conflict is now final if the committed version is the expected one. `TestConflictBetweenTwoEditsOfOneTransactionIsFinal` was seen to fail before the fix. No cost.
+
+A new tester, a model, got `ErrConflict` after 0.4 s on real processes, beside a steady writer.

@@ -21,3 +21,7 @@ version went on to commit, and failed the script when a loaded machine changed t
 `TestForeignWriteCommitsAfterAVerificationLongerThanTheTimeout` failed with an unknown outcome while the leader lacked the method. The script passes with its own
 30 s, and commits after 97 s on a loaded 8-core VM. Cost: one request for each such write, and a verification of under a second is done twice. With a leader of
 an earlier release, or thousands of small foreign writes in one commit, the verification still runs within the commit's request.
+
+A new tester, a model, committed 30,000 leaves with a timeout of 10 s, once while leaders were killed and paused and
+once across a restart of all block servers, but two large edits in one transaction can still fail
+([review-3](bug-review-3-verification-expires-before-commit.md)).

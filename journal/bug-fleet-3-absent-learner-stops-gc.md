@@ -7,3 +7,6 @@ replica, and counted learners. It now skips a learner that is down; one that run
 
 `TestGCInputNeedsNoLearnerThatIsDown` was seen to fail without the fix, and the tester's script passes. Cost: while its learner is
 down, a single voter's input is unconfirmed, as it is without a learner.
+
+A new tester, a model, saw a deleted file freed with the learner absent, after a restart of the voter, and after the
+learner's start, and `verify --data` passed.

@@ -6,3 +6,6 @@ Found by the lead, a model, in the first run of `test/history` at feature level 
 for exclusive locks and listings of deleted entries. They had only an internal code, so a program could not tell them from a defect.
 
 That code now matches `errors.ErrUnsupported`. `TestSharedLockFromBeforeTheUpgradeExcludesAfterIt` was seen to fail without the fix. It costs nothing.
+
+A new tester, a model, saw four refused calls match `errors.ErrUnsupported` under leaders of v0.1.0 and of this release;
+Python raises the base `Error`, with `EIO`, for such a lock.

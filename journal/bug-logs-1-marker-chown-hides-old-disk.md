@@ -12,3 +12,6 @@ Found by a tester, a model, on 029ca6e, in 3 of 3 runs. The control and fd9302c 
 
 Such a marker now loses only its power to accept a log: one that rejects the log stays, and so does the progress row.
 `TestMarkerWithChangedTimesStillRejectsAnOldDisk` was seen to fail without the fix, and the script passes. There is no cost.
+
+A new tester, a model, reran the script, also with `touch`, and with `chmod` and `chown` around a further restart: the
+catalog waited each time.

@@ -14,3 +14,6 @@ A sample now counts only if the previous one arrived at least 250 ms earlier and
 Any other can only move the estimate forward. `TestChecksThatWereQueuedDuringAPauseSetNoClock` was seen to fail without the fix, and the
 script passes. Cost: a follower knows a new leader's clock after two checks instead of one. A suspension that also stops
 the follower's monotonic clock could still backdate removals, if it leads before the next check; that was not tested.
+
+A new tester, a model, reran the script, and twice resumed the followers for 20 ms every 2.5 s of their pause: the audit
+record had the right time.

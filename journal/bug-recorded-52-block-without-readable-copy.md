@@ -11,3 +11,5 @@ That first attempt left the script failing, with 31 of 32 partitions unmoved. A 
 beginning, the intact ones too. A stalled move no longer counts against that limit.
 
 **Test.** `TestUnreadableLastCopyIsKeptAndRetried` failed without the count, and `TestUnreadableBlocksDoNotStopTheDrainOfOtherPartitions` without the change to the limit. `TestDrainFailsOnceOnlyUnreadableBlocksRemain` covers the command, and the script passes. No cost.
+
+A new tester, a model, reran the script: the drain failed with the cause and the remedies.

@@ -8,3 +8,6 @@ its blocks looked stalled until its next sync confirmed them.
 **Fix.** The command fails only once the stall has lasted 10 s. `TestDrainOutlastsABriefStall` failed without the fix. In one run of the tester's script, both drains ended without an error.
 
 **Cost.** A real stall is reported 10 s later.
+
+A new tester, a model, saw two drains of intact blocks succeed and a real stall fail, but did not repeat the case with
+missing rows.

@@ -16,3 +16,6 @@ required resolution, and keeps its checks for the resolved path. The scripts of 
 
 A second reader, the lead, a model, compared the replaced subtest with the new one: it keeps each check of access and of the quota, on the
 resolved path, and adds the refusals.
+
+A new tester, a model, reran the script, and named absolute, relative, dangling and looping symlinks: no grant or quota
+reached a target, and `grant` on a symlink itself succeeds without a warning.
