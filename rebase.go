@@ -17,7 +17,7 @@ import (
 const (
 	turnExtensionInterval = protocol.TurnTimeout / 4
 	// maxExpiredTurnCount is the number of rebases longer than protocol.MaxTurnDuration after which a conflict is final.
-	maxExpiredTurnCount = 2
+	maxExpiredTurnCount = 3
 )
 
 // turnState describes the turns that a Commit takes among the writers of its files.
@@ -27,6 +27,8 @@ type turnState struct {
 	// grantedAt is the start of the first turn that it holds.
 	grantedAt    time.Duration
 	expiredCount int
+	// hasSlowRebase means that repeating a whole rebase might outlast its turn.
+	hasSlowRebase bool
 }
 
 // startExtendingTurns keeps the transaction's turns from timing out until stopExtendingTurns.
@@ -51,7 +53,9 @@ func (t *Transaction) stopExtendingTurns() {
 	}
 	t.turns.stopExtending()
 	t.turns.stopExtending = nil
-	if t.client.options.scheduler.Now()-t.turns.grantedAt >= protocol.MaxTurnDuration {
+	duration := t.client.options.scheduler.Now() - t.turns.grantedAt
+	t.turns.hasSlowRebase = t.turns.hasSlowRebase || duration >= protocol.MaxTurnDuration/2
+	if duration >= protocol.MaxTurnDuration {
 		t.turns.expiredCount++
 	}
 }
@@ -110,7 +114,11 @@ func (f *File) moveToCurrentVersion(ctx context.Context, additionalPaths []strin
 	if conflicts || err != nil {
 		return false, err
 	}
-	writer, err := f.writer.Rebase(ctx, current.File.Root)
+	rebase := f.writer.Rebase
+	if t.turns.hasSlowRebase {
+		rebase = f.writer.RebaseIncrementally
+	}
+	writer, err := rebase(ctx, current.File.Root)
 	if err != nil {
 		return false, err
 	}

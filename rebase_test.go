@@ -3,6 +3,7 @@ package cowstore_test
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
@@ -107,4 +109,45 @@ func TestRebaseBesideAnotherOperationDoesNotStarve(t *testing.T) {
 			require.Less(t, elapsed, protocol.TurnTimeout)
 		})
 	}
+}
+
+func TestRebaseLongerThanTheLongestTurnDoesNotStarve(t *testing.T) {
+	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		const leafCount, leafSize = 1000, tree.MaxFanout * blockSize
+		other := cluster.Dial(t)
+		other.CommitEdit("/a", (leafCount+1)*tree.MaxFanout, patchA)
+		transaction, file := client.BeginEdit("/a", 0, patchA, cowstore.Rebase())
+		for leaf := range int64(leafCount) {
+			require.NoError(t, getError(file.WriteAt([]byte("x"), (leaf+1)*leafSize)))
+		}
+		require.NoError(t, file.Flush())
+		ctx, cancel := context.WithCancel(t.Context())
+		var writer sync.WaitGroup
+		var lastPatch []byte
+		writer.Go(func() {
+			for seed := byte(0); ctx.Err() == nil; seed++ {
+				lastPatch = clienttest.GenerateBlocks(seed, 1)
+				other.CommitEdit("/a", 1, lastPatch, cowstore.Rebase())
+				time.Sleep(time.Second)
+			}
+		})
+		time.Sleep(2 * time.Second)
+		delayUploads(client, 4*time.Second)
+		start := time.Now()
+		_, err := transaction.Commit(t.Context())
+		cancel()
+		writer.Wait()
+		require.Greater(t, time.Since(start), protocol.MaxTurnDuration)
+		time.Sleep(time.Minute)
+		require.NoError(t, err)
+
+		cluster.CollectGarbage(t)
+		reader := cluster.Dial(t).MustOpen("/a")
+		actual := make([]byte, leafSize+1)
+		require.NoError(t, getError(reader.ReadAt(actual, 0)))
+		require.Equal(t, slices.Concat(patchA, lastPatch, []byte("x")), append(actual[:2*blockSize], actual[leafSize]))
+		isIntact, err := reader.IsIntact()
+		require.NoError(t, err)
+		require.True(t, isIntact)
+	})
 }

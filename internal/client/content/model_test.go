@@ -94,6 +94,7 @@ func (h *harness) showBase(writer *Writer, m mutation, source int64) {
 	base, draft := writer.buffer.base, writer.buffer.draft
 	require.NoError(h.t, writer.buffer.flush(ctx, draft.putEdits))
 	h.shiftCount++
+	writer.buffer.showsKeptBytes.Store(true)
 	written := extentSet{{int64(m.offset), int64(len(m.content))}}
 	for index, extents := range written.splitByBlock(base.Root) {
 		previous, err := draft.lookupSlot(ctx, index)
@@ -136,6 +137,13 @@ func (h *harness) drawSuccessor(t *rapid.T, base version) version {
 	writer, mutations := h.drawMutations(t, base)
 	defer writer.Close()
 	return version{h.flush(writer), applyMutations(base.model, mutations...)}
+}
+
+// drawOverwrite returns a successor of base that has its size.
+func (h *harness) drawOverwrite(t *rapid.T, base version) version {
+	offset := drawOffset(t, 40) % max(1, len(base.model))
+	m := mutation{offset, h.generateBytes(min(1+drawOffset(t, 2), len(base.model)-offset))}
+	return version{h.patchFile(base.root, m.content, int64(offset)), applyMutations(base.model, m)}
 }
 
 // drawRelative returns a successor of base, or a version of another family.
@@ -239,6 +247,18 @@ func TestWriterMatchesModel(t *testing.T) {
 				writer.Close()
 				base, writer, model = winner, rebased, applyMutations(winner.model, mutations...)
 				h.collectGarbage(winner.root, writer.buffer.draft.upload.Transaction())
+			},
+			"rebase_incrementally": func(t *rapid.T) {
+				winner := h.drawSuccessor(t, h.drawOverwrite(t, base))
+				if rapid.IntRange(0, 3).Draw(t, "winner_choice") < 3 {
+					winner = h.drawOverwrite(t, h.drawOverwrite(t, base))
+				}
+				rebased, err := writer.RebaseIncrementally(ctx, winner.root)
+				require.NoError(t, err)
+				writer.Close()
+				base, writer, model = winner, rebased, applyMutations(winner.model, mutations...)
+				h.collectGarbage(winner.root, writer.buffer.draft.upload.Transaction())
+				h.requireContent(model, h.flush(writer))
 			},
 			"": func(t *rapid.T) { require.EqualValues(t, len(model), writer.Size()) },
 		})

@@ -62,6 +62,13 @@ func (w *Writer) findDifference(ctx context.Context, root *protocol.Root, isRele
 // The result references nothing of the old base, which may be purged before the commit. It keeps written bytes that
 // are in a block of w's transaction, if the family is the same (R2). The other written bytes are written again.
 func (w *Writer) Rebase(ctx context.Context, base *protocol.Root) (*Writer, error) {
+	return w.buildRebased(ctx, base, w.replayPatch)
+}
+
+// buildRebased returns a new Writer on base, to which applyPatch has applied w's patch.
+func (w *Writer) buildRebased(
+	ctx context.Context, base *protocol.Root, applyPatch func(context.Context, *Writer) error,
+) (*Writer, error) {
 	if err := w.acquireLock(ctx); err != nil {
 		return nil, err
 	}
@@ -70,7 +77,7 @@ func (w *Writer) Rebase(ctx context.Context, base *protocol.Root) (*Writer, erro
 	if err != nil {
 		return nil, err
 	}
-	if err := w.replayPatch(ctx, target); err != nil {
+	if err := applyPatch(ctx, target); err != nil {
 		target.Close()
 		return nil, err
 	}
@@ -90,7 +97,7 @@ func (w *Writer) replayPatch(ctx context.Context, target *Writer) error {
 	if err := target.buffer.flush(ctx, target.buffer.draft.putEdits); err != nil {
 		return err
 	}
-	return w.replayWrites(ctx, target)
+	return w.replayWrites(ctx, target, w.written)
 }
 
 func (w *Writer) replayTruncation(ctx context.Context, target *Writer) error {
@@ -104,9 +111,9 @@ func (w *Writer) replayTruncation(ctx context.Context, target *Writer) error {
 }
 
 // replayWrites transfers the slices of each written slot if target may reference them all, or else copies its bytes.
-func (w *Writer) replayWrites(ctx context.Context, target *Writer) error {
+func (w *Writer) replayWrites(ctx context.Context, target *Writer, written extentSet) error {
 	var edits []*slotEdit
-	for index, extents := range w.written.splitByBlock(w.buffer.base.Root) {
+	for index, extents := range written.splitByBlock(w.buffer.base.Root) {
 		edit, err := w.transferSlot(ctx, target, index, extents)
 		for _, extent := range extents {
 			if edit != nil {

@@ -68,6 +68,9 @@ func (b *writeBuffer) showMatch(ctx context.Context, edit *slotEdit, found match
 			return err
 		}
 		b.checkAhead(ctx, index)
+		if index < b.firstComparedIndex {
+			b.showsKeptBytes.Store(true)
+		}
 		_, sourcePosition := b.base.SplitOffset(parts[0].Offset)
 		_, position := b.base.SplitOffset(parts[0].Offset + found.shift)
 		edit.showRange(uint32(position), source, block.Span{Offset: uint32(sourcePosition), Length: uint32(parts[0].Length)})

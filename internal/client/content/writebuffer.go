@@ -46,6 +46,8 @@ type writeBuffer struct {
 	progress      sched.Signal
 	isBaseDamaged atomic.Bool
 	checks        checkTable
+	// showsKeptBytes means that a slot may reference the blocks of another, which no truncation has removed.
+	showsKeptBytes atomic.Bool
 
 	mutex sync.Mutex
 	// blocks are in memory, and swapped in the client's swap file.

@@ -1,6 +1,7 @@
 package tree
 
 import (
+	"cmp"
 	"context"
 	"iter"
 
@@ -82,4 +83,29 @@ func (c *comparison) compareLeaves(oldLeaf, newLeaf Node, start uint64) bool {
 		}
 	}
 	return true
+}
+
+// KeepsReplacedNode reports whether t, an edit of oldTree, shares a node with it that newTree lacks at that position.
+// It loads only the positions at which oldTree and newTree differ.
+func (t Tree) KeepsReplacedNode(ctx context.Context, oldTree, newTree Tree) (bool, error) {
+	level := max(t.Height(), oldTree.Height(), newTree.Height())
+	return t.keepsReplacedSubtree(ctx, t.getTop(), oldTree.getTop(), newTree.getTop(), level)
+}
+
+func (t Tree) keepsReplacedSubtree(ctx context.Context, edited, oldSide, newSide subtree, level int) (bool, error) {
+	if level == 0 || edited.pointer.IsHole() || oldSide.pointer.IsHole() || oldSide == newSide {
+		return false, nil
+	}
+	if edited == oldSide && oldSide.level == level {
+		return true, nil
+	}
+	editedBranch, editedError := t.loadBranch(ctx, edited, level)
+	oldBranch, oldError := t.loadBranch(ctx, oldSide, level)
+	newBranch, newError := t.loadBranch(ctx, newSide, level)
+	isKept, err := false, cmp.Or(editedError, oldError, newError)
+	for slot := 0; !isKept && err == nil && slot < max(1, oldBranch.node.Len()); slot++ {
+		isKept, err = t.keepsReplacedSubtree(
+			ctx, editedBranch.getChild(slot), oldBranch.getChild(slot), newBranch.getChild(slot), level-1)
+	}
+	return isKept, err
 }
