@@ -78,7 +78,7 @@ func isRetryable(err error) bool {
 }
 
 func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error) {
-	t.turns, t.lostRaceCount = turnState{}, 0
+	t.turns.expiredCount, t.turns.hasSlowRebase, t.lostRaceCount = 0, false, 0
 	defer t.stopExtendingTurns()
 	if slices.ContainsFunc(t.operations, func(o operation) bool { return o.file != nil }) {
 		ctx = t.client.NewTransferContext(ctx)

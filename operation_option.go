@@ -70,8 +70,9 @@ func Recursive() OperationOption { return OperationOption{name: "Recursive", kin
 func Merge() OperationOption { return OperationOption{name: "Merge", kind: kindMerge} }
 
 // MergeAppends is Merge for a file to which other writers append. An edit that keeps the size also commits if the file
-// has grown. An edit that only appends, at most 1 MiB, is committed after the concurrent appends, as with O_APPEND:
+// has grown. An edit that only appends is committed after the concurrent appends, as with O_APPEND:
 // CommitResult.AppendShift says how far it moved. Any other edit, and any with Truncate, has the condition of Merge.
+// At feature level 1, so has an append of over 1 MiB.
 func MergeAppends() OperationOption {
 	return OperationOption{"MergeAppends", kindMerge, func(o *operationOptions) { o.allowsGrowth = true }}
 }

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 )
@@ -31,13 +33,31 @@ type turnState struct {
 	hasSlowRebase bool
 }
 
+// WaitForTurn waits behind the other writers that compete for the existing file at path. Their commits then wait for
+// this transaction's next attempt, for at most 20 s, or 2 s after Abort. A program that keeps getting ErrConflict calls
+// it before it opens the file again.
+func (t *Transaction) WaitForTurn(ctx context.Context, path string) error {
+	path, err := limits.CleanEntryPath(path)
+	if err != nil {
+		return err
+	}
+	request := &protocol.WaitForTurnRequest{Path: path, Transaction: uint64(t.ID())}
+	if _, err := catalogclient.Call(ctx, t.client.catalog, protocol.WaitForTurn, request); err != nil {
+		return err
+	}
+	return t.modify(func() error {
+		t.startExtendingTurns(t.ctx)
+		return nil
+	})
+}
+
 // startExtendingTurns keeps the transaction's turns from timing out until stopExtendingTurns.
 func (t *Transaction) startExtendingTurns(ctx context.Context) {
 	if t.turns.stopExtending != nil {
 		return
 	}
 	scheduler, request := t.client.options.scheduler, &protocol.WaitForTurnRequest{Transaction: uint64(t.ID())}
-	ctx, t.turns.stopExtending = context.WithCancel(ctx)
+	ctx, t.turns.stopExtending = scheduler.WithTimeout(ctx, outage.Timeout)
 	t.turns.grantedAt = scheduler.Now()
 	scheduler.Go(func() {
 		for sched.Sleep(ctx, scheduler, turnExtensionInterval) == nil {

@@ -36,7 +36,7 @@ type Transaction struct {
 	operations []operation
 	// hasAdditionalUploads means that a file has blocks of another ID, which a merge request cannot close.
 	hasAdditionalUploads bool
-	// turns and lostRaceCount belong to the running Commit.
+	// turns is set by WaitForTurn and by the running Commit.
 	turns turnState
 	// lostRaceCount is the number of attempts in which another writer had changed the path of a clone with Force.
 	lostRaceCount int
@@ -140,6 +140,7 @@ func (t *Transaction) finish() {
 	for _, file := range t.listFiles() {
 		file.releaseResources()
 	}
+	t.stopExtendingTurns()
 	t.lease.Abandon()
 	t.reservation.Release()
 }

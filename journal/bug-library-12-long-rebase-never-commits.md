@@ -1,17 +1,20 @@
 # library-12: An edit whose rebase takes over 2 s never commits beside another writer
 
-Status: open
+Status: fixed
 
 The library tester, a model, found it. A turn ended after 2 s, whatever its holder was doing.
 
 The holder extends its turns every 0.5 s, for up to 20 s, which keeps the other writers below their default timeout.
-What remains: a rebase of over 20 s still cannot win against a steady writer. It ends with `ErrConflict` after two
-rounds, and keeps its data. Longer turns would fail the other writers' requests, and an incremental rebase was not
-attempted.
+A rebase of over 20 s still could not win against a steady writer. Longer turns would fail the other writers' requests.
 
 `TestRebaseLongerThanTheTurnTimeoutDoesNotStarve` failed without the fix. The script passes. Cost: a file's other
 writers wait for up to 20 s.
 
-**Second look.** A second rebase that only applies the other writer's changes to the first one's tree was designed and not built. It could keep a node of
-the intermediate version that the newest one no longer has, which garbage collection would free (R2). A safe form needs a three-way merge of
-subtrees in the writer's draft. A mistake there loses data, whereas the present failure is explicit and keeps it.
+**Rebases of over 20 s.** After a rebase of 10 s, the next one applies the differences of the two bases to the existing tree, so its duration follows the other
+writers' changes. The danger is a reference to something that only the intermediate version has, which garbage collection would free (R2). It therefore falls back to a
+whole rebase if the result keeps a replaced node, or if the edit reuses bytes of another slot that can change.
+
+`TestRebaseLongerThanTheLongestTurnDoesNotStarve` was seen to fail without the fix, and each `TestIncrementalRebaseKeepsNo...` without its fallback. `TestWriterMatchesModel`
+frees all other blocks after each incremental rebase; 600 cases passed. The script passes.
+
+A commit still gets `ErrConflict`, and keeps its data, if three turns expire: that takes a link on which even the other writers' changes need over 20 s.

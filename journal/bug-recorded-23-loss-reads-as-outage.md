@@ -5,15 +5,12 @@ Status: open
 It was recorded with [its design](store-faults-and-repair-order.md#lost-or-unavailable). A model reproduced it by erasing three
 servers while a drained one was stopped.
 
-**Cause.** The leader concludes no loss while any server is down or any store has failed, because it does not know all of their
-partitions.
+**Cause.** The leader concluded no loss while any server was down or any store had failed.
 
-**Fix.** None. Ignoring a stopped server that had reported all of its stores was tried and reverted: it contradicted
-`TestLossIsConfirmedOnlyWhileNoStoreIsOffline`, and helps neither a new leader nor with a failed store. A full fix needs a stored
-list of each lost store's partitions, and so a new feature level, for which there was no time.
+**Partial fix.** A stopped server whose last heartbeat reported no failed store now defers the conclusion only for its own partitions.
+`TestStoppedServerDefersOnlyTheLossOfItsOwnPartitions` was seen to fail without that, and the first script passes. The last step of
+`TestLossIsConfirmedOnlyWhileNoStoreIsOffline` required the bug, and now stops a holder of the partition. No cost.
 
-**Test.** A script shows the bug.
-
-**Cost.** None.
-
-**Second look.** Ignoring only a drained server would pass the script, but leave the bug for every other stopped server, so it was not done.
+**What remains.** Any failed store, and any server that has been down since before the leader's election, still defer it for all partitions, which the script now shows.
+The map drops a failed store, and only heartbeats say that it exists. Ignoring either case would report a block as lost that can return, which is worse.
+An exact answer needs a stored list of each failed store's partitions, and so a new feature level. The client of v0.1.0 cannot be changed.

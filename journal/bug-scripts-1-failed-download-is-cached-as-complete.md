@@ -1,6 +1,6 @@
 # scripts-1: after a failed download, `simplecache::` returns the truncated file without an error
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on b44e182. Promises: B3, PY2. Also on fd9302c. The cause comes from reading.
 
@@ -9,5 +9,10 @@ Found by a tester, a model, on b44e182. Promises: B3, PY2. Also on fd9302c. The 
 - Cause: `open_local_output` (python/cowstore/_fsspec_trees.py) writes under the final name and leaves the file after an error.
   The cache takes any existing file as complete. By the same code, a failed `get` truncates the local file that it replaces.
 
-`test/bugs/testdata/scripts/failed_download_is_cached_as_complete.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+A script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** A download has a temporary name until it is complete. A link, a special file or another user's file is still written in place.
+
+**Test.** `test_failed_get_changes_no_local_file` was seen to fail without the fix. The script passes.
+
+**Cost.** A replaced file keeps its mode, but not its inode, group or extended attributes.

@@ -1,11 +1,16 @@
 # scripts-10: `mv`, `clone`, `patch --to` and `put -r` of a file to `/absent/` create the file `/absent`
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on b44e182. Promises: CL1. Also on fd9302c. The cause comes from reading.
 
 - Trigger: `cowstore mv /frame /archive/`. It exits 0, whereas `put` and `get` (calls-5) exit 2 for such a destination.
 - Cause: only `putFile` (internal/cli/put.go) checks for the slash, which the library then removes.
 
-`test/bugs/testdata/scripts/trailing_slash_creates_file.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+A script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** All four commands exit 2.
+
+**Test.** `TestMistakenSourcesAndDestinationsAreUsageErrors` was seen to fail without the fix. The script passes.
+
+**Cost.** None.

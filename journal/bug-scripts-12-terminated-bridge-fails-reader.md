@@ -1,6 +1,6 @@
 # scripts-12: after SIGTERM to the bridge, Python calls raise errors of the cluster instead of `BridgeError`, and readers fail
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on b44e182. Promises: PY11. Also on fd9302c. The cause comes from reading.
 
@@ -10,5 +10,10 @@ Found by a tester, a model, on b44e182. Promises: PY11. Also on fd9302c. The cau
 - Cause: `Serve` (internal/bridge/server.go) closes only the control socket. The channels answer with a canceled context while
   `client.Close` releases the lease.
 
-`test/bugs/testdata/scripts/terminated_bridge_fails_reader.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+A script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** During its shutdown, the bridge closes a channel instead of reporting an error on it.
+
+**Test.** `test_reader_continues_after_sigterm_to_the_bridge` was seen to fail without the fix. The script passes.
+
+**Cost.** None.

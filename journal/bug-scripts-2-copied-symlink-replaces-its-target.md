@@ -1,6 +1,6 @@
 # scripts-2: fsspec's recursive `copy` of a symlink onto its own target replaces the file by a loop
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on b44e182. Promises: PY15. Also on fd9302c. The cause comes from reading.
 
@@ -10,5 +10,10 @@ Found by a tester, a model, on b44e182. Promises: PY15. Also on fd9302c. The cau
 - Seen once by hand: `cowstore mv --force LINK TARGET` and `clone --force LINK TARGET` do the same and exit 0. After that `mv`,
   `restore TARGET` exits 4.
 
-`test/bugs/testdata/scripts/copied_symlink_replaces_its_target.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+A script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** `copy` has the check of `mv`, and the commands `mv` and `clone` exit 2.
+
+**Test.** `test_copied_symlink_does_not_replace_its_target` was seen to fail without the fix. The script passes.
+
+**Cost.** One more lookup for `mv` and `clone` with `--force` or `--if-version`.

@@ -1,6 +1,6 @@
 # scripts-4: in an `ExitStack`, `fsspec.open` commits a partial file if the exit of a later context raises
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on b44e182. Promises: PY3. Also on fd9302c. The cause comes from reading.
 
@@ -9,5 +9,10 @@ Found by a tester, a model, on b44e182. Promises: PY3. Also on fd9302c. The caus
 - Cause: `OpenFile.__exit__` calls `close()`, which reads `sys.exc_info()` (python/cowstore/_files.py). `ExitStack` passes the
   exception only as an argument of `__exit__`, after its own `except` clause has ended.
 
-`test/bugs/testdata/scripts/exit_stack_commits_after_exception.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+A script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** `close()` also reads the exception from the arguments of a calling `__exit__` of fsspec.
+
+**Test.** `test_exit_stack_commits_nothing_after_a_failed_exit` was seen to fail without the fix. The script passes.
+
+**Cost.** One more walk of the stack for each close.

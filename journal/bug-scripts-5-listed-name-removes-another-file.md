@@ -1,6 +1,6 @@
 # scripts-5: fsspec's `rm` and `mv` of the existing `take[1].exr` act on `take1.exr`
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on b44e182. Promises: PY15. Also on fd9302c. The cause comes from reading.
 
@@ -9,5 +9,10 @@ Found by a tester, a model, on b44e182. Promises: PY15. Also on fd9302c. The cau
 - Cause: `rm` and `pair_paths` call `expand_path`, which takes the name as a pattern even if it exists. With fsspec 2026.9, `rm` of
   the memory file system does the same, whereas `LocalFileSystem` removes the named file. docs/python.md does not mention patterns.
 
-`test/bugs/testdata/scripts/listed_name_removes_another_file.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+A script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** `expand_path` takes the name of an existing entry literally, also for `cat`, `copy` and `get`.
+
+**Test.** `test_existing_name_is_no_pattern` was seen to fail without the fix. The script passes.
+
+**Cost.** One lookup for each pattern.

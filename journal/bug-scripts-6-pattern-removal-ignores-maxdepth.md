@@ -1,6 +1,6 @@
 # scripts-6: fsspec's `rm` of a pattern with `**` removes files below `maxdepth`
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on b44e182. Promises: PY15. Also on fd9302c. The cause comes from reading.
 
@@ -8,5 +8,10 @@ Found by a tester, a model, on b44e182. Promises: PY15. Also on fd9302c. The cau
 - Cause: `rm` (python/cowstore/filesystem.py) calls `expand_path` without `maxdepth`, as does `pair_paths` for `mv`.
   The memory file system of fsspec 2026.9 keeps the deeper files. In 2022.11, `expand_path` itself does not limit a pattern.
 
-`test/bugs/testdata/scripts/pattern_removal_ignores_maxdepth.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+A script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** `rm` and `mv` limit the matches themselves, with every release of fsspec.
+
+**Test.** `test_maxdepth_limits_a_recursive_pattern` was seen to fail without the fix. The script passes.
+
+**Cost.** None.

@@ -134,6 +134,10 @@ func (s *server) serveChannel(ctx context.Context, socket net.Conn, buffer []byt
 		}
 		call := request{socket: socket, buffer: buffer}
 		result, err := s.executeRequest(ctx, encoded, &call)
+		if err != nil && ctx.Err() != nil {
+			// The shutdown may have caused err. The parent sees the socket close, as after a crash.
+			return
+		}
 		if sendResponse(socket, result, err) != nil {
 			// The caller was interrupted, and its release message may have arrived before the object existed.
 			// A commit's record is the exception: it exists for this case.

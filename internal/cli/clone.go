@@ -31,6 +31,9 @@ With -r, PATH must be absent and becomes a copy of the directory as it was at on
 					return app.cloneDirectory(ctx, client, source, path, options)
 				}
 			}
+			if err := checkDestination(ctx, client, source, path, options.preconditionFlags); err != nil {
+				return err
+			}
 			return app.commitFile(ctx, client, func(transaction *cowstore.Transaction) error {
 				return transaction.Copy(source, path, options.buildOption(), cowstore.SourceVersion(options.version))
 			})

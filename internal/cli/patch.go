@@ -44,7 +44,7 @@ With --to, PATH stays as it is, and --if-version names the current version of PA
 			if options.destination == "" && (options.force || command.Flags().Changed("to")) {
 				return newUsageError("--to needs a PATH, and --force needs --to")
 			}
-			return nil
+			return checkFileDestination(options.destination)
 		},
 		RunE: app.withClient(func(ctx context.Context, client *cowstore.Client, arguments []string) error {
 			return app.commitFile(ctx, client, func(transaction *cowstore.Transaction) error {

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -27,6 +26,14 @@ With -r, PATH is the copy itself, and running the command again skips identical 
 			local, path := arguments[0], arguments[1]
 			if err := tree.validate(); err != nil {
 				return err
+			}
+			if local == "" {
+				return newUsageError("LOCAL is empty")
+			}
+			if status, err := os.Stat(local); !tree.isRecursive || err == nil && !status.IsDir() {
+				if err := checkFileDestination(path); err != nil {
+					return err
+				}
 			}
 			if local == streamArgument && precondition != (preconditionFlags{}) && mayHaveClosedStdin() {
 				return fmt.Errorf("stdin is closed or detached; to empty %q, give %s as LOCAL", path, os.DevNull)
@@ -51,9 +58,6 @@ With -r, PATH is the copy itself, and running the command again skips identical 
 func (a *application) putFile(
 	ctx context.Context, client *cowstore.Client, local, path string, precondition cowstore.OperationOption,
 ) (err error) {
-	if strings.HasSuffix(path, "/") {
-		return newUsageError("PATH %q ends with /; name the file itself", path)
-	}
 	var info cowstore.FileInfo
 	copier, stopProgress := a.startTransfer(client)
 	if local == streamArgument || isSpecialFile(local) {

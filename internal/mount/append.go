@@ -22,6 +22,8 @@ const (
 	// The random delay after a conflict grows by appendBackoffStep with each attempt, up to maxAppendBackoff.
 	appendBackoffStep = 10 * time.Millisecond
 	maxAppendBackoff  = 500 * time.Millisecond
+	// An append that has lost maxUnqueuedAttemptCount times waits for a turn, in which no other writer commits.
+	maxUnqueuedAttemptCount = 4
 )
 
 const outdatedHandleText = "another machine has saved the file since its open, and an appender has followed that save"
@@ -120,6 +122,9 @@ func (p *publisher) publishBeforeTruncation(n *kernelInode) {
 // newer file. It requires n's mutex.
 func (p *publisher) rebaseAppends(n *kernelInode, filePath string, attemptIndex int, conflict error) error {
 	time.Sleep(rand.N(1 + min(time.Duration(attemptIndex)*appendBackoffStep, maxAppendBackoff)))
+	if attemptIndex+1 >= maxUnqueuedAttemptCount {
+		defer p.reserveTurn(n, filePath)()
+	}
 	newest, err := p.openSameFile(p.fileCtx, n, filePath, conflict)
 	if err != nil {
 		return err
@@ -128,6 +133,29 @@ func (p *publisher) rebaseAppends(n *kernelInode, filePath string, attemptIndex 
 		return errors.Join(conflict, newest.Close())
 	}
 	return p.rebaseInode(n, newest)
+}
+
+// reserveTurn makes the next transaction of n one that has the turn on filePath, unless release is called first. The
+// commit proceeds without a turn after a failure. It requires n's mutex.
+func (p *publisher) reserveTurn(n *kernelInode, filePath string) (release func()) {
+	if transaction, err := p.client.Begin(p.fileCtx); err == nil {
+		n.reservedTransaction, _ = transaction, transaction.WaitForTurn(p.fileCtx, filePath)
+	}
+	return func() {
+		if n.reservedTransaction != nil {
+			n.reservedTransaction.Abort()
+			n.reservedTransaction = nil
+		}
+	}
+}
+
+// beginTransaction returns the result of reserveTurn, or a new transaction. It requires n's mutex.
+func (v *volume) beginTransaction(n *kernelInode) (*cowstore.Transaction, error) {
+	if reserved := n.reservedTransaction; reserved != nil {
+		n.reservedTransaction = nil
+		return reserved, nil
+	}
+	return v.client.Begin(v.fileCtx)
 }
 
 // markOutdatedHandles follows the attempts to commit appends to base, because its reads would make those lose their

@@ -94,7 +94,7 @@ func (d *draft) beginFile(base *cowstore.Reader) error {
 
 // replaceFile replaces the draft's file with the one that addFile adds to a new transaction. A failure changes nothing.
 func (d *draft) replaceFile(addFile func(*cowstore.Transaction) (*cowstore.File, error)) error {
-	transaction, err := d.volume.client.Begin(d.volume.fileCtx)
+	transaction, err := d.volume.beginTransaction(d.inode)
 	if err != nil {
 		return err
 	}

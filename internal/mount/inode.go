@@ -83,6 +83,8 @@ type kernelInode struct {
 	holeSize atomic.Int64
 	// draft is nil if the inode has no uncommitted changes.
 	draft *draft
+	// reservedTransaction is set while appends are rebased in a turn.
+	reservedTransaction *cowstore.Transaction
 	// isAppendCommitScheduled means that a timer will publish the draft if it has only appends.
 	isAppendCommitScheduled bool
 	// isUnlinked means that the file was removed or replaced through this mount, so its writes are never committed.

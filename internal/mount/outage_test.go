@@ -16,18 +16,23 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
 
+func openTestWriter(t *testing.T, client *clienttest.Client) (*fileSystem, *fileHandle) {
+	root, err := client.Stat(t.Context(), "/")
+	require.NoError(t, err)
+	fs := newFileSystem(t.Context(), client.Client, root, Options{Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
+	n, err := fs.openHandler.resolver.lookUpChild(fs.inodes.getInode(fuse.FUSE_ROOT_ID), "file")
+	require.NoError(t, err)
+	handle, err := fs.openCurrentInode(n, true)
+	require.NoError(t, err)
+	return fs, handle
+}
+
 // runWithWriter calls test with the handlers of a mount that no kernel uses, and the ID of a writable handle of /file,
 // which has the content "1".
 func runWithWriter(t *testing.T, test func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64)) {
 	clienttest.RunWithFile(t, "/file", []byte("1"), func(t *testing.T, c *clienttest.Cluster, _ *clienttest.Client) {
 		client := c.Dial(t, cowstore.WithResumableWrites())
-		root, err := client.Stat(t.Context(), "/")
-		require.NoError(t, err)
-		fs := newFileSystem(t.Context(), client.Client, root, Options{Logger: slog.New(slog.NewTextHandler(t.Output(), nil))})
-		n, err := fs.openHandler.resolver.lookUpChild(fs.inodes.getInode(fuse.FUSE_ROOT_ID), "file")
-		require.NoError(t, err)
-		handle, err := fs.openCurrentInode(n, true)
-		require.NoError(t, err)
+		fs, handle := openTestWriter(t, client)
 		defer fs.publisher.releaseAndLog(handle)
 		test(t, client, fs, fs.files.addHandle(handle))
 	})

@@ -73,6 +73,14 @@ def _is_in_finalizer() -> bool:
     return False
 
 
+def _find_exit_exception() -> BaseException | None:
+    """Return the exception that a calling __exit__ of fsspec has received. An ExitStack does not set sys.exc_info."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code.co_name == "__exit__" and frame.f_globals.get("__name__") == "fsspec.core":
+            return next((value for value in frame.f_locals.get("args", ()) if isinstance(value, BaseException)), None)
+    return None
+
+
 class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  # The stubs of io conflict.
     """The next version of a file. flush() publishes nothing.
 
@@ -134,7 +142,7 @@ class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  #
         `finally` clauses and wrappers such as io.TextIOWrapper call close() after a failure too. For them, raising the
         same exception changes nothing. For an `except` clause, it prevents a silent loss of the file.
         """
-        exception = sys.exc_info()[1]
+        exception = _find_exit_exception() or sys.exc_info()[1]
         if self._state is _State.FINALIZING:
             return self._abort_file(_State.ABORTED_IMPLICITLY)
         if self.closed and (self._state is _State.NORMAL or self._pending.result is not None):

@@ -1,5 +1,6 @@
 """Plans the renames of fsspec's mv. Its default copies and then deletes, which loses a source that is a destination."""
 
+import contextlib
 import glob
 import posixpath
 from pathlib import PurePosixPath
@@ -12,16 +13,37 @@ def drop_descendants(paths: list[str]) -> list[str]:
     return [path for path in unique if not any(str(parent) in unique for parent in PurePosixPath(path).parents)]
 
 
-def pair_paths(filesystem: Any, source: Any, destination: Any, recursive: bool) -> list[tuple[str, str]]:
+def is_pattern(filesystem: Any, path: Any) -> bool:
+    """Report whether `path` has wildcards, and is not the name of an existing entry."""
+    return glob.has_magic(str(path)) and not filesystem.lexists(path)
+
+
+def list_matches(filesystem: Any, source: Any, maxdepth: int | None) -> list[str]:
+    """Expand `source`, a path, a pattern or a list of them. From its first **, a pattern matches `maxdepth` levels."""
+    if maxdepth is None:
+        return list(filesystem.expand_path(source))
+    matches, has_match = set(), False
+    for path in filesystem._strip_protocol(source if isinstance(source, list) else [source]):
+        prefix, wildcard, _ = path.partition("**")
+        with contextlib.suppress(FileNotFoundError):
+            found, has_match = filesystem.expand_path(path), True
+            matches |= {match for match in found if not wildcard or match.count("/") < prefix.count("/") + maxdepth}
+    if not has_match:
+        raise FileNotFoundError(source)
+    return sorted(matches)
+
+
+def pair_paths(
+    filesystem: Any, source: Any, destination: Any, recursive: bool, maxdepth: int | None
+) -> list[tuple[str, str]]:
     """Return the new path of each entry that `source`, which is a path, a pattern or a list of them, selects."""
     if isinstance(source, list) and isinstance(destination, list):
         return list(zip(source, destination, strict=True))
-    is_pattern = not isinstance(source, list) and glob.has_magic(str(source))
-    paths = filesystem.expand_path(filesystem._strip_protocol(source))
+    paths = list_matches(filesystem, source, maxdepth)
     if isinstance(destination, list):
         return list(zip(paths, destination, strict=True))
     directory = filesystem._strip_protocol(destination)
-    if is_pattern:
+    if not isinstance(source, list) and is_pattern(filesystem, source):
         paths = [path for path in paths if path != directory and (recursive or not filesystem.is_real_directory(path))]
         paths = drop_descendants(paths)
         root = posixpath.commonpath([posixpath.dirname(path) for path in paths] or ["/"])

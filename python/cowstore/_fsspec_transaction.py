@@ -6,6 +6,7 @@ import errno
 import os
 import posixpath
 import threading
+import uuid
 from collections.abc import Callable, Iterator
 from typing import Any, Literal
 
@@ -15,6 +16,7 @@ from ._errors import (
     AlreadyExistsError,
     ConflictError,
     InvalidArgumentError,
+    IsDirectoryError,
     NotDirectoryError,
     NotFoundError,
     PermissionDeniedError,
@@ -173,7 +175,7 @@ class PlanningTransaction(Transaction):
         if has_default_precondition:
             versions = self._list_possible_versions(path) if exists else [0]
         options["force"] = not options.get("if_version")
-        file = super().open(path, mode.replace("x", "w").replace("a", "w"), **options)
+        file = self._open_replacement(path, mode.replace("x", "w").replace("a", "w"), **options)
         writer = file if "b" in mode else file.buffer
         if versions:
             # Unlike the options of open, this leaves the check to the commit.
@@ -181,6 +183,17 @@ class PlanningTransaction(Transaction):
             self._alternative_versions += [(writer, version) for version in versions[1:]]
         elif has_default_precondition:
             writer._writer.require_renamed_version()
+        return file
+
+    def _open_replacement(self, path: str, mode: Any, **options: Any) -> Any:
+        try:
+            return super().open(path, mode, **options)
+        except IsDirectoryError:
+            if (entry := _find_entry(self.stat, path)) and entry.type == "directory":
+                raise
+        # The directory is gone by then, and cannot be a base. The file starts without one, under an absent name.
+        file = super().open(posixpath.join(path, uuid.uuid4().hex), mode, **options)
+        (file if "b" in mode else file.buffer)._writer.save_as(path, force=True)
         return file
 
     def _list_possible_versions(self, path: str) -> list[int]:

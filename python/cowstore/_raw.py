@@ -157,7 +157,7 @@ class RawWriter(_RawFile):
         with self.pending.abort_on_error(), contextlib.suppress(InvalidArgumentError):
             self._handle.call_method("require_renamed_version")
 
-    def save_as(self, path: StrPath, if_version: int = 0) -> None:
+    def save_as(self, path: StrPath, if_version: int = 0, force: bool = False) -> None:
         self.pending.check_open()
-        self._handle.call_method("save_as", path=path, if_version=if_version)
+        self._handle.call_method("save_as", path=path, if_version=if_version, force=force)
         self.name = os.fspath(path)

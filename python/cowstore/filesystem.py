@@ -6,6 +6,7 @@ import dataclasses
 import datetime
 import errno
 import functools
+import glob
 import os
 import posixpath
 import threading
@@ -23,7 +24,7 @@ from ._client import Client
 from ._errors import InvalidArgumentError, NotDirectoryError, NotFoundError
 from ._files import parse_mode
 from ._fsspec_files import CacheableReader, open_deferred_writer
-from ._fsspec_moves import check_renames, drop_descendants, pair_paths
+from ._fsspec_moves import check_renames, drop_descendants, is_pattern, list_matches, pair_paths
 from ._fsspec_transaction import PlanningTransaction, UnknownEntryError, trace_symlinks
 from ._fsspec_trees import create_local_parents, list_parents_below, open_local_output, resolve_source
 from ._info import FileInfo, StrPath
@@ -60,6 +61,11 @@ def _select_options(options: dict[str, Any], names: tuple[str, ...]) -> dict[str
     return {name: options[name] for name in names if options.get(name) is not None}
 
 
+def _get_precondition(options: dict[str, Any]) -> dict[str, Any]:
+    """Return the options for the destination of a copy or a move, which by default is replaced."""
+    return {"force": not options.get("if_version"), **_select_options(options, ("if_version", "force"))}
+
+
 def _get_destination_root(filesystem: Any, path: Any, recursive: bool) -> str | None:
     """Return the destination of a recursive copy, or None if the caller has named each destination."""
     return filesystem._strip_protocol(path) if recursive and isinstance(path, (str, os.PathLike)) else None
@@ -75,11 +81,19 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
 
     protocol = "cowstore"
     root_marker = "/"
+    _was_pickled_in_transaction = False
 
     def __init__(self, config: StrPath | None = None, **options: Any) -> None:
         super().__init__(**options)
         self.client = Client(config, **_select_options(options, _CLIENT_OPTIONS))
         self._target: Client | Transaction = self.client
+
+    def __reduce__(self) -> Any:
+        factory, (cls, arguments, options) = reduced = cast(Any, super().__reduce__())
+        if self._target is self.client and not self._was_pickled_in_transaction:
+            return reduced
+        options = {**options, "skip_instance_cache": True}
+        return factory, (cls, arguments, options), {"_was_pickled_in_transaction": True}
 
     @classmethod
     def _strip_protocol(cls, path: Any) -> Any:
@@ -105,6 +119,8 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
 
     def _get_target(self) -> Client | Transaction:
         target = self._target
+        if self._was_pickled_in_transaction:
+            raise ValueError("this file system was pickled during a transaction, which its changes cannot join")
         if isinstance(target, PlanningTransaction) and target.thread is not threading.current_thread():
             # The change may or may not be meant as a part of the transaction, and either guess can lose data.
             raise ValueError(
@@ -235,6 +251,16 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         yield from super().walk(path, *arguments, **{**options, "walk_errors": errors})
         if errors and "on_error" not in options:
             raise errors[0]
+
+    def expand_path(self, path: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> list[str]:
+        """Take the name of an existing entry literally, although it has wildcards."""
+        paths = self._strip_protocol([path] if isinstance(path, (str, os.PathLike)) else list(path))
+        names = {name for name in paths if glob.has_magic(name) and not is_pattern(self, name)}
+        matches = names.union(*(self.find(name, maxdepth, withdirs=True) for name in names if recursive))
+        others = [name for name in paths if name not in names]
+        with contextlib.suppress(FileNotFoundError) if names else contextlib.nullcontext():
+            matches.update(super().expand_path(others, recursive, maxdepth, **options))
+        return sorted(matches)
 
     @_plan_changes
     def mkdir(self, path: str, create_parents: bool = True, **_: Any) -> None:
@@ -371,7 +397,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     def cp_file(self, path1: str, path2: str, roots: dict[str, str] | None = None, **options: Any) -> None:
         """Below `roots`, copy a symlink and not its target. Replace one below the destination of a recursive copy."""
         path1, path2, link = self._strip_protocol(path1), self._strip_protocol(path2), None
-        entry = self.info(resolve_source(roots or {}, path1))
+        entry = self.info(resolve_source(roots or {}, path1), options.get("version"))
         is_link = entry["islink"] and roots is not None and path1 not in roots
         is_directory = entry["type"] == "directory" and not is_link
         parents = list_parents_below(options.get("destination_root"), path2)
@@ -385,9 +411,10 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             else:
                 target, destination = stack.enter_context(self._replace_symlink(link, path2))
             if is_link:
-                target.symlink(entry["symlink_target"], destination, force=True)
+                self._check_link_destination(resolve_source(roots or {}, path1), destination)
+                target.symlink(entry["symlink_target"], destination, force=_get_precondition(options)["force"])
             else:
-                target.clone(entry["path"], destination, force=True)
+                target.clone(entry["path"], destination, version=options.get("version"), **_get_precondition(options))
 
     @_plan_changes
     def rmdir(self, path: str) -> None:
@@ -402,7 +429,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     @_plan_changes
     def rm(self, path: Any, recursive: bool = False, maxdepth: int | None = None) -> None:
         """Remove a symlink and not its target. Each directory tree is one commit, which a recursive restore undoes."""
-        paths = [self._resolve_path(match) for match in self.expand_path(self._strip_protocol(path))]
+        paths = [self._resolve_path(match) for match in list_matches(self, path, maxdepth)]
         for root in drop_descendants(paths) if recursive else paths[::-1]:
             if recursive and maxdepth is not None and self.is_real_directory(root):
                 for entry in sorted({root, *self.find(root, maxdepth, withdirs=True)}, reverse=True):
@@ -417,20 +444,23 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             return self.islink(path) and self.lexists(target) and target in visited
         return False
 
+    def _check_link_destination(self, source: str, destination: str) -> None:
+        if source != destination and self._is_link_to(source, destination):
+            raise ValueError(f"the symlink {source!r} would replace its target {destination!r}")
+
     @_plan_changes
-    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **_: Any) -> None:
+    def mv(self, path1: Any, path2: Any, recursive: bool = False, maxdepth: int | None = None, **options: Any) -> None:
         """Rename each source. With `maxdepth`, rename only the files of a directory down to that depth."""
         renames = []
-        for pair in pair_paths(self, path1, path2, recursive):
+        for pair in pair_paths(self, path1, path2, recursive, maxdepth):
             source, destination = map(self._resolve_path, pair)
             paths = self.find(source, maxdepth) if maxdepth is not None and self.is_real_directory(source) else [source]
             renames += [(path, destination + path.removeprefix(source)) for path in paths]
         check_renames(renames)
         for source, destination in renames:
-            if source != destination and self._is_link_to(source, destination):
-                raise ValueError(f"moving the symlink {source!r} would replace its target {destination!r}")
+            self._check_link_destination(source, destination)
         for source, destination in renames:
             if source == destination:
                 self._stat_link(source)  # Raises if it is absent.
             else:
-                self._get_target().rename(source, destination, force=True)
+                self._get_target().rename(source, destination, **_get_precondition(options))

@@ -178,3 +178,13 @@ def test_bridge_exits_with_a_killed_parent_whose_fork_survives(client: Client, p
     wait_until(lambda: list_thread_states(pid) <= {"Z"})
     receiver.send("exit")
     assert not client.exists(path)
+
+
+def test_reader_continues_after_sigterm_to_the_bridge(client: Client, path: str) -> None:
+    write_file(client, path, b"content")
+    for _ in range(5):
+        with Client(cache_size=0) as other, other.open(path, "rb") as reader:
+            os.kill(other._launcher.get_bridge().pid, signal.SIGTERM)
+            for _ in range(20):
+                reader.seek(0)
+                assert reader.read() == b"content"

@@ -151,8 +151,30 @@ func TestLossIsConfirmedOnlyWhileNoStoreIsOffline(t *testing.T) {
 		require.Empty(t, h.filterLostBlockPartitions(partitions))
 		request.StoreErrors = nil
 	}
-	h.runFor(5*time.Second, h.requests[1:])
+	h.runFor(5*time.Second, slices.DeleteFunc(slices.Clone(h.requests), func(r *protocol.ServerHeartbeatRequest) bool {
+		return r.Usage[0].Store == h.clusterMap.getPartition(1).row.Members[0]
+	}))
 	require.Empty(t, h.filterLostBlockPartitions(partitions))
+}
+
+func TestStoppedServerDefersOnlyTheLossOfItsOwnPartitions(t *testing.T) {
+	h := newHarness(t, 5, 1)
+	h.runFor(5*time.Second, h.requests[1:])
+	var all, expected []uint32
+	for _, partition := range h.clusterMap.partitions {
+		if all = append(all, partition.row.Id); !slices.Contains(listStores(partition.row), h.requests[0].Usage[0].Store) {
+			expected = append(expected, partition.row.Id)
+		}
+	}
+	require.NotEmpty(t, expected)
+	require.Equal(t, expected, h.filterLostBlockPartitions(all))
+
+	h.clusterMap.clearReports(h.clusterMap.servers[0])
+	require.Empty(t, h.filterLostBlockPartitions(all), "a new leader does not know the server's failed stores")
+	h.requests[0].StoreErrors = []string{"offline"}
+	h.sendHeartbeats()
+	h.runFor(5*time.Second, h.requests[1:])
+	require.Empty(t, h.filterLostBlockPartitions(all), "the stopped server had a failed store")
 }
 
 func TestNewClusterIsHealthyOnlyOnceItsStoresHaveEveryPartition(t *testing.T) {

@@ -11,21 +11,29 @@ import (
 
 // filterLostBlockPartitions returns those of ids in which a block that no replica has is lost, not merely unavailable.
 func (s *Service) filterLostBlockPartitions(ids []uint32) []uint32 {
-	if len(ids) == 0 || s.detector.isAwaitingServers(s.options.Scheduler.Now()) ||
+	now := s.options.Scheduler.Now()
+	if len(ids) == 0 || s.detector.isAwaitingServers(now) ||
 		slices.ContainsFunc(s.clusterMap.servers, s.mayHaveUnreportedCopies) {
 		return nil
 	}
+	isDown := func(replica *replicaEntry) bool { return !s.detector.isUp(replica.store.server, now) }
 	return slices.DeleteFunc(slices.Clone(ids), func(id uint32) bool {
 		partition := s.clusterMap.getPartition(id)
-		return partition == nil || !partition.hasListedEveryCopy()
+		return partition == nil || !partition.hasListedEveryCopy() ||
+			slices.ContainsFunc(slices.Concat(partition.members, partition.formerMembers), isDown)
 	})
 }
 
-// mayHaveUnreportedCopies reports whether server has a store that may return. The map does not record which partitions
-// a failed store had, so one such store defers the conclusion for all of them.
+// mayHaveUnreportedCopies reports whether server may have a store whose partitions are unknown: one that has failed, or
+// any if the server has sent no heartbeat in this term. One such store defers the conclusion for all partitions.
 func (s *Service) mayHaveUnreportedCopies(server *serverEntry) bool {
 	if !s.detector.isUp(server, s.options.Scheduler.Now()) {
-		return server.row.State != protocol.ServerState_SERVER_STATE_REMOVED || len(server.stores) > 0
+		if server.row.State == protocol.ServerState_SERVER_STATE_REMOVED {
+			return len(server.stores) > 0
+		}
+		if server.contact == nil {
+			return true
+		}
 	}
 	// A registration is applied before the store errors and reports of its heartbeat are recorded.
 	return len(server.contact.storeErrors) > 0 || slices.ContainsFunc(server.stores, (*storeEntry).isOpening) ||

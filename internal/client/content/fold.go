@@ -89,8 +89,12 @@ func (f *Fold) Apply(
 	}
 	growth := f.writer.Size() - baseTree.Size
 	err = f.applyInPlace(ctx, baseTree, patch, changes)
-	if IsMismatch(err) && growth >= 0 && isMovableAppend(patch) {
+	switch {
+	case !IsMismatch(err) || growth < 0:
+	case isSmallAppend(patch):
 		return growth, f.moveAppend(ctx, patch)
+	case isAppend(patch) && f.draft.allowsSlices():
+		return growth, f.moveLargeAppend(ctx, patch, changes)
 	}
 	return 0, err
 }

@@ -148,13 +148,17 @@ func testFoldRefusesMalformedPatch(t *testing.T, h *harness) {
 	require.NoError(t, applyPlainMerge(fold, base, valid))
 }
 
-func TestFoldMovesOnlyPureAppendsOfBoundedSize(t *testing.T) { runAtEachLevel(t, testFoldMovesAppends) }
+func TestFoldMovesOnlyPureAppends(t *testing.T) { runAtEachLevel(t, testFoldMovesAppends) }
 
 func testFoldMovesAppends(t *testing.T, h *harness) {
 	const size = testBlockSize + 100
 	content, first, second := h.generateBytes(size), h.generateBytes(50), h.generateBytes(2*testBlockSize)
 	base := h.createFile(content)
-	unreadable := h.createPatch(base, mutation{size, first})
+	unreadable, large := h.createPatch(base, mutation{size, first}), h.generateBytes(maxMovedSize+1)
+	moved, largeError := large, error(nil)
+	if h.level == feature.Level1 {
+		moved, largeError = nil, errcode.Conflict
+	}
 	h.collectGarbage(base, 0)
 	fold := h.openFold(h.patchFile(base, first, size))
 	for _, test := range []struct {
@@ -164,7 +168,7 @@ func testFoldMovesAppends(t *testing.T, h *harness) {
 	}{
 		{"unreadable append", unreadable, errcode.Corrupt},
 		{"append", h.createPatch(base, mutation{size, second[:9]}, mutation{size + 9, second[9:]}), nil},
-		{"large append", h.createPatch(base, mutation{size, h.generateBytes(maxMovedSize + 1)}), errcode.Conflict},
+		{"large append", h.createPatch(base, mutation{size, large}), largeError},
 		{"write past the end", h.createPatch(base, mutation{size + 1, first}), errcode.Conflict},
 		{"append with a gap", h.createPatch(base, mutation{size, first}, mutation{2 * size, first}), errcode.Conflict},
 		{"write and append", h.createPatch(base, mutation{0, first}, mutation{size, first}), errcode.Conflict},
@@ -177,5 +181,22 @@ func testFoldMovesAppends(t *testing.T, h *harness) {
 	}
 	root, err := fold.Flush(ctx)
 	require.NoError(t, err)
-	h.requireContent(slices.Concat(first, content[len(first):], first, second), root)
+	h.requireContent(slices.Concat(first, content[len(first):], first, second, moved), root)
+}
+
+func TestLargeAppendMovesWithoutACopy(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
+	header, large := h.generateBytes(100), h.generateBytes(8*maxMovedSize)
+	base := h.patchFile(h.newEmptyRoot(64<<10, 64), header, 0)
+	patch := h.createPatch(base, mutation{len(header), large})
+	fold := h.openFold(h.patchFile(base, header, int64(len(header))))
+	var root *protocol.Root
+	traffic := h.measureTraffic(func() {
+		_, err := fold.Apply(ctx, base, patch)
+		require.NoError(t, err)
+		root, err = fold.Flush(ctx)
+		require.NoError(t, err)
+	})
+	h.requireContent(slices.Concat(header, header, large), root)
+	require.Less(t, traffic.UploadedBytes, uint64(len(large)/20))
 }

@@ -384,6 +384,10 @@ func TestFoldMatchesModel(t *testing.T) {
 func (h *harness) drawPatch(t *rapid.T, base version) (*protocol.MergeRequest, []mutation) {
 	if rapid.IntRange(0, 2).Draw(t, "kind") == 2 {
 		appended := mutation{len(base.model), h.generateBytes(1 + drawOffset(t, 3))}
+		if rapid.IntRange(0, 5).Draw(t, "size_choice") == 5 {
+			zeroRun := make([]byte, maxMovedSize+drawOffset(t, 1))
+			appended.content = slices.Concat(appended.content, zeroRun, h.generateBytes(drawOffset(t, 30)))
+		}
 		return h.createPatch(base.root, appended), []mutation{appended}
 	}
 	writer, mutations := h.drawMutations(t, base)

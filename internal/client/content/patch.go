@@ -79,14 +79,15 @@ func (w *Writer) listWrittenBlocks() ([]uint64, error) {
 	return indexes, nil
 }
 
-// IsMovableAppend reports whether the patch only appends, and so little that a Fold can move it.
+// IsMovableAppend reports whether the patch only appends, and a Fold can move it.
 func (w *Writer) IsMovableAppend(ctx context.Context) bool {
 	if w.acquireLock(ctx) != nil {
 		return false
 	}
 	defer w.lock.Release()
 	length := w.Size() - w.buffer.base.Size
-	return length > 0 && length <= maxMovedSize && !w.isFragmented && w.isEligibleForGrowth()
+	hasMovableLength := length <= maxMovedSize || w.buffer.draft.allowsSlices()
+	return length > 0 && hasMovableLength && !w.isFragmented && w.isEligibleForGrowth()
 }
 
 // isEligibleForGrowth reports whether the patch truncates nothing, and either keeps the size or only appends.

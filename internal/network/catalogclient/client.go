@@ -83,7 +83,7 @@ func (c *Client) HasManyPeers() bool { return c.clientCount.Load() >= largeClien
 func Call[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	response, _, err := callWithRetries(ctx, client, method, request)
+	response, _, err := callWithRetries(ctx, client, method, request, false)
 	return response, err
 }
 
@@ -92,7 +92,7 @@ func Call[Request, Response any](
 func CallMutation[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
-	response, ambiguous, err := callWithRetries(ctx, client, method, request)
+	response, ambiguous, err := callWithRetries(ctx, client, method, request, true)
 	if err != nil && ambiguous {
 		return nil, errcode.OutcomeUnknown.Errorf("the request may have taken effect: %s", err.Error())
 	}
@@ -101,11 +101,19 @@ func CallMutation[Request, Response any](
 
 // callWithRetries reports as ambiguous whether any try of a mutation may have been executed without an answer.
 func callWithRetries[Request, Response any](
-	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
+	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request, isMutation bool,
 ) (response *Response, ambiguous bool, err error) {
 	var refusals handshakeRefusals
+	isRead := protocol.IsServedByFollowers(method.Descriptor)
 	send := func(ctx context.Context, address string) (err error) {
-		response, err = method.Call(ctx, client.caller, address, request)
+		if isMutation && !ambiguous {
+			if err := client.leader.confirmLeader(ctx, address); err != nil {
+				return refusals.classifyResult(client, address, err)
+			}
+		}
+		if response, err = method.Call(ctx, client.caller, address, request); err == nil && !isRead {
+			client.leader.setConfirmedAddress(address)
+		}
 		if errors.Is(err, errcode.Internal) && protocol.IsEssential(method.Descriptor) && len(client.ListAddresses()) > 1 {
 			// The replica is at fault, and resigns if it leads.
 			err = errcode.NoResponse.Errorf("catalog replica at %s failed: %s", address, err.Error())
@@ -115,7 +123,7 @@ func callWithRetries[Request, Response any](
 		}
 		return refusals.classifyResult(client, address, err)
 	}
-	start, isRead := client.scheduler.Now(), protocol.IsServedByFollowers(method.Descriptor)
+	start := client.scheduler.Now()
 	wasRefused := false
 	for tryCount, firstStart := 1, start; ; tryCount++ {
 		err = client.search.runTry(ctx, client, start+client.timeout, func() error {

@@ -23,11 +23,12 @@ func (f replicaFunc) Call(
 	return rpc.Message{}, f(ctx, address, method)
 }
 
-// sendCommit returns the outcome of one commit and the virtual time that it took.
+// sendCommit returns the outcome of one commit and the virtual time that it took. The last known leader is "a".
 func sendCommit(t *testing.T, replicas replicaFunc) (elapsed time.Duration, err error) {
 	synctest.Test(t, func(t *testing.T) {
 		start := time.Now()
 		client := New(sched.System, replicas, []string{"a", "b", "c"}, 10*time.Second)
+		client.leader.setConfirmedAddress("a")
 		_, err = CallMutation(t.Context(), client, protocol.Commit, &protocol.CommitRequest{})
 		elapsed = time.Since(start)
 		time.Sleep(time.Minute)
@@ -103,4 +104,21 @@ func TestInternalErrorOfOneReplicaIsNotTheAnswerToACommit(t *testing.T) {
 		return map[string]error{"a": errcode.Internal}[address]
 	})
 	require.NoError(t, err)
+}
+
+func TestSilentFollowerDoesNotMakeARefusalUnknown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		client := New(sched.System, replicaFunc(func(ctx context.Context, address string, method *rpc.Descriptor) error {
+			if address == "paused" {
+				<-ctx.Done()
+				return errcode.NoResponse
+			} else if method == protocol.AddUser.Descriptor {
+				return errcode.Conflict
+			}
+			return nil
+		}), []string{"paused", "leader"}, 10*time.Second)
+		_, err := CallMutation(t.Context(), client, protocol.AddUser, &protocol.User{})
+		require.ErrorIs(t, err, errcode.Conflict)
+	})
 }

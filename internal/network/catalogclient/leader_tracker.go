@@ -40,6 +40,8 @@ type leaderTracker struct {
 	mutex sync.Mutex
 	// address is the presumed leader. It may be a member that replicas lacks.
 	address string
+	// confirmedAddress has answered as the leader, and has failed no try since.
+	confirmedAddress string
 	// searchCursor is the last address that answered or that the round-robin search selected. Hints do not move it,
 	// because a stale hint would make every round skip the same replicas.
 	searchCursor string
@@ -62,6 +64,33 @@ func (l *leaderTracker) getAddress() string {
 	return l.address
 }
 
+func (l *leaderTracker) setConfirmedAddress(address string) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.confirmedAddress = address
+}
+
+// confirmLeader precedes a mutation, whose outcome a silent follower would make unknown. Unless address is confirmed, it
+// sends a read, and returns a failure of the replica as one that has executed nothing.
+func (l *leaderTracker) confirmLeader(ctx context.Context, address string) error {
+	l.mutex.Lock()
+	isConfirmed := address == l.confirmedAddress
+	l.mutex.Unlock()
+	if isConfirmed {
+		return nil
+	}
+	switch _, err := protocol.GetSettings.Call(ctx, l.caller, address, &protocol.Empty{}); {
+	case isAnswer(err), errors.Is(err, errcode.Overloaded):
+		// A refusal counts, because further reads would add to the overload.
+		l.setConfirmedAddress(address)
+		return nil
+	case errors.Is(err, errcode.NoResponse):
+		return errcode.Unreachable.Errorf("catalog replica at %s did not answer: %s", address, err.Error())
+	default:
+		return err
+	}
+}
+
 func (l *leaderTracker) beginTry(cancel context.CancelFunc) *try {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -81,6 +110,9 @@ func (l *leaderTracker) endTry(ended *try, err error) {
 	l.tries.Remove(ended.element)
 	if rpc.IsUnanswered(err) || errors.Is(err, errcode.NotLeader) || errors.Is(err, errcode.NoQuorum) {
 		l.failureCount.Add(1)
+		if ended.address == l.confirmedAddress {
+			l.confirmedAddress = ""
+		}
 	}
 	if ended.address != l.address {
 		return

@@ -1,0 +1,101 @@
+"""Patterns, options and failures of fsspec's calls."""
+
+import contextlib
+import pathlib
+import pickle
+from typing import Any
+
+import fsspec
+import pytest
+
+from cowstore import ConflictError, IsDirectoryError
+from cowstore.filesystem import CowstoreFileSystem
+
+
+@pytest.fixture
+def filesystem() -> CowstoreFileSystem:
+    fsspec.register_implementation("cowstore", CowstoreFileSystem, clobber=True)
+    return CowstoreFileSystem()
+
+
+def raise_error(*_: Any, **__: Any) -> None:
+    raise RuntimeError
+
+
+@pytest.mark.parametrize("name", ["existing", "absent"])
+def test_failed_get_changes_no_local_file(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path, name: str
+) -> None:
+    filesystem.pipe(path, b"new")
+    existing = tmp_path / "existing"
+    existing.write_bytes(b"old")
+    existing.chmod(0o600)
+    with pytest.raises(RuntimeError):
+        filesystem.get_file(path, str(tmp_path / name), fsspec.Callback(hooks={"fail": raise_error}))
+    assert [(entry, entry.read_bytes()) for entry in tmp_path.iterdir()] == [(existing, b"old")]
+    filesystem.get_file(path, str(existing))
+    assert (existing.read_bytes(), existing.stat().st_mode & 0o777) == (b"new", 0o600)
+
+
+def test_copied_symlink_does_not_replace_its_target(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.pipe({path + "/published/wood": b"texture", path + "/work/scene": b""})
+    filesystem.client.symlink(path + "/published/wood", path + "/work/wood")
+    with pytest.raises(ValueError, match="its target"):
+        filesystem.copy(path + "/work/", path + "/published/", recursive=True)
+    assert filesystem.cat(path + "/published/wood") == b"texture"
+
+
+def test_exit_stack_commits_nothing_after_a_failed_exit(filesystem: CowstoreFileSystem, path: str) -> None:
+    with pytest.raises(RuntimeError), contextlib.ExitStack() as stack:
+        stack.enter_context(fsspec.open("cowstore://" + path, "w")).write("header")
+        stack.callback(raise_error)
+    assert not filesystem.exists(path)
+
+
+def test_existing_name_is_no_pattern(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.pipe({path + "/take[1]": b"named", path + "/take1": b"", path + "/take2": b""})
+    assert filesystem.cat(path + "/take[1]") == b"named"
+    filesystem.mv(path + "/take[1]", path + "/take[2]")
+    filesystem.rm(path + "/take[2]")
+    assert filesystem.find(path) == [path + "/take1", path + "/take2"]
+
+
+def test_maxdepth_limits_a_recursive_pattern(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.pipe({path + name: b"" for name in ("/a/1.exr", "/a/1.usd", "/a/b/2.exr", "/a/b/2.usd")})
+    filesystem.rm(path + "/**/*.exr", maxdepth=2)
+    filesystem.mv(path + "/**/*.usd", path + "-moved", maxdepth=2)
+    assert filesystem.find(path) == [path + "/a/b/2.exr", path + "/a/b/2.usd"]
+
+
+def test_copy_and_move_apply_version_options(filesystem: CowstoreFileSystem, path: str) -> None:
+    scene, draft = path + "/scene", path + "/draft"
+    filesystem.pipe({scene: b"base", draft: b"mine"})
+    base_version = filesystem.info(scene)["version"]
+    filesystem.pipe(scene, b"theirs")
+    for method in filesystem.copy, filesystem.mv:
+        with pytest.raises(ConflictError):
+            method(draft, scene, if_version=base_version)
+    filesystem.copy(scene, draft, version=base_version)
+    filesystem.mv(draft, scene, if_version=filesystem.info(scene)["version"])
+    assert filesystem.cat(scene) == b"base"
+
+
+def test_file_system_pickled_in_a_transaction_only_reads(filesystem: CowstoreFileSystem, path: str) -> None:
+    with filesystem.transaction:
+        copied = pickle.loads(pickle.dumps(pickle.loads(pickle.dumps(filesystem))))
+        assert not copied.exists(path)
+        with pytest.raises(ValueError, match="pickled"):
+            copied.pipe(path, b"")
+    pickle.loads(pickle.dumps(filesystem)).pipe(path, b"")
+
+
+def test_transaction_replaces_a_directory_by_a_file(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.pipe({path + "/table/part": b"", path + "/other/part": b""})
+    with filesystem.transaction:
+        filesystem.rm([path + "/table", path + "/other"], recursive=True)
+        for content in b"first", b"second":
+            filesystem.pipe(path + "/table", content)
+        filesystem.mkdir(path + "/other")
+        with pytest.raises(IsDirectoryError):
+            filesystem.pipe(path + "/other", b"")
+    assert filesystem.cat(path + "/table") == b"second"
