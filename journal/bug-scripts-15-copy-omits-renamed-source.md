@@ -1,6 +1,6 @@
 # scripts-15: fsspec's recursive `copy` returns normally with a partial tree if its source is renamed meanwhile
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on b44e182. Promises: PY14. Also on fd9302c. The cause comes from reading.
 
@@ -8,5 +8,10 @@ Found by a tester, a model, on b44e182. Promises: PY14. Also on fd9302c. The cau
 - Cause: with `recursive`, fsspec's `copy` defaults to `on_error="ignore"`, which drops each `NotFoundError` of `cp_file`.
   `copy` (python/cowstore/filesystem.py) keeps that default.
 
-`test/bugs/testdata/scripts/copy_omits_renamed_source.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+A script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** `on_error` defaults to `"raise"`.
+
+**Test.** `test_recursive_copy_reports_a_vanished_source` was seen to fail without the fix. The script passes.
+
+**Cost.** A program that copies a changing tree must pass `on_error="ignore"`.

@@ -10,4 +10,6 @@ Found by a tester, a model, on b44e182. Promises: PY13, PY5. Also on fd9302c. Th
 - The script passes with 2022.11, so `PYTHON_BINARY` must name an interpreter with a recent fsspec.
 
 `test/bugs/testdata/scripts/cache_transaction_is_not_atomic.sh` showed it in 3 of 3 runs, and its control passes.
-No fix was attempted.
+
+The clients' developer, a model, read the wrappers: `DirFileSystem` never tells the wrapped file system of its transaction, so only a change to fsspec can fix
+every case. No code was tried. docs/python.md states the limit.

@@ -1,5 +1,6 @@
 """Calls to the `cowstore bridge` child process, which runs the Go library. See docs/formats/bridge.md."""
 
+import atexit
 import contextlib
 import errno
 import itertools
@@ -63,7 +64,7 @@ class _Channel:
         with _start_lock:
             self.socket, remote_socket = socket.socketpair()
             self.socket.settimeout(None)
-            weakref.finalize(self, self.socket.close)
+            weakref.finalize(self, self.socket.close).atexit = False
             with remote_socket:
                 socket.send_fds(control, [_encode_message({"buffer_size": BUFFER_SIZE})], [remote_socket.fileno()])
         # The bridge creates the memory file, because some builds of Python, such as conda's, lack os.memfd_create.
@@ -99,6 +100,8 @@ class Bridge:
                 command, stdin=remote_socket.fileno(), stdout=subprocess.DEVNULL, start_new_session=True
             )
         self._finalizer = weakref.finalize(self, _stop_process, process, self._control, os.getpid())
+        self._finalizer.atexit = False  # See _close_bridges.
+        self.lock_numbers: set[int] = set()
         self.pid = process.pid
         self.parent_pid = os.getpid()
         _bridges.add(self)
@@ -119,7 +122,9 @@ class Bridge:
 
     def close(self) -> None:
         """Stop the process and wait for it. In a forked child, only close the inherited descriptors."""
-        self._finalizer()
+        # Calling the finalizer does nothing once the exit handler of weakref has run.
+        if pending := self._finalizer.detach():
+            _stop_process(*pending[2])
         self._idle_channels.clear()
 
     def call_method(
@@ -167,6 +172,7 @@ class Handle:
         self.bridge = bridge
         self.number = next(bridge.handle_numbers)
         self.release = weakref.finalize(self, bridge.release_handle, self.number)
+        self.release.atexit = False
 
     def call_method(self, method: str, **arguments: Any) -> Any:
         return self.bridge.call_method(method, handle=self.number, **arguments)
@@ -198,10 +204,16 @@ class Launcher:
             self._bridge.close()
 
 
-def _close_inherited_bridges() -> None:
-    _start_lock.release()
+@atexit.register
+def _close_bridges() -> None:
+    """At exit, this follows every handler that was registered after the import. Those of weakref would not."""
     for bridge in list(_bridges):
         bridge.close()
+
+
+def _close_inherited_bridges() -> None:
+    _start_lock.release()
+    _close_bridges()
 
 
 os.register_at_fork(

@@ -10,7 +10,7 @@ from typing import Any, Literal, overload
 from ._bridge import Handle, Launcher
 from ._commit import PendingCommit, build_unknown_error
 from ._errors import BridgeError, NotDirectoryError, NotFoundError
-from ._files import BinaryReader, BinaryWriteMode, BinaryWriter, TextWriteMode, TextWriter, parse_mode
+from ._files import BinaryReader, BinaryWriteMode, BinaryWriter, TextReader, TextWriteMode, TextWriter, parse_mode
 from ._info import FileInfo, StrPath
 from ._lock import Lock, LockInfo
 from ._operations import Operations
@@ -64,7 +64,7 @@ class Client(Operations[FileInfo]):
         encoding: str = "utf-8",
         errors: str | None = None,
         newline: str | None = None,
-    ) -> io.TextIOWrapper:
+    ) -> TextReader:
         ...
 
     @overload
@@ -109,7 +109,7 @@ class Client(Operations[FileInfo]):
             if if_version is not None or force:
                 raise ValueError(f"if_version and force do not apply to mode={mode!r}")
             reader = BinaryReader(RawReader(self._launcher, path, version))
-            return reader if "b" in mode else io.TextIOWrapper(reader, *text_options)
+            return reader if "b" in mode else TextReader(reader, *text_options)
         if version is not None:
             raise ValueError(f"version={version} does not apply to mode={mode!r}; use if_version")
         pending = PendingCommit(self._launcher.get_bridge())

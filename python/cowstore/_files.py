@@ -4,8 +4,10 @@ import enum
 import io
 import os
 import sys
+import threading
 import traceback
 import warnings
+from collections.abc import Callable
 from typing import Any, Literal
 
 from ._errors import ConflictError
@@ -54,6 +56,27 @@ class BinaryReader(RepeatableReads, io.BufferedReader):  # type: ignore[misc]  #
         return self._read_text_chunk(size if size >= 0 else _READ_BUFFER_SIZE)
 
 
+class TextReader(io.TextIOWrapper):
+    """A file in text mode. It requires a seek after an interrupted decoder has dropped the bytes that it was given."""
+
+    buffer: "BinaryReader | BinaryWriter"
+
+    def _call_read(self, method: Callable[..., str], size: int | None) -> str:
+        try:
+            return method(self, size)
+        except (TypeError, ValueError):
+            raise
+        except BaseException:
+            self.buffer._needs_seek = True
+            raise
+
+    def read(self, size: int | None = -1) -> str:
+        return self._call_read(io.TextIOWrapper.read, size)
+
+    def readline(self, size: int = -1) -> str:  # type: ignore[override]  # The stubs of io conflict.
+        return self._call_read(io.TextIOWrapper.readline, size)
+
+
 class _State(enum.Enum):
     """What the next close() of a writer has to do."""
 
@@ -97,13 +120,14 @@ class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  #
         self._exception_at_open = sys.exc_info()[1]
         self._state = _State.NORMAL
         self._was_opened_in_finalizer = _is_in_finalizer()
+        self._write_lock = threading.RLock()  # Held by each write, and by Transaction.commit.
         self._monitors: list[WriteMonitor] = []
         super().__init__(raw, _WRITE_BUFFER_SIZE)
         self._monitor_method(self, "write")
 
     def _monitor_method(self, file: io.IOBase, name: str) -> None:
         """Make an interrupted call of a method of `file` abort the transaction."""
-        monitor = WriteMonitor(file, getattr(type(file), name))
+        monitor = WriteMonitor(file, getattr(type(file), name), self._write_lock)
         setattr(file, name, monitor.call)
         self._monitors.append(monitor)
         self._pending.write_monitors.append(monitor)
@@ -196,7 +220,7 @@ class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  #
             warnings.warn(f"{self.name!r} was not closed, so it was not committed", RuntimeWarning, source=source)
 
 
-class TextWriter(io.TextIOWrapper):
+class TextWriter(TextReader):
     """A BinaryWriter, which is its `buffer`, in text mode."""
 
     buffer: BinaryWriter

@@ -1,13 +1,17 @@
 """File objects for the parts of fsspec that need more than the interface of module io."""
 
 import contextlib
+import functools
 import os
 import pathlib
+import sys
 import tempfile
+import traceback
 from collections.abc import Callable
 from typing import Any
 
 from fsspec.caching import BaseCache, MMapCache
+from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile
 
 from ._files import BinaryReader
@@ -101,3 +105,17 @@ def open_deferred_writer(transaction: Transaction, path: str, mode: Any, **optio
     file = transaction.open(path, mode, **options)
     file.commit, file.discard = transaction.commit, transaction.abort
     return file
+
+
+def attach_to_archive(file: Any) -> None:
+    """If a ZipFileSystem is opening `file`, make its close() commit it. fsspec leaves that to a finalizer."""
+    for frame, _ in traceback.walk_stack(sys._getframe()):
+        if frame.f_code is ZipFileSystem.__init__.__code__:
+            archive = frame.f_locals["self"]
+            archive.close = functools.partial(_close_archive, archive.close, file)
+            return
+
+
+def _close_archive(write_directory: Callable[[], None], file: Any) -> None:
+    write_directory()
+    file.close()

@@ -2,6 +2,7 @@
 
 import errno
 import functools
+import threading
 import weakref
 from collections.abc import Callable
 from typing import Any
@@ -16,7 +17,8 @@ class WriteMonitor:
     the misses of a cache without entries.
     """
 
-    def __init__(self, file: object, method: Callable[[Any, Any], Any]) -> None:
+    def __init__(self, file: object, method: Callable[[Any, Any], Any], lock: threading.RLock) -> None:
+        self._lock = lock
         self._file = weakref.ref(file)  # A cycle would delay the file's finalizer.
         self._method = method
         self._finished_count = 0
@@ -31,7 +33,8 @@ class WriteMonitor:
         if file is None:
             raise AbortedError(errno.ECANCELED, "the file was garbage collected without close()")
         try:
-            result = self._method(file, argument)
+            with self._lock:
+                result = self._method(file, argument)
         except (TypeError, ValueError, BufferError):
             self._finished_count += 1  # A closed file and an invalid argument lose no data.
             raise

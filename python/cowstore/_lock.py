@@ -31,6 +31,7 @@ class Lock:
         self._handle = handle
         self._is_held = True
         handle.release.detach()  # Garbage collection must not unlock.
+        handle.bridge.lock_numbers.add(handle.number)
 
     def __enter__(self) -> "Lock":
         return self
@@ -45,6 +46,7 @@ class Lock:
         the background.
         """
         was_held, self._is_held = self._is_held, False
+        self._handle.bridge.lock_numbers.discard(self._handle.number)
         if was_held and self._handle.bridge.is_open:
             try:
                 with contextlib.suppress(Error):

@@ -101,6 +101,8 @@ class RawReader(_RawFile):
         try:
             return super()._fill_buffer(buffer)
         except BridgeError:
+            if self._handle.bridge.lock_numbers:
+                raise  # No later call would report that the locks have ended.
             return super()._fill_buffer(buffer)  # Starts another bridge.
 
     def close(self) -> None:

@@ -1,5 +1,6 @@
 """Transactions over several paths."""
 
+import contextlib
 import os
 from typing import Any, overload
 
@@ -89,12 +90,14 @@ class Transaction(Operations[None]):
         After ConflictError, NoQuorumError, OverloadedError, QuotaExceededError, LockLostError or StaleError it can be
         called again, perhaps after save_as.
         """
-        with self._pending.abort_on_error():
-            for file in self._files:
-                if not file.closed:
-                    file.flush()
-        result = self._pending.commit()
-        self._close_files()
+        with contextlib.ExitStack() as locks:
+            with self._pending.abort_on_error():
+                for file in self._files:
+                    locks.enter_context((file.buffer if isinstance(file, TextWriter) else file)._write_lock)
+                    if not file.closed:
+                        file.flush()
+            result = self._pending.commit()
+            self._close_files()
         return result
 
     def require_locks(self, *locks: Lock) -> None:

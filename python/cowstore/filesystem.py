@@ -7,11 +7,13 @@ import datetime
 import errno
 import functools
 import glob
+import inspect
 import os
 import posixpath
 import threading
 import time
 from collections.abc import Callable, Iterator
+from pathlib import PurePosixPath
 from typing import Any, TypeVar, cast
 
 from fsspec import AbstractFileSystem
@@ -23,7 +25,7 @@ from fsspec.utils import isfilelike
 from ._client import Client
 from ._errors import InvalidArgumentError, NotDirectoryError, NotFoundError
 from ._files import parse_mode
-from ._fsspec_files import CacheableReader, open_deferred_writer
+from ._fsspec_files import CacheableReader, attach_to_archive, open_deferred_writer
 from ._fsspec_moves import check_renames, drop_descendants, is_pattern, list_matches, pair_paths
 from ._fsspec_transaction import PlanningTransaction, UnknownEntryError, trace_symlinks
 from ._fsspec_trees import create_local_parents, list_parents_below, open_local_output, resolve_source
@@ -160,7 +162,9 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         options = _select_options(options, _OPEN_OPTIONS)
         if parse_mode(mode) == "r":
             return self._read_path(path, functools.partial(self.client.open, mode=mode, **options))
-        return self._open_writer(path, mode, autocommit, **options)
+        file = self._open_writer(path, mode, autocommit, **options)
+        attach_to_archive(file)
+        return file
 
     @_plan_changes
     def _open_writer(self, path: str, mode: Any, autocommit: bool, **options: Any) -> Any:
@@ -391,7 +395,18 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         for root in self._list_roots(path1, recursive) or ():
             with contextlib.suppress(*_ABSENCE_ERRORS):
                 roots[root] = self.info(root)["path"]
-        super().copy(path1, path2, recursive, *arguments, roots=roots if recursive else None, **options)
+        options |= {"roots": roots if recursive else None, "copied_sources": set()}
+        call = inspect.signature(super().copy).bind(path1, path2, recursive, *arguments, **options)
+        # By default, a recursive copy of fsspec would omit each source that has vanished.
+        call.arguments["on_error"] = call.arguments.get("on_error") or "raise"
+        super().copy(*call.args, **call.kwargs)
+
+    def _check_overlap(self, source: str, destination: str, roots: dict[str, str], copied_sources: set[str]) -> None:
+        """Raise ValueError if `destination` is an entry below `roots` that is still to be copied."""
+        copied_sources.add(source)
+        is_below_root = any(str(parent) in roots for parent in PurePosixPath(destination).parents)
+        if is_below_root and destination not in copied_sources and self.lexists(destination):
+            raise ValueError(f"copying {source!r} to {destination!r} would overwrite another source of the same call")
 
     @_plan_changes
     def cp_file(self, path1: str, path2: str, roots: dict[str, str] | None = None, **options: Any) -> None:
@@ -405,6 +420,7 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             link = self._find_symlink([*parents, path2] if is_directory else parents)
         if is_directory:
             return self._copy_directory(path2, link)
+        self._check_overlap(path1, path2, roots or {}, options.get("copied_sources", set()))
         with contextlib.ExitStack() as stack:
             if link is None:
                 target, destination = self._get_target(), self._resolve_path(path2, follow_last=parents is None)

@@ -1,6 +1,7 @@
 """Patterns, options and failures of fsspec's calls."""
 
 import contextlib
+import gc
 import pathlib
 import pickle
 from typing import Any
@@ -72,9 +73,9 @@ def test_copy_and_move_apply_version_options(filesystem: CowstoreFileSystem, pat
     filesystem.pipe({scene: b"base", draft: b"mine"})
     base_version = filesystem.info(scene)["version"]
     filesystem.pipe(scene, b"theirs")
-    for method in filesystem.copy, filesystem.mv:
+    for method in "copy", "mv":
         with pytest.raises(ConflictError):
-            method(draft, scene, if_version=base_version)
+            getattr(filesystem, method)(draft, scene, if_version=base_version)
     filesystem.copy(scene, draft, version=base_version)
     filesystem.mv(draft, scene, if_version=filesystem.info(scene)["version"])
     assert filesystem.cat(scene) == b"base"
@@ -99,3 +100,32 @@ def test_transaction_replaces_a_directory_by_a_file(filesystem: CowstoreFileSyst
         with pytest.raises(IsDirectoryError):
             filesystem.pipe(path + "/other", b"")
     assert filesystem.cat(path + "/table") == b"second"
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("is_closed", [True, False])
+def test_zip_file_system_commits_only_by_close(filesystem: CowstoreFileSystem, path: str, is_closed: bool) -> None:
+    archive = fsspec.filesystem("zip", fo="cowstore://" + path, mode="w")
+    with archive.open("scene", "wb") as file:
+        file.write(b"scene")
+    if is_closed:
+        archive.close()
+    del archive, file
+    gc.collect()
+    assert filesystem.exists(path) == is_closed
+
+
+def test_recursive_copy_reports_a_vanished_source(
+    filesystem: CowstoreFileSystem, path: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    filesystem.pipe(path + "/show/scene", b"")
+    monkeypatch.setattr(filesystem, "_copy_directory", lambda *_: filesystem.client.remove(path + "/show/scene"))
+    with pytest.raises(FileNotFoundError):
+        filesystem.copy(path + "/show", path + "/backup", recursive=True)
+
+
+def test_recursive_copy_overwrites_no_pending_source(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.pipe({path + "/a/f": b"inner", path + "/a/a/f": b"deep"})
+    with pytest.raises(ValueError, match="another source"):
+        filesystem.copy(path + "/a/", path + "/", recursive=True)
+    assert filesystem.cat(path + "/a/f") == b"inner"

@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import random
 import signal
+import subprocess
 import sys
 import threading
 from collections.abc import Callable, Iterator
@@ -184,7 +185,63 @@ def test_reader_continues_after_sigterm_to_the_bridge(client: Client, path: str)
     write_file(client, path, b"content")
     for _ in range(5):
         with Client(cache_size=0) as other, other.open(path, "rb") as reader:
-            os.kill(other._launcher.get_bridge().pid, signal.SIGTERM)
+            os.kill(get_bridge_pid(other), signal.SIGTERM)
             for _ in range(20):
                 reader.seek(0)
                 assert reader.read() == b"content"
+
+
+def test_reader_reports_an_exit_of_the_bridge_that_released_a_lock(client: Client, path: str) -> None:
+    write_file(client, path, b"content")
+    with client.lock(path), client.open(path, "rb") as reader:
+        os.kill(get_bridge_pid(client), signal.SIGKILL)
+        os.waitid(os.P_PID, get_bridge_pid(client), os.WEXITED | os.WNOWAIT)
+        with pytest.raises(cowstore.BridgeError):
+            reader.read()
+        assert reader.read() == b"content"
+
+
+def test_exit_handler_that_precedes_the_client_commits(client: Client, path: str) -> None:
+    program = f"""
+import atexit, cowstore
+atexit.register(lambda: file.close())
+client = cowstore.Client()
+file = client.open({path!r}, "wb")
+file.write(b"content")
+"""
+    environment = {**os.environ, "PYTHONPATH": os.path.dirname(cowstore.__path__[0])}
+    subprocess.run([sys.executable, "-c", program], env=environment, check=True, timeout=TIMEOUT_SECONDS)
+    assert read_file(client, path) == b"content"
+
+
+def test_write_during_a_commit_is_not_acknowledged(client: Client, path: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    transaction = client.begin()
+    file, send_commit, writes = transaction.open(path, "wb"), transaction._pending.handle.call_method, []
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+
+        def commit_after_write(method: str, **arguments: object) -> object:
+            writes.append(pool.submit(file.write, b"late"))
+            concurrent.futures.wait(writes, timeout=0.2)
+            return send_commit(method, **arguments)
+
+        monkeypatch.setattr(transaction._pending.handle, "call_method", commit_after_write)
+        transaction.commit()
+    assert isinstance(writes[0].exception(), ValueError)
+
+
+@pytest.mark.parametrize("method", ["read", "readline", "__next__"])
+def test_interrupted_decoder_skips_no_text(
+    client: Client, path: str, monkeypatch: pytest.MonkeyPatch, method: str
+) -> None:
+    def interrupt(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    write_file(client, path, b"line\n")
+    with client.open(path, "r") as file:
+        with monkeypatch.context() as patches, pytest.raises(KeyboardInterrupt):
+            patches.setattr("encodings.utf_8.IncrementalDecoder._buffer_decode", interrupt)
+            getattr(file, method)()
+        with pytest.raises(cowstore.Error, match="seek"):
+            file.read()
+        file.seek(0)
+        assert file.read() == "line\n"

@@ -20,7 +20,7 @@ type TreeOptions struct {
 
 func (o TreeOptions) validate() error {
 	for _, pattern := range o.Exclude {
-		if _, err := path.Match(pattern, ""); err != nil || strings.Contains(pattern, "**") {
+		if _, err := matchName(pattern, ""); err != nil || strings.Contains(pattern, "**") {
 			return errcode.InvalidArgument.Errorf("exclusion pattern %q is invalid: use *, ? and [a-z] within names", pattern)
 		}
 	}
@@ -36,7 +36,14 @@ func (o TreeOptions) isExcluded(localRoot, localPath string, isDirectory bool) b
 			pattern = strings.TrimPrefix(path.Clean(pattern), "/")
 			subject, _ = filepath.Rel(localRoot, localPath)
 		}
-		isMatch, _ := path.Match(pattern, subject)
+		isMatch, _ := matchName(pattern, subject)
 		return isMatch && (isDirectory || !needsDirectory)
 	})
+}
+
+var negationReplacer = strings.NewReplacer(`\\`, `\\`, `\[`, `\[`, "[!", "[^")
+
+// matchName is path.Match that also negates a class by an exclamation mark, as a shell does.
+func matchName(pattern, name string) (bool, error) {
+	return path.Match(negationReplacer.Replace(pattern), name)
 }

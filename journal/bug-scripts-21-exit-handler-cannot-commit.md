@@ -1,0 +1,13 @@
+# scripts-21: An `atexit` handler that was registered before the first call cannot commit
+
+Status: fixed
+
+The tester of scripts, a model, found it. The file was not stored.
+
+**Cause.** The exit handler of `weakref` ran first, and stopped the bridge.
+
+**Fix.** The bridges stop in a handler that is registered at the import of the package. One from before the import still runs too late.
+
+**Test.** `test_exit_handler_that_precedes_the_client_commits` was seen to fail without the fix.
+
+**Cost.** None.
