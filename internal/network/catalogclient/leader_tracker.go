@@ -70,8 +70,8 @@ func (l *leaderTracker) setConfirmedAddress(address string) {
 	l.confirmedAddress = address
 }
 
-// confirmLeader precedes a mutation, whose outcome a silent follower would make unknown. Unless address is confirmed, it
-// sends a read, and returns a failure of the replica as one that has executed nothing.
+// confirmLeader precedes a mutation, whose outcome a silent follower would make unknown. Unless address is confirmed,
+// it sends a read, and returns a failure of the replica as one that has executed nothing.
 func (l *leaderTracker) confirmLeader(ctx context.Context, address string) error {
 	l.mutex.Lock()
 	isConfirmed := address == l.confirmedAddress
