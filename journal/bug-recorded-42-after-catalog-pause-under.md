@@ -14,3 +14,5 @@ the catalog accepted it.
 
 **Test.** In `TestRefusedBacklogDrainsOnceTheCatalogAccepts`, 845 of 1,000 commits failed without the fix. With it, the same run
 on real processes drained within 8 s of the pause, and no call failed afterwards.
+
+A new tester, a model, repeated the pause at only 1,150 calls/s: the backlog drained within 5 s, and no call failed after that.

@@ -9,5 +9,4 @@ its blocks looked stalled until its next sync confirmed them.
 
 **Cost.** A real stall is reported 10 s later.
 
-A new tester, a model, saw two drains of intact blocks succeed and a real stall fail, but did not repeat the case with
-missing rows.
+A new tester, a model, reran that script, whose six drains all ended without an error, and saw a real stall still fail.
