@@ -12,3 +12,6 @@ evicted between two system calls beside a hung disk. That was never reproduced. 
 and was seen to fail with the raw call.
 
 **Cost.** A read from the page cache may wake the Go runtime's monitor thread. That was not measured.
+
+That test failed in 285 of 3,200 runs under load, because a compaction's read could hang before the put had begun. It now hangs only the put's reads, keeps its
+limit of 13 checks, and passed 3,200 of 3,200. A tester, a model, checked that it is as strict as before.

@@ -55,7 +55,6 @@ if has_program gcc "race detector"; then
 	volume_tests+='|TailLatency|SaturatedCluster|HoldTheirPeak|Repeated|InterleavedWriters|MoveFewBytes'
 	volume_tests+='|KeepOpenReportsTheLimit|FullTransaction|TreeAboveTheLimits|WorkOfOneCommit|UsageDoesNotOverflow'
 	volume_tests+='|QuotaBoundsEntries|WalkOfNestedDeleted|FullPassRunsDaily|Scenario09|ListingsArePaged|ForSilentServer'
-	volume_tests+='|DiskHangsDuringASweep'
 	CGO_ENABLED=1 RAPID_CHECKS=3 run_go_tests -race -skip "$volume_tests" "${concurrent_packages[@]}"
 	CGO_ENABLED=1 run_go_tests -race ./test/cli -run 'TestFileCommands|TestDemo'
 fi
