@@ -11,3 +11,6 @@ It remains for asynchronous I/O, and where the mount may not trace the writer. N
 change of FUSE.
 
 `testWriteWithoutAppend` failed on the code without the fix, and passes with it. Its script passes. Cost: none.
+
+We tried trusting every offset that differs from the size. The script for `io_submit` passed, but `TestAppendsNeedNoClose` lost an
+append ("124" for "1234"), so we removed it.

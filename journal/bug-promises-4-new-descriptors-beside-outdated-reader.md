@@ -12,3 +12,6 @@ descriptor died of SIGBUS. The first reader got `ESTALE`, and its mapping SIGBUS
 v0.2.0 passes the script, but lets the first reader mix two versions. The tester attempted no fix.
 
 **Test.** `test/bugs/testdata/promises/new_descriptors_beside_outdated_reader.sh`
+
+**Attempt.** We let new descriptors share the inode and fill its page cache. The script passed, but
+`testCachedPagesBesideOutdatedReader` failed: the kernel served those pages to the outdated reader, which mixed two versions. We removed it.

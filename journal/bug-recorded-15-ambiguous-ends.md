@@ -12,3 +12,6 @@ although only its children wrote. These cases remain, and no fix is possible fro
 
 Diverting these would silently withhold the output of jobs that have succeeded. The previous version stays in the
 history.
+
+For the third case, we tried counting a shell as a wrapper although it has written. The script passed, but
+`{ killed || echo skipped; } > file`, which exits with 0, then had its output only under a recovery name, in bash and in dash. We removed it.

@@ -16,3 +16,6 @@ without that, and passes with it, as does the script in its earlier form.
 What remains: a writer with only a shared lock, and stores to a mapping beside a holder that has the file mapped. A revert
 there would remove bytes that the survivors rely on, as in writes-10, or their own stores. A writeback names no process,
 and `testKilledHolderOfSharedMemory`, which must keep the stores, makes the same calls as the present script.
+
+We tried reverting after every kill. The script passed, but `testKilledHolderOfSharedMemory` failed: a survivor whose own stores
+had succeeded got `EIO`. `testKilledWriterBesideSharedLock` failed too, because visible bytes vanished under a held lock. We removed it.

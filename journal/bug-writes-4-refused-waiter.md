@@ -1,6 +1,6 @@
 # writes-4: A job that is refused a lock makes the holder's save a conflict
 
-Status: open
+Status: fixed
 
 The tester of the fixes, a model, found this regression from [the list of locked
 writes](bug-recorded-4-truncation-before-lock.md). The refused job's truncation kept the holder's later writes, so its
@@ -12,7 +12,11 @@ base.
 Four competing loops still left conflict copies. A refused job's draft was no longer empty after its first rebase, so a
 second one was a conflict. A draft without writes of its own counts as empty.
 
-What remains: in 6,000 attempts of those loops on a loaded 8-core VM, 4 requests failed with `EBUSY` and 1 left a
+After that, in 6,000 attempts of those loops on a loaded 8-core VM, 4 requests failed with `EBUSY` and 1 left a
 conflict copy. We first blamed a grant between another waiter's open and its request. A log then showed that the previous
 holder's close commits such a waiter's truncation. An attempt to leave that draft uncommitted gave more than 10 conflict
-copies in 3,000 attempts, so we removed it, and time ran out.
+copies in 3,000 attempts, so we removed it.
+
+That truncation was not marked as preceding a lock, because its job had requested none yet. An `O_TRUNC` now counts as such while
+its mount holds the whole file. `testReleaseBeforeWaitersRequest` failed without that, and passes with it. The script failed in 3 of
+3 runs before, and passed in 4 of 4 (9,600 attempts) after. Cost: none.

@@ -11,4 +11,5 @@ to 64 KiB by content. The lock still fails with `EBUSY`, and loses nothing, afte
 truncation within a joined period keeps its earlier writes too.
 
 A `touch` on a mount now updates the list's fingerprint in the same commit. `testTruncationBeforeTouch` failed without
-that, and passes with it. What remains, because time ran out: the 2,000 writes, and a change of the time by the library.
+that, and passes with it. What remains: the 2,000 writes, and a change of the time by the library.
+We did not build a coarser list for the overflow: it would keep bytes that the truncation removes, which is worse than the error.

@@ -7,3 +7,6 @@ code diverted it. `xargs` closes its output after a later child has succeeded, a
 close it is indistinguishable from the shell of `{ monitor & work; kill $!; } > log`, whose output must be published.
 Waiting for the exit status would make such a `close` return before its commit, so we made no change. The previous
 version stays in the history, and `xargs` reports the failure.
+
+We tried ignoring a sibling that had ended before the kill. The script passed, but `{ monitor & sleep 0.5; kill $!; wait; } > log`,
+which exits with 0, then had its output only under a recovery name, in bash and in dash. We removed it.

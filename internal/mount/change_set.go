@@ -42,7 +42,7 @@ type truncation struct {
 	hasRemovedBytes  bool
 	// isTruncatedAtOpen means that truncatedVersion was current at truncatedAt.
 	isTruncatedAtOpen bool
-	// isTruncationDeferred means that a lock was requested at once, so the writes of its holders are no conflict.
+	// isTruncationDeferred means that a lock was held or requested at once, so its holders' writes are no conflict.
 	isTruncationDeferred bool
 }
 

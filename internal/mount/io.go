@@ -278,6 +278,10 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
 	const noRequestID = 0
 	err := p.modifyFile(handle, noRequestID, 0, func(d *draft) error {
 		d.inode.usesWriteAheadLog.Store(false)
+		if p.locks.hasWholeLock(d.inode) {
+			// The holder's release may commit the truncation before the opener has requested the lock.
+			d.changes.isTruncationDeferred = true
+		}
 		defer func() { d.changes.isTruncatedAtOpen = true }()
 		return d.truncate(0)
 	})

@@ -133,6 +133,11 @@ func (t *lockTable) hasPartialLock(n *kernelInode) bool {
 	return slices.ContainsFunc(t.listHolders(n), (*lockHolder).hasPartialLock)
 }
 
+// hasWholeLock reports whether this mount has an exclusive lock on all of n's file.
+func (t *lockTable) hasWholeLock(n *kernelInode) bool {
+	return slices.ContainsFunc(t.listHolders(n), (*lockHolder).hasWholeLock)
+}
+
 // hasExclusiveLock reports whether the kernel's lock owner has an exclusive range of n's file.
 func (t *lockTable) hasExclusiveLock(n *kernelInode, owner uint64) bool {
 	return slices.ContainsFunc(t.listHolders(n),

@@ -72,7 +72,7 @@ func readWriteLog(content io.ReaderAt, info cowstore.FileInfo) (log writeLog, er
 func (d *draft) encodeWriteLog() (encoded []byte, err error) {
 	n := d.inode
 	if n.diversion != nil || n.reader == nil || len(d.changes.ranges) > maxLoggedRangeCount ||
-		!d.changes.isTruncationDeferred && !slices.ContainsFunc(d.volume.locks.listHolders(n), (*lockHolder).hasWholeLock) {
+		!d.changes.isTruncationDeferred && !d.volume.locks.hasWholeLock(n) {
 		return nil, nil
 	}
 	var log writeLog

@@ -97,6 +97,7 @@ func TestLocks(t *testing.T) {
 		"a truncation keeps later writes":            testTruncationBeforeLock,
 		"a truncation removes no unlocked save":      testTruncationBeforeUnlockedSave,
 		"a queue of truncators is as on one disk":    testQueueOfTruncators,
+		"a release before a waiter's request":        testReleaseBeforeWaitersRequest,
 		"a truncation divides a holder's writes":     testHolderAroundTruncation,
 		"a truncation removes no other range":        testTruncationBeforeRangeLock,
 		"a touch fails no truncator":                 testTruncationBeforeTouch,

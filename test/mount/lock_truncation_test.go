@@ -230,3 +230,20 @@ func testTruncationWithWrongClocks(t *testing.T, m *mount) {
 	assert.Empty(t, readContent(t, afterSave))
 	assert.ErrorIs(t, setFlock(beforeSave, unix.LOCK_EX), unix.EBUSY)
 }
+
+// The holder's release commits the truncation of a waiter that has not requested the lock yet.
+func testReleaseBeforeWaitersRequest(t *testing.T, m *mount) {
+	peer := m.startPeer()
+	m.putContent("lock", "")
+	holder := m.openFile("lock", os.O_RDWR)
+	require.NoError(t, setFlock(holder, unix.LOCK_EX))
+	refused := peer.beginSave("lock", "")
+	require.ErrorIs(t, setFlock(refused, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	writeAt(t, holder, "holder", 0)
+	require.NoError(t, holder.Sync())
+	waiter := m.beginSave("lock", "")
+	require.NoError(t, cmp.Or(refused.Close(), setFlock(holder, unix.LOCK_UN), setFlock(waiter, unix.LOCK_EX)))
+	writeAt(t, waiter, "w", 0)
+	require.NoError(t, waiter.Sync())
+	require.Equal(t, "w", m.getSingleMatch("*"))
+}
