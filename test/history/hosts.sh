@@ -1,4 +1,4 @@
-# shellcheck disable=SC2034,SC2046,SC2183 # run_faults.sh sources this file, and addresses are split into words on purpose.
+# shellcheck disable=SC2034,SC2046,SC2183 # faults.sh sources this file, and addresses are split into words on purpose.
 # The script runs in new network, mount and PID namespaces, so its links, mounts and processes end with it.
 # Each host has its own network namespace on one bridge: cN is a catalog replica, bN a block server, wN a workstation.
 if [ -z "$work_directory" ]; then
