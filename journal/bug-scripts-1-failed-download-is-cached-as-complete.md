@@ -16,3 +16,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_failed_get_changes_no_local_file` was seen to fail without the fix. The script passes.
 
 **Cost.** A replaced file keeps its mode, but not its inode, group or extended attributes.
+
+A new tester, a model, read through the three caches without a failure, and found the regression merges-2 by downloading into an open file.

@@ -16,3 +16,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_zip_file_system_commits_only_by_close` was seen to fail without the fix. The script passes.
 
 **Cost.** One more walk of the stack for each open.
+
+A new tester, a model, wrote archives in transactions and found the regression merges-1; an archive that was dropped, or closed after an exception, committed nothing.

@@ -16,3 +16,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_existing_name_is_no_pattern` was seen to fail without the fix. The script passes.
 
 **Cost.** One lookup for each pattern.
+
+A new tester, a model, got correct results from `cat`, `get` and `copy` of names with brackets, and found the regression merges-3.

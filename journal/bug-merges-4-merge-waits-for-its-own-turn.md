@@ -1,0 +1,11 @@
+# merges-4: A merge waits 20 s for the turn of its own transaction
+
+Status: open
+
+A tester, a model, found it on 3cf80f6. After `Transaction.WaitForTurn`, a commit with `Merge` took 20 s instead of 24 ms, although no other writer was active (O12).
+fd9302c lacks that method, which came with the fix of recorded-50.
+
+**Cause.** From reading: on a contended file `commitMerge` skips the strict attempt, which alone ends a turn. The combiner's `HoldTurn` queues behind that turn,
+and the client extends it up to `MaxTurnDuration`.
+
+**Test.** `test/bugs/testdata/merges/merge_waits_for_its_own_turn.sh` showed it in 2 of 2 runs, and its control passes.
