@@ -1,0 +1,10 @@
+# holders-2: Beside four readers, a killed mount loses a synced commit in WAL mode
+
+Status: open
+
+Found by a tester, a model, on bf98fab. It remains of [pages-3](bug-pages-3-killed-mount-loses-synced-wal-commit.md), shows on fd9302c too, and breaks L3 and M27.
+
+SQLite's fourth read lock is byte 127 of `NAME-shm`, which merges with the connection's lock on byte 128. `GetLk` recognizes only the
+range of exactly that byte, so it reports a shared lock, and the next connection trusts the outdated `NAME-shm`.
+
+`wal_readers_hide_connection_lock.sh` lost the last committed row in 2 of 2 runs. Its control passed.
