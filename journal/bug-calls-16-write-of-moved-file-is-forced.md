@@ -12,3 +12,6 @@ client changed `a` before the commit (PY8). That change remained only in the his
 **Test.** Four cases of `test_moved_file_keeps_its_precondition` were seen to fail without the fix.
 
 **Cost.** One lookup for each such open. The fix needs the current binary as the bridge.
+
+A new tester, a model, got a conflict when another client changed the source of a move over a file, and none for two chained moves and two writes, which
+conflict on fd9302c.

@@ -12,3 +12,5 @@ for all that the client knew. The leader's refusal was then reported as unknown.
 **Test.** `TestSilentFollowerDoesNotMakeARefusalUnknown` was seen to fail without the fix.
 
 **Cost.** One read before an administrative command, and before a client's first commits after a failed try.
+
+A new tester, a model, added an existing user ten times while a follower was paused, and each call exited 4.

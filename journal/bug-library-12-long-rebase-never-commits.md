@@ -18,3 +18,7 @@ whole rebase if the result keeps a replaced node, or if the edit reuses bytes of
 frees all other blocks after each incremental rebase; 600 cases passed. The script passes.
 
 A commit still gets `ErrConflict`, and keeps its data, if three turns expire: that takes a link on which even the other writers' changes need over 20 s.
+
+A new tester, a model, compared 350 rebases that followed a turn of 10 s with a model, at once and again after 25 s of garbage collection (truncations, shifted
+saves, overwritten uploads, growth, 4 and 64 KiB blocks, 50 on servers of v0.1.0), and saw no difference; coverage showed both incremental rebases and
+fallbacks.

@@ -14,3 +14,5 @@ servers while a drained one was stopped.
 **What remains.** Any failed store, and any server that has been down since before the leader's election, still defer it for all partitions, which the script now shows.
 The map drops a failed store, and only heartbeats say that it exists. Ignoring either case would report a block as lost that can return, which is worse.
 An exact answer needs a stored list of each failed store's partitions, and so a new feature level. The client of v0.1.0 cannot be changed.
+
+A new tester, a model, erased two holders while the third was stopped: eight reads failed as unavailable, and the next succeeded once it had returned.

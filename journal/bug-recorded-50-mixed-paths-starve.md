@@ -19,3 +19,6 @@ Python package or transfer command uses `MergeAppends`, and both released librar
 **The mount** repeated a lost append after a random delay, without a turn, so a slow one lost for as long as another writer continued. After four losses it now takes a turn,
 by `Transaction.WaitForTurn`. `TestSlowAppendCommitsBesideASteadyAppender` was seen to fail without that. Cost: the other writers wait for that upload. A turn lasts at
 most 20 s, so it does not cover a longer one.
+
+A new tester, a model, compared 1,034 concurrent commits, 522 of them moved large appends, with a model (holes, three block sizes, garbage collection, killed
+leaders, the library of fd9302c), checked 1,466 appends from five mounts across rotations and killed leaders, saw no wrong byte, and found merges-4.

@@ -14,3 +14,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `TestMistakenSourcesAndDestinationsAreUsageErrors` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, saw `mv`, `clone` and `put -r` refuse a trailing slash for a file, and accept it for a directory.

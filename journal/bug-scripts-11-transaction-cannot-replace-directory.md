@@ -15,3 +15,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_transaction_replaces_a_directory_by_a_file` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, replaced a removed directory by a file in one transaction, and read the right content.

@@ -17,3 +17,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_reader_continues_after_sigterm_to_the_bridge` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, sent SIGTERM to the bridge between two reads of a 20 MiB file, and got the right bytes.

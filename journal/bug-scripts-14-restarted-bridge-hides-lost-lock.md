@@ -18,3 +18,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_reader_reports_an_exit_of_the_bridge_that_released_a_lock` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, sent SIGTERM to a lock holder's bridge, and its reader raised `BridgeError`.

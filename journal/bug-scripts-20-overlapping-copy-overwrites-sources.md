@@ -11,3 +11,6 @@ The tester of scripts, a model, found it. A copy of `/a/a/` to `/a/` replaced `/
 **Test.** `test_recursive_copy_overwrites_no_pending_source` was seen to fail without the fix.
 
 **Cost.** None.
+
+A new tester, a model, saw an overlapping copy into the parent raise `ValueError`, while one without an overlap and a repeated copy into a subdirectory
+succeeded.

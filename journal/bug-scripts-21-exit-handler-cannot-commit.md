@@ -11,3 +11,5 @@ The tester of scripts, a model, found it. The file was not stored.
 **Test.** `test_exit_handler_that_precedes_the_client_commits` was seen to fail without the fix.
 
 **Cost.** None.
+
+A new tester, a model, saw a handler commit that was registered after the import, and found merges-6 with one that was registered before it.

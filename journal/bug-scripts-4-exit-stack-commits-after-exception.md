@@ -16,3 +16,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_exit_stack_commits_nothing_after_a_failed_exit` was seen to fail without the fix. The script passes.
 
 **Cost.** One more walk of the stack for each close.
+
+A new tester, a model, raised from a later callback of an `ExitStack` with a compressed text file, and nothing was committed.

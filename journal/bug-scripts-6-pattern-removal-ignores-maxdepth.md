@@ -15,3 +15,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_maxdepth_limits_a_recursive_pattern` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, removed `**` with `maxdepth=1` and `recursive=True`, which raised `NotEmptyError` and kept the deeper files, as on fd9302c.

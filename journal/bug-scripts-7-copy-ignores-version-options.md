@@ -15,3 +15,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_copy_and_move_apply_version_options` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, copied an old version to another path and onto its own, and got a conflict from `mv` with an outdated `if_version`.

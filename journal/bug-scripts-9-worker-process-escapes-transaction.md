@@ -14,3 +14,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_file_system_pickled_in_a_transaction_only_reads` was seen to fail without the fix. The script passes.
 
 **Cost.** Such a copy stays read-only after the transaction.
+
+A new tester, a model, saw that a `copy.deepcopy` made during a transaction reads, and also stays read-only afterwards.
