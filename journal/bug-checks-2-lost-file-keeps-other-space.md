@@ -1,6 +1,6 @@
 # checks-2: After a crash, one lost file keeps the space of unrelated deleted files
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, by reading. It shows on fd9302c too. It breaks G10: beside a family with an unreadable tree node,
 other families proceed. It is the symptom of [segments-2](bug-segments-2-zeros-wait-for-an-earlier-client.md), without a client
@@ -15,3 +15,5 @@ such blocks. `salvager.inspectReplicas` ends no quarantine while a sweep state h
 all of the cluster's. So each crash of any store keeps one more segment until the lost file is deleted.
 
 Test: `test/bugs/testdata/checks/lost_file_keeps_space_of_other_files.sh`.
+
+**Fix.** That of segments-2, with its test. The script passed, with 4,812 KiB, and was removed.

@@ -39,3 +39,23 @@ run; the reason for the difference is unknown. A cold start is no outage, so the
 **Reopened: recovery can take over 60 s.** On 8 cores of a busy 32-core VM, the script with `RECOVERY_SECONDS=60` passed one of four runs of
 0db939d's code: 217, 215, 341 and 307 publishes/s, after 392 to 397 before the restart. The earlier 762d099 passed one of two.
 No run stayed collapsed. The script needs a whole machine for minutes, so CI does not run it.
+
+**Second fix**, by the block store's developer, a model. Beside other load, those 8 cores sustained only about 240 publishes/s, so the diagnosis used `RATE=200`, at which they
+were about 92% busy. A handshake cost about 3 ms of CPU time there, and the clients made about 50,000 in the first minute. Three things prolonged that:
+
+- Up to 560 pings a second opened connections that no operation needed. About half came from `reportSilentNodes`, which pinged each server that had missed a call in the outage.
+  Among many clients, one answered ping now clears that list. For 5 minutes after an outage, probes of many suspects are 20 ms apart for each client of the cluster.
+- A client preferred connected servers only while its handshakes were slow, so it opened more as soon as they were not. It now does so for the whole minute,
+  which a slow request with slow handshakes extends.
+- The backlog drained at a fixed rate, and displaced new operations. A restart now uses the deferral of a cold start, and the gap begins anew after each deferral.
+
+| Variant, at `RATE=200`, one run each | Publishes/s after 20, 40 and 60 s | Every node restarted | Cold start |
+|---|---|---|---|
+| before | 39, 119, 154 | | |
+| one deferral for both cases, fewer probes | 62, 105, 141 | | 16, 140, 169 |
+| and no pings of silent nodes, a minute on connected servers | 76, 152, 179 | 61, 140, 164 | 61, 148, 175 |
+| and a doubled gap that halves at the usual latency (promises-9) | 77, 137, 168 | 88, 161, 189 | 78, 155, 187 |
+
+A test also showed that a new client's put retried without a pause while all servers were down, because its gap was 0. The gap is now at least 250 ms during an outage.
+
+`TestOneOfManyClientsPingsOnlyOneOfTheRestartedNodes`, `TestGetOpensNoConnectionSoonAfterAnOutage` and `TestOutageOfAllServersCausesFewRetriesAndProbes` failed without their changes.

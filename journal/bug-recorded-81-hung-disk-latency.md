@@ -16,3 +16,7 @@ One attempt failed: with the larger of those two instead of their sum, and witho
 already queued might work, and was not tried.
 
 `go test ./test/harddisk -hung-disk-latency` applies the original limits.
+
+**Second attempt, not kept,** by the block store's developer, a model. In both slow publishes that were traced, a put waited for the hung member for three times its peers' latency
+plus twice the announced delay, although both include the same queueing. With the larger of the two, now together with the fix above, 5 of 240 runs still exceeded 3 s: 3.1, 3.1, 4.3, 4.4
+and 7.6 s. Without it, 2 of 24 did. The three long ones were not traced.

@@ -1,6 +1,6 @@
 # review-2: A pause of 1 s delays a new client's `Open` calls by up to 52 s
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who reviewed the deferral at a cold start. It is a regression of 91d0748. A new client
 opened a file 20 times a second, and the block servers were paused for 1 s during its first upload. The slowest `Open`
@@ -13,3 +13,5 @@ releases one for each gap, which is up to 4 ms for each client. Only block reque
 gap, and fast lookups do not.
 
 **Test.** `test/bugs/testdata/review/brief_pause_defers_opens.sh`.
+
+**Fix.** That of [promises-9](bug-promises-9-outage-backlog-waits-on-idle-cluster.md), with its test. The script passed and was removed: the slowest `Open` took 2.3 s.

@@ -23,11 +23,9 @@ func isCompactionDeferred(err error) bool {
 
 // compactSegment appends a segment's live records to the log, and unlinks the segment once their new rows are durable.
 // Each batch is an ordinary write, so after an error or a crash every row references one intact copy or the other.
+// A segment with quarantined extents is reduced to those instead of unlinked.
 func (r *reclaimer) compactSegment(state *segmentState) error {
-	r.tables.mutex.Lock()
-	isPinned := r.tables.hasUnreadableExtents(state)
-	r.tables.mutex.Unlock()
-	if isPinned {
+	if state.suspectCount.Load() > 0 {
 		return errHasSuspects
 	}
 	mover := blockMover{reclaimer: r, source: state.id}
@@ -47,6 +45,12 @@ func (r *reclaimer) compactSegment(state *segmentState) error {
 		if err := mover.writeBatch(); err != nil {
 			return err
 		}
+	}
+	r.tables.mutex.Lock()
+	isQuarantined := r.tables.countQuarantinedBytes(state.id) > 0
+	r.tables.mutex.Unlock()
+	if isQuarantined {
+		return r.punchSegment(state)
 	}
 	return r.removeSegment(state)
 }

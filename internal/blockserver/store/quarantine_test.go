@@ -2,12 +2,14 @@ package store_test
 
 import (
 	"bytes"
+	"os"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/record"
+	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
@@ -74,4 +76,33 @@ func TestTornWriteIsNotMissingAndIsFreedAfterThreeCycles(t *testing.T) {
 	require.Len(t, f.listFiles("segments"), 1)
 	f.runCycles(1, 2, nil)
 	require.Empty(t, f.listFiles("segments"))
+}
+
+func TestCompactionLeavesOnlyTheQuarantinedExtentsOfASegment(t *testing.T) {
+	f, blocks := newDiskFixture(t, 16<<30), newBlocks(1, 400, 40<<10)
+	f.SeparateSmallBlocks(store.SmallBlockLength)
+	f.putBlocks(blocks, 4)
+	uncommitted := newBlocks(2, 1, 40<<10)
+	f.putBlocks(uncommitted, 1)
+	// The store restarts from its segments alone, in which the last record reads as zeros.
+	copyDirectory := t.TempDir()
+	require.NoError(t, os.CopyFS(copyDirectory+"/segments", os.DirFS(f.options.Directory+"/segments")))
+	require.NoError(t, os.Link(f.options.Directory+"/STORE", copyDirectory+"/STORE"))
+	f.options.Directory = copyDirectory
+	path := f.listFiles("segments")[0]
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	offset := int64(bytes.LastIndex(content, uncommitted[0].Data[:1024]) - record.HeaderSize)
+	require.NoError(t, storetest.OverwriteFile(f.options.FS, path, offset, make([]byte, len(content[offset:]))))
+	f.restart()
+	f.SeparateSmallBlocks(store.SmallBlockLength)
+
+	live := selectBlocks(blocks, 4)
+	f.runCycles(1, 2, live)
+	require.True(t, f.HasQuarantine())
+	require.Less(t, f.Usage().AllocatedBytes, int64(6<<20))
+
+	require.NoError(t, storetest.OverwriteFile(f.options.FS, path, offset, content[offset:]))
+	f.runCycles(1, 2, live)
+	f.requireReadable(append(live, uncommitted...)...)
 }

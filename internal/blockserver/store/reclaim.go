@@ -159,11 +159,12 @@ func (r *reclaimer) findWastefulSegment() *segmentState {
 	var best *segmentState
 	bestRatio := 1.0 / (2 * wasteDivisor)
 	for _, state := range r.tables.segments {
-		if r.tables.hasUnreadableExtents(state) {
+		quarantinedBytes := r.tables.countQuarantinedBytes(state.id)
+		if state.suspectCount.Load() > 0 || quarantinedBytes > 0 && state.UsedBytes == 0 {
 			continue
 		}
 		// The copy is padded too. Without that page, a small segment would be compacted forever.
-		ratio := float64(state.allocatedBytes-state.UsedBytes-segment.PageSize) / float64(state.UsedBytes+1)
+		ratio := float64(state.allocatedBytes-state.UsedBytes-quarantinedBytes-segment.PageSize) / float64(state.UsedBytes+1)
 		if ratio > bestRatio || ratio == bestRatio && (best == nil || state.id < best.id) {
 			best, bestRatio = state, ratio
 		}

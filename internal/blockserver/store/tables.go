@@ -102,7 +102,10 @@ func (t *tables) cloneSpace(state *segmentState) (space segment.Space, isDurable
 	return state.Clone(), state.lastFreeingEdit <= t.durableEditCount
 }
 
-// hasUnreadableExtents reports whether compaction would lose a suspect or a quarantined extent. It requires t.mutex.
-func (t *tables) hasUnreadableExtents(state *segmentState) bool {
-	return state.suspectCount.Load() > 0 || len(t.quarantined[state.id]) > 0
+// countQuarantinedBytes requires the mutex.
+func (t *tables) countQuarantinedBytes(id segment.ID) (byteCount int64) {
+	for _, extent := range t.quarantined[id] {
+		byteCount += extent.Length()
+	}
+	return byteCount
 }

@@ -16,6 +16,12 @@ const (
 	intervalFactor = 32
 	gapPerClient   = 4 * time.Millisecond
 	maxBacklogGap  = 8 * time.Second
+	// That gap doubles if several operations wait. It halves for each fastCountPerHalving consecutive requests that take
+	// at most fastMargin more than the usual, so a cluster with spare capacity gets the backlog quickly.
+	fastCountPerHalving = 4
+	fastMargin          = 20 * time.Millisecond
+	// A gap begins anew when a deferral ends, so that the backlog displaces no new operation. maxGapsPerTurn bounds that.
+	maxGapsPerTurn = 4
 	// Below minPacedClientCount, the clients' own concurrency limits bound the backlog that is in flight.
 	minPacedClientCount = 64
 	// minPacedOutage exceeds an election.
@@ -39,43 +45,62 @@ type backlogQueue struct {
 
 	mutex sync.Mutex
 	// latency is a moving average. So are usualLatency and requestInterval, over the times at which no operation waits.
-	latency, usualLatency, requestInterval               time.Duration
-	lastLatency, lastSuccessAt, lastRetryAt, recoveryEnd time.Duration
-	waiterCount                                          int
+	latency, usualLatency, requestInterval   time.Duration
+	lastSuccessAt, lastRetryAt, lastOutageAt time.Duration
+	waiterCount                              int
 	// startupEnd is recoveryPeriod after the creation of the client. Until deferralEnd, new operations join the backlog.
 	startupEnd, deferralEnd, lastArrivalAt time.Duration
-	// isFailing holds from an outage until the next success.
+	// fastCount is the number of fast requests and lookups since the last that was not.
+	fastCount int
+	// isFailing holds from an outage of block servers until the next success.
 	isFailing bool
 }
 
 func newBacklogQueue(scheduler sched.Scheduler) *backlogQueue {
 	now := scheduler.Now()
 	return &backlogQueue{
-		turn: sched.NewSemaphore(scheduler, 1), lastSuccessAt: now, lastRetryAt: now - maxBacklogGap, recoveryEnd: now,
-		startupEnd: now + recoveryPeriod, deferralEnd: now - maxBacklogGap, lastArrivalAt: now,
+		turn: sched.NewSemaphore(scheduler, 1), lastSuccessAt: now, lastRetryAt: now - maxBacklogGap,
+		lastOutageAt: now - reconnectionPeriod,
+		startupEnd:   now + recoveryPeriod, deferralEnd: now - maxBacklogGap, lastArrivalAt: now,
 	}
 }
 
 func (c *Client) recordLatency(sentAt time.Duration) {
 	now := c.scheduler.Now()
-	isDelayed := c.isDelayedByStartup(now)
-	if isDelayed {
-		c.backlog.extendDeferral(now-sentAt, now)
-	}
-	c.backlog.recordSuccess(sentAt, now, !isDelayed)
+	c.extendDeferral(now-sentAt, now)
+	c.backlog.recordSuccess(sentAt, now, !c.isDelayedByStartup(now))
 }
 
 func (q *backlogQueue) recordSuccess(sentAt, now time.Duration, isUsual bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.latency += (now - sentAt - q.latency) / 8
+	q.addSample(now - sentAt)
 	if q.waiterCount == 0 {
 		if isUsual {
 			q.usualLatency += (now - sentAt - q.usualLatency) / 16
 		}
 		q.requestInterval += (min(now-q.lastSuccessAt, maxRequestInterval) - q.requestInterval) / 16
 	}
-	q.lastLatency, q.lastSuccessAt, q.isFailing = now-sentAt, now, false
+	if q.isFailing {
+		// Lookups are fast while the block servers are down.
+		q.fastCount = 0
+	}
+	q.lastSuccessAt, q.isFailing = now, false
+}
+
+// RecordLookup reports a successful lookup that was sent at sentAt.
+func (c *Client) RecordLookup(sentAt time.Duration) {
+	c.backlog.mutex.Lock()
+	defer c.backlog.mutex.Unlock()
+	c.backlog.addSample(c.scheduler.Now() - sentAt)
+}
+
+// addSample requires the mutex.
+func (q *backlogQueue) addSample(latency time.Duration) {
+	q.latency += (latency - q.latency) / 8
+	if q.fastCount++; latency > fastMargin+q.usualLatency {
+		q.fastCount = 0
+	}
 }
 
 func (q *backlogQueue) addWaiters(count int) {
@@ -84,35 +109,30 @@ func (q *backlogQueue) addWaiters(count int) {
 	q.waiterCount += count
 }
 
-func (q *backlogQueue) recordOutage(now time.Duration) {
+func (q *backlogQueue) recordOutage(now time.Duration, lacksBlockServers bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.isFailing, q.recoveryEnd = true, now+recoveryPeriod
+	q.isFailing, q.lastOutageAt, q.fastCount = q.isFailing || lacksBlockServers, now, 0
 }
 
-// isCongested reports whether, soon after an outage, a lookup or the latest request has been far slower than usual.
-func (q *backlogQueue) isCongested(lookupLatency, now time.Duration) bool {
+func (q *backlogQueue) hadOutageWithin(period, now time.Duration) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	limit := q.getLatencyLimit()
-	return now < q.recoveryEnd &&
-		(lookupLatency > limit || q.lastLatency > limit && now-q.lastSuccessAt < maxRequestInterval)
-}
-
-// getLatencyLimit requires the mutex.
-func (q *backlogQueue) getLatencyLimit() time.Duration {
-	return congestionMargin + congestionFactor*q.usualLatency
+	return now-q.lastOutageAt < period
 }
 
 // takeRetry returns the remaining gap. If that is not positive, it starts the next one.
-func (q *backlogQueue) takeRetry(now time.Duration, clientCount uint64) time.Duration {
+func (q *backlogQueue) takeRetry(turnStart, now time.Duration, clientCount uint64) time.Duration {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	gap := min(intervalFactor*q.requestInterval, time.Duration(clientCount)*gapPerClient, maxBacklogGap)
-	if !q.isFailing {
-		gap = min(gap, latencyFactor*q.latency)
+	if q.isFailing {
+		// A new client has no requestInterval yet, and would retry without a pause.
+		gap = max(gap, backlogPollInterval)
+	} else {
+		gap = min(gap, latencyFactor*q.latency) * time.Duration(min(q.waiterCount, 2)) >> (q.fastCount / fastCountPerHalving)
 	}
-	remaining := max(q.lastRetryAt, q.deferralEnd) + gap - now
+	remaining := min(max(q.lastRetryAt, q.deferralEnd)+gap, turnStart+maxGapsPerTurn*gap) - now
 	if remaining <= 0 {
 		q.lastRetryAt = now
 	}
@@ -134,8 +154,8 @@ func (c *Client) waitInBacklog(ctx context.Context, startedAt time.Duration) {
 		return
 	}
 	defer q.turn.Release()
-	for {
-		remaining := q.takeRetry(c.scheduler.Now(), clientCount)
+	for turnStart := c.scheduler.Now(); ; {
+		remaining := q.takeRetry(turnStart, c.scheduler.Now(), clientCount)
 		if remaining <= 0 || sched.Sleep(ctx, c.scheduler, min(remaining, backlogPollInterval)) != nil {
 			return
 		}
@@ -150,9 +170,8 @@ func (c *Client) PaceOperation(ctx context.Context, startedAt time.Duration, has
 	case !c.isPaced():
 		return false
 	case hasLackedLeader && now-startedAt >= minPacedOutage:
-		c.backlog.recordOutage(now)
-	case c.isDelayedByStartup(now) && c.backlog.extendDeferral(now-startedAt, now):
-	case !c.backlog.isCongested(now-startedAt, now):
+		c.backlog.recordOutage(now, false)
+	case !c.extendDeferral(now-startedAt, now):
 		return false
 	}
 	c.waitInBacklog(ctx, startedAt)
@@ -162,7 +181,7 @@ func (c *Client) PaceOperation(ctx context.Context, startedAt time.Duration, has
 // paceRetry precedes the next round of a get or put that began at startedAt, and has found none of its servers.
 func (c *Client) paceRetry(ctx context.Context, startedAt time.Duration) {
 	if c.isPaced() {
-		c.backlog.recordOutage(c.scheduler.Now())
+		c.backlog.recordOutage(c.scheduler.Now(), true)
 		c.waitInBacklog(ctx, startedAt)
 	}
 }

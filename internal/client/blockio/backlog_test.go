@@ -1,7 +1,11 @@
 package blockio_test
 
 import (
+	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -11,6 +15,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/testutil/memorycluster/blocklayer"
 )
@@ -130,4 +135,73 @@ func TestSlowGetDefersOperationsOnlyOfANewClientWithSlowHandshakes(t *testing.T)
 			require.False(t, client.DeferOperation(ctx))
 		})
 	}
+}
+
+func TestBacklogDrainsQuicklyAtTheUsualLatency(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		client := h.newQuietClient(2000)
+		var operations sync.WaitGroup
+		outageStart, start := sched.System.Now()-3*time.Second, time.Now()
+		for range 200 {
+			client.RecordLookup(outageStart)
+			operations.Go(func() {
+				client.PaceOperation(ctx, outageStart, true)
+				client.RecordLookup(sched.System.Now() - 5*time.Millisecond)
+			})
+			synctest.Wait()
+		}
+		operations.Wait()
+		require.Less(t, time.Since(start), 150*time.Second)
+	})
+}
+
+// idlePool is a fakePool whose handshakes are fast.
+type idlePool struct {
+	*fakePool
+	pingCount atomic.Int64
+}
+
+func (*idlePool) GetHandshakeDelay() time.Duration { return 0 }
+
+func (p *idlePool) Call(
+	ctx context.Context, address string, method *rpc.Descriptor, body []byte, payload [][]byte,
+) (rpc.Message, error) {
+	if method == protocol.Ping.Descriptor {
+		p.pingCount.Add(1)
+	}
+	return p.fakePool.Call(ctx, address, method, body, payload)
+}
+
+func TestGetOpensNoConnectionSoonAfterAnOutage(t *testing.T) {
+	runOnCluster(t, 3, func(t *testing.T, h *harness) {
+		pointer := h.putBlocks(1)[0]
+		for _, connected := range h.GetRoute(pointer.ID.Partition).Members {
+			pool := &idlePool{fakePool: &fakePool{Caller: h, connectionCount: 1, connectedAddress: connected.Address}}
+			client := h.newClientAmong(2000, pool)
+			require.True(t, client.PaceOperation(ctx, sched.System.Now()-5*time.Second, true))
+			require.NoError(t, getBlock(client, pointer))
+			require.Equal(t, connected.Address, pool.lastGetAddress)
+		}
+	})
+}
+
+func TestOutageOfAllServersCausesFewRetriesAndProbes(t *testing.T) {
+	runOnCluster(t, 12, func(t *testing.T, h *harness) {
+		pool := &idlePool{fakePool: &fakePool{Caller: h}}
+		client := h.newClientAmong(2000, pool)
+		upload := blocklayer.NewUpload(client, 2)
+		setFault(blocklayer.Fault{Err: errcode.Unreachable}, h.Servers...)
+		time.AfterFunc(20*time.Second, func() { setFault(blocklayer.Fault{}, h.Servers...) })
+		_, err := putBlock(upload, "content")
+		require.NoError(t, err)
+		require.Less(t, client.Statistics().RewriteCount, uint64(300))
+		time.Sleep(time.Minute)
+		pool.pingCount.Store(0)
+		for range 100 {
+			_, err := putBlock(upload, "content")
+			require.NoError(t, err)
+			time.Sleep(100 * time.Millisecond)
+		}
+		require.EqualValues(t, 1, pool.pingCount.Load())
+	})
 }

@@ -11,17 +11,25 @@ import (
 const deferralFactor = 4
 
 func (c *Client) isDelayedByStartup(now time.Duration) bool {
-	return now < c.backlog.startupEnd && c.getHandshakeDelay() > 0
+	return now < c.backlog.startupEnd && c.measureHandshakeDelay() > 0
 }
 
 // extendDeferral reports whether latency is far above the usual. The deferral of a busy client is short, because its
 // own concurrency limit bounds its load.
-func (q *backlogQueue) extendDeferral(latency, now time.Duration) bool {
+func (c *Client) extendDeferral(latency, now time.Duration) bool {
+	q := c.backlog
+	isReconnecting := (now < q.startupEnd || q.hadOutageWithin(reconnectionPeriod, now)) && c.measureHandshakeDelay() > 0
+	if !isReconnecting && !q.hadOutageWithin(recoveryPeriod, now) {
+		return false
+	}
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	isSlow := latency > q.getLatencyLimit()
+	isSlow := latency > congestionMargin+congestionFactor*q.usualLatency
 	if isSlow {
 		q.deferralEnd = max(q.deferralEnd, now+min(deferralFactor*latency, intervalFactor*q.requestInterval, maxBacklogGap))
+	}
+	if isSlow && isReconnecting {
+		q.lastOutageAt = now
 	}
 	return isSlow
 }

@@ -77,18 +77,27 @@ func (t *silenceTable) takeSilentAddress() (address string, startTime time.Durat
 	return "", 0
 }
 
-// reportSilentNodes runs until ctx ends. It first pings the node, because the calls may merely have been canceled.
+// reportSilentNodes runs until ctx ends.
 func (c *Caller) reportSilentNodes(ctx context.Context, catalog *catalogclient.Client) {
 	for sched.Sleep(ctx, sched.System, reportInterval) == nil {
-		address, startTime := c.silences.takeSilentAddress()
-		if address == "" || catalog.HasManyPeers() && c.GetHandshakeDelay() > 0 || c.answersPing(ctx, address) {
-			continue
-		}
-		reportContext, cancel := context.WithTimeout(ctx, reportTimeout)
+		c.reportSilentNode(ctx, catalog)
+	}
+}
+
+// reportSilentNode first pings the node, because the calls may merely have been canceled.
+func (c *Caller) reportSilentNode(ctx context.Context, catalog *catalogclient.Client) {
+	address, startTime := c.silences.takeSilentAddress()
+	switch {
+	case address == "" || catalog.HasManyPeers() && c.GetHandshakeDelay() > 0:
+	case !c.answersPing(ctx, address):
+		ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+		defer cancel()
 		// A lasting fault is reported again.
-		_, _ = catalogclient.Call(reportContext, catalog, protocol.ReportUnreachable,
+		_, _ = catalogclient.Call(ctx, catalog, protocol.ReportUnreachable,
 			&protocol.ReportUnreachableRequest{Address: address, Duration: int64(sched.System.Now() - startTime)})
-		cancel()
+	case catalog.HasManyPeers():
+		// After a restart, each client would reconnect to every server. The next call records a lasting fault again.
+		c.silences.startTimes.Clear()
 	}
 }
 

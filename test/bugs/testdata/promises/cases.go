@@ -8,9 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
-	"sync/atomic"
-	"time"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -18,7 +15,7 @@ import (
 var ctx = context.Background()
 
 func main() {
-	cases := map[string]func(isControl bool) string{"append": runAppend, "backlog": runBacklog}
+	cases := map[string]func(isControl bool) string{"append": runAppend}
 	if violation := cases[os.Args[1]](os.Args[2] == "true"); violation != "" {
 		fmt.Println("BUG:", violation)
 		os.Exit(1)
@@ -79,39 +76,5 @@ func runAppend(isControl bool) string {
 		return fmt.Sprint("the append was refused: ", err)
 	}
 	requireSuccess(err)
-	return ""
-}
-
-func runBacklog(isControl bool) string {
-	const editCount = 100
-	for index := 0; index < 100 && !isControl; index++ {
-		createFiles(dialClient(), fmt.Sprint("/idle/", index), 1)
-	}
-	client := dialClient()
-	createFiles(client, "/logs/", editCount+1)
-	appendToLastFile := func() { requireSuccess(appendText(client, fmt.Sprint("/logs/", editCount), nil)) }
-	for range 10 {
-		appendToLastFile()
-		time.Sleep(200 * time.Millisecond)
-	}
-	requireSuccess(exec.Command("cowstore", "dev", "stop", "catalog-1", "--dir", "cluster").Run())
-	var finishedCount atomic.Int64
-	for index := range editCount {
-		go func() {
-			requireSuccess(appendText(client, fmt.Sprint("/logs/", index), nil))
-			finishedCount.Add(1)
-		}()
-	}
-	time.Sleep(3 * time.Second)
-	requireSuccess(exec.Command("cowstore", "dev", "up", "--dir", "cluster").Run())
-	startedAt, laterCount := time.Now(), 0
-	for ; finishedCount.Load() < editCount; laterCount++ {
-		if duration := time.Since(startedAt); duration > 10*time.Second && laterCount >= 10 {
-			return fmt.Sprintf("%s after the outage, %d of its %d edits still wait, and %d later ones have committed",
-				duration.Round(time.Second), editCount-finishedCount.Load(), editCount, laterCount)
-		}
-		appendToLastFile()
-		time.Sleep(500 * time.Millisecond)
-	}
 	return ""
 }
