@@ -1,12 +1,14 @@
 package combiner_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
@@ -140,5 +142,33 @@ func TestDuplicatedFoldRequestUploadsNothingEvenAfterARestart(t *testing.T) {
 		mergeBlock(t, client, 1, patchB)
 		require.Zero(t, countBlockRequests(c.CombinerLink))
 		client.RequireContent("/a", patchA, patchB, original[2*blockSize:])
+	})
+}
+
+func TestMergeConfirmsTheRoutesOfIsolatedServersBeforeItCommits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := clienttest.NewCluster()
+		t.Cleanup(cluster.Close)
+		client, link := cluster.Dial(t), cluster.CombinerLink
+		client.PutFile("/a", original)
+		mergeBlock(t, client, 0, patchA)
+		var hasUploaded, hasConfirmed atomic.Bool
+		link.SetInterceptor(protocol.PutBlocks.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			message, err := deliver()
+			if hasUploaded.Store(true); err == nil {
+				message.Body, err = proto.Marshal(&protocol.PutBlocksResponse{LacksCatalogContact: true})
+			}
+			return message, err
+		})
+		link.SetInterceptor(protocol.GetRoutes.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			if hasUploaded.Load() {
+				time.Sleep(2 * time.Second)
+				hasConfirmed.Store(true)
+			}
+			return deliver()
+		})
+		mergeBlock(t, client, 1, patchB)
+		assert.True(t, hasConfirmed.Load())
+		time.Sleep(2 * time.Second) // The interceptor must return before the test does.
 	})
 }

@@ -33,7 +33,10 @@ func newTreeWorker(options *Options) *treeWorker {
 // foldPatches tests each patch against the tree folded so far, and uploads the new tree nodes.
 func (w *treeWorker) foldPatches(ctx context.Context, request *protocol.FoldRequest) *protocol.FoldResponse {
 	response := &protocol.FoldResponse{}
-	fold, err := w.startFold(ctx, request)
+	transaction := block.TransactionID(request.Transaction)
+	token := w.options.TokenKey.Sign(w.options.Identity.GetPrincipal(), transaction.Lease())
+	upload := w.blocks.NewUpload(transaction, token)
+	fold, err := w.startFold(ctx, upload, request)
 	for range request.Patches {
 		response.Outcomes = append(response.Outcomes, &protocol.FoldResponse_Outcome{Refusal: protocol.EncodeError(err)})
 	}
@@ -58,20 +61,21 @@ func (w *treeWorker) foldPatches(ctx context.Context, request *protocol.FoldRequ
 		}
 	}
 	if firstFolded != nil {
-		response.Root, err = fold.Flush(ctx)
+		if response.Root, err = fold.Flush(ctx); err == nil {
+			err = upload.ConfirmRoutes(ctx)
+		}
 		response.UploadError = protocol.EncodeError(err)
 	}
 	return response
 }
 
-func (w *treeWorker) startFold(ctx context.Context, request *protocol.FoldRequest) (*content.Fold, error) {
+func (w *treeWorker) startFold(
+	ctx context.Context, upload *blockio.Upload, request *protocol.FoldRequest,
+) (*content.Fold, error) {
 	if request.Current == nil {
 		return nil, errcode.Conflict.Errorf("%q is no longer a file", request.Path)
 	}
-	transaction := block.TransactionID(request.Transaction)
-	token := w.options.TokenKey.Sign(w.options.Identity.GetPrincipal(), transaction.Lease())
-	fold, err := w.content.NewFold(
-		w.blocks.NewUpload(transaction, token), request.Current, feature.Decode(request.FeatureLevel))
+	fold, err := w.content.NewFold(upload, request.Current, feature.Decode(request.FeatureLevel))
 	if err != nil {
 		return nil, err
 	}
