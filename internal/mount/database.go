@@ -106,7 +106,7 @@ func (p *publisher) publishTransaction(handle *fileHandle) error {
 		return nil
 	}
 	if holder := p.findDatabaseHolder(handle); holder != nil && holder.hasPartialLock() {
-		return (&lockHandler{p.volume, p}).publishWrites(holder, p.publishDraft)
+		return (&lockHandler{p.volume, p}).publishWrites(holder, cowstore.Range{}, p.publishDraft)
 	}
 	return nil
 }

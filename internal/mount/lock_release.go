@@ -32,15 +32,7 @@ func (h *lockHandler) unlockRange(holder *lockHolder, bytes cowstore.Range, thre
 // releaseRange commits what was written under holder's locks, and then releases bytes even if that failed. The writes
 // then go to a recovery name, because a later commit could revert those of the next holders.
 func (h *lockHandler) releaseRange(holder *lockHolder, bytes cowstore.Range) error {
-	err := h.publishWrites(holder, func(n *kernelInode) error {
-		err := h.publisher.finishDraft(n)
-		isOwnAppender := func(handle *fileHandle) bool { return handle.opener.isAppending && holder.ownsHandle(handle) }
-		if isTransient(err) && n.hasOnlyAppends() && len(holder.listExclusiveRanges()) > 0 &&
-			slices.ContainsFunc(n.handles, isOwnAppender) {
-			h.publisher.divertInode(n, recoveryLabel, err)
-		}
-		return err
-	})
+	err := h.publishWrites(holder, bytes, h.publisher.finishDraft)
 	defer h.locks.beginRelease()()
 	return cmp.Or(err, holder.Release(h.ctx, bytes))
 }
@@ -100,10 +92,12 @@ func (h *lockHandler) listWrittenInodes(holder *lockHolder) (inodes []*kernelIno
 	return inodes
 }
 
-// publishWrites calls publish for each inode with a draft that holder has had a part in.
-func (h *lockHandler) publishWrites(holder *lockHolder, publish func(*kernelInode) error) (err error) {
+// publishWrites calls publish for each inode with a draft that holder has had a part in, before it gives up bytes.
+func (h *lockHandler) publishWrites(
+	holder *lockHolder, bytes cowstore.Range, publish func(*kernelInode) error,
+) (err error) {
 	for _, n := range h.listWrittenInodes(holder) {
-		err = cmp.Or(err, h.publishBeforeRelease(n, holder, publish))
+		err = cmp.Or(err, h.publishBeforeRelease(n, holder, bytes, publish))
 	}
 	if err != nil {
 		return err
@@ -111,7 +105,9 @@ func (h *lockHandler) publishWrites(holder *lockHolder, publish func(*kernelInod
 	return h.publishRollbackJournal(holder)
 }
 
-func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, publish func(*kernelInode) error) error {
+func (h *lockHandler) publishBeforeRelease(
+	n *kernelInode, holder *lockHolder, bytes cowstore.Range, publish func(*kernelInode) error,
+) error {
 	isExclusive := len(holder.listExclusiveRanges()) > 0
 	if isExclusive {
 		h.writeBackMappings(n)
@@ -126,7 +122,8 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 		}
 		switch d := n.draft; {
 		case !n.isInterrupted():
-			if !h.isOtherHoldersDraft(n, holder) {
+			// An exclusive range may guard any process's writes. Otherwise those may be half of a transaction.
+			if holder.overlapsExclusiveRange(bytes) || holder.mayHaveWritten(n) {
 				return publish(n)
 			}
 		case !d.mayBeObserved && !h.mayBeObserved(n, holder, hasMapper && d.changes.hasWriteback):
@@ -148,22 +145,6 @@ func (h *lockHandler) publishBeforeRelease(n *kernelInode, holder *lockHolder, p
 		return n.failure
 	}
 	return nil
-}
-
-// isOtherHoldersDraft reports whether n's draft has only writes outside holder's ranges, by unrelated processes that
-// still hold exclusive ranges. Their transactions may be incomplete, and their releases commit. It requires n's mutex.
-func (h *lockHandler) isOtherHoldersDraft(n *kernelInode, holder *lockHolder) bool {
-	changes := &n.draft.changes
-	others := slices.DeleteFunc(h.locks.listHolders(n), func(other *lockHolder) bool {
-		return other.processID == holder.processID || !other.hasPartialLock() ||
-			slices.Contains(listAncestors(inspectProcess(int(other.processID))), int(holder.processID))
-	})
-	mayBeOwn := func(handle *fileHandle) bool { return holder.ownsHandle(handle) || !handle.isOwnedByAny(others) }
-	isWritten := func(held cowstore.LockInfo) bool {
-		return len(clipRanges(changes.ranges, held.Offset, getLockEnd(held.Range))) > 0
-	}
-	return len(changes.editors) > 0 && len(changes.appends) == 0 && !changes.isTruncated() && !changes.hasWriteback &&
-		!slices.ContainsFunc(changes.editors, mayBeOwn) && !slices.ContainsFunc(holder.listExclusiveRanges(), isWritten)
 }
 
 // mayBeObserved reports whether holder was killed beside others on this mount, whom no exclusive lock has kept from

@@ -40,15 +40,14 @@ func TestInterruptedDowngradeReportsItsCommit(t *testing.T) {
 	})
 }
 
-func TestAppendIsNotCommittedAfterItsUnlock(t *testing.T) {
+func TestFailedUnlockDivertsNoAppend(t *testing.T) {
 	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
 		writeUnderLock(t, fs, handleID, syscall.O_APPEND)
 		client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, clienttest.RefuseRequest)
 		require.Equal(t, fuse.EIO, fs.SetLk(nil, newLockRequest(handleID, syscall.F_UNLCK)))
 		client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, nil)
 		time.Sleep(time.Minute)
-		client.RequireContent("/file", []byte("1"))
-		client.RequireContent("/"+fs.files.getHandle(handleID).inode.diversion.name, []byte("12"))
+		client.RequireContent("/file", []byte("12"))
 	})
 }
 

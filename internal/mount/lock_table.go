@@ -43,6 +43,12 @@ func (h *lockHolder) listExclusiveRanges() []cowstore.LockInfo {
 	return slices.DeleteFunc(ranges, func(r cowstore.LockInfo) bool { return r.Mode != cowstore.LockExclusive })
 }
 
+func (h *lockHolder) overlapsExclusiveRange(bytes cowstore.Range) bool {
+	return slices.ContainsFunc(h.listExclusiveRanges(), func(held cowstore.LockInfo) bool {
+		return held.Offset < getLockEnd(bytes) && bytes.Offset < getLockEnd(held.Range)
+	})
+}
+
 func (h *lockHolder) hasPartialLock() bool { return isPartial(h.listExclusiveRanges()) }
 
 func isPartial(ranges []cowstore.LockInfo) bool {
@@ -58,6 +64,14 @@ func (h *lockHolder) hasWholeLock() bool {
 func (h *lockHolder) ownsHandle(handle *fileHandle) bool {
 	return h.handle == handle || handle.opener.processID == int(h.processID) ||
 		slices.Contains(handle.listWriters(), int(h.processID))
+}
+
+// mayHaveWritten reports whether n's draft may have a write of the holder. It requires n's mutex.
+func (h *lockHolder) mayHaveWritten(n *kernelInode) bool {
+	isOwnWriter := func(handle *fileHandle) bool {
+		return (handle.isDirty || handle.opener.isAppending) && h.ownsHandle(handle)
+	}
+	return slices.ContainsFunc(n.handles, isOwnWriter) || slices.ContainsFunc(n.draft.changes.editors, h.ownsHandle)
 }
 
 func (h *fileHandle) isOwnedByAny(holders []*lockHolder) bool {

@@ -93,7 +93,7 @@ func (h *lockHandler) lockRange(ctx context.Context, holder *lockHolder, in *fus
 	if bytes == (cowstore.Range{}) {
 		h.prepareWholeLock(ctx, handle.inode)
 	}
-	if err := h.prepareConversion(holder, mode); err != nil {
+	if err := h.prepareConversion(holder, mode, bytes); err != nil {
 		return err
 	}
 	previous, _ := holder.ListRanges()
@@ -135,13 +135,13 @@ func (h *lockHandler) acquireRange(
 
 // prepareConversion precedes a request for mode. A downgrade commits as a release does. As on Linux, a flock is
 // released before its upgrade, so that two upgrades do not deadlock.
-func (h *lockHandler) prepareConversion(holder *lockHolder, mode cowstore.LockMode) error {
+func (h *lockHandler) prepareConversion(holder *lockHolder, mode cowstore.LockMode, bytes cowstore.Range) error {
 	held, err := holder.ListRanges()
 	switch isExclusive := len(holder.listExclusiveRanges()) > 0; {
 	case err != nil || len(held) == 0:
 		return err
 	case mode == cowstore.LockShared && isExclusive:
-		return h.publishWrites(holder, h.publisher.publishDraft)
+		return h.publishWrites(holder, bytes, h.publisher.publishDraft)
 	case mode == cowstore.LockExclusive && !isExclusive && holder.kind == cowstore.LockKindFlock:
 		return h.releaseRange(holder, cowstore.Range{})
 	}

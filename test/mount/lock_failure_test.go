@@ -31,7 +31,7 @@ func TestFailureOfOneLockHolder(t *testing.T) {
 		"an unlock reports another's refused commit":  testUnlockAfterRefusedCommit,
 		"a downgrade fails no other's commit":         testCommitsBesideDowngrades,
 		"a lock byte guards writes outside its range": testKilledHolderOfLockByte,
-		"an idle holder commits no other's writes":    testUnlockBesideOpenTransaction,
+		"a shared range commits no other's writes":    testUnlockBesideOpenTransaction,
 	})
 }
 
@@ -136,6 +136,7 @@ except OSError as error:
 	}
 }
 
+// Only an exclusive range can guard another process's writes.
 func testUnlockBesideOpenTransaction(t *testing.T, m *mount) {
 	m.putContent("file", "..")
 	writer := m.openFile("file", os.O_RDWR)
@@ -144,16 +145,23 @@ func testUnlockBesideOpenTransaction(t *testing.T, m *mount) {
 import fcntl, os, sys
 descriptor = os.open(sys.argv[1], os.O_RDWR)
 fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 101)
+input()
+fcntl.lockf(descriptor, fcntl.LOCK_SH, 1, 200)
+fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, 200)
+print(flush=True)
 sys.stdin.read()
-fcntl.lockf(descriptor, fcntl.LOCK_UN)`, m.getPath("file"))
-	stdin, err := idle.StdinPipe()
-	require.NoError(t, cmp.Or(err, idle.Start()))
+fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, 101)`, m.getPath("file"))
+	stdin, stdinError := idle.StdinPipe()
+	stdout, stdoutError := idle.StdoutPipe()
+	require.NoError(t, cmp.Or(stdinError, stdoutError, idle.Start()))
 	waitUntil(t, func() bool { return len(m.listLocks()) == 2 })
 	writeAt(t, writer, "1", 0)
-	require.NoError(t, cmp.Or(stdin.Close(), idle.Wait()))
+	_, stdinError = fmt.Fprintln(stdin)
+	_, stdoutError = stdout.Read(make([]byte, 1))
+	require.NoError(t, cmp.Or(stdinError, stdoutError))
 	require.Equal(t, "..", m.getContent("file"))
 	writeAt(t, writer, "1", 1)
-	require.NoError(t, setRangeLock(writer, unix.F_SETLK, unix.F_UNLCK, 0, 0))
+	require.NoError(t, cmp.Or(stdin.Close(), idle.Wait()))
 	require.Equal(t, "11", m.getContent("file"))
 }
 
