@@ -1,6 +1,6 @@
 # holders-1: A failed unlock diverts the later appends of another process
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on bf98fab. It is a regression of [mount-50](bug-mount-50-append-after-failed-unlock.md), and breaks M17 and M3.
 
@@ -9,3 +9,5 @@ An appender's unlock times out while another process on its mount has the log op
 Its `fsync`, `flock` and `close` give `EIO`.
 
 `failed_unlock_diverts_other_appender.sh` showed it in 2 of 2 runs. Its control passed, and so did fd9302c.
+
+We removed that diversion, so mount-50 is open again. `TestFailedUnlockDivertsNoAppend` failed before, and passes now, as does the script.

@@ -1,6 +1,6 @@
 # holders-4: An appender that is terminated during an outage replaces its log with zeros
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, on bf98fab, in a run of `test/mounthistory` that lost 359 acknowledged appends. It is a regression since
 fd9302c, needs no option, and breaks B2 and M17.
@@ -10,3 +10,7 @@ closes the file, and RELEASE drops the inode's reader. The append's handler then
 reader, the append goes to the previous end, and the commit's precondition holds. All earlier bytes become a hole.
 
 `killed_appender_zeroes_log.sh` showed it in 12 of 12 logs of two runs. Its control passed, and so did fd9302c and v0.1.0.
+
+An append or a `copy_file_range` is now dropped if its request was answered before it has the mutex, as other edits are since
+[mount-52](bug-mount-52-late-truncation.md). `newDraft` also refuses an inode with content and no reader, which covers a late
+writeback. `TestWriteAfterReleaseChangesNothing` failed without the fix, and passes with it, as does the script. Cost: none.

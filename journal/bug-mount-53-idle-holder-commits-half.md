@@ -9,6 +9,6 @@ the writer may be its child. A kill of the writer then left the committed half i
 A request that gives up no exclusive byte now commits only if its holder has written. `testUnlockBesideOpenTransaction` failed without
 that, and passes with it. Cost: none.
 
-What remains is the release of an exclusive range. We tried committing nothing if all writes were outside it, and those of other
+What remains is the release of an exclusive range: the load had one torn read in 265 kills. We tried committing nothing if all writes were outside it, and those of other
 holders. The load had no torn read in 513 kills, but a helper that holds a lock for the writer makes the same calls, and the next
 holder then read old data (holders-3). We removed that.

@@ -50,10 +50,15 @@ func (h *fileHandle) isOpenAppender() bool { return h.opener.isAppending && !h.i
 
 // appendData calls write with the end of the handle's file, which is beyond the kernel's offset after a rebase. write
 // adds length bytes there.
-func (p *publisher) appendData(handle *fileHandle, length int64, write func(d *draft, offset int64) error) error {
+func (p *publisher) appendData(
+	handle *fileHandle, requestID uint64, length int64, write func(d *draft, offset int64) error,
+) error {
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if err := p.watchdog.checkPending(requestID); err != nil {
+		return err
+	}
 	// A refusal leaves the earlier appends intact.
 	err := p.checkQuota(n, n.info.Size+length)
 	if err == nil && n.hasOnlyAppends() && n.draft.file != nil {

@@ -63,6 +63,10 @@ type draft struct {
 
 // newDraft returns a draft with the content of n.
 func (p *publisher) newDraft(n *kernelInode) (*draft, error) {
+	if n.reader == nil && n.info.Size > 0 {
+		// The last handle is released, so the draft would have zeros instead.
+		return nil, errRequestAbandoned
+	}
 	blockSize, err := p.client.GetBlockSize(p.fileCtx)
 	d := &draft{volume: p.volume, inode: n, size: n.info.Size, baseVersion: n.info.Version}
 	d.staged = stagingBuffer{budget: p.stagingBudget, blockSize: blockSize}

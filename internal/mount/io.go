@@ -131,7 +131,7 @@ func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byt
 	if in.Flags&syscall.O_APPEND != 0 &&
 		(int64(in.Offset) == handle.inode.getInfo().Size || !hasNoAppendFlag(int(in.Pid))) {
 		handle.inode.appendCalls.recordRequest(int(in.Pid), len(data))
-		err = h.publisher.appendData(handle, int64(len(data)), func(d *draft, offset int64) error {
+		err = h.publisher.appendData(handle, in.Unique, int64(len(data)), func(d *draft, offset int64) error {
 			if handle.isDirty {
 				handle.recordWriter(int(in.Pid))
 			}
@@ -179,6 +179,9 @@ func (h *fileHandler) CopyFileRange(_ <-chan struct{}, in *fuse.CopyFileRangeIn)
 	source, handle := h.files.getHandle(in.FhIn).inode, h.files.getHandle(in.FhOut)
 	target, offset := handle.inode, int64(in.OffIn)
 	defer lockInodes(source, target)()
+	if err := h.watchdog.checkPending(in.Unique); err != nil {
+		return 0, h.convertError(err)
+	}
 	length := min(in.Len, uint64(source.info.Size-offset), maxCopyLength)
 	isPrefix := in.OffOut == in.OffIn && (offset == target.info.Size || offset == 0 && int64(length) >= target.info.Size)
 	if !isPrefix || handle.opener.isSynchronous || source.draft != nil || source.failure != nil ||
@@ -297,9 +300,8 @@ func (p *publisher) modifyFile(handle *fileHandle, requestID uint64, size int64,
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if p.watchdog.hasAnswered(requestID) {
-		// Later edits may have overtaken this one.
-		return errRequestAbandoned
+	if err := p.watchdog.checkPending(requestID); err != nil {
+		return err
 	}
 	if err := p.checkQuota(n, size); err != nil && p.findDatabaseHolder(handle) != nil {
 		return err

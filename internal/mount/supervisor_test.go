@@ -84,3 +84,24 @@ func TestTimedOutTruncationRemovesNoLaterWrite(t *testing.T) {
 		client.RequireContent("/file", []byte("2"))
 	})
 }
+
+// The watchdog's answer lets the kernel send RELEASE before the handler of the WRITE has the inode's mutex.
+func TestWriteAfterReleaseChangesNothing(t *testing.T) {
+	for name, request := range map[string]fuse.WriteIn{
+		"append": {Flags: syscall.O_APPEND, Offset: 1}, "writeback": {WriteFlags: fuse.WRITE_CACHE},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
+				handle := fs.files.getHandle(handleID)
+				require.NoError(t, fs.publisher.releaseHandle(handle))
+				request.Unique, request.Fh = 1, handleID
+				fs.watchdog.requests = map[uint64]*watchedRequest{request.Unique: {isAnswered: true}}
+				_, status := fs.Write(nil, &request, []byte("2"))
+				time.Sleep(2 * appendCommitDelay)
+				client.RequireContent("/file", []byte("1"))
+				require.Equal(t, fuse.EIO, status)
+				require.Nil(t, handle.inode.draft)
+			})
+		})
+	}
+}

@@ -84,11 +84,14 @@ func (w *watchdog) reserveReply(unique uint64) bool {
 	return request == nil || !request.isAnswered
 }
 
-func (w *watchdog) hasAnswered(unique uint64) bool {
+// checkPending fails if the watchdog has answered the request. Later edits, or the RELEASE, may then have overtaken it.
+func (w *watchdog) checkPending(unique uint64) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	request := w.requests[unique]
-	return request != nil && request.isAnswered
+	if request := w.requests[unique]; request != nil && request.isAnswered {
+		return errRequestAbandoned
+	}
+	return nil
 }
 
 // setAnswerHook calls hook once the watchdog has answered the request.

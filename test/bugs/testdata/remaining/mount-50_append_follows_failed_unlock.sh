@@ -11,6 +11,7 @@ start_mount b
 $is_control || stop_nodes block-server-{1,2,3} 3>&-
 echo line >&3
 flock --unlock 3
+exec 3>&-
 { exec 4<b/log && flock --timeout 20 4; } || report_pass "the lock was not released"
 get_size() { cowstore stat /log --json | jq .size; }
 locked_size=$(get_size)
