@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/client/blockio"
 	"github.com/timbrel-animation/cowstore/internal/client/content"
 	"github.com/timbrel-animation/cowstore/internal/client/session"
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
 )
@@ -70,7 +71,11 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 	c.content.IsResumable = parsed.isResumable
 	c.session = session.New(session.Options{
 		Scheduler: parsed.scheduler, Catalog: c.catalog, Logger: parsed.logger, Timeout: parsed.timeout,
-		SetWritable: c.blocks.SetWritable, Host: host,
+		Host: host,
+		SetWritable: func(partitions *protocol.WritablePartitions) {
+			c.blocks.SetWritable(partitions)
+			c.catalog.ObserveBlockServers(partitions.GetRoutes())
+		},
 	})
 	return c, nil
 }

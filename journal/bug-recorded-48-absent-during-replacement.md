@@ -1,13 +1,13 @@
 # recorded-48: Clients and servers absent while all replicas are replaced need `catalogs` edited
 
-Status: open
+Status: fixed
 
 Recorded by the developers, which are models, and listed by a model that read the journal. Shown on real processes: a block server that was down while the only replica was replaced never rejoined.
 
 Fixed for block servers, by [operations-15](bug-operations-15-restore-to-new-addresses.md).
 
-What remains: a client that is suspended during the whole replacement. Nothing can call a client, and it knows no address that is still valid, so no fix was attempted.
-Its calls fail, and lose nothing.
+A client that was suspended during the whole replacement knew no valid address. While it finds no leader, it now asks up to four block servers from its last lease grant
+for their catalog addresses. It tries only an address that two of them name, because v0.1.0's certificates do not tell a block server from a replica.
 
-**Second look.** Block servers know the current members, so a client could ask one. That was not built: clients accept any server certificate from a
-catalog address, and those of v0.1.0 have no kind, so one compromised block server could then present itself as the catalog during an outage.
+`TestClientFindsTheCatalogThatTwoBlockServersName` was seen to fail without the fix. The script passes. Cost: during an outage of the catalog, four requests for every
+four polls of the membership. A client that has never had a lease knows no block server and, like a new one, needs a current replica in `catalogs`.

@@ -63,6 +63,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)
+	rpc.Handle(&mux, protocol.ListKnownCatalogs, options.Catalog.ServeKnownCatalogs)
 	rpc.Handle(&mux, protocol.SyncWitness, followWitness(options.Catalog, openWitness(node.Name, directories)))
 	rpc.Handle(&mux, protocol.GetSavedRevocations, revocations.LoadList)
 	backup.RegisterCopyHandler(&mux, directories[len(directories)-1], node.ClusterID)

@@ -23,7 +23,7 @@ import (
 var methodsByCallers = map[string]string{
 	"user admin": `Lookup ListDirectory ListHistory Commit Merge CloneDirectory WaitForTurn GetGCStatus ListQuotas
 		ReportLocks SetLocks TestLock ListLocks ListTreeVersions ListFamilyVersions ComputeSignatures ReportUnreachable
-		ListDamagedPartitions AwaitVerification ReadClock`,
+		ListDamagedPartitions AwaitVerification ListKnownCatalogs ReadClock`,
 	"user admin catalog": `PutBlocks GetBlock CheckBlock OpenLease RenewLease ReleaseLease ResolveTransaction GetRoutes
 		DeriveRanges ReservePut ReleasePut GetRelayedBlock`,
 	"user admin catalog block-server":                  `GetRouteTable RenewCertificate`,

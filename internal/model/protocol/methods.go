@@ -38,6 +38,8 @@ var (
 		230, "ComputeSignatures", rpc.RoleUser)
 	// Ping does nothing. Clients use it to learn that a server is responsive again.
 	Ping = rpc.NewMethod[Empty, Empty](4, "Ping", rpc.RoleUser, rpc.AllKinds...)
+	// ListKnownCatalogs returns the addresses at which the server looks for the catalog.
+	ListKnownCatalogs = rpc.NewMethod[Empty, CatalogReplicaList](243, "ListKnownCatalogs", rpc.RoleUser)
 	// GetUncommittedBytes returns what the server holds for open transactions.
 	GetUncommittedBytes = rpc.NewMethod[Empty, UncommittedBytes](16, "GetUncommittedBytes", rpc.RoleAdmin)
 )

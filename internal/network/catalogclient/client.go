@@ -42,6 +42,8 @@ type Client struct {
 	retries     *retry.Budget
 	search      leaderSearch
 	clientCount atomic.Uint64
+	// blockServers has the addresses that ObserveBlockServers last recorded.
+	blockServers atomic.Pointer[[]string]
 }
 
 // New returns a Client for the replicas at addresses, of which there is at least one. The timeout bounds each call

@@ -37,7 +37,7 @@ func (c *Client) AddAddress(address string) {
 // FollowMembership replaces the addresses given to New with the leader's list of members, until ctx ends. It also polls
 // while the Client is idle, because every replica that it knows may be replaced between two requests.
 func (c *Client) FollowMembership(ctx context.Context, maxInterval time.Duration) {
-	initial, leader := c.ListAddresses(), ""
+	initial, leader, nextDiscovery := c.ListAddresses(), "", c.scheduler.Now()
 	for {
 		interval := membershipPollInterval + time.Duration(c.clientCount.Load())*membershipDelayPerClient
 		if sched.Sleep(ctx, c.scheduler, min(interval, maxInterval)) != nil {
@@ -45,6 +45,10 @@ func (c *Client) FollowMembership(ctx context.Context, maxInterval time.Duration
 		}
 		// A restored catalog may have the initial addresses again.
 		leader = c.findLeader(ctx, slices.Concat([]string{leader, c.leader.getAddress()}, c.ListAddresses(), initial))
+		if leader == "" && c.scheduler.Now() >= nextDiscovery {
+			leader = c.findLeader(ctx, c.discoverReplicas(ctx))
+			nextDiscovery = c.scheduler.Now() + pollsPerDiscovery*interval
+		}
 	}
 }
 

@@ -1,0 +1,64 @@
+package catalogclient
+
+import (
+	"context"
+	"slices"
+
+	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+// A client that was suspended while every replica was replaced learns the new ones from the block servers.
+
+const (
+	maxAskedServerCount = 4
+	// minAgreeingServerCount keeps one compromised block server from naming itself as the catalog.
+	minAgreeingServerCount = 2
+	// pollsPerDiscovery bounds the requests to block servers during an outage of the catalog.
+	pollsPerDiscovery = 4
+)
+
+// ObserveBlockServers records some of the servers of routes, unless there are none.
+func (c *Client) ObserveBlockServers(routes []*protocol.Route) {
+	var addresses []string
+	for _, route := range routes {
+		for _, member := range route.Members {
+			if len(addresses) < maxAskedServerCount && !slices.Contains(addresses, member.Address) {
+				addresses = append(addresses, member.Address)
+			}
+		}
+	}
+	if len(addresses) > 0 {
+		c.blockServers.Store(&addresses)
+	}
+}
+
+// ServeKnownCatalogs serves protocol.ListKnownCatalogs.
+func (c *Client) ServeKnownCatalogs(context.Context, *protocol.Empty) (*protocol.CatalogReplicaList, error) {
+	list := &protocol.CatalogReplicaList{}
+	for _, address := range c.ListAddresses() {
+		list.Replicas = append(list.Replicas, &protocol.CatalogReplica{Address: address})
+	}
+	return list, nil
+}
+
+// discoverReplicas returns the unknown addresses on which enough block servers agree.
+func (c *Client) discoverReplicas(ctx context.Context) (addresses []string) {
+	servers := c.blockServers.Load()
+	if servers == nil {
+		return nil
+	}
+	serversByReplica := map[string][]string{}
+	for _, server := range *servers {
+		callContext, cancel := c.scheduler.WithTimeout(ctx, membershipPollTimeout)
+		list, _ := protocol.ListKnownCatalogs.Call(callContext, c.caller, server, &protocol.Empty{}) // A failure names none.
+		cancel()
+		for _, replica := range list.GetReplicas() {
+			agreeing := slices.Compact(append(serversByReplica[replica.Address], server))
+			serversByReplica[replica.Address] = agreeing
+			if len(agreeing) == minAgreeingServerCount && !slices.Contains(c.ListAddresses(), replica.Address) {
+				addresses = append(addresses, replica.Address)
+			}
+		}
+	}
+	return addresses
+}
