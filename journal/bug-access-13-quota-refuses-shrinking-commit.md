@@ -15,3 +15,6 @@ operation measures those, so that needs a feature level. The commit is refused a
 
 A new tester, a model, ran 500 random transactions of a user's renames, each with and without a later inode path: error
 classes and trees were equal; the remaining case still shows.
+
+**Second look,** without code. An operation that the leader inserted to measure those quotas would add an entry to the logged result, so `Resolve` would return entries that do not
+match the client's operations. Proposing the inode path as an absolute one would write to the wrong place after a concurrent rename. Both are worse than the refusal.

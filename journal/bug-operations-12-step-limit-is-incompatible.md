@@ -7,3 +7,5 @@ one commit stop the catalog again, and level 2 has it in the log's format. So it
 incompatible changes.
 
 `commit_within_earlier_limits_is_refused.sh` shows it.
+
+**Second look,** without code. The leader cannot lower the count by proposing inode paths, because the charge is for the resolved path, and it cannot split an atomic commit.

@@ -1,6 +1,6 @@
 # review-1: A released client's `Rebase` of two files keeps losing under an upgraded leader
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who reviewed the fix of api-1. It is a regression (U2, GO9). A program built with v0.1.0 or
 fd9302c edited two files beside 8 writers. Under a leader of its own release, at most 23 commits overtook it in 16 runs.
@@ -10,4 +10,9 @@ clients starve under either leader. A client of this release is not affected.
 **Cause**, from reading. Those clients rebase only the refused file. Their leaders end only the turn on a commit's first
 contended path, so the other turn outlasts a refusal. Now a writer has one turn, which every commit ends.
 
-**Test.** `test/bugs/testdata/review/earlier_client_rebase_starves.sh`.
+**Fix.** If a writer whose request named no additional paths is refused at another file than the one that it has rebased, its next turn covers all paths of the commit, and
+outlasts further such refusals.
+
+**Test.** `TestWriterThatRebasesOneFileAtATimeKeepsATurnOnAllItsFiles` was seen to fail without the fix. The script passes.
+
+**Cost.** If such a client then gives up, the other writers wait for 2 s.

@@ -234,9 +234,9 @@ func TestGateCommitSurroundsProposal(t *testing.T) {
 	alice := newFixture(t).newClient("alice")
 	var existence []bool
 	recordExistence := func() { existence = append(existence, alice.lookupFile("/a", 0) != nil) }
-	alice.options.GateCommit = func(context.Context, *protocol.CommitRequest) func() {
+	alice.options.GateCommit = func(context.Context, *protocol.CommitRequest) func(*protocol.CommitResult) {
 		recordExistence()
-		return recordExistence
+		return func(*protocol.CommitResult) { recordExistence() }
 	}
 	alice.requireCommit(newCreate("/a", 1))
 	require.Equal(t, []bool{false, true}, existence)

@@ -42,8 +42,8 @@ type Options struct {
 	GetWritablePartitions func() *protocol.WritablePartitions
 	// ObserveLease, if set, is called with the context of each request that has opened or renewed a lease.
 	ObserveLease func(context.Context, block.LeaseID)
-	// GateCommit, if set, may delay a valid Commit request before it is proposed. done is called when it has an answer.
-	GateCommit func(context.Context, *protocol.CommitRequest) (done func())
+	// GateCommit, if set, may delay a valid Commit request before it is proposed. done is called with its result or nil.
+	GateCommit func(context.Context, *protocol.CommitRequest) (done func(*protocol.CommitResult))
 	// GateNames checks the unlocked names of a Commit request. done, if not nil, is called when it has an answer.
 	GateNames func(ctx context.Context, lease uint64, names []*protocol.DirectoryName) (done func(), refusal, err error)
 	// VerifyTree, if set, reads the tree nodes that root adds to base. It returns errcode.Corrupt for a missing one.

@@ -26,16 +26,17 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 			return nil, err
 		}
 	}
+	var result *protocol.CommitResult
 	if s.options.GateCommit != nil {
 		done := s.options.GateCommit(ctx, request)
-		defer done()
+		defer func() { done(result) }()
 	}
 	omittedCount, err := s.prepareRestores(ctx, request)
 	if err != nil {
 		return nil, err
 	}
 	convertRenameSources(request.Operations)
-	result, err := s.proposeCommit(ctx, &catalogpb.Commit{Caller: s.newCaller(ctx), Request: request})
+	result, err = s.proposeCommit(ctx, &catalogpb.Commit{Caller: s.newCaller(ctx), Request: request})
 	if omittedCount > 0 && err == nil {
 		result.OmittedDeletionCount = uint64(omittedCount)
 	}

@@ -38,6 +38,8 @@ type TurnQueue struct {
 	tickets map[string][]*ticket
 	// heldTurns has the turns that protocol.WaitForTurn has granted, which the writer's next commit ends.
 	heldTurns map[writer]*ticket
+	// refusedPaths replaces the additional_paths that a client of an earlier release does not send.
+	refusedPaths map[writer][]string
 }
 
 type writer struct {
@@ -53,6 +55,9 @@ type ticket struct {
 
 	// TurnQueue.mutex guards the remaining fields.
 	writer writer
+	// isForOneFile means that the request had no additional_paths. requestedPath is the path of the holder's last request.
+	isForOneFile  bool
+	requestedPath string
 	// blockedPathCount is the number of queues in which another ticket is the first.
 	blockedPathCount int
 	// extendedAt is the time of the grant or of the last extension.
@@ -65,7 +70,7 @@ func NewTurnQueue(scheduler sched.Scheduler, authorizeWrite func(ctx context.Con
 	return &TurnQueue{
 		ExpandPath: func(path string) string { return path },
 		scheduler:  scheduler, authorizeWrite: authorizeWrite,
-		tickets: map[string][]*ticket{}, heldTurns: map[writer]*ticket{},
+		tickets: map[string][]*ticket{}, heldTurns: map[writer]*ticket{}, refusedPaths: map[writer][]string{},
 	}
 }
 
@@ -102,6 +107,9 @@ func (q *TurnQueue) acquireWriterTurn(
 	}
 	if held := q.getHeldTurn(caller); held != nil {
 		if _, isCovered := slices.BinarySearch(held.paths, q.ExpandPath(request.Path)); isCovered {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			held.requestedPath = request.Path
 			return held, nil
 		}
 		q.releaseTicket(held)
@@ -109,8 +117,11 @@ func (q *TurnQueue) acquireWriterTurn(
 	if err := q.authorizeWrite(ctx, request.Path); err != nil {
 		return nil, err
 	}
+	q.mutex.Lock()
+	additionalPaths := slices.Concat(request.AdditionalPaths, q.refusedPaths[caller])
+	q.mutex.Unlock()
 	paths := []string{request.Path}
-	for _, path := range request.AdditionalPaths {
+	for _, path := range additionalPaths {
 		if path != request.Path && q.authorizeWrite(ctx, path) == nil {
 			paths = append(paths, path)
 		}
@@ -123,14 +134,16 @@ func (q *TurnQueue) acquireWriterTurn(
 	defer q.mutex.Unlock()
 	if !turn.isReleased {
 		turn.writer, q.heldTurns[caller] = caller, turn
+		turn.isForOneFile, turn.requestedPath = len(request.AdditionalPaths) == 0, request.Path
 	}
 	return turn, nil
 }
 
-// GateCommit waits for a turn on the commit's contended paths, unless its transaction holds one. done ends the turn.
-func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequest) (done func()) {
+// GateCommit waits for a turn on the commit's contended paths, unless its transaction holds one. The returned
+// function takes the result, or nil, and ends the turn.
+func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequest) func(*protocol.CommitResult) {
 	if held := q.getHeldTurn(writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.GetTransaction()}); held != nil {
-		return func() { q.releaseTicket(held) }
+		return func(result *protocol.CommitResult) { q.finishAttempt(held, request, result) }
 	}
 	var paths []string
 	for _, operation := range request.Operations {
@@ -138,7 +151,42 @@ func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequ
 			paths = append(paths, operation.Path)
 		}
 	}
-	return q.holdPaths(ctx, paths, turnTimeout)
+	done := q.holdPaths(ctx, paths, turnTimeout)
+	return func(*protocol.CommitResult) { done() }
+}
+
+// finishAttempt ends a held turn. The exception is for clients of earlier releases, which rebase one file for each
+// attempt: after a conflict at another file, the turn continues if it covers that, and otherwise the next one will.
+func (q *TurnQueue) finishAttempt(held *ticket, request *protocol.CommitRequest, result *protocol.CommitResult) {
+	q.mutex.Lock()
+	holder, isForOneFile, requestedPath := held.writer, held.isForOneFile, held.requestedPath
+	q.mutex.Unlock()
+	index := int(result.GetFailedOperation())
+	if isForOneFile && errors.Is(result.GetRefusal().Decode(), errcode.Conflict) && index < len(request.Operations) &&
+		request.Operations[index].Path != requestedPath {
+		if slices.Contains(held.paths, q.ExpandPath(request.Operations[index].Path)) {
+			q.extendTurn(holder)
+			return
+		}
+		q.recordRefusedPaths(holder, request.Operations)
+	}
+	q.releaseTicket(held)
+}
+
+// recordRefusedPaths keeps the paths of operations for turnTimeout.
+func (q *TurnQueue) recordRefusedPaths(refused writer, operations []*protocol.Operation) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	q.refusedPaths[refused] = nil
+	for _, operation := range operations {
+		q.refusedPaths[refused] = append(q.refusedPaths[refused], operation.Path)
+	}
+	q.scheduler.Go(func() {
+		q.scheduler.Wait(context.Background(), nil, turnTimeout)
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		delete(q.refusedPaths, refused)
+	})
 }
 
 // HoldTurn waits for the turn on path, and keeps it until done is called, for at most protocol.MaxTurnDuration.

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc/rpctest"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -33,7 +34,7 @@ func TestTurnsAreFIFOAndEndByCommitOrTimeout(t *testing.T) {
 			queue.GateCommit(rpc.WithPeer(t.Context(), rpc.Peer{Name: "artist"}), &protocol.CommitRequest{
 				Attempt:    &protocol.Attempt{Transaction: transaction},
 				Operations: []*protocol.Operation{{Path: path}},
-			})()
+			})(nil)
 		}
 		granted := make(chan uint64, 4)
 		requireGranted := func(transaction uint64) {
@@ -70,7 +71,7 @@ func TestHeldTurnExpires(t *testing.T) {
 		queue.GateCommit(ctx, &protocol.CommitRequest{
 			Attempt:    &protocol.Attempt{Transaction: 1},
 			Operations: []*protocol.Operation{{Path: "/hot"}},
-		})()
+		})(nil)
 		require.Equal(t, protocol.MaxTurnDuration, time.Since(start))
 	})
 }
@@ -87,5 +88,28 @@ func TestBatchesOfOneFileDoNotShareATurn(t *testing.T) {
 		require.Equal(t, foldTime, time.Since(start))
 		queue.HoldTurn(t.Context(), "/hot", true)()
 		require.Equal(t, 2*foldTime, time.Since(start))
+	})
+}
+
+func TestWriterThatRebasesOneFileAtATimeKeepsATurnOnAllItsFiles(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Minute)
+		queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
+		ctx := rpc.WithPeer(t.Context(), rpc.Peer{Name: "artist"})
+		request := &protocol.CommitRequest{
+			Attempt: &protocol.Attempt{Transaction: 1}, Operations: []*protocol.Operation{{Path: "/a"}, {Path: "/b"}},
+		}
+		runAttempt := func(rebasedPath string, failedIndex uint32) (heldPathCount int) {
+			caller := writer{rpc.GetPeer(ctx).GetPrincipal(), 1}
+			_, err := queue.acquireWriterTurn(ctx, &protocol.WaitForTurnRequest{Path: rebasedPath}, caller)
+			require.NoError(t, err)
+			conflict := protocol.EncodeError(errcode.Conflict)
+			queue.GateCommit(ctx, request)(&protocol.CommitResult{Refusal: conflict, FailedOperation: failedIndex})
+			synctest.Wait()
+			return len(queue.tickets)
+		}
+		require.Zero(t, runAttempt("/a", 1))
+		require.Equal(t, 2, runAttempt("/b", 0))
+		require.Zero(t, runAttempt("/a", 0), "a conflict at the rebased file is final")
 	})
 }
