@@ -103,7 +103,8 @@ func (t *Transaction) commitOperations(ctx context.Context) (CommitResult, error
 // commitMerge first tries a strict commit if that is likely to win, because it uploads the data and the tree in one
 // round and costs the catalog leader no tree work.
 func (t *Transaction) commitMerge(ctx context.Context, file *File) (CommitResult, error) {
-	if file.base.IsUncontended {
+	// The combiner would wait behind a turn that the transaction holds, which only a strict attempt ends.
+	if file.base.IsUncontended || t.turns.stopExtending != nil {
 		if result, err := t.commitStrict(ctx, kindNone); !errors.Is(err, ErrConflict) {
 			return result, err
 		}

@@ -151,3 +151,22 @@ func TestRebaseLongerThanTheLongestTurnDoesNotStarve(t *testing.T) {
 		require.True(t, isIntact)
 	})
 }
+
+func TestMergeDoesNotWaitForItsOwnTurn(t *testing.T) {
+	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
+		defer time.Sleep(time.Minute)
+		loser, _ := client.BeginEdit("/a", 0, patchA, cowstore.Merge())
+		client.CommitEdit("/a", 1, patchA)
+		require.NoError(t, getError(loser.Commit(t.Context())))
+		for _, isBaseCurrent := range []bool{true, false} {
+			transaction, _ := client.BeginEdit("/a", 2, patchB, cowstore.Merge())
+			if !isBaseCurrent {
+				client.CommitEdit("/a", 1, patchB)
+			}
+			start := time.Now()
+			require.NoError(t, transaction.WaitForTurn(t.Context(), "/a"))
+			require.NoError(t, getError(transaction.Commit(t.Context())))
+			require.Less(t, time.Since(start), time.Second)
+		}
+	})
+}

@@ -1,7 +1,6 @@
 """File objects for the parts of fsspec that need more than the interface of module io."""
 
 import contextlib
-import functools
 import os
 import pathlib
 import sys
@@ -14,7 +13,7 @@ from fsspec.caching import BaseCache, MMapCache
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile
 
-from ._files import BinaryReader
+from ._files import BinaryReader, _is_in_finalizer
 from ._info import FileInfo
 from ._transaction import Transaction
 
@@ -107,15 +106,17 @@ def open_deferred_writer(transaction: Transaction, path: str, mode: Any, **optio
     return file
 
 
-def attach_to_archive(file: Any) -> None:
-    """If a ZipFileSystem is opening `file`, make its close() commit it. fsspec leaves that to a finalizer."""
+class _CommittingArchive(ZipFileSystem):  # type: ignore[misc]  # fsspec has no type annotations.
+    def close(self) -> None:
+        super().close()
+        if not _is_in_finalizer():
+            self.fo.close()
+
+
+def attach_to_archive() -> None:
+    """If a ZipFileSystem is opening a writer, make its close() commit that. fsspec leaves it to a finalizer."""
     for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_code is ZipFileSystem.__init__.__code__:
-            archive = frame.f_locals["self"]
-            archive.close = functools.partial(_close_archive, archive.close, file)
+        if frame.f_code is ZipFileSystem.__init__.__code__ and type(frame.f_locals["self"]) is ZipFileSystem:
+            # A bound method as an attribute would form a cycle, and so delay the finalizer that completes the archive.
+            frame.f_locals["self"].__class__ = _CommittingArchive
             return
-
-
-def _close_archive(write_directory: Callable[[], None], file: Any) -> None:
-    write_directory()
-    file.close()

@@ -6,6 +6,8 @@ import posixpath
 from pathlib import PurePosixPath
 from typing import Any
 
+from ._errors import InvalidArgumentError, PermissionDeniedError
+
 
 def drop_descendants(paths: list[str]) -> list[str]:
     """Return, in order and once each, the paths that are not below another one."""
@@ -15,7 +17,10 @@ def drop_descendants(paths: list[str]) -> list[str]:
 
 def is_pattern(filesystem: Any, path: Any) -> bool:
     """Report whether `path` has wildcards, and is not the name of an existing entry."""
-    return glob.has_magic(str(path)) and not filesystem.lexists(path)
+    try:
+        return glob.has_magic(str(path)) and not filesystem.lexists(path)
+    except (InvalidArgumentError, PermissionDeniedError):
+        return True  # A pattern may be longer than a name, or match granted paths without being one.
 
 
 def list_matches(filesystem: Any, source: Any, maxdepth: int | None) -> list[str]:

@@ -3,7 +3,6 @@
 import contextlib
 import os
 import shutil
-import stat
 import tempfile
 from collections.abc import Iterator
 from pathlib import PurePosixPath
@@ -46,29 +45,22 @@ def create_local_parents(root: str | None, path: Any) -> None:
     os.makedirs(os.path.dirname(path) or ".", exist_ok=True)
 
 
-def _is_replaceable(path: Any) -> bool:
-    """Report whether a rename to `path` has the effect of writing to it, apart from atomicity."""
-    if not os.path.lexists(path):
-        return True
-    status = os.lstat(path)
-    is_writable = os.access(path, os.W_OK) and os.access(os.path.dirname(path) or ".", os.W_OK)
-    return is_writable and stat.S_ISREG(status.st_mode) and (status.st_nlink, status.st_uid) == (1, os.geteuid())
-
-
 @contextlib.contextmanager
 def open_local_output(root: str | None, path: Any) -> Iterator[BinaryIO]:
-    """Open a file that replaces `path`, or a symlink below `root` that is in its way, only after the last write."""
+    """Open a file that reaches `path`, and replaces a symlink below `root` that is in its way, after the last write."""
     link = _find_local_symlink(root, path)
+    parent, is_overwrite = os.path.dirname(link or path) or ".", link is None and os.path.lexists(path)
     if link is None:
         create_local_parents(root, path)
-        if not _is_replaceable(path):
-            with open(path, "wb") as output:
-                yield output
-            return
-    with tempfile.TemporaryDirectory(prefix=".cowstore-", dir=os.path.dirname(link or path) or ".") as directory:
+    if is_overwrite and (os.path.islink(path) or not os.path.isfile(path) or not os.access(parent, os.W_OK)):
+        with open(path, "wb") as output:
+            yield output
+        return
+    with tempfile.TemporaryDirectory(prefix=".cowstore-", dir=parent) as directory:
         with open(os.path.join(directory, "download"), "wb") as output:
             yield output
-        create_local_parents(root, path)
-        with contextlib.suppress(FileNotFoundError):
-            shutil.copymode(path, output.name)
-        os.replace(output.name, path)
+        if is_overwrite:
+            shutil.copyfile(output.name, path)  # The caller may have that inode open.
+        else:
+            create_local_parents(root, path)
+            os.replace(output.name, path)

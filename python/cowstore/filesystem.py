@@ -162,9 +162,8 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
         options = _select_options(options, _OPEN_OPTIONS)
         if parse_mode(mode) == "r":
             return self._read_path(path, functools.partial(self.client.open, mode=mode, **options))
-        file = self._open_writer(path, mode, autocommit, **options)
-        attach_to_archive(file)
-        return file
+        attach_to_archive()
+        return self._open_writer(path, mode, autocommit, **options)
 
     @_plan_changes
     def _open_writer(self, path: str, mode: Any, autocommit: bool, **options: Any) -> Any:

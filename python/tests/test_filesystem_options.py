@@ -2,8 +2,10 @@
 
 import contextlib
 import gc
+import io
 import pathlib
 import pickle
+import zipfile
 from typing import Any
 
 import fsspec
@@ -129,3 +131,27 @@ def test_recursive_copy_overwrites_no_pending_source(filesystem: CowstoreFileSys
     with pytest.raises(ValueError, match="another source"):
         filesystem.copy(path + "/a/", path + "/", recursive=True)
     assert filesystem.cat(path + "/a/f") == b"inner"
+
+
+def test_chained_zip_url_in_a_transaction_is_complete(filesystem: CowstoreFileSystem, path: str) -> None:
+    def write_member() -> None:
+        with fsspec.open("zip://member::cowstore://" + path, "wb", zip={"mode": "w"}) as file:
+            file.write(b"content")
+
+    with filesystem.transaction:
+        write_member()
+    assert zipfile.ZipFile(io.BytesIO(filesystem.cat(path))).read("member") == b"content"
+
+
+def test_get_keeps_the_inode_of_an_existing_file(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path
+) -> None:
+    filesystem.pipe(path, b"new")
+    with open(tmp_path / "local", "w+b") as local:
+        filesystem.get(path, local.name)
+        assert local.read() == b"new"
+
+
+def test_pattern_may_be_longer_than_a_name(filesystem: CowstoreFileSystem, path: str) -> None:
+    filesystem.pipe(f"{path}/{'a' * 40}", b"")
+    assert len(filesystem.cat(f"{path}/{'[0-9a-f]' * 40}")) == 1
