@@ -11,10 +11,10 @@ Found by a tester, a model, on b44e182. Promises: B3, PY2. Also on fd9302c. The 
 
 A script showed it in 3 of 3 runs, and its control passes.
 
-**Fix.** A download has a temporary name until it is complete. A link, a special file or another user's file is still written in place.
+**Fix.** A download has a temporary name until it is complete. A symlink, a special file or a file in a read-only directory is still written in place.
 
 **Test.** `test_failed_get_changes_no_local_file` was seen to fail without the fix. The script passes.
 
-**Cost.** A replaced file keeps its mode, but not its inode, group or extended attributes.
+**Cost.** An existing file is written twice, since the fix of merges-2.
 
 A new tester, a model, read through the three caches without a failure, and found the regression merges-2 by downloading into an open file.

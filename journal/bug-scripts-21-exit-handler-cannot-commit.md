@@ -6,7 +6,7 @@ The tester of scripts, a model, found it. The file was not stored.
 
 **Cause.** The exit handler of `weakref` ran first, and stopped the bridge.
 
-**Fix.** The bridges stop in a handler that is registered at the import of the package. One from before the import still runs too late.
+**Fix.** The import of the package registers that handler. One from before the import can still run too late.
 
 **Test.** `test_exit_handler_that_precedes_the_client_commits` was seen to fail without the fix.
 

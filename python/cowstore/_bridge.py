@@ -1,6 +1,5 @@
 """Calls to the `cowstore bridge` child process, which runs the Go library. See docs/formats/bridge.md."""
 
-import atexit
 import contextlib
 import errno
 import itertools
@@ -64,7 +63,7 @@ class _Channel:
         with _start_lock:
             self.socket, remote_socket = socket.socketpair()
             self.socket.settimeout(None)
-            weakref.finalize(self, self.socket.close).atexit = False
+            weakref.finalize(self, self.socket.close)
             with remote_socket:
                 socket.send_fds(control, [_encode_message({"buffer_size": BUFFER_SIZE})], [remote_socket.fileno()])
         # The bridge creates the memory file, because some builds of Python, such as conda's, lack os.memfd_create.
@@ -100,7 +99,6 @@ class Bridge:
                 command, stdin=remote_socket.fileno(), stdout=subprocess.DEVNULL, start_new_session=True
             )
         self._finalizer = weakref.finalize(self, _stop_process, process, self._control, os.getpid())
-        self._finalizer.atexit = False  # See _close_bridges.
         self.lock_numbers: set[int] = set()
         self.pid = process.pid
         self.parent_pid = os.getpid()
@@ -122,9 +120,7 @@ class Bridge:
 
     def close(self) -> None:
         """Stop the process and wait for it. In a forked child, only close the inherited descriptors."""
-        # Calling the finalizer does nothing once the exit handler of weakref has run.
-        if pending := self._finalizer.detach():
-            _stop_process(*pending[2])
+        self._finalizer()
         self._idle_channels.clear()
 
     def call_method(
@@ -172,7 +168,6 @@ class Handle:
         self.bridge = bridge
         self.number = next(bridge.handle_numbers)
         self.release = weakref.finalize(self, bridge.release_handle, self.number)
-        self.release.atexit = False
 
     def call_method(self, method: str, **arguments: Any) -> Any:
         return self.bridge.call_method(method, handle=self.number, **arguments)
@@ -204,18 +199,14 @@ class Launcher:
             self._bridge.close()
 
 
-@atexit.register
-def _close_bridges() -> None:
-    """At exit, this follows every handler that was registered after the import. Those of weakref would not."""
+def _close_inherited_bridges() -> None:
+    _start_lock.release()
     for bridge in list(_bridges):
         bridge.close()
 
 
-def _close_inherited_bridges() -> None:
-    _start_lock.release()
-    _close_bridges()
-
-
+# The first finalizer registers the exit handler of weakref, which stops the bridges. Later handlers run before it.
+weakref.finalize(Bridge, int).detach()
 os.register_at_fork(
     before=_start_lock.acquire, after_in_parent=_start_lock.release, after_in_child=_close_inherited_bridges
 )

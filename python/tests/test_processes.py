@@ -201,10 +201,13 @@ def test_reader_reports_an_exit_of_the_bridge_that_released_a_lock(client: Clien
         assert reader.read() == b"content"
 
 
-def test_exit_handler_that_precedes_the_client_commits(client: Client, path: str) -> None:
+@pytest.mark.parametrize("prelude", ["import cowstore", "weakref.finalize(atexit, int)"])
+def test_exit_handler_that_precedes_the_client_commits(client: Client, path: str, prelude: str) -> None:
     program = f"""
-import atexit, cowstore
+import atexit, weakref
+{prelude}
 atexit.register(lambda: file.close())
+import cowstore
 client = cowstore.Client()
 file = client.open({path!r}, "wb")
 file.write(b"content")

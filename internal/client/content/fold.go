@@ -93,7 +93,9 @@ func (f *Fold) Apply(
 	case !IsMismatch(err) || growth < 0:
 	case isSmallAppend(patch):
 		return growth, f.moveAppend(ctx, patch)
-	case isAppend(patch) && f.draft.allowsSlices():
+	case isAppend(patch) && f.draft.allowsSlices() &&
+		// An append lists each of its blocks, which bounds the work.
+		f.current.CountBlocks(int64(patch.Size-patch.MinimumSize)) <= uint64(len(changes)):
 		return growth, f.moveLargeAppend(ctx, patch, changes)
 	}
 	return 0, err

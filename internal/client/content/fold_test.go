@@ -190,6 +190,9 @@ func TestLargeAppendMovesWithoutACopy(t *testing.T) {
 	base := h.patchFile(h.newEmptyRoot(64<<10, 64), header, 0)
 	patch := h.createPatch(base, mutation{len(header), large})
 	fold := h.openFold(h.patchFile(base, header, int64(len(header))))
+	oversized := &protocol.MergeRequest{MinimumSize: patch.MinimumSize, Size: 1 << 30, AllowsGrowth: true}
+	_, err := fold.Apply(ctx, base, oversized)
+	require.ErrorIs(t, err, errcode.Conflict, "the work of a move must be bounded by its request")
 	var root *protocol.Root
 	traffic := h.measureTraffic(func() {
 		_, err := fold.Apply(ctx, base, patch)
