@@ -20,3 +20,6 @@ error became `EINTR`. Only the wait for the lock now returns that.
 
 `TestInterruptedReleaseFails` and `TestInterruptedDowngradeReportsItsCommit` failed without the fix, and pass with it, as does the
 script. Cost: an interrupted unlock reports `EIO` even if its commit then succeeds.
+
+A new tester, a model, ran `test/mounthistory`, whose faults include SIGHUP during outages, for 58,000 events, and no acknowledged
+update under a lock was lost.

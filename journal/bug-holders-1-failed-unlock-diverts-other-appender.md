@@ -11,3 +11,5 @@ Its `fsync`, `flock` and `close` give `EIO`.
 `failed_unlock_diverts_other_appender.sh` showed it in 2 of 2 runs. Its control passed, and so did fd9302c.
 
 We removed that diversion, so mount-50 is open again. `TestFailedUnlockDivertsNoAppend` failed before, and passes now, as does the script.
+
+The tester repeated its script on 3673ad7, where it passed.

@@ -11,3 +11,5 @@ takes the parent for an unrelated holder, so the release commits nothing. The ne
 
 Every release of an exclusive range commits again, so a part of mount-53 is open. `testUnlockBesideOpenTransaction` failed before, and
 passes now, as does the script.
+
+The tester repeated its script on 3673ad7, where it passed.

@@ -14,3 +14,6 @@ reader, the append goes to the previous end, and the commit's precondition holds
 An append or a `copy_file_range` is now dropped if its request was answered before it has the mutex, as other edits are since
 [mount-52](bug-mount-52-late-truncation.md). `newDraft` also refuses an inode with content and no reader, which covers a late
 writeback. `TestWriteAfterReleaseChangesNothing` failed without the fix, and passes with it, as does the script. Cost: none.
+
+The tester killed programs in 19 kinds of call during outages, which damaged 7 of 92 files before the fix, and 0 of 115 on
+3673ad7.

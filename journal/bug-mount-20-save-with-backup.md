@@ -32,3 +32,6 @@ The listing still decides if the replica that answers runs an earlier release, o
 at level 1, a rename to an absent name leaves the same rows whether it preceded the save's start or followed it. `mount-20_backup_save_beside_old_replicas.sh` shows that.
 
 Cost: up to about 16 MiB in each replica, and at level 1 one lookup for a save over a file that the mount did not know before.
+
+A new tester, a model, ran Git, `sed -i` and `rsync` on two mounts in turn at level 1, with replicas of three releases, and saw no
+false conflict.

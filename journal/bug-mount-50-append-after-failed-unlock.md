@@ -7,3 +7,5 @@ after the release too, as M17 requires, so they can land within another holder's
 
 We tried moving the appends of a holder of an exclusive lock to a recovery name, as its other writes are. That also diverted the later
 appends of the mount's other processes (holders-1), which is worse, so we removed it.
+
+A new tester, a model, found that the first fix diverted the later appends of an idle process (holders-1).

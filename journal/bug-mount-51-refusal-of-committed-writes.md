@@ -8,3 +8,5 @@ reading: after a commit without a response, a lapse of the lock diverts the draf
 
 While all of a draft's changes may be committed, its failure is now `EIO`. `TestUnlockReportsNoRefusalOfCommittedWrites` got `ENOENT`
 without the fix, and passes with it. We did not reproduce `EBUSY`. Cost: none; the redundant copy is still made.
+
+A new tester, a model, saw no write take effect after `EBUSY` in 58,000 events of `test/mounthistory`.

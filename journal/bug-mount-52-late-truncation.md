@@ -8,3 +8,5 @@ the watchdog has answered runs on, so its truncation or write could follow the p
 An edit is now dropped if its request was answered before it has the inode's mutex. `TestTimedOutTruncationRemovesNoLaterWrite`,
 which delays the handler, failed without the fix, and passes with it. We did not see it on a real mount. Cost: one more mutex for
 each write.
+
+A new tester, a model, killed programs in 19 kinds of call during outages, and found that appends lacked this check (holders-4).

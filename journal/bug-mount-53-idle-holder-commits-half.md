@@ -12,3 +12,5 @@ that, and passes with it. Cost: none.
 What remains is the release of an exclusive range: the load had one torn read in 265 kills. We tried committing nothing if all writes were outside it, and those of other
 holders. The load had no torn read in 513 kills, but a helper that holds a lock for the writer makes the same calls, and the next
 holder then read old data (holders-3). We removed that.
+
+A new tester, a model, found holders-3 in the first fix, and saw no torn read in 50 kills of that load on 3673ad7.

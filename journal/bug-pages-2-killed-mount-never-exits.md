@@ -20,3 +20,5 @@ does the script in its earlier form. Cost: one idle process for each mount.
 
 What remains: a SIGKILL that reaches the child first, as that of a whole control group can, and a user other than root on a
 machine that has not mounted `fusectl`, which the mount logs at its start. The script now kills the child too.
+
+A new tester, a model, killed mounts under the locks and mappings of `test/mounthistory` in three runs, and saw no hang.

@@ -21,3 +21,6 @@ We rejected ending the dead mount's lease at its restart: that protects no other
 
 Cost: while another mount, live or dead, has a connection to a database in WAL mode, SQLite fails after 10 s with "locking protocol".
 After a kill, that lasts for six epochs, or for `lease_ttl` if the mount had an exclusive lock.
+
+A new tester, a model, saw a second live mount get "locking protocol" beside three readers, and a lost commit beside four
+(holders-2).

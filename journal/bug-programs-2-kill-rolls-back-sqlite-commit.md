@@ -21,3 +21,6 @@ transaction stays unpublished. `testKillInExclusiveLockingMode` failed without t
 
 What remains is `locking_mode=EXCLUSIVE` with `synchronous=OFF` and `journal_mode=MEMORY` or `OFF`, which the script now shows. No fix
 is possible: a transaction is then only a series of writes to the database, and no call tells a complete one from a partial one.
+
+A new tester, a model, killed SQLite writers 254 times, in four journal modes with the normal locking mode, and saw no lost row or
+damage.

@@ -21,3 +21,6 @@ What remains: for any other user, a file that is created in that moment is only 
 `fusermount3` 3.14, which is that user's only way to mount. Mounting over the dead mount fails with "failed to access mountpoint".
 Mounting on a directory that is read-only meanwhile fails with "user has no write access to mountpoint".
 `programs-3_unprivileged_remount_exposes_directory.sh` showed it in 3 of 4 runs.
+
+A new tester, a model, killed and restarted mounts as root under the load of `test/mounthistory`, whose programs hold a directory
+descriptor, and each mount served again.

@@ -14,3 +14,5 @@ Cost, at level 1: two more requests for each new file. A file that was created w
 
 What remains: a leader of an earlier release knows no names, as `recorded-22_exclusive_create_under_old_leader.sh` shows, and a new leader knows none for 2 s. `mkdir`,
 `symlink`, `rmdir` and `rename` ignore them. We rejected refusing `O_EXCL`, which `cp`, `tar` and `rsync` use, and committing the empty file at once, which would publish the saves of killed writers.
+
+A new tester, a model, raced two mounts for 60 names with `O_EXCL` at level 1, and each had one winner with upgraded replicas.

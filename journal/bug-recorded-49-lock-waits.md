@@ -10,3 +10,5 @@ and the leader refuses the newest request of a cycle. The mount reads the waiter
 
 What remains, as `recorded-49_dead_client_delays_locks.sh` shows:
 Shared locks are only in memory, so a new leader cannot know which files a silent client has locked. Granting earlier would break mutual exclusion, and avoiding the wait needs a log entry for each shared lock.
+
+A new tester, a model, got `EDEADLK` for a cycle on one mount and on two, and none after six waits that a signal had ended.

@@ -22,3 +22,6 @@ most 20 s, so it does not cover a longer one.
 
 A new tester, a model, compared 1,034 concurrent commits, 522 of them moved large appends, with a model (holes, three block sizes, garbage collection, killed
 leaders, the library of fd9302c), checked 1,466 appends from five mounts across rotations and killed leaders, saw no wrong byte, and found merges-4.
+
+A new tester, a model, ran six appenders of short lines on three mounts under faults on 3673ad7, and the checker found no
+violation in 11,600 appends.

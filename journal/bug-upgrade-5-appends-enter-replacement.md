@@ -19,3 +19,6 @@ Cost: at level 1, appends after another machine's rewrite are a conflict, as wit
 The mount now also asks for the [renames in the replica's memory](bug-mount-20-save-with-backup.md#renames-in-the-replicas-memory), at the cost of one lookup for each lost race at level 1.
 The test covers replacements that extend or shorten the content. It failed without this, and the script for an empty file passes with upgraded replicas.
 The content still decides if the replica runs an earlier release or has restarted since the rename, as `upgrade-5_appends_enter_replacement_beside_old_replicas.sh` shows.
+
+A new tester, a model, found holders-5, and that an open appender now gets `EBUSY` after another machine appends to the log and
+renames it away and back, which fd9302c merged.
