@@ -1,0 +1,13 @@
+# turns-1: An archive that is written through a chained `zip://` URL is not committed
+
+Status: open
+
+A tester, a model, found it on 59eeede (PY2). `with fsspec.open("zip://notes::cowstore:///shot.zip", "wb", zip={"mode": "w"})` ended normally, and the archive was absent.
+Only stderr shows the loss. With `file://`, the archive is stored.
+
+With fsspec 2026.9 it is a regression (U8): fd9302c commits the archive, also in a `transaction`, which now raises `AbortedError`. With 2022.11, fd9302c loses it too.
+
+**Cause.** From reading: only the finalizer of `ZipFileSystem` closes the archive, and a finalizer commits nothing (recorded-16). The fix of scripts-13 needs a call
+of the archive's `close()`, which the `with` block does not make.
+
+**Test.** A script showed it with both releases of fsspec, and its control passes.

@@ -1,0 +1,10 @@
+# turns-2: A reader of fsspec's `filecache` gets bytes of two versions
+
+Status: open
+
+A tester, a model, found it on 59eeede (B3, PY2). With `check_files=True`, a second open downloaded a new version. The first reader then had 4,096 bytes of the old
+version and 1,044,480 of the new one, without an error. fd9302c has it too.
+
+**Cause.** From reading: since the fix of merges-2, `open_local_output` again overwrites an existing file in place, and the reader has that inode open.
+
+**Test.** A script showed it with fsspec 2022.11 and 2026.9, and its control passes.

@@ -1,0 +1,10 @@
+# turns-4: fsspec's recursive `copy` fails at a symlink whose target is outside the user's grants
+
+Status: open
+
+A tester, a model, found it on 59eeede (PY15). A user with a grant on `/show` copied a tree with a link to `/usr/bin/python3`. The call raised
+`PermissionDeniedError` and left a partial tree. `mv` of such a link works. fd9302c has it too.
+
+**Cause.** From reading: `cp_file` calls `info`, which follows the link, and tolerates only an absent target or a loop.
+
+**Test.** A script showed it with fsspec 2022.11 and 2026.9, and its control passes.
