@@ -74,7 +74,7 @@ func findLeaderAddress(ctx context.Context, cluster *connection.Connection) (str
 	return status.Nodes[index].Address, nil
 }
 
-// logEnd is what a replica reports about its log. Earlier releases report only appliedIndex.
+// logEnd is what a replica reports about its log. Earlier releases report no term.
 type logEnd struct{ term, index, appliedIndex uint64 }
 
 // isAbove compares the terms only if both are known.
@@ -102,6 +102,10 @@ func (a *application) chooseSurvivor(
 		cancel()
 		if err != nil {
 			return "", fmt.Errorf("ask catalog replica %s for the end of its log: %w", replica.Name, err)
+		}
+		if list.LastIndex == 0 {
+			// A replica that cannot serve a backup, as one of v0.1.0, is ordered by its applied index.
+			list.LastIndex, _ = backup.Client{Caller: cluster.Caller, Timeout: a.timeout}.ReadLastIndex(ctx, replica.Address)
 		}
 		if end := (logEnd{list.LastTerm, list.LastIndex, replica.AppliedIndex}); end.isAbove(highestEnd) {
 			survivor, highestEnd = replica, end

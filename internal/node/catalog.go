@@ -117,6 +117,16 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 	defer caller.Close()
 	options := newConsensusOptions(node, machine, consensusCaller)
 	options.CountSegments, options.BypassCaller = consensusCaller.CountSegments, bypassCaller
+	// Open already polls the witnesses.
+	var server *catalogserver.Server
+	serverCreated := make(chan struct{})
+	options.ObserveWitness = func(ctx context.Context, address string) {
+		select {
+		case <-serverCreated:
+			server.NodeCheck.LeaderClock.AdoptEstimate(ctx, sched.System, caller, address)
+		case <-ctx.Done():
+		}
+	}
 	replica, err := consensus.Open(options)
 	if err != nil {
 		return err
@@ -124,7 +134,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 
 	authority := auth.KeyPair{Certificate: node.CA, Key: node.CAKey}
 	catalog := catalogclient.New(sched.System, caller, []string{node.Address}, catalogTimeout)
-	server := catalogserver.New(catalogserver.Options{
+	server = catalogserver.New(catalogserver.Options{
 		Scheduler: sched.System,
 		Logger:    slog.Default(),
 		ClusterID: node.ClusterID,
@@ -145,6 +155,7 @@ func runReplica(ctx context.Context, node config.Catalog, watch func(task) task)
 		LocalBackupDirectory: filepath.Join(node.DataDirectory, backupDirectoryName),
 		HasQuarantinedState:  getQuarantine(node).hasState,
 	})
+	close(serverCreated)
 	auditForwarder := server.Audit.NewForwarder(
 		filepath.Join(node.DataDirectory, auditQueueFileName), catalog, caller, replica.ListOtherVoters)
 	var mux rpc.Mux

@@ -38,7 +38,8 @@ var methodsByCallers = map[string]string{
 	"admin catalog unlisted": `GetNodeProgram GetSeenRevision GetSavedRevocations`,
 	"catalog": `CheckNode FoldPatches VerifyTree ReportAgreement WriteBackupCopy
 		ForwardAuditRecord FlushAuditQueue`,
-	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness`,
+	"catalog unlisted": `DeliverEnvelope OpenImage ReadImage HashState HashGCInput ReportDivergence SyncWitness
+		GetLeaderTime`,
 	"block-server": `GetInitialSweepState ListRoutes ListPartition CopyBlocks CopyRelayedBlock
 		PollGC ScanShard GetSweepPlan GetUnusedTransactions ReadNodes DeliverChunk ForwardPayload`,
 	"block-server removed":          `ListClosedTransactions AuthorizeUpload`,

@@ -135,7 +135,7 @@ func (f *fixture) stopNodes(names ...string) {
 	}
 }
 
-func (f *fixture) startNodes(program release, names ...string) {
+func (f *fixture) startProcesses(program release, names ...string) {
 	cluster, err := devcluster.Open(f.directory, program.getPath("cowstore"))
 	require.NoError(f.t, err)
 	cluster.ExitWithParent = true
@@ -143,6 +143,10 @@ func (f *fixture) startNodes(program release, names ...string) {
 		f.releases[name] = program
 		require.NoError(f.t, cluster.StartNode(f.t.Context(), name))
 	}
+}
+
+func (f *fixture) startNodes(program release, names ...string) {
+	f.startProcesses(program, names...)
 	for _, name := range names {
 		f.waitUntilReady(name)
 	}

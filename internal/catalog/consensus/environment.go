@@ -12,6 +12,7 @@ import (
 // environment implements core.Environment with goroutines and RPCs.
 type environment struct {
 	caller, bypassCaller rpc.Caller
+	observeWitness       func(ctx context.Context, address string)
 	// executeInput receives task completions and calls of reportUnreachable.
 	executeInput      func(func())
 	reportUnreachable func(address string)
@@ -30,6 +31,7 @@ func newEnvironment(options Options, executeInput func(func()), reportUnreachabl
 	e := &environment{
 		caller:            options.Caller,
 		bypassCaller:      options.BypassCaller,
+		observeWitness:    options.ObserveWitness,
 		executeInput:      executeInput,
 		reportUnreachable: reportUnreachable,
 		startTime:         time.Now(),

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
@@ -42,6 +43,8 @@ type Options struct {
 	Caller  rpc.Caller
 	// BypassCaller, if not nil, carries heartbeats past large entries. It must share no connection with Caller.
 	BypassCaller rpc.Caller
+	// ObserveWitness, if not nil, is called for each witness that answers a start or a recovery, before its answer counts.
+	ObserveWitness func(ctx context.Context, address string)
 	// Logger must not block (see asynclog), or a stalled log file would stop Raft.
 	Logger *slog.Logger
 	// MaxLogSize bounds the memory of applied entries, in bytes. The default is 64 MiB.

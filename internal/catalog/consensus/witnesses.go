@@ -27,7 +27,14 @@ func (e *environment) CallWitness(
 	go func() {
 		ctx, cancel := context.WithTimeout(e.ctx, witnessCallTimeout)
 		defer cancel()
+		request := proto.CloneOf(request)
+		if request.Record != nil {
+			request.LeaderTime = time.Now().UnixNano()
+		}
 		state, err := protocol.SyncWitness.Call(ctx, e.caller, address, request)
+		if err == nil && request.Record == nil && e.observeWitness != nil {
+			e.observeWitness(ctx, address)
+		}
 		e.executeInput(func() { complete(state, err) })
 	}()
 }

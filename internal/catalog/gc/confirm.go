@@ -80,7 +80,10 @@ func (s *Service) confirmInput(ctx context.Context, input *protocol.GCInput, con
 	if err != nil {
 		return err
 	}
-	return s.options.ConfirmInput(ctx, input, hash)
+	if err = s.options.ConfirmInput(ctx, input, hash); ctx.Err() == nil {
+		s.registry.Load().confirmationError.Store(&err)
+	}
+	return err
 }
 
 func (s *Service) handleHashInput(_ context.Context, input *protocol.GCInput) (hash *protocol.StateHash, err error) {

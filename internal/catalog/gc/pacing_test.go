@@ -42,3 +42,15 @@ func TestAbandonedCycleDoesNotHideSkippedFamilies(t *testing.T) {
 		require.EqualValues(t, 1, worker.GetStatus().SkippedFamilyCount)
 	})
 }
+
+func TestStatusHasTheCauseOfAFailedConfirmation(t *testing.T) {
+	cause := errcode.Corrupt.Errorf("the roots differ")
+	refuseInput := func(context.Context, *protocol.GCInput, *protocol.StateHash) error { return cause }
+	runWorker(t, gctest.Options{ConfirmInput: refuseInput}, func(t *testing.T, worker *testWorker) {
+		worker.CreateFile("/file", 0)
+		request := &protocol.ScanShardRequest{Shard: worker.beginCycle()}
+		_, err := catalogclient.Call(t.Context(), worker.Catalog, protocol.ScanShard, request)
+		require.Error(t, err)
+		require.Equal(t, []string{cause.Error()}, worker.GetStatus().Failures)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +18,9 @@ import (
 // registry is what one leadership term knows about the reachable workers. It is rebuilt from their polls, and affects
 // progress only: a shard that two workers run, or a replica that is left out of S, frees nothing early.
 type registry struct {
+	// confirmationError is the result of the last confirmation of roots or of a sweep plan.
+	confirmationError atomic.Pointer[error]
+
 	mutex   sync.Mutex
 	workers map[string]*workerState
 	// demotionCount orders demotions.

@@ -47,6 +47,9 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.GCStatus {
 	if failure := workers.getShardFailure(control.MarkedCycle); failure != "" {
 		status.Failures = append(status.Failures, failure)
 	}
+	if err := workers.confirmationError.Load(); err != nil && *err != nil {
+		status.Failures = append(status.Failures, (*err).Error())
+	}
 	for _, report := range reports {
 		if report.SweepFailure != "" && len(status.Failures) < maxListedItems {
 			status.Failures = append(status.Failures, report.Address+": "+report.SweepFailure)

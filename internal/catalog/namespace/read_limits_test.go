@@ -117,3 +117,26 @@ func TestWalkOfNestedDeletedDirectoriesHasBoundedPaths(t *testing.T) {
 	}
 	require.Equal(t, "/file", files[0].Path)
 }
+
+func TestWalkListsEachDeeplyNestedDeletedFileOnce(t *testing.T) {
+	c := newFixture(t).newClient("alice")
+	const fileCount = pageTextSize/(2*limits.MaxListedDepth) + 2 // They fill more than one page.
+	for index := range fileCount {
+		c.requireCommit(newCreate(fmt.Sprint("/0/", index), 1))
+	}
+	for index := range 22 {
+		parent := fmt.Sprint("/", index+1)
+		c.requireCommit(newRename(fmt.Sprint("/", index), parent+strings.Repeat("/d", 200)), newRemove(parent+"/d", true))
+	}
+	isListed := map[uint64]bool{}
+	for request, hasNextPage := (&protocol.ListRequest{Path: "/"}), true; hasNextPage; {
+		page, err := c.ListVersions(c.ctx, request)
+		require.NoError(t, err)
+		for _, file := range page.Files {
+			require.False(t, isListed[file.Version])
+			isListed[file.Version] = true
+		}
+		request.PageToken, hasNextPage = page.NextPageToken, len(page.NextPageToken) > 0
+	}
+	require.Len(t, isListed, fileCount)
+}

@@ -90,19 +90,40 @@ func (w *versionWalk) visitPath(inodes iter.Seq[*storedEntry], start walkPositio
 	return nil
 }
 
-// maxDeletedEntryDepth bounds the paths of a walk. Renames move deleted entries without measuring them, so they can be
-// nested without end, far below any path that a request can name.
-const maxDeletedEntryDepth = 16 * limits.MaxPathDepth
-
+// scanWalkedChildren replaces a deleted directory below limits.MaxListedDepth by all the files in it.
 func (w *versionWalk) scanWalkedChildren(parents []*storedEntry, name string) iter.Seq[*storedEntry] {
-	includesDeleted := len(w.names) <= maxDeletedEntryDepth
+	isTooDeep := len(w.names) > limits.MaxListedDepth
 	return func(yield func(*storedEntry) bool) {
 		for entry := range scanChildren(w.reader, parents, name) {
-			if (includesDeleted || entry.trashRow == nil) && !yield(entry) {
+			if isTooDeep && entry.trashRow != nil {
+				if !w.visitFiles(entry, yield) {
+					return
+				}
+			} else if !yield(entry) {
 				return
 			}
 		}
 	}
+}
+
+// visitFiles visits the files at or below root, until visit returns false. It does not recurse.
+func (w *versionWalk) visitFiles(root *storedEntry, visit func(*storedEntry) bool) bool {
+	for queue := []*storedEntry{root}; len(queue) > 0; queue = queue[1:] {
+		entry := queue[0]
+		if entry.file.Type != directoryType {
+			if !visit(entry) {
+				return false
+			}
+			continue
+		}
+		for name, parents := range scanChildNames(w.reader, []*storedEntry{entry}, "") {
+			for child := range scanChildren(w.reader, parents, name) {
+				child.parent, child.file.ExtendedAttributes = nil, nil // The queue must not retain these.
+				queue = append(queue, child)
+			}
+		}
+	}
+	return true
 }
 
 func (w *versionWalk) addVersions(inodes iter.Seq[*storedEntry], firstVersion uint64) []byte {

@@ -20,6 +20,7 @@ func RegisterHandler(
 	clients *ClientCounters, leaderClock *LeaderClock, tokenKey auth.LeaseTokenKey,
 ) {
 	methods := installMethodMonitor(mux, scheduler)
+	leaderClock.registerHandler(mux, scheduler)
 	rpc.HandleWithPayload(mux, protocol.CheckNode, func(
 		ctx context.Context, request *protocol.CheckNodeRequest, _ []byte,
 	) (*protocol.CheckNodeResponse, *buffer.Buffer, error) {

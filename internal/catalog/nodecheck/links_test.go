@@ -194,3 +194,30 @@ func TestChecksThatWereQueuedDuringAPauseSetNoClock(t *testing.T) {
 	_, ok = uninformed.EstimateTime(resumeTime)
 	require.False(t, ok)
 }
+
+func TestRestartedReplicaAdoptsTheClockThatAWitnessSampled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		mux := new(rpc.Mux)
+		rpc.Handle(mux, protocol.SyncWitness, func(
+			context.Context, *protocol.SyncWitnessRequest,
+		) (*protocol.WitnessState, error) {
+			return &protocol.WitnessState{}, nil
+		})
+		RegisterHandler(mux, sched.System, nil, nil, new(ClientCounters), new(LeaderClock), nil)
+		caller := linkCaller{&linkCluster{muxes: map[string]*rpc.Mux{"witness": mux}}, "leader"}
+		var restarted LeaderClock
+		for range 2 {
+			restarted.AdoptEstimate(t.Context(), sched.System, caller, "witness")
+			_, hasEstimate := restarted.EstimateTime(sched.System.Now())
+			require.False(t, hasEstimate)
+			request := &protocol.SyncWitnessRequest{LeaderTime: time.Now().Add(-time.Hour).UnixNano()}
+			_, err := protocol.SyncWitness.Call(t.Context(), caller, "witness", request)
+			require.NoError(t, err)
+			time.Sleep(time.Second)
+		}
+		restarted.AdoptEstimate(t.Context(), sched.System, caller, "witness")
+		unixTime, hasEstimate := restarted.EstimateTime(sched.System.Now())
+		require.True(t, hasEstimate)
+		require.Equal(t, time.Now().Add(-time.Hour).UnixNano(), unixTime)
+	})
+}

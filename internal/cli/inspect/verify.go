@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
+	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/breaker"
 	"github.com/timbrel-animation/cowstore/internal/network/catalogclient"
@@ -120,7 +122,7 @@ func checkVersion(
 	ctx context.Context, catalog *catalogclient.Client, trees *walker, file *protocol.FileInfo,
 ) (Damage, error) {
 	damage := trees.checkTree(ctx, file.Root)
-	if damage == (Damage{}) {
+	if damage == (Damage{}) || strings.Count(file.Path, "/") > limits.MaxListedDepth {
 		return damage, nil
 	}
 	// The version may have been collected since it was listed.

@@ -12,6 +12,10 @@ import (
 // maxReadPathLength leaves room in a message for a page of a listing and its token.
 const maxReadPathLength = 4 << 20
 
+// MaxListedDepth bounds the paths of deleted entries in a listing of versions: a deeper file is listed at the path of
+// an ancestor that is deeper too. Renames move deleted entries without measuring them, so they can nest without end.
+const MaxListedDepth = 16 * MaxPathDepth
+
 // SplitPath validates path (absolute, and UTF-8 without NUL) and returns its components, without empty ones and ".".
 // It refuses "..", whose meaning after a symlink would differ between the catalog and a mounted file system.
 func SplitPath(path string) ([]string, error) {

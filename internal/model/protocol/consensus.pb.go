@@ -398,7 +398,9 @@ type SyncWitnessRequest struct {
 	// The record is stored only if no other record of its era has been.
 	IsNewEra bool `protobuf:"varint,3,opt,name=is_new_era,json=isNewEra,proto3" json:"is_new_era,omitempty"`
 	// The latest changes of term in the committed log, in ascending order. Some may be missing.
-	TermStarts    []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	TermStarts []*TermStart `protobuf:"bytes,4,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// With a record, the sender's Unix time in nanoseconds. It is not stored.
+	LeaderTime    int64 `protobuf:"varint,5,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *SyncWitnessRequest) GetTermStarts() []*TermStart {
 		return x.TermStarts
 	}
 	return nil
+}
+
+func (x *SyncWitnessRequest) GetLeaderTime() int64 {
+	if x != nil {
+		return x.LeaderTime
+	}
+	return 0
 }
 
 // WitnessState is what a block server has stored durably.
@@ -567,7 +576,7 @@ const file_internal_model_protocol_consensus_proto_rawDesc = "" +
 	"\tTermStart\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\x04R\x05index\x12#\n" +
-	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\xb8\x01\n" +
+	"\rprevious_term\x18\x03 \x01(\x04R\fpreviousTerm\"\xd9\x01\n" +
 	"\x12SyncWitnessRequest\x12/\n" +
 	"\x06record\x18\x01 \x01(\v2\x17.cowstore.WitnessRecordR\x06record\x12\x1d\n" +
 	"\n" +
@@ -575,7 +584,9 @@ const file_internal_model_protocol_consensus_proto_rawDesc = "" +
 	"\n" +
 	"is_new_era\x18\x03 \x01(\bR\bisNewEra\x124\n" +
 	"\vterm_starts\x18\x04 \x03(\v2\x13.cowstore.TermStartR\n" +
-	"termStarts\"\xa8\x01\n" +
+	"termStarts\x12\x1f\n" +
+	"\vleader_time\x18\x05 \x01(\x03R\n" +
+	"leaderTime\"\xa8\x01\n" +
 	"\fWitnessState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12/\n" +
 	"\x06record\x18\x02 \x01(\v2\x17.cowstore.WitnessRecordR\x06record\x12\x1d\n" +

@@ -8,3 +8,7 @@ var CheckNode = rpc.NewMethod[CheckNodeRequest, CheckNodeResponse](250,
 
 // ReportUnreachable tells the leader that a client's calls to a node keep failing. It can raise only a warning.
 var ReportUnreachable = rpc.NewMethod[ReportUnreachableRequest, Empty](251, "ReportUnreachable", rpc.RoleUser)
+
+// GetLeaderTime asks a node what the clock of the last catalog leader shows now. The time is 0 if it does not know.
+var GetLeaderTime = rpc.NewMethod[Empty, ClockReading](252,
+	"GetLeaderTime", rpc.RoleServer, rpc.KindCatalog, rpc.KindUnlisted)
