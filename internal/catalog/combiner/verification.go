@@ -2,6 +2,7 @@ package combiner
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,42 +17,60 @@ import (
 const (
 	// maxSharedVerifications bounds the work that outlives its requests. Further verifications end with theirs.
 	maxSharedVerifications = 256
-	// A success that took longVerification is kept for verificationRetention, for a resend of its commit.
-	longVerification      = time.Second
-	verificationRetention = time.Minute
+	// A success that took longVerification is kept for its commit, which may first await other files for any time. It
+	// ends with the term, or when the table is full.
+	longVerification = time.Second
 )
 
 // verificationTable lets a resent commit join the verification that an earlier send has started.
 type verificationTable struct {
 	mutex sync.Mutex
-	// entries is keyed by the encoded request.
-	entries map[string]*verification
+	// entries are ordered from the oldest.
+	entries []*verification
 }
 
 // verification has a valid err once done is closed.
 type verification struct {
-	done chan struct{}
-	err  error
+	// key is the encoded request.
+	key     string
+	done    chan struct{}
+	err     error
+	evicted sched.Signal
 }
 
-// acquireEntry returns nil if the table is full.
+func (v *verification) isDone() bool {
+	select {
+	case <-v.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// acquireEntry returns nil if the table is full of running verifications.
 func (t *verificationTable) acquireEntry(key string) (entry *verification, isNew bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if entry = t.entries[key]; entry != nil || len(t.entries) == maxSharedVerifications {
-		return entry, false
+	if index := slices.IndexFunc(t.entries, func(entry *verification) bool { return entry.key == key }); index >= 0 {
+		return t.entries[index], false
 	}
-	if t.entries == nil {
-		t.entries = map[string]*verification{}
+	if len(t.entries) == maxSharedVerifications {
+		index := slices.IndexFunc(t.entries, (*verification).isDone)
+		if index < 0 {
+			return nil, false
+		}
+		t.entries[index].evicted.Notify()
+		t.entries = slices.Delete(t.entries, index, index+1)
 	}
-	t.entries[key] = &verification{done: make(chan struct{})}
-	return t.entries[key], true
+	entry = &verification{key: key, done: make(chan struct{}), evicted: sched.NewSignal()}
+	t.entries = append(t.entries, entry)
+	return entry, true
 }
 
-func (t *verificationTable) removeEntry(key string) {
+func (t *verificationTable) removeEntry(removed *verification) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	delete(t.entries, key)
+	t.entries = slices.DeleteFunc(t.entries, func(entry *verification) bool { return entry == removed })
 }
 
 // VerifyTree implements namespace.Options.VerifyTree.
@@ -77,7 +96,7 @@ func (s *Service) VerifyTree(ctx context.Context, base, root *protocol.Root) err
 	}
 	if isNew {
 		scheduler.Go(func() {
-			defer s.verifications.removeEntry(string(key))
+			defer s.verifications.removeEntry(entry)
 			detached, cancel := scheduler.WithTimeout(term.ctx, outage.Timeout)
 			defer cancel()
 			start := scheduler.Now()
@@ -89,7 +108,7 @@ func (s *Service) VerifyTree(ctx context.Context, base, root *protocol.Root) err
 			}
 			close(entry.done)
 			if entry.err == nil && scheduler.Now()-start >= longVerification {
-				scheduler.Wait(term.ctx, nil, verificationRetention)
+				scheduler.Wait(term.ctx, entry.evicted, sched.NoTimeout)
 			}
 		})
 	}
