@@ -1,6 +1,6 @@
 # backups-5: During an upgrade, an unconfirmed backup takes an upgraded replica's lower log
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, in two of two runs. It needs replicas of this release and of fd9302c. backup.md promises the running
 replica with the highest log (BR4).
@@ -19,4 +19,7 @@ has not applied, so the backup may still lack acknowledged commits, as its warni
 **Reopened.** A new tester, a model, reran the original case, and the restored catalog lacked the file in 4 of 4 runs.
 Both restarted replicas are recovering and report the applied index 3, so the upgraded one's last index still wins. A
 backup with only the current replica running has the file.
-`test/bugs/testdata/review/mixed_releases_back_up_lower_log.sh` shows it.
+
+**Second fix.** For a replica that reports no end of its log, the command reads the header of its unconfirmed backup, which has the last
+index. `TestUnconfirmedBackupTakesTheHigherLogOfAnEarlierRelease` was seen to fail without that, and the tester's script passes. Cost: the
+first MiB of one more download from each such replica. v0.2.0 reveals no term, so a longer log wins even if a later leader overwrote it.

@@ -15,3 +15,9 @@ write. Only a successful backup creates that file, so the refusal lasts until an
 should follow whenever a leader of an earlier release has written the last backup, because the file then has an older name.
 
 Test: `test/bugs/testdata/checks/upgrade_stops_archived_backups.sh`.
+
+**Narrowed.** A leader that finds the last backup now writes the file at once, so the backup may be moved from then on.
+`TestBackupOfAnEarlierReleaseMayBeMovedOnceTheLeaderHasSeenIt` was seen to fail without that.
+
+What remains is a backup that was moved before. Its directory is then as empty as one that is not mounted, and the log does not say which
+release wrote a backup; adding that needs a feature level. Accepting it would let GC free blocks of the newest backup elsewhere (BR3).

@@ -12,6 +12,11 @@ predecessor's clock, which it learned from the node checks. The epochs remain a 
 `TestNewLeaderContinuesTheRemovalTimesOfItsPredecessor` and `TestEpochsOverruleAClockStepBetweenRemovals` were seen to fail without
 that. Cost: after a forward step, the audit and directory times of a lease's removals lag, and catch up by 10 s with each removal.
 
-What remains: a new leader that no predecessor has checked in the last 20 s, as after a restart of the whole catalog, has no other
-clock to compare. A backward step can hide a pause of under two epochs. Only the client knows the pause then. Storing its monotonic
-time needs a feature level, and letting it choose the commit's time would let it forge the audit log.
+After a restart of the whole catalog, no replica knew that clock. The witnesses now follow it too, from the leader's records, and a
+replica that starts asks each for its estimate before it counts that witness's answer.
+`TestRestartedReplicaAdoptsTheClockThatAWitnessSampled` was seen to fail without that, and the earlier script passed 5 of 5 runs. Cost: one
+more call to each witness at a start.
+
+What remains: if every witness also restarts within those 10 s, no node has another clock to compare, and the nodes are as after a real
+outage, which must count as a pause (api-2). A backward step can hide a pause of under two epochs. Only the client knows the pause then.
+Storing its monotonic time needs a feature level, and letting it choose the commit's time would let it forge the audit log.

@@ -15,4 +15,7 @@ restore asks need not include one that knows.
 
 v0.2.0 has it too. The tester attempted no fix.
 
+The script's case has no fix within the other promises. The backup and the three servers are as in a run without the revocation, in
+which BR5 and BR6 require the restore and the user's access. Refusing `user revoke` while most servers are down would break A8.
+
 **Test.** `test/bugs/testdata/promises/restore_readmits_revoked_administrator.sh`

@@ -11,4 +11,8 @@ comparison can end the mark, so the wait lasts for the whole outage, not for one
 
 v0.2.0 passes the script. The tester attempted no fix.
 
+**Partly fixed.** `gc status` and `gc_stalled` now give the cause and the remedy (G14). `TestStatusHasTheCauseOfAFailedConfirmation` was
+seen to fail without that. The wait itself cannot end within C17: the two running replicas have one state and its copy, exactly as in
+durability-3, where that state had diverged and its sweep freed a current file.
+
 **Test.** `test/bugs/testdata/promises/replaced_disk_stops_garbage_collection.sh`

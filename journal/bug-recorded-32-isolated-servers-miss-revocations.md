@@ -9,3 +9,6 @@ server that has saved a revocation suffices, even if it returns after the restor
 What remains was not attempted. An isolated server could only refuse every user after a timeout, which would also end all reads of
 open files during a catalog outage. A revocation that no server has saved when every catalog disk is lost exists nowhere; `user
 revoke` could wait for the servers, but must also work without them.
+
+In the script, no node that knows of the revocation runs when the servers resume. They are as in a plain catalog outage, so only that
+refusal could pass it.

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -28,4 +30,14 @@ func TestDisablingBackupsIsRefusedUnlessItTakesEffect(t *testing.T) {
 	status, err := service.handleGetStatus(t.Context(), nil)
 	require.NoError(t, err)
 	require.Nil(t, status.Schedule)
+}
+
+func TestBackupOfAnEarlierReleaseMayBeMovedOnceTheLeaderHasSeenIt(t *testing.T) {
+	service := NewService(Options{Scheduler: sched.System})
+	newest := &protocol.BackupRecord{Path: filepath.Join(t.TempDir(), "1"+fileSuffix)}
+	require.ErrorIs(t, service.checkSharedDirectory(newest), os.ErrNotExist)
+	require.NoError(t, os.WriteFile(newest.Path, nil, 0o600))
+	require.NoError(t, service.checkSharedDirectory(newest))
+	require.NoError(t, os.Remove(newest.Path))
+	require.NoError(t, service.checkSharedDirectory(newest))
 }

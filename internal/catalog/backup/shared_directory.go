@@ -29,12 +29,12 @@ func (s *Service) checkSharedDirectory(newest *protocol.BackupRecord) error {
 	if newest == nil {
 		return nil
 	}
-	_, err := os.Stat(newest.Path)
-	if err == nil {
-		return nil
-	}
 	if markedName, _ := os.ReadFile(s.getMarkerPath(newest)); string(markedName) >= filepath.Base(newest.Path) {
 		return nil
+	}
+	_, err := os.Stat(newest.Path)
+	if err == nil {
+		return s.markDirectory(newest) // An earlier release has written the backup.
 	}
 	return fmt.Errorf("the leader's backup directory is not the one that received the last backup: %w", err)
 }

@@ -1,6 +1,6 @@
 #!/bin/bash
 # shellcheck disable=SC2154 # The sourced file assigns these variables.
-# Trigger: between two removals, the whole catalog restarts within 10 s, and its clock is then 10 minutes ahead.
+# Trigger: between two removals, every node restarts within 10 s, and the catalog's clock is then 10 minutes ahead.
 # Expected (D13, CL16): `restore -r` undoes both removals. The control leaves the clock alone.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 start_cluster --catalogs 1 --set retention=1h --set lease_ttl=5m
@@ -8,8 +8,8 @@ echo content | cowstore put - /shot/file >/dev/null || report_setup_error "put f
 start_mount mount
 start_time=$SECONDS
 rm mount/shot/file || report_setup_error "rm failed"
-stop_nodes catalog-1
-start_nodes catalog-1
+stop_nodes catalog-1 block-server-{1..4}
+start_nodes catalog-1 block-server-{1..4}
 $is_control || "$script_directory/../core/set_clock_offset.py" "$(get_pid catalog-1)" 600 || report_setup_error "cannot offset the clock"
 rmdir mount/shot || report_setup_error "rmdir failed"
 [ $((SECONDS - start_time)) -lt 9 ] || report_pass "the restart was long enough to count as a pause"
