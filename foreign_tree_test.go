@@ -46,9 +46,6 @@ func TestVerificationOfALargeTreeIsConcurrentAndOutlivesItsRequest(t *testing.T)
 		require.ErrorIs(t, verifyWithin(50*time.Millisecond), context.DeadlineExceeded)
 		time.Sleep(20 * time.Second)
 		require.NoError(t, verifyWithin(50*time.Millisecond))
-		// The commit may first await the verification of another file.
-		time.Sleep(10 * time.Minute)
-		require.NoError(t, verifyWithin(50*time.Millisecond))
 	})
 }
 

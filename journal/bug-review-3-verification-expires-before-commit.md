@@ -10,5 +10,5 @@ The outcome was unknown in 2 of 2 runs, after 141 and 211 s. The larger edit alo
 expires while the client awaits the second's, so the commit verifies the first again within its request.
 
 **Fix.** The leader keeps the result for its term, and evicts the oldest finished one when the table of 256 is full. Any fixed retention
-would fail for a larger edit. `TestVerificationOfALargeTreeIsConcurrentAndOutlivesItsRequest` was seen to fail without the fix. Cost: up to 256
+would fail for a larger edit. `TestLongVerificationIsNotRepeatedForALateCommit` was seen to fail without the fix, and the script passes. Cost: up to 256
 idle goroutines.

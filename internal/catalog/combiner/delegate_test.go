@@ -172,3 +172,22 @@ func TestMergeConfirmsTheRoutesOfIsolatedServersBeforeItCommits(t *testing.T) {
 		time.Sleep(2 * time.Second) // The interceptor must return before the test does.
 	})
 }
+
+func TestLongVerificationIsNotRepeatedForALateCommit(t *testing.T) {
+	runWithFollower(t, func(t *testing.T, c *clienttest.Cluster, _ *clienttest.Client, _ *clienttest.Link) {
+		ctx := rpc.WithPeer(t.Context(), rpc.Peer{Role: rpc.RoleAdmin})
+		response, err := c.Leader.Catalog.Lookup(ctx, &protocol.LookupRequest{Path: "/a"})
+		require.NoError(t, err)
+		callCount := 0
+		c.CombinerLink.SetInterceptor(protocol.VerifyTree.Descriptor, func(deliver clienttest.Deliver) (rpc.Message, error) {
+			callCount++
+			time.Sleep(time.Second)
+			return deliver()
+		})
+		for range 2 {
+			require.NoError(t, c.Leader.Combiner.VerifyTree(t.Context(), response.File.Root, response.File.Root))
+			time.Sleep(2 * time.Minute)
+		}
+		require.Equal(t, 1, callCount)
+	})
+}
