@@ -1,0 +1,13 @@
+# turns-5: A released client's conflict stalls the writers of all files of its transaction
+
+Status: open
+
+A tester, a model, found it on 59eeede (U2, O12). It is the recorded cost of the fix of review-1, and a regression. A program built with v0.1.0 rebased two files,
+got `ErrConflict` at a third, and aborted. Another client's commit to the first file took 2 s, and 5 ms under a leader of v0.1.0.
+
+The delays add up. Beside three such writers built with fd9302c, each writer of the first and third files made 3 to 6 commits in 8 s, and 131 to 185 under a leader
+of fd9302c (3 runs each). The second file stalls under either leader. A client of this release causes no stall.
+
+**Cause.** From reading: `finishAttempt` keeps the turn on all paths after a conflict at a file without `Rebase`, and the client makes no further attempt.
+
+**Test.** A script showed it in 2 of 2 runs, and its control passes.
