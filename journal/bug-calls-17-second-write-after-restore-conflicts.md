@@ -11,3 +11,6 @@ A reviewer, a model, suspected it, and the clients' developer, a model, reproduc
 **Test.** `test_second_write_of_a_file_that_a_restore_omits` was seen to fail without the fix.
 
 **Cost.** None.
+
+A new tester, a model, ran 226 random transactions of a restore, writes, removals and moves with each of two releases of fsspec, and saw no false conflict or wrong
+content; 62 raised `UnknownEntryError`.

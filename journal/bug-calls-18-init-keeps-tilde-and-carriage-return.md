@@ -13,3 +13,6 @@ and a byte order mark. Existing configurations load unchanged, because their dat
 **Test.** `TestInitRefusesAnUnexpandedTildeAndSurroundingWhitespace` was seen to fail without the fix.
 
 **Cost.** A directory that is really named `~` must be written `./~`.
+
+A new tester, a model, saw `init block-server` refuse a tilde, a space and a carriage return in `--store`, a carriage return in `--machine` and a byte order mark in
+`--rack`, and accept `./~`.

@@ -22,3 +22,6 @@ A commit still gets `ErrConflict`, and keeps its data, if three turns expire: th
 A new tester, a model, compared 350 rebases that followed a turn of 10 s with a model, at once and again after 25 s of garbage collection (truncations, shifted
 saves, overwritten uploads, growth, 4 and 64 KiB blocks, 50 on servers of v0.1.0), and saw no difference; coverage showed both incremental rebases and
 fallbacks.
+
+A new tester, a model, paused a client repeatedly, so that 50 commits made 179 incremental rebases beside 2,402 other commits, and saw no difference from a model,
+at once or after 40 s of garbage collection.

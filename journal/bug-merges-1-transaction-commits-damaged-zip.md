@@ -15,3 +15,5 @@ directory, until after the commit.
 **Test.** `test_chained_zip_url_in_a_transaction_is_complete` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, got a valid archive from a transaction with fsspec 2022.11, but `AbortedError` with 2026.9, and found turns-1.

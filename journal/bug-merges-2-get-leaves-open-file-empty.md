@@ -14,3 +14,5 @@ no bytes. A replaced file also lost its group and extended attributes. fd9302c h
 **Test.** `test_get_keeps_the_inode_of_an_existing_file` was seen to fail without the fix. The script passes.
 
 **Cost.** Replacing a file writes it twice, and a failure of that local copy leaves a part.
+
+A new tester, a model, saw a download reach a second hard link of the local file, and found turns-2 with `filecache`.

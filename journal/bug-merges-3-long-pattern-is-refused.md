@@ -14,3 +14,5 @@ fd9302c returns the match.
 **Test.** `test_pattern_may_be_longer_than_a_name` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, got the match of a pattern of 320 bytes with fsspec 2022.11 and 2026.9.

@@ -15,3 +15,5 @@ and the client extends it up to `MaxTurnDuration`.
 **Test.** `TestMergeDoesNotWaitForItsOwnTurn` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, saw commits with `Merge`, `MergeAppends` and `Rebase` take under 20 ms after `WaitForTurn` on a contended file.

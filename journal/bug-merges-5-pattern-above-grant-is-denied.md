@@ -14,3 +14,5 @@ A tester, a model, found it on 3cf80f6. It is a regression from the fix of scrip
 **Test.** `test_pattern_needs_no_grant_of_its_own` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, got the match of a pattern with a wildcard above the grant, with fsspec 2022.11 and 2026.9.

@@ -14,3 +14,6 @@ such as that of a `TemporaryDirectory`, precedes the registration, it is a regre
 **Test.** `test_exit_handler_that_precedes_the_client_commits` was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+A new tester, a model, saw handlers from before the import commit through a new client; a `weakref.finalize` callback failed to close a file at exit in 1 of 2 runs
+after calls from threads, as it does on fd9302c.

@@ -16,3 +16,6 @@ The map drops a failed store, and only heartbeats say that it exists. Ignoring e
 An exact answer needs a stored list of each failed store's partitions, and so a new feature level. The client of v0.1.0 cannot be changed.
 
 A new tester, a model, erased two holders while the third was stopped: eight reads failed as unavailable, and the next succeeded once it had returned.
+
+A new tester, a model, read the changed assertion and agrees with it, and saw no false loss in 18 reads while the only holder was stopped, also after its
+replacement or drain; the file was readable once it had returned.

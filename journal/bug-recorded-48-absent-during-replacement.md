@@ -11,3 +11,6 @@ for their catalog addresses. It tries only an address that two of them name, bec
 
 `TestClientFindsTheCatalogThatTwoBlockServersName` was seen to fail without the fix. The script passes. Cost: during an outage of the catalog, four requests for every
 four polls of the membership. A client that has never had a lease knows no block server and, like a new one, needs a current replica in `catalogs`.
+
+A new tester, a model, suspended two mounts and five Python clients during a replacement, with one block server stopped; all resumed but the client that had only
+called `stat`, as documented.

@@ -16,3 +16,5 @@ outlasts further such refusals.
 **Test.** `TestWriterThatRebasesOneFileAtATimeKeepsATurnOnAllItsFiles` was seen to fail without the fix. The script passes.
 
 **Cost.** If such a client then gives up, the other writers wait for 2 s.
+
+A new tester, a model, saw clients of fd9302c commit rebases of two and of six contended files within 0.6 s, and found turns-5, in which the cost above adds up.

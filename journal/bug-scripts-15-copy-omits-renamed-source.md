@@ -15,3 +15,6 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_recursive_copy_reports_a_vanished_source` was seen to fail without the fix. The script passes.
 
 **Cost.** A program that copies a changing tree must pass `on_error="ignore"`.
+
+A new tester, a model, saw a copy raise `NotFoundError` when its source was renamed, with fsspec 2022.11 and 2026.9; dangling links and `on_error="ignore"` still
+work.

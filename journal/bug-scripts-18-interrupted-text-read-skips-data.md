@@ -11,3 +11,5 @@ The tester of scripts, a model, found it. No error was raised.
 **Test.** `test_interrupted_decoder_skips_no_text` was seen to fail without the fix.
 
 **Cost.** Two more Python calls for each line.
+
+A new tester, a model, saw no skipped text in 100 trials that interrupted `read` or `readline`, and found turns-3 with `readlines`.

@@ -17,3 +17,5 @@ A script showed it in 3 of 3 runs, and its control passes.
 **Test.** `test_copied_symlink_does_not_replace_its_target` was seen to fail without the fix. The script passes.
 
 **Cost.** One more lookup for `mv` and `clone` with `--force` or `--if-version`.
+
+A new tester, a model, saw `copy` refuse a relative link and a chain of two links onto their target, and copy dangling and looping links, and found turns-4.
