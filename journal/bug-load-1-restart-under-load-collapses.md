@@ -1,6 +1,6 @@
 # load-1 (= recorded-36): the cluster stayed collapsed after a restart under load
 
-Status: open
+Status: fixed
 
 Found by the load tester, a model.
 It takes many clients, and processors that were about 80% busy before the block servers restarted.
@@ -26,7 +26,7 @@ The unchanged script passed three times of three with `RECOVERY_SECONDS=60`, aft
 stayed near 400, and the used bytes peaked at 11.2 GB and fell to 8.6. The runs had their stores on tmpfs, on a VM with other
 load. recorded-35 and recorded-36 were not repeated on many machines.
 
-**Open: a cold start of all 2,000 clients at the full rate misses that bound.** Four runs served 315, 141, 39 and 59 publishes/s
+**At first, a cold start of all 2,000 clients at the full rate missed that bound.** Four runs served 315, 141, 39 and 59 publishes/s
 after 60 s. Of the last three, two recovered after 100 and 120 s, and one was at 317 by then. An earlier variant had passed in one
 run; the reason for the difference is unknown. A cold start is no outage, so the backlog queue did not pace it.
 [recorded-35](bug-recorded-35-clients-that-start-once.md) has the later change and its runs.
@@ -59,3 +59,16 @@ were about 92% busy. A handshake cost about 3 ms of CPU time there, and the clie
 A test also showed that a new client's put retried without a pause while all servers were down, because its gap was 0. The gap is now at least 250 ms during an outage.
 
 `TestOneOfManyClientsPingsOnlyOneOfTheRestartedNodes`, `TestGetOpensNoConnectionSoonAfterAnOutage` and `TestOutageOfAllServersCausesFewRetriesAndProbes` failed without their changes.
+
+**Result.** The final version also requires a fast request to be within 20 ms of the usual latency, and not of twice that. All runs had 8 cores, stores on tmpfs and `RECOVERY_SECONDS=60`.
+
+| Machine | Case | Passed | Publishes/s after 20 s; at the pass |
+|---|---|---|---|
+| idle, 32 cores | the unchanged script, 400/s | 3 of 3, after 40, 20 and 40 s | 315, 322, 311; 397, 322, 392 |
+| | every node restarts | 2 of 2, after 40 s | 242, 241; 392, 392 |
+| busy and slower, 32 cores | the unchanged script, `RATE=200` | 3 of 3, after 40, 60 and 40 s | 100, 86, 101; 167, 180, 171 |
+
+The earlier code was not run on the idle machine. The slower one did not sustain 400/s even before the restart, so the script stopped with a setup error there: at 253 to 318 publishes/s
+in three runs, against 1 and 22 with the earlier code, of which the first had busier neighbours.
+
+**Cost.** While requests are slow, a client's delayed operations resume up to a minute apart. For a minute after an outage, gets ignore the preferred member unless it is connected.

@@ -15,3 +15,6 @@ it lacks, and the original then stays offline with its data.
 **Test.** `TestServerWithoutAnyStoreRecognizesAMissingMount` failed without the fix. There is no script for the fixed part.
 
 **Cost.** To give up a mount point and keep the path of its store, the operator deletes that file.
+
+**Reconsidered**, by the block store's developer, a model, without writing code. A counter in `HISTORY` that heartbeats report would expose most images. The leader would forget it at an election
+unless the catalog stored it, which needs a new feature level, and an image of the last heartbeat interval would still pass.

@@ -4,4 +4,5 @@ Status: open
 
 Collected from the journal by a model: Overload from 2,000 clients leaves 12 of 67 reads/s (hard disks), or 7 of 12,409 (flash, before a load generator fix); slow gets on the servers are unexplained. O11, E33; overload.md:67. [limit added after a failure]
 
-No fix was attempted: time ran out.
+**Rerun**, by the block store's developer, a model, after load-1's second fix: six block servers on tmpfs and one `bench studio` process on 8 cores, for 20 s. A closed loop served 557 publishes and
+3,709 reads a second. Offered 1,200 publishes/s with `--timeout 3s`, 32 clients got 714 and 1,846 within the latency limits, and 2,000 new clients got 316 and 513. So the bug still shows. No fix was attempted.

@@ -4,4 +4,5 @@ Status: open
 
 Collected from the journal by a model: The client limiter ignores lookups and single-call clients, and refuses only behind 256 calls; per-request timeouts let operations finish late. O11; overload.md:45, put-protocol.md:70.
 
-No fix was attempted: time ran out.
+Since load-1's second fix, slow lookups defer the operations of a client with one call, but only after an outage or a start with slow handshakes. Doing so at all times was considered and not
+tried: a quiet client cannot tell overload from one slow disk, and would delay its operations by seconds in a healthy cluster.
