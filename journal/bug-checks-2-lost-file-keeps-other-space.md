@@ -17,3 +17,5 @@ all of the cluster's. So each crash of any store keeps one more segment until th
 Test: `test/bugs/testdata/checks/lost_file_keeps_space_of_other_files.sh`.
 
 **Fix.** That of segments-2, with its test. The script passed, with 4,812 KiB, and was removed.
+
+A new tester, a model, saw `verify --data` pass after the compaction, a second kill, a start of fd9302c and a rebuild of the index.

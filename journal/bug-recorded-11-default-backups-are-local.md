@@ -15,3 +15,5 @@ So the current files of a backup stay whole for seven hours. With shorter settin
 `TestDefaultBackupSurvivesTheLossOfEveryCatalogDisk` was seen to fail without the fix, and the bug's script passes.
 Cost: three transfers of each hourly backup, and three backups' space on one disk of each of three block servers. A server of an earlier
 release accepts no copy, and `backups_local` says so if none has. Copies stay after a schedule is set, until an operator deletes them.
+
+A new tester, a model, restored twice from one copy, rotated copies before and after `gc resume`, upgraded from v0.1.0 and went back, and saw no fault.

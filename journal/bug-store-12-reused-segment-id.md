@@ -11,3 +11,5 @@ after a crash or with the index lost. The next put created a file of the same na
 IDs always had 64 bits, so no format changes.
 
 **Test.** `TestIDOfAnAbsentSegmentIsNotReused` failed without the fix. There is no script.
+
+A new tester, a model, went back to v0.1.0 after the IDs had jumped; a put, a sweep and `verify --data` passed.
