@@ -22,5 +22,5 @@ transaction stays unpublished. `testKillInExclusiveLockingMode` failed without t
 What remains is `locking_mode=EXCLUSIVE` with `synchronous=OFF` and `journal_mode=MEMORY` or `OFF`, which the script now shows. No fix
 is possible: a transaction is then only a series of writes to the database, and no call tells a complete one from a partial one.
 
-A new tester, a model, killed SQLite writers 254 times, in four journal modes with the normal locking mode, and saw no lost row or
-damage.
+A new tester, a model, killed SQLite writers 119 times with `locking_mode=EXCLUSIVE` and a journal file, and 254 times with the
+normal locking mode, and saw no lost row or damage.

@@ -22,5 +22,5 @@ What remains: for any other user, a file that is created in that moment is only 
 Mounting on a directory that is read-only meanwhile fails with "user has no write access to mountpoint".
 `programs-3_unprivileged_remount_exposes_directory.sh` showed it in 3 of 4 runs.
 
-A new tester, a model, killed and restarted mounts as root under the load of `test/mounthistory`, whose programs hold a directory
-descriptor, and each mount served again.
+A new tester, a model, killed a mount 8 times beside a job that retried its save, and started three mounts at once as root: one
+remained each time, and the local directory stayed empty.

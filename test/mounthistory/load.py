@@ -322,10 +322,11 @@ def run_save(event: Event) -> None:
     if name.endswith("direct"):
         write_file(event, name, os.O_TRUNC, generate_content(event["id"]))
     else:
-        write_file(event, f"{name}.{event['id']}.tmp", os.O_EXCL, generate_content(event["id"]))
+        # A name that ends in .tmp would stay pinned for 10 minutes after a failed rename.
+        write_file(event, f"{name}.tmp.{event['id']}", os.O_EXCL, generate_content(event["id"]))
         set_step(event, "rename")
         log_event(event)
-        os.rename(f"{name}.{event['id']}.tmp", name, src_dir_fd=directory_descriptor, dst_dir_fd=directory_descriptor)
+        os.rename(f"{name}.tmp.{event['id']}", name, src_dir_fd=directory_descriptor, dst_dir_fd=directory_descriptor)
     event["acknowledged"] = time.time()
     time.sleep(random.random() * 0.2)
 
