@@ -23,21 +23,26 @@ type publisher struct {
 
 // Fsync implements fuse.RawFileSystem.
 func (h *fileHandler) Fsync(_ <-chan struct{}, in *fuse.FsyncIn) fuse.Status {
-	return h.convertError(h.publisher.syncFile(h.files.getHandle(in.Fh), int(in.Pid)))
+	return h.convertError(h.publisher.syncFile(h.files.getHandle(in.Fh), in.Unique, int(in.Pid)))
 }
 
 // syncFile publishes the handle's draft. A writer thus also publishes the writes of a killed process that shared the
 // file: a database calls fsync after it has rolled them back.
-func (p *publisher) syncFile(handle *fileHandle, threadID int) error {
+func (p *publisher) syncFile(handle *fileHandle, requestID uint64, threadID int) error {
 	n := handle.inode
 	defer p.lockPathAndInode(n)()
-	if err := handle.getFailure(); err != nil {
+	if err := cmp.Or(p.watchdog.checkPending(requestID), handle.getFailure()); err != nil {
 		return err
 	}
 	if n.dismissKills(threadID); n.isInterrupted() && !handle.canRepair(threadID) {
 		return errWriterKilled
 	}
-	return cmp.Or(handle.selectError(p.publishDraft(n)), n.takeSaveError())
+	err := handle.selectError(p.publishDraft(n))
+	if p.watchdog.checkPending(requestID) != nil {
+		// The kernel discards this reply, so the next fsync must report a failed save.
+		return err
+	}
+	return cmp.Or(err, n.takeSaveError())
 }
 
 // publishDraft is commitDraft, but returns nil only if all writes to n are stored under the name that the

@@ -80,7 +80,7 @@ func (h *fileHandler) Write(_ <-chan struct{}, in *fuse.WriteIn, data []byte) (u
 	}
 	// O_SYNC includes O_DSYNC. The kernel sends an FSYNC only after a write through the page cache.
 	if err == nil && handle.isDirect && in.Flags&syscall.O_DSYNC != 0 {
-		err = h.publisher.syncFile(handle, int(in.Pid))
+		err = h.publisher.syncFile(handle, in.Unique, int(in.Pid))
 	}
 	if err == nil && isJournalInvalidation(data, in.Offset) {
 		err = h.publisher.publishTransaction(handle)
@@ -291,7 +291,7 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
 	if err != nil || flags&syscall.O_APPEND == 0 {
 		return err
 	}
-	return p.syncFile(handle, handle.opener.processID)
+	return p.syncFile(handle, noRequestID, handle.opener.processID)
 }
 
 // modifyFile is modifyDraft for an edit that extends a smaller file to size. In a database, a quota refuses only that

@@ -122,6 +122,30 @@ func (s *supervisor) serveFile(
 	return status
 }
 
+// waitForLateHandlers waits for the handlers of the earlier requests on header's inode that the watchdog has answered.
+// It returns false if cancel is closed first. The kernel must hold no lock for the request: a handler may need that.
+func (s *supervisor) waitForLateHandlers(cancel cancellation, header *fuse.InHeader) bool {
+	for s.hasLateHandler(header) {
+		select {
+		case <-cancel:
+			return false
+		case <-time.After(watchdogInterval):
+		}
+	}
+	return true
+}
+
+func (s *supervisor) hasLateHandler(header *fuse.InHeader) bool {
+	s.watchdog.mutex.Lock()
+	defer s.watchdog.mutex.Unlock()
+	for requestID, request := range s.watchdog.requests {
+		if request.isAnswered && requestID < header.Unique && request.header.NodeId == header.NodeId {
+			return true
+		}
+	}
+	return false
+}
+
 // cancelAbandonedCommit keeps a commit that still waits for the catalog from publishing a save that has failed.
 func (n *kernelInode) cancelAbandonedCommit() {
 	if cancel := n.cancelCommit.Load(); cancel != nil && n.hasAbandonedRequest.Load() {

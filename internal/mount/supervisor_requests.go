@@ -179,6 +179,12 @@ func (s *supervisor) Flush(c cancellation, in *fuse.FlushIn) fuse.Status {
 	return s.serveFile(&in.InHeader, in.Fh, closeRequest, func() fuse.Status { return s.RawFileSystem.Flush(c, in) })
 }
 
+// Release keeps the handle for the handlers that still use it, although the kernel has the answers to their requests.
+func (s *supervisor) Release(c cancellation, in *fuse.ReleaseIn) {
+	s.waitForLateHandlers(nil, &in.InHeader)
+	s.RawFileSystem.Release(c, in)
+}
+
 func (s *supervisor) GetLk(c cancellation, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	handle := func() fuse.Status { return s.RawFileSystem.GetLk(c, in, out) }
 	return s.serveFile(&in.InHeader, in.Fh, repeatableRequest, handle)
@@ -192,13 +198,22 @@ func (s *supervisor) SetLk(c cancellation, in *fuse.LkIn) fuse.Status {
 		s.volume.locks.hasExclusiveLock(s.volume.files.getHandle(in.Fh).inode, in.Owner) {
 		kind = downgradeRequest
 	}
-	return s.serveFile(&in.InHeader, in.Fh, kind, func() fuse.Status { return s.RawFileSystem.SetLk(c, in) })
+	return s.serveFile(&in.InHeader, in.Fh, kind, func() fuse.Status {
+		// A late unlock would release this lock.
+		if kind != unlockRequest && !s.waitForLateHandlers(c, &in.InHeader) {
+			return fuse.EINTR
+		}
+		return s.RawFileSystem.SetLk(c, in)
+	})
 }
 
 // SetLkw may wait for another holder without a limit, unless it unlocks.
 func (s *supervisor) SetLkw(c cancellation, in *fuse.LkIn) fuse.Status {
 	if in.Lk.Typ == syscall.F_UNLCK {
 		return s.SetLk(c, in)
+	}
+	if !s.waitForLateHandlers(c, &in.InHeader) {
+		return fuse.EINTR
 	}
 	return s.RawFileSystem.SetLkw(c, in)
 }
