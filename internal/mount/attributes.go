@@ -115,14 +115,14 @@ func (h *attributeHandler) setAttributes(in *fuse.SetAttrIn) error {
 	}
 	if bits, ok := in.GetMode(); ok {
 		mode := filemode.Decode(bits)
-		return h.changeAttribute(n, cowstore.WithMode(mode), func(info *cowstore.FileInfo) error {
+		return h.changeAttribute(in.Unique, n, cowstore.WithMode(mode), func(info *cowstore.FileInfo) error {
 			info.Mode = mode
 			return nil
 		})
 	}
 	if modified, ok := in.GetMTime(); ok {
 		h.writeBackMappings(n)
-		return h.changeAttribute(n, cowstore.WithModifiedTime(modified), func(info *cowstore.FileInfo) error {
+		return h.changeAttribute(in.Unique, n, cowstore.WithModifiedTime(modified), func(info *cowstore.FileInfo) error {
 			info.ModifiedTime = modified
 			return nil
 		})
@@ -146,11 +146,16 @@ func (h *attributeHandler) setSize(in *fuse.SetAttrIn, size int64) error {
 type attributeEdit func(info *cowstore.FileInfo) error
 
 // changeAttribute commits change, or adds it to n's draft. apply makes the same change to the inode's own attributes.
-func (h *attributeHandler) changeAttribute(n *kernelInode, change cowstore.OperationOption, apply attributeEdit) error {
+func (h *attributeHandler) changeAttribute(
+	requestID uint64, n *kernelInode, change cowstore.OperationOption, apply attributeEdit,
+) error {
 	if n.kind != kindEntry {
 		return syscall.EROFS
 	}
 	defer h.lockPathAndInode(n)()
+	if err := h.watchdog.checkPending(requestID); err != nil {
+		return err
+	}
 	if n.showsReplacement.Load() {
 		return syscall.ESTALE
 	}

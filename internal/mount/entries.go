@@ -87,15 +87,16 @@ func (h *entryHandler) createEntry(
 
 // Unlink implements fuse.RawFileSystem.
 func (h *entryHandler) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return h.convertError(h.removeEntry(h.inodes.getInode(header.NodeId), name, false))
+	return h.convertError(h.removeEntry(header, name, false))
 }
 
 // Rmdir implements fuse.RawFileSystem.
 func (h *entryHandler) Rmdir(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return h.convertError(h.removeEntry(h.inodes.getInode(header.NodeId), name, true))
+	return h.convertError(h.removeEntry(header, name, true))
 }
 
-func (h *entryHandler) removeEntry(parent *kernelInode, name string, isDirectory bool) error {
+func (h *entryHandler) removeEntry(header *fuse.InHeader, name string, isDirectory bool) error {
+	parent := h.inodes.getInode(header.NodeId)
 	if getChildKind(parent, name) != kindEntry {
 		return syscall.EROFS
 	}
@@ -106,7 +107,7 @@ func (h *entryHandler) removeEntry(parent *kernelInode, name string, isDirectory
 		if err != nil {
 			return err
 		}
-		return h.removeInode(n, parent, name, isDirectory)
+		return h.removeInode(header.Unique, n, parent, name, isDirectory)
 	})
 }
 
@@ -140,7 +141,7 @@ func (r *resolver) acquireOperand(parent *kernelInode, name string, isRetry bool
 }
 
 // removeInode releases the caller's reference to n. It requires pathLock.
-func (h *entryHandler) removeInode(n, parent *kernelInode, name string, isDirectory bool) error {
+func (h *entryHandler) removeInode(requestID uint64, n, parent *kernelInode, name string, isDirectory bool) error {
 	defer h.inodes.releaseInode(n, 1)
 	defer h.propagateUnlink(n)
 	if err := h.resolver.checkRemovable(n, isDirectory); err != nil {
@@ -151,6 +152,9 @@ func (h *entryHandler) removeInode(n, parent *kernelInode, name string, isDirect
 	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if err := h.watchdog.checkPending(requestID); err != nil {
+		return err
+	}
 	if version := n.info.Version; version != 0 {
 		_, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
 			return cmp.Or(requireNoNewFiles(transaction, n),

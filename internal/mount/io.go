@@ -275,11 +275,9 @@ func (v *volume) findTruncatedVersion(n *kernelInode, size int64) cowstore.Versi
 }
 
 // truncateAtOpen serves O_TRUNC. With O_APPEND it commits, so that the appends need not wait for the close.
-func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
+func (p *publisher) truncateAtOpen(handle *fileHandle, requestID uint64, flags uint32) error {
 	p.publishBeforeTruncation(handle.inode)
-	// The supervisor undoes an open that the watchdog has answered.
-	const noRequestID = 0
-	err := p.modifyFile(handle, noRequestID, 0, func(d *draft) error {
+	err := p.modifyFile(handle, requestID, 0, func(d *draft) error {
 		d.inode.usesWriteAheadLog.Store(false)
 		if p.locks.hasWholeLock(d.inode) {
 			// The holder's release may commit the truncation before the opener has requested the lock.
@@ -291,6 +289,8 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, flags uint32) error {
 	if err != nil || flags&syscall.O_APPEND == 0 {
 		return err
 	}
+	// The truncation preceded any answer by the watchdog, and the release after a failure would commit it too.
+	const noRequestID = 0
 	return p.syncFile(handle, noRequestID, handle.opener.processID)
 }
 

@@ -34,7 +34,7 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 		return h.convertError(err)
 	}
 	if in.Flags&syscall.O_TRUNC != 0 {
-		if err := h.publisher.truncateAtOpen(handle, in.Flags); err != nil {
+		if err := h.publisher.truncateAtOpen(handle, in.Unique, in.Flags); err != nil {
 			return h.convertError(errors.Join(err, h.publisher.releaseHandle(handle)))
 		}
 	} else {
@@ -106,7 +106,7 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	if err = cmp.Or(err, claim.Wait()); err == nil {
 		err = h.checkGrant(h.inodes.getChildPath(parent, name), &created.info.WriteAccess)
 	}
-	if err == nil {
+	if err = cmp.Or(err, h.watchdog.checkPending(in.Unique)); err == nil {
 		created.draft, err = h.publisher.newDraft(created)
 	}
 	if err != nil {

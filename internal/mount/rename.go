@@ -54,11 +54,11 @@ func (h *renameHandler) Rename(_ <-chan struct{}, in *fuse.RenameIn, oldName, ne
 		h.completeDraft(h.inodes.getChild(target.parent, newName), int(in.Pid))
 	}
 	return h.convertError(h.retryWhileOutdated(func(isRetry bool) error {
-		return h.tryRename(source, target, in.Flags, isRetry)
+		return h.tryRename(source, target, in, isRetry)
 	}))
 }
 
-func (h *renameHandler) tryRename(source, target operand, flags uint32, isRetry bool) error {
+func (h *renameHandler) tryRename(source, target operand, in *fuse.RenameIn, isRetry bool) error {
 	lock, unlock := h.pathLock.RLock, h.pathLock.RUnlock
 	if h.inodes.getChild(source.parent, source.name).isDirectory() ||
 		h.inodes.getChild(target.parent, target.name).isDirectory() {
@@ -73,13 +73,13 @@ func (h *renameHandler) tryRename(source, target operand, flags uint32, isRetry 
 	if err != nil {
 		return err
 	}
-	if source.inode == nil || flags&unix.RENAME_EXCHANGE != 0 && target.inode == nil {
+	if source.inode == nil || in.Flags&unix.RENAME_EXCHANGE != 0 && target.inode == nil {
 		if isRetry {
 			return syscall.ENOENT
 		}
 		return errOutdatedOperand
 	}
-	return h.renameEntry(source, target, flags)
+	return h.renameEntry(source, target, in)
 }
 
 // resolveOperand sets the operand's path, and its inode with a reference. Unless isRetry, it trusts the kernel's lookup
@@ -97,10 +97,10 @@ func (h *renameHandler) resolveOperand(o *operand, isRetry bool) (err error) {
 	return err
 }
 
-func (h *renameHandler) renameEntry(source, target operand, flags uint32) error {
+func (h *renameHandler) renameEntry(source, target operand, in *fuse.RenameIn) error {
 	switch {
-	case flags&unix.RENAME_EXCHANGE != 0:
-		return h.exchangeEntries(source, target)
+	case in.Flags&unix.RENAME_EXCHANGE != 0:
+		return h.exchangeEntries(in.Unique, source, target)
 	case target.inode != nil && target.mustBeAbsent:
 		return syscall.EEXIST
 	case target.inode != nil:
@@ -116,6 +116,9 @@ func (h *renameHandler) renameEntry(source, target operand, flags uint32) error 
 		return err
 	}
 	defer lockInodes(source.inode, target.inode)()
+	if err := h.watchdog.checkPending(in.Unique); err != nil {
+		return err
+	}
 	if !h.isAttached(source) || !h.isAttached(target) {
 		return errOutdatedOperand
 	}
@@ -221,8 +224,11 @@ func (h *renameHandler) publishBeforeRename(n *kernelInode) error {
 }
 
 // exchangeEntries swaps two entries by three renames in one commit.
-func (h *renameHandler) exchangeEntries(first, second operand) error {
+func (h *renameHandler) exchangeEntries(requestID uint64, first, second operand) error {
 	defer lockInodes(first.inode, second.inode)()
+	if err := h.watchdog.checkPending(requestID); err != nil {
+		return err
+	}
 	if err := cmp.Or(h.publishBeforeRename(first.inode), h.publishBeforeRename(second.inode)); err != nil {
 		return err
 	}

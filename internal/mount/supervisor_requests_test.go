@@ -8,6 +8,7 @@ import (
 
 	"github.com/hanwen/go-fuse/v2/fuse"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/timbrel-animation/cowstore/internal/testutil/clienttest"
 )
@@ -73,4 +74,48 @@ func TestAnsweredFsyncPublishesNoLaterWrite(t *testing.T) {
 		fs.Fsync(nil, &fuse.FsyncIn{InHeader: header, Fh: handleID})
 		client.RequireContent("/file", []byte("1"))
 	})
+}
+
+// The entry may have been saved after the caller has received its error.
+func TestAnsweredRequestChangesNoEntry(t *testing.T) {
+	type handler func(fs *fileSystem, header fuse.InHeader, fileID uint64) fuse.Status
+	newRenameHandler := func(flags uint32) handler {
+		return func(fs *fileSystem, header fuse.InHeader, _ uint64) fuse.Status {
+			return fs.Rename(nil, &fuse.RenameIn{InHeader: header, Newdir: header.NodeId, Flags: flags}, "other", "file")
+		}
+	}
+	for name, serve := range map[string]handler{
+		"rename": newRenameHandler(0), "exchange": newRenameHandler(unix.RENAME_EXCHANGE),
+		"unlink": func(fs *fileSystem, header fuse.InHeader, _ uint64) fuse.Status {
+			return fs.Unlink(nil, &header, "file")
+		},
+		"create": func(fs *fileSystem, header fuse.InHeader, _ uint64) fuse.Status {
+			_, err := fs.createFile(&fuse.CreateIn{InHeader: header, Flags: syscall.O_WRONLY}, "new")
+			return fs.convertError(err)
+		},
+		"open": func(fs *fileSystem, header fuse.InHeader, fileID uint64) fuse.Status {
+			header.NodeId, fs.emulatesOldKernel = fileID, true
+			const flags = syscall.O_WRONLY | syscall.O_TRUNC | syscall.O_APPEND
+			return fs.Open(nil, &fuse.OpenIn{InHeader: header, Flags: flags}, &fuse.OpenOut{})
+		},
+		"chmod": func(fs *fileSystem, header fuse.InHeader, fileID uint64) fuse.Status {
+			header.NodeId = fileID
+			request := fuse.SetAttrInCommon{InHeader: header, Valid: fuse.FATTR_MODE, Mode: 0o777}
+			return fs.SetAttr(nil, &fuse.SetAttrIn{SetAttrInCommon: request}, &fuse.AttrOut{})
+		},
+		"setxattr": func(fs *fileSystem, header fuse.InHeader, fileID uint64) fuse.Status {
+			header.NodeId = fileID
+			return fs.SetXAttr(nil, &fuse.SetXAttrIn{InHeader: header}, "user.name", []byte("value"))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
+				client.PutFile("/other", []byte("2"))
+				fs.timeout = time.Minute
+				status := serve(fs, addAnsweredRequest(fs, fuse.FUSE_ROOT_ID), fs.files.getHandle(handleID).inode.id)
+				client.RequireContent("/file", []byte("1"))
+				require.Equal(t, fuse.EIO, status)
+			})
+		})
+	}
 }

@@ -52,7 +52,7 @@ func copyReply(buffer, reply []byte) (uint32, fuse.Status) {
 // SetXAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) SetXAttr(_ <-chan struct{}, in *fuse.SetXAttrIn, name string, value []byte) fuse.Status {
 	value, flags := bytes.Clone(value), in.Flags // The edit outlives the request's buffers.
-	return h.editExtendedAttributes(in.NodeId, name, cowstore.WithExtendedAttribute(name, value),
+	return h.editExtendedAttributes(&in.InHeader, name, cowstore.WithExtendedAttribute(name, value),
 		func(attributes map[string][]byte) error {
 			_, exists := attributes[name]
 			attributes[name] = value
@@ -83,7 +83,7 @@ func checkExtendedAttributes(attributes map[string][]byte) error {
 
 // RemoveXAttr implements fuse.RawFileSystem.
 func (h *attributeHandler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
-	return h.editExtendedAttributes(header.NodeId, name, cowstore.WithoutExtendedAttribute(name),
+	return h.editExtendedAttributes(header, name, cowstore.WithoutExtendedAttribute(name),
 		func(attributes map[string][]byte) error {
 			if _, exists := attributes[name]; !exists {
 				return syscall.ENODATA
@@ -95,9 +95,10 @@ func (h *attributeHandler) RemoveXAttr(_ <-chan struct{}, header *fuse.InHeader,
 
 // editExtendedAttributes passes edit a copy of the inode's attributes, because readers use the map without the mutex.
 func (h *attributeHandler) editExtendedAttributes(
-	id uint64, name string, change cowstore.OperationOption, edit func(map[string][]byte) error,
+	header *fuse.InHeader, name string, change cowstore.OperationOption, edit func(map[string][]byte) error,
 ) fuse.Status {
-	return h.convertError(h.changeAttribute(h.getSubject(id), change, func(info *cowstore.FileInfo) error {
+	n := h.getSubject(header.NodeId)
+	return h.convertError(h.changeAttribute(header.Unique, n, change, func(info *cowstore.FileInfo) error {
 		attributes := map[string][]byte{}
 		maps.Copy(attributes, info.ExtendedAttributes)
 		info.ExtendedAttributes = attributes
