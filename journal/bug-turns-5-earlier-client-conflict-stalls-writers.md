@@ -1,6 +1,6 @@
 # turns-5: A released client's conflict stalls the writers of all files of its transaction
 
-Status: open
+Status: fixed
 
 A tester, a model, found it on 59eeede (U2, O12). It is the recorded cost of the fix of review-1, and a regression. A program built with v0.1.0 rebased two files,
 got `ErrConflict` at a third, and aborted. Another client's commit to the first file took 2 s, and 5 ms under a leader of v0.1.0.
@@ -11,3 +11,12 @@ of fd9302c (3 runs each). The second file stalls under either leader. A client o
 **Cause.** From reading: `finishAttempt` keeps the turn on all paths after a conflict at a file without `Rebase`, and the client makes no further attempt.
 
 **Test.** A script showed it in 2 of 2 runs, and its control passes.
+
+**Fix.** A turn outlasts a conflict only at a file that its holder has already rebased, and then ends after 250 ms without a further request.
+After any other conflict it ends at once, and the holder's next turn covers all paths.
+
+**Regression test.** `TestWriterThatAbortsAfterAConflictReleasesItsTurn` was seen to fail without the fix. The script passes with 6 ms, and that of review-1 passed
+in 2 of 2 runs. The load with three such writers was not repeated.
+
+**Cost.** A released client queues again for each file that it rebases for the first time, and after each conflict if its round trip exceeds 250 ms.
+If it aborts after a conflict at a file that it rebased earlier, other writers wait for 250 ms.

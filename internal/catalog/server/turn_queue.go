@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +16,9 @@ import (
 )
 
 const turnTimeout = protocol.TurnTimeout
+
+// nextRebaseTimeout limits the time from a conflict that a turn outlasts to its holder's next request: one round trip.
+const nextRebaseTimeout = 250 * time.Millisecond
 
 // LookupFunc resolves a path with the permissions of ctx's peer.
 type LookupFunc func(context.Context, *protocol.LookupRequest) (*protocol.LookupResponse, error)
@@ -38,8 +42,14 @@ type TurnQueue struct {
 	tickets map[string][]*ticket
 	// heldTurns has the turns that protocol.WaitForTurn has granted, which the writer's next commit ends.
 	heldTurns map[writer]*ticket
-	// refusedPaths replaces the additional_paths that a client of an earlier release does not send.
-	refusedPaths map[writer][]string
+	// refusals replaces the additional_paths that a client of an earlier release does not send.
+	refusals map[writer]*refusedAttempt
+}
+
+// refusedAttempt has the paths of a commit that ended in a conflict, and the rebasedPaths of its turn.
+type refusedAttempt struct {
+	paths        []string
+	rebasedPaths map[string]bool
 }
 
 type writer struct {
@@ -58,6 +68,9 @@ type ticket struct {
 	// isForOneFile means that the request had no additional_paths. requestedPath is the path of the holder's last request.
 	isForOneFile  bool
 	requestedPath string
+	requestCount  int
+	// rebasedPaths has the expanded paths that the holder has requested, in this turn and in its refused ones.
+	rebasedPaths map[string]bool
 	// blockedPathCount is the number of queues in which another ticket is the first.
 	blockedPathCount int
 	// extendedAt is the time of the grant or of the last extension.
@@ -70,7 +83,7 @@ func NewTurnQueue(scheduler sched.Scheduler, authorizeWrite func(ctx context.Con
 	return &TurnQueue{
 		ExpandPath: func(path string) string { return path },
 		scheduler:  scheduler, authorizeWrite: authorizeWrite,
-		tickets: map[string][]*ticket{}, heldTurns: map[writer]*ticket{}, refusedPaths: map[writer][]string{},
+		tickets: map[string][]*ticket{}, heldTurns: map[writer]*ticket{}, refusals: map[writer]*refusedAttempt{},
 	}
 }
 
@@ -105,11 +118,13 @@ func (q *TurnQueue) acquireWriterTurn(
 		return nil, errcode.LimitExceeded.Errorf("additional_paths has %d paths, the limit is %d",
 			count, limits.MaxOperationsPerCommit)
 	}
+	expandedPath := q.ExpandPath(request.Path)
 	if held := q.getHeldTurn(caller); held != nil {
-		if _, isCovered := slices.BinarySearch(held.paths, q.ExpandPath(request.Path)); isCovered {
+		if _, isCovered := slices.BinarySearch(held.paths, expandedPath); isCovered {
 			q.mutex.Lock()
 			defer q.mutex.Unlock()
-			held.requestedPath = request.Path
+			held.requestedPath, held.rebasedPaths[expandedPath] = request.Path, true
+			held.requestCount++
 			return held, nil
 		}
 		q.releaseTicket(held)
@@ -117,8 +132,12 @@ func (q *TurnQueue) acquireWriterTurn(
 	if err := q.authorizeWrite(ctx, request.Path); err != nil {
 		return nil, err
 	}
+	additionalPaths, rebasedPaths := request.AdditionalPaths, map[string]bool{expandedPath: true}
 	q.mutex.Lock()
-	additionalPaths := slices.Concat(request.AdditionalPaths, q.refusedPaths[caller])
+	if refusal := q.refusals[caller]; refusal != nil {
+		additionalPaths = slices.Concat(additionalPaths, refusal.paths)
+		maps.Copy(rebasedPaths, refusal.rebasedPaths)
+	}
 	q.mutex.Unlock()
 	paths := []string{request.Path}
 	for _, path := range additionalPaths {
@@ -135,6 +154,7 @@ func (q *TurnQueue) acquireWriterTurn(
 	if !turn.isReleased {
 		turn.writer, q.heldTurns[caller] = caller, turn
 		turn.isForOneFile, turn.requestedPath = len(request.AdditionalPaths) == 0, request.Path
+		turn.rebasedPaths = rebasedPaths
 	}
 	return turn, nil
 }
@@ -156,36 +176,61 @@ func (q *TurnQueue) GateCommit(ctx context.Context, request *protocol.CommitRequ
 }
 
 // finishAttempt ends a held turn. The exception is for clients of earlier releases, which rebase one file for each
-// attempt: after a conflict at another file, the turn continues if it covers that, and otherwise the next one will.
+// attempt: the turn outlasts a conflict at another file that it covers and that the holder has rebased. Any other
+// file may lack the Rebase option, so that the holder aborts: the turn ends, and a next one covers all of the commit.
 func (q *TurnQueue) finishAttempt(held *ticket, request *protocol.CommitRequest, result *protocol.CommitResult) {
 	q.mutex.Lock()
-	holder, isForOneFile, requestedPath := held.writer, held.isForOneFile, held.requestedPath
+	isForOneFile, requestedPath := held.isForOneFile, held.requestedPath
 	q.mutex.Unlock()
 	index := int(result.GetFailedOperation())
 	if isForOneFile && errors.Is(result.GetRefusal().Decode(), errcode.Conflict) && index < len(request.Operations) &&
 		request.Operations[index].Path != requestedPath {
-		if slices.Contains(held.paths, q.ExpandPath(request.Operations[index].Path)) {
-			q.extendTurn(holder)
+		q.recordRefusal(held, request.Operations)
+		if q.keepTurnForRebase(held, q.ExpandPath(request.Operations[index].Path)) {
 			return
 		}
-		q.recordRefusedPaths(holder, request.Operations)
 	}
 	q.releaseTicket(held)
 }
 
-// recordRefusedPaths keeps the paths of operations for turnTimeout.
-func (q *TurnQueue) recordRefusedPaths(refused writer, operations []*protocol.Operation) {
+// keepTurnForRebase reports whether held continues after a conflict at expandedPath. It then ends after
+// nextRebaseTimeout, unless its holder has requested it again.
+func (q *TurnQueue) keepTurnForRebase(held *ticket, expandedPath string) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.refusedPaths[refused] = nil
-	for _, operation := range operations {
-		q.refusedPaths[refused] = append(q.refusedPaths[refused], operation.Path)
+	if !held.rebasedPaths[expandedPath] || !slices.Contains(held.paths, expandedPath) {
+		return false
 	}
+	held.extendedAt = q.scheduler.Now()
+	requestCount := held.requestCount
+	q.scheduler.Go(func() {
+		q.scheduler.Wait(context.Background(), held.released, nextRebaseTimeout)
+		q.mutex.Lock()
+		isIdle := held.requestCount == requestCount
+		q.mutex.Unlock()
+		if isIdle {
+			q.releaseTicket(held)
+		}
+	})
+	return true
+}
+
+// recordRefusal keeps the paths of operations and held.rebasedPaths for turnTimeout.
+func (q *TurnQueue) recordRefusal(held *ticket, operations []*protocol.Operation) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	refusal := &refusedAttempt{rebasedPaths: held.rebasedPaths}
+	for _, operation := range operations {
+		refusal.paths = append(refusal.paths, operation.Path)
+	}
+	q.refusals[held.writer] = refusal
 	q.scheduler.Go(func() {
 		q.scheduler.Wait(context.Background(), nil, turnTimeout)
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		delete(q.refusedPaths, refused)
+		if q.refusals[held.writer] == refusal {
+			delete(q.refusals, held.writer)
+		}
 	})
 }
 

@@ -100,11 +100,7 @@ func TestWriterThatRebasesOneFileAtATimeKeepsATurnOnAllItsFiles(t *testing.T) {
 			Attempt: &protocol.Attempt{Transaction: 1}, Operations: []*protocol.Operation{{Path: "/a"}, {Path: "/b"}},
 		}
 		runAttempt := func(rebasedPath string, failedIndex uint32) (heldPathCount int) {
-			caller := writer{rpc.GetPeer(ctx).GetPrincipal(), 1}
-			_, err := queue.acquireWriterTurn(ctx, &protocol.WaitForTurnRequest{Path: rebasedPath}, caller)
-			require.NoError(t, err)
-			conflict := protocol.EncodeError(errcode.Conflict)
-			queue.GateCommit(ctx, request)(&protocol.CommitResult{Refusal: conflict, FailedOperation: failedIndex})
+			refuseRebasedAttempt(ctx, t, queue, request, rebasedPath, failedIndex)
 			synctest.Wait()
 			return len(queue.tickets)
 		}
@@ -112,4 +108,34 @@ func TestWriterThatRebasesOneFileAtATimeKeepsATurnOnAllItsFiles(t *testing.T) {
 		require.Equal(t, 2, runAttempt("/b", 0))
 		require.Zero(t, runAttempt("/a", 0), "a conflict at the rebased file is final")
 	})
+}
+
+func TestWriterThatAbortsAfterAConflictReleasesItsTurn(t *testing.T) {
+	for failedIndex, expectedDelay := range map[uint32]time.Duration{0: nextRebaseTimeout, 2: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			queue := NewTurnQueue(sched.System, func(context.Context, string) error { return nil })
+			ctx := rpc.WithPeer(t.Context(), rpc.Peer{Name: "artist"})
+			request := &protocol.CommitRequest{
+				Attempt:    &protocol.Attempt{Transaction: 1},
+				Operations: []*protocol.Operation{{Path: "/a"}, {Path: "/b"}, {Path: "/c"}},
+			}
+			refuseRebasedAttempt(ctx, t, queue, request, "/a", 1)
+			refuseRebasedAttempt(ctx, t, queue, request, "/b", failedIndex)
+			start := time.Now()
+			queue.HoldTurn(ctx, "/a", true)()
+			require.Equal(t, expectedDelay, time.Since(start))
+		})
+	}
+}
+
+func refuseRebasedAttempt(
+	ctx context.Context, t *testing.T, queue *TurnQueue, request *protocol.CommitRequest, path string, failedIndex uint32,
+) {
+	t.Helper()
+	caller := writer{rpc.GetPeer(ctx).GetPrincipal(), request.Attempt.Transaction}
+	_, err := queue.acquireWriterTurn(ctx, &protocol.WaitForTurnRequest{Path: path}, caller)
+	require.NoError(t, err)
+	conflict := protocol.EncodeError(errcode.Conflict)
+	queue.GateCommit(ctx, request)(&protocol.CommitResult{Refusal: conflict, FailedOperation: failedIndex})
 }
