@@ -1,6 +1,6 @@
 # turns-1: An archive that is written through a chained `zip://` URL is not committed
 
-Status: open
+Status: fixed
 
 A tester, a model, found it on 59eeede (PY2). `with fsspec.open("zip://notes::cowstore:///shot.zip", "wb", zip={"mode": "w"})` ended normally, and the archive was absent.
 Only stderr shows the loss. With `file://`, the archive is stored.
@@ -11,3 +11,9 @@ With fsspec 2026.9 it is a regression (U8): fd9302c commits the archive, also in
 of the archive's `close()`, which the `with` block does not make.
 
 **Test.** A script showed it with both releases of fsspec, and its control passes.
+
+**Fix.** Closing the last member that `fsspec.open` or `open_files` returned closes and commits the archive. An exception or a finalizer commits nothing.
+
+**Regression test.** `test_chained_zip_url_commits_with_its_last_member` was seen to fail without the fix. The script passes with both releases of fsspec.
+
+**Cost.** No member can be added after that. If a member of `open_files` is never opened, the archive still needs its own `close()`.

@@ -8,15 +8,16 @@ import threading
 import traceback
 import warnings
 from collections.abc import Callable
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 from ._errors import ConflictError
 from ._info import FileInfo, StrPath
-from ._interruptions import RepeatableReads, WriteMonitor
+from ._interruptions import RepeatableReads, WriteMonitor, _build_seek_error
 from ._raw import RawReader, RawWriter
 
 BinaryWriteMode = Literal["wb", "xb", "ab", "r+b", "w+b", "x+b", "a+b", "rb+", "wb+", "xb+", "ab+"]
 TextWriteMode = Literal["w", "x", "a", "r+", "w+", "x+", "a+", "wt", "xt", "at"]
+Result = TypeVar("Result")
 
 # Smaller reads and writes are combined into one call to the bridge. Larger ones bypass these buffers.
 _READ_BUFFER_SIZE = 2 << 20
@@ -61,7 +62,9 @@ class TextReader(io.TextIOWrapper):
 
     buffer: "BinaryReader | BinaryWriter"
 
-    def _call_read(self, method: Callable[..., str], size: int | None) -> str:
+    def _call_read(self, method: Callable[..., Result], size: int | None) -> Result:
+        if self.buffer._needs_seek:
+            raise _build_seek_error()
         try:
             return method(self, size)
         except (TypeError, ValueError):
@@ -75,6 +78,9 @@ class TextReader(io.TextIOWrapper):
 
     def readline(self, size: int = -1) -> str:  # type: ignore[override]  # The stubs of io conflict.
         return self._call_read(io.TextIOWrapper.readline, size)
+
+    def readlines(self, hint: int = -1) -> list[str]:  # type: ignore[override]  # The stubs of io conflict.
+        return self._call_read(io.TextIOWrapper.readlines, hint)
 
 
 class _State(enum.Enum):

@@ -1,6 +1,7 @@
 """File objects for the parts of fsspec that need more than the interface of module io."""
 
 import contextlib
+import io
 import os
 import pathlib
 import sys
@@ -10,10 +11,11 @@ from collections.abc import Callable
 from typing import Any
 
 from fsspec.caching import BaseCache, MMapCache
+from fsspec.core import OpenFile, expand_paths_if_needed, open_files
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile
 
-from ._files import BinaryReader, _is_in_finalizer
+from ._files import BinaryReader, _find_exit_exception, _is_in_finalizer
 from ._info import FileInfo
 from ._transaction import Transaction
 
@@ -106,17 +108,81 @@ def open_deferred_writer(transaction: Transaction, path: str, mode: Any, **optio
     return file
 
 
+def is_cache_download() -> bool:
+    """Report whether a caller is filling fsspec's filecache or simplecache. Their lambdas only forward calls."""
+    return any(
+        frame.f_globals.get("__name__") == "fsspec.implementations.cached" and frame.f_code.co_name != "<lambda>"
+        for frame, _ in traceback.walk_stack(sys._getframe(1))
+    )
+
+
+def _find_caller_locals(function: Any) -> dict[str, Any] | None:
+    """Return the local variables of the innermost running call of `function`."""
+    for frame, _ in traceback.walk_stack(sys._getframe(1)):
+        if frame.f_code is function.__code__:
+            return frame.f_locals
+    return None
+
+
 class _CommittingArchive(ZipFileSystem):  # type: ignore[misc]  # fsspec has no type annotations.
+    # The members that a chained URL names and that are still to be closed. Its user has no archive to close.
+    pending_member_count = 0
+
+    def _open(self, path: str, mode: str = "rb", *arguments: Any, **options: Any) -> Any:
+        member = super()._open(path, mode, *arguments, **options)
+        is_pending = "w" in mode and self.pending_member_count and _find_caller_locals(OpenFile.__enter__)
+        return _ArchiveMember(self, member) if is_pending else member
+
     def close(self) -> None:
         super().close()
         if not _is_in_finalizer():
             self.fo.close()
 
 
+class _ArchiveMember(io.BufferedIOBase):
+    """Writes a member of a chained URL. Closing the last one commits `archive`, and an exception aborts it."""
+
+    def __init__(self, archive: _CommittingArchive, member: io.BufferedIOBase) -> None:
+        self._archive, self._member = archive, member
+        self._exception_at_open = sys.exc_info()[1]
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        return self._member.write(data)
+
+    def close(self) -> None:
+        if self.closed:
+            return
+        super().close()
+        self._member.close()
+        if _is_in_finalizer():
+            return
+        self._archive.pending_member_count -= 1
+        has_failed = (_find_exit_exception() or sys.exc_info()[1]) not in (None, self._exception_at_open)
+        if has_failed or self._archive.pending_member_count == 0:
+            self._archive.close()
+
+    def _dealloc_warn(self, _: object) -> None:
+        """Set the flag that _is_in_finalizer reads. The finalizer of io.TextIOWrapper calls this before close()."""
+        self._finalizing = True
+
+
+def _count_chained_members() -> int:
+    """Return the number of files that a calling fsspec.open or fsspec.open_files will return, or 0."""
+    if (call := _find_caller_locals(open_files)) is None:
+        return 0
+    urls, is_expanded = call["urlpath"], call["expand"]
+    if not isinstance(urls, (list, tuple, set)):
+        return int(call["num"]) if is_expanded else 1
+    return len(expand_paths_if_needed(urls, "wb", call["num"], None, None) if is_expanded else urls)
+
+
 def attach_to_archive() -> None:
     """If a ZipFileSystem is opening a writer, make its close() commit that. fsspec leaves it to a finalizer."""
-    for frame, _ in traceback.walk_stack(sys._getframe()):
-        if frame.f_code is ZipFileSystem.__init__.__code__ and type(frame.f_locals["self"]) is ZipFileSystem:
-            # A bound method as an attribute would form a cycle, and so delay the finalizer that completes the archive.
-            frame.f_locals["self"].__class__ = _CommittingArchive
-            return
+    call = _find_caller_locals(ZipFileSystem.__init__)
+    if call and type(archive := call["self"]) is ZipFileSystem:
+        # A bound method as an attribute would form a cycle, and so delay the finalizer that completes the archive.
+        archive.__class__ = _CommittingArchive
+        archive.pending_member_count = _count_chained_members()

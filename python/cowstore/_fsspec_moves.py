@@ -2,6 +2,7 @@
 
 import contextlib
 import glob
+import os
 import posixpath
 from pathlib import PurePosixPath
 from typing import Any
@@ -23,12 +24,22 @@ def is_pattern(filesystem: Any, path: Any) -> bool:
         return True  # A pattern may be longer than a name, or match granted paths without being one.
 
 
+def _check_ambiguous_name(filesystem: Any, path: str) -> None:
+    """Raise PermissionDeniedError if `path`, such as take[1], may be the name of an entry that the user cannot read."""
+    if glob.has_magic(path) and "*" not in path:
+        with contextlib.suppress(InvalidArgumentError):
+            filesystem.lexists(path)
+
+
 def list_matches(filesystem: Any, source: Any, maxdepth: int | None) -> list[str]:
     """Expand `source`, a path, a pattern or a list of them. From its first **, a pattern matches `maxdepth` levels."""
+    paths = filesystem._strip_protocol([source] if isinstance(source, (str, os.PathLike)) else list(source))
+    for path in paths:
+        _check_ambiguous_name(filesystem, path)
     if maxdepth is None:
-        return list(filesystem.expand_path(source))
+        return list(filesystem.expand_path(paths))
     matches, has_match = set(), False
-    for path in filesystem._strip_protocol(source if isinstance(source, list) else [source]):
+    for path in paths:
         prefix, wildcard, _ = path.partition("**")
         with contextlib.suppress(FileNotFoundError):
             found, has_match = filesystem.expand_path(path), True

@@ -46,7 +46,7 @@ def create_local_parents(root: str | None, path: Any) -> None:
 
 
 @contextlib.contextmanager
-def open_local_output(root: str | None, path: Any) -> Iterator[BinaryIO]:
+def open_local_output(root: str | None, path: Any, keeps_inode: bool) -> Iterator[BinaryIO]:
     """Open a file that reaches `path`, and replaces a symlink below `root` that is in its way, after the last write."""
     link = _find_local_symlink(root, path)
     parent, is_overwrite = os.path.dirname(link or path) or ".", link is None and os.path.lexists(path)
@@ -59,7 +59,7 @@ def open_local_output(root: str | None, path: Any) -> Iterator[BinaryIO]:
     with tempfile.TemporaryDirectory(prefix=".cowstore-", dir=parent) as directory:
         with open(os.path.join(directory, "download"), "wb") as output:
             yield output
-        if is_overwrite:
+        if is_overwrite and keeps_inode:
             shutil.copyfile(output.name, path)  # The caller may have that inode open.
         else:
             create_local_parents(root, path)

@@ -25,7 +25,7 @@ from fsspec.utils import isfilelike
 from ._client import Client
 from ._errors import InvalidArgumentError, NotDirectoryError, NotFoundError
 from ._files import parse_mode
-from ._fsspec_files import CacheableReader, attach_to_archive, open_deferred_writer
+from ._fsspec_files import CacheableReader, attach_to_archive, is_cache_download, open_deferred_writer
 from ._fsspec_moves import check_renames, drop_descendants, is_pattern, list_matches, pair_paths
 from ._fsspec_transaction import PlanningTransaction, UnknownEntryError, trace_symlinks
 from ._fsspec_trees import create_local_parents, list_parents_below, open_local_output, resolve_source
@@ -383,8 +383,10 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
                 create_local_parents(root, lpath)
                 return os.makedirs(lpath, exist_ok=True)
         with self.open(rpath, "rb", **options) as source, contextlib.ExitStack() as stack:
-            output = stack.enter_context(open_local_output(root, lpath)) if outfile is None else outfile
-            self._copy_stream(source, output, getattr(source, "size", None), callback)
+            if outfile is None:
+                # The readers of a cache's earlier download keep their version only if the new one has its own inode.
+                outfile = stack.enter_context(open_local_output(root, lpath, keeps_inode=not is_cache_download()))
+            self._copy_stream(source, outfile, getattr(source, "size", None), callback)
 
     @_plan_changes
     def copy(self, path1: Any, path2: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
@@ -411,9 +413,12 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     def cp_file(self, path1: str, path2: str, roots: dict[str, str] | None = None, **options: Any) -> None:
         """Below `roots`, copy a symlink and not its target. Replace one below the destination of a recursive copy."""
         path1, path2, link = self._strip_protocol(path1), self._strip_protocol(path2), None
-        entry = self.info(resolve_source(roots or {}, path1), options.get("version"))
-        is_link = entry["islink"] and roots is not None and path1 not in roots
-        is_directory = entry["type"] == "directory" and not is_link
+        source, version = resolve_source(roots or {}, path1), options.get("version")
+        is_below_root = roots is not None and path1 not in roots
+        entry = (
+            _describe_entry(self._stat_link(source, version), path1) if is_below_root else self.info(source, version)
+        )
+        is_link, is_directory = entry["islink"] and is_below_root, entry["type"] == "directory"
         parents = list_parents_below(options.get("destination_root"), path2)
         if parents is not None:
             link = self._find_symlink([*parents, path2] if is_directory else parents)
@@ -426,10 +431,10 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
             else:
                 target, destination = stack.enter_context(self._replace_symlink(link, path2))
             if is_link:
-                self._check_link_destination(resolve_source(roots or {}, path1), destination)
+                self._check_link_destination(source, destination)
                 target.symlink(entry["symlink_target"], destination, force=_get_precondition(options)["force"])
             else:
-                target.clone(entry["path"], destination, version=options.get("version"), **_get_precondition(options))
+                target.clone(entry["path"], destination, version=version, **_get_precondition(options))
 
     @_plan_changes
     def rmdir(self, path: str) -> None:

@@ -6,6 +6,7 @@ import io
 import os
 import pathlib
 import pickle
+import uuid
 import zipfile
 from typing import Any
 
@@ -135,7 +136,6 @@ def test_recursive_copy_overwrites_no_pending_source(filesystem: CowstoreFileSys
     assert filesystem.cat(path + "/a/f") == b"inner"
 
 
-@pytest.mark.skipif(fsspec.__version__ >= "2023", reason="a recent finalizer closes the file, which aborts")
 def test_chained_zip_url_in_a_transaction_is_complete(filesystem: CowstoreFileSystem, path: str) -> None:
     def write_member() -> None:
         with fsspec.open("zip://member::cowstore://" + path, "wb", zip={"mode": "w"}) as file:
@@ -166,3 +166,69 @@ def test_pattern_needs_no_grant_of_its_own(filesystem: CowstoreFileSystem, path:
     run_command(os.environ["COWSTORE_BINARY"], "user", "add", "pattern-user", "--output", config)
     run_command(os.environ["COWSTORE_BINARY"], "grant", "pattern-user", "read", path + "/comet")
     assert CowstoreFileSystem(config).cat(path + "/*/notes") == {path + "/comet/notes": b"notes"}
+
+
+@pytest.mark.parametrize("member_count", [1, 3])
+def test_chained_zip_url_commits_with_its_last_member(
+    filesystem: CowstoreFileSystem, path: str, member_count: int
+) -> None:
+    url, options = "::cowstore://" + path, {"mode": "wt", "zip": {"mode": "w"}}
+    if member_count == 1:
+        members = [fsspec.open("zip://0" + url, **options)]
+    else:
+        members = fsspec.open_files("zip://*" + url, num=member_count, **options)
+    for member in members:
+        assert not filesystem.exists(path)
+        with member as file:
+            file.write("content")
+    archive = zipfile.ZipFile(io.BytesIO(filesystem.cat(path)))
+    assert [archive.read(name) for name in archive.namelist()] == [b"content"] * member_count
+
+
+@pytest.mark.filterwarnings("ignore::RuntimeWarning", "ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("mode", ["wb", "wt"])
+def test_unfinished_zip_member_commits_nothing(filesystem: CowstoreFileSystem, path: str, mode: str) -> None:
+    url = "zip://member::cowstore://" + path
+    with pytest.raises(KeyError), fsspec.open(url, mode, zip={"mode": "w"}):
+        raise KeyError
+    fsspec.open(url, mode, zip={"mode": "w"}).open()
+    gc.collect()
+    assert not filesystem.exists(path)
+
+
+def test_filecache_reader_keeps_its_version(filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path) -> None:
+    cache = fsspec.filesystem("filecache", fs=filesystem, check_files=True, cache_storage=str(tmp_path))
+    filesystem.pipe(path, b"old")
+    with cache.open(path) as first_reader:
+        filesystem.pipe(path, b"new")
+        with cache.open(path) as second_reader:
+            assert (first_reader.read(), second_reader.read()) == (b"old", b"new")
+
+
+def connect_with_write_grant(path: str, config_directory: pathlib.Path) -> CowstoreFileSystem:
+    user, config = f"user-{uuid.uuid4().hex[:8]}", str(config_directory / "user.toml")
+    run_command(os.environ["COWSTORE_BINARY"], "user", "add", user, "--output", config)
+    run_command(os.environ["COWSTORE_BINARY"], "grant", user, "write", path)
+    return CowstoreFileSystem(config)
+
+
+def test_recursive_copy_needs_no_grant_on_a_symlink_target(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path
+) -> None:
+    filesystem.client.symlink("/usr/bin/python3", path + "/tools/python")
+    connect_with_write_grant(path, tmp_path).copy(path + "/tools", path + "/copy", recursive=True)
+    assert filesystem.client.stat(path + "/copy/python").symlink_target == "/usr/bin/python3"
+
+
+def test_unreadable_name_is_no_pattern_for_rm_or_mv(
+    filesystem: CowstoreFileSystem, path: str, tmp_path: pathlib.Path
+) -> None:
+    filesystem.pipe({path + "/take1/scene": b"", path + "/take[1]/scene": b""})
+    restricted = connect_with_write_grant(path + "/take1", tmp_path)
+    with pytest.raises(PermissionError):
+        restricted.rm(path + "/take[1]/scene")
+    with pytest.raises(PermissionError):
+        restricted.mv(path + "/take[1]/scene", path + "/take1/moved")
+    assert filesystem.exists(path + "/take1/scene")
+    restricted.rm(path + "/take*/scene")
+    assert filesystem.find(path) == [path + "/take[1]/scene"]

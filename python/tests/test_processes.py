@@ -248,3 +248,19 @@ def test_interrupted_decoder_skips_no_text(
             file.read()
         file.seek(0)
         assert file.read() == "line\n"
+
+
+def test_interrupted_readlines_skips_no_line(client: Client, path: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    def read_until_interrupt() -> Iterator[str]:
+        yield type(file).readline(file)
+        raise KeyboardInterrupt
+
+    write_file(client, path, b"first\nsecond\n")
+    with client.open(path, "r") as file:
+        with monkeypatch.context() as patches, pytest.raises(KeyboardInterrupt):
+            patches.setattr(file, "readline", read_until_interrupt().__next__)
+            file.readlines()
+        with pytest.raises(cowstore.Error, match="seek"):
+            file.readline()
+        file.seek(0)
+        assert file.readlines() == ["first\n", "second\n"]
