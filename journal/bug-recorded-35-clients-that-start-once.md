@@ -1,6 +1,6 @@
 # recorded-35: 2,000 clients that start at once are not all served within a minute; 9,000 collapsed 120 servers in v0.2.0
 
-Status: open
+Status: fixed
 
 Collected from the journal by a model: 9,000 new clients on 120 servers: handshakes and retries leave 12 of 600 publishes/s and stall GC, without recovery. O7, E32; full-size-run.md:51. [limit added after a failure] Probably = load-1
 
@@ -24,7 +24,7 @@ if its handshakes are slow too (`blockio/startup.go`). They resume from load-1's
 | alternating runs, before the change | 405; 6; 8 |
 | alternating runs, with the change | 401; 335; 369 |
 
-**What remains.** The change met the target three times of three, but its prototype missed it. The speed of the cores varied: a fixed
+**What remained.** The change met the target three times of three, but its prototype missed it. The speed of the cores varied: a fixed
 loop took 0.5 to 0.6 s around that run, and 0.3 to 0.5 s around those three. Whether the slower cores sustain the warm load was not
 measured. The case of 9,000 clients on 120 servers was not repeated.
 
@@ -35,3 +35,10 @@ at the restart, so they no longer defer for this reason. With every node restart
 **Test.** `TestSlowGetDefersOperationsOnlyOfANewClientWithSlowHandshakes` failed without the change. No script shows the rest in 30 s.
 
 **Cost.** A deferred operation can wait half of its timeout, or 5 minutes without one.
+
+**Fixed** by load-1's second fix, which has the tests. The block store's developer, a model, reran the cold start on an idle 32-core machine. The earlier code was not run there, nor this code on many machines.
+
+| Case | Passed | Publishes/s after 20 s; at the pass |
+|---|---|---|
+| 2,000 clients, 40 servers, 400/s, 8 cores | 3 of 3, after 20, 40 and 40 s | 340, 134, 258; 340, 355, 401 |
+| 9,000 clients, 120 servers, 600/s, 32 cores | 2 of 2, after 40 s | 407, 357; 575, 588 |

@@ -6,3 +6,6 @@ Collected from the journal by a model: Overload from 2,000 clients leaves 12 of 
 
 **Rerun**, by the block store's developer, a model, after load-1's second fix: six block servers on tmpfs and one `bench studio` process on 8 cores, for 20 s. A closed loop served 557 publishes and
 3,709 reads a second. Offered 1,200 publishes/s with `--timeout 3s`, 32 clients got 714 and 1,846 within the latency limits, and 2,000 new clients got 316 and 513. So the bug still shows. No fix was attempted.
+
+Four more runs with 2,000 clients alternated between the code before and after that fix, on a busy VM. They served 1,250 and 2,001 reads/s in time before it, and 2,354 and 282 after it.
+That spread neither shows nor excludes a regression.
