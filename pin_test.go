@@ -70,6 +70,20 @@ func TestOpenFileCanBeLockedAfterItIsPurged(t *testing.T) {
 	})
 }
 
+func TestRestoredFileCanBeLockedAfterItIsPurged(t *testing.T) {
+	runClient(t, func(t *testing.T, cluster *clienttest.Cluster, client *clienttest.Client) {
+		client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Remove("/a") })
+		client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Restore("/a") })
+		denyPath(t, cluster, "/secret")
+		reader := client.MustOpen("/a")
+		removeAsOtherUser(t, cluster, "/a")
+		time.Sleep(3 * leaseTTL)
+		lock := client.NewLock(reader.Info(), cowstore.LockOptions{})
+		require.NoError(t, getError(lock.Acquire(t.Context(), cowstore.LockShared, cowstore.Range{})))
+		require.NoError(t, errors.Join(lock.Close(), reader.Close()))
+	})
+}
+
 func TestKeepOpenReportsTheLimitOnOpenVersions(t *testing.T) {
 	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
 		commitFiles := func(directory, fileCount int) error {

@@ -35,3 +35,5 @@ Cost: up to about 16 MiB in each replica, and at level 1 one lookup for a save o
 
 A new tester, a model, ran Git, `sed -i` and `rsync` on two mounts in turn at level 1, with replicas of three releases, and saw no
 false conflict.
+
+A second reader, a model, got `EBUSY` for all 59 saves that raced a rename during a rolling upgrade, six leader kills and the finalization, saw the known miss beside v0.1.0, and by reading found no change to the effect of a log entry.

@@ -24,3 +24,5 @@ After a kill, that lasts for six epochs, or for `lease_ttl` if the mount had an 
 
 A new tester, a model, saw a second live mount get "locking protocol" beside three readers, and a lost commit beside four
 (holders-2).
+
+A second reader, a model, read the fix without running it, and missed the merged range that a tester found as [holders-2](bug-holders-2-wal-readers-hide-connection-lock.md).

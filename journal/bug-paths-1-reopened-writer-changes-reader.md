@@ -11,3 +11,6 @@ A store to a cached page causes no request, so the mount can only refuse the ope
 [that refusal](bug-connectors-2-reopened-writer-size.md) failed Samba's saves. We did not repeat it.
 
 `paths-1_reopened_writer_changes_reader.sh` showed it in 3 of 3 runs. Its control passed.
+
+We then tried to refuse the mapping instead, by mounting without `DIRECT_IO_ALLOW_MMAP`. The script's shared mapping failed with `ENODEV`, but after a `write` and a `sendfile`
+the reader still read the uncommitted bytes. That would also take direct I/O from every other writer, so we discarded it.

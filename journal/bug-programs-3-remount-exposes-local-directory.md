@@ -24,3 +24,5 @@ Mounting on a directory that is read-only meanwhile fails with "user has no writ
 
 A new tester, a model, killed a mount 8 times beside a job that retried its save, and started three mounts at once as root: one
 remained each time, and the local directory stayed empty.
+
+A second reader, a model, started four mounts at once on a killed one as root, ten times, and each time exactly one served the directory.

@@ -10,4 +10,11 @@ the old path, and the writer's `close` gave `EBUSY` and a conflict name.
 
 v0.2.0 has it too. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/promises/renames_are_not_followed_before_finalize.sh`
+**Partial fix.** Upgraded replicas accept an inode path in a lookup at level 1, although not in a commit. The poll of working directories now uses one.
+After a failed commit, a writer looks its inode up, and commits at the new path if the version is still its base.
+`TestRemoteRenamesAreFollowedAtEachLevel` failed at level 1 without this, and passes with it, as does the tester's script.
+
+**Cost.** At level 1, the lookups for moved directories that level 2 makes, one lookup for each conflict, and a refused commit before each commit of a renamed file.
+
+**What remains.** A replica of v0.1.0 has no lookup by inode, as `promises-12_renames_beside_old_replicas.sh` shows. Level 1 stores no successor for a
+rename over a file. A file that was also changed, and a new file that is closed before the mount has found its directory's move, are not followed either.

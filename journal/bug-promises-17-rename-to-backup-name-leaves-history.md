@@ -1,12 +1,17 @@
 # promises-17: a rename to `NAME~` leaves the history behind
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who compared the documents with those of v0.2.0.
 It breaks C20 on a mount. `NAME~` had two new versions, and the earlier ones stayed readable at `NAME`. Locks and appenders followed the rename.
 
-**Cause.** This is deliberate since applications-19, so that an editor's save continues the history.
+**Cause.** This was deliberate since applications-19, so that an editor's save continues the history.
 
 v0.2.0 passes the script. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/promises/rename_to_backup_name_leaves_history.sh`
+**Fix.** The rename is now an ordinary one. Only if the same mount then creates `NAME` within 10 minutes, which is an editor's save, does that creation
+move the history back and give `NAME~` a new version. Blender's backup is unchanged.
+
+**Cost.** One more commit for each such save. If that commit fails, or `NAME~` has a writer on the mount, the history stays at `NAME~`.
+
+**Test.** `testEditorHistory` failed without the fix, and passes with it. The scripts of this bug and of applications-19 pass.

@@ -14,3 +14,5 @@ finds the destination. A commit whose inode is gone now searches the next 4,096 
 `TestCommitFollowsARenameThatNoPollHasFound` failed without this, and passes with it. The script passes.
 
 Cost: one lookup a minute for each writable handle, and one for each commit of a temporary file.
+
+A second reader, a model, read this change and found no fault, but ran no case of it.

@@ -16,3 +16,5 @@ What remains: a leader of an earlier release knows no names, as `recorded-22_exc
 `symlink`, `rmdir` and `rename` ignore them. We rejected refusing `O_EXCL`, which `cp`, `tar` and `rsync` use, and committing the empty file at once, which would publish the saves of killed writers.
 
 A new tester, a model, raced two mounts for 60 names with `O_EXCL` at level 1, and each had one winner with upgraded replicas.
+
+A second reader, a model, created 397 files with `O_EXCL` and distinct names on two mounts during a rolling upgrade, six leader kills and the finalization, and none failed.

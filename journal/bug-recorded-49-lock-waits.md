@@ -12,3 +12,5 @@ What remains, as `recorded-49_dead_client_delays_locks.sh` shows:
 Shared locks are only in memory, so a new leader cannot know which files a silent client has locked. Granting earlier would break mutual exclusion, and avoiding the wait needs a log entry for each shared lock.
 
 A new tester, a model, got `EDEADLK` for a cycle on one mount and on two, and none after six waits that a signal had ended.
+
+A second reader, a model, saw no false `EDEADLK` on two mounts with 12 waits that a signal interrupted, ordered POSIX locks, threads with open file description locks, and three SQLite writers.

@@ -11,3 +11,5 @@ The mount now asks for the [renames in the replica's memory](bug-mount-20-save-w
 `testChmodDuringSave` failed without this, and passes with it, as does the tester's script.
 
 What remains: a replica that runs v0.2.0, or has restarted during the save, cannot rule a rename out. `saves-3_chmod_and_restart_fail_save.sh` shows that.
+
+A second reader, a model, saw no false `EBUSY` in 119 saves after a remote `chmod` or an earlier rename, during a rolling upgrade, six leader kills and the finalization.

@@ -22,3 +22,5 @@ The content still decides if the replica runs an earlier release or has restarte
 
 A new tester, a model, found holders-5, and that an open appender now gets `EBUSY` after another machine appends to the log and
 renames it away and back, which fd9302c merged.
+
+A second reader, a model, read this change and found no fault, but ran no case of it.

@@ -16,8 +16,10 @@ const connectionLockOffset = 128
 // may have died with uncommitted stores to NAME-shm, without which SQLite would overwrite a synced transaction.
 func (fs *fileSystem) GetLk(cancel <-chan struct{}, in *fuse.LkIn, out *fuse.LkOut) fuse.Status {
 	status := fs.lockHandler.GetLk(cancel, in, out)
-	remoteConnection := fuse.FileLock{Start: connectionLockOffset, End: connectionLockOffset, Typ: syscall.F_RDLCK}
-	if n := fs.inodes.getInode(in.NodeId); n != nil && out.Lk == remoteConnection &&
+	// The request identifies the byte, because the holder's range may have merged with adjacent ones.
+	isRemoteConnection := in.Lk.Start == connectionLockOffset && in.Lk.End == connectionLockOffset &&
+		status.Ok() && out.Lk.Typ == syscall.F_RDLCK && out.Lk.Pid == 0
+	if n := fs.inodes.getInode(in.NodeId); n != nil && isRemoteConnection &&
 		strings.HasSuffix(fs.inodes.getPath(n), sharedMemorySuffix) {
 		out.Lk.Typ = syscall.F_WRLCK
 	}

@@ -28,6 +28,15 @@ func (t *inodeTable) getCatalogPath(n *kernelInode) string {
 	return cowstore.JoinInodePath(t.splitPath(n, true))
 }
 
+// getDirectoryPath is getCatalogPath that follows a moved directory below feature level 2 as well. Only lookups accept
+// it then, and replicas of v0.1.0 refuse it.
+func (t *inodeTable) getDirectoryPath(n *kernelInode) string {
+	if n.id == fuse.FUSE_ROOT_ID {
+		return t.getCatalogPath(n)
+	}
+	return cowstore.JoinInodePath(t.splitPath(n, true))
+}
+
 func (t *inodeTable) getChildPath(parent *kernelInode, name string) string {
 	return path.Join(t.getCatalogPath(parent), name)
 }

@@ -305,7 +305,7 @@ func (p *publisher) commitUnderLocks(n *kernelInode, filePath string) (reader *c
 	for attemptIndex := 0; ; attemptIndex++ {
 		hasReleased := p.locks.watchReleases()
 		if n.draft.requiredLocks, err = p.locks.listRequiredLocks(n); err == nil {
-			if reader, err = n.draft.commit(filePath); errors.Is(err, cowstore.ErrLockLost) && hasReleased() {
+			if reader, err = p.commitAtCurrentPath(n, filePath); errors.Is(err, cowstore.ErrLockLost) && hasReleased() {
 				continue
 			}
 		}

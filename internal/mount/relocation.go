@@ -94,7 +94,7 @@ func (r *relocator) findDirectory(link string) *kernelInode {
 
 // findMoves returns the new paths of those directories that have moved within the mount.
 func (r *relocator) findMoves(ctx context.Context, directories ...*kernelInode) map[*kernelInode]string {
-	if len(directories) == 0 || !r.inodes.supportsInodePaths() {
+	if len(directories) == 0 {
 		return nil
 	}
 	paths := make([]string, len(directories))
@@ -102,7 +102,7 @@ func (r *relocator) findMoves(ctx context.Context, directories ...*kernelInode) 
 	lookups.SetLimit(maxConcurrentCheckCount)
 	for index, n := range directories {
 		lookups.Go(func() error {
-			entry, err := r.client.Stat(ctx, r.inodes.getCatalogPath(n))
+			entry, err := r.client.Stat(ctx, r.inodes.getDirectoryPath(n))
 			paths[index] = entry.Path
 			return err
 		})
@@ -168,7 +168,7 @@ func (r *relocator) relocateDirectories(newPaths map[*kernelInode]string) (hasSu
 				return true
 			}
 			// The directory may have been moved again, or deleted.
-			entry, statError := r.client.Stat(r.ctx, r.inodes.getCatalogPath(directory))
+			entry, statError := r.client.Stat(r.ctx, r.inodes.getDirectoryPath(directory))
 			newPath = entry.Path
 			return statError != nil || !limits.ContainsPath(r.inodes.getPath(r.inodes.getRoot()), newPath)
 		})

@@ -2,6 +2,7 @@ package mount
 
 import (
 	"errors"
+	"os"
 
 	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -52,4 +53,19 @@ func (v *volume) findMovedFile(n *kernelInode, filePath string, err error) (stri
 		return filePath, err
 	}
 	return cowstore.JoinInodePath(moved.Inode, ""), errcode.Conflict.Errorf("the file is now %q", moved.Path)
+}
+
+// commitAtCurrentPath commits n's draft at filePath. Below feature level 2, where a commit cannot name an inode, it
+// tries once more if another machine has moved the file without changing it. It requires n's mutex.
+func (v *volume) commitAtCurrentPath(n *kernelInode, filePath string) (*cowstore.Reader, error) {
+	reader, err := n.draft.commit(filePath)
+	if !errors.Is(err, cowstore.ErrConflict) && !errors.Is(err, os.ErrNotExist) || n.info.Inode == 0 ||
+		v.inodes.supportsInodePaths() {
+		return reader, err
+	}
+	moved, statError := v.client.Stat(v.fileCtx, cowstore.JoinInodePath(n.info.Inode, ""))
+	if statError != nil || moved.Version != n.info.Version || moved.Path == filePath {
+		return reader, err
+	}
+	return n.draft.commit(moved.Path)
 }

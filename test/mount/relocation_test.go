@@ -63,6 +63,29 @@ func TestChangeNeverAppliesToFormerParent(t *testing.T) {
 	runScenarios(t, scenarios)
 }
 
+func TestRemoteRenamesAreFollowedAtEachLevel(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *mount){
+		"by a working directory": func(t *testing.T, m *mount) {
+			m.putContent("shot/notes", "old")
+			require.Equal(t, "old", m.runScript("PEER="+m.startPeer().directory+`
+				cd shot; mv "$PEER"/{shot,renamed}
+				until [[ $(env pwd -P) == */renamed ]] || ((SECONDS > 30)); do sleep 0.05; done; cat notes`))
+		},
+		"by a writer": func(t *testing.T, m *mount) {
+			m.putContent("scene", "old")
+			writer := m.openFile("scene", os.O_RDWR)
+			m.renameEntries("scene", "renamed")
+			writeAt(t, writer, "O", 0)
+			require.NoError(t, writer.Sync())
+			m.putContent("scene", "other")
+			writeAt(t, writer, "L", 1)
+			require.NoError(t, writer.Close())
+			require.Equal(t, "OLd", m.getContent("renamed"))
+			require.Equal(t, "other", m.readFile("scene"))
+		},
+	})
+}
+
 func testParentOfOpenDirectory(t *testing.T, m *mount) {
 	m.putContent("old/moved/frame", "")
 	m.putContent("new/label", "new")

@@ -192,6 +192,8 @@ func testRenamedNewLog(t *testing.T, m *mount) {
 func testEditorHistory(t *testing.T, m *mount) {
 	m.runScript("echo 1 > scene; for version in 2 3; do mv scene scene~; echo $version > scene; rm scene~; done")
 	require.Equal(t, 3, m.countVersions("scene"))
+	m.runScript("for version in 1 2 3; do echo $version > moved; done; mv moved moved~")
+	require.Equal(t, 3, m.countVersions("moved~"), "a rename without a creation is no save")
 }
 
 func testWritersOfReplacedFile(t *testing.T, m *mount) {

@@ -174,5 +174,7 @@ func TestConnectionLockOfAnotherMountIsExclusive(t *testing.T) {
 		require.NoError(t, setRangeLock(m.openFile(name, os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 128, 1))
 		require.EqualValues(t, unix.F_RDLCK, findLockType(m, name))
 		require.Equal(t, expected, findLockType(peer, name))
+		require.NoError(t, setRangeLock(m.openFile(name, os.O_RDWR), unix.F_SETLK, unix.F_RDLCK, 127, 1))
+		require.Equal(t, expected, findLockType(peer, name), "the range has merged with a reader's")
 	}
 }

@@ -71,9 +71,10 @@ func FindLockedFile(
 	return path, nil, checkLockGrant(permissions, path, set)
 }
 
+// isLockedFilePinned accepts both kinds of identity: a file's inode, and the version with which it was restored.
 func isLockedFilePinned(reader state.Reader, set *protocol.LockSet) bool {
 	return slices.ContainsFunc(pins.Get(reader, state.NewKey(set.Lease)).GetVersions(), func(version uint64) bool {
-		return versions.Get(reader, state.NewKey(version)).GetInode() == set.Identity
+		return version == set.Identity || versions.Get(reader, state.NewKey(version)).GetInode() == set.Identity
 	})
 }
 

@@ -1,13 +1,12 @@
 #!/bin/bash
 # shellcheck disable=SC2154 # common.sh assigns script_directory and is_control.
-# Trigger: before `upgrade finalize`, another machine renames a working directory and an open file.
-# Expected (M20): both follow the rename. The control finalizes first.
+# Trigger: while the replicas run v0.1.0, another machine renames a working directory and an open file.
+# Expected (M20): both follow the rename. The control upgrades the nodes first.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/../upgrade/releases.bash"
 
 start_cluster --set lease_ttl=5m --set retention=10m
-upgrade_nodes
-if $is_control; then finalize_upgrade; fi
+if $is_control; then upgrade_nodes; fi
 start_mount a
 start_mount b
 mkdir a/shot && echo old | tee a/shot/notes >a/scene || report_setup_error "cannot create the files"
