@@ -11,6 +11,7 @@ import (
 // conflicts. Replicas keep these records only in memory.
 type RenameRecord struct {
 	// Revision compares with NameLock.Revision, and Version is the file's after the rename. Both are 0 if none is known.
+	// A rename with SourceVersion to an absent name leaves Version as it was.
 	Revision uint64
 	Version  Version
 	// CompleteAfter is a revision that no unknown rename exceeds.

@@ -1,6 +1,6 @@
 # holders-5: Before `upgrade finalize`, a timeout turns appends into a conflict
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, in a run of `test/mounthistory` at level 1, whose logs lacked 56 written appends. It breaks M17.
 
@@ -10,3 +10,10 @@ machine's when an outage outlasts `--timeout` therefore goes to a conflict name.
 
 `outage_diverts_appends_before_finalize.sh` showed it in 2 of 5 runs on 3673ad7. It passed twice each on bf98fab and fd9302c, and its
 control passed once.
+
+Fix: the check, now `checkNotReplaced`, returns the transient errors of all three calls, so the draft stays for the next commit.
+`TestOutageIsNoReplacementAtLevel1` failed with the timeout counted as a replacement, and passes now, as does the script. It has no cost.
+
+The tester also saw `EBUSY` for an appender after another mount had appended, and renamed the log away and back. A rename that keeps the version which
+it names, as a mount's does, no longer counts as a replacement. `TestRemoteRenamesAreFollowedAtEachLevel` failed without that, and passes with it.
+A rename that names no source version still counts as one.

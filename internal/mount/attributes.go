@@ -205,10 +205,14 @@ func (h *attributeHandler) commitAttribute(
 			return transaction.SetAttributes(h.inodes.getFilePath(n), options...)
 		})
 		conflict, ok := errors.AsType[*cowstore.ConflictError](err)
-		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() ||
-			!h.inodes.supportsInodePaths() && n.reader != nil &&
-				(h.wasReplacedAtLevel1(n) || !h.isExtendedBy(n.reader, *conflict.Current)) {
+		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() {
 			return entry, err
+		}
+		if !h.inodes.supportsInodePaths() && n.reader != nil {
+			wasReplaced, lookupError := h.wasReplacedAtLevel1(n)
+			if wasReplaced || lookupError != nil || !h.isExtendedBy(n.reader, *conflict.Current) {
+				return entry, cmp.Or(lookupError, err)
+			}
 		}
 		version = conflict.Current.Version
 	}

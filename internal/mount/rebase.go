@@ -222,7 +222,7 @@ func (p *publisher) openSameFile(
 		return nil, err
 	case err != nil:
 		return nil, conflict
-	case identity != 0 && newest.Info().Identity != identity, p.mayBeReplacedBy(n, newest):
+	case identity != 0 && newest.Info().Identity != identity:
 		return nil, errors.Join(conflict, newest.Close())
 	case identity == 0 && n.hasExclusiveName():
 		// After a lapse, the other file may have been created with O_EXCL too.
@@ -233,31 +233,41 @@ func (p *publisher) openSameFile(
 			return nil, errors.Join(err, newest.Close())
 		}
 	}
+	if err := p.checkNotReplaced(n, newest, conflict); err != nil {
+		return nil, errors.Join(err, newest.Close())
+	}
 	return newest, nil
 }
 
-// mayBeReplacedBy reports whether newest may be another file than that of n's writers, although it has their identity.
-// Below feature level 2, a file that is renamed over another takes its identity, so only the results of appends and
-// truncations count as the same file. It requires n's mutex.
-func (v *volume) mayBeReplacedBy(n *kernelInode, newest *cowstore.Reader) bool {
+// checkNotReplaced returns conflict if newest may be another file than that of n's writers, although it has their
+// identity, or else a transient error or nil. Below feature level 2, a file that is renamed over another takes its
+// identity, so only the results of appends and truncations count as the same file. It requires n's mutex.
+func (v *volume) checkNotReplaced(n *kernelInode, newest *cowstore.Reader, conflict error) error {
 	if n.reader == nil || n.diversion != nil || v.inodes.supportsInodePaths() {
-		return false
+		return nil
 	}
-	if v.wasReplacedAtLevel1(n) {
-		return true
+	if wasReplaced, err := v.wasReplacedAtLevel1(n); wasReplaced || err != nil {
+		return cmp.Or(err, conflict)
 	}
-	if isPrefixOf(n.reader, newest) || isPrefixOf(newest, n.reader) {
-		return false
+	shorter, longer := n.reader, newest
+	if shorter.Size() > longer.Size() {
+		shorter, longer = longer, shorter
+	}
+	if isPrefix, err := comparePrefix(shorter, longer); isPrefix || isTransient(err) {
+		return err
 	}
 	for entry, err := range v.client.History(v.ctx, newest.Info().Path) {
+		if isTransient(err) {
+			return err
+		}
 		if err != nil || entry.Version <= n.info.Version {
 			break
 		}
 		if entry.Size == 0 {
-			return false
+			return nil
 		}
 	}
-	return true
+	return conflict
 }
 
 // rebaseAfterConflict moves n's draft to the version that has won at filePath, if the programs cooperate through locks:

@@ -126,8 +126,10 @@ func (p *publisher) advanceInode(n *kernelInode, filePath string, locker *lockHo
 		if hasMoved, err := hasOnlyMoved(n.reader, newest); !hasMoved {
 			return errors.Join(cmp.Or(err, errUnlockedWriter), newest.Close())
 		}
-	case n.draft != nil && p.mayBeReplacedBy(n, newest):
-		return errors.Join(cowstore.ErrConflict, newest.Close())
+	case n.draft != nil:
+		if err := p.checkNotReplaced(n, newest, cowstore.ErrConflict); err != nil {
+			return errors.Join(err, newest.Close())
+		}
 	}
 	return p.rebaseInode(n, newest)
 }

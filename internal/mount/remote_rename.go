@@ -33,10 +33,13 @@ func (v *volume) wasRenamedDuringSave(save provenance, target *kernelInode) bool
 }
 
 // wasReplacedAtLevel1 reports whether a replica knows that another file has been renamed over n's, whose identity it
-// then has below feature level 2. It is true after a timeout too. It requires n's mutex.
-func (v *volume) wasReplacedAtLevel1(n *kernelInode) bool {
+// then has below feature level 2. It returns only a transient error. It requires n's mutex.
+func (v *volume) wasReplacedAtLevel1(n *kernelInode) (bool, error) {
 	last, err := v.client.FindLastRename(v.fileCtx, v.inodes.getFilePath(n))
-	return isTransient(err) || last.Version > n.info.Version
+	if isTransient(err) {
+		return false, err
+	}
+	return last.Version > n.info.Version, nil
 }
 
 // findMovedFile follows a commit of n at filePath that has failed with err. If n's file was renamed over another one,

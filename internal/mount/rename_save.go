@@ -101,7 +101,7 @@ func isEditorBackup(source, target operand) bool {
 		source.inode.fileType == cowstore.TypeFile && target.getInfo().Type != cowstore.TypeFile
 }
 
-// reclaimHistory precedes the creation of name. If this mount has just renamed that to an editor's backup, the two calls
+// reclaimHistory precedes the creation of name. If this mount has renamed that to an editor's backup, the two calls
 // are a save, so it moves the history back. After a failure the backup keeps the history. It requires pathLock.
 func (v *volume) reclaimHistory(parent *kernelInode, name string) {
 	n := v.inodes.getChild(parent, name+editorBackupSuffix)

@@ -71,6 +71,15 @@ func TestRemoteRenamesAreFollowedAtEachLevel(t *testing.T) {
 				cd shot; mv "$PEER"/{shot,renamed}
 				until [[ $(env pwd -P) == */renamed ]] || ((SECONDS > 30)); do sleep 0.05; done; cat notes`))
 		},
+		"by an appender, away and back": func(t *testing.T, m *mount) {
+			m.putContent("log", "1")
+			appender := m.openFile("log", os.O_WRONLY|os.O_APPEND)
+			m.startPeer().runScript("printf 2 >> log; mv log moved; mv moved log")
+			_, err := appender.WriteString("3")
+			require.NoError(t, err)
+			require.NoError(t, appender.Close())
+			require.Equal(t, "123", m.getContent("log"))
+		},
 		"by a writer": func(t *testing.T, m *mount) {
 			m.putContent("scene", "old")
 			writer := m.openFile("scene", os.O_RDWR)

@@ -10,7 +10,12 @@ import (
 // recordRename follows a committed operation that has written file. An entry does not tell a rename from a change of
 // attributes or, below feature level 2, from a write or from no change at all.
 func recordRename(tx *state.Tx, operation *protocol.Operation, file *protocol.FileInfo) {
-	if operation.GetRename() != nil && file.Type == fileType {
+	switch rename := operation.GetRename(); {
+	case rename == nil || file.Type != fileType:
+	case rename.SourceVersion == file.Version:
+		// The file has kept its version, so it has replaced none.
+		tx.RecordEvent(file.Inode, 0)
+	default:
 		tx.RecordEvent(file.Inode, file.Version)
 	}
 }

@@ -27,7 +27,7 @@ func (r *recentEvents) resetEvents(completeAfter uint64) {
 	r.events, r.completeAfter = nil, completeAfter
 }
 
-// RecordEvent replaces the Event of key in this replica's memory. Try does not roll it back.
+// RecordEvent replaces the Event of key in this replica's memory, but keeps a higher Value. Try does not roll it back.
 func (t *Tx) RecordEvent(key, value uint64) {
 	r := &t.recentEvents
 	r.mutex.Lock()
@@ -38,7 +38,8 @@ func (t *Tx) RecordEvent(key, value uint64) {
 			r.completeAfter = evicted.Revision
 		})
 	}
-	r.events.Add(key, Event{t.revision, value})
+	previous, _ := r.events.Peek(key)
+	r.events.Add(key, Event{t.revision, max(value, previous.Value)})
 }
 
 // FindEvent returns the last Event of key. If that is zero, key has had none after the revision completeAfter.
