@@ -1,6 +1,6 @@
 # copies-1: A replica whose writes hang serves no unconfirmed backup
 
-Status: open
+Status: fixed
 
 Found by a tester, a model. It breaks BR4, and is a regression: fd9302c passes. The last running replica's file system was frozen with
 `fsfreeze`, and `catalog backup --timeout 2s` got no response to `ReadBackup`, in both runs. The control, without the freeze, passes.
@@ -8,4 +8,5 @@ Found by a tester, a model. It breaks BR4, and is a regression: fd9302c passes. 
 **Cause**, from reading. Since the fix of catalog-1, `recordCall` waits for `recordQueue.addRecord`, which saves the file `AUDIT`
 without a timeout. A failed write is only logged, but a hung one blocks the download.
 
-Test: `test/bugs/testdata/copies/frozen_disk_blocks_unconfirmed_backup.sh`.
+**Fix.** The download waits at most 0.5 s for the save, which continues afterwards. `TestRecordIsQueuedWhileASaveHangs` was seen to hang
+without that timeout, and the tester's script passes. Cost: a crash before a slower save has ended loses the record.

@@ -99,6 +99,10 @@ func TestUnconfirmedBackupIsAuditedAfterItsReplicaRestarts(t *testing.T) {
 	waitUntil(t, "the download succeeds", func() bool {
 		return f.Run(t, "catalog", "backup", path, "--timeout", "2s").ExitCode == 0
 	})
+	waitUntil(t, "the record is saved", func() bool {
+		_, err := os.Stat(filepath.Join(replicas[0].DataDirectory, "AUDIT"))
+		return err == nil
+	})
 	f.killNodes(replicas[0])
 	f.startNodes(replicas...)
 	waitUntil(t, "the audit log has the download", func() bool {

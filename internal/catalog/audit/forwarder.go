@@ -15,7 +15,7 @@ import (
 const (
 	forwardInterval = time.Second
 	// flushTimeout bounds the delay of a listing beside a silent replica.
-	flushTimeout = time.Second
+	flushTimeout = 300 * time.Millisecond
 )
 
 // Forwarder sends the leader, at least once, the record of each call that this replica served without a leader.

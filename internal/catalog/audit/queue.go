@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -17,7 +18,10 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
-const queueFormatVersion = 1
+const (
+	queueFormatVersion = 1
+	saveTimeout        = 500 * time.Millisecond
+)
 
 // recordQueue has the records of the calls that this replica served without a leader. A failure of its file is
 // only logged, because the backup of a replica with a full or failing disk must not be refused.
@@ -25,6 +29,8 @@ type recordQueue struct {
 	path    string
 	mutex   sync.Mutex
 	pending protocol.AuditPage
+	// saveMutex is held while the file is written, which a hung disk may never finish.
+	saveMutex sync.Mutex
 }
 
 // openFile loads the records at path, and saves later ones there.
@@ -42,31 +48,44 @@ func (q *recordQueue) openFile(path string) {
 	}
 }
 
-// setRecords requires mutex.
-func (q *recordQueue) setRecords(records []*protocol.AuditRecord) {
-	q.pending.Records = records
-	err := atomicfile.Save(q.path, func(output io.Writer) error {
-		content, err := proto.MarshalOptions{}.MarshalAppend([]byte{queueFormatVersion}, &q.pending)
-		if err == nil {
-			_, err = output.Write(content)
+// saveRecords waits for at most saveTimeout. The save continues after that.
+func (q *recordQueue) saveRecords() {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		q.saveMutex.Lock()
+		defer q.saveMutex.Unlock()
+		if err := atomicfile.Save(q.path, q.writeRecords); err != nil {
+			slog.Error("save queued audit records", "path", q.path, "error", err)
 		}
-		return err
-	})
-	if err != nil {
-		slog.Error("save queued audit records", "path", q.path, "error", err)
+	}()
+	select {
+	case <-done:
+	case <-time.After(saveTimeout):
 	}
+}
+
+func (q *recordQueue) writeRecords(output io.Writer) error {
+	page := &protocol.AuditPage{Records: q.listRecords()}
+	content, err := proto.MarshalOptions{}.MarshalAppend([]byte{queueFormatVersion}, page)
+	if err == nil {
+		_, err = output.Write(content)
+	}
+	return err
 }
 
 func (q *recordQueue) addRecord(record *protocol.AuditRecord) {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.setRecords(append(q.pending.Records, record))
+	q.pending.Records = append(q.pending.Records, record)
+	q.mutex.Unlock()
+	q.saveRecords()
 }
 
 func (q *recordQueue) removeOldestRecord() {
 	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	q.setRecords(q.pending.Records[1:])
+	q.pending.Records = q.pending.Records[1:]
+	q.mutex.Unlock()
+	q.saveRecords()
 }
 
 func (q *recordQueue) listRecords() []*protocol.AuditRecord {
