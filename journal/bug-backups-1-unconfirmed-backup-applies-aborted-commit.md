@@ -23,3 +23,6 @@ empty too, so a backup now writes those as an existing command that has no effec
 `TestRestoreOmitsCommandsThatAWitnessContradicts` was seen to fail without it, and the second script passes. Cost: such a backup is
 loaded once more. As with `trust-disk`, only a term that a witness has stored contradicts an entry (recorded-2). A backup that v0.2.0
 wrote is checked too, unless its first overwritten entry is a membership change.
+
+A new tester, a model, saw restores omit the aborted commit with and without witnesses during the download, and keep every acknowledged commit of an
+unconfirmed backup after another restore and after `trust-disk` of the same or of a lagging replica.

@@ -23,3 +23,5 @@ backup with only the current replica running has the file.
 **Second fix.** For a replica that reports no end of its log, the command reads the header of its unconfirmed backup, which has the last
 index. `TestUnconfirmedBackupTakesTheHigherLogOfAnEarlierRelease` was seen to fail without that, and the tester's script passes. Cost: the
 first MiB of one more download from each such replica. v0.2.0 reveals no term, so a longer log wins even if a later leader overwrote it.
+
+A new tester, a model, reran the script after the second fix, and the backup was of the current replica.

@@ -14,3 +14,5 @@ v0.2.0, with its library, passes the script. The tester attempted no fix.
 **Fix**, by the block store's developer, a model. Lookups count as samples of the latency. The gap halves for every four consecutive samples within 20 ms of the usual, and
 returns to its full length at any other. `TestBacklogDrainsQuicklyAtTheUsualLatency` failed without the halving, and the script passed and was removed.
 The first operations still wait their gaps, behind later ones, as the library's guide says.
+
+A new tester, a model, saw the script pass beside 100 and beside 500 idle clients.

@@ -15,3 +15,5 @@ gap, and fast lookups do not.
 **Test.** `test/bugs/testdata/review/brief_pause_defers_opens.sh`.
 
 **Fix.** That of [promises-9](bug-promises-9-outage-backlog-waits-on-idle-cluster.md), with its test. The script passed and was removed: the slowest `Open` took 2.3 s.
+
+A new tester, a model, repeated the case beside 500 idle clients, and the slowest `Open` took 2.6 s.

@@ -12,3 +12,5 @@ expires while the client awaits the second's, so the commit verifies the first a
 **Fix.** The leader keeps the result for its term, and evicts the oldest finished one when the table of 256 is full. Any fixed retention
 would fail for a larger edit. `TestLongVerificationIsNotRepeatedForALateCommit` was seen to fail without the fix, and the script passes. Cost: up to 256
 idle goroutines.
+
+A new tester, a model, reran the script, and the transaction committed after 155 s.

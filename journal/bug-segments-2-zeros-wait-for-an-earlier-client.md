@@ -17,3 +17,6 @@ quarantined extents is punched out of the file. `TestCompactionLeavesOnlyTheQuar
 It also gets a zeroed record back after the compaction. The tester's case with a v0.2.0 mount was not rerun.
 
 **Cost.** The unused zeros themselves, up to 1 MiB for each crash, stay until the quarantine ends. So does the whole file on a file system without holes.
+
+A new tester, a model, killed a server during four compactions beside an idle v0.2.0 mount and saw the space return with every file intact, and twice
+saw the zeroed records of an open v0.2.0 transaction outlast a compaction and commit once their bytes were back.

@@ -11,3 +11,6 @@ A tester, a model, listed it as a lead, and the block store's developer, a model
 file system each report all of its free space, so the alert comes later for them.
 
 **Test.** `TestNearlyFullFileSystemsRaiseAnAlertDespiteAHigherCapacity` failed without the fix. There is no script.
+
+A new tester, a model, filled stores with a `capacity` of 2 GiB on file systems of 600 MiB, and saw the alert at 440 MiB and the first refusal after
+460 MiB.

@@ -10,3 +10,6 @@ It takes a server whose swept cycle has no row, while no remaining row is overdu
 **Fix.** A server's poll says how long it has been behind without progress, and the leader counts that time. A server of an earlier release omits the field, and gets the 20 s as before.
 
 **Test.** `TestFrequentElectionsHideNoBacklog` failed without the fix. There is no script.
+
+A new tester, a model, killed the leader 14 times in under 2 minutes, half of them beside a paused block server, and saw no false `gc_stalled`, but
+could not produce the original case on real processes.

@@ -10,3 +10,6 @@ catalog, and a route request that takes over 1 s. If those members had been remo
 **Fix.** It does so after each upload. The call sends no request unless a put was left unconfirmed.
 
 **Test.** `TestMergeConfirmsTheRoutesOfIsolatedServersBeforeItCommits` failed without the fix. There is no script.
+
+A new tester, a model, ran `test/history` while three of six servers lost contact with the catalog seven times, and saw no violation in 68,306
+events; no isolated server was removed.

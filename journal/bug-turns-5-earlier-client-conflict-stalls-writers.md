@@ -20,3 +20,6 @@ in 2 of 2 runs. The load with three such writers was not repeated.
 
 **Cost.** A released client queues again for each file that it rebases for the first time, and after each conflict if its round trip exceeds 250 ms.
 If it aborts after a conflict at a file that it rebased earlier, other writers wait for 250 ms.
+
+A new tester, a model, ran seven v0.1.0 clients on three files for 25 s, of which three rebased all files and one aborted after each conflict, and no
+transaction took over 0.7 s.
