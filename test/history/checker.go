@@ -590,7 +590,12 @@ func runPlantedViolations(directory string) (exitCode int) {
 		}},
 		{"B3", "a read returns other bytes", func() { findRead("content", 0).Checksum++ }},
 		{"B4", "a block is missing", func() { findRead("content", 0).Outcome = "corrupt" }},
-		{"C6", "a commit ignores its precondition", func() { findCommit("").Operations[0].Version++ }},
+		{"C6", "a commit ignores its precondition", func() {
+			findEvent(func(e *Event) bool {
+				return e.Kind == "commit" && e.Outcome == "ok" && len(e.Operations) == 1 && e.Operations[0].Kind == "write" &&
+					e.Operations[0].Precondition == "version" && e.Operations[0].MergeMode == ""
+			}).Operations[0].Version++
+		}},
 		{"GO9", "a merge overwrites a concurrent change", func() {
 			commit := findEvent(func(e *Event) bool { return e.Kind == "commit" && e.AppendShift > 0 })
 			commit.Operations[0].MergeMode, commit.AppendShift = "merge", 0
