@@ -12,3 +12,5 @@ A tester, a model, gave the lead, and a fixer, a model, reproduced it. For a use
 
 **Cost.** They also refuse a pattern such as `/shows/[ab]/notes` above the user's grants; pass them the result of `glob`. The client cannot tell whether an unreadable
 name exists, so `cat`, `get` and `copy` still expand it.
+
+A new tester, a model, tried the fix. `rm` of a literal `t[1]` kept `t1`, patterns within the grant worked for `rm` and `mv`, and an unreadable `[g]` raised `PermissionDeniedError`, with both releases of fsspec.

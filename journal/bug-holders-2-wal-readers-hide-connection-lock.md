@@ -11,3 +11,5 @@ range of exactly that byte, so it reports a shared lock, and the next connection
 
 Fix: `GetLk` now recognizes the byte by the request, whatever the holder's range. `TestConnectionLockOfAnotherMountIsExclusive` failed without that, and passes with it, as does the script.
 It adds no cost to that of pages-3.
+
+A new tester, a model, tried the fix. The original script lost no committed row beside 3, 4 and 6 readers, in one run each.

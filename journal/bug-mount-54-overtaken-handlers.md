@@ -14,3 +14,5 @@ their pages. So an answered `fsync` starts no commit, and takes no error.
 
 `TestNoRequestOvertakesATimedOutUnlock` and `TestAnsweredFsyncPublishesNoLaterWrite` failed without the fix, and pass with it.
 Cost: after a call that timed out or was interrupted, a lock or a release of that file waits for its handler, plus up to 100 ms.
+
+A new tester, a model, tried the fix. On two mounts, with SIGHUP every 10 ms, without an outage and with two catalog pauses beyond `--timeout`, none of 4,284 acknowledged records (appends at both levels, `flock` and `lockf` at level 2) was lost or duplicated, and no call hung.

@@ -14,3 +14,5 @@ start or repeat a change. A commit that has already started may still take effec
 
 All seven cases of `TestAnsweredRequestChangesNoEntry` failed without the fix, and pass with it.
 The same two runs lost none of 100 files with it.
+
+A new tester, a model, tried the fix. In the same four runs, 1,463 rounds of a save by rename, an `unlink` and a creation read back correctly, with `EIO` only in the runs with outages; the race with another client's later save was not repeated.

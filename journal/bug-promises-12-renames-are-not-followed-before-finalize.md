@@ -18,3 +18,5 @@ After a failed commit, a writer looks its inode up, and commits at the new path 
 
 **What remains.** A replica of v0.1.0 has no lookup by inode, as `promises-12_renames_beside_old_replicas.sh` shows. Level 1 stores no successor for a
 rename over a file. A file that was also changed, and a new file that is closed before the mount has found its directory's move, are not followed either.
+
+A new tester, a model, tried the fix. At level 1, writers and appenders followed another mount's rename, also after the old name was created again, except for signals-1, but `fchmod` on such a descriptor gave `ENOENT`; working directories were not tried.

@@ -17,3 +17,5 @@ of the archive's `close()`, which the `with` block does not make.
 **Regression test.** `test_chained_zip_url_commits_with_its_last_member` was seen to fail without the fix. The script passes with both releases of fsspec.
 
 **Cost.** No member can be added after that. If a member of `open_files` is never opened, the archive still needs its own `close()`.
+
+A new tester, a model, tried the fix. In 14 cases with both releases of fsspec, text, gzip, pandas, sequential members and transactions committed and exceptions and finalizers did not, but a member that is written in an `except` block entered after `fsspec.open` re-raises that exception and commits nothing, where fd9302c commits with fsspec 2026.9.

@@ -14,3 +14,5 @@ version and 1,044,480 of the new one, without an error. fd9302c has it too.
 **Regression test.** `test_filecache_reader_keeps_its_version` was seen to fail without the fix. The script passes with both releases of fsspec.
 
 **Cost.** A walk of the stack for each download.
+
+A new tester, a model, tried the fix. Four open readers of `filecache` each kept their own version across refreshes, with both releases of fsspec.

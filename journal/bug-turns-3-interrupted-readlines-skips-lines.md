@@ -14,3 +14,5 @@ It is a remainder of scripts-18, and fd9302c has it too.
 **Regression test.** `test_interrupted_readlines_skips_no_line` was seen to fail without the fix. The script passes.
 
 **Cost.** One more check for each line.
+
+A new tester, a model, tried the fix. `readlines` with and without a hint, and `tell` after it, were correct in modes `r`, `r+` and `a+`; interruptions were not tried.

@@ -14,3 +14,5 @@ A tester, a model, found it on 59eeede (PY15). A user with a grant on `/show` co
 **Regression test.** `test_recursive_copy_needs_no_grant_on_a_symlink_target` was seen to fail without the fix. The script passes with both releases of fsspec.
 
 **Cost.** None.
+
+A new tester, a model, tried the fix. A restricted user's recursive `copy` kept symlinks to an ungranted path, to a directory and to themselves, with both releases of fsspec.

@@ -23,3 +23,5 @@ If it aborts after a conflict at a file that it rebased earlier, other writers w
 
 A new tester, a model, ran seven v0.1.0 clients on three files for 25 s, of which three rebased all files and one aborted after each conflict, and no
 transaction took over 0.7 s.
+
+A new tester, a model, tried the fix. Beside three released writers that conflict at a third file, each other writer made 118 to 124 commits instead of 3 to 6, but released writers of six files made 11 to 13 instead of 19 to 20 (one run each, on a shared machine).

@@ -31,3 +31,11 @@ A later series, of `studio` alone, includes the padded Raft log. The processors 
 | read p99, ms | 37, 29, 24 | 30, 23, 22 | 0.81 |
 
 No request failed. The two series disagree in direction, and no fix aimed at speed, so neither shows a difference.
+
+A third series includes the last fix of load-1. The processors waited for at most 18 s in a run, and no request failed. It shows no difference either.
+
+| measure | fd9302c | 983af22 | ratio of medians |
+| --- | --- | --- | --- |
+| `studio`, publishes/s | 74.0, 95.1, 76.7 | 95.3, 79.1, 76.6 | 1.03 |
+| publish p99, ms | 742, 559, 691 | 630, 667, 658 | 0.95 |
+| read p99, ms | 26, 21, 21 | 21, 20, 21 | 1.01 |

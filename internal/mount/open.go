@@ -113,7 +113,6 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 		created.releaseName()
 		return nil, err
 	}
-	h.reclaimHistory(parent, name)
 	parent.touchDirectory()
 	created.mutex.Lock()
 	defer created.mutex.Unlock()

@@ -24,8 +24,6 @@ type provenance struct {
 	firstInodeID uint64
 	// startRevision is the index in the catalog's log at the creation, or 0.
 	startRevision uint64
-	// renamedToBackupAt is the time of the file's last rename if isEditorBackup applies to that, or zero.
-	renamedToBackupAt time.Time
 	// This mount's last changes of attributes took ChangedTime from priorChangedTime to attributesChangedTime.
 	priorChangedTime, attributesChangedTime time.Time
 	// overwritesTarget means that a new file is written to the one that it was renamed over, because the user may

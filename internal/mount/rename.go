@@ -188,9 +188,6 @@ func (h *renameHandler) renameCommittedEntry(source, target operand, isBackup bo
 	if err = replaceError(err, cowstore.ErrLocked, syscall.EEXIST); err != nil {
 		return convertConflict(err, target.inode)
 	}
-	if source.inode.provenance.renamedToBackupAt = (time.Time{}); !isBackup && isEditorBackup(source, target) {
-		source.inode.provenance.renamedToBackupAt = time.Now()
-	}
 	source.inode.recordCommit(moved)
 	h.inodes.registerIdentity(source.inode, moved.Identity)
 	return nil

@@ -15,8 +15,6 @@ import (
 // ordinary move, which replaces any version of its target.
 const saveTimeout = 10 * time.Minute
 
-const editorBackupSuffix = "~"
-
 var (
 	// fixedTemporaryPattern matches the temporary names that are the same on every machine.
 	fixedTemporaryPattern = regexp.MustCompile(`(?i)(\.(tmp|temp|new|part)|@)$`)
@@ -91,42 +89,8 @@ func (h *renameHandler) checkBackup(source, target operand) (isBackup bool, err 
 		}
 		return true, err
 	}
-	return false, nil
-}
-
-// isEditorBackup reports whether a rename may begin a save by Vim or Emacs, and would take the history from the
-// source's path. It requires the mutexes of both inodes.
-func isEditorBackup(source, target operand) bool {
-	return source.parent == target.parent && target.name == source.name+editorBackupSuffix &&
-		source.inode.fileType == cowstore.TypeFile && target.getInfo().Type != cowstore.TypeFile
-}
-
-// reclaimHistory precedes the creation of name. If this mount has renamed that to an editor's backup, the two calls
-// are a save, so it moves the history back. After a failure the backup keeps the history. It requires pathLock.
-func (v *volume) reclaimHistory(parent *kernelInode, name string) {
-	n := v.inodes.getChild(parent, name+editorBackupSuffix)
-	if n == nil {
-		return
-	}
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	if time.Since(n.provenance.renamedToBackupAt) > saveTimeout || n.hasWriters() {
-		return
-	}
-	n.provenance.renamedToBackupAt = time.Time{}
-	original := operand{path: v.inodes.getChildPath(parent, name), inode: n}
-	backup := operand{path: original.path + editorBackupSuffix}
-	moved, err := v.commitOperations(func(transaction *cowstore.Transaction) error {
-		return cmp.Or(transaction.Rename(backup.path, original.path, cowstore.SourceVersion(n.info.Version)),
-			addRename(transaction, original, backup, true))
-	})
-	if err != nil {
-		v.logger.Info("the history stays with the backup", "path", v.inodes.getPath(n), "error", err)
-		return
-	}
-	n.recordCommit(moved)
-	v.inodes.registerIdentity(n, moved.Identity)
-	v.inodes.saveRecord(n)
+	// Vim and Emacs write the new file after this rename.
+	return target.name == source.name+"~", nil
 }
 
 // addRename adds the operations of a rename to transaction. A backup leaves the history at the source's path, where the

@@ -192,8 +192,23 @@ func testRenamedNewLog(t *testing.T, m *mount) {
 func testEditorHistory(t *testing.T, m *mount) {
 	m.runScript("echo 1 > scene; for version in 2 3; do mv scene scene~; echo $version > scene; rm scene~; done")
 	require.Equal(t, 3, m.countVersions("scene"))
-	m.runScript("for version in 1 2 3; do echo $version > moved; done; mv moved moved~")
-	require.Equal(t, 3, m.countVersions("moved~"), "a rename without a creation is no save")
+}
+
+func TestRenameToBackupName(t *testing.T) {
+	runScenarios(t, map[string]func(*testing.T, *mount){
+		"a rename to the old name continues the history": func(t *testing.T, m *mount) {
+			m.runScript("for version in 1 2 3; do echo $version > scene; done; sed -i~ s/3/4/ scene")
+			require.Equal(t, 4, m.countVersions("scene"))
+		},
+		"a creation of the old name fails no writer of the backup": func(t *testing.T, m *mount) {
+			m.runScript("echo 1 > log; mv log log~")
+			writer := m.startPeer().openFile("log~", os.O_RDWR)
+			m.runScript("echo 2 > log")
+			writeAt(t, writer, "3", 0)
+			require.NoError(t, writer.Close())
+			require.Equal(t, "3\n", m.getContent("log~"))
+		},
+	})
 }
 
 func testWritersOfReplacedFile(t *testing.T, m *mount) {
