@@ -10,3 +10,5 @@ without a timeout. A failed write is only logged, but a hung one blocks the down
 
 **Fix.** The download waits at most 0.5 s for the save, which continues afterwards. `TestRecordIsQueuedWhileASaveHangs` was seen to hang
 without that timeout, and the tester's script passes. Cost: a crash before a slower save has ended loses the record.
+
+A new tester, a model, repeated the case after the fix, and it passed.
