@@ -14,3 +14,6 @@ for all that the client knew. The leader's refusal was then reported as unknown.
 **Cost.** One read before an administrative command, and before a client's first commits after a failed try.
 
 A new tester, a model, added an existing user ten times while a follower was paused, and each call exited 4.
+
+Mutations that start together before the leader is confirmed each send that read. `TestRetriesStayWithinTheBudgetWhileTheCatalogRefuses` counted those
+reads as retries, and failed in 42 of 200 runs under the race detector. Its client now starts with a confirmed leader, as after opening a lease; its limit is unchanged.

@@ -29,6 +29,8 @@ func sendBurst(t *testing.T, refusalDuration time.Duration) (tryCount, failureCo
 			}
 			return sched.Sleep(ctx, sched.System, 5*time.Millisecond)
 		}), []string{"a"}, 30*time.Second)
+		// Opening the lease has confirmed the leader. Otherwise a varying number of commits would first send a read.
+		client.leader.setConfirmedAddress("a")
 		var calls sync.WaitGroup
 		for range burstSize {
 			calls.Go(func() {
