@@ -47,17 +47,17 @@ func StartAtLevel(t testing.TB, options devcluster.Options, level feature.Level)
 	executable, err := BuildRelease(level)
 	require.NoError(t, err)
 	directory := t.TempDir()
-	// This process reserves the addresses, which `dev up` of v0.1.0 would not.
-	_, err = devcluster.Create(directory, Executable, options)
-	require.NoError(t, err)
-	initializeNodes(t, executable, directory, options)
+	CreateWithRelease(t, executable, directory, options)
 	cluster := Open(t, directory)
 	require.NoError(t, cluster.Up(t.Context()))
 	return cluster
 }
 
-// initializeNodes replaces the credentials and the nodes of the cluster in directory by those of executable's `init`.
-func initializeNodes(t testing.TB, executable, directory string, options devcluster.Options) {
+// CreateWithRelease creates a stopped cluster in directory, with the credentials and the nodes of executable's `init`.
+// This process reserves the addresses, so that no other test takes a stopped node's port. `dev up` would not.
+func CreateWithRelease(t testing.TB, executable, directory string, options devcluster.Options) {
+	_, err := devcluster.Create(directory, Executable, options)
+	require.NoError(t, err)
 	cluster, err := devcluster.Open(directory, executable)
 	require.NoError(t, err)
 	nodes, err := cluster.ListNodes()

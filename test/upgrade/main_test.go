@@ -94,8 +94,10 @@ func startFixtureWithRelease(t *testing.T, program release, settings ...string) 
 	t.Parallel()
 	require.NoError(t, buildReleases(), "this test requires a clone that has the commits %v", releaseCommits)
 	f := &fixture{t: t, directory: t.TempDir(), releases: map[string]release{}}
-	assignments := strings.Join(clustertest.NewOptions(settings...).Settings, " --set ")
-	result := clustertest.RunCommand(t, f.newCommand(program, "dev up --dir . --block-servers 4 --set "+assignments))
+	options := clustertest.NewOptions(settings...)
+	options.BlockServerCount = len(serverNames)
+	clustertest.CreateWithRelease(t, program.getPath("cowstore"), f.directory, options)
+	result := clustertest.RunCommand(t, f.newCommand(program, "dev up --dir ."))
 	f.Cluster = clustertest.Open(t, f.directory)
 	require.Zero(t, result.ExitCode, result.Stderr)
 	for _, name := range nodeNames {
