@@ -19,6 +19,7 @@ def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
     cluster = Cluster(directory)
     try:
         cluster.run_dev_command("up", "--block-servers", "3", "--set", "block_size=64KiB")
+        cluster.reserve_addresses()
         yield cluster
     finally:
         cluster.run_dev_command("down")

@@ -1,8 +1,10 @@
 """Helpers that the tests share."""
 
+import contextlib
 import json
 import os
 import pathlib
+import socket
 import subprocess
 import time
 from collections.abc import Callable
@@ -17,12 +19,31 @@ def run_command(*command: str | pathlib.Path, directory: pathlib.Path | None = N
     return subprocess.run(command, cwd=directory, check=True, stdout=subprocess.PIPE, text=True).stdout
 
 
+def bind_socket(reservation: socket.socket, address: str) -> bool:
+    """Return False while another process is checking whether `address` is free."""
+    host, port = address.split(":")
+    with contextlib.suppress(OSError):
+        reservation.bind((host, int(port)))
+        return True
+    return False
+
+
 class Cluster:
     def __init__(self, directory: pathlib.Path) -> None:
         self._directory = directory
 
     def run_dev_command(self, *arguments: str) -> str:
         return run_command(os.environ["COWSTORE_BINARY"], "dev", *arguments, "--dir", self._directory)
+
+    def reserve_addresses(self) -> list[int]:
+        """Return the descriptors of UDP sockets that keep other clusters from allocating a stopped node's ports."""
+        descriptors = []
+        for node in json.loads(self.run_dev_command("ls", "--json")):
+            for address in node["address"], node["metrics_address"]:
+                reservation = socket.socket(type=socket.SOCK_DGRAM)
+                wait_until(lambda: bind_socket(reservation, address))
+                descriptors.append(reservation.detach())
+        return descriptors
 
     def stop_catalogs(self) -> None:
         for node in json.loads(self.run_dev_command("ls", "--json")):

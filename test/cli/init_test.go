@@ -27,8 +27,7 @@ type installation struct {
 func (i installation) allocateAddress() string {
 	address, err := i.addresses.AllocateAddress()
 	require.NoError(i.t, err)
-	// A stopped node of another test's `dev up` has no reservation of its port on 127.0.0.1, and may start again.
-	return strings.Replace(address, "127.0.0.1", "127.0.0.2", 1)
+	return address
 }
 
 func (i installation) runAsAdmin(arguments ...string) string {

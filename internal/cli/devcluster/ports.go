@@ -16,7 +16,7 @@ const (
 	maxPortAttempts = 1000
 )
 
-// reservations maps each address that this process has allocated to its UDP socket,
+// reservations maps each address that this process has reserved to its UDP socket,
 // which a finalizer would otherwise close.
 var reservations sync.Map
 
@@ -52,4 +52,26 @@ func reserveAddress(address string) error {
 	}
 	reservations.Store(address, reservation)
 	return listener.Close()
+}
+
+// ReserveAddresses reserves the addresses that another process, such as `dev up`, allocated to the nodes. It fails
+// while a third process is checking one of them.
+func (c *Cluster) ReserveAddresses() error {
+	content, err := loadManifest(c.directory)
+	if err != nil {
+		return err
+	}
+	for _, node := range content.Nodes {
+		for _, address := range []string{node.Address, node.MetricsAddress} {
+			if _, isReserved := reservations.Load(address); isReserved {
+				continue
+			}
+			reservation, err := net.ListenPacket("udp", address)
+			if err != nil {
+				return err
+			}
+			reservations.Store(address, reservation)
+		}
+	}
+	return nil
 }

@@ -39,11 +39,19 @@ build_release() {
     (cd "$work_directory/release" && CGO_ENABLED=0 go build -o "$work_directory/bin/cowstore-v0.1.0" ./cmd/cowstore) || report_setup_error "cannot build v0.1.0"
 }
 
+# reserve_addresses keeps other clusters from allocating a stopped node's ports. `tail` holds the sockets until the script exits.
+reserve_addresses() {
+  PYTHONPATH=$repository/python:$repository/python/tests /usr/bin/python3 -c 'import subprocess, support, sys
+subprocess.Popen(sys.argv[2:], cwd="/", pass_fds=support.Cluster(sys.argv[1]).reserve_addresses())' \
+    "$work_directory/cluster" tail --pid=$$ -f /dev/null </dev/null >/dev/null 2>&1
+}
+
 # start_cluster passes its arguments to `dev up`, after short timers. $cluster_command selects the release.
 start_cluster() {
   add_cleanup "cowstore dev down --dir '$work_directory/cluster'"
   "${cluster_command:-cowstore}" dev up --dir "$work_directory/cluster" --block-servers 4 --set block_size=64KiB --set epoch_interval=200ms \
     --set lease_ttl=10s --set retention=2s --set grace_period=1s --set cycle_interval=1s "$@" >/dev/null || report_setup_error "dev up failed"
+  reserve_addresses || report_setup_error "cannot reserve the ports of the nodes"
 }
 start_nodes() { for name; do cowstore dev start "$name" --dir "$work_directory/cluster" >/dev/null; done; }
 stop_nodes() { for name; do cowstore dev stop "$name" --dir "$work_directory/cluster" >/dev/null; done; }
