@@ -1,0 +1,11 @@
+# guides-3: `init` accepts an invalid `--metrics-address` or `--listen-address`
+
+Status: open
+
+Found by a tester, a model. Promise: LM10. Also on fd9302c.
+
+- Trigger: the address ends in a carriage return, as from a CRLF host list, or its port is above 65535.
+- Harm: `init block-server` succeeds. With the carriage return in `metrics_address`, the node exited at its start with `unknown port`.
+- Cause: `validateOptionalAddress` only splits the address, and `validateNewNode` checks only `address`.
+
+`test/bugs/testdata/guides/init_accepts_invalid_listen_addresses.sh` showed it in 3 of 3 runs, and its control passes.
