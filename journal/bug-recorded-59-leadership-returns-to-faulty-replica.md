@@ -13,5 +13,11 @@ call its own address, leadership would circulate. All 80 runs pass. `TestLeaderT
 A slow leader now tells its successor, which keeps the limit unless its disk is full or stalled.
 `TestTransferLimitAppliesToTheSuccessorUnlessItsDiskStalls` was seen to fail without that. Cost: a successor that is slow too leads for 10 s.
 
-What remains: load that slows the leader's disk or CPU can still move leadership every 10 s. A longer backoff would keep a leader with a
+**Noise.** In a CI run, with all replicas on one disk, a leader whose writes took 30 ms transferred to a replica that reported 1.6 ms and had been
+a voter for 0.7 s. Its periods as a learner had counted, and each of the five periods could have a different slow resource. Now only a voter's
+periods count, and for one resource the leader's best period must be slow against the follower's worst. `TestPeriodsBeforeAPromotionDoNotCountTowardATransfer`,
+`TestShortDelaysOfDifferentResourcesCauseNoTransfer` and `TestLeaderStaysWhileItsLatencyOverlapsThatOfItsFollowers` were seen to fail without that.
+The tests of slow leaders are unchanged. Cost: a new or recovered replica can replace a slow leader only after 1 s.
+
+What remains: load that slows only the leader's disk or CPU for a whole second can still move leadership every 10 s. A longer backoff would keep a leader with a
 real fault (O2). Six writers for 80 s, at a load average of 40 on an 8-core VM, caused no transfer even before the fix, so there is no script.

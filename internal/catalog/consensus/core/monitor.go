@@ -53,8 +53,8 @@ type peerHealth struct {
 	lastReplyTime    time.Duration
 	outgoingLoss     lossMeter
 	incomingLossRate float64
-	// fasterPeriodCount is the number of consecutive periods in which the peer would have been a better leader.
-	fasterPeriodCount int
+	// fasterPeriods are the last consecutive periods, up to slowPeriodCount, in which the peer was the faster one.
+	fasterPeriods []periodReports
 }
 
 func (m *monitor) getEarlierCommit() uint64 { return m.commitHistory[0] }

@@ -1,6 +1,7 @@
 package core
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -40,23 +41,39 @@ type leaderTransfer struct {
 	unfitAddresses    []string
 }
 
+// periodReports are the reports of the leader and of one follower at the end of a health period.
+type periodReports struct{ own, other *consensuspb.Health }
+
 // replaceSlowLeader runs at the end of each health period.
 func (t *leaderTransfer) replaceSlowLeader() {
 	n := t.engine
 	now := n.env.Now()
 	t.updateRoundTripBackoff(now)
 	for _, p := range n.peers.known {
-		if n.election.isLeader() && p.health.report != nil && t.isSlowerThan(p.health.report) {
-			p.health.fasterPeriodCount++
-		} else {
-			p.health.fasterPeriodCount = 0
-		}
+		t.compareWithPeer(p)
 	}
 	isLimited := now < t.inheritedLimitEnd && !n.monitor.report.IsLowOnSpace && !t.isWriteStalled()
-	if now >= t.nextTransferTime && !isLimited && t.transferToFastest(slowPeriodCount) {
+	if now >= t.nextTransferTime && !isLimited && t.transferToFastest(true) {
 		// Proposals wait during a transfer, so one that fails must not be repeated at once.
 		t.transferDeadline = now + checkQuorumTicks*TickInterval
 		t.nextTransferTime = t.transferDeadline + slowPeriodCount*healthPeriod
+	}
+}
+
+// compareWithPeer updates fasterPeriods. A learner or a recovering replica does not make the leader's writes, so its
+// measurements are not comparable.
+func (t *leaderTransfer) compareWithPeer(p *peer) {
+	n := t.engine
+	member := n.storage.membership.FindByAddress(p.address)
+	period := periodReports{own: n.monitor.report, other: p.health.report}
+	isComparable := member != nil && member.IsVoter() && period.other != nil && !period.other.IsRecovering
+	if !n.election.isLeader() || !isComparable || !t.isSlowerIn(period) {
+		p.health.fasterPeriods = nil
+		return
+	}
+	p.health.fasterPeriods = append(p.health.fasterPeriods, period)
+	if len(p.health.fasterPeriods) > slowPeriodCount {
+		p.health.fasterPeriods = p.health.fasterPeriods[1:]
 	}
 }
 
@@ -85,9 +102,11 @@ func (t *leaderTransfer) observeStepDown(now time.Duration) {
 	}
 }
 
-func (t *leaderTransfer) isSlowerThan(other *consensuspb.Health) bool {
+// isSlowerIn compares the leader's best value of each delay in periods with the follower's worst. Shared load makes the
+// delays of all replicas vary, so their ranges overlap; a fault separates them.
+func (t *leaderTransfer) isSlowerIn(periods ...periodReports) bool {
 	m := &t.engine.monitor
-	own := m.report
+	own, other := periods[len(periods)-1].own, periods[len(periods)-1].other
 	if own.IsLowOnSpace != other.IsLowOnSpace {
 		return own.IsLowOnSpace
 	}
@@ -97,13 +116,23 @@ func (t *leaderTransfer) isSlowerThan(other *consensuspb.Health) bool {
 	}
 	// Every measurement of a busy process includes time in its run queue, which says nothing about its disk or link.
 	margin := int64(latencyMargin + 2*m.schedulingDelay)
-	hasSlowDisk := m.hasWritten && own.WriteLatency > other.WriteLatency*3/2+margin
-	hasSlowLink := !isLinkSaturated &&
-		own.RoundTripTime > max(other.RoundTripTime*2+margin, t.backoff.toleratedRoundTrip)
-	hasSlowCPU := own.StallTime > other.StallTime*3+int64(stallMargin)
+	ownLatency, otherLatency := findExtremes(periods, (*consensuspb.Health).GetWriteLatency)
+	hasSlowDisk := m.hasWritten && ownLatency > otherLatency*3/2+margin
+	ownRoundTrip, otherRoundTrip := findExtremes(periods, (*consensuspb.Health).GetRoundTripTime)
+	hasSlowLink := !isLinkSaturated && ownRoundTrip > max(otherRoundTrip*2+margin, t.backoff.toleratedRoundTrip)
+	ownStallTime, otherStallTime := findExtremes(periods, (*consensuspb.Health).GetStallTime)
+	hasSlowCPU := ownStallTime > otherStallTime*3+int64(stallMargin)
 	isSaturated := m.periodStart < m.saturationEnd
 	hasSlowResource := hasSlowCPU || (!isSaturated && (hasSlowDisk || hasSlowLink))
 	return hasSlowResource && sumDelays(own) > sumDelays(other)
+}
+
+func findExtremes(periods []periodReports, getDelay func(*consensuspb.Health) int64) (ownMinimum, otherMaximum int64) {
+	ownMinimum = math.MaxInt64
+	for _, period := range periods {
+		ownMinimum, otherMaximum = min(ownMinimum, getDelay(period.own)), max(otherMaximum, getDelay(period.other))
+	}
+	return ownMinimum, otherMaximum
 }
 
 func losesPackets(health *consensuspb.Health) bool { return health.GetLossRate() > maxLossRate }
@@ -120,7 +149,7 @@ func sumDelays(health *consensuspb.Health) int64 {
 // TransferLeadership asks the fastest follower that has caught up to take over. It returns false if there is none.
 func (n *Engine) TransferLeadership() bool {
 	n.processReady()
-	return n.transfer.transferToFastest(0)
+	return n.transfer.transferToFastest(false)
 }
 
 // SetUnfitReplicas replaces the addresses to which leadership is not transferred. A leader among them transfers it.
@@ -131,12 +160,12 @@ func (n *Engine) SetUnfitReplicas(addresses []string) {
 	}
 }
 
-func (t *leaderTransfer) transferToFastest(minFasterPeriodCount int) bool {
+func (t *leaderTransfer) transferToFastest(mustBeFaster bool) bool {
 	n := t.engine
 	if !n.election.isLeader() {
 		return false
 	}
-	acceptsUnfit := minFasterPeriodCount > 0 && t.isWriteStalled()
+	acceptsUnfit := mustBeFaster && t.isWriteStalled()
 	var target *consensuspb.Member
 	var targetReport *consensuspb.Health
 	for _, member := range n.storage.membership.Members {
@@ -144,7 +173,8 @@ func (t *leaderTransfer) transferToFastest(minFasterPeriodCount int) bool {
 			continue
 		}
 		health := n.peers.getPeer(member.Address).health
-		if health.fasterPeriodCount >= minFasterPeriodCount && n.status.isCurrent(member, health.report) &&
+		isFaster := len(health.fasterPeriods) == slowPeriodCount && t.isSlowerIn(health.fasterPeriods...)
+		if (isFaster || !mustBeFaster) && n.status.isCurrent(member, health.report) &&
 			(target == nil || sumDelays(health.report) < sumDelays(targetReport)) {
 			target, targetReport = member, health.report
 		}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/timbrel-animation/cowstore/internal/catalog/consensus/core"
 )
@@ -128,6 +129,57 @@ func TestScenario16LeadershipStaysIfAllAreSlow(t *testing.T) {
 			w.commitWithin(5 * time.Second)
 		})
 	}
+}
+
+// A shared disk slows every replica by an amount that varies between periods, and the leader most.
+func TestLeaderStaysWhileItsLatencyOverlapsThatOfItsFollowers(t *testing.T) {
+	w, a, b, c := startThree(t)
+	w.startLoad()
+	for round := range 50 {
+		delay := []time.Duration{2 * time.Millisecond, 20 * time.Millisecond}[round%2]
+		a.syncDelay, b.syncDelay, c.syncDelay = delay+25*time.Millisecond, delay, delay
+		w.runFor(400 * time.Millisecond)
+	}
+	require.EqualValues(t, 1, w.counts["election"])
+}
+
+func TestShortDelaysOfDifferentResourcesCauseNoTransfer(t *testing.T) {
+	w, a, _, _ := startThree(t)
+	w.startLoad()
+	a.sendDelay = 20 * time.Millisecond
+	w.runFor(600 * time.Millisecond)
+	a.syncDelay = 20 * time.Millisecond
+	w.runFor(200 * time.Millisecond)
+	a.sendDelay = 0
+	w.runFor(500 * time.Millisecond)
+	a.syncDelay = 0
+	w.runFor(time.Second)
+	require.EqualValues(t, 1, w.counts["election"])
+}
+
+func TestPeriodsBeforeAPromotionDoNotCountTowardATransfer(t *testing.T) {
+	w := newWorld(t, 1, 3, 1)
+	voters, added := w.replicas[:3], w.replicas[3]
+	for _, r := range w.replicas {
+		r.start()
+	}
+	w.requireProgress(voters...)
+	w.startLoad()
+	leader := w.findLeader()
+	for _, r := range voters {
+		r.syncDelay = 30 * time.Millisecond
+	}
+	w.blockPackets(func(p packet) bool { return p.from == added && p.hasType(raftpb.MsgAppResp) })
+	w.addMember(added)
+	w.runFor(10 * time.Second)
+	w.blockPackets(nil)
+	w.runUntil(livenessTimeout, "the learner is promoted", func() bool {
+		return leader.process.node.GetMembership().FindByAddress(added.name).IsVoter()
+	})
+	w.runFor(400 * time.Millisecond)
+	added.syncDelay = leader.syncDelay
+	w.runFor(3 * time.Second)
+	require.Zero(t, leader.getStatistics().TransferCount)
 }
 
 func TestBusyLeaderStays(t *testing.T) {
