@@ -1,0 +1,13 @@
+# guides-4: A large machine of a small cluster stays emptier than the others
+
+Status: open
+
+A tester, a model, saw it, and another isolated it. Promise: P18.
+
+- Trigger: one of four machines has just under a third of the capacity, and files fill two thirds of the cluster.
+- Harm: 40 s later, the loads differed by 6.9, 7.1, 8.8, 10.5, 11.7 and 55.7% of capacity, on a saturated machine. In two runs with larger stores, 4.1 and 21.5% stayed
+  unchanged for 2 minutes. fd9302c had 5.5% in one of three runs, and at most 5% in the others.
+- Cause, from reading: `planRebalancing` gives a machine no partition beyond `maxCountPerMachine`, here 40 of 43, which every run had reached. It never exchanges a small
+  partition of that machine for a large one of the other three. The largest difference is not diagnosed further.
+
+`test/bugs/testdata/guides/large_machine_stays_emptier.sh` showed it in 6 of 6 runs, and its control passed in 3 of 3.
