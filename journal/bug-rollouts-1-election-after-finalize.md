@@ -1,0 +1,15 @@
+# rollouts-1: an election just after `upgrade finalize` ignores earlier shared locks
+
+Status: open
+
+Found by a tester, a model, who read the administrative calls for their behaviour at a change of leader.
+It breaks L1 and L2. Five running clients held shared locks from level 1, and a writer retried its exclusive locks. The leader was killed
+as soon as `finalize` had returned. The writer got one lock in one run, and two in another. With the leader running, it got none.
+
+**Cause**, from reading. The fix of upgrade-3 awaits the leases of level 1 only in the first lock term: `beginTerm` in
+`internal/catalog/locks/term.go` lists them if `currentTerm` is 0. A client reports every 2 s, so the second term can begin before it has
+registered, and then waits for nobody.
+
+v0.2.0 has it too, as upgrade-3. The tester attempted no fix.
+
+**Test.** `test/bugs/testdata/rollouts/election_after_finalize_ignores_shared_locks.sh`

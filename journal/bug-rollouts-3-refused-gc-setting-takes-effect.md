@@ -1,0 +1,14 @@
+# rollouts-3: `gc limit` exits 5 although it took effect
+
+Status: open
+
+Found by a tester, a model, who read the administrative calls for their behaviour at a change of leader.
+It breaks CL2. With one of three replicas stopped, the follower was paused once it had stored the change. `gc limit` exited 5, and
+`gc status` later showed the new limit. If the follower resumed at once, the command exited 0.
+
+**Cause**, from reading. `handleConfigure` in `internal/catalog/gc/service.go` reads the status after its proposal, and returns that read's
+`NotLeader` or `NoQuorum`. `CallMutation` takes those for proof that nothing was appended. `gc pause` and `gc resume` use the same handler.
+
+v0.2.0 exited 6 in all four attempts of one run, which may have missed the race. The tester attempted no fix.
+
+**Test.** `test/bugs/testdata/rollouts/refused_gc_setting_takes_effect.sh`

@@ -1,0 +1,14 @@
+# rollouts-5: `lease ls` and `lock ls` are incomplete after an election
+
+Status: open
+
+Found by a tester, a model, who read the administrative calls for their behaviour at a change of leader.
+It breaks A13 and L12. Directly after the leader was killed, `lease ls` showed 1 MiB of a client's 4 MiB of uncommitted bytes, exited 0
+and printed no warning. It was right 3 s later.
+
+**Cause**, from reading. `sumUncommittedBytes` in `internal/cli/lease.go` silently skips each server that has sent the new leader no
+heartbeat yet. `ListLocks` in `internal/catalog/locks/listing.go` answers while the term still has unreported holders.
+
+v0.2.0 has it too: it showed no bytes, and none of four shared locks. The tester attempted no fix.
+
+**Test.** `test/bugs/testdata/rollouts/new_leader_omits_locks_and_uploads.sh`
