@@ -113,13 +113,25 @@ func newCatalogRemoveCommand(app *application) *cobra.Command {
 		Args:  cobra.ExactArgs(1),
 		RunE: app.withCluster(func(ctx context.Context, cluster *connection.Connection, arguments []string) error {
 			request := &protocol.CatalogReplicaRequest{Name: arguments[0]}
-			if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.RemoveCatalogReplica, request); err != nil {
+			if err := removeCatalogReplica(ctx, cluster, request); err != nil {
 				return err
 			}
 			return app.printMessage(request, "Removed %s. Stop its process, and delete its address from the configurations.",
 				request.Name)
 		}),
 	}
+}
+
+// removeCatalogReplica lists the replicas first, to distinguish a repeated removal from that of an unknown name.
+func removeCatalogReplica(
+	ctx context.Context, cluster *connection.Connection, request *protocol.CatalogReplicaRequest,
+) error {
+	replicas, _ := listCatalogReplicas(ctx, cluster)
+	if slices.ContainsFunc(replicas, func(replica *protocol.CatalogReplica) bool { return replica.Name == request.Name }) {
+		return catalogclient.CallRemoval(ctx, cluster.Catalog, protocol.RemoveCatalogReplica, request)
+	}
+	_, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.RemoveCatalogReplica, request)
+	return err
 }
 
 func newCatalogTrustDiskCommand(app *application) *cobra.Command {

@@ -103,7 +103,7 @@ func (s *supervisor) serveFile(
 	status, isLate := s.watchdog.runHandler(header, s.fileTimeout, handle, func(cause syscall.Errno) syscall.Errno {
 		switch {
 		case cause == syscall.ETIMEDOUT:
-			n.timedOutAt.Store(new(time.Now()))
+			n.recordTimeout(kind)
 			defer n.cancelAbandonedCommit()
 		case kind == unlockRequest || kind == downgradeRequest:
 			// The kernel would repeat it after EINTR, and the repetition would not report the failure of this commit.
@@ -116,7 +116,7 @@ func (s *supervisor) serveFile(
 		return syscall.EIO
 	})
 	if hasCompleted = true; !isLate && status == fuse.EIO && isTimeout(start, s.fileTimeout) {
-		n.timedOutAt.Store(new(time.Now()))
+		n.recordTimeout(kind)
 		abandonDraft()
 	}
 	return status
@@ -150,6 +150,13 @@ func (s *supervisor) hasLateHandler(header *fuse.InHeader) bool {
 func (n *kernelInode) cancelAbandonedCommit() {
 	if cancel := n.cancelCommit.Load(); cancel != nil && n.hasAbandonedRequest.Load() {
 		(*cancel)()
+	}
+}
+
+// recordTimeout sets timedOutAt, except for a close, behind which the kernel queues no request.
+func (n *kernelInode) recordTimeout(kind fileRequestKind) {
+	if kind != closeRequest {
+		n.timedOutAt.Store(new(time.Now()))
 	}
 }
 

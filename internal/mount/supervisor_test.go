@@ -105,3 +105,17 @@ func TestWriteAfterReleaseChangesNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestOnlyRequestsThatTheKernelQueuesFailAfterATimeout(t *testing.T) {
+	for kind, expected := range map[fileRequestKind]fuse.Status{writeRequest: fuse.EIO, closeRequest: fuse.OK} {
+		runWithWriter(t, func(t *testing.T, _ *clienttest.Client, fs *fileSystem, handleID uint64) {
+			s := newSupervisor(fs, fs.volume, Options{FileTimeout: 3 * time.Second})
+			require.Equal(t, fuse.EIO, s.serveFile(&fuse.InHeader{}, handleID, kind, func() fuse.Status {
+				time.Sleep(2 * time.Second)
+				return fuse.EIO
+			}))
+			_, status := s.Write(nil, &fuse.WriteIn{Fh: handleID}, []byte("2"))
+			require.Equal(t, expected, status)
+		})
+	}
+}

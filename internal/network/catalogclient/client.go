@@ -95,10 +95,26 @@ func CallMutation[Request, Response any](
 	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
 ) (*Response, error) {
 	response, ambiguous, err := callWithRetries(ctx, client, method, request, true)
-	if err != nil && ambiguous {
-		return nil, errcode.OutcomeUnknown.Errorf("the request may have taken effect: %s", err.Error())
+	return response, classifyMutationError(err, ambiguous)
+}
+
+// CallRemoval is CallMutation for a request whose target the caller has seen, and that the catalog does not
+// deduplicate. It succeeds if the leader no longer has the target after a try that may have been appended to the log.
+func CallRemoval[Request, Response any](
+	ctx context.Context, client *Client, method rpc.Method[Request, Response], request *Request,
+) error {
+	_, ambiguous, err := callWithRetries(ctx, client, method, request, true)
+	if ambiguous && errors.Is(err, errcode.NotFound) {
+		return nil
 	}
-	return response, err
+	return classifyMutationError(err, ambiguous)
+}
+
+func classifyMutationError(err error, ambiguous bool) error {
+	if err != nil && ambiguous {
+		return errcode.OutcomeUnknown.Errorf("the request may have taken effect: %s", err.Error())
+	}
+	return err
 }
 
 // callWithRetries reports as ambiguous whether any try of a mutation may have been executed without an answer.

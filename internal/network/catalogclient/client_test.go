@@ -58,6 +58,30 @@ func TestUnknownOutcomeSurvivesLaterRefusals(t *testing.T) {
 	}
 }
 
+func TestRepeatedRemovalSucceedsOnlyIfItsTargetIsAbsent(t *testing.T) {
+	for _, c := range []struct{ first, second, expected error }{
+		{errcode.OutcomeUnknown, errcode.NotFound, nil},
+		{errcode.NoResponse, errcode.NotFound, nil},
+		{errcode.NoResponse, errcode.Conflict, errcode.OutcomeUnknown},
+		{errcode.NotLeader, errcode.NotFound, errcode.NotFound},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			defer time.Sleep(time.Minute)
+			var isRepeated atomic.Bool
+			client := New(sched.System, replicaFunc(func(_ context.Context, _ string, method *rpc.Descriptor) error {
+				if method != protocol.RemoveCatalogReplica.Descriptor {
+					return nil
+				} else if isRepeated.Swap(true) {
+					return c.second
+				}
+				return c.first
+			}), []string{"a", "b", "c"}, 10*time.Second)
+			err := CallRemoval(t.Context(), client, protocol.RemoveCatalogReplica, &protocol.CatalogReplicaRequest{})
+			require.ErrorIs(t, err, c.expected)
+		})
+	}
+}
+
 func TestSilentLeaderIsAbandonedOnlyForAnotherLeader(t *testing.T) {
 	for leader, expected := range map[string]struct {
 		elapsed     time.Duration
