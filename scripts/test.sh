@@ -54,7 +54,7 @@ if has_program gcc "race detector"; then
 	volume_tests='MatchesModel|MatchModel|Crash|RandomFaults|SpaceReturns|Scenario1[23]|LeaseRecordIsGone|PagesListEvery'
 	volume_tests+='|TailLatency|SaturatedCluster|HoldTheirPeak|Repeated|InterleavedWriters|MoveFewBytes'
 	volume_tests+='|KeepOpenReportsTheLimit|FullTransaction|TreeAboveTheLimits|WorkOfOneCommit|UsageDoesNotOverflow'
-	volume_tests+='|QuotaBoundsEntries|WalkOfNestedDeleted|FullPassRunsDaily|Scenario09|ListingsArePaged|ForSilentServer'
+	volume_tests+='|QuotaBoundsEntries|NestedDeleted|FullPassRunsDaily|Scenario09|ListingsArePaged|ForSilentServer'
 	CGO_ENABLED=1 RAPID_CHECKS=3 run_go_tests -race -skip "$volume_tests" "${concurrent_packages[@]}"
 	CGO_ENABLED=1 run_go_tests -race ./test/cli -run 'TestFileCommands|TestDemo'
 fi
