@@ -10,3 +10,5 @@ While all of a draft's changes may be committed, its failure is now `EIO`. `Test
 without the fix, and passes with it. We did not reproduce `EBUSY`. Cost: none; the redundant copy is still made.
 
 A new tester, a model, saw no write take effect after `EBUSY` in 58,000 events of `test/mounthistory`.
+
+A new tester, a model, paused the catalog 10 times during 260 unlocks and saw only `EIO` (10 times), but got `EBUSY` for committed writes without any fault (quotas-6).

@@ -10,3 +10,5 @@ which delays the handler, failed without the fix, and passes with it. We did not
 each write.
 
 A new tester, a model, killed programs in 19 kinds of call during outages, and found that appends lacked this check (holders-4).
+
+A new tester, a model, paused the catalog five times beyond `--timeout` under four WAL databases, two of which truncated their logs, and lost none of 329 acknowledged inserts, although SIGBUS ended three programs early (quotas-3).

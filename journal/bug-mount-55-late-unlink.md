@@ -16,3 +16,5 @@ All seven cases of `TestAnsweredRequestChangesNoEntry` failed without the fix, a
 The same two runs lost none of 100 files with it.
 
 A new tester, a model, tried the fix. In the same four runs, 1,463 rounds of a save by rename, an `unlink` and a creation read back correctly, with `EIO` only in the runs with outages; the race with another client's later save was not repeated.
+
+A new tester, a model, repeated the race with a later save for `unlink`, `rename`, `truncate` and `O_TRUNC`, and lost none of 144 files in six outages.

@@ -15,3 +15,5 @@ draft of any other database, which goes to a local copy, as in v0.2.0.
 
 **Test.** `testQuotaOfDatabase` now locks the bytes that SQLite does, and has a case with another range. That case failed without
 the fix, and passes with it, as does the script.
+
+A new tester, a model, exceeded a quota under six ranges, four of them at the edges of SQLite's, and in all 18 cases `close`, `fsync` or the unlock gave `EDQUOT` and the file was unchanged.

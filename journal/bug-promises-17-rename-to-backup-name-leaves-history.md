@@ -19,3 +19,5 @@ move the history back and give `NAME~` a new version. Blender's backup is unchan
 A new tester, a model, tried the fix. 32 cases with descriptors beside a rename matched fd9302c at level 2, but level 1 showed signals-1, and 15 kinds of save with a backup showed signals-2.
 
 **Undone,** because it broke `sed -i~` and failed other mounts' writers. `rename_to_backup_name_leaves_history.sh` shows the bug again.
+
+A new tester, a model, tried nine uses of `NAME~` after the undoing, without root, among them `sed -i~`, `mv -b`, `rsync -b`, Vim and an open appender, and each kept the content and the history at `NAME`.

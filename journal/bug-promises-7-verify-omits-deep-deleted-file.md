@@ -12,3 +12,5 @@ It breaks G19 and, by reading, A18. With every block server stopped, `verify` ch
 stay bounded. Failing the walk instead would let any user break `verify` again (access-3).
 `TestWalkListsEachDeeplyNestedDeletedFileOnce` was seen to fail without the fix, and the scripts of both bugs pass. Cost: such a file is
 reported by its version and an ancestor's path, and each of its pages scans that deleted directory again.
+
+A new tester, a model, nested 3,110 deleted versions up to 5,500 levels deep, some around depth 4,096, and `verify` counted exactly 3,110, also with `--data`.

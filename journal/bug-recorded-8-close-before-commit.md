@@ -21,3 +21,5 @@ What remains: beside a writable mapping, or a descriptor of a process that the m
 so a refusal is only logged. So is any error after `munmap`, which cannot return one. The work is kept under a conflict name or in
 a local copy. No fix is possible for these: nothing shows which handle such a holder has, so the `close` looks like that of a
 duplicate, which must not commit (M4). The script now has a mapping.
+
+A new tester, a model, got `EDQUOT` from all 42 last `close` calls beside seven kinds of idle descriptor without root, but found that the check for a conflict misreports a removed grant (quotas-5).

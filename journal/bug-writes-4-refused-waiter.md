@@ -20,3 +20,5 @@ copies in 3,000 attempts, so we removed it.
 That truncation was not marked as preceding a lock, because its job had requested none yet. An `O_TRUNC` now counts as such while
 its mount holds the whole file. `testReleaseBeforeWaitersRequest` failed without that, and passes with it. The script failed in 3 of
 3 runs before, and passed in 4 of 4 (9,600 attempts) after. Cost: none.
+
+A new tester, a model, saw no conflict copy in 547 attempts on three mounts or in 80 random orders of three jobs, but one `flock` call in each gave `EBUSY`, the latter by quotas-6.
