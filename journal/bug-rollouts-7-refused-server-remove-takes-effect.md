@@ -1,0 +1,14 @@
+# rollouts-7: `server remove` exits 5 although it took effect
+
+Status: open
+
+Found by a tester, a model, who read the administrative commands for reads that follow their change.
+It breaks CL2. Two of three catalog replicas were stopped while `server remove` waited for the drain. After `--timeout` the command
+exited 5, and once the replicas had returned, `server ls` showed the removal. Without the outage, it exited 0.
+
+**Cause**, from reading. `setServerState` in `internal/cli/server.go` returns the error of `waitUntilDrained` with its class, which
+`upgrade finalize` drops in the same case. `server drain`, `catalog backup-schedule` and `gc run --wait` do the same; those were not run.
+
+v0.2.0 has it too. The tester attempted no fix.
+
+**Test.** `test/bugs/testdata/rollouts/refused_server_remove_takes_effect.sh`
