@@ -1,6 +1,6 @@
 # checks-3: `verify` reports a catalog outage as unreadable files
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, in a fault run: after `trust-disk`, on saturated cores, `verify --timeout 3s` listed 5 of 22 versions as
 unreadable. It shows on fd9302c too. It breaks G19: `verify` exits 1 and lists the versions with a block that has no intact copy.
@@ -13,4 +13,8 @@ control, with a shorter pause, passed.
 also that of `GetRoutes`. The command should fail as it does when the listing gets no answer. In the fault run, the incomplete check also
 counted as the verification that `gc resume` requires.
 
-Test: `test/bugs/testdata/checks/verify_reports_catalog_outage_as_damage.sh`.
+**Fix.** The first failure to fetch a route ends the check. `verify` then exits 5, lists nothing, and records no verification.
+
+**Test.** `TestCatalogOutageFailsTheCheckAndIsNoDamage` was seen to fail without the fix. The script passes.
+
+**Cost.** Damage that was found before the outage is listed only by the next run.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/protobuf/proto"
 
@@ -23,6 +24,8 @@ type replicaChecker struct {
 	servers *breaker.Breaker
 	// routes maps block.PartitionID to *protocol.Route.
 	routes sync.Map
+	// catalogError is the first failure to fetch a route. It ends the check, and invalidates every result.
+	catalogError atomic.Pointer[error]
 }
 
 // replicaCall sends request to the server at address.
@@ -136,6 +139,7 @@ func (c *replicaChecker) refreshRoute(ctx context.Context, partition block.Parti
 	request := &protocol.GetRoutesRequest{Partitions: []uint32{uint32(partition)}}
 	response, err := catalogclient.Call(ctx, c.options.Catalog, protocol.GetRoutes, request)
 	if err != nil {
+		c.catalogError.CompareAndSwap(nil, &err)
 		return nil, err
 	}
 	for _, route := range response.Routes {

@@ -122,6 +122,9 @@ func checkVersion(
 	ctx context.Context, catalog *catalogclient.Client, trees *walker, file *protocol.FileInfo,
 ) (Damage, error) {
 	damage := trees.checkTree(ctx, file.Root)
+	if err := trees.replicas.catalogError.Load(); err != nil {
+		return Damage{}, *err
+	}
 	if damage == (Damage{}) || strings.Count(file.Path, "/") > limits.MaxListedDepth {
 		return damage, nil
 	}

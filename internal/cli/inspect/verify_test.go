@@ -124,3 +124,17 @@ func TestVersionCollectedDuringTheCheckIsNotDamaged(t *testing.T) {
 		cluster.RequireBlocks()
 	})
 }
+
+func TestCatalogOutageFailsTheCheckAndIsNoDamage(t *testing.T) {
+	runCluster(t, func(t *testing.T, cluster *gctest.Cluster) {
+		cluster.CreateFile("/file", 20)
+		cluster.SetInterceptor(func(_ context.Context, request gctest.Request) error {
+			if request.Method == protocol.GetRoutes.Descriptor {
+				return errcode.NoQuorum
+			}
+			return nil
+		})
+		_, err := inspect.Verify(t.Context(), newOptions(cluster, "/", false))
+		require.ErrorIs(t, err, errcode.NoQuorum)
+	})
+}

@@ -112,6 +112,9 @@ func (w *walker) claimCheck(key subtreeKey) (result *check, isNew bool) {
 }
 
 func (w *walker) checkSubtree(ctx context.Context, parent subtree) Damage {
+	if w.replicas.catalogError.Load() != nil {
+		return Damage{}
+	}
 	last := parent.slices[len(parent.slices)-1]
 	if parent.level == 0 && int(last.GetEndPosition()) > parent.blockSize {
 		return newUnreadable(errcode.Corrupt.Errorf(
