@@ -57,6 +57,7 @@ func Dial(ctx context.Context, config Config, options ...Option) (*Client, error
 			return nil, err
 		}
 		caller, c.catalog = c.connection.Caller, c.connection.Catalog
+		c.catalog.TrackBlockServers()
 	} else {
 		c.catalog = catalogclient.New(parsed.scheduler, caller, config.Catalogs, parsed.timeout)
 	}

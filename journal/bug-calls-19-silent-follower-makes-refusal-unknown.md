@@ -17,3 +17,6 @@ A new tester, a model, added an existing user ten times while a follower was pau
 
 Mutations that start together before the leader is confirmed each send that read. `TestRetriesStayWithinTheBudgetWhileTheCatalogRefuses` counted those
 reads as retries, and failed in 42 of 200 runs under the race detector. Its client now starts with a confirmed leader, as after opening a lease; its limit is unchanged.
+
+`TestReadsThatConfirmTheLeaderAreBounded` now bounds them: at most one for each mutation that starts before the confirmation, also while the leader
+refuses, and none afterwards. It was seen to fail, with 117 reads for 50 commits, when a refusal did not confirm the leader.

@@ -14,3 +14,7 @@ four polls of the membership. A client that has never had a lease knows no block
 
 A new tester, a model, suspended two mounts and five Python clients during a replacement, with one block server stopped; all resumed but the client that had only
 called `stat`, as documented.
+
+**Second fix.** A client without recent block servers now asks the leader for the routes of four partitions, after its first poll of the membership and then
+every 10 minutes. `TestClientWithoutALeaseFindsAReplacedCatalog` was seen to fail without it. On real processes, a Python client that had only called `stat`
+resumed after the replacement. A client that is suspended before that poll, in its first 500 ms, is still a new one.

@@ -44,6 +44,8 @@ type Client struct {
 	clientCount atomic.Uint64
 	// blockServers has the addresses that ObserveBlockServers last recorded.
 	blockServers atomic.Pointer[[]string]
+	// blockServerRefreshTime is when refreshBlockServers sends its next request. With nil, it sends none.
+	blockServerRefreshTime atomic.Pointer[time.Duration]
 }
 
 // New returns a Client for the replicas at addresses, of which there is at least one. The timeout bounds each call

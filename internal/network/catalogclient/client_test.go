@@ -2,11 +2,13 @@ package catalogclient
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
@@ -145,4 +147,32 @@ func TestSilentFollowerDoesNotMakeARefusalUnknown(t *testing.T) {
 		_, err := CallMutation(t.Context(), client, protocol.AddUser, &protocol.User{})
 		require.ErrorIs(t, err, errcode.Conflict)
 	})
+}
+
+// A mutation reads at most once from a leader, however often that refuses it. Later mutations do not read.
+func TestReadsThatConfirmTheLeaderAreBounded(t *testing.T) {
+	const mutationCount = 50
+	for _, response := range []error{nil, errcode.Conflict, errcode.Overloaded} {
+		synctest.Test(t, func(t *testing.T) {
+			var readCount atomic.Int64
+			client := New(sched.System, replicaFunc(func(_ context.Context, _ string, method *rpc.Descriptor) error {
+				if method != protocol.Commit.Descriptor {
+					readCount.Add(1)
+				}
+				time.Sleep(time.Millisecond)
+				return response
+			}), []string{"a"}, 10*time.Second)
+			for _, maxReadCount := range []int64{mutationCount, 0} {
+				var calls sync.WaitGroup
+				for range mutationCount {
+					calls.Go(func() {
+						_, err := CallMutation(t.Context(), client, protocol.Commit, &protocol.CommitRequest{})
+						assert.ErrorIs(t, err, response)
+					})
+				}
+				calls.Wait()
+				require.LessOrEqual(t, readCount.Swap(0), maxReadCount, "response=%v", response)
+			}
+		})
+	}
 }

@@ -3,6 +3,7 @@ package catalogclient
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
@@ -15,7 +16,30 @@ const (
 	minAgreeingServerCount = 2
 	// pollsPerDiscovery bounds the requests to block servers during an outage of the catalog.
 	pollsPerDiscovery = 4
+	// blockServerRefreshInterval is the age at which recorded servers are fetched again, as they may be replaced too.
+	blockServerRefreshInterval = 10 * time.Minute
+	blockServerRetryInterval   = 10 * time.Second
 )
+
+// TrackBlockServers makes FollowMembership fetch block servers whenever ObserveBlockServers has no recent ones.
+func (c *Client) TrackBlockServers() { c.scheduleBlockServerRefresh(0) }
+
+func (c *Client) scheduleBlockServerRefresh(delay time.Duration) {
+	c.blockServerRefreshTime.Store(new(c.scheduler.Now() + delay))
+}
+
+// refreshBlockServers asks leader for the members of the first partitions, if a refresh is due.
+func (c *Client) refreshBlockServers(ctx context.Context, leader string) {
+	if refreshTime := c.blockServerRefreshTime.Load(); refreshTime == nil || c.scheduler.Now() < *refreshTime {
+		return
+	}
+	c.scheduleBlockServerRefresh(blockServerRetryInterval)
+	ctx, cancel := c.scheduler.WithTimeout(ctx, membershipPollTimeout)
+	defer cancel()
+	request := &protocol.GetRoutesRequest{Partitions: []uint32{1, 2, 3, 4}}
+	response, _ := protocol.GetRoutes.Call(ctx, c.caller, leader, request) // A failure names no server.
+	c.ObserveBlockServers(response.GetRoutes())
+}
 
 // ObserveBlockServers records some of the servers of routes, unless there are none.
 func (c *Client) ObserveBlockServers(routes []*protocol.Route) {
@@ -29,6 +53,7 @@ func (c *Client) ObserveBlockServers(routes []*protocol.Route) {
 	}
 	if len(addresses) > 0 {
 		c.blockServers.Store(&addresses)
+		c.scheduleBlockServerRefresh(blockServerRefreshInterval)
 	}
 }
 

@@ -45,7 +45,9 @@ func (c *Client) FollowMembership(ctx context.Context, maxInterval time.Duration
 		}
 		// A restored catalog may have the initial addresses again.
 		leader = c.findLeader(ctx, slices.Concat([]string{leader, c.leader.getAddress()}, c.ListAddresses(), initial))
-		if leader == "" && c.scheduler.Now() >= nextDiscovery {
+		if leader != "" {
+			c.refreshBlockServers(ctx, leader)
+		} else if c.scheduler.Now() >= nextDiscovery {
 			leader = c.findLeader(ctx, c.discoverReplicas(ctx))
 			nextDiscovery = c.scheduler.Now() + pollsPerDiscovery*interval
 		}
