@@ -14,3 +14,6 @@ A tester, a model, gave the lead, and a fixer, a model, reproduced it. For a use
 name exists, so `cat`, `get` and `copy` still expand it.
 
 A new tester, a model, tried the fix. `rm` of a literal `t[1]` kept `t1`, patterns within the grant worked for `rm` and `mv`, and an unreadable `[g]` raised `PermissionDeniedError`, with both releases of fsspec.
+
+A fixer, a model, compared the exception in docs/python.md with the promises. None covers literal names, and v0.2.0 expands every wildcard, so the expansion by
+`cat`, `get` and `copy` breaks none. The refusal does break U8: see [calls-30](bug-calls-30-rm-refuses-pattern-above-grant.md).

@@ -10,3 +10,6 @@ It breaks GO10.
 v0.2.0 passes the script, because it ignores the condition. The tester attempted no fix.
 
 **Test.** `test/bugs/testdata/promises/unlocked_name_condition_refuses_append.sh`
+
+A fixer, a model, read it and wrote no code. The client could move the append itself, but the catalog records `AppendShift` only for a merge, so `Resolve` would
+report 0: a wrong answer instead of a refusal. A condition in the merge request would be ignored by a leader of v0.2.0.

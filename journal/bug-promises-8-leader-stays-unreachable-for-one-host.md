@@ -12,3 +12,6 @@ followers only redirect the client.
 v0.2.0 failed three of three runs of the script. Under a lighter load, its leader resigned in one run, and this one did not. The tester attempted no fix.
 
 **Test.** `test/bugs/testdata/promises/leader_stays_unreachable_for_one_host.sh`
+
+A fixer, a model, read it and found no small fix. Followers would have to forward requests with their user's identity. A leader that resigned for one host
+would let any one workstation force elections.

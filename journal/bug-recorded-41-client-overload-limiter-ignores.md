@@ -6,3 +6,6 @@ Collected from the journal by a model: The client limiter ignores lookups and si
 
 Since load-1's second fix, slow lookups defer the operations of a client with one call, but only after an outage or a start with slow handshakes. Doing so at all times was considered and not
 tried: a quiet client cannot tell overload from one slow disk, and would delay its operations by seconds in a healthy cluster.
+
+`test/bugs/testdata/recorded/recorded-41_overloaded_lookups_finish_late.sh` shows the part about lookups: with 200 goroutines on a saturated link and a timeout of 3 s,
+814 of 899 calls succeeded after more than 1 s. Its control passes. No fix was tried.

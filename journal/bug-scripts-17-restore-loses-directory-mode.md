@@ -10,3 +10,6 @@ Found by a tester, a model, on b44e182. Promises: CL16. Also on fd9302c. The cau
 
 `test/bugs/testdata/scripts/restore_loses_directory_mode.sh` showed it in 3 of 3 runs, and its control passes.
 No fix was attempted.
+
+A fixer, a model, read it and wrote no code. Giving the parents their former attributes changes the effect of a log entry, so it needs a new feature level.
+The command could create them itself, but that needs a write grant on each parent, and would leave the bug in the Go library and the Python package.

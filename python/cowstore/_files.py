@@ -1,6 +1,7 @@
 """File objects, and the rules for when closing one commits it."""
 
 import enum
+import gc
 import io
 import os
 import sys
@@ -117,6 +118,7 @@ class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  #
     """
 
     _read_buffered_line = io.BufferedRandom.readline
+    _may_be_wrapped = False
 
     def __init__(self, raw: RawWriter, commits_on_close: bool) -> None:
         self._writer = raw
@@ -140,6 +142,10 @@ class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  #
 
     def read1(self, size: int = -1) -> bytes:
         return self._read_text_chunk(size if size >= 0 else _WRITE_BUFFER_SIZE)
+
+    def writable(self) -> bool:
+        self._may_be_wrapped = True  # The constructor of each wrapper in module io calls this method.
+        return super().writable()
 
     @property
     def transaction_id(self) -> int:
@@ -226,6 +232,22 @@ class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  #
             warnings.warn(f"{self.name!r} was not closed, so it was not committed", RuntimeWarning, source=source)
 
 
+def flush_wrappers(files: list[Any]) -> None:
+    """Flush the wrappers of module io around `files`. Once a file is closed, they drop their buffers without an error.
+
+    A file has no reference to its wrappers, so this searches the heap.
+    """
+    if not files:
+        return
+    buffer_types = (io.BufferedWriter, io.BufferedRandom)
+    referrers = gc.get_referrers(*files)
+    buffers = [item for item in referrers if issubclass(type(item), buffer_types) and item.raw in files]
+    flush_wrappers(buffers)
+    text_wrappers = [item for item in referrers if issubclass(type(item), io.TextIOWrapper) and item.buffer in files]
+    for wrapper in text_wrappers + buffers:
+        wrapper.flush()
+
+
 class TextWriter(TextReader):
     """A BinaryWriter, which is its `buffer`, in text mode."""
 
@@ -233,6 +255,7 @@ class TextWriter(TextReader):
 
     def __init__(self, buffer: BinaryWriter, encoding: str, errors: str | None, newline: str | None) -> None:
         super().__init__(buffer, encoding, errors, newline)
+        buffer._may_be_wrapped = False
         # The encoder is Python code for most encodings, so it can be interrupted too.
         buffer._monitor_method(self, "write")
 

@@ -6,7 +6,7 @@ from typing import Any, overload
 
 from ._commit import PendingCommit
 from ._errors import NotFoundError
-from ._files import BinaryWriteMode, BinaryWriter, TextWriteMode, TextWriter, parse_mode
+from ._files import BinaryWriteMode, BinaryWriter, TextWriteMode, TextWriter, flush_wrappers, parse_mode
 from ._info import FileInfo, StrPath
 from ._lock import Lock
 from ._operations import Operations
@@ -45,6 +45,10 @@ def open_writer(
     file = BinaryWriter(_open_raw_writer(pending, path, mode, **options), commits_on_close)
     with pending.abort_on_error():
         return file if "b" in mode else TextWriter(file, *text_options)
+
+
+def _get_buffer(file: BinaryWriter | TextWriter) -> BinaryWriter:
+    return file.buffer if isinstance(file, TextWriter) else file
 
 
 class Transaction(Operations[None]):
@@ -92,8 +96,11 @@ class Transaction(Operations[None]):
         """
         with contextlib.ExitStack() as locks:
             with self._pending.abort_on_error():
+                buffers = [_get_buffer(file) for file in self._files if not file.closed]
+                # A wrapper takes its own lock before that of its file.
+                flush_wrappers([buffer for buffer in buffers if buffer._may_be_wrapped])
                 for file in self._files:
-                    locks.enter_context((file.buffer if isinstance(file, TextWriter) else file)._write_lock)
+                    locks.enter_context(_get_buffer(file)._write_lock)
                     if not file.closed:
                         file.flush()
             result = self._pending.commit()
@@ -113,7 +120,7 @@ class Transaction(Operations[None]):
 
     def _close_files(self) -> None:
         for file in self._files:
-            (file.buffer if isinstance(file, TextWriter) else file).raw.close()
+            _get_buffer(file).raw.close()
         self._files.clear()
 
     @overload

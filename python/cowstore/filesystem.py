@@ -29,6 +29,7 @@ from ._fsspec_files import CacheableReader, attach_to_archive, is_cache_download
 from ._fsspec_moves import check_renames, drop_descendants, is_pattern, list_matches, pair_paths
 from ._fsspec_transaction import PlanningTransaction, UnknownEntryError, trace_symlinks
 from ._fsspec_trees import create_local_parents, list_parents_below, open_local_output, resolve_source
+from ._fsspec_wrappers import forward_transactions, guard_cache_upload
 from ._info import FileInfo, StrPath
 from ._transaction import Transaction
 
@@ -168,8 +169,13 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     @_plan_changes
     def _open_writer(self, path: str, mode: Any, autocommit: bool, **options: Any) -> Any:
         path = self._resolve_path(path, follow_last=parse_mode(mode) != "x")
-        if autocommit or self._target is not self.client:
-            return self._get_target().open(path, mode, **options)
+        target = self._get_target()
+        if autocommit:
+            return target.open(path, mode, **options)
+        if isinstance(target, Transaction):
+            file = target.open(path, mode, **options)
+            file.commit, file.discard = lambda: None, target._pending.abort  # The file commits with the transaction.
+            return file
         return open_deferred_writer(self.client.begin(), path, mode, **options)
 
     def _get_namespace(self) -> Client | PlanningTransaction:
@@ -298,7 +304,8 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     @_plan_changes
     def put(self, lpath: Any, rpath: Any, recursive: bool = False, *arguments: Any, **options: Any) -> None:
         options["destination_root"] = _get_destination_root(self, rpath, recursive)
-        super().put(lpath, rpath, recursive, *arguments, **options)
+        with guard_cache_upload() as exclusive_sources:
+            super().put(lpath, rpath, recursive, *arguments, exclusive_sources=exclusive_sources, **options)
 
     def _find_symlink(self, paths: list[str]) -> str | None:
         """Return the first symlink among `paths`, each of which is the parent of the next."""
@@ -330,6 +337,9 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     @_plan_changes
     def put_file(self, lpath: str, rpath: str, callback: Any = None, mode: str = "overwrite", **options: Any) -> None:
         rpath, link = self._strip_protocol(rpath), None
+        if os.path.abspath(lpath) in options.get("exclusive_sources", ()):
+            options["exclusive_sources"].remove(os.path.abspath(lpath))  # A transaction may write the file again.
+            mode = "create"
         parents = list_parents_below(options.get("destination_root"), rpath)
         if parents is not None:
             # fsspec uploads nothing below a local link to a directory, so that has no content to replace a link with.
@@ -484,3 +494,6 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
                 self._stat_link(source)  # Raises if it is absent.
             else:
                 self._get_target().rename(source, destination, **_get_precondition(options))
+
+
+forward_transactions(CowstoreFileSystem)

@@ -1,7 +1,9 @@
 """Transactions are atomic, and each commit outcome has its own exception."""
 
 import concurrent.futures
+import io
 import pickle
+from typing import Any
 
 import pytest
 from support import Cluster, read_file, write_file
@@ -83,3 +85,12 @@ def test_commit_without_quorum_is_refused(cluster: Cluster, client: Client, path
     with pytest.raises(cowstore.AbortedError):
         client.resolve(transaction.id)
     assert not client.exists(path)
+
+
+@pytest.mark.parametrize("has_second_buffer", [False, True])
+def test_commit_flushes_the_wrappers_of_open_files(client: cowstore.Client, path: str, has_second_buffer: bool) -> None:
+    with client.begin() as transaction:
+        file: Any = transaction.open(path, "wb")
+        wrapper = io.TextIOWrapper(io.BufferedWriter(file) if has_second_buffer else file)
+        wrapper.write("text")
+    assert read_file(client, path) == b"text"
