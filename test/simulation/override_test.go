@@ -35,14 +35,17 @@ func (s *simulation) superviseCatalog() {
 	}
 }
 
-// hasLostWitnessMajority reports whether half of the witnesses have been shut down or have lost their record.
+// hasLostWitnessMajority reports whether half of the witnesses have been shut down or have lost their record. An
+// interrupted trust-disk may have stored a newer list of witnesses than the log has.
 func (s *simulation) hasLostWitnessMajority() bool {
-	return len(s.oracle.log.membership.ListMissingWitnesses(func(name string) bool {
-		return slices.ContainsFunc(s.blockServers, func(server *blockServer) bool {
-			return server.name == name && len(server.disks) > 0 &&
-				mustSucceed(server.witness.Sync(context.Background(), &protocol.SyncWitnessRequest{})).Record != nil
-		})
-	})) > 0
+	membership, hasRecord := s.oracle.log.membership, map[string]bool{}
+	for _, server := range s.blockServers {
+		if len(server.disks) > 0 {
+			record := mustSucceed(server.witness.Sync(context.Background(), &protocol.SyncWitnessRequest{})).Record
+			membership, hasRecord[server.name] = mustSucceed(membership.SelectNewest(record)), record != nil
+		}
+	}
+	return len(membership.ListMissingWitnesses(func(name string) bool { return hasRecord[name] })) > 0
 }
 
 // isExplainedByShutDownServers reports whether err asks for --force because of block servers that no longer exist.
