@@ -1,11 +1,14 @@
 package placement
 
 import (
+	"context"
 	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/placement/policy"
+	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
@@ -16,6 +19,7 @@ const (
 	// maxDefaultHeartbeatInterval and missedHeartbeatLimit make status show a killed server within 2 s.
 	maxDefaultHeartbeatInterval = 500 * time.Millisecond
 	missedHeartbeatLimit        = 3
+	serverPollInterval          = 50 * time.Millisecond
 )
 
 // contact is a server's latest heartbeat.
@@ -137,6 +141,28 @@ func (d *failureDetector) measureOutage(server *serverEntry, now time.Duration) 
 // the server to find the new leader.
 func (d *failureDetector) isAwaitingServers(now time.Duration) bool {
 	return now-d.listeningSince <= 2*d.getTimeout()
+}
+
+// WaitForServers delays a report of a new leader until each server has sent it a heartbeat, is recorded as down, or has
+// been silent for the heartbeat timeout. It fails on a follower.
+func (s *Service) WaitForServers(ctx context.Context) error {
+	scheduler, detector := s.options.Scheduler, &s.detector
+	startTime := scheduler.Now()
+	return sched.Poll(ctx, scheduler, serverPollInterval, func() (isDone bool, err error) {
+		err = s.readMap(ctx, func(state.Reader) error {
+			now := scheduler.Now()
+			if detector.isLeading {
+				startTime = min(startTime, detector.listeningSince)
+			}
+			isAwaited := func(server *serverEntry) bool {
+				liveness, _ := detector.getLiveness(server, now)
+				return liveness == policy.Unknown && len(server.stores) > 0
+			}
+			isDone = now-startTime > detector.getTimeout() || !slices.ContainsFunc(s.clusterMap.servers, isAwaited)
+			return nil
+		})
+		return isDone, err
+	})
 }
 
 func (d *failureDetector) isUp(server *serverEntry, now time.Duration) bool {

@@ -205,6 +205,9 @@ func (s *Service) ReportStatus(reader state.Reader, status *protocol.ClusterStat
 }
 
 func (s *Service) handleListServers(ctx context.Context, _ *protocol.Empty) (*protocol.ListServersResponse, error) {
+	if err := s.WaitForServers(ctx); err != nil {
+		return nil, err
+	}
 	response := &protocol.ListServersResponse{}
 	return response, s.readMap(ctx, func(state.Reader) error {
 		response.Servers = s.getSummary().servers

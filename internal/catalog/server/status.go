@@ -14,6 +14,9 @@ import (
 
 // GetStatus collects the status of the whole cluster. Only the leader answers.
 func (s *Server) GetStatus(ctx context.Context, _ *protocol.Empty) (status *protocol.ClusterStatus, err error) {
+	if err := s.Placement.WaitForServers(ctx); err != nil {
+		return nil, err
+	}
 	err = s.Database.Read(ctx, func(reader state.Reader) error {
 		if rpc.GetPeer(ctx).Role == rpc.RoleAdmin {
 			status = s.BuildStatus(reader)
