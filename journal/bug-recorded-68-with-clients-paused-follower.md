@@ -18,3 +18,5 @@ and the leader killed at about 33 s.
 | `catalog`, 10,000 clients, 6,000 commits/s | before 3cf80f6 | 1.4 million; the p99 was 14 s before the first fault |
 
 **What remains.** The faults failed no call at a rate that the machine could serve. The full rate needs more than one machine.
+
+**No script.** It did not show on one machine at any rate that the machine could serve.

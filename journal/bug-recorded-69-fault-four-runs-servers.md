@@ -12,3 +12,5 @@ The lead, a model, repeated both on a shared 32-core VM, with the product code o
 | `faults run --block-servers 100 --catalogs 5 --recorders 3 --rate 100 --duration 3m` | 20 | Passed, with 33 faults. It served 104 of 300 publishes/s; 42,489 calls had no quorum, and the longest gap was 12 s |
 
 Both include faults that stop every node. CPU starvation remains the probable cause of the earlier runs, and is unproven: they were not replayed on their commits.
+
+**No script.** It did not recur on one machine, in runs of 3 and 12 minutes, so no trigger is known.

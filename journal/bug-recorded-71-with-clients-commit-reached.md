@@ -8,3 +8,5 @@ The lead, a model, started 10,000 clients of `bench catalog` at once, on 20 core
 was 11.1, 7.0, 2.2 and 0.05 s, and 13.5, 8.5, 3.4 and 0.04 s in another run. The sampled errors were reads that the load generator did not start.
 So that backlog drains. At 6,000 commits/s the p99 stayed at 14 s or more for the 20 s before recorded-68's faults. No profile was taken, and no fix was attempted.
 The fall of `publish` was not repeated.
+
+**No script.** The backlog is the CPU time of 10,000 clients that connect at once. A script would have to saturate the machine, and would measure its load generator.

@@ -14,3 +14,5 @@ Seeds 1100001 to 1100400 passed. `TestStatusFollowsAFault` now also requires an 
 | A node delays each request by up to 2 minutes | No alert within 30 s. No client failed |
 | A follower or block server that clients cannot reach, or that fails another method | No alert in some or all seeds. The probes probably do not call it; `faults permanent` requires these alerts under load |
 | A leader that the only client cannot reach, while another host polls `status` each second | The client fails: promises-8 |
+
+`test/bugs/testdata/remaining/recorded-90_slow_node_raises_no_alert.sh` shows the first case. No fix was attempted.

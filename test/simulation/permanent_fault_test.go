@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"slices"
 	"strings"
@@ -82,6 +83,9 @@ func reportsFault(status *protocol.ClusterStatus, node string) bool {
 	})
 }
 
+// It is off because some faults raise no alert (recorded-90).
+var requiresEveryAlert = flag.Bool("require-every-alert", false, "require an alert for every permanent fault")
+
 // TestStatusFollowsAFault runs with the production timers.
 func TestStatusFollowsAFault(t *testing.T) {
 	for _, injected := range listPermanentFaults() {
@@ -108,7 +112,7 @@ func (s *simulation) checkStatusAroundFault(injected permanentFault) {
 			s.control.Sleep(time.Second)
 		}
 	}, func(context.Context) {
-		if injected.isAlertedBesideProbes() {
+		if injected.isAlertedBesideProbes() || *requiresEveryAlert {
 			s.waitForStatus("reporting "+node, func(status *protocol.ClusterStatus) bool { return reportsFault(status, node) })
 		}
 		isEnded = true
