@@ -13,6 +13,9 @@ const (
 	sampleDuration = 200 * time.Millisecond
 	// maxSampleRatio bounds the effect of one sample, which may include a pause of the process.
 	maxSampleRatio = 16.0
+	// A hard disk with the initial speed announces too short a delay, and attracts the reads of its peers. So the first
+	// firstSampleDuration of busy time lowers the speed in one step, by up to maxFirstSampleRatio.
+	firstSampleDuration, maxFirstSampleRatio = 30 * time.Millisecond, 5.0
 )
 
 // Cost is an amount of disk work.
@@ -28,6 +31,7 @@ type speedEstimator struct {
 	seekNanoseconds, byteNanoseconds float64
 	sampleCost                       Cost
 	sampleBusyTime                   time.Duration
+	isCalibrated                     bool
 }
 
 func (e *speedEstimator) estimateTime(cost Cost) time.Duration {
@@ -39,6 +43,12 @@ func (e *speedEstimator) recordWork(cost Cost, busyTime time.Duration) {
 	e.sampleCost.add(cost, +1)
 	e.sampleBusyTime += busyTime
 	estimate := e.estimateTime(e.sampleCost)
+	if !e.isCalibrated && estimate > 0 && e.sampleBusyTime >= firstSampleDuration {
+		e.isCalibrated = true
+		ratio := min(max(float64(e.sampleBusyTime)/float64(estimate), 1), maxFirstSampleRatio)
+		e.seekNanoseconds, e.byteNanoseconds = ratio*e.seekNanoseconds, ratio*e.byteNanoseconds
+		estimate = e.estimateTime(e.sampleCost)
+	}
 	if estimate == 0 || max(estimate, e.sampleBusyTime) < sampleDuration {
 		return
 	}
@@ -47,5 +57,5 @@ func (e *speedEstimator) recordWork(cost Cost, busyTime time.Duration) {
 	// The constant term lets a parameter recover after its part has become negligible.
 	e.seekNanoseconds = max(e.seekNanoseconds*math.Pow(ratio, 0.2+seekPart/2), minSeekNanoseconds)
 	e.byteNanoseconds = max(e.byteNanoseconds*math.Pow(ratio, 0.2+(1-seekPart)/2), minByteNanoseconds)
-	e.sampleCost, e.sampleBusyTime = Cost{}, 0
+	e.sampleCost, e.sampleBusyTime, e.isCalibrated = Cost{}, 0, true
 }

@@ -1,6 +1,9 @@
 package diskqueue
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 const (
 	// minRunningCount keeps the disk busy while the holder of one ticket uses the CPU.
@@ -37,7 +40,9 @@ func (q *Queue) hasCapacity() bool {
 // enqueueTicket gives no credit for the time during which a class or a user was idle.
 func (q *Queue) enqueueTicket(t *Ticket) {
 	class := &q.classes[t.request.Class]
-	class.startTag = max(class.startTag, q.virtualTime)
+	if class.findNextTicket(func(*Ticket) bool { return true }) == nil {
+		class.startTag = max(class.startTag, q.virtualTime)
+	}
 	t.user.startTag = max(t.user.startTag, class.virtualTime)
 	t.state, t.enqueueTime, t.user.waiting = stateWaiting, q.scheduler.Now(), append(t.user.waiting, t)
 	q.dispatchTickets()
@@ -63,12 +68,9 @@ func (q *Queue) dispatchTickets() {
 	}
 	for q.hasCapacity() {
 		var next *Ticket
-		for index := range q.classes {
-			class := &q.classes[index]
-			if next != nil && class.startTag >= q.classes[next.request.Class].startTag {
-				continue
-			}
-			if candidate := class.findNextTicket(canRun); candidate != nil {
+		for class := range q.classes {
+			candidate := q.classes[class].findNextTicket(canRun)
+			if candidate != nil && (next == nil || q.computeFinishTag(candidate) < q.computeFinishTag(next)) {
 				next = candidate
 			}
 		}
@@ -76,8 +78,28 @@ func (q *Queue) dispatchTickets() {
 			return
 		}
 		q.virtualTime = max(q.virtualTime, q.classes[next.request.Class].startTag)
-		q.startTicket(q.preferLightUser(next))
+		q.startTicket(q.preferLightUser(q.preferDelayedRead(next)))
 	}
+}
+
+// computeFinishTag returns the start tag that t's class will have after t. It puts short work before long work.
+func (q *Queue) computeFinishTag(t *Ticket) time.Duration {
+	return q.classes[t.request.Class].startTag + t.request.Class.divideByShare(q.speed.estimateTime(t.request.Cost))
+}
+
+func (c Class) divideByShare(duration time.Duration) time.Duration {
+	return time.Duration(float64(duration) / policies[c].share)
+}
+
+// preferDelayedRead gives the turn of next to a read that has already waited for one group of writes. The other classes
+// get their time back afterwards.
+func (q *Queue) preferDelayedRead(next *Ticket) *Ticket {
+	reads := &q.classes[Read]
+	if next.request.Class == Read || reads.startTag-q.virtualTime >= maxTagLead {
+		return next
+	}
+	isDelayed := func(t *Ticket) bool { return t.enqueueTime < q.lastWriteEndTime }
+	return cmp.Or(reads.findNextTicket(isDelayed), next)
 }
 
 // findNextTicket returns the first eligible ticket of the user with the lowest start tag, or nil.
@@ -112,12 +134,12 @@ func (q *Queue) startTicket(t *Ticket) {
 	t.ready.Notify()
 }
 
-// mergeWrites adds waiting writes of leader's class to its group.
+// mergeWrites adds waiting writes of leader's class to its group, except those that fill a group alone.
 func (q *Queue) mergeWrites(leader *Ticket) {
 	total := &leader.runningCost
 	for !q.isGroupFull(total.Bytes) {
 		next := q.classes[leader.request.Class].findNextTicket(func(t *Ticket) bool {
-			return t.write != nil && (!leader.isPreferred || t.user == leader.user)
+			return t.write != nil && (!leader.isPreferred || t.user == leader.user) && !q.isGroupFull(t.request.Bytes)
 		})
 		if next == nil {
 			return
@@ -132,7 +154,7 @@ func (q *Queue) mergeWrites(leader *Ticket) {
 func (q *Queue) chargeTicket(t *Ticket, cost Cost) {
 	class, duration := &q.classes[t.request.Class], q.speed.estimateTime(cost)
 	t.user.waiting = removeElement(t.user.waiting, t)
-	class.startTag += time.Duration(float64(duration) / policies[t.request.Class].share)
+	class.startTag += t.request.Class.divideByShare(duration)
 	// The increment keeps a stream of new users, who all start at virtualTime, from starving a user with a backlog.
 	class.virtualTime = max(class.virtualTime+duration/time.Duration(len(class.users)+1), t.user.startTag)
 	t.user.startTag += duration
@@ -159,7 +181,7 @@ func (q *Queue) finishTicket(t *Ticket) {
 	if t.write == nil {
 		q.runningReads.add(t.runningCost, -1)
 	} else {
-		q.runningWrite = nil
+		q.runningWrite, q.lastWriteEndTime = nil, now
 	}
 	for _, merged := range t.merged {
 		merged.ready.Notify()

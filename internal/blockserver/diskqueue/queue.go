@@ -1,6 +1,6 @@
 // Package diskqueue schedules the work of one disk.
 //
-// Admit bounds the backlog by its expected delay, and Wait divides the disk's time by start-time fair queueing: among
+// Admit bounds the backlog by its expected delay, and Wait divides the disk's time by weighted fair queueing: among
 // the classes by their shares, and equally among the users of a class. A share that is not used goes to the others.
 package diskqueue
 
@@ -79,8 +79,9 @@ type Queue struct {
 	virtualTime  time.Duration
 	runningCount int
 	// runningReads is the cost of the running tickets other than the write.
-	runningReads Cost
-	runningWrite *Ticket
+	runningReads     Cost
+	runningWrite     *Ticket
+	lastWriteEndTime time.Duration
 	// progressTime is the later of the last completion and the start of the busy period.
 	progressTime time.Duration
 	failure      error
@@ -112,7 +113,7 @@ type userState struct {
 
 // New returns an empty Queue.
 func New(scheduler sched.Scheduler) *Queue {
-	q := &Queue{scheduler: scheduler, repaidAt: map[string]time.Duration{}}
+	q := &Queue{scheduler: scheduler, repaidAt: map[string]time.Duration{}, lastWriteEndTime: scheduler.Now()}
 	q.speed.seekNanoseconds, q.speed.byteNanoseconds = initialSeekNanoseconds, initialByteNanoseconds
 	for class := range q.classes {
 		q.classes[class].activeUntil = scheduler.Now()
@@ -219,8 +220,9 @@ func (q *Queue) estimateReadCost(ahead Cost) time.Duration {
 	}
 	delay := q.speed.estimateTime(ahead)
 	if q.runningCount > 0 {
-		// Work that is overdue is expected to need as long again.
-		delay = (delay - (q.scheduler.Now() - q.progressTime)).Abs()
+		// Work that is overdue is expected to need as long again. The waiting reads make no progress meanwhile.
+		running := min(delay, q.estimateRunningTime())
+		delay += (running - (q.scheduler.Now() - q.progressTime)).Abs() - running
 	}
 	return delay + q.estimateWaitingTime(Put)/2 + q.estimateWaitingTime(Repair)
 }
