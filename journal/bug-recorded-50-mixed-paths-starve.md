@@ -1,6 +1,6 @@
 # recorded-50: Mixing absolute and inode paths, or appending over 1 MiB, can starve a writer
 
-Status: fixed
+Status: open
 
 A model collected it from the journal. Turns were queued by the text of the path.
 
@@ -25,3 +25,17 @@ leaders, the library of fd9302c), checked 1,466 appends from five mounts across 
 
 A new tester, a model, ran six appenders of short lines on three mounts under faults on 3673ad7, and the checker found no
 violation in 11,600 appends.
+
+## Uploads that outlast a turn
+
+A developer, a model, limited one mount's uploads to 16 Mbit/s, with 4 MiB blocks, and appended 60 MiB while another mount appended a line each second.
+Nothing of it was committed in 300 s: the client had buffered all of it before the first commit, and each attempt uploads it again.
+
+An appender now waits for its uploads whenever its uncommitted appends have doubled, from one block or 1 MiB on. A commit then has at most twice what the link
+has carried since the last one, at both feature levels. The same run ended in 184 s. `TestAppendsWaitForTheirUploads` was seen to fail without the fix.
+Cost: those waits, each with another upload of the last block, and an outage blocks an appender after one block instead of after 2 s.
+We did not send the mount's appends to the combiner: after an unknown outcome, the mount takes the committed version for its draft's content, which a moved append is not.
+
+**What remains.** A link that needs over 20 s for about two blocks still loses every race: at 0.9 Mbit/s, 3 MiB were not committed in 300 s.
+Longer turns would make the other writers' requests time out. No script shows it within 30 s, because the first turn follows four lost attempts of over 20 s each.
+At feature level 1, `MergeAppends` still moves at most 1 MiB, as documented, because a larger move needs slices, which v0.1.0 cannot read. `WaitForTurn` serves such a program.

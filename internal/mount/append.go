@@ -56,6 +56,9 @@ func (p *publisher) appendData(
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if n.hasOnlyAppends() {
+		n.draft.limitAppendBacklog()
+	}
 	if err := p.watchdog.checkPending(requestID); err != nil {
 		return err
 	}
@@ -84,6 +87,17 @@ func (p *publisher) appendData(
 		p.scheduleAppendCommit(n)
 		return nil
 	})
+}
+
+// limitAppendBacklog waits for the uploads whenever the appends have doubled. Their commit then has at most twice what
+// the link has carried in appendCommitDelay, so that it can upload them again within one turn.
+func (d *draft) limitAppendBacklog() {
+	size := d.size - d.changes.baseSize
+	if d.file != nil && size >= max(2*d.flushedAppendSize, maxRequestSize, int64(d.staged.blockSize)) {
+		// The file keeps its writes after a transient error, and the commit reports any other.
+		_ = d.file.Flush()
+		d.flushedAppendSize = size
+	}
 }
 
 // scheduleAppendCommit requires n's mutex.

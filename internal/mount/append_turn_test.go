@@ -3,11 +3,13 @@ package mount
 import (
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -64,4 +66,53 @@ func TestSlowAppendCommitsBesideASteadyAppender(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, content, int(appendCount.Load())+2)
 	require.Equal(t, "2", strings.Trim(string(content), "1"))
+}
+
+// A backlog that takes longer than a turn to upload would lose every race.
+func TestAppendsWaitForTheirUploads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := clienttest.NewClusterWithBlockSize(maxRequestSize)
+		t.Cleanup(cluster.Close)
+		client := cluster.Dial(t, cowstore.WithResumableWrites())
+		client.PutFile("/file", []byte("1"))
+		fs, handle := openTestWriter(t, client)
+		defer fs.publisher.releaseAndLog(handle)
+		handleID := fs.files.addHandle(handle)
+		// The timer would wait for a mutex, which stops the virtual clock.
+		handle.inode.isAppendCommitScheduled = true
+		content := clienttest.GenerateBlocks(1, 2*maxRequestSize/clienttest.BlockSize)
+		release := client.Link.HoldRequests(protocol.PutBlocks.Descriptor)
+		var appender sync.WaitGroup
+		var appendedSize atomic.Uint64
+		appender.Go(func() {
+			for data := range slices.Chunk(content, maxRequestSize) {
+				_, status := fs.Write(nil, &fuse.WriteIn{Fh: handleID, Offset: 1 + appendedSize.Load(), Flags: syscall.O_APPEND},
+					data)
+				assert.Equal(t, fuse.OK, status)
+				appendedSize.Add(maxRequestSize)
+			}
+		})
+		synctest.Wait()
+		assert.EqualValues(t, maxRequestSize, appendedSize.Load())
+		release()
+		appender.Wait()
+		require.Equal(t, fuse.OK, fs.Fsync(nil, &fuse.FsyncIn{Fh: handleID}))
+		client.RequireContent("/file", []byte("1"), content)
+	})
+}
+
+func TestFailedWaitForUploadsLosesNoAppend(t *testing.T) {
+	runWithWriter(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
+		fs.files.getHandle(handleID).inode.isAppendCommitScheduled = true
+		content := clienttest.GenerateBlocks(1, maxRequestSize/clienttest.BlockSize)
+		client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, clienttest.RefuseRequest)
+		_, status := fs.Write(nil, &fuse.WriteIn{Fh: handleID, Offset: 1, Flags: syscall.O_APPEND}, content)
+		require.Equal(t, fuse.OK, status)
+		_, status = fs.Write(nil, &fuse.WriteIn{Fh: handleID, Offset: 1 + maxRequestSize, Flags: syscall.O_APPEND},
+			[]byte("2"))
+		require.Equal(t, fuse.OK, status)
+		client.Link.SetInterceptor(protocol.PutBlocks.Descriptor, nil)
+		require.Equal(t, fuse.OK, fs.Fsync(nil, &fuse.FsyncIn{Fh: handleID}))
+		client.RequireContent("/file", []byte("1"), content, []byte("2"))
+	})
 }

@@ -47,6 +47,8 @@ type draft struct {
 	// baseModifiedTime includes a touch that followed the open of the inode's reader.
 	baseModifiedTime time.Time
 	changes          changeSet
+	// flushedAppendSize is the size of the appends at the last wait of limitAppendBacklog.
+	flushedAppendSize int64
 	// requiredLocks fence the next commit.
 	requiredLocks []*cowstore.Lock
 	// attributeChanges are committed together with the content.
