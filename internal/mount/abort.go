@@ -15,7 +15,7 @@ import (
 
 // abortScript writes to stdout at SIGUSR1, and exits at the end of stdin. It ignores the signals that start a shutdown,
 // which still needs the connection.
-const abortScript = `trap 'echo 1; exit' USR1; trap '' HUP INT TERM; read -r line`
+const abortScript = `trap 'echo 1; exit' USR1; trap '' HUP INT TERM; read -r line; exit 0`
 
 // abortConnectionAtExit runs that child for the mount with st_dev device, until unmounted is closed.
 func abortConnectionAtExit(device uint64, unmounted <-chan struct{}) error {
