@@ -43,11 +43,7 @@ func TestMountKilledDuringWritebackDisconnects(t *testing.T) {
 		waitUntil(t, func() bool { return unix.Access(readyPath, unix.F_OK) == nil })
 	}
 	require.NoError(t, m.process.Process.Kill())
-	waitUntil(t, func() bool {
-		var info unix.Siginfo
-		err := unix.Waitid(unix.P_PID, m.process.Process.Pid, &info, unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
-		return err == nil && info.Signo != 0
-	})
+	waitForChildState(t, m.process.Process.Pid, unix.WEXITED)
 	require.Error(t, m.process.Wait())
 	waitUntil(t, func() bool { return errors.Is(unix.Access(m.getPath("0"), unix.F_OK), unix.ENOTCONN) })
 	m.start(m.newCommand())

@@ -18,8 +18,9 @@ import (
 func TestInterruptedReleaseFails(t *testing.T) {
 	requireLevel2(t)
 	m := startMount(t, startCluster(t, "lease_ttl=5m", "grace_period=10m"))
-	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP)
-	defer signal.Reset(unix.SIGHUP)
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, unix.SIGHUP)
+	defer signal.Stop(signals)
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	threadID := unix.Gettid()

@@ -1,9 +1,11 @@
 package mount_test
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
+	"regexp"
 	"runtime"
 	"strings"
 	"sync"
@@ -22,6 +24,7 @@ func TestLifeCycle(t *testing.T) {
 		"RemountAfterLazyUnmount": testRemountAfterLazyUnmount,
 		"RemountBesideLocalFile":  testRemountBesideLocalFile,
 		"RemountDuringRetries":    testRemountDuringRetries,
+		"RestartByUnit":           testRestartByUnit,
 		"Hangup":                  testHangup,
 		"WorkingDirectory":        testMountOnWorkingDirectory,
 	})
@@ -86,6 +89,21 @@ func testRemountDuringRetries(t *testing.T, m *mount) {
 	require.Equal(t, expectedOptions, m.runScript(listOptions))
 }
 
+// testRestartByUnit runs the commands that systemd would run between a crash and the restart.
+func testRestartByUnit(t *testing.T, m *mount) {
+	unit, err := os.ReadFile("../../deploy/systemd/cowstore-mount.service")
+	require.NoError(t, cmp.Or(err, m.process.Process.Kill()))
+	require.Error(t, m.process.Wait())
+	for _, match := range regexp.MustCompile(`(?m)^Exec(?:StopPost|StartPre)=-?(.*)`).FindAllSubmatch(unit, -1) {
+		arguments := strings.Fields(strings.ReplaceAll(string(match[1]), "%h/cowstore", m.directory))
+		require.NoError(t, exec.Command(arguments[0], arguments[1:]...).Run())
+	}
+	require.Error(t, os.WriteFile(m.getPath("frame"), []byte("local"), 0o644))
+	m.start(m.newCommand())
+	m.writeFile("frame", "stored")
+	require.Equal(t, "stored", m.getContent("frame"))
+}
+
 func testHangup(t *testing.T, m *mount) {
 	m.beginSave("frame.0005.jpg", "partial")
 	require.NoError(t, m.process.Process.Signal(unix.SIGHUP))
@@ -105,10 +123,24 @@ func testMountOnWorkingDirectory(t *testing.T, m *mount) {
 	require.Equal(t, "old", m.getContent("a"))
 }
 
+// signalNodes waits for the effect of SIGSTOP: the other threads of a process run until one has dequeued that signal.
 func (m *mount) signalNodes(role string, signal unix.Signal) {
 	for _, name := range m.listNodeNames(role) {
-		require.NoError(m.t, m.cluster.SignalNode(name, signal))
+		node, err := m.cluster.GetNode(name)
+		require.NoError(m.t, cmp.Or(err, m.cluster.SignalNode(name, signal)))
+		if signal == unix.SIGSTOP {
+			waitForChildState(m.t, node.PID, unix.WSTOPPED)
+		}
 	}
+}
+
+// waitForChildState waits until all threads of a child are in state, which is WSTOPPED or WEXITED. It does not reap it.
+func waitForChildState(t testing.TB, processID, state int) {
+	t.Helper()
+	waitUntil(t, func() bool {
+		var info unix.Siginfo
+		return unix.Waitid(unix.P_PID, processID, &info, state|unix.WNOHANG|unix.WNOWAIT, nil) == nil && info.Signo != 0
+	})
 }
 
 // The kernel passes these calls on one at a time. With a timeout for each, they would take 15 minutes.

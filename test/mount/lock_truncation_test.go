@@ -9,11 +9,34 @@ import (
 	"runtime"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
+
+// truncateBeforeLock opens name with O_TRUNC and calls requestLock. docs/locks.md requires that request within 1 s, so
+// after a longer stall it truncates and requests again.
+func (m *mount) truncateBeforeLock(name string, requestLock func(*os.File)) *os.File {
+	start := time.Now()
+	file := m.beginSave(name, "")
+	waitUntil(m.t, func() bool {
+		if requestLock(file); time.Since(start) < time.Second {
+			return true
+		}
+		start = time.Now()
+		require.NoError(m.t, file.Truncate(0))
+		return false
+	})
+	return file
+}
+
+func (m *mount) truncateBeforeRefusedFlock(name string) *os.File {
+	return m.truncateBeforeLock(name, func(file *os.File) {
+		require.ErrorIs(m.t, setFlock(file, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	})
+}
 
 // listHolderEdits returns the ways in which a lock's holder changes a file with the content old.
 func listHolderEdits(t *testing.T, old string) map[string]func(holder *os.File) {
@@ -56,9 +79,10 @@ func testTruncationBeforeLock(t *testing.T, m *mount) {
 				if isEditFirst {
 					edit(holder)
 				}
-				waiter := waiterMount.beginSave(name, "")
 				// This lock ignores the holder's flock. It is the first request, however long the edit takes.
-				require.NoError(t, setRangeLock(waiter, unix.F_SETLK, unix.F_RDLCK, 0, 0))
+				waiter := waiterMount.truncateBeforeLock(name, func(file *os.File) {
+					require.NoError(t, setRangeLock(file, unix.F_SETLK, unix.F_RDLCK, 0, 0))
+				})
 				if !isEditFirst {
 					edit(holder)
 				}
@@ -115,8 +139,7 @@ func testTruncationBeforeTouch(t *testing.T, m *mount) {
 	m.putContent("file", "old")
 	holder, content := m.openFile("file", os.O_RDWR), strings.Repeat("h", 100<<10)
 	require.NoError(t, setFlock(holder, unix.LOCK_EX))
-	waiter := m.startPeer().beginSave("file", "")
-	require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	waiter := m.startPeer().truncateBeforeRefusedFlock("file")
 	for _, written := range []string{content, content[:1]} {
 		writeAt(t, holder, written, 1)
 		require.NoError(t, holder.Sync())
@@ -132,8 +155,9 @@ func testQueueOfTruncators(t *testing.T, m *mount) {
 		mounts[0].writeFile("lock", "previous job")
 		var files []*os.File
 		for index := range 6 {
-			files = append(files, mounts[index%len(mounts)].beginSave("lock", ""))
-			require.NoError(t, setRangeLock(files[index], unix.F_OFD_SETLK, unix.F_RDLCK, 0, 0))
+			files = append(files, mounts[index%len(mounts)].truncateBeforeLock("lock", func(file *os.File) {
+				require.NoError(t, setRangeLock(file, unix.F_OFD_SETLK, unix.F_RDLCK, 0, 0))
+			}))
 		}
 		for index, file := range files {
 			require.NoError(t, setFlock(file, unix.LOCK_EX))
@@ -185,8 +209,7 @@ func testHolderAroundTruncation(t *testing.T, m *mount) {
 			holder := holderMount.beginSave(name, "")
 			require.NoError(t, setFlock(holder, unix.LOCK_EX))
 			writeAt(t, holder, "a long record", 0)
-			waiter := waiterMount.beginSave(name, "")
-			require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+			waiter := waiterMount.truncateBeforeRefusedFlock(name)
 			finish(holder, waiter)
 			return holderMount.readFile(name)
 		}
@@ -213,8 +236,7 @@ func testTruncationWithWrongClocks(t *testing.T, m *mount) {
 		m.putContent(name, "old content")
 		holder := mounts[0].openFile(name, os.O_RDWR)
 		require.NoError(t, setFlock(holder, unix.LOCK_EX))
-		waiter := mounts[1].beginSave(name, "")
-		require.ErrorIs(t, setFlock(waiter, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+		waiter := mounts[1].truncateBeforeRefusedFlock(name)
 		writeAt(t, holder, "later", 0)
 		require.NoError(t, cmp.Or(holder.Close(), setFlock(waiter, unix.LOCK_EX)))
 		assert.Equal(t, "later", readContent(t, waiter))
@@ -237,8 +259,7 @@ func testReleaseBeforeWaitersRequest(t *testing.T, m *mount) {
 	m.putContent("lock", "")
 	holder := m.openFile("lock", os.O_RDWR)
 	require.NoError(t, setFlock(holder, unix.LOCK_EX))
-	refused := peer.beginSave("lock", "")
-	require.ErrorIs(t, setFlock(refused, unix.LOCK_EX|unix.LOCK_NB), unix.EWOULDBLOCK)
+	refused := peer.truncateBeforeRefusedFlock("lock")
 	writeAt(t, holder, "holder", 0)
 	require.NoError(t, holder.Sync())
 	waiter := m.beginSave("lock", "")

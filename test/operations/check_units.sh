@@ -51,7 +51,7 @@ cp expected "$HOME/cowstore/file"
 for unit in "${node_units[@]}" cowstore-mount; do
 	systemctl --user kill --kill-whom main --signal KILL "$unit"
 	until [ "$(systemctl --user show --value -p NRestarts "$unit")" = 1 ]; do sleep 0.1; done
-	until mountpoint -q "$HOME/cowstore"; do sleep 0.1; done
+	until [ -e "$HOME/cowstore/file" ]; do sleep 0.1; done
 	cowstore status --wait --timeout 60s >/dev/null
 	cmp expected "$HOME/cowstore/file"
 	echo "$unit" >"$HOME/cowstore/last-unit"
