@@ -24,3 +24,7 @@ is possible: a transaction is then only a series of writes to the database, and 
 
 A new tester, a model, killed SQLite writers 119 times with `locking_mode=EXCLUSIVE` and a journal file, and 254 times with the
 normal locking mode, and saw no lost row or damage.
+
+A developer, a model, confirmed with `strace` that no fix is possible, on SQLite 3.40. One transaction updated two tables; another made the same update of the first
+and only read the second. Their calls on the database were equal, in arguments and data, until the latter had committed, when the former had one write left.
+After a kill at that point the mount has seen the same requests, so it either keeps a complete transaction under a recovery name, or publishes half of one (M5).

@@ -26,3 +26,8 @@ A new tester, a model, killed a mount 8 times beside a job that retried its save
 remained each time, and the local directory stayed empty.
 
 A second reader, a model, started four mounts at once on a killed one as root, ten times, and each time exactly one served the directory.
+
+A developer, a model, tried two more ways as a user without root. A mode without search permission stops creations, but `fusermount3` then fails with "failed to
+chdir to mountpoint": it mounted only with both permissions that a creation needs. A directory delegation (`F_SETDELEG`, from Linux 6.19) would delay creations while
+the directory is writable, but our Linux 7.3 machine refused it with `EINVAL`, on ext4 and on tmpfs. The systemd unit had a much longer interval, which is fixed:
+[mount-60](bug-mount-60-unit-exposes-local-directory.md).

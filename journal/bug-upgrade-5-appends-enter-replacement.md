@@ -24,3 +24,6 @@ A new tester, a model, found holders-5, and that an open appender now gets `EBUS
 renames it away and back, which fd9302c merged.
 
 A second reader, a model, read this change and found no fault, but ran no case of it.
+
+A developer, a model, built a mount that assumes a replacement whenever the replica has no record of renames. The script passed, but beside replicas of v0.1.0 an append
+that merely followed another mount's went to a conflict name, which breaks M17 in far more common use. We did not keep it.
