@@ -17,9 +17,13 @@ file. Instead the mount takes a duplicate of each candidate with `pidfd_getfd` a
 `testCloseBesideSameAccessMode` failed without that, and passes with it, as does the script with a quota. Cost: two more
 requests for each such descriptor at a `close` with uncommitted writes.
 
-What remains: beside a writable mapping, or a descriptor of a process that the mount may not trace, the commit follows `close`,
-so a refusal is only logged. So is any error after `munmap`, which cannot return one. The work is kept under a conflict name or in
-a local copy. No fix is possible for these: nothing shows which handle such a holder has, so the `close` looks like that of a
-duplicate, which must not commit (M4). The script now has a mapping.
+A mapping has a probe too: the mount drops its first page from the page cache and reads one byte with `process_vm_readv`, and the READ of that
+page fault names the mapping's handle. `testCloseBesideMapping` failed without that, and passes with it, as does the script with a mapping.
+Cost: up to four such page faults for each mapping, at a `close` with uncommitted writes beside another writable handle.
+
+What remains: beside a process that the mount may not trace, the commit follows `close`, so a refusal is only logged. So it does beside a mapping that
+starts beyond the end of the file, or over 16 in one process. The work is kept under a conflict name or in a local copy.
+No fix is possible without tracing: the `close` looks like that of a duplicate, which must not commit (M4). Nor is one for `munmap`,
+whose RELEASE has no result. The script now has a non-dumpable writer on a mount without root.
 
 A new tester, a model, got `EDQUOT` from all 42 last `close` calls beside seven kinds of idle descriptor without root, but found that the check for a conflict misreports a removed grant (quotas-5).

@@ -164,7 +164,8 @@ func (s *holderSearch) addHandles(flushed *fileHandle) []*fileHandle {
 		s.knownIDs = slices.Concat(s.knownIDs, []int{handle.opener.processID}, handle.listWriters())
 	}
 	if flushed.isDirty && n.draft != nil {
-		s.probes = &n.draft.volume.probes
+		v := n.draft.volume
+		s.probes, s.dropPage = &v.probes, func(offset int64) { v.server.InodeNotify(n.id, offset, 1) }
 		s.idleHandles = slices.DeleteFunc(slices.Clone(n.handles),
 			func(h *fileHandle) bool { return !h.isWriter || h.isDirty })
 	}

@@ -147,17 +147,22 @@ func readOpenFlags(processID int, descriptor string, file fileIdentity) (flags i
 }
 
 func hasWritableMapping(processID int, file fileIdentity) (bool, error) {
+	mappings, err := listWritableMappings(processID, file)
+	return len(mappings) > 0, err
+}
+
+func listWritableMappings(processID int, file fileIdentity) ([]*procfs.ProcMap, error) {
 	root, err := procfs.NewFS(getProcRoot())
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	threadID, _, _ := listDescriptors(processID)
 	process, err := root.Proc(threadID)
 	if err != nil {
-		return false, err
+		return nil, err
 	}
 	mappings, err := process.ProcMaps()
-	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
-		return mapping.Perms.Shared && mapping.Perms.Write && file == fileIdentity{mapping.Dev, mapping.Inode}
+	return slices.DeleteFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return !mapping.Perms.Shared || !mapping.Perms.Write || file != fileIdentity{mapping.Dev, mapping.Inode}
 	}), err
 }

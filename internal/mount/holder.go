@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 )
 
@@ -59,9 +60,11 @@ type holderSearch struct {
 	includesRecipients bool
 	// ignoredFlags marks the descriptors of other handles.
 	ignoredFlags int
-	// idleHandles are other writable handles, whose descriptors probes can rule out.
+	// idleHandles are other writable handles, whose descriptors and mappings probes can rule out.
 	idleHandles []*fileHandle
 	probes      *handleProbes
+	// dropPage removes the file's page at offset from the page cache.
+	dropPage func(offset int64)
 }
 
 // searchResult is zero if the file has no holder.
@@ -180,17 +183,27 @@ func (s *holderSearch) mayBeOwnDescriptor(processID, descriptor, flags int) bool
 		!s.isIdleDescriptor(processID, descriptor)
 }
 
-// isIdleDescriptor is false beside a writable mapping, which would otherwise be taken for one of the closed handle.
+// isIdleDescriptor is false beside a mapping that would otherwise be taken for one of the closed handle.
 func (s *holderSearch) isIdleDescriptor(processID, descriptor int) bool {
 	if len(s.idleHandles) == 0 {
 		return false
 	}
 	if s.canMap() {
-		if isMapped, err := hasWritableMapping(processID, s.file); isMapped || err != nil {
+		if isMapped, err := s.mayHaveOwnMapping(processID); isMapped || err != nil {
 			return false
 		}
 	}
 	return slices.Contains(s.idleHandles, s.probes.findHandle(processID, descriptor))
+}
+
+// mayHaveOwnMapping reports whether the process has a writable mapping that is not known to be an idle handle's.
+func (s *holderSearch) mayHaveOwnMapping(processID int) (bool, error) {
+	const maxProbeCount = 16
+	mappings, err := listWritableMappings(processID, s.file)
+	return slices.ContainsFunc(mappings, func(mapping *procfs.ProcMap) bool {
+		return len(s.idleHandles) == 0 || len(mappings) > maxProbeCount ||
+			!slices.Contains(s.idleHandles, s.probes.findMappedHandle(processID, mapping, s.dropPage))
+	}), err
 }
 
 func isReadWrite(flags int) bool { return flags&syscall.O_ACCMODE == syscall.O_RDWR }
@@ -214,7 +227,7 @@ func (s *holderSearch) scanProcess(processID int) (searchResult, error) {
 	if flags != 0 || err != nil || !s.canMap() {
 		return searchResult{isHeld: flags != 0, isCloseOnExec: flags&syscall.O_CLOEXEC != 0}, err
 	}
-	if isMapped, err := hasWritableMapping(processID, s.file); !isMapped {
+	if isMapped, err := s.mayHaveOwnMapping(processID); !isMapped {
 		return searchResult{}, err
 	}
 	return searchResult{isHeld: true, mapperID: processID}, nil

@@ -127,6 +127,7 @@ func (s *supervisor) Create(c cancellation, in *fuse.CreateIn, name string, out 
 }
 
 func (s *supervisor) Read(c cancellation, in *fuse.ReadIn, buffer []byte) (result fuse.ReadResult, status fuse.Status) {
+	s.volume.probes.recordRequest(int(in.Pid), s.volume.files.getHandle(in.Fh))
 	handle := func() fuse.Status {
 		result, status = s.RawFileSystem.Read(c, in, buffer)
 		return status
@@ -173,7 +174,7 @@ func (s *supervisor) CopyFileRange(c cancellation, in *fuse.CopyFileRangeIn) (co
 }
 
 func (s *supervisor) Flush(c cancellation, in *fuse.FlushIn) fuse.Status {
-	if s.volume.probes.recordFlush(int(in.Pid), s.volume.files.getHandle(in.Fh)) {
+	if s.volume.probes.recordRequest(int(in.Pid), s.volume.files.getHandle(in.Fh)) {
 		return fuse.OK
 	}
 	return s.serveFile(&in.InHeader, in.Fh, closeRequest, func() fuse.Status { return s.RawFileSystem.Flush(c, in) })

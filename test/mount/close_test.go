@@ -25,6 +25,7 @@ func TestCommitPoints(t *testing.T) {
 		"LastClose":                 testLastClose,
 		"CloseBesideIdleWriter":     testCloseBesideIdleWriter,
 		"CloseBesideSameAccessMode": testCloseBesideSameAccessMode,
+		"CloseBesideMapping":        testCloseBesideMapping,
 		"Fsync":                     testFsync,
 		"Redirection":               testRedirection,
 		"BackgroundChild":           testBackgroundChild,
@@ -103,6 +104,30 @@ func testCloseBesideSameAccessMode(t *testing.T, m *mount) {
 	assert.Equal(t, "new", m.getContent("a"))
 
 	m.requireRefusedClose(t, os.O_WRONLY)
+}
+
+// mappedCloseProgram closes two files beside a mapping of another open, and the first also beside one of its own.
+const mappedCloseProgram = `python3 -c '
+import ctypes, mmap, os, sys
+def open_and_map(name):
+    descriptor = os.open(name, os.O_RDWR)
+    assert ctypes.CDLL(None).mmap(None, ctypes.c_size_t(1), mmap.PROT_READ | mmap.PROT_WRITE, mmap.MAP_SHARED,
+        descriptor, ctypes.c_long(0)) != -1
+    return descriptor
+for name, saver in ("own", open_and_map("own")), ("other", os.open("other", os.O_RDWR)):
+    open_and_map(name)
+    os.write(saver, b"new")
+    os.close(saver)
+    print(open(f"{sys.argv[1]}/{name}").read())' `
+
+func testCloseBesideMapping(t *testing.T, m *mount) {
+	if os.Getuid() != 0 {
+		t.Skip("the mount may need root to trace the writer")
+	}
+	m.putContent("own", "old")
+	m.putContent("other", "old")
+	require.Equal(t, "old\nnew", m.runScript(mappedCloseProgram+m.startPeer().directory))
+	waitUntil(t, func() bool { return m.getContent("own") == "new" })
 }
 
 func testFsync(t *testing.T, m *mount) {

@@ -1,20 +1,24 @@
 #!/bin/bash
-# Trigger: a quota refuses a save while the program has mapped the file through another descriptor.
+# Trigger: a quota refuses the save of a non-dumpable process, which a mount without root may not inspect.
 # Expected (M4): close gives EDQUOT. Observed: it succeeds.
 source "$(dirname "$(realpath "$0")")/../common.sh"
-start_cluster
-start_mount a
-echo old > a/file
+source "$script_directory/../connectors/connectors.bash"
+start_cluster --catalogs 1 --set lease_ttl=60s
+export is_control
+run_as_user <<'BASH'
 python3 - "$is_control" <<'PYTHON'
-import mmap, os, subprocess, sys
-idle = sys.argv[1] == "true" or mmap.mmap(os.open("a/file", os.O_RDWR), 0)
-saver = os.open("a/file", os.O_RDWR)
+import ctypes, os, subprocess, sys
+PR_SET_DUMPABLE = 4
+ctypes.CDLL(None).prctl(PR_SET_DUMPABLE, ctypes.c_long(sys.argv[1] == "true"))
+saver = os.open("store/file", os.O_WRONLY | os.O_CREAT)
 os.write(saver, b"x" * 200)
-subprocess.run(["cowstore", "quota", "set", "/", "100"], check=True, capture_output=True)
+if subprocess.run(["cowstore", "quota", "set", "/", "100"], capture_output=True).returncode:
+    sys.exit(2)
 try:
     os.close(saver)
 except OSError:
     sys.exit(0)
 sys.exit(3)
 PYTHON
+BASH
 case $? in 0) report_pass "close reported the refusal" ;; 3) report_bug "close succeeded" ;; *) report_setup_error "the program failed" ;; esac
