@@ -21,6 +21,8 @@ const (
 // guards it.
 type mapper struct {
 	processID int
+	// lineage is processID and its ancestors, one of which adopts its orphans.
+	lineage []int
 	// pidfd has the exit status after the reaping, from Linux 6.15 on. It is negative if it could not be opened.
 	pidfd int
 	// isPresumed means that the process could not be scanned, and may have no mapping.
@@ -51,6 +53,7 @@ func (h *fileHandle) setMapper(result searchResult) {
 	if h.mapper = nil; result.mapperID != 0 {
 		pidfd, _ := unix.PidfdOpen(result.mapperID, 0)
 		h.mapper = &mapper{processID: result.mapperID, pidfd: pidfd, isPresumed: result.isPresumed}
+		h.mapper.lineage = append([]int{result.mapperID}, listAncestors(inspectProcess(result.mapperID))...)
 	}
 }
 
@@ -81,7 +84,7 @@ func (n *kernelInode) followMappers(device uint64) {
 		result := search.findHolder()
 		if result.mapperID != current.processID {
 			// A child that survives does not complete the writes of one that is killed.
-			if dying := search.findDyingChild(current.processID); dying.mapperID != 0 || !result.isHeld {
+			if dying := search.findDyingChild(current); dying.mapperID != 0 || !result.isHeld {
 				result = dying
 			}
 		}
@@ -99,18 +102,34 @@ func (n *kernelInode) followMappers(device uint64) {
 	}
 }
 
-// findDyingChild returns a killed child of parentID as the mapper. Its mappings vanish before their writeback. Once
-// parentID has exited, any process may be its child.
-func (s *holderSearch) findDyingChild(parentID int) searchResult {
+// findDyingChild returns a killed child of parent as the mapper. Its mappings vanish before their writeback.
+func (s *holderSearch) findDyingChild(parent *mapper) searchResult {
 	processIDs, err := s.listNewerProcesses()
-	hasExited := inspectProcess(parentID).isExiting || isReaped(parentID)
 	for _, processID := range processIDs {
 		state := inspectProcess(processID)
-		if (hasExited || state.parentID == parentID) && state.isKilled && !state.isZombie {
+		if state.isKilled && !state.isZombie && (state.parentID == parent.processID || s.mayBeOrphanOf(parent, state)) {
 			return searchResult{isHeld: true, mapperID: processID}
 		}
 	}
 	return searchResult{isHeld: err != nil}
+}
+
+// mayBeOrphanOf reports whether killed may have inherited the mappings of parent, and has outlived it.
+func (s *holderSearch) mayBeOrphanOf(parent *mapper, killed threadState) bool {
+	const initProcessID = 1
+	if killed.isExiting && !isForkWithoutExec(killed.processID) {
+		return false
+	}
+	ancestorIDs := listAncestors(killed)
+	index := slices.IndexFunc(ancestorIDs, func(id int) bool { return s.openers[0].olderProcesses[id] != 0 })
+	if index >= 0 && slices.Contains(parent.lineage, initProcessID) &&
+		!slices.Contains(parent.lineage, ancestorIDs[index]) {
+		return false
+	}
+	// An exiting process keeps its children until it is a zombie, so it is inspected last.
+	state := inspectProcess(parent.processID)
+	return state.isExiting && slices.Contains(ancestorIDs, parent.processID) || state.isZombie ||
+		isReaped(parent.processID)
 }
 
 // recordWriteback notes a write of mapped pages. The request names no process and an arbitrary handle, so it counts for

@@ -78,7 +78,9 @@ func inspectThread(threadID int) (state threadState, err error) {
 		return state, err
 	}
 	state.isExiting = true
-	state.isZombie = bytes.Contains(status, []byte("\nState:\tZ")) && parseField("Threads", 10) == 1
+	// The state is X during the reaping.
+	state.isZombie = (bytes.Contains(status, []byte("\nState:\tZ")) || bytes.Contains(status, []byte("\nState:\tX"))) &&
+		parseField("Threads", 10) <= 1
 	state.isKilled, state.exitStatus, err = inspectExit(threadID)
 	return state, err
 }
@@ -121,7 +123,8 @@ func inspectExit(threadID int) (isKilled bool, status syscall.WaitStatus, err er
 		return false, 0, err
 	}
 	// Without ptrace access, as to a non-dumpable process, exit_code reads as 0. The cwd link has the same access check.
-	if _, err := os.Readlink(getProcPath(threadID, "cwd")); errors.Is(err, os.ErrPermission) {
+	// That also gives EACCES if the thread is reaped during the call.
+	if _, err := os.Readlink(getProcPath(threadID, "cwd")); errors.Is(err, os.ErrPermission) && !isReaped(threadID) {
 		flags, err := strconv.Atoi(string(fields[flagsIndex]))
 		return flags&signaledFlag != 0, 0, err
 	} else if err != nil && !errors.Is(err, os.ErrNotExist) {

@@ -1,10 +1,14 @@
 package mount_test
 
 import (
+	"cmp"
 	"fmt"
+	"os"
+	"os/exec"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 )
 
 // An exiting process shows no descriptors before it has closed them. Here the supervisor's close of file is delayed
@@ -40,4 +44,27 @@ time.sleep(0.1)
 os._exit(0)'`, peer.process.Process.Pid, peer.getPath("blocker")))
 	waitUntil(t, func() bool { return m.countVersions("file")+len(m.findNames("file.recovered-*")) > 1 })
 	require.Equal(t, "new", m.getContent("file"))
+}
+
+// The killed process is newer than the mapper, and stays exiting because it closes a file on a stopped mount.
+func testMappingBesideUnrelatedKill(t *testing.T, m *mount) {
+	peer := m.startPeer()
+	m.putContent("a", "old")
+	mapper, stdin := startMapper(t, m, "a")
+	unrelated, blocker := exec.CommandContext(t.Context(), "sleep", "600"), peer.beginSave("blocker", "")
+	unrelated.Stdout = blocker
+	require.NoError(t, cmp.Or(unrelated.Start(), blocker.Close(), peer.process.Process.Signal(unix.SIGSTOP)))
+	defer func() {
+		require.NoError(t, peer.process.Process.Signal(unix.SIGCONT))
+		require.Error(t, unrelated.Wait())
+	}()
+	waitForChildState(t, peer.process.Process.Pid, unix.WSTOPPED)
+	require.NoError(t, unrelated.Process.Kill())
+	waitUntil(t, func() bool {
+		_, err := os.Readlink(fmt.Sprintf("/proc/%d/exe", unrelated.Process.Pid))
+		return err != nil
+	})
+	require.NoError(t, cmp.Or(stdin.Close(), mapper.Wait()))
+	waitUntil(t, func() bool { return m.countVersions("a")+len(m.findNames("a.recovered-*")) > 1 })
+	require.Equal(t, "12d", m.getContent("a"))
 }
