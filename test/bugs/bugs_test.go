@@ -18,6 +18,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore/internal/model/feature"
 	"github.com/timbrel-animation/cowstore/test/clustertest"
 )
 
@@ -26,6 +27,8 @@ const (
 	scriptTimeout  = 5 * time.Minute
 	// cleanupTimeout is how long a script may take to stop its processes after SIGTERM.
 	cleanupTimeout = 30 * time.Second
+	// namespaceCommand runs the script $0 in a new network namespace, where no other script takes a stopped node's port.
+	namespaceCommand = `ip link set dev lo up && exec "$0"`
 )
 
 var (
@@ -68,15 +71,17 @@ func TestOpenBugs(t *testing.T) {
 		t.Skip("the scripts require root, for mounts and network namespaces")
 	}
 	clustertest.RequirePrograms(t, "fusermount3", "getfattr", "ip", "jq", "mkfs.xfs", "nft", "sqlite3", "strace")
+	releaseExecutable, err := clustertest.BuildRelease(feature.Level1)
+	require.NoError(t, err)
 	// Scripts share the machine, unless their setup has timed out that way.
 	var machine sync.RWMutex
 	for id, scriptPath := range readKnownIssues(t) {
 		t.Run(id, func(t *testing.T) {
 			t.Parallel()
-			bugReport, err := runScript(t, scriptPath, machine.RLocker())
+			bugReport, err := runScript(t, scriptPath, releaseExecutable, machine.RLocker())
 			if err != nil {
 				t.Logf("running the script alone after: %v", err)
-				bugReport, err = runScript(t, scriptPath, &machine)
+				bugReport, err = runScript(t, scriptPath, releaseExecutable, &machine)
 			}
 			require.NoError(t, err)
 			if bugReport == "" {
@@ -89,15 +94,16 @@ func TestOpenBugs(t *testing.T) {
 }
 
 // runScript returns the script's description of the bug, or "" if the promise held.
-func runScript(t *testing.T, scriptPath string, machine sync.Locker) (bugReport string, err error) {
+func runScript(t *testing.T, scriptPath, releaseExecutable string, machine sync.Locker) (bugReport string, err error) {
 	machine.Lock()
 	defer machine.Unlock()
 	ctx, cancel := context.WithTimeout(t.Context(), scriptTimeout)
 	defer cancel()
 	var output strings.Builder
-	command := exec.CommandContext(ctx, scriptPath)
+	command := exec.CommandContext(ctx, "unshare", "--net", "--mount", "sh", "-c", namespaceCommand, scriptPath)
 	command.Dir, command.Stdout, command.Stderr = repositoryRoot, &output, &output
-	command.Env = append(command.Environ(), "COWSTORE_BINARY="+clustertest.Executable)
+	command.Env = append(command.Environ(),
+		"COWSTORE_BINARY="+clustertest.Executable, "COWSTORE_RELEASE_BINARY="+releaseExecutable)
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.WaitDelay = cleanupTimeout
 	err = command.Run()
