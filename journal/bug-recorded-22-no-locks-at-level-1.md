@@ -18,3 +18,14 @@ What remains: a leader of an earlier release knows no names, as `recorded-22_exc
 A new tester, a model, raced two mounts for 60 names with `O_EXCL` at level 1, and each had one winner with upgraded replicas.
 
 A second reader, a model, created 397 files with `O_EXCL` and distinct names on two mounts during a rolling upgrade, six leader kills and the finalization, and none failed.
+
+## A new leader waits
+
+A new leader now grants no exclusive name until each earlier lease has reported, or for 3 s. `TestNewLeaderAwaitsNamesAtLevel1` failed without the wait, and passes with it.
+Cost, at level 1: `O_EXCL` waits up to 3 s after an election.
+
+A developer, a model, also built the rejected commit of the empty file, for a leader that knows no names. The script passed. But another mount saw the empty file during the save,
+and it stayed after the writer was killed, which breaks M5 for every `cp`. It is not landed. Such a leader arbitrates only entries, and removes none with a lease, so L8 and M5 cannot both hold under it.
+
+`mkdir` and `rmdir` are unchanged. By reading, a leader of v0.2.0 refuses a commit with a condition on names at level 1. An exclusive name lock around `mkdir`
+would give a concurrent `mkdir -p` `EEXIST` before the directory exists.

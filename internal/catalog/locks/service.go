@@ -74,6 +74,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 	s.leadership.Store(&ctx)
 	defer s.term.Store(nil)
 	defer s.level1Names.Store(newLevel1Names())
+	s.awaitLevel1Reports()
 	// Poll returns only ctx's error.
 	_ = sched.Poll(ctx, s.scheduler, cleanupInterval, func() (bool, error) {
 		if err := s.evictEndedLeases(ctx); err != nil && ctx.Err() == nil {
