@@ -10,3 +10,5 @@ Found by a tester, a model, who compared docs/locks.md with the promises. Promis
 - Cause: `isWaitingForDescriptionLock` reads the waiter's system call, and treats an unreadable one as a POSIX lock.
 
 `test/bugs/testdata/guides/description_lock_gets_false_deadlock.sh` showed it in 3 of 3 runs, and its control passes.
+
+A developer, a model, did not reverse the default: a request does not show the kind of lock, so a real cycle of POSIX locks on one file would then hang instead.

@@ -9,4 +9,9 @@ It breaks L3, L4 and L5. The survivor got `EIO` from `write`, `fsync` and the un
 
 v0.2.0 passes the script, but commits the killed holder's writes too. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/promises/killed_holder_fails_other_holder.sh`
+**Partial fix.** A developer, a model, made each handle record the ranges that it writes. After the diversion, the mount repeats a live holder's writes on the committed version,
+if all are within its exclusive ranges and no other handle wrote those bytes. Both cases of `TestWritesBesideKilledHolder` failed without that, and pass with it, as does the first script.
+`testHolderBesideKilledHolder` had required the `EIO`, and now does so for an overwritten range.
+
+What remains: writes outside the holder's ranges, over 64 MiB or 4,096 ranges, and drafts with mappings, appends, truncations or changed attributes. Those may depend on the killed holder's writes.
+`promises-5_killed_holder_fails_writer_outside_range.sh` shows the first.

@@ -121,13 +121,17 @@ func (h *lockHandler) publishBeforeRelease(
 			handle.detectKills(0)
 		}
 		switch d := n.draft; {
+		case !n.isInterrupted() && locked.isWriter && locked.inode != n && d.size == 0 && !holder.mayHaveWritten(n):
+			// A waiter has emptied another version. Its own lock orders that truncation, as on another mount.
 		case !n.isInterrupted():
 			// An exclusive range may guard any process's writes. Otherwise those may be half of a transaction.
 			if holder.overlapsExclusiveRange(bytes) || holder.mayHaveWritten(n) {
 				return publish(n)
 			}
 		case !d.mayBeObserved && !h.mayBeObserved(n, holder, hasMapper && d.changes.hasWriteback):
-			h.publisher.revertInterruptedDraft(n)
+			if h.publisher.revertInterruptedDraft(n); holder.hasRestoredWrites(n) {
+				return publish(n)
+			}
 		case d.mayBeObserved && !holder.mayBeKilled():
 			n.clearInterruption()
 			return publish(n)
@@ -188,6 +192,7 @@ func (h *lockHolder) mayBeKilled() bool {
 // a part of a killed one's transaction. It requires pathLock and n's mutex.
 func (p *publisher) revertInterruptedDraft(n *kernelInode) {
 	n.draft.isInterrupted = true
+	survivors, baseVersion := p.readSurvivors(n), n.info.Version
 	for _, handle := range n.handles {
 		if len(handle.kills) > 0 && !handle.hasSurvivingWriter() {
 			// The processes that share the handle lose nothing.
@@ -196,7 +201,9 @@ func (p *publisher) revertInterruptedDraft(n *kernelInode) {
 	}
 	// The handles keep the errors, and the next lock tries again.
 	if _ = p.finishDraft(n); n.diversion != nil && n.draft == nil {
-		_ = p.resumeInode(p.ctx, n, n.diversion.filePath)
+		if p.resumeInode(p.ctx, n, n.diversion.filePath) == nil && len(survivors) > 0 && n.info.Version >= baseVersion {
+			p.restoreSurvivors(n, survivors)
+		}
 	}
 }
 

@@ -268,3 +268,24 @@ func testReleaseBeforeWaitersRequest(t *testing.T, m *mount) {
 	require.NoError(t, waiter.Sync())
 	require.Equal(t, "w", m.getSingleMatch("*"))
 }
+
+func TestUnlockLeavesTruncationOfAnotherVersion(t *testing.T) {
+	requireLevel2(t)
+	m := startMount(t, startCluster(t, "retention=1h", "lease_ttl=5m"))
+	peer := m.startPeer()
+	// A release visits the inodes in a random order.
+	for index := range 6 {
+		name := fmt.Sprint("lock", index)
+		m.putContent(name, "old")
+		holder := m.beginSave(name, "")
+		require.NoError(t, setFlock(holder, unix.LOCK_EX))
+		// This lock ignores the flock. It marks the truncation as a refused flock does, but without a deadline.
+		job := peer.openFile(name, os.O_RDWR)
+		require.NoError(t, cmp.Or(setRangeLock(job, unix.F_SETLK, unix.F_WRLCK, 0, 0), job.Truncate(0), job.Close()))
+		writeAt(t, holder, "held", 0)
+		m.beginSave(name, "")
+		writeAt(t, holder, "done", 0)
+		require.NoError(t, setFlock(holder, unix.LOCK_UN))
+		require.Equal(t, "done", m.getSingleMatch(name+"*"))
+	}
+}
