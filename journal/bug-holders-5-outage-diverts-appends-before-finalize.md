@@ -16,6 +16,6 @@ Fix: the check, now `checkNotReplaced`, returns the transient errors of all thre
 
 The tester also saw `EBUSY` for an appender after another mount had appended, and renamed the log away and back. A rename that keeps the version which
 it names, as a mount's does, no longer counts as a replacement. `TestRemoteRenamesAreFollowedAtEachLevel` failed without that, and passes with it.
-A rename that names no source version still counts as one.
+A rename without a source version counts as one only if its commit has added the file's version. The same test's case "without a source version" failed without that, and passes with it.
 
 A new tester, a model, tried the fix. At level 1, three appenders on two mounts had 500 acknowledged appends across two catalog pauses beyond `--timeout`, with no loss, duplicate or conflict name.

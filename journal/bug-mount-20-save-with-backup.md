@@ -1,6 +1,6 @@
 # mount-20 (= names-7): A save by rename detects no conflict with a save that keeps a backup
 
-Status: open
+Status: fixed
 
 Found by the mount tester, a model.
 
@@ -37,3 +37,10 @@ A new tester, a model, ran Git, `sed -i` and `rsync` on two mounts in turn at le
 false conflict.
 
 A second reader, a model, got `EBUSY` for all 59 saves that raced a rename during a rolling upgrade, six leader kills and the finalization, saw the known miss beside v0.1.0, and by reading found no change to the effect of a log entry.
+
+## An undecidable order is a conflict
+
+A developer, a model, reversed the default. If the replica's record does not cover the save, a target that is neither in the listing nor was known to the mount before is a conflict, which keeps both saves.
+The script's first save, `scene@` beside 1,024 other entries, was then refused too. A new file in such a directory therefore also lists 64 entries from its own name without the extension.
+
+`TestSaveByRenameBesideEarlierReplicas` failed at level 1 without the fix, and passes with it, as does the script. Cost: that second listing, and [mount-71](bug-mount-71-undecidable-save-is-refused.md).

@@ -196,14 +196,18 @@ func (h *attributeHandler) isConcurrentRemoval(n *kernelInode, err error) bool {
 func (h *attributeHandler) commitAttribute(
 	n *kernelInode, change cowstore.OperationOption, encodedLog []byte,
 ) (cowstore.FileInfo, error) {
-	for version := n.info.Version; ; {
+	for version, filePath := n.info.Version, h.inodes.getFilePath(n); ; {
 		options := []cowstore.OperationOption{change, cowstore.IfVersion(version)}
 		if encodedLog != nil && version == n.info.Version {
 			options = append(options, cowstore.WithExtendedAttribute(writeLogAttribute, encodedLog))
 		}
 		entry, err := h.commitOperations(func(transaction *cowstore.Transaction) error {
-			return transaction.SetAttributes(h.inodes.getFilePath(n), options...)
+			return transaction.SetAttributes(filePath, options...)
 		})
+		if currentPath := h.findUnchangedFile(n, filePath, err); currentPath != filePath {
+			filePath = currentPath
+			continue
+		}
 		conflict, ok := errors.AsType[*cowstore.ConflictError](err)
 		if !ok || conflict.Current == nil || conflict.Current.Identity != n.identity.Load() {
 			return entry, err

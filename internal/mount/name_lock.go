@@ -2,6 +2,7 @@ package mount
 
 import (
 	"syscall"
+	"time"
 
 	"github.com/timbrel-animation/cowstore"
 )
@@ -19,12 +20,17 @@ func getNameLockMode(requiresAbsence bool) cowstore.LockMode {
 
 // claimName learns what a new file needs to know of its name, and locks that.
 func (v *volume) claimName(created, parent *kernelInode, name string, mode cowstore.LockMode) error {
+	hasChangedTimes, requestTime := v.inodes.supportsInodePaths(), time.Now()
 	if err := v.moveNameLock(created, parent, name, mode); err != nil {
 		return err
 	}
 	lock := created.nameLock
 	created.provenance.startVersion, created.info.WriteAccess = lock.LatestVersion, lock.Entry.WriteAccess
 	created.provenance.startTime, created.provenance.startRevision = lock.GrantedTime, lock.Revision
+	if lock.GrantedTime.IsZero() && hasChangedTimes {
+		// A leader of v0.2.0 does not report its time.
+		created.provenance.startTime = requestTime
+	}
 	return nil
 }
 

@@ -98,7 +98,7 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	var snapshot *directorySnapshot
 	if !h.inodes.supportsInodePaths() {
 		claim.Go(func() (err error) {
-			snapshot, err = h.takeSnapshot(parent)
+			snapshot, err = h.takeSnapshot(parent, name)
 			return err
 		})
 	}

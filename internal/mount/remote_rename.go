@@ -13,7 +13,8 @@ import (
 func (v *volume) wasRenamedDuringSave(save provenance, target *kernelInode) bool {
 	// An inode from before the save has had its name throughout.
 	if target.id <= save.firstInodeID || target.identity.Load() == 0 {
-		return v.isAbsentFromSnapshot(save, target)
+		isListed, isCovered := v.searchSnapshot(save, target)
+		return isCovered && !isListed
 	}
 	// A rename to an absent name changes only ChangedTime, which feature level 1 lacks.
 	changedTime, hasStartTime := target.getPriorChangedTime(), !save.startTime.IsZero()
@@ -29,7 +30,9 @@ func (v *volume) wasRenamedDuringSave(save provenance, target *kernelInode) bool
 			return false
 		}
 	}
-	return hasStartTime || v.isAbsentFromSnapshot(save, target)
+	// An undecidable order counts as a conflict, which keeps both saves.
+	isListed, _ := v.searchSnapshot(save, target)
+	return hasStartTime || !isListed
 }
 
 // wasReplacedAtLevel1 reports whether a replica knows that another file has been renamed over n's, whose identity it
@@ -58,17 +61,26 @@ func (v *volume) findMovedFile(n *kernelInode, filePath string, err error) (stri
 	return cowstore.JoinInodePath(moved.Inode, ""), errcode.Conflict.Errorf("the file is now %q", moved.Path)
 }
 
-// commitAtCurrentPath commits n's draft at filePath. Below feature level 2, where a commit cannot name an inode, it
-// tries once more if another machine has moved the file without changing it. It requires n's mutex.
+// commitAtCurrentPath commits n's draft at filePath, or where findUnchangedFile finds the file.
 func (v *volume) commitAtCurrentPath(n *kernelInode, filePath string) (*cowstore.Reader, error) {
 	reader, err := n.draft.commit(filePath)
+	if currentPath := v.findUnchangedFile(n, filePath, err); currentPath != filePath {
+		return n.draft.commit(currentPath)
+	}
+	return reader, err
+}
+
+// findUnchangedFile follows a commit at filePath with the result err. Below feature level 2, where a commit cannot name
+// an inode, it returns the path to which another machine has moved n's version. Otherwise it returns filePath. It
+// requires n's mutex.
+func (v *volume) findUnchangedFile(n *kernelInode, filePath string, err error) string {
 	if !errors.Is(err, cowstore.ErrConflict) && !errors.Is(err, os.ErrNotExist) || n.info.Inode == 0 ||
 		v.inodes.supportsInodePaths() {
-		return reader, err
+		return filePath
 	}
-	moved, statError := v.client.Stat(v.fileCtx, cowstore.JoinInodePath(n.info.Inode, ""))
-	if statError != nil || moved.Version != n.info.Version || moved.Path == filePath {
-		return reader, err
+	moved, err := v.client.Stat(v.fileCtx, cowstore.JoinInodePath(n.info.Inode, ""))
+	if err != nil || moved.Version != n.info.Version {
+		return filePath
 	}
-	return n.draft.commit(moved.Path)
+	return moved.Path
 }

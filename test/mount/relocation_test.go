@@ -80,6 +80,24 @@ func TestRemoteRenamesAreFollowedAtEachLevel(t *testing.T) {
 			require.NoError(t, appender.Close())
 			require.Equal(t, "123", m.getContent("log"))
 		},
+		"by an appender, without a source version": func(t *testing.T, m *mount) {
+			m.putContent("log", "1")
+			appender := m.openFile("log", os.O_WRONLY|os.O_APPEND)
+			m.putContent("log", "12")
+			m.renameEntries("log", "moved", "moved", "log")
+			appendText(t, appender, "3")
+			require.NoError(t, appender.Close())
+			require.Equal(t, "123", m.getContent("log"))
+		},
+		"by fchmod": func(t *testing.T, m *mount) {
+			m.putContent("scene", "old")
+			file := m.openFile("scene", os.O_RDWR)
+			m.renameEntries("scene", "renamed")
+			require.NoError(t, file.Chmod(0o640))
+			m.putContent("scene", "other")
+			require.NoError(t, file.Chmod(0o600))
+			require.Equal(t, "600\n644", m.runScript("stat -c %a renamed scene"))
+		},
 		"by a writer": func(t *testing.T, m *mount) {
 			m.putContent("scene", "old")
 			writer := m.openFile("scene", os.O_RDWR)

@@ -1,18 +1,28 @@
 package namespace
 
 import (
+	"slices"
+
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/limits"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 )
 
+// readVersionBeforeRenames returns the latest version, or 0 if operations has no rename.
+func readVersionBeforeRenames(reader state.Reader, operations []*protocol.Operation) uint64 {
+	if !slices.ContainsFunc(operations, func(o *protocol.Operation) bool { return o.GetRename() != nil }) {
+		return 0
+	}
+	return GetLastID(reader)
+}
+
 // recordRename follows a committed operation that has written file. An entry does not tell a rename from a change of
-// attributes or, below feature level 2, from a write or from no change at all.
-func recordRename(tx *state.Tx, operation *protocol.Operation, file *protocol.FileInfo) {
+// attributes or, below feature level 2, from a write or from no change at all. priorVersion precedes the commit.
+func recordRename(tx *state.Tx, operation *protocol.Operation, file *protocol.FileInfo, priorVersion uint64) {
 	switch rename := operation.GetRename(); {
 	case rename == nil || file.Type != fileType:
-	case rename.SourceVersion == file.Version:
+	case file.Version <= priorVersion || rename.SourceVersion == file.Version:
 		// The file has kept its version, so it has replaced none.
 		tx.RecordEvent(file.Inode, 0)
 	default:
