@@ -66,7 +66,9 @@ func (h *lockHolder) listIndependentEditors(n *kernelInode) []*fileHandle {
 		exclusive = append(exclusive, [2]int64{locked.Offset, getLockEnd(locked.Range)})
 	}
 	exclusive = mergeIntervals(exclusive)
-	isUnlocked := func(r cowstore.Range) bool { return !coversInterval(exclusive, [2]int64{r.Offset, r.Offset + r.Length}) }
+	isUnlocked := func(r cowstore.Range) bool {
+		return !coversInterval(exclusive, [2]int64{r.Offset, r.Offset + r.Length})
+	}
 	others := slices.DeleteFunc(slices.Clone(n.draft.changes.editors), h.ownsHandle)
 	owned := slices.DeleteFunc(slices.Clone(n.draft.changes.editors), func(e *fileHandle) bool { return !h.ownsHandle(e) })
 	for _, handle := range owned {
