@@ -68,7 +68,9 @@ A test also showed that a new client's put retried without a pause while all ser
 | | every node restarts | 2 of 2, after 40 s | 242, 241; 392, 392 |
 | busy and slower, 32 cores | the unchanged script, `RATE=200` | 3 of 3, after 40, 60 and 40 s | 100, 86, 101; 167, 180, 171 |
 
-The earlier code was not run on the idle machine. The slower one did not sustain 400/s even before the restart, so the script stopped with a setup error there: at 253 to 318 publishes/s
+In three alternating runs each on the idle machine, fd9302c failed all, with 37, 235 and 82 publishes/s after 60 s, and ab063ef passed all, with 394, 394 and 388 after 40 s.
+
+The slower machine did not sustain 400/s even before the restart, so the script stopped with a setup error there: at 253 to 318 publishes/s
 in three runs, against 1 and 22 with the earlier code, of which the first had busier neighbours.
 
 **Cost.** While requests are slow, a client's delayed operations resume up to a minute apart. For a minute after an outage, gets ignore the preferred member unless it is connected.
