@@ -1,6 +1,6 @@
 # rollouts-7: `server remove` exits 5 although it took effect
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who read the administrative commands for reads that follow their change.
 It breaks CL2. Two of three catalog replicas were stopped while `server remove` waited for the drain. After `--timeout` the command
@@ -11,4 +11,8 @@ exited 5, and once the replicas had returned, `server ls` showed the removal. Wi
 
 v0.2.0 has it too. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/rollouts/refused_server_remove_takes_effect.sh`
+**Fix.** After their change has been acknowledged, all four commands report any failure with exit code 1, and name the change.
+
+**Test.** `TestOutageAfterAChangeIsNoRefusal`, for `server remove`, was seen to fail without the fix. The script passes.
+
+**Cost.** None.

@@ -139,12 +139,16 @@ func newCatalogBackupScheduleCommand(app *application) *cobra.Command {
 		if !isEnabling && slices.ContainsFunc([]string{"directory", "interval", "keep"}, flags.Changed) {
 			return newUsageError("a schedule needs --directory DIRECTORY")
 		}
-		if isEnabling || disable {
-			if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetBackupSchedule, schedule); err != nil {
-				return err
-			}
+		if !isEnabling && !disable {
+			return app.printBackupStatus(ctx, cluster, false)
 		}
-		return app.printBackupStatus(ctx, cluster, isEnabling)
+		if _, err := catalogclient.CallMutation(ctx, cluster.Catalog, protocol.SetBackupSchedule, schedule); err != nil {
+			return err
+		}
+		if err := app.printBackupStatus(ctx, cluster, isEnabling); err != nil {
+			return newErrorAfterChange("the schedule is set", err)
+		}
+		return nil
 	})
 	flags.StringVar(&schedule.Directory, "directory", "",
 		"absolute path of an existing `DIRECTORY` on the catalog machines")
@@ -166,7 +170,7 @@ func (a *application) printBackupStatus(
 		case !waitsForBackup || status.Newest != nil || status.Schedule == nil:
 			return true, a.printTable(newBackupReport(status), formatBackupStatus(status))
 		case status.Failure != "":
-			return false, fmt.Errorf("the schedule is set, but its first backup failed and will be retried: %s", status.Failure)
+			return false, fmt.Errorf("the first backup failed and will be retried: %s", status.Failure)
 		}
 		return false, nil
 	})

@@ -68,6 +68,12 @@ func newUsageError(format string, arguments ...any) error {
 	return errcode.InvalidArgument.Errorf(format, arguments...)
 }
 
+// newErrorAfterChange describes a failure that follows change. It drops the class of cause, because the exit code of a
+// refusal promises that nothing changed.
+func newErrorAfterChange(change string, cause error) error {
+	return fmt.Errorf("%s, but the command did not finish: %s", change, cause.Error())
+}
+
 // reportError prints what failed and what to do next, and returns the exit code.
 func (a *application) reportError(ctx context.Context, command *cobra.Command, err error) int {
 	if pathError, ok := errors.AsType[*fs.PathError](err); ok && errors.Is(pathError, syscall.EPIPE) {

@@ -43,7 +43,7 @@ func newGCRunCommand(app *application) *cobra.Command {
 					return status.SweptCycle >= requested.Cycle
 				})
 				if err != nil {
-					return err
+					return newErrorAfterChange(fmt.Sprintf("cycle %d is requested", requested.Cycle), err)
 				}
 				return app.printMessage(requested, "Every reachable replica has swept cycle %d.", requested.Cycle)
 			}

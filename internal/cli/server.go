@@ -126,7 +126,7 @@ func (a *application) setServerState(
 		return a.printMessage(result, "%s is %s", name, formatServerState(state))
 	}
 	if err := a.waitUntilDrained(ctx, cluster, name); err != nil {
-		return err
+		return newErrorAfterChange(fmt.Sprintf("the state of %q was set to %s", name, formatServerState(state)), err)
 	}
 	return a.printMessage(result,
 		"%s has no partition left; keep its disks until `cowstore status` shows no under-replicated block", name)

@@ -103,8 +103,7 @@ func (a *application) finalizeUpgrade(ctx context.Context, cluster *connection.C
 		})
 	})
 	if err != nil {
-		// The class is dropped, because the exit code of a refusal promises that nothing changed.
-		return fmt.Errorf("the upgrade is finalized, but reading its status failed: %s", err.Error())
+		return newErrorAfterChange("the upgrade is finalized", err)
 	}
 	return a.printMessage(newUpgradeReport(status), "The cluster is at feature level %d.", status.Level)
 }
