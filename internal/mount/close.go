@@ -3,6 +3,7 @@ package mount
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"syscall"
 	"time"
@@ -66,7 +67,7 @@ func (p *publisher) detectConflict(handle *fileHandle) error {
 	defer cancel()
 	filePath := p.inodes.getFilePath(n)
 	entry, err := p.client.Stat(ctx, filePath)
-	if entry.Version == n.info.Version || isTransient(err) || ctx.Err() != nil {
+	if entry.Version == n.info.Version || isTransient(err) || errors.Is(err, os.ErrPermission) || ctx.Err() != nil {
 		return nil
 	}
 	if err := p.rebaseAfterConflict(p.ctx, n, filePath, cowstore.ErrConflict); errors.Is(err, cowstore.ErrConflict) {
@@ -236,6 +237,8 @@ func (p *publisher) releaseHandle(handle *fileHandle) (err error) {
 		n.setReader(nil)
 		n.hasAbandonedRequest.Store(false)
 		n.usesWriteAheadLog.Store(false)
+		p.failedDatabaseFiles.Delete(n)
+		n.failedSharedMemory = nil
 	}
 	return err
 }

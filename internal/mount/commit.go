@@ -77,6 +77,7 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 	if n.diversion == nil {
 		path = p.inodes.getFilePath(n)
 	}
+	sharedMemory := p.copySharedMemory(n)
 	reader, err := p.commitUnderLocks(n, path)
 	switch {
 	case errors.Is(err, cowstore.ErrConflict) && n.diversion == nil:
@@ -90,6 +91,7 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 	case err != nil:
 		err = n.draft.describeFailure(err)
 		p.failInode(n, err)
+		n.failedSharedMemory = sharedMemory
 		return err
 	}
 	p.recordDraftCommit(n, reader.Info())
@@ -105,6 +107,7 @@ func (p *publisher) commitDraft(n *kernelInode) error {
 // and so its locks. It requires n's mutex.
 func (v *volume) recordDraftCommit(n *kernelInode, entry cowstore.FileInfo) {
 	n.info.WriteAccess.RemainingBytes = max(0, n.info.WriteAccess.RemainingBytes+n.draft.changes.baseSize-n.draft.size)
+	v.committedGrowth.Add(max(0, n.draft.size-n.draft.changes.baseSize))
 	if n.draft.writeLog != nil {
 		n.info.ExtendedAttributes = addWriteLog(n.info, n.draft.writeLog)
 	}
@@ -120,6 +123,7 @@ func (v *volume) recordDraftCommit(n *kernelInode, entry cowstore.FileInfo) {
 // inode. It requires n's mutex.
 func (p *publisher) failInode(n *kernelInode, cause error) {
 	p.recordFailedSave(n, cause)
+	p.recordFailedDatabaseFile(n)
 	n.failure, n.failedAt = cmp.Or(n.failure, cause), time.Now()
 	if n.diversion != nil && n.draft != nil && len(n.draft.changes.appends) > 0 {
 		n.failAppenders(n.diversion)

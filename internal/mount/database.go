@@ -16,7 +16,11 @@ const logSuffix, sharedMemorySuffix = "-wal", "-shm"
 const rollbackJournalSuffix = "-journal"
 
 func (v *volume) getDatabasePath(n *kernelInode) string {
-	return strings.TrimSuffix(strings.TrimSuffix(v.inodes.getPath(n), logSuffix), sharedMemorySuffix)
+	return trimDatabaseSuffix(v.inodes.getPath(n))
+}
+
+func trimDatabaseSuffix(name string) string {
+	return strings.TrimSuffix(strings.TrimSuffix(name, logSuffix), sharedMemorySuffix)
 }
 
 // listRangeHolders returns the process's holders of a part of the file at filePath.
@@ -35,6 +39,20 @@ func (v *volume) findDatabaseHolder(handle *fileHandle) *lockHolder {
 		}
 	}
 	return nil
+}
+
+// canRollBack reports whether the handle is that of an SQLite connection with a journal file or a write-ahead log.
+func (v *volume) canRollBack(handle *fileHandle) bool {
+	holder := v.findDatabaseHolder(handle)
+	if holder == nil {
+		return false
+	}
+	databasePath := v.inodes.getPath(holder.handle.inode)
+	journalPaths := []string{databasePath + rollbackJournalSuffix, databasePath + logSuffix}
+	return slices.ContainsFunc(v.files.listHandles(),
+		func(h *fileHandle) bool {
+			return h.isWriter && slices.Contains(journalPaths, v.inodes.getPath(h.inode))
+		})
 }
 
 // isDatabaseLock reports whether held is within the bytes that SQLite's file format reserves for locks.

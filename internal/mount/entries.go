@@ -87,6 +87,9 @@ func (h *entryHandler) createEntry(
 
 // Unlink implements fuse.RawFileSystem.
 func (h *entryHandler) Unlink(_ <-chan struct{}, header *fuse.InHeader, name string) fuse.Status {
+	if err := h.checkDatabaseLog(h.inodes.getInode(header.NodeId), name); err != nil {
+		return h.convertError(err)
+	}
 	return h.convertError(h.removeEntry(header, name, false))
 }
 

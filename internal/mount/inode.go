@@ -68,6 +68,8 @@ type kernelInode struct {
 	info cowstore.FileInfo
 	// refreshedAt is when info was last read from the catalog.
 	refreshedAt time.Time
+	// committedGrowthAtQuotaCheck is the volume's committedGrowth when checkQuota last asked the catalog.
+	committedGrowthAtQuotaCheck int64
 	// attributeEdits have the effect of the draft's attributeChanges.
 	attributeEdits []attributeEdit
 	// commitCount counts this inode's changes to the catalog.
@@ -102,6 +104,8 @@ type kernelInode struct {
 	// failure is set once uncommitted writes cannot be stored. Every later read, write and close returns it.
 	failure  error
 	failedAt time.Time
+	// failedSharedMemory is the content of NAME-shm whose commit has failed (database_failure.go).
+	failedSharedMemory []byte
 }
 
 func newInode(kind inodeKind, info cowstore.FileInfo) *kernelInode {
@@ -158,7 +162,7 @@ func (n *kernelInode) hasOnlyReaders() bool {
 }
 
 func (n *kernelInode) hasWriters() bool {
-	return n.draft != nil || slices.ContainsFunc(n.handles, func(h *fileHandle) bool { return h.isWriter && !h.isClosed })
+	return n.draft != nil || n.hasOpenWriter()
 }
 
 func (n *kernelInode) listDirtyHandles() []*fileHandle {

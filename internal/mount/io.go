@@ -37,6 +37,8 @@ func (h *fileHandler) Read(_ <-chan struct{}, in *fuse.ReadIn, buffer []byte) (f
 	fillsCache := in.ReadFlags&fuse.READ_LOCKOWNER == 0
 	if !fillsCache {
 		failure = cmp.Or(failure, handle.getFailure())
+	} else if memory := n.getFailedSharedMemory(int64(in.Offset)); memory != nil {
+		return fuse.ReadResultData(buffer[:copy(buffer[:in.Size], memory)]), fuse.OK
 	}
 	if handle.isOutdated || fillsCache && n.hasOutdatedReader() {
 		// sendfile and page faults must not return parts of two versions either.
@@ -107,6 +109,10 @@ func (h *fileHandler) writeBack(handle *fileHandle, pages []byte, offset int64) 
 	n.followMappers(h.device)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
+	if memory := n.getFailedSharedMemory(offset); memory != nil {
+		copy(memory, pages)
+		return nil
+	}
 	return h.publisher.applyChange(n, func(d *draft) error {
 		handle.updateAbandonment()
 		if _, lapse := h.locks.listRequiredLocks(n); lapse != nil {
@@ -299,12 +305,15 @@ func (p *publisher) truncateAtOpen(handle *fileHandle, requestID uint64, flags u
 // edit: its program handles the error, and relies on its earlier writes. requestID is the request's Unique.
 func (p *publisher) modifyFile(handle *fileHandle, requestID uint64, size int64, modify func(*draft) error) error {
 	n := handle.inode
+	if err := p.checkDatabaseLog(p.inodes.getLocation(n)); err != nil {
+		return err
+	}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	if err := p.watchdog.checkPending(requestID); err != nil {
 		return err
 	}
-	if err := p.checkQuota(n, size); err != nil && p.findDatabaseHolder(handle) != nil {
+	if err := p.checkQuota(n, size); err != nil && p.canRollBack(handle) {
 		return err
 	}
 	return p.modifyDraft(handle, modify)

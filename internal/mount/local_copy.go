@@ -81,6 +81,7 @@ fi
 copy=$(mktemp "${file%%/*}/.cowstore-XXXXXXXX.partial")
 trap 'rm -f "$copy"' EXIT
 cp -a "$file" "$copy"
+chmod u+w "$copy"
 truncate --size %[6]d "$copy"
 truncate --size %[7]d "$copy"
 while read -r offset length; do
@@ -89,6 +90,7 @@ while read -r offset length; do
 done <<END
 `
 	patchScriptEpilogue = `END
+chmod --reference="$file" "$copy"
 sync "$copy"
 mv -f "$copy" "$file"
 `

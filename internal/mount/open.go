@@ -33,6 +33,9 @@ func (h *openHandler) Open(_ <-chan struct{}, in *fuse.OpenIn, out *fuse.OpenOut
 	if err != nil {
 		return h.convertError(err)
 	}
+	if err := h.checkDatabaseLog(h.inodes.getLocation(handle.inode)); err != nil {
+		return h.convertError(errors.Join(err, h.publisher.releaseHandle(handle)))
+	}
 	if in.Flags&syscall.O_TRUNC != 0 {
 		if err := h.publisher.truncateAtOpen(handle, in.Unique, in.Flags); err != nil {
 			return h.convertError(errors.Join(err, h.publisher.releaseHandle(handle)))
@@ -88,6 +91,9 @@ func (h *openHandler) createFile(in *fuse.CreateIn, name string) (*fileHandle, e
 	parent := h.inodes.getInode(in.NodeId)
 	if getChildKind(parent, name) != kindEntry {
 		return nil, syscall.EROFS
+	}
+	if err := h.checkDatabaseLog(parent, name); err != nil {
+		return nil, err
 	}
 	created := newInode(kindEntry, cowstore.FileInfo{
 		Type: cowstore.TypeFile, Mode: filemode.Decode(in.Mode), ModifiedTime: time.Now(),

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hanwen/go-fuse/v2/fuse"
@@ -43,6 +45,10 @@ type volume struct {
 	probes      handleProbes
 	retries     retryTable
 	watchdog    watchdog
+	// committedGrowth is the number of bytes by which this mount's commits have extended files.
+	committedGrowth atomic.Int64
+	// failedDatabaseFiles has each *kernelInode of recordFailedDatabaseFile as a key.
+	failedDatabaseFiles sync.Map
 }
 
 // lockPathAndInode takes the locks that a commit of n requires, and returns the function that releases them.

@@ -12,7 +12,7 @@ import (
 // The checks of this file anticipate the catalog's, which come too late for programs that ignore the result of close.
 // They use the WriteAccess of the last lookup, and ask again only before they refuse, or near a quota.
 
-// quotaRefreshMargin allows for what the other files of a program have used since the last lookup.
+// quotaRefreshMargin allows for what other machines have used since the last lookup.
 const quotaRefreshMargin = 256 << 10
 
 // checkGrant returns EACCES if the user may not write filePath, and updates access.
@@ -38,9 +38,12 @@ func (p *publisher) checkQuota(n *kernelInode, size int64) error {
 	}
 	// A new file that was renamed onto another one frees an unknown size.
 	isCharged := !n.isUnlinked && (n.reader != nil || n.info.Version == 0)
-	if !isCharged || !access.HasQuota || growth <= access.RemainingBytes-quotaRefreshMargin || size <= n.info.Size {
+	committedGrowth := p.committedGrowth.Load()
+	margin := quotaRefreshMargin + committedGrowth - n.committedGrowthAtQuotaCheck
+	if !isCharged || !access.HasQuota || growth <= access.RemainingBytes-margin || size <= n.info.Size {
 		return nil
 	}
+	n.committedGrowthAtQuotaCheck = committedGrowth
 	// After an error, access is unrestricted and the commit decides.
 	*access, _ = p.client.GetWriteAccess(p.ctx, p.inodes.getFilePath(n))
 	if !access.HasQuota || growth <= access.RemainingBytes {

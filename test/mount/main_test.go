@@ -88,9 +88,9 @@ func startMount(t testing.TB, cluster *clustertest.Cluster, flags ...string) *mo
 }
 
 // startPeer mounts the same directory of the store a second time.
-func (m *mount) startPeer() *mount {
+func (m *mount) startPeer(flags ...string) *mount {
 	peer := &mount{t: m.t, cluster: m.cluster, client: m.client, root: m.root, directory: m.t.TempDir()}
-	peer.start(peer.newCommand())
+	peer.start(peer.newCommand(flags...))
 	return peer
 }
 

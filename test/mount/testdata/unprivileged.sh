@@ -11,8 +11,8 @@ mount --bind fuse /dev/fuse
 
 setpriv --reuid=65534 --regid=65534 --clear-groups bash -eux -s "$3" <<'END'
 export COWSTORE_CONFIG=user.toml
-mkdir store
-./cowstore mount --root "$1" store &
+mkdir store recovery
+./cowstore mount --root "$1" store --recovery-directory recovery &
 mount_id=$!
 trap 'kill $mount_id; wait $mount_id' EXIT
 until test -e store/a; do kill -0 $!; sleep 0.1; done
@@ -60,4 +60,13 @@ echo data >&3
 exec 3>&-
 if wait $writer; then exit 1; fi
 echo >&"${COPROC[1]}"
+
+# apply.sh completes the save of a read-only file.
+./cowstore mkdir "$1/limited"
+./cowstore quota set "$1/limited" 3
+if python3 -c 'import os; descriptor = os.open("store/limited/file", os.O_CREAT | os.O_WRONLY | os.O_SYNC, 0o444)
+os.write(descriptor, b"one"); os.write(descriptor, b"two")'; then exit 1; fi
+./cowstore quota set "$1/limited" none
+sh recovery/*/apply.sh store/limited/file
+test "$(stat -c %a store/limited/file) $(cat store/limited/file)" = '444 onetwo'
 END
