@@ -11,3 +11,4 @@ restart then found no disconnected mount and refused the directory as not empty,
 the next start or `fusermount3 -u`.
 
 **Test.** `testRestartByUnit` runs the unit's commands between a kill and the restart. It failed with the old unit, and passes with the new one.
+`check_units.sh` passes with it under a real systemd.

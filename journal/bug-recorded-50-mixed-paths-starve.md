@@ -39,3 +39,10 @@ We did not send the mount's appends to the combiner: after an unknown outcome, t
 **What remains.** A link that needs over 20 s for about two blocks still loses every race: at 0.9 Mbit/s, 3 MiB were not committed in 300 s.
 Longer turns would make the other writers' requests time out. No script shows it within 30 s, because the first turn follows four lost attempts of over 20 s each.
 At feature level 1, `MergeAppends` still moves at most 1 MiB, as documented, because a larger move needs slices, which v0.1.0 cannot read. `WaitForTurn` serves such a program.
+
+A tester, a model, found that remainder independently, as guides-7 (M17, GO9), with that of library-12, where `maxExpiredTurnCount` ends a rebase:
+
+- A mount behind an uplink of 320 kbit/s appended 1,000,000 bytes, while another mount appended a line each second. After 300 s it had sent 11 MB and committed nothing, in 2 of 2 runs
+  and on fd9302c. `close` returned only after the other writer had stopped, and nothing was logged. Alone, the append took 29 s. At 1 Mbit/s, it committed at its fifth upload.
+- A client behind 400 kbit/s edited every 64th block of 4 KiB in 96 MiB with `Rebase`, while another edited their successors every 7 s. It got `ErrConflict` after 295 s,
+  in 2 of 2 runs. Beside one such commit, it succeeded in 147 s.

@@ -12,5 +12,6 @@ ancestor of that, which alone can adopt an orphan. From reading, `inspectExit` c
 that is reaped during the call, as for a non-dumpable one. It now tells them apart. Cost: the mount lists a mapper's ancestors at its `close`.
 
 A killed fork of one of those ancestors, such as a subshell, looks exactly like an orphan, and still counts if it dies during a writeback after the mapper's end, as docs/mount.md says.
+A process that maps the file after its `execve` counts too: see [mappers-1](bug-mappers-1-killed-spawned-mapper-publishes.md).
 
 **Test.** `testMappingBesideUnrelatedKill` failed without the fix, and passes with it. The loop then passed 1,129 of 1,129 runs. The test that failed is unchanged.

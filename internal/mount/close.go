@@ -102,6 +102,7 @@ func recordFlush(handle *fileHandle, threadID int) (closer closingThread, mayBeL
 		state, threadID, isOpener || handle.isWrittenBy(state.processID), isOpener && handle.wasFlushedByOpener,
 	}
 	handle.wasFlushed, handle.wasFlushedByOpener = true, handle.wasFlushedByOpener || isOpener || err != nil
+	handle.wasFlushedByOther = handle.wasFlushedByOther || !isOpener
 	handle.hasOpenerEnded = handle.hasOpenerEnded || isOpener && state.isExiting
 	// Otherwise a child drops an inherited descriptor, usually in execve, where it blocks any search that inspects it.
 	return closer, err == nil && (closer.isProducer || state.isExiting)

@@ -40,6 +40,8 @@ type fileHandle struct {
 	nextMapperSearchAt time.Time
 	// wasFlushed means that some descriptor has been closed, and isClosed that all of them have.
 	wasFlushed, wasFlushedByOpener, isClosed bool
+	// wasFlushedByOther means that another process than the opener may have closed a descriptor.
+	wasFlushedByOther bool
 	// hasOpenerEnded means that the FLUSH of the opener's exit has been served.
 	hasOpenerEnded bool
 }

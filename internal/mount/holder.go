@@ -58,6 +58,8 @@ type holderSearch struct {
 	timeout      time.Duration
 	// includesRecipients extends the search to all descriptors of all processes, which is too slow for every close.
 	includesRecipients bool
+	// wasDescriptorShared means that a process may have mapped the file after its execve.
+	wasDescriptorShared bool
 	// ignoredFlags marks the descriptors of other handles.
 	ignoredFlags int
 	// idleHandles are other writable handles, whose descriptors and mappings probes can rule out.

@@ -78,6 +78,7 @@ func (n *kernelInode) followMappers(device uint64) {
 		search := holderSearch{
 			file: fileIdentity{device, n.inodeNumber}, flushCount: &n.flushCount, timeout: mapperSearchTimeout,
 			openers: []opener{handle.opener}, knownIDs: []int{current.processID},
+			wasDescriptorShared: handle.wasFlushedByOther,
 		}
 		handle.nextMapperSearchAt = start.Add(mapperSearchTimeout)
 		n.mutex.Unlock()
@@ -114,10 +115,10 @@ func (s *holderSearch) findDyingChild(parent *mapper) searchResult {
 	return searchResult{isHeld: err != nil}
 }
 
-// mayBeOrphanOf reports whether killed may have inherited the mappings of parent, and has outlived it.
+// mayBeOrphanOf reports whether killed may have inherited a mapping or a descriptor of parent, and has outlived it.
 func (s *holderSearch) mayBeOrphanOf(parent *mapper, killed threadState) bool {
 	const initProcessID = 1
-	if killed.isExiting && !isForkWithoutExec(killed.processID) {
+	if !s.wasDescriptorShared && killed.isExiting && !isForkWithoutExec(killed.processID) {
 		return false
 	}
 	ancestorIDs := listAncestors(killed)

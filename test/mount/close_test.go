@@ -27,6 +27,7 @@ func TestCommitPoints(t *testing.T) {
 		"CloseBesideSameAccessMode":  testCloseBesideSameAccessMode,
 		"CloseBesideMapping":         testCloseBesideMapping,
 		"MappingBesideUnrelatedKill": testMappingBesideUnrelatedKill,
+		"KilledMapperAfterExec":      testKilledMapperAfterExec,
 		"Fsync":                      testFsync,
 		"Redirection":                testRedirection,
 		"BackgroundChild":            testBackgroundChild,
@@ -299,6 +300,34 @@ func testMappingWithCleanPages(t *testing.T, m *mount) {
 			require.Equal(t, "new", m.getSingleMatch(name), steps)
 		}
 	}
+}
+
+// spawnedMapperProgram maps a file, and runs itself as a worker that maps the inherited descriptor and outlives it.
+const spawnedMapperProgram = `export PROGRAM='
+import ctypes, mmap, os, subprocess, sys, time
+descriptor = int(sys.argv[1]) if sys.argv[1:] else os.open("a", os.O_RDWR)
+libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.c_void_p
+address = libc.mmap(None, ctypes.c_size_t(3), mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, ctypes.c_long(0))
+if sys.argv[1:]:
+    launcher = os.getppid()
+    os.close(descriptor)
+    print(flush=True)
+    while os.getppid() == launcher:
+        time.sleep(0.005)
+    ctypes.memmove(address, b"n", 1)
+    os.kill(os.getpid(), 9)
+worker = subprocess.Popen([sys.executable, "-c", os.environ["PROGRAM"], str(descriptor)], pass_fds=[descriptor],
+    stdout=subprocess.PIPE)
+worker.stdout.readline()
+os.close(descriptor)'; python3 -c "$PROGRAM"`
+
+func testKilledMapperAfterExec(t *testing.T, m *mount) {
+	m.putContent("a", "old")
+	m.runScript(spawnedMapperProgram)
+	waitUntil(t, func() bool { return m.countVersions("a")+len(m.findNames("a.recovered-*")) > 1 })
+	require.Equal(t, "old", m.getContent("a"))
+	require.Equal(t, "nld", m.getSingleMatch("a.recovered-*"))
 }
 
 // The next mount recovers the writes of a killed one, and leaves those of a running one alone.
