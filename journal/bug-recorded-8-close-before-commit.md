@@ -22,7 +22,8 @@ page fault names the mapping's handle. `testCloseBesideMapping` failed without t
 Cost: up to four such page faults for each mapping, at a `close` with uncommitted writes beside another writable handle.
 
 What remains: beside a process that the mount may not trace, the commit follows `close`, so a refusal is only logged. So it does beside a mapping that
-starts beyond the end of the file, or over 16 in one process. The work is kept under a conflict name or in a local copy.
+starts beyond the end of the file, or over 16 in one process. A tester, a model, saw the probe miss in 25 of 100 closes while the mapper kept reading that page.
+The work is kept under a conflict name or in a local copy.
 No fix is possible without tracing: the `close` looks like that of a duplicate, which must not commit (M4). Nor is one for `munmap`,
 whose RELEASE has no result. The script now has a non-dumpable writer on a mount without root.
 

@@ -56,9 +56,6 @@ func (p *publisher) appendData(
 	n := handle.inode
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.hasOnlyAppends() {
-		n.draft.limitAppendBacklog()
-	}
 	if err := p.watchdog.checkPending(requestID); err != nil {
 		return err
 	}
@@ -96,13 +93,32 @@ func (p *publisher) appendData(
 
 // limitAppendBacklog waits for the uploads whenever the appends have doubled. Their commit then has at most twice what
 // the link has carried in appendCommitDelay, so that it can upload them again within one turn.
-func (d *draft) limitAppendBacklog() {
-	size := d.size - d.changes.baseSize
-	if d.file != nil && size >= max(2*d.flushedAppendSize, maxRequestSize, int64(d.staged.blockSize)) {
-		// The file keeps its writes after a transient error, and the commit reports any other.
-		_ = d.file.Flush()
-		d.flushedAppendSize = size
+func (n *kernelInode) limitAppendBacklog(threadID int) (hasWaited bool) {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	d := n.draft
+	if !n.hasOnlyAppends() || d.file == nil ||
+		d.size-d.changes.baseSize < max(2*d.flushedAppendSize, maxRequestSize, int64(d.staged.blockSize)) ||
+		n.appendCalls.continuesSmallCall(threadID) {
+		return false
 	}
+	// The file keeps its writes after a transient error, and the commit reports any other.
+	_ = d.file.Flush()
+	d.flushedAppendSize = d.size - d.changes.baseSize
+	return true
+}
+
+// prepareAppend precedes a request of the thread that appends length bytes. It does not wait within a system call that
+// must arrive in one piece. The caller holds no mutex.
+func (n *kernelInode) prepareAppend(threadID, length int) error {
+	if n.limitAppendBacklog(threadID) {
+		// The kernel would not send the remaining requests of this call.
+		if state, _ := inspectThread(threadID); state.hasFatalSignal {
+			return syscall.EINTR
+		}
+	}
+	n.appendCalls.recordRequest(threadID, length)
+	return nil
 }
 
 // scheduleAppendCommit requires n's mutex.

@@ -51,16 +51,30 @@ type appendCalls struct {
 	startMutex sync.Mutex
 	// last is nil if the last request has ended its call.
 	last atomic.Pointer[appendCall]
+	// lastSize is the number of bytes that last has appended.
+	lastSize atomic.Int64
+}
+
+// continuesSmallCall reports whether the thread is in a call that has appended fewer than maxRequestSize bytes.
+func (c *appendCalls) continuesSmallCall(threadID int) bool {
+	return c.lastSize.Load() < maxRequestSize && c.continuesCall(threadID)
+}
+
+func (c *appendCalls) continuesCall(threadID int) bool {
+	last := c.last.Load()
+	return last != nil && last.threadID == threadID && last.isRunning()
 }
 
 // recordRequest precedes an append of length bytes. The caller holds no mutex.
 func (c *appendCalls) recordRequest(threadID, length int) {
-	if last := c.last.Load(); last != nil && last.threadID == threadID && last.isRunning() {
+	if c.continuesCall(threadID) {
+		c.lastSize.Add(int64(length))
 		return
 	}
 	c.startMutex.Lock()
 	defer c.startMutex.Unlock()
 	c.last.Store(nil)
+	c.lastSize.Store(int64(length))
 	if length < maxRequestBufferCount {
 		return
 	}

@@ -3,6 +3,7 @@ package mount
 import (
 	"io"
 	"os"
+	"os/exec"
 	"slices"
 	"strings"
 	"sync"
@@ -68,8 +69,8 @@ func TestSlowAppendCommitsBesideASteadyAppender(t *testing.T) {
 	require.Equal(t, "2", strings.Trim(string(content), "1"))
 }
 
-// A backlog that takes longer than a turn to upload would lose every race.
-func TestAppendsWaitForTheirUploads(t *testing.T) {
+// runWithAppender is runWithWriter with blocks so large that the client can buffer several requests.
+func runWithAppender(t *testing.T, test func(*testing.T, *clienttest.Client, *fileSystem, uint64)) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := clienttest.NewClusterWithBlockSize(maxRequestSize)
 		t.Cleanup(cluster.Close)
@@ -80,6 +81,37 @@ func TestAppendsWaitForTheirUploads(t *testing.T) {
 		handleID := fs.files.addHandle(handle)
 		// The timer would wait for a mutex, which stops the virtual clock.
 		handle.inode.isAppendCommitScheduled = true
+		test(t, client, fs, handleID)
+	})
+}
+
+// The process sleep completes no write, so its requests look like those of one call.
+func TestWaitForUploadsSplitsNoCall(t *testing.T) {
+	writer := exec.CommandContext(t.Context(), "sleep", "600")
+	require.NoError(t, writer.Start())
+	t.Cleanup(func() { _ = writer.Wait() })
+	runWithAppender(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
+		release := client.Link.HoldRequests(protocol.PutBlocks.Descriptor)
+		var appender sync.WaitGroup
+		var size atomic.Uint64
+		appender.Go(func() {
+			request := &fuse.WriteIn{Fh: handleID, Offset: 1, Flags: syscall.O_APPEND}
+			for _, length := range []int{900_000, 300_000, 300_000} {
+				_, status := fs.Write(nil, request, []byte(strings.Repeat("x", length)))
+				assert.Equal(t, fuse.OK, status)
+				request.Pid, request.Offset = uint32(writer.Process.Pid), 1+size.Add(uint64(length))
+			}
+		})
+		synctest.Wait()
+		assert.EqualValues(t, 1_500_000, size.Load())
+		release()
+		appender.Wait()
+	})
+}
+
+// A backlog that takes longer than a turn to upload would lose every race.
+func TestAppendsWaitForTheirUploads(t *testing.T) {
+	runWithAppender(t, func(t *testing.T, client *clienttest.Client, fs *fileSystem, handleID uint64) {
 		content := clienttest.GenerateBlocks(1, 2*maxRequestSize/clienttest.BlockSize)
 		release := client.Link.HoldRequests(protocol.PutBlocks.Descriptor)
 		var appender sync.WaitGroup

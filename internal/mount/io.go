@@ -136,7 +136,9 @@ func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byt
 	}
 	if in.Flags&syscall.O_APPEND != 0 &&
 		(int64(in.Offset) == handle.inode.getInfo().Size || !hasNoAppendFlag(int(in.Pid))) {
-		handle.inode.appendCalls.recordRequest(int(in.Pid), len(data))
+		if err := handle.inode.prepareAppend(int(in.Pid), len(data)); err != nil {
+			return nil, err
+		}
 		err = h.publisher.appendData(handle, in.Unique, int64(len(data)), func(d *draft, offset int64) error {
 			if handle.isDirty {
 				handle.recordWriter(int(in.Pid))

@@ -46,6 +46,8 @@ type threadState struct {
 	processID, parentID, userID int
 	// hasTerminatingSignal means that one of terminatingSignals is pending and not blocked.
 	hasTerminatingSignal bool
+	// hasFatalSignal means that the thread dies at the end of its system call.
+	hasFatalSignal bool
 	// isKilled implies isExiting.
 	isExiting, isKilled bool
 	exitStatus          syscall.WaitStatus
@@ -73,6 +75,7 @@ func inspectThread(threadID int) (state threadState, err error) {
 	}
 	deliverableSignals := (parseField("SigPnd", 16) | parseField("ShdPnd", 16)) &^ parseField("SigBlk", 16)
 	state.hasTerminatingSignal = deliverableSignals&terminatingSignals != 0
+	state.hasFatalSignal = deliverableSignals&(1<<unix.SIGKILL>>1) != 0
 	if err != nil || bytes.Contains(status, []byte("\nVmSize:")) {
 		// Unlike status, stat waits for an execve, which may be waiting for the FLUSH of a close-on-exec descriptor.
 		return state, err
