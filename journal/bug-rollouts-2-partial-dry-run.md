@@ -1,6 +1,6 @@
 # rollouts-2: a new leader reports part of a dry run as all of it
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who read the administrative calls for their behaviour at a change of leader.
 It breaks G11. The leader was killed during `gc run --dry-run`, with all four block servers running. The command exited 0 with
@@ -11,4 +11,6 @@ ones. Polls are up to 10 s apart. `findOldestSweptCycle` does the same, so `gc r
 
 v0.2.0 has it too. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/rollouts/new_leader_reports_partial_dry_run.sh`
+**Fix.** For the first two poll intervals of a term, the leader reports no dry run, and `swept_cycle` 0. So `--dry-run` and `--wait` take up to 20 s longer after a change of leader.
+
+**Test.** `TestNewLeaderReportsNoSweepResultBeforeEveryWorkerCanHavePolled` fails without the fix, and the tester's script passed with it.

@@ -1,6 +1,6 @@
 # rollouts-3: `gc limit` exits 5 although it took effect
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who read the administrative calls for their behaviour at a change of leader.
 It breaks CL2. With one of three replicas stopped, the follower was paused once it had stored the change. `gc limit` exited 5, and
@@ -11,4 +11,6 @@ It breaks CL2. With one of three replicas stopped, the follower was paused once 
 
 v0.2.0 exited 6 in all four attempts of one run, which may have missed the race. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/rollouts/refused_gc_setting_takes_effect.sh`
+**Fix.** After the proposal, the handler reads its own replica, which needs no majority. If that fails, the outcome is reported as unknown.
+
+**Test.** `TestConfigurationSucceedsIfTheTermEndsAfterItsCommit` fails without the fix, and the tester's script passed with it.

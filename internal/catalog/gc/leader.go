@@ -48,6 +48,7 @@ func (s *Service) RunLeader(ctx context.Context) {
 		})
 		workers.expireWorkers(scheduler.Now() - max(missedPollLimit*pollInterval, minWorkerTimeout))
 		if scheduler.Now()-startTime >= warmUpPollCount*pollInterval {
+			workers.isComplete.Store(true)
 			err = errors.Join(err, s.advanceMarking(ctx))
 		}
 		if err != nil && ctx.Err() == nil {

@@ -54,3 +54,26 @@ func TestStatusHasTheCauseOfAFailedConfirmation(t *testing.T) {
 		require.Equal(t, []string{cause.Error()}, worker.GetStatus().Failures)
 	})
 }
+
+func TestNewLeaderReportsNoSweepResultBeforeEveryWorkerCanHavePolled(t *testing.T) {
+	runWorker(t, gctest.Options{}, func(t *testing.T, worker *testWorker) {
+		worker.completeCycle()
+		cycle := gctest.CallCatalog(worker.Cluster, protocol.RunGC, &protocol.RunGCRequest{DryRun: true}).Cycle
+		worker.WaitUntil(func() bool {
+			response := worker.sendPoll(nil, nil)
+			worker.markShards(response.Shard)
+			return response.DryRunCycle == cycle
+		})
+		reportResult := func(address string) {
+			gctest.CallCatalog(worker.Cluster, protocol.PollGC,
+				&protocol.PollGCRequest{Address: address, DryRun: &protocol.DryRunResult{Cycle: cycle, BlockCount: 1}})
+		}
+		worker.ChangeLeader()
+		time.Sleep(time.Second)
+		reportResult("first")
+		require.Nil(t, worker.GetStatus().DryRun)
+		require.Zero(t, worker.GetStatus().SweptCycle)
+		reportResult("second")
+		worker.WaitUntil(func() bool { return worker.GetStatus().DryRun.GetBlockCount() == 2 })
+	})
+}

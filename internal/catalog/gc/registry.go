@@ -20,6 +20,8 @@ import (
 type registry struct {
 	// confirmationError is the result of the last confirmation of roots or of a sweep plan.
 	confirmationError atomic.Pointer[error]
+	// isComplete is true once the term has lasted warmUpPollCount poll intervals.
+	isComplete atomic.Bool
 
 	mutex   sync.Mutex
 	workers map[string]*workerState

@@ -74,18 +74,35 @@ func (s *Service) RegisterHandlers(mux *rpc.Mux) {
 
 func (s *Service) handleGetStatus(ctx context.Context, _ *protocol.Empty) (*protocol.GCStatus, error) {
 	return state.Query(ctx, s.options.Database, func(reader state.Reader) (*protocol.GCStatus, error) {
-		return s.GetStatus(reader), nil
+		return s.buildClientStatus(reader), nil
 	})
+}
+
+// buildClientStatus omits the results for which commands wait, until every reachable worker has had time to poll.
+func (s *Service) buildClientStatus(reader state.Reader) *protocol.GCStatus {
+	status := s.GetStatus(reader)
+	if !s.registry.Load().isComplete.Load() {
+		status.SweptCycle, status.DryRun = 0, nil
+	}
+	return status
 }
 
 func (s *Service) handleConfigure(
 	ctx context.Context, request *protocol.ConfigureGCRequest,
-) (*protocol.GCStatus, error) {
+) (status *protocol.GCStatus, err error) {
 	if _, err := configureCommand.Propose(ctx, s.options.Database, request); err != nil {
 		return nil, err
 	}
 	s.wakeup.Notify()
-	return s.handleGetStatus(ctx, nil)
+	// A linearizable read could fail with a code that tells the client that nothing has changed.
+	err = s.options.Database.ReadLocal(func(reader state.Reader) error {
+		status = s.buildClientStatus(reader)
+		return nil
+	})
+	if err != nil {
+		return nil, errcode.OutcomeUnknown.Errorf("read the status after the change: %s", err.Error())
+	}
+	return status, nil
 }
 
 func (s *Service) handleRun(ctx context.Context, request *protocol.RunGCRequest) (*protocol.RunGCResponse, error) {
