@@ -32,12 +32,34 @@ func (s *Service) RunLeader(ctx context.Context) {
 		err := s.readLocal(func(reader state.Reader) {
 			epoch, interval = GetEpoch(reader), GetSettings(reader).EpochInterval
 		})
-		if sched.Sleep(ctx, scheduler, interval) == nil && err == nil {
+		if s.epochTimer.waitForEpochEnd(ctx, scheduler, epoch, interval) == nil && err == nil {
 			s.logFailure(ctx, "advance epoch", s.advanceEpoch(ctx, epoch))
 			epochAdvanced.Notify()
 		}
 	}
 	_ = group.Wait() // The tasks return no error.
+}
+
+// epochTimer sums the time for which this replica has led during one epoch, so that short terms also end it. The time
+// between its terms does not count, because no lease can be renewed without a leader.
+type epochTimer struct {
+	epoch       uint64
+	elapsedTime time.Duration
+}
+
+func (t *epochTimer) waitForEpochEnd(
+	ctx context.Context, scheduler sched.Scheduler, epoch uint64, interval time.Duration,
+) error {
+	if t.epoch != epoch {
+		*t = epochTimer{epoch: epoch}
+	}
+	startTime := scheduler.Now()
+	if err := sched.Sleep(ctx, scheduler, max(interval-t.elapsedTime, 0)); err != nil {
+		t.elapsedTime += scheduler.Now() - startTime
+		return err
+	}
+	t.elapsedTime = 0
+	return nil
 }
 
 // advanceEpoch proposes the end of fromEpoch, with the results of a scan of the leases and directory clones.

@@ -62,6 +62,7 @@ type Service struct {
 	abandoned    *abandonedTransactions
 	allocations  *allocationReports
 	removalClock removalClock
+	epochTimer   epochTimer
 }
 
 // NewService returns the service of one catalog replica.

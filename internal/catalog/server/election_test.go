@@ -52,3 +52,20 @@ func TestNewLeaderReportsOnlySilentServersAsDown(t *testing.T) {
 		require.Less(t, time.Since(startTime), 2*time.Second)
 	})
 }
+
+func TestTermsShorterThanAnEpochAdvanceItAndRaiseTheStallAlert(t *testing.T) {
+	assignments := []string{"epoch_interval=10s", "cycle_interval=10s", "grace_period=10s"}
+	runCluster(t, assignments, func(t *testing.T, cluster *memorycluster.Cluster) {
+		for range 25 {
+			cluster.RestartTerm()
+			time.Sleep(4 * time.Second)
+		}
+		const expectedMessage = "no garbage collection cycle has completed for 1m40s"
+		require.Contains(t, formatAlerts(t, cluster), expectedMessage)
+
+		cluster.StopLeader()
+		time.Sleep(time.Minute)
+		cluster.RestartTerm()
+		require.Contains(t, formatAlerts(t, cluster), expectedMessage, "time without a leader ended an epoch")
+	})
+}
