@@ -72,7 +72,8 @@ func (r *blockReader) ReadWhole(ctx context.Context, request ReadRequest) (block
 	return r.serveBlock(ctx, request.GetKey(), &request)
 }
 
-// DeriveRanges returns a Range for each selected span. It fails as Read does, but reads only the index.
+// DeriveRanges returns a Range for each selected span. It fails as Read does, but reads only the index, unless
+// the block is a suspect: its failure may have been transient.
 func (r *blockReader) DeriveRanges(selection block.Selection) (ranges []block.Range, err error) {
 	err = r.disk.runOperation(func() error {
 		key := selection.GetKey()
@@ -81,7 +82,10 @@ func (r *blockReader) DeriveRanges(selection block.Selection) (ranges []block.Ra
 			return err
 		}
 		if r.tables.isSuspect(key) {
-			return errcode.Corrupt.Errorf("block %s is damaged on store %016x", key, uint64(r.disk.ID()))
+			_, content, err := r.readBlock(context.Background(), key, &ReadRequest{Selection: selection, IsCheck: true})
+			if content.Release(); err != nil {
+				return err
+			}
 		}
 		for _, span := range selection.Spans {
 			ranges = append(ranges, row.Pointer.DeriveRange(span))

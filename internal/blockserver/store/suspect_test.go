@@ -11,6 +11,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/store/storetest"
+	"github.com/timbrel-animation/cowstore/internal/model/block"
 )
 
 func flipMiddleByte(data []byte) error {
@@ -100,4 +101,19 @@ func TestR13DropByMemberFreesNothing(t *testing.T) {
 	require.ErrorIs(t, reclaimAll(f.Store), errcode.Unavailable)
 	f.restart()
 	f.requireReadable(blocks...)
+}
+
+func TestDeriveRangesReadsASuspectAgain(t *testing.T) {
+	f, blocks := newFixture(t), newBlocks(1, 1, 20000)
+	f.putBlocks(blocks, 1)
+	selection := block.SelectBlock(1, blocks[0].Pointer)
+	f.getDisk().SetReadFault(flipMiddleByte)
+	require.ErrorIs(t, f.CheckBlock(1, blocks[0].Pointer), errcode.Corrupt)
+	_, err := f.DeriveRanges(selection)
+	require.ErrorIs(t, err, errcode.Corrupt)
+
+	f.getDisk().SetReadFault(nil)
+	_, err = f.DeriveRanges(selection)
+	require.NoError(t, err)
+	require.Zero(t, f.Usage().MissingCount)
 }
