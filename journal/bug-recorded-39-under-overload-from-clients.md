@@ -9,3 +9,6 @@ Collected from the journal by a model: Overload from 2,000 clients leaves 12 of 
 
 Four more runs with 2,000 clients alternated between the code before and after that fix, on a busy VM. They served 1,250 and 2,001 reads/s in time before it, and 2,354 and 282 after it.
 That spread neither shows nor excludes a regression.
+
+**No script.** In virtual time it does not show: `TestOverloadedClusterHoldsItsPeakAndRecovers -clients 2000` served 69 reads/s within the limits.
+On real processes it needs saturated cores, and the runs above differ eightfold, so no threshold would be dependable.
