@@ -12,3 +12,6 @@ A tester, a model, saw it, and another isolated it. Promise: P18.
 
 `test/bugs/testdata/guides/large_machine_stays_emptier.sh` showed it in 6 of 6 runs, and its control passed in 3 of 3.
 It now writes 54 MiB instead of 64, which fit even if the uploads avoid the large machine.
+
+A fixer, a model, read the planner and wrote no code. The limit keeps three partitions writable without that machine (P4). An exchange would help only while sizes differ:
+with 40 of 43 equal partitions, the machine holds 93% of the data, and equal loads need 99%.

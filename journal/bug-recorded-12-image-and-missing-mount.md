@@ -29,3 +29,6 @@ which invited its deletion, and docs/placement.md says how to bring it back.
 **What remains.** The leader keeps the position in memory, so the image still wins if the leader changes while the original's server is down; the script now does that.
 The new leader then has the same inputs for the image as for a moved disk, so only a position in the catalog's stored state could tell them apart.
 The comparison also misses the last heartbeat interval, writes into the zeroed tail of a segment, and writes to the older of the two open segments.
+
+The first version reported the segment's length, which includes a write that failed for lack of space. A tester, a model, saw by reading that an intact, full disk would then be
+refused. The report now ends at the last live record; `TestReportedLogEndOmitsAFailedWrite` fails without that.

@@ -8,12 +8,14 @@ type LogPosition struct {
 	Offset  int64
 }
 
-// GetLogEnd returns the end of the newest segment, or nil if that is empty or was removed.
+// GetLogEnd returns the end of the newest segment's last live record, or nil. A segment's Length may exceed its file's.
 func (t *tables) GetLogEnd() *LogPosition {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if state := t.segments[t.header.LastSegment]; state != nil && state.UsedBytes > 0 {
-		return &LogPosition{state.id, state.Length}
+	if state := t.segments[t.header.LastSegment]; state != nil {
+		if extents := state.ListLiveExtents(); len(extents) > 0 {
+			return &LogPosition{state.id, extents[len(extents)-1].End}
+		}
 	}
 	return nil
 }
