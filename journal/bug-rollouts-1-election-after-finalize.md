@@ -1,6 +1,6 @@
 # rollouts-1: an election just after `upgrade finalize` ignores earlier shared locks
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who read the administrative calls for their behaviour at a change of leader.
 It breaks L1 and L2. Five running clients held shared locks from level 1, and a writer retried its exclusive locks. The leader was killed
@@ -12,4 +12,6 @@ registered, and then waits for nobody.
 
 v0.2.0 has it too, as upgrade-3. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/rollouts/election_after_finalize_ignores_shared_locks.sh`
+**Fix.** Each term awaits the leases of level 1 that have not registered. Cost: while such a client runs and uses no lock, exclusive locks wait 5 s after an election.
+
+**Test.** `TestLaterTermAwaitsLeasesOfLevel1` failed without the fix, and passes with it, as does the script.

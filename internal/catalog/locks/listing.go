@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/rpc"
 	"github.com/timbrel-animation/cowstore/internal/catalog/access"
 	"github.com/timbrel-animation/cowstore/internal/catalog/namespace"
@@ -28,6 +29,12 @@ func (s *Service) ListLocks(ctx context.Context, request *protocol.ListRequest) 
 	t, err := s.getTerm(ctx)
 	if err != nil {
 		return nil, err
+	}
+	t.mutex.Lock()
+	awaitedCount := len(t.listAwaitedNameHolders())
+	t.mutex.Unlock()
+	if awaitedCount > 0 {
+		return nil, errcode.Unavailable.Errorf("%d leases have yet to report their locks", awaitedCount)
 	}
 	return state.Query(ctx, s.database, func(reader state.Reader) (*protocol.ListLocksResponse, error) {
 		permissions, page := access.LoadPermissions(reader, rpc.GetPeer(ctx)), &protocol.ListLocksResponse{}

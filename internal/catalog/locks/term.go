@@ -3,6 +3,7 @@ package locks
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,8 +42,8 @@ type term struct {
 	holders, unreported map[uint64]*holder
 	// waiters has, by lease, the requests in progress that have blocked owners.
 	waiters map[uint64][]*protocol.TestLockRequest
-	// level1Leases may have granted themselves shared locks before the upgrade was finalized. The first term awaits their
-	// reports until level1ReportDeadline.
+	// level1Leases may have granted themselves shared locks before the upgrade was finalized. Unless they have
+	// registered, each term awaits their reports until level1ReportDeadline.
 	level1Leases         []uint64
 	level1ReportDeadline time.Duration
 }
@@ -79,9 +80,8 @@ type entry struct {
 func beginTerm(ctx context.Context, scheduler sched.Scheduler, database *state.Database) (*term, error) {
 	var level1Leases []uint64
 	if err := database.ReadLocal(func(reader state.Reader) error {
-		if currentTerm.Get(reader) == 0 {
-			level1Leases = namespace.ListLevel1Leases(reader)
-		}
+		level1Leases = slices.DeleteFunc(namespace.ListLevel1Leases(reader),
+			func(lease uint64) bool { return holderRows.Has(reader, state.NewKey(lease)) })
 		return nil
 	}); err != nil {
 		return nil, err
