@@ -29,7 +29,7 @@ func runCluster(t *testing.T, assignments []string, test func(*testing.T, *memor
 		for range 4 {
 			cluster.AddServer(storetest.NewUncrashableDisk(), 0).Start()
 		}
-		time.Sleep(5 * time.Second)
+		time.Sleep(4500 * time.Millisecond) // No term may reach the 5 s of the GC warm-up, or end together with an epoch.
 		test(t, cluster)
 	})
 }
