@@ -95,8 +95,15 @@ func appendPart(path string, offset uint64, part []byte) error {
 	return cmp.Or(err, file.Sync())
 }
 
+// publishCopy keeps an existing copy, because the sender's file may have been damaged since it was first sent.
 func (r *copyReceiver) publishCopy(partialPath string, request *protocol.WriteBackupCopyRequest) error {
-	err := os.Rename(partialPath, filepath.Join(r.directory, request.Name))
+	path := filepath.Join(r.directory, request.Name)
+	_, err := os.Stat(path)
+	if err == nil {
+		err = os.Remove(partialPath)
+	} else {
+		err = os.Rename(partialPath, path)
+	}
 	if err := cmp.Or(err, atomicfile.SyncDirectory(os.Open, r.directory)); err != nil {
 		return err
 	}

@@ -46,6 +46,22 @@ func TestEncryptedCopyNeedsTheAuthorityKey(t *testing.T) {
 	require.ErrorContains(t, err, "chunk 2")
 }
 
+func TestResentBackupDoesNotReplaceItsCopy(t *testing.T) {
+	receiver := &copyReceiver{directory: t.TempDir(), filePrefix: "c"}
+	for _, content := range []string{"intact", "damaged"} {
+		request := &protocol.WriteBackupCopyRequest{Name: "c1" + fileSuffix}
+		for _, part := range []string{content, ""} {
+			_, _, err := receiver.handleWrite(t.Context(), request, []byte(part))
+			require.NoError(t, err)
+			request.Offset += uint64(len(part))
+		}
+		stored, err := os.ReadFile(filepath.Join(receiver.directory, request.Name))
+		require.NoError(t, err)
+		require.Equal(t, "intact", string(stored))
+		require.NoFileExists(t, filepath.Join(receiver.directory, "."+request.Name))
+	}
+}
+
 func TestReceiverPublishesOnlyCompleteCopiesAndRotatesThem(t *testing.T) {
 	receiver := &copyReceiver{directory: t.TempDir(), filePrefix: "c"}
 	writePart := func(name string, offset uint64, part string) error {
