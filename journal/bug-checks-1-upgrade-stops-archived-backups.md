@@ -1,6 +1,6 @@
 # checks-1: An upgrade stops backups and garbage collection if the last backup was moved away
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, by reading. It is a regression: fd9302c has no such check. It breaks B5 and the changelog's
 statement that an upgrade from v0.2.0 needs only restarts.
@@ -14,10 +14,12 @@ fd9302c. The control, which moves the backups only after the new release has wri
 write. Only a successful backup creates that file, so the refusal lasts until an operator sets the schedule again. The same
 should follow whenever a leader of an earlier release has written the last backup, because the file then has an older name.
 
-Test: `test/bugs/testdata/checks/upgrade_stops_archived_backups.sh`.
-
 **Narrowed.** A leader that finds the last backup now writes the file at once, so the backup may be moved from then on.
 `TestBackupOfAnEarlierReleaseMayBeMovedOnceTheLeaderHasSeenIt` was seen to fail without that.
 
-What remains is a backup that was moved before. Its directory is then as empty as one that is not mounted, and the log does not say which
-release wrote a backup; adding that needs a feature level. Accepting it would let GC free blocks of the newest backup elsewhere (BR3).
+**Fix** for a backup that was moved before. A leader that marks the directory logs the backup's path with `/./` before the name, which
+earlier releases store and compare as they did. A path without it gets no strict check: the directory passes if it was modified since the
+time in the backup's name, less a minute for clock skew. An idle mount point still fails. `TestBackupOfAnEarlierReleaseMayBeMovedBeforeTheUpgrade`
+was seen to fail without that, and the tester's script passes.
+
+Cost: right after an earlier release's backup, a wrong directory that was modified at that time is accepted, as those releases accept any.

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/gc"
@@ -21,7 +23,8 @@ import (
 )
 
 const (
-	fileSuffix = ".backup"
+	fileSuffix     = ".backup"
+	fileTimeLayout = "20060102T150405Z"
 	// minPollInterval bounds the rate of retries when epochs are short.
 	minPollInterval = time.Second
 )
@@ -95,7 +98,7 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 	if status.IsLocal {
 		return s.writeDueLocalBackup(ctx, reader)
 	}
-	if err := s.checkSharedDirectory(status.Newest); err != nil {
+	if err := s.checkSharedDirectory(newestTable.Get(reader, singletonKey)); err != nil {
 		return err
 	}
 	if status.Schedule == nil || !isIntervalOver(status) && !gc.IsWaitingForBackup(reader) {
@@ -108,7 +111,9 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 	if err := s.markDirectory(written); err != nil {
 		return err
 	}
-	if _, err := recordBackupCommand.Propose(ctx, s.options.Database, written); err != nil {
+	logged := proto.CloneOf(written)
+	logged.Path = filepath.Dir(written.Path) + markedSeparator + filepath.Base(written.Path)
+	if _, err := recordBackupCommand.Propose(ctx, s.options.Database, logged); err != nil {
 		return err
 	}
 	s.rotateBackups(reader, status.Schedule, written)
@@ -118,7 +123,7 @@ func (s *Service) writeDueBackup(ctx context.Context, reader state.Reader) error
 func (s *Service) saveBackup(
 	ctx context.Context, reader state.Reader, schedule *protocol.BackupSchedule,
 ) (*protocol.BackupRecord, error) {
-	writeTime := s.options.Scheduler.WallTime().UTC().Format("20060102T150405Z")
+	writeTime := s.options.Scheduler.WallTime().UTC().Format(fileTimeLayout)
 	name := s.formatNamePrefix(reader.Revision()) + writeTime + fileSuffix
 	written := &protocol.BackupRecord{
 		Path: filepath.Join(schedule.Directory, name), Revision: reader.Revision(), Epoch: namespace.GetEpoch(reader),

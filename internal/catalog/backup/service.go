@@ -119,6 +119,7 @@ func (s *Service) GetStatus(reader state.Reader) *protocol.BackupStatus {
 	case status.Schedule.GetDirectory() == "":
 		status.Schedule = nil
 	case status.Newest != nil:
+		status.Newest.Path = filepath.Clean(status.Newest.Path)
 		epochCount := namespace.GetEpoch(reader) - status.Newest.Epoch
 		status.Age = int64(epochCount) * int64(namespace.GetSettings(reader).EpochInterval)
 	}

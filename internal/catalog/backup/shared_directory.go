@@ -5,9 +5,19 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/atomicfile"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+)
+
+const (
+	// markedSeparator precedes the file name in the logged path of a backup whose leader has marked the directory.
+	// Earlier releases mark none. They accept such a path, but would drop a new field, and diverge.
+	markedSeparator = "/./"
+	// maxClockSkew is tolerated between a leader and the file server.
+	maxClockSkew = time.Minute
 )
 
 // getMarkerPath returns the file that names the last backup in the directory of record. It outlasts that backup, which
@@ -36,5 +46,16 @@ func (s *Service) checkSharedDirectory(newest *protocol.BackupRecord) error {
 	if err == nil {
 		return s.markDirectory(newest) // An earlier release has written the backup.
 	}
+	if !strings.Contains(newest.Path, markedSeparator) && hasDirectoryChangedSince(newest) {
+		return nil // An earlier release has written the backup, and it was moved away.
+	}
 	return fmt.Errorf("the leader's backup directory is not the one that received the last backup: %w", err)
+}
+
+// hasDirectoryChangedSince is false for a mount point or an unshared directory that was last modified before the time
+// in the name of record.
+func hasDirectoryChangedSince(record *protocol.BackupRecord) bool {
+	writeTime, parseError := time.Parse(fileTimeLayout+fileSuffix, record.Path[strings.LastIndex(record.Path, "-")+1:])
+	info, err := os.Stat(filepath.Dir(record.Path))
+	return parseError == nil && err == nil && info.ModTime().After(writeTime.Add(-maxClockSkew))
 }
