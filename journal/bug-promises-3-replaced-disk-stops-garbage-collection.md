@@ -15,4 +15,8 @@ v0.2.0 passes the script. The tester attempted no fix.
 seen to fail without that. The wait itself cannot end within C17: the two running replicas have one state and its copy, exactly as in
 durability-3, where that state had diverged and its sweep freed a current file.
 
+**Narrowed.** While the comparisons confirm a copy, they pause for 2 s, or 8 times the hashing time, instead of 6 epochs. By extrapolation, a state
+of 15 GB is then confirmed in 9 minutes instead of 4 hours. `TestCopyIsComparedWithoutTheUsualPauses` was seen to fail without that.
+Cost: a ninth of a core on each replica for that pass. The script kills the replica before the first comparison, and still shows the bug.
+
 **Test.** `test/bugs/testdata/promises/replaced_disk_stops_garbage_collection.sh`

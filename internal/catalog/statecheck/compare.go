@@ -21,6 +21,9 @@ const (
 	intervalEpochCount = 6
 	minInterval        = 2 * time.Second
 	pauseFactor        = 100
+	// copyPauseFactor and minInterval apply while the comparisons confirm a copied state, because garbage collection
+	// needs every replica until then.
+	copyPauseFactor = 8
 	// maxHashingTime keeps a stall of the process from being multiplied by pauseFactor.
 	maxHashingTime = 3 * time.Second
 
@@ -35,7 +38,6 @@ var backoff = sched.Backoff{Initial: 10 * time.Millisecond, Limit: time.Second}
 func (s *Service) RunLeader(ctx context.Context) {
 	defer s.results.Store(nil)
 	var startKey []byte
-	var hashingTime time.Duration
 	interval := minInterval
 	_ = s.options.Database.ReadLocal(func(reader state.Reader) error { // After an error, the defaults apply.
 		startKey = cursorTable.Get(reader, cursorKey).GetStartKey()
@@ -43,15 +45,20 @@ func (s *Service) RunLeader(ctx context.Context) {
 		return nil
 	})
 	interval = cmp.Or(s.options.Interval, interval)
-	for pause := minInterval; sched.Sleep(ctx, s.options.Scheduler, pause) == nil; pause = max(interval,
-		pauseFactor*hashingTime) {
-		startKey, hashingTime = s.compareRange(ctx, startKey)
+	for pause := minInterval; sched.Sleep(ctx, s.options.Scheduler, pause) == nil; {
+		nextKey, hashingTime, hasConfirmedCopy := s.compareRange(ctx, startKey)
+		startKey, pause = nextKey, max(interval, pauseFactor*hashingTime)
+		if hasConfirmedCopy {
+			pause = min(pause, max(minInterval, copyPauseFactor*hashingTime))
+		}
 	}
 }
 
 // compareRange compares the range at startKey, and returns where the next comparison starts. A range is repeated until
 // a majority agrees and no replica is known to differ, so a mismatch is reported until it has been repaired.
-func (s *Service) compareRange(ctx context.Context, startKey []byte) (nextKey []byte, hashingTime time.Duration) {
+func (s *Service) compareRange(
+	ctx context.Context, startKey []byte,
+) (nextKey []byte, hashingTime time.Duration, hasConfirmedCopy bool) {
 	replicas := s.listReplicas()
 	hashes := make([]*protocol.StateHash, len(replicas))
 	// After any error, a hash stays nil, which makes its replica's result Unknown.
@@ -71,17 +78,17 @@ func (s *Service) compareRange(ctx context.Context, startKey []byte) (nextKey []
 			})
 		}
 		_ = group.Wait() // The tasks return no errors.
-		s.reportAgreement(ctx, compared, replicas, hashes)
+		hasConfirmedCopy = s.reportAgreement(ctx, compared, replicas, hashes)
 	}
 	agreed := s.recordResults(replicas, hashes)
 	if agreed == nil {
 		s.reportDivergence(ctx, compared, replicas, hashes)
-		return startKey, hashingTime
+		return startKey, hashingTime, false
 	}
 	if len(agreed.NextKey) == 0 {
 		s.passCount.Add(1)
 	}
-	return agreed.NextKey, hashingTime
+	return agreed.NextKey, hashingTime, hasConfirmedCopy
 }
 
 // recordResults returns the majority's hash, or nil if there is none or a replica has a mismatch.

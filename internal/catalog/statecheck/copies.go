@@ -26,15 +26,17 @@ func isConfirmed(hash *protocol.StateHash, hashes []*protocol.StateHash) bool {
 // reportAgreement tells each unconfirmed copy whose hash is confirmed. The next pass repeats a lost report.
 func (s *Service) reportAgreement(
 	ctx context.Context, compared *protocol.StateRange, replicas []*protocol.NodeStatus, hashes []*protocol.StateHash,
-) {
+) (isAccepted bool) {
 	for index, hash := range hashes {
 		if hash.GetIsUnconfirmedCopy() && isConfirmed(hash, hashes) {
 			callContext, cancel := s.options.Scheduler.WithTimeout(ctx, retryTimeout)
-			_, _ = protocol.ReportAgreement.Call(callContext, s.options.Caller, replicas[index].Address,
+			_, err := protocol.ReportAgreement.Call(callContext, s.options.Caller, replicas[index].Address,
 				&protocol.AgreedRange{Index: compared.Index, StartKey: compared.StartKey, NextKey: hash.NextKey})
+			isAccepted = isAccepted || err == nil
 			cancel()
 		}
 	}
+	return isAccepted
 }
 
 func (s *Service) handleAgreement(_ context.Context, agreed *protocol.AgreedRange) (*protocol.Empty, error) {

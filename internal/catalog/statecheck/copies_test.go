@@ -3,12 +3,15 @@ package statecheck
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
+	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/catalog/state"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/settings"
 )
 
 func (g *testGroup) copyLeaderState(t *testing.T, replicaIndex int) {
@@ -51,6 +54,31 @@ func TestCopyCountsAfterAWholePass(t *testing.T) {
 	require.Equal(t, []string{Match, Match, Match}, g.compareRanges(5))
 	g.setRow(0, 1)
 	require.Equal(t, []string{Divergent, Match, Match}, g.compareRanges(10))
+}
+
+// pauseSkipper skips the pauses between comparisons, and ends the leader's task at the first of an hour.
+type pauseSkipper struct {
+	sched.Scheduler
+	cancel context.CancelFunc
+}
+
+func (r pauseSkipper) Wait(ctx context.Context, signal <-chan struct{}, timeout time.Duration) bool {
+	if timeout == time.Hour {
+		r.cancel()
+	}
+	return signal != nil && r.Scheduler.Wait(ctx, signal, timeout)
+}
+
+func TestCopyIsComparedWithoutTheUsualPauses(t *testing.T) {
+	g := newTestGroup(t)
+	g.copyLeaderState(t, 2)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	options := &g.leader.options
+	options.Scheduler, options.Interval = pauseSkipper{sched.System, cancel}, time.Hour
+	options.GetSettings = func(state.Reader) settings.Settings { return settings.Settings{} }
+	g.leader.RunLeader(ctx)
+	require.Zero(t, g.machines[2].GetCopyIndex())
 }
 
 func TestCoverageNeedsEveryKey(t *testing.T) {

@@ -105,7 +105,7 @@ func (g *testGroup) ReadBarrier(context.Context) error { return nil }
 func (g *testGroup) compareRanges(comparisonCount int) []string {
 	var key []byte
 	for range comparisonCount {
-		key, _ = g.leader.compareRange(context.Background(), key)
+		key, _, _ = g.leader.compareRange(context.Background(), key)
 	}
 	return []string{g.leader.getResult("0"), g.leader.getResult("1"), g.leader.getResult("2")}
 }
