@@ -18,4 +18,8 @@ v0.2.0 has it too. The tester attempted no fix.
 The script's case has no fix within the other promises. The backup and the three servers are as in a run without the revocation, in
 which BR5 and BR6 require the restore and the user's access. Refusing `user revoke` while most servers are down would break A8.
 
+Two partial fixes were considered and not coded. Refusing `user add` until every server has answered would pass the script, but leave all other
+access, and the administrator could remove the silent server. Revoking the users that the audit log attributes to that administrator would leave
+their other changes, and at level 1 the log does not show which additions followed the restore.
+
 **Test.** `test/bugs/testdata/promises/restore_readmits_revoked_administrator.sh`
