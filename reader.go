@@ -153,7 +153,7 @@ func (r *Reader) IsIntact() (bool, error) {
 }
 
 // IsAvailable is IsIntact for the damage that a read or a scrub has already found. The servers read no file data. For a
-// file of over 256 blocks it normally takes one round trip, and may miss what was found in the last few seconds.
+// file of over 256 blocks it normally takes two round trips, and may miss what was found in the last few seconds.
 func (r *Reader) IsAvailable() (bool, error) {
 	return readVersion(r, func() (bool, error) { return r.content.IsAvailable(r.ctx) })
 }

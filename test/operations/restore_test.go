@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/timbrel-animation/cowstore"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
 	"github.com/timbrel-animation/cowstore/internal/network/connection"
@@ -261,6 +262,41 @@ func TestScheduledBackupsGateGarbageCollection(t *testing.T) {
 	waitUntil(t, "the restored catalog has a backup", func() bool {
 		return block.GetEra(callCatalog(f, protocol.GetBackupStatus, &protocol.Empty{}).Newest.GetRevision()) == 1
 	})
+}
+
+func TestVersionFreedAfterTheBackupIsNeitherClonedNorRestored(t *testing.T) {
+	f := startFixture(t, 3)
+	f.putFile("/intact", 2)
+	freedVersions := map[string]uint64{"/block": f.putFile("/block", 1), "/tree": f.putFile("/tree", 3)}
+	backupPath := f.downloadBackup()
+	for path := range freedVersions {
+		f.MustRun(t, "rm", path)
+	}
+	f.waitUntilFreed(block.ReplicaCount * 4 * clustertest.BlockSize)
+	f.MustRun(t, "gc", "run", "--wait") // The partition of the tree node may be swept last.
+	f.destroyCatalog()
+	f.restoreCatalog(backupPath)
+	f.WaitUntilHealthy(t)
+	f.MustRun(t, "config", "set", "retention=1h")
+
+	client := f.Dial(t)
+	for path, freedVersion := range freedVersions {
+		waitUntil(t, "a read of "+path+" reports the loss", func() bool {
+			return strings.Contains(f.Run(t, "get", path, "-").Stderr, "serves an intact copy")
+		})
+		_, err := client.Update(t.Context(), func(transaction *cowstore.Transaction) error {
+			_, err := transaction.Clone(t.Context(), path, "/intact", cowstore.Force())
+			return err
+		})
+		require.ErrorIs(t, err, cowstore.ErrCorrupt)
+		require.Contains(t, f.MustFail(t, 1, "clone", "--force", path, "/intact"), "would be unreadable")
+
+		f.MustRun(t, "clone", "--force", "/intact", path)
+		f.contents[path] = f.contents["/intact"]
+		require.Contains(t, f.MustFail(t, 1, "restore", path), "would be unreadable")
+		require.Contains(t, f.MustFail(t, 1, "restore", path, "--version", fmt.Sprint(freedVersion)), "would be unreadable")
+		f.requireContent(path)
+	}
 }
 
 func TestRestoreRefusesBadInputAndKeepsOldDisksOut(t *testing.T) {

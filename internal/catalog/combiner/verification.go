@@ -12,6 +12,7 @@ import (
 	"github.com/timbrel-animation/cowstore/internal/base/outage"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
+	"github.com/timbrel-animation/cowstore/internal/model/tree"
 )
 
 const (
@@ -71,6 +72,19 @@ func (t *verificationTable) removeEntry(removed *verification) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.entries = slices.DeleteFunc(t.entries, func(entry *verification) bool { return entry == removed })
+}
+
+// VerifyRootBlock implements namespace.Options.VerifyRootBlock.
+func (s *Service) VerifyRootBlock(ctx context.Context, root *protocol.Root) error {
+	term, err := s.getLeader(ctx)
+	if err != nil {
+		return err
+	}
+	decoded, err := tree.DecodeRoot(root)
+	if err != nil {
+		return err
+	}
+	return term.worker.blocks.VerifyIndexedRange(ctx, decoded.Family, decoded.Pointer.GetWholeRange())
 }
 
 // VerifyTree implements namespace.Options.VerifyTree.

@@ -45,6 +45,9 @@ func (s *Service) Commit(ctx context.Context, request *protocol.CommitRequest) (
 
 func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) (*protocol.CommitResult, error) {
 	refusal, err := s.verifyForeignTrees(ctx, command)
+	if err == nil && refusal == nil {
+		refusal, err = s.refuseFreedVersions(ctx, command)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -91,7 +94,6 @@ func (s *Service) proposeCommit(ctx context.Context, command *catalogpb.Commit) 
 func (s *Service) screenCommit(
 	ctx context.Context, command *catalogpb.Commit,
 ) (refusal *protocol.CommitResult, err error) {
-	database := s.options.Database
 	if peer := rpc.GetPeer(ctx); !peer.IsRegistered() {
 		err = s.readLocal(func(reader state.Reader) {
 			if cause := access.CheckCredentials(reader, peer); cause != nil {
@@ -100,26 +102,31 @@ func (s *Service) screenCommit(
 		})
 	}
 	isSmall := len(command.Request.Operations) <= maxUnmeteredOperationCount
-	isLevel1 := database.GetLocalLevel() < feature.Level2
+	isLevel1 := s.options.Database.GetLocalLevel() < feature.Level2
 	if err != nil || refusal != nil || isSmall && !isLevel1 {
 		return refusal, err
 	}
-	err = database.SimulateCommand(feature.Level2, func(tx *state.Tx) error {
+	result, err := s.simulateCommit(command)
+	if code := errcode.Classify(result.GetRefusal().Decode()); code == errcode.LimitExceeded || code == errcode.Corrupt {
+		refusal = result
+	}
+	return refusal, err
+}
+
+// simulateCommit executes command on this replica's state, and discards its writes. result may be nil.
+func (s *Service) simulateCommit(command *catalogpb.Commit) (result *protocol.CommitResult, err error) {
+	err = s.options.Database.SimulateCommand(feature.Level2, func(tx *state.Tx) error {
 		if GetEpoch(tx) == 0 {
 			return nil // The replica has an empty disk, and so no root directory.
 		}
-		var result *protocol.CommitResult
 		request := proto.CloneOf(command.Request) // Executing it replaces its inode paths.
 		cause := limitReads(tx, func() { result = executeCommit(tx, command.Caller, request, nil) })
 		if cause != nil {
 			result = newRefusal(cause)
 		}
-		if code := errcode.Classify(result.Refusal.Decode()); code == errcode.LimitExceeded || code == errcode.Corrupt {
-			refusal = result
-		}
 		return nil
 	})
-	return refusal, err
+	return result, err
 }
 
 // ResolveTransaction returns the transaction's committed result, or closes it and returns a refusal. It fails with

@@ -163,6 +163,9 @@ func New(options Options) *Server {
 		VerifyTree: func(ctx context.Context, base, root *protocol.Root) error {
 			return server.Combiner.VerifyTree(ctx, base, root)
 		},
+		VerifyRootBlock: func(ctx context.Context, root *protocol.Root) error {
+			return server.Combiner.VerifyRootBlock(ctx, root)
+		},
 		EstimatePreviousLeaderTime: server.NodeCheck.LeaderClock.EstimateTime,
 	})
 	server.Backups = backup.NewService(backup.Options{

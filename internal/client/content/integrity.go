@@ -22,11 +22,14 @@ func (r *Reader) IsIntact(ctx context.Context) (bool, error) {
 }
 
 // IsAvailable is IsIntact from the servers' indexes. For a long file it asks only about the partitions that the catalog
-// reports as damaged, which are normally none.
+// reports as damaged, which are normally none, and about the root.
 func (r *Reader) IsAvailable(ctx context.Context) (_ bool, err error) {
 	blocks, isLong := r.stream.client.blocks, r.tree.CountBlocks(r.Size()) > maxQueriedBlockCount
 	var damaged []uint32
 	if isLong {
+		if r.isRootLost(ctx) {
+			return false, nil
+		}
 		if damaged, err = blocks.ListDamagedPartitions(ctx); len(damaged) == 0 {
 			return err == nil, err
 		}
@@ -37,6 +40,13 @@ func (r *Reader) IsAvailable(ctx context.Context) (_ bool, err error) {
 		}
 		return blocks.VerifyIndexedRange(ctx, r.tree.Family, visible)
 	})
+}
+
+// isRootLost detects a version that was freed after the backup of a restored catalog. That damages no partition.
+func (r *Reader) isRootLost(ctx context.Context) bool {
+	root, blocks := r.tree.Pointer, r.stream.client.blocks
+	return !root.IsHole() &&
+		errors.Is(blocks.VerifyIndexedRange(ctx, r.tree.Family, root.GetWholeRange()), errcode.Corrupt)
 }
 
 // checkEachBlock reports whether verify passes each data block and tree node.

@@ -254,6 +254,17 @@ func TestDamagedFileCanBeOverwrittenButNotPatched(t *testing.T) {
 	h.requireContent(content, root)
 }
 
+func TestLongFileWhoseBlocksWereFreedIsNotAvailable(t *testing.T) {
+	h := newHarness(t, defaultMemoryLimits)
+	reader := h.openReader(h.createFile(h.generateBytes((maxQueriedBlockCount + 1) * testBlockSize)))
+	for _, expected := range []bool{true, false} {
+		isAvailable, err := reader.IsAvailable(ctx)
+		require.NoError(t, err)
+		require.Equal(t, expected, isAvailable)
+		h.cluster.DeleteBlocks(h.cluster.ListBlocks()...)
+	}
+}
+
 func TestWritingEqualContentReplacesEachLostBlock(t *testing.T) {
 	// 6 data blocks, 2 leaves and the root. The writer has the nodes in its cache.
 	for lostIndex := range 9 {

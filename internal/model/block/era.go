@@ -19,6 +19,11 @@ func GetEra(revision uint64) uint64 { return revision / RevisionStride }
 // GetCycleEra returns the era of a GC cycle.
 func GetCycleEra(cycle uint64) uint64 { return cycle / CounterStride }
 
+// GetTransactionEra returns the era in which the lease of transaction was issued.
+func GetTransactionEra(transaction TransactionID) uint64 {
+	return uint64(transaction.Lease()) / CounterStride
+}
+
 // SkipToNextEra adds whole strides to revision, until its era is after both its own and that of seenRevision.
 func SkipToNextEra(revision, seenRevision uint64) (uint64, error) {
 	era := GetEra(max(revision, seenRevision)) + 1
