@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -59,7 +58,7 @@ func RunBlockServer(ctx context.Context, node config.BlockServer) error {
 		return err
 	}
 	directories := listDirectories(server.Stores)
-	revocations := revocationFile(filepath.Join(directories[len(directories)-1], "REVOCATIONS"))
+	revocations := openRevocationFile(ctx, directories)
 
 	var mux rpc.Mux
 	server.RegisterHandlers(&mux)

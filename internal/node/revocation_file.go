@@ -42,6 +42,23 @@ func (f revocationFile) isDamaged(content []byte) bool {
 // Only the catalog and a restore read it. It never admits a user, because an old disk has an old list.
 type revocationFile string
 
+// openRevocationFile returns the file in the last of directories. It adds the lists of stores that were last before.
+func openRevocationFile(ctx context.Context, directories []string) revocationFile {
+	const name = "REVOCATIONS"
+	lastIndex := len(directories) - 1
+	file := revocationFile(filepath.Join(directories[lastIndex], name))
+	for _, directory := range directories[:lastIndex] {
+		list, err := revocationFile(filepath.Join(directory, name)).LoadList(ctx, nil)
+		if err == nil && proto.Size(list) > 0 {
+			err = file.saveList(ctx, list)
+		}
+		if err != nil {
+			slog.Warn("copy revoked credentials", "source_directory", directory, "path", file, "error", err)
+		}
+	}
+	return file
+}
+
 // RunSaver saves each new list of filter until ctx ends.
 // It is a task of its own, so that a stalled disk delays no revocation.
 func (f revocationFile) RunSaver(ctx context.Context, filter *revocationFilter) {

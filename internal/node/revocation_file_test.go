@@ -32,3 +32,12 @@ func TestNoFlippedBitChangesTheSavedRevocations(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, proto.Equal(expected, loaded))
 }
+
+func TestSavedRevocationsSurviveTheAdditionOfAStore(t *testing.T) {
+	ctx, directories := t.Context(), []string{t.TempDir(), t.TempDir()}
+	saved := &protocol.RevocationList{CredentialIds: []uint64{7}}
+	require.NoError(t, openRevocationFile(ctx, directories[:1]).saveList(ctx, saved))
+	loaded, err := openRevocationFile(ctx, directories).LoadList(ctx, nil)
+	require.NoError(t, err)
+	require.Equal(t, saved.CredentialIds, loaded.CredentialIds)
+}
