@@ -1,6 +1,6 @@
 # rollouts-6: a slow `upgrade status` or `clone -r` deposes a healthy leader
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who read the leader's checks of its links. It breaks O4 and D4, and is what remains of health-4.
 On a cluster without other clients, with one block server paused, `upgrade status` made the leader resign, with three and with five
@@ -14,4 +14,5 @@ After two such resignations, `catalog remove` of the third replica, the leader, 
 
 v0.2.0 has it too. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/rollouts/upgrade_status_deposes_leaders.sh`
+**Fix.** Every request of a user counts while it is pending. `TestProbesDuringASlowAdministrativeRequestDeposeNoLeader` was seen to fail without that,
+and the tester's script passes. Cost: a client that waits for a lock now also counts as evidence that clients reach the leader.

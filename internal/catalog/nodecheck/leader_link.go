@@ -27,7 +27,7 @@ type ClientCounters struct {
 	requestCount, essentialCount, redirectCount atomic.Uint64
 	// faultDeadline is the scheduler time until which clients are presumed not to reach the node, or 0.
 	faultDeadline atomic.Int64
-	// pendingCount is the number of essential requests in progress, and of requests that are still arriving.
+	// pendingCount is the number of requests that are in progress or still arriving.
 	pendingCount atomic.Int64
 	hosts        hostTable
 }
@@ -59,9 +59,9 @@ func (c *ClientCounters) WrapHandler(method *rpc.Descriptor, next rpc.Handler) r
 		if isEssential {
 			c.essentialCount.Add(1)
 			c.faultDeadline.Store(0)
-			c.AddPendingRequests(ctx, 1)
-			defer c.AddPendingRequests(ctx, -1)
 		}
+		c.AddPendingRequests(ctx, 1)
+		defer c.AddPendingRequests(ctx, -1)
 		response, err := next(ctx, body, payload)
 		if errors.Is(err, errcode.NotLeader) {
 			c.redirectCount.Add(1)

@@ -138,6 +138,20 @@ func TestProbesDuringASlowRequestDeposeNoLeader(t *testing.T) {
 	})
 }
 
+func TestProbesDuringASlowAdministrativeRequestDeposeNoLeader(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startLinkCluster(t)
+		handler := c.service.Clients.WrapHandler(protocol.GetUpgradeStatus.Descriptor,
+			func(ctx context.Context, _, _ []byte) (rpc.Message, error) {
+				return rpc.Message{}, sched.Sleep(ctx, sched.System, time.Hour)
+			})
+		go func() { _, _ = handler(feature.WithCaller(t.Context(), feature.Caller{Host: "client"}), nil, nil) }()
+		sendRequests(t, &c.followerClients, "client", protocol.GetSettings.Descriptor, 0, errcode.NotLeader)
+		time.Sleep(time.Minute)
+		require.Zero(t, c.resignationCount.Load())
+	})
+}
+
 func TestLeaderThatOnlyABusyMinorityReachesResigns(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startLinkCluster(t)
