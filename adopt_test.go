@@ -109,7 +109,8 @@ func TestAdoptedFileKeepsTheRemovalOfSaveAsDeleted(t *testing.T) {
 	runClient(t, func(t *testing.T, _ *clienttest.Cluster, client *clienttest.Client) {
 		_, file := client.BeginEdit("/a", 0, patchA)
 		require.NoError(t, file.SaveAsDeleted("/recovered"))
-		expireLease(client, func() {})
+		// Retention is 0, so no epoch may begin between the commit and the restore.
+		expireLease(client, func() { time.Sleep(clienttest.EpochInterval / 2) })
 		require.NoError(t, commitAdoptedFile(t, client, file))
 		require.ErrorIs(t, getError(client.Stat(t.Context(), "/recovered")), fs.ErrNotExist)
 		client.MustUpdate(func(transaction *cowstore.Transaction) error { return transaction.Restore("/recovered") })

@@ -59,6 +59,7 @@ type Cluster struct {
 	// routes[i] is the route of partition i+1.
 	routes        []*protocol.Route
 	downAddresses []string
+	clients       []*blockio.Client
 }
 
 var clientIdentity = rpc.Peer{Name: "test", Role: rpc.RoleServer}
@@ -87,8 +88,13 @@ func Start(t interface{ Cleanup(func()) }, serverCount int) *Cluster {
 	return c
 }
 
-// Close stops the servers and closes their stores.
+// Close closes the clients, whose prefetches would otherwise retry, and stops the servers and closes their stores.
 func (c *Cluster) Close() {
+	c.mutex.Lock()
+	for _, client := range c.clients {
+		client.Close()
+	}
+	c.mutex.Unlock()
 	for _, server := range c.Servers {
 		server.Stop()
 	}
@@ -105,7 +111,11 @@ func (c *Cluster) NewClient(options blockio.Options) *blockio.Client {
 	}
 	options.Catalog = catalogclient.New(options.Scheduler, options.Caller, []string{CatalogAddress},
 		cmp.Or(options.Timeout, 30*time.Second))
-	return blockio.New(options)
+	client := blockio.New(options)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.clients = append(c.clients, client)
+	return client
 }
 
 // NewCatalogClient returns a catalog client that calls through caller.
