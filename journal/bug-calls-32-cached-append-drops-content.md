@@ -11,3 +11,6 @@ A fixer, a model, found it while fixing scripts-23. The file kept only the appen
 **Test.** `test_append_keeps_the_content_or_raises` was seen to fail without the fix.
 
 **Cost.** Appending through these caches needs a recent fsspec.
+
+After this fix, a new tester, a model, saw appends keep the content or raise with five releases of fsspec, and three of them refuse a valid
+append (wrappers-8).

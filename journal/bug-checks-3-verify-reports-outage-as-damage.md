@@ -18,3 +18,6 @@ counted as the verification that `gc resume` requires.
 **Test.** `TestCatalogOutageFailsTheCheckAndIsNoDamage` was seen to fail without the fix. The script passes.
 
 **Cost.** Damage that was found before the outage is listed only by the next run.
+
+After this fix, a new tester, a model, paused all replicas at 12 points of `verify`, with and without `--data`: each run exited 5 and listed
+no damage.

@@ -18,3 +18,6 @@ called `stat`, as documented.
 **Second fix.** A client without recent block servers now asks the leader for the routes of four partitions, after its first poll of the membership and then
 every 10 minutes. `TestClientWithoutALeaseFindsAReplacedCatalog` was seen to fail without it. On real processes, a Python client that had only called `stat`
 resumed after the replacement. A client that is suspended before that poll, in its first 500 ms, is still a new one.
+
+After this fix, a new tester, a model, suspended stat-only Python clients of an administrator and of a read-only user during a replacement,
+and stopped one block server; both resumed.

@@ -16,3 +16,6 @@ v0.2.0 has it too. The tester attempted no fix.
 **Test.** `TestOutageAfterAChangeIsNoRefusal`, for `server remove`, was seen to fail without the fix. The script passes.
 
 **Cost.** None.
+
+After this fix, a new tester, a model, saw `gc run --wait` exit 1 in an outage, while an unknown server and an absent backup directory kept
+the exit codes 3 and 2.

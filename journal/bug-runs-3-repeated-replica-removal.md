@@ -14,3 +14,6 @@ only when its log has no later change of the membership. A mistyped name still f
 **Cost.** One more request to each replica, and up to 3 s if one is silent and no listed one leads.
 
 **Test.** `TestRepeatedRemovalSucceedsOnlyIfItsTargetIsAbsent` failed with the condition reverted.
+
+After this fix, a new tester, a model, removed a running and a paused leader (exit code 0), and saw a mistyped name, also beside a paused
+leader, and a repeated removal exit 3.

@@ -13,3 +13,6 @@ The tester of scripts, a model, found it. An `io.TextIOWrapper` around a transac
 
 **Cost.** A commit with such a file scans the heap, which took 31 ms for a million objects. A writer that only its `close()` completes, such as `GzipFile`, must
 still be closed before the commit; its later writes raise.
+
+After this fix, a new tester, a model, saw nested, detached and reading wrappers commit their text, but not a wrapper that `gc.freeze()` had
+hidden from the search.

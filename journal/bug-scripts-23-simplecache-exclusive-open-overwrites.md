@@ -12,3 +12,6 @@ so that the cache does not serve it. `filecache::` had the same bug.
 **Test.** `test_exclusive_mode_of_a_cache_replaces_no_file` was seen to fail without the fix. It and the script pass with both releases of fsspec.
 
 **Cost.** `FileExistsError` comes from `close()`, not from `open`. The fix depends on the names of three methods of fsspec.
+
+After this fix, a new tester, a model, saw mode `x` create absent files through both caches with fsspec 2022.11 and 2026.9, also in a
+transaction that had removed the path, and found wrappers-7.

@@ -20,3 +20,6 @@ fsspec 2022.11, and for all four wrappers with 2026.9. They and the script pass 
 
 **Cost.** The package changes two classes of fsspec. A wrapper's transaction now has the rules of any other: reads see the committed state, and another thread's
 change or a nested transaction raises `ValueError`.
+
+After this fix, a new tester, a model, ran 30 programs through five wrappers and five releases of fsspec: plain commits and aborts held, an
+unrelated write through the shared instance is now aborted with a wrapper's transaction, and it found wrappers-1 to wrappers-5.

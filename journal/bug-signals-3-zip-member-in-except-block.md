@@ -12,3 +12,6 @@ exception again. fd9302c commits the archive with fsspec 2026.9.
 **Test.** `test_zip_member_that_is_opened_in_an_except_block_commits` was seen to fail without the fix. It and the script pass with fsspec 2022.11 and 2026.9.
 
 **Cost.** None.
+
+After this fix, a new tester, a model, saw a member that a `finally` clause wrote commit, and a new exception abort the archive, but not the
+handled one raised again (wrappers-6).

@@ -1,0 +1,10 @@
+# wrappers-7: a `with` block of `open_files` through `simplecache::` or `filecache::` commits a truncated version before the complete one
+
+Status: open
+
+Found by a tester, a model, that ran the same programs with this package and with that of v0.2.0. It breaks PY2.
+v0.2.0 has it too. It shows with fsspec 2022.11, 2025.3 and 2026.9.
+
+**Cause**, from reading. fsspec's `commit_many` uploads the local files before it flushes them, and again when it closes them.
+
+**Test.** `test/bugs/testdata/wrappers/cached_open_files_commits_truncated_version.sh` showed it, and its control passed.
