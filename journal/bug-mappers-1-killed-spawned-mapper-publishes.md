@@ -10,3 +10,5 @@ inherited descriptor. Both closed their descriptors, the launcher exited, and th
 **Fix.** It does so only if no process but the opener has closed a descriptor of the handle. Cost: none.
 
 **Test.** `testKilledMapperAfterExec` failed without the fix, and passes with it, as does the tester's script.
+
+The tester repeated its script on the fix, and the writes went to a recovery name.

@@ -8,3 +8,5 @@ two of its requests. After 5 s the timer committed half of the call, and a kill 
 **Fix.** The mount waits only before a call, or once that has appended 1 MiB. It drops the request of a thread that was killed during the wait. Cost: none.
 
 **Test.** `TestWaitForUploadsSplitsNoCall` failed without the fix, and passes with it, as does the tester's script.
+
+The tester repeated the kill and a pause of 7 s on the fix, and the `writev` arrived in one piece.

@@ -44,3 +44,5 @@ A developer, a model, reversed the default. If the replica's record does not cov
 The script's first save, `scene@` beside 1,024 other entries, was then refused too. A new file in such a directory therefore also lists 64 entries from its own name without the extension.
 
 `TestSaveByRenameBesideEarlierReplicas` failed at level 1 without the fix, and passes with it, as does the script. Cost: that second listing, and [mount-71](bug-mount-71-undecidable-save-is-refused.md).
+
+A new tester, a model, saved in turn on two mounts with `sed -i`, `rsync` and `os.replace` among 1,100 entries, and with Git, beside v0.1.0 replicas, and got a false `EBUSY` only for a rename from another directory (mount-71).

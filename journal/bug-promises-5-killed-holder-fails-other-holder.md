@@ -15,3 +15,5 @@ if all are within its exclusive ranges and no other handle wrote those bytes. Bo
 
 What remains: writes outside the holder's ranges, over 64 MiB or 4,096 ranges, and drafts with mappings, appends, truncations or changed attributes. Those may depend on the killed holder's writes.
 `promises-5_killed_holder_fails_writer_outside_range.sh` shows the first.
+
+A new tester, a model, saw the survivor keep its writes beside remote commits, remote renames, extensions and a second kill, but found mappers-2 and mappers-3, and saw the release of a second lock of a killed process commit them early (mount-53).

@@ -14,3 +14,5 @@ that the log lacks. The second process opens the shorter log and writes behind t
 **Fix,** by a developer, a model. While a connection has a failed file of the database open, `NAME-wal` cannot be opened, changed or removed on that mount. The files stay as after a
 crash, and the first connection afterwards rebuilds `db-shm`. `testRefusedLog` and `testRefusedCheckpoint` failed without the fix, and pass with it, as does the script.
 Cost: new connections fail until all earlier ones have closed.
+
+A new tester, a model, ran about 40 random sequences of 45 steps (three SQLite processes, mostly in WAL mode, with kills and changes of the quota), and saw no corruption, SIGBUS or database that stayed blocked; 1 of 17 on ab063ef reported corruption.

@@ -12,3 +12,5 @@ conflicts with the holder's own commit.
 
 **Fix.** A writer's release leaves an empty draft on another inode to the waiter's own lock, as if that were on another mount.
 `TestUnlockLeavesTruncationOfAnotherVersion` failed without that, and passes with it, as does the script. Cost: that truncation is committed later.
+
+A new tester, a model, ran 20 orders of a holder and waiters that lock, close or are killed, and no unlock failed; 9 did on ab063ef.

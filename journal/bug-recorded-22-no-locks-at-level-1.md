@@ -29,3 +29,5 @@ and it stayed after the writer was killed, which breaks M5 for every `cp`. It is
 
 `mkdir` and `rmdir` are unchanged. By reading, a leader of v0.2.0 refuses a commit with a condition on names at level 1. An exclusive name lock around `mkdir`
 would give a concurrent `mkdir -p` `EEXIST` before the directory exists.
+
+A new tester, a model, killed or paused the leader 8 times after an `O_EXCL` creation at level 1: the other mount always got `EEXIST`, within 2.4 s, and won the name too in 5 of 8 rounds on ab063ef.

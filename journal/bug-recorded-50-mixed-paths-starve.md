@@ -46,3 +46,5 @@ A tester, a model, found that remainder independently, as guides-7 (M17, GO9), w
   and on fd9302c. `close` returned only after the other writer had stopped, and nothing was logged. Alone, the append took 29 s. At 1 Mbit/s, it committed at its fifth upload.
 - A client behind 400 kbit/s edited every 64th block of 4 KiB in 96 MiB with `Rebase`, while another edited their successors every 7 s. It got `ErrConflict` after 295 s,
   in 2 of 2 runs. Beside one such commit, it succeeded in 147 s.
+
+A new tester, a model, appended 3 to 7 MB across paused block servers, a paused catalog, signals, a kill and ended leases, lost no acknowledged byte, and found mappers-4.

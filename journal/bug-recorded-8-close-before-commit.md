@@ -28,3 +28,5 @@ No fix is possible without tracing: the `close` looks like that of a duplicate, 
 whose RELEASE has no result. The script now has a non-dumpable writer on a mount without root.
 
 A new tester, a model, got `EDQUOT` from all 42 last `close` calls beside seven kinds of idle descriptor without root, but found that the check for a conflict misreports a removed grant (quotas-5).
+
+A new tester, a model, closed beside ten kinds of mapping and saw no early commit or deadlock, but beside a thread that kept reading the first mapped page, another mount read the old version after 25 of 100 closes.

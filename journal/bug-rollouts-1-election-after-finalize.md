@@ -15,3 +15,5 @@ v0.2.0 has it too, as upgrade-3. The tester attempted no fix.
 **Fix.** Each term awaits the leases of level 1 that have not registered. Cost: while such a client runs and uses no lock, exclusive locks wait 5 s after an election.
 
 **Test.** `TestLaterTermAwaitsLeasesOfLevel1` failed without the fix, and passes with it, as does the script.
+
+A new tester, a model, killed the leader three times from just after `upgrade finalize`, and a shared `flock` from level 1 excluded another mount each time, as it also did on ab063ef.

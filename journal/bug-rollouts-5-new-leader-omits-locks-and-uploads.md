@@ -12,3 +12,5 @@ heartbeat yet. `ListLocks` in `internal/catalog/locks/listing.go` answers while 
 v0.2.0 has it too: it showed no bytes, and none of four shared locks. The tester attempted no fix.
 
 **Test.** `test/bugs/testdata/rollouts/new_leader_omits_locks_and_uploads.sh`
+
+A new tester, a model, paused a mount and killed the leader, and `lock ls` listed the other mount's lock after a wait of 1.6 s.

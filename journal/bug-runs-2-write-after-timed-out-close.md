@@ -12,3 +12,5 @@ The cluster was healthy about 210 ms later, and `isQueuedBehindTimeout` refused 
 **Cost.** In an outage, a request directly after a timed-out close waits for its own timeout.
 
 **Test.** `TestOnlyRequestsThatTheKernelQueuesFailAfterATimeout` failed without the fix. The first test is unchanged.
+
+A new tester, a model, wrote and appended directly after timed-out closes in four outages: no failed save was published, and each acknowledged append arrived once.

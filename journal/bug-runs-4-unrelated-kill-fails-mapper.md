@@ -15,3 +15,5 @@ A killed fork of one of those ancestors, such as a subshell, looks exactly like 
 A process that maps the file after its `execve` counts too: see [mappers-1](bug-mappers-1-killed-spawned-mapper-publishes.md).
 
 **Test.** `testMappingBesideUnrelatedKill` failed without the fix, and passes with it. The loop then passed 1,129 of 1,129 runs. The test that failed is unchanged.
+
+A new tester, a model, killed orphaned mappers, and found mappers-1: the writes of one that had called `execve` were published.
