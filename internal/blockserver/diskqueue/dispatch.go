@@ -18,6 +18,8 @@ const (
 	exclusiveTime = 40 * time.Millisecond
 	// Puts yield to reads for the time of batchingBytes, up to maxBatchingDelay, and so form larger groups.
 	batchingBytes, maxBatchingDelay = 48 << 20, 400 * time.Millisecond
+	// After readDeadline, a read precedes the other classes, unless the start tag of reads leads by maxReadTagLead.
+	readDeadline, maxReadTagLead = 120 * time.Millisecond, time.Second
 )
 
 func (q *Queue) estimateRunningTime() time.Duration {
@@ -91,14 +93,16 @@ func (c Class) divideByShare(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) / policies[c].share)
 }
 
-// preferDelayedRead gives the turn of next to a read that has already waited for one group of writes. The other classes
-// get their time back afterwards.
+// preferDelayedRead gives the turn of next to a read that has waited for a group of writes, or for readDeadline. The
+// other classes get their time back afterwards.
 func (q *Queue) preferDelayedRead(next *Ticket) *Ticket {
 	reads := &q.classes[Read]
-	if next.request.Class == Read || reads.startTag-q.virtualTime >= maxTagLead {
+	if next.request.Class == Read || reads.startTag-q.virtualTime >= maxReadTagLead {
 		return next
 	}
-	isDelayed := func(t *Ticket) bool { return t.enqueueTime < q.lastWriteEndTime }
+	isDelayed := func(t *Ticket) bool {
+		return t.enqueueTime < max(q.lastWriteEndTime, q.scheduler.Now()-readDeadline)
+	}
 	return cmp.Or(reads.findNextTicket(isDelayed), next)
 }
 

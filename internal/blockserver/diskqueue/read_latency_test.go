@@ -65,6 +65,9 @@ func TestOrderOfReadsAndLargeWrites(t *testing.T) {
 	}{
 		"a large put joins no group":       {[]diskqueue.Request{put, put, largePut}, [][]any{{0}, {1}, {2}}},
 		"reads precede an older large put": {[]diskqueue.Request{read, largePut, read, read}, [][]any{{0}, {2}, {3}, {1}}},
+		"reads beyond their deadline precede repair": {
+			[]diskqueue.Request{read, repair, read, read, read, read}, [][]any{{0}, {2}, {3}, {4}, {5}, {1}},
+		},
 		"reads that have waited for a put precede repair": {
 			[]diskqueue.Request{put, repair, read, read, read, read}, [][]any{{0}, {2}, {3}, {4}, {5}, {1}},
 		},
