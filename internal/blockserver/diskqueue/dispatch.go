@@ -42,9 +42,12 @@ func (q *Queue) hasCapacity() bool {
 // enqueueTicket gives no credit for the time during which a class or a user was idle.
 func (q *Queue) enqueueTicket(t *Ticket) {
 	class := &q.classes[t.request.Class]
-	if class.findNextTicket(func(*Ticket) bool { return true }) == nil {
-		class.startTag = max(class.startTag, q.virtualTime)
+	minStartTag := q.virtualTime
+	if head := class.findNextTicket(func(*Ticket) bool { return true }); head != nil {
+		// A class that waits gains credit for only its next ticket.
+		minStartTag -= head.request.Class.divideByShare(q.speed.estimateTime(head.request.Cost))
 	}
+	class.startTag = max(class.startTag, minStartTag)
 	t.user.startTag = max(t.user.startTag, class.virtualTime)
 	t.state, t.enqueueTime, t.user.waiting = stateWaiting, q.scheduler.Now(), append(t.user.waiting, t)
 	q.dispatchTickets()
@@ -72,7 +75,7 @@ func (q *Queue) dispatchTickets() {
 		var next *Ticket
 		for class := range q.classes {
 			candidate := q.classes[class].findNextTicket(canRun)
-			if candidate != nil && (next == nil || q.computeFinishTag(candidate) < q.computeFinishTag(next)) {
+			if candidate != nil && (next == nil || q.computeDispatchTag(candidate) < q.computeDispatchTag(next)) {
 				next = candidate
 			}
 		}
@@ -84,10 +87,17 @@ func (q *Queue) dispatchTickets() {
 	}
 }
 
-// computeFinishTag returns the start tag that t's class will have after t. It puts short work before long work.
-func (q *Queue) computeFinishTag(t *Ticket) time.Duration {
+// computeDispatchTag returns the start tag that t's class will have after t. It puts short work before long work.
+func (q *Queue) computeDispatchTag(t *Ticket) time.Duration {
+	if q.isSheddingReads() {
+		return q.classes[t.request.Class].startTag
+	}
 	return q.classes[t.request.Class].startTag + t.request.Class.divideByShare(q.speed.estimateTime(t.request.Cost))
 }
+
+// isSheddingReads reports whether refusals bound the delay of reads. Any time that puts yielded would then only admit
+// more reads.
+func (q *Queue) isSheddingReads() bool { return q.scheduler.Now() < q.sheddingEndTime }
 
 func (c Class) divideByShare(duration time.Duration) time.Duration {
 	return time.Duration(float64(duration) / policies[c].share)
@@ -97,7 +107,7 @@ func (c Class) divideByShare(duration time.Duration) time.Duration {
 // other classes get their time back afterwards.
 func (q *Queue) preferDelayedRead(next *Ticket) *Ticket {
 	reads := &q.classes[Read]
-	if next.request.Class == Read || reads.startTag-q.virtualTime >= maxReadTagLead {
+	if next.request.Class == Read || q.isSheddingReads() || reads.startTag-q.virtualTime >= maxReadTagLead {
 		return next
 	}
 	isDelayed := func(t *Ticket) bool {

@@ -68,3 +68,31 @@ func TestLightUserOvertakesAFarmButDoesNotStarveIt(t *testing.T) {
 		require.Greater(t, farmCount.Load(), int64(200/5))
 	})
 }
+
+func TestPutsThatWaitBesideParallelReadsDoNotStarveRepairWrites(t *testing.T) {
+	runDevice(t, 8, 4*time.Millisecond, func(t *testing.T, d *device) {
+		startWriter := func(class diskqueue.Class) {
+			d.workers.Go(func() {
+				for d.ctx.Err() == nil {
+					ticket, err := d.Admit(diskqueue.Request{Class: class, Cost: blockCost})
+					if err != nil {
+						time.Sleep(d.serviceTime)
+						continue
+					}
+					if group, _ := ticket.WaitToWrite(d.ctx, class); len(group) > 0 {
+						time.Sleep(200 * time.Millisecond)
+					}
+					ticket.Release()
+				}
+			})
+		}
+		d.startWorkers(8, diskqueue.Read, "user", blockCost)
+		for range 12 {
+			startWriter(diskqueue.Put)
+		}
+		time.Sleep(5 * time.Second)
+		startWriter(diskqueue.Repair)
+		time.Sleep(10 * time.Second)
+		require.GreaterOrEqual(t, d.GetStatistics()[diskqueue.Repair].Completed.Seeks, int64(5))
+	})
+}

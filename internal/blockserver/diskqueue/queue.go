@@ -29,6 +29,9 @@ const (
 // activityWindow is how long a class is expected to use its share after its last request.
 const activityWindow = 100 * time.Millisecond
 
+// sheddingWindow is how long the queue counts as shedding reads after it has refused one with a RefusalDelay.
+const sheddingWindow = time.Second
+
 // A class without maxDelay is never refused, because servers bound its concurrency.
 var policies = [ClassCount]struct {
 	name     string
@@ -82,6 +85,7 @@ type Queue struct {
 	runningReads     Cost
 	runningWrite     *Ticket
 	lastWriteEndTime time.Duration
+	sheddingEndTime  time.Duration
 	// progressTime is the later of the last completion and the start of the busy period.
 	progressTime time.Duration
 	failure      error
@@ -113,7 +117,8 @@ type userState struct {
 
 // New returns an empty Queue.
 func New(scheduler sched.Scheduler) *Queue {
-	q := &Queue{scheduler: scheduler, repaidAt: map[string]time.Duration{}, lastWriteEndTime: scheduler.Now()}
+	q := &Queue{scheduler: scheduler, repaidAt: map[string]time.Duration{}}
+	q.lastWriteEndTime, q.sheddingEndTime = scheduler.Now(), scheduler.Now()
 	q.speed.seekNanoseconds, q.speed.byteNanoseconds = initialSeekNanoseconds, initialByteNanoseconds
 	for class := range q.classes {
 		q.classes[class].activeUntil = scheduler.Now()
@@ -135,6 +140,9 @@ func (q *Queue) Admit(request Request) (*Ticket, error) {
 		request.Class == Put && !request.IsDeferrable && min(ahead.Bytes, q.heldBytes) >= MaxPutBytes
 	if isOverloaded {
 		class.RefusedCount++
+		if request.Class == Read && request.RefusalDelay > 0 {
+			q.sheddingEndTime = q.scheduler.Now() + sheddingWindow
+		}
 	}
 	if request.Class == Read {
 		delay = q.estimateReadCost(ahead)

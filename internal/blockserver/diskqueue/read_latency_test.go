@@ -104,3 +104,16 @@ func TestHungDiskAnnouncesAtLeastItsWaitingReads(t *testing.T) {
 		}
 	})
 }
+
+func TestPutYieldsNothingWhileReadsAreShed(t *testing.T) {
+	runHardDisk(t, 100, func(t *testing.T, d *device) {
+		read := diskqueue.Request{Class: diskqueue.Read, Cost: blockCost}
+		admitted, err := d.Admit(read)
+		require.NoError(t, err)
+		_, err = d.Admit(diskqueue.Request{Class: diskqueue.Read, Cost: blockCost, RefusalDelay: 1})
+		require.Error(t, err)
+		admitted.Release()
+		largePut := diskqueue.Request{Class: diskqueue.Put, Cost: diskqueue.Cost{Seeks: 1, Bytes: 16 << 20}}
+		require.Equal(t, [][]any{{0}, {1}, {2}}, d.listTurns(t, read, largePut, read))
+	})
+}
