@@ -111,6 +111,12 @@ def _find_exit_exception() -> BaseException | None:
     return None
 
 
+def _find_failure(exception_at_open: BaseException | None) -> BaseException | None:
+    """Return the exception that has left a file's block, or else one that began after its open and is being handled."""
+    handled = sys.exc_info()[1]
+    return _find_exit_exception() or (None if handled is exception_at_open else handled)
+
+
 class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  # The stubs of io conflict.
     """The next version of a file. flush() publishes nothing.
 
@@ -178,12 +184,12 @@ class BinaryWriter(RepeatableReads, io.BufferedRandom):  # type: ignore[misc]  #
         `finally` clauses and wrappers such as io.TextIOWrapper call close() after a failure too. For them, raising the
         same exception changes nothing. For an `except` clause, it prevents a silent loss of the file.
         """
-        exception = _find_exit_exception() or sys.exc_info()[1]
+        exception = _find_failure(self._exception_at_open)
         if self._state is _State.FINALIZING:
             return self._abort_file(_State.ABORTED_IMPLICITLY)
         if self.closed and (self._state is _State.NORMAL or self._pending.result is not None):
             return
-        if self._state is not _State.REDIRECTED and exception is not None and exception is not self._exception_at_open:
+        if self._state is not _State.REDIRECTED and exception is not None:
             self._abort_file(_State.ABORTED_IMPLICITLY)
             raise exception
         if not self.closed and not self._was_opened_in_finalizer and _is_in_finalizer():

@@ -15,7 +15,7 @@ from fsspec.core import OpenFile, expand_paths_if_needed, open_files
 from fsspec.implementations.zip import ZipFileSystem
 from fsspec.spec import AbstractBufferedFile
 
-from ._files import BinaryReader, BinaryWriter, _find_exit_exception, _is_in_finalizer
+from ._files import BinaryReader, BinaryWriter, _find_failure, _is_in_finalizer
 from ._info import FileInfo
 from ._transaction import Transaction
 
@@ -160,7 +160,7 @@ class _ArchiveMember(io.BufferedIOBase):
         if _is_in_finalizer():
             return
         self._archive.pending_member_count -= 1
-        has_failed = (_find_exit_exception() or sys.exc_info()[1]) not in (None, self._exception_at_open)
+        has_failed = _find_failure(self._exception_at_open) is not None
         if has_failed or self._archive.pending_member_count == 0:
             if isinstance(self._archive.fo, BinaryWriter):
                 # Only an exception that began after this member's open can have interrupted a write.

@@ -3,16 +3,17 @@
 import contextlib
 import os
 import sys
+import tempfile
 import traceback
 from collections.abc import Iterator
 from typing import Any
 
 import fsspec.transaction
 from fsspec import AbstractFileSystem
-from fsspec.implementations.cached import CachingFileSystem, WholeFileCacheFileSystem
+from fsspec.implementations.cached import CachingFileSystem, LocalTempFile, WholeFileCacheFileSystem
 from fsspec.implementations.dirfs import DirFileSystem
 
-from ._files import _find_exit_exception
+from ._files import _find_exit_exception, flush_wrappers
 from ._transaction import Transaction
 
 _WRAPPER_CLASSES = (CachingFileSystem, DirFileSystem)
@@ -20,33 +21,51 @@ _WRAPPER_CLASSES = (CachingFileSystem, DirFileSystem)
 _EXCLUSIVE_MODES = {"x"} if hasattr(WholeFileCacheFileSystem, "_get_cached_file_before_open") else {"x", "a"}
 
 
-class _WrapperTransaction(fsspec.transaction.Transaction):  # type: ignore[misc]  # fsspec has no type annotations.
-    """Runs a wrapper's `default_transaction`, which defers at most its writes, inside a transaction of `filesystem`."""
+class _UploadedFiles(list[Any]):
+    """The files that a cache has opened in a transaction. Each uploads at its close, so that changes stay in order."""
 
-    def __init__(self, default_transaction: Any, filesystem: Any) -> None:
-        self.fs, self._default_transaction, self._filesystem = default_transaction.fs, default_transaction, filesystem
+    def append(self, file: Any) -> None:
+        if isinstance(file, LocalTempFile):
+            file.autocommit = True
+            super().append(file)
+
+
+class _WrapperTransaction(fsspec.transaction.Transaction):  # type: ignore[misc]  # fsspec has no type annotations.
+    """Makes the changes through `wrapper` one commit of the file system that `innermost_wrapper` wraps."""
+
+    def __init__(self, wrapper: Any, innermost_wrapper: Any) -> None:
+        super().__init__(wrapper)
+        self._innermost_wrapper = innermost_wrapper
         self._exit_stack = contextlib.ExitStack()
         self._transaction: Transaction | None = None
-        if self.fs._intrans:  # start_transaction sets this flag, and does not call start.
-            self.fs._intrans = False
-            self.start()
-
-    @property
-    def files(self) -> Any:
-        return self._default_transaction.files
 
     def start(self) -> None:
-        self._transaction = self._exit_stack.enter_context(self._filesystem.transaction)
-        self._default_transaction.start()
+        # fsspec shares instances, whose other users must not join the transaction. copy.copy would return the same one.
+        shared = self._innermost_wrapper.fs
+        private = object.__new__(type(shared))
+        vars(private).update(vars(shared))
+        self.fs._intrans = self._transaction is not None  # The next line may raise.
+        self._transaction = self._exit_stack.enter_context(private.transaction)
+        self._exit_stack.callback(setattr, self._innermost_wrapper, "fs", shared)
+        self._innermost_wrapper.fs, self.fs._intrans, self.files = private, True, _UploadedFiles()
 
     def complete(self, commit: bool = True) -> None:
+        transaction, self._transaction = self._transaction, None
+        self.fs._forwarded_transaction = self.fs._transaction = None
+        if transaction is None:
+            super().complete(commit)
+            return
+        self.fs._intrans = False
         try:
             with self._exit_stack:
-                self._default_transaction.complete(commit)
-                if self._transaction and not commit:
-                    self._transaction.abort()
+                if not commit:
+                    return transaction.abort()
+                flush_wrappers([file for file in self.files if not file.closed])
+                for file in self.files:
+                    file.close()
         finally:
-            self.fs._intrans, self.fs._transaction = False, None
+            if not transaction.committed:
+                _discard_files(self.files)
 
 
 def forward_transactions(filesystem_class: type) -> None:
@@ -56,11 +75,18 @@ def forward_transactions(filesystem_class: type) -> None:
     """
 
     def get_transaction(wrapper: Any) -> Any:
-        transaction, filesystem = AbstractFileSystem.transaction.fget(wrapper), wrapper
-        while isinstance(filesystem, _WRAPPER_CLASSES):
-            filesystem = filesystem.fs
-        if isinstance(filesystem, filesystem_class) and not isinstance(transaction, _WrapperTransaction):
-            transaction = wrapper._transaction = _WrapperTransaction(transaction, filesystem)
+        innermost_wrapper = wrapper
+        while isinstance(innermost_wrapper.fs, _WRAPPER_CLASSES):
+            innermost_wrapper = innermost_wrapper.fs
+        if not isinstance(innermost_wrapper.fs, filesystem_class):
+            return AbstractFileSystem.transaction.fget(wrapper)
+        transaction = getattr(wrapper, "_forwarded_transaction", None)
+        transaction = transaction or _WrapperTransaction(wrapper, innermost_wrapper)
+        # start_transaction replaces `_transaction` and sets `_intrans`, instead of calling start.
+        is_starting = wrapper._intrans and wrapper._transaction is not transaction
+        wrapper._forwarded_transaction = wrapper._transaction = transaction
+        if is_starting:
+            transaction.start()
         return transaction
 
     for wrapper_class in _WRAPPER_CLASSES:
@@ -78,9 +104,7 @@ def _list_cache_uploads(calls: dict[str, Any]) -> list[Any]:
     """Return the instances of fsspec's LocalTempFile that `calls` are uploading."""
     if "commit" in calls:
         return [calls["commit"].f_locals["self"]]
-    if "commit_many" in calls:
-        return list(calls["commit_many"].f_locals["open_files"])
-    return list(calls["complete"].f_locals["self"].files) if "complete" in calls else []
+    return list(calls["commit_many"].f_locals["open_files"]) if "commit_many" in calls else []
 
 
 def _discard_files(files: list[Any]) -> None:
@@ -91,8 +115,8 @@ def _discard_files(files: list[Any]) -> None:
 
 
 @contextlib.contextmanager
-def guard_cache_upload() -> Iterator[set[str]]:
-    """Yield the local paths whose upload must replace no file. Raise an exception that has left a cached file's block.
+def guard_cache_upload() -> Iterator[dict[str, str]]:
+    """Yield the mode of each local path that must replace no content. Raise an exception that left a file's block.
 
     filecache and simplecache upload each file by a plain `put`, whatever its mode, and also after an exception.
     """
@@ -102,11 +126,26 @@ def guard_cache_upload() -> Iterator[set[str]]:
     if files and exception is not None:
         _discard_files(files)
         raise exception
+    for file in files:
+        if not file.fh.closed:  # fsspec uploads a member of open_files before its close.
+            file.flush()
     exclusive_files = [file for file in files if set(file.mode) & _EXCLUSIVE_MODES]
     try:
-        yield {os.path.abspath(file.fn) for file in exclusive_files}
+        yield {os.path.abspath(file.fn): file.mode for file in exclusive_files}
     except FileExistsError:
         _discard_files(files)
         raise
     for file in exclusive_files:
         file.mode = "wb"  # fsspec uploads a member of open_files twice.
+
+
+def find_appended_version(filesystem: Any, path: str, local_path: str) -> int | None:
+    """Return the current version of `path` if the cached file at `local_path` extends its content."""
+    if os.path.dirname(local_path) == tempfile.gettempdir():
+        return None  # fsspec 2022.11 appends to a new temporary file, even if it has a cached copy.
+    with contextlib.suppress(FileNotFoundError), filesystem.open(path, "rb") as stored, open(local_path, "rb") as local:
+        while chunk := stored.read(filesystem.blocksize):
+            if local.read(len(chunk)) != chunk:
+                return None
+        return int(stored.info.version) if local.read(1) else None
+    return None

@@ -29,7 +29,7 @@ from ._fsspec_files import CacheableReader, attach_to_archive, is_cache_download
 from ._fsspec_moves import check_renames, drop_descendants, is_pattern, list_matches, pair_paths
 from ._fsspec_transaction import PlanningTransaction, UnknownEntryError, trace_symlinks
 from ._fsspec_trees import create_local_parents, list_parents_below, open_local_output, resolve_source
-from ._fsspec_wrappers import forward_transactions, guard_cache_upload
+from ._fsspec_wrappers import find_appended_version, forward_transactions, guard_cache_upload
 from ._info import FileInfo, StrPath
 from ._transaction import Transaction
 
@@ -337,8 +337,10 @@ class CowstoreFileSystem(AbstractFileSystem):  # type: ignore[misc]  # fsspec ha
     @_plan_changes
     def put_file(self, lpath: str, rpath: str, callback: Any = None, mode: str = "overwrite", **options: Any) -> None:
         rpath, link = self._strip_protocol(rpath), None
-        if os.path.abspath(lpath) in options.get("exclusive_sources", ()):
-            options["exclusive_sources"].remove(os.path.abspath(lpath))  # A transaction may write the file again.
+        cache_mode = options.get("exclusive_sources", {}).get(os.path.abspath(lpath), "")
+        if "a" in cache_mode and (version := find_appended_version(self, rpath, lpath)):
+            options["if_version"] = version
+        elif cache_mode:
             mode = "create"
         parents = list_parents_below(options.get("destination_root"), rpath)
         if parents is not None:

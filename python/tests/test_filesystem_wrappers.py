@@ -1,12 +1,15 @@
 """fsspec's caches, DirFileSystem and archives around the file system."""
 
 import contextlib
+import gc
 import io
+import pathlib
 import zipfile
 from typing import Any
 
 import fsspec
 import pytest
+from fsspec.implementations.cached import LocalTempFile
 from fsspec.implementations.dirfs import DirFileSystem
 
 import cowstore
@@ -96,3 +99,73 @@ def test_zip_member_that_is_opened_in_an_except_block_commits(path: str) -> None
         with member as file:
             file.write(b"failed")
     assert zipfile.ZipFile(io.BytesIO(CowstoreFileSystem().cat(path))).read("report") == b"failed"
+
+
+@pytest.mark.filterwarnings("ignore::pytest.PytestUnraisableExceptionWarning")
+@pytest.mark.parametrize("prefix", ["", "zip://report::"])
+def test_exception_that_is_raised_again_in_the_block_commits_nothing(path: str, prefix: str) -> None:
+    def write_report() -> None:
+        try:
+            raise KeyError
+        except KeyError:
+            with fsspec.open(f"{prefix}cowstore://{path}", "wb", zip={"mode": "w"}) as file:
+                file.write(b"part")
+                raise
+
+    with pytest.raises(KeyError):
+        write_report()
+    gc.collect()  # Otherwise the finalizer of the aborted archive would raise in another test.
+    assert not CowstoreFileSystem().exists(path)
+
+
+def test_second_start_keeps_the_transaction_and_its_order(wrapper: Any, path: str) -> None:
+    wrapper.start_transaction()
+    wrapper.pipe(path + "/a", b"new")
+    with pytest.raises(ValueError):
+        wrapper.start_transaction()
+    wrapper.fs.mv(path + "/a", path + "/b")
+    wrapper.end_transaction()
+    assert wrapper.fs.cat(path + "/*") == {path + "/b": b"new"}
+
+
+def test_transaction_excludes_other_users_of_the_wrapped_file_system(path: str) -> None:
+    filesystem = CowstoreFileSystem(skip_instance_cache=True)
+    with contextlib.suppress(KeyError), DirFileSystem("/", filesystem, skip_instance_cache=True).transaction:
+        filesystem.pipe(path, b"log")
+        raise KeyError
+    assert filesystem.cat(path) == b"log"
+
+
+def test_open_files_of_a_cache_commits_no_truncated_version(client: cowstore.Client, path: str) -> None:
+    with fsspec.open_files([f"simplecache::cowstore://{path}"], "wb") as files:
+        files[0].write(b"tail")
+    assert {entry.size for entry in client.list_history(files[0].path)} == {4}
+
+
+def test_append_to_a_cached_copy_commits(path: str, tmp_path: pathlib.Path) -> None:
+    filesystem = CowstoreFileSystem()
+    filesystem.pipe(path, b"old")
+    filesystem.get_file(path, cached_path := str(tmp_path / "cached"))
+    with LocalTempFile(filesystem, path, fn=cached_path, mode="ab") as file:
+        file.write(b"new")
+    assert filesystem.cat(path) == b"oldnew"
+
+
+def test_aborted_transaction_leaves_nothing_in_the_cache(wrapper: Any, path: str) -> None:
+    wrapper.fs.pipe(path, b"old")
+    with contextlib.suppress(KeyError), wrapper.transaction:
+        wrapper.pipe(path, b"aborted")
+        raise KeyError
+    assert wrapper.cat(path) == b"old"
+
+
+@pytest.mark.parametrize("wrapper", ["filecache", "simplecache"], indirect=True)
+def test_transaction_of_a_cache_commits_only_complete_files(wrapper: Any, path: str) -> None:
+    with wrapper.transaction:
+        with contextlib.suppress(KeyError), wrapper.open(path + "/failed", "wb") as file:
+            file.write(b"part")
+            raise KeyError
+        file = wrapper.open(path + "/open", "wb")
+        file.write(b"whole")
+    file.close()
+    assert wrapper.fs.cat(path + "/*") == {path + "/open": b"whole"}
