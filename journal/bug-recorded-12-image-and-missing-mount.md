@@ -19,16 +19,14 @@ it lacks, and the original then stays offline with its data.
 **Reconsidered**, by the block store's developer, a model, without writing code. A counter in `HISTORY` that heartbeats report would expose most images. The leader would forget it at an election
 unless the catalog stored it, which needs a new feature level, and an image of the last heartbeat interval would still pass.
 
-**Partial fix**, by a fixer, a model. Each heartbeat now reports the end of the store's newest segment, and a starting store reports the end of its files.
-The leader refuses a store that changes its server and ends earlier. No stored format changes. The script then passed unchanged.
-`TestStoreChangesServerOnlyWithEveryReportedWrite` fails without the comparison. The refusal no longer calls a displaced original an older image without qualification,
-which invited its deletion, and docs/placement.md says how to bring it back.
+**Attempt, undone**, by a fixer, a model (db5739b). Each heartbeat reported the end of the store's newest segment, and the leader refused a store that changed its server and whose files
+ended earlier. No stored format changed, and the script passed. But a tester, a model, showed on real processes that two intact moved disks were refused, which is worse than the bug:
 
-**Cost.** A moved disk that has lost its newest segment is refused too, until its former server is removed or runs without it.
+| case | result |
+| --- | --- |
+| A write had failed for lack of space, and the report included it | Corrected by reporting the last live record |
+| GC removed the newest segment after the last heartbeat | Not corrected: such a disk lacks the same file as an image. Only its index differs, and a store registers before that is open |
 
-**What remains.** The leader keeps the position in memory, so the image still wins if the leader changes while the original's server is down; the script now does that.
-The new leader then has the same inputs for the image as for a moved disk, so only a position in the catalog's stored state could tell them apart.
-The comparison also misses the last heartbeat interval, writes into the zeroed tail of a segment, and writes to the older of the two open segments.
+The image also still won after a change of leader, which forgets the position. The new leader has the same inputs for an image as for a moved disk, so a complete fix needs new stored state.
 
-The first version reported the segment's length, which includes a write that failed for lack of space. A tester, a model, saw by reading that an intact, full disk would then be
-refused. The report now ends at the last live record; `TestReportedLogEndOmitsAFailedWrite` fails without that.
+**Kept.** The refusal now says that the store may be the original, because calling it an older image invited its deletion. docs/placement.md says how to bring it back.

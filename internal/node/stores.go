@@ -142,7 +142,6 @@ type storeSurvey struct {
 
 func claimStore(options store.Options) (claimedStore, error) {
 	claim := claimedStore{Entry: storeset.Entry{Directory: options.Directory, StartTime: sched.System.Now()}}
-	claim.BootLogEnd, _ = store.ReadLogEnd(options) // A new store has none, and store.Open reports any other error.
 	results := make(chan error, 2)
 	options.OnClaim = func(id block.StoreID, bootID uint64) {
 		claim.ID, claim.BootID = id, bootID

@@ -8,7 +8,6 @@ import (
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
-	"github.com/timbrel-animation/cowstore/internal/blockserver/store"
 	"github.com/timbrel-animation/cowstore/internal/blockserver/storeset"
 	"github.com/timbrel-animation/cowstore/internal/model/block"
 	"github.com/timbrel-animation/cowstore/internal/model/protocol"
@@ -158,7 +157,7 @@ func (h *heartbeatLoop) buildRequest() *protocol.ServerHeartbeatRequest {
 func (h *heartbeatLoop) buildUsage(entry storeset.Entry) *protocol.StoreUsage {
 	result := &protocol.StoreUsage{Store: uint64(entry.ID)}
 	if h.mapVersion == 0 {
-		result.BootHistory, result.BootLogEnd = entry.BootHistory, encodeLogPosition(entry.BootLogEnd)
+		result.BootHistory = entry.BootHistory
 	}
 	localStore, err := h.findStore(result.Store)
 	if err != nil {
@@ -168,15 +167,8 @@ func (h *heartbeatLoop) buildUsage(entry storeset.Entry) *protocol.StoreUsage {
 	usage := localStore.Usage()
 	result.CapacityBytes, result.UsedBytes, result.FreeBytes = usage.CapacityBytes, usage.AllocatedBytes, usage.FreeBytes
 	result.PutLatency, result.MinPutLatency = localStore.putLatency.takeReport()
-	result.Device, result.LogEnd = usage.Device, encodeLogPosition(localStore.GetLogEnd())
+	result.Device = usage.Device
 	return result
-}
-
-func encodeLogPosition(position *store.LogPosition) *protocol.LogPosition {
-	if position == nil {
-		return nil
-	}
-	return &protocol.LogPosition{Segment: uint64(position.Segment), Offset: position.Offset}
 }
 
 // addReports adds the reports that differ from the acknowledged ones, and returns them. They stop counting as

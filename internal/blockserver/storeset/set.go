@@ -19,8 +19,6 @@ type Entry struct {
 	BootID    uint64
 	// BootHistory is protocol.StoreUsage.BootHistory.
 	BootHistory []uint64
-	// BootLogEnd is the result of store.ReadLogEnd before store.Open, or nil.
-	BootLogEnd *store.LogPosition
 	// StartTime is the scheduler time at which store.Open began. Store and Err are its results, once it has returned.
 	StartTime time.Duration
 	Store     *store.Store

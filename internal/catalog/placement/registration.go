@@ -71,7 +71,7 @@ func isAnotherMachine(previous, next *protocol.ServerRegistration) bool {
 }
 
 // explainDuplicate returns why server may not register the store with id, or "". A disk that was moved has had the boot
-// that its previous server registered last, and has every write that it reported. An older image lacks one of them.
+// that its previous server registered last, and an older image of it has not.
 func (s *Service) explainDuplicate(
 	server *serverEntry, id uint64, request *protocol.ServerHeartbeatRequest,
 ) (reason string, isFinal bool) {
@@ -81,16 +81,9 @@ func (s *Service) explainDuplicate(
 	}
 	owner := store.server.row.Registration.Name
 	for _, usage := range request.Usage {
-		if usage.Store != id {
-			continue
-		}
-		const remedy = "; it is accepted at a restart once that server has been removed or runs without the store"
-		if len(usage.BootHistory) > 0 && !slices.Contains(usage.BootHistory, store.getBootID()) {
-			return fmt.Sprintf("it is an older image of store %016x of block server %q, or the original of an image there",
-				id, owner) + remedy, true
-		}
-		if isLogBehind(usage.BootLogEnd, store.usage.GetLogEnd()) {
-			return fmt.Sprintf("it lacks the latest writes to store %016x of block server %q", id, owner) + remedy, true
+		if usage.Store == id && len(usage.BootHistory) > 0 && !slices.Contains(usage.BootHistory, store.getBootID()) {
+			return fmt.Sprintf("it is an older image of store %016x of block server %q, or the original of an image there, "+
+				"and is accepted at a restart once that server has been removed or runs without the store", id, owner), true
 		}
 	}
 	if !s.detector.isUp(store.server, s.options.Scheduler.Now()) {
@@ -99,12 +92,6 @@ func (s *Service) explainDuplicate(
 	// An owner that has just stopped still counts as up.
 	isFinal = store.server.contact.time > s.sessions[request.Registration.Name].openTime+s.detector.interval
 	return fmt.Sprintf("store %016x is in use on block server %q", id, owner), isFinal
-}
-
-// isLogBehind reports whether both positions are known and actual precedes expected.
-func isLogBehind(actual, expected *protocol.LogPosition) bool {
-	return actual != nil && expected != nil &&
-		cmp.Or(cmp.Compare(actual.Segment, expected.Segment), cmp.Compare(actual.Offset, expected.Offset)) < 0
 }
 
 // getRefusal returns why a server that is running and not up was refused, or "".

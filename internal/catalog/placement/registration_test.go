@@ -65,22 +65,3 @@ func TestRemovedServerIsReportedWhileItRuns(t *testing.T) {
 	require.Contains(t, fmt.Sprint(h.getStatus().Alerts), "block_server_removed")
 	require.True(t, h.getStatus().Healthy)
 }
-
-func TestStoreChangesServerOnlyWithEveryReportedWrite(t *testing.T) {
-	for bootLogEnd, expectedRefusalCount := range map[*protocol.LogPosition]int{
-		{}: 1, {Segment: 1, Offset: 9000}: 1, {Segment: 2, Offset: 4096}: 1,
-		{Segment: 2, Offset: 8192}: 0, {Segment: 3}: 0, nil: 0,
-	} {
-		h := newHarness(t, 5, 1)
-		h.requests[0].Usage[0].LogEnd = &protocol.LogPosition{Segment: 2, Offset: 8192}
-		h.sendHeartbeats()
-		h.runFor(5*time.Second, h.requests[1:])
-		original, request := h.requests[0].Registration.Stores[0], h.requests[1]
-		usage := &protocol.StoreUsage{Store: original.Id, BootHistory: []uint64{original.BootId}, BootLogEnd: bootLogEnd}
-		request.AcceptsRefusedStores, request.Usage = true, append(request.Usage, usage)
-		request.Registration.Stores = append(request.Registration.Stores, &protocol.ServerRegistration_Store{Id: original.Id})
-		response, err := h.handleHeartbeat(t.Context(), request)
-		require.NoError(t, err)
-		require.Len(t, response.RefusedStores, expectedRefusalCount, "boot_log_end=%v", bootLogEnd)
-	}
-}

@@ -122,7 +122,7 @@ func (x PartitionAssignment_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use PartitionAssignment_Role.Descriptor instead.
 func (PartitionAssignment_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{6, 0}
 }
 
 // ServerRegistration is the part of a heartbeat that the catalog replicates.
@@ -221,10 +221,6 @@ type StoreUsage struct {
 	Directory   string `protobuf:"bytes,9,opt,name=directory,proto3" json:"directory,omitempty"`
 	// The least latency of the last few puts, if they are recent. Unlike the mean, it stays high while clients avoid it.
 	MinPutLatency int64 `protobuf:"varint,10,opt,name=min_put_latency,json=minPutLatency,proto3" json:"min_put_latency,omitempty"`
-	// The end of the store's newest segment, unless that is empty or was removed.
-	LogEnd *LogPosition `protobuf:"bytes,11,opt,name=log_end,json=logEnd,proto3" json:"log_end,omitempty"`
-	// The end of the newest segment file at this boot. It is sent with boot_history.
-	BootLogEnd    *LogPosition `protobuf:"bytes,12,opt,name=boot_log_end,json=bootLogEnd,proto3" json:"boot_log_end,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,73 +325,6 @@ func (x *StoreUsage) GetMinPutLatency() int64 {
 	return 0
 }
 
-func (x *StoreUsage) GetLogEnd() *LogPosition {
-	if x != nil {
-		return x.LogEnd
-	}
-	return nil
-}
-
-func (x *StoreUsage) GetBootLogEnd() *LogPosition {
-	if x != nil {
-		return x.BootLogEnd
-	}
-	return nil
-}
-
-// LogPosition is an offset in a store's segments, whose IDs only grow.
-type LogPosition struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Segment       uint64                 `protobuf:"varint,1,opt,name=segment,proto3" json:"segment,omitempty"`
-	Offset        int64                  `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LogPosition) Reset() {
-	*x = LogPosition{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LogPosition) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LogPosition) ProtoMessage() {}
-
-func (x *LogPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LogPosition.ProtoReflect.Descriptor instead.
-func (*LogPosition) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *LogPosition) GetSegment() uint64 {
-	if x != nil {
-		return x.Segment
-	}
-	return 0
-}
-
-func (x *LogPosition) GetOffset() int64 {
-	if x != nil {
-		return x.Offset
-	}
-	return 0
-}
-
 // ReleaseConfirmation states that a member holds every block in a former member's listing that is not dead (R13).
 type ReleaseConfirmation struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -412,7 +341,7 @@ type ReleaseConfirmation struct {
 
 func (x *ReleaseConfirmation) Reset() {
 	*x = ReleaseConfirmation{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +353,7 @@ func (x *ReleaseConfirmation) String() string {
 func (*ReleaseConfirmation) ProtoMessage() {}
 
 func (x *ReleaseConfirmation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[3]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +366,7 @@ func (x *ReleaseConfirmation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseConfirmation.ProtoReflect.Descriptor instead.
 func (*ReleaseConfirmation) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{3}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReleaseConfirmation) GetFormerStore() uint64 {
@@ -483,7 +412,7 @@ type SyncResult struct {
 
 func (x *SyncResult) Reset() {
 	*x = SyncResult{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +424,7 @@ func (x *SyncResult) String() string {
 func (*SyncResult) ProtoMessage() {}
 
 func (x *SyncResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[4]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +437,7 @@ func (x *SyncResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResult.ProtoReflect.Descriptor instead.
 func (*SyncResult) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{4}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SyncResult) GetGeneration() uint64 {
@@ -562,7 +491,7 @@ type PartitionReport struct {
 
 func (x *PartitionReport) Reset() {
 	*x = PartitionReport{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +503,7 @@ func (x *PartitionReport) String() string {
 func (*PartitionReport) ProtoMessage() {}
 
 func (x *PartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[5]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +516,7 @@ func (x *PartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionReport.ProtoReflect.Descriptor instead.
 func (*PartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{5}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PartitionReport) GetStore() uint64 {
@@ -686,7 +615,7 @@ type ServerHeartbeatRequest struct {
 
 func (x *ServerHeartbeatRequest) Reset() {
 	*x = ServerHeartbeatRequest{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +627,7 @@ func (x *ServerHeartbeatRequest) String() string {
 func (*ServerHeartbeatRequest) ProtoMessage() {}
 
 func (x *ServerHeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[6]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +640,7 @@ func (x *ServerHeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerHeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*ServerHeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{6}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ServerHeartbeatRequest) GetIncarnation() uint64 {
@@ -813,7 +742,7 @@ type PartitionAssignment struct {
 
 func (x *PartitionAssignment) Reset() {
 	*x = PartitionAssignment{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +754,7 @@ func (x *PartitionAssignment) String() string {
 func (*PartitionAssignment) ProtoMessage() {}
 
 func (x *PartitionAssignment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[7]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +767,7 @@ func (x *PartitionAssignment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionAssignment.ProtoReflect.Descriptor instead.
 func (*PartitionAssignment) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{7}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *PartitionAssignment) GetStore() uint64 {
@@ -935,7 +864,7 @@ type ServerHeartbeatResponse struct {
 
 func (x *ServerHeartbeatResponse) Reset() {
 	*x = ServerHeartbeatResponse{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -947,7 +876,7 @@ func (x *ServerHeartbeatResponse) String() string {
 func (*ServerHeartbeatResponse) ProtoMessage() {}
 
 func (x *ServerHeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[8]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -960,7 +889,7 @@ func (x *ServerHeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerHeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*ServerHeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{8}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ServerHeartbeatResponse) GetSession() uint64 {
@@ -1063,7 +992,7 @@ type GetInitialSweepStateRequest struct {
 
 func (x *GetInitialSweepStateRequest) Reset() {
 	*x = GetInitialSweepStateRequest{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1075,7 +1004,7 @@ func (x *GetInitialSweepStateRequest) String() string {
 func (*GetInitialSweepStateRequest) ProtoMessage() {}
 
 func (x *GetInitialSweepStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[9]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1088,7 +1017,7 @@ func (x *GetInitialSweepStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetInitialSweepStateRequest.ProtoReflect.Descriptor instead.
 func (*GetInitialSweepStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{9}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetInitialSweepStateRequest) GetCycle() uint64 {
@@ -1108,7 +1037,7 @@ type InitialSweepState struct {
 
 func (x *InitialSweepState) Reset() {
 	*x = InitialSweepState{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1120,7 +1049,7 @@ func (x *InitialSweepState) String() string {
 func (*InitialSweepState) ProtoMessage() {}
 
 func (x *InitialSweepState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[10]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1133,7 +1062,7 @@ func (x *InitialSweepState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitialSweepState.ProtoReflect.Descriptor instead.
 func (*InitialSweepState) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{10}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *InitialSweepState) GetEncoded() []byte {
@@ -1153,7 +1082,7 @@ type ListRoutesRequest struct {
 
 func (x *ListRoutesRequest) Reset() {
 	*x = ListRoutesRequest{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[11]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1165,7 +1094,7 @@ func (x *ListRoutesRequest) String() string {
 func (*ListRoutesRequest) ProtoMessage() {}
 
 func (x *ListRoutesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[11]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1178,7 +1107,7 @@ func (x *ListRoutesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoutesRequest.ProtoReflect.Descriptor instead.
 func (*ListRoutesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{11}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListRoutesRequest) GetSinceVersion() uint64 {
@@ -1201,7 +1130,7 @@ type ListRoutesResponse struct {
 
 func (x *ListRoutesResponse) Reset() {
 	*x = ListRoutesResponse{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[12]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1142,7 @@ func (x *ListRoutesResponse) String() string {
 func (*ListRoutesResponse) ProtoMessage() {}
 
 func (x *ListRoutesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[12]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1155,7 @@ func (x *ListRoutesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRoutesResponse.ProtoReflect.Descriptor instead.
 func (*ListRoutesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{12}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListRoutesResponse) GetRoutes() []*Route {
@@ -1267,7 +1196,7 @@ type SetServerStateRequest struct {
 
 func (x *SetServerStateRequest) Reset() {
 	*x = SetServerStateRequest{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[13]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1208,7 @@ func (x *SetServerStateRequest) String() string {
 func (*SetServerStateRequest) ProtoMessage() {}
 
 func (x *SetServerStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[13]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1221,7 @@ func (x *SetServerStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetServerStateRequest.ProtoReflect.Descriptor instead.
 func (*SetServerStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{13}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SetServerStateRequest) GetName() string {
@@ -1339,7 +1268,7 @@ type ServerInfo struct {
 
 func (x *ServerInfo) Reset() {
 	*x = ServerInfo{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1280,7 @@ func (x *ServerInfo) String() string {
 func (*ServerInfo) ProtoMessage() {}
 
 func (x *ServerInfo) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[14]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1293,7 @@ func (x *ServerInfo) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ServerInfo.ProtoReflect.Descriptor instead.
 func (*ServerInfo) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{14}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ServerInfo) GetRegistration() *ServerRegistration {
@@ -1482,7 +1411,7 @@ type ListServersResponse struct {
 
 func (x *ListServersResponse) Reset() {
 	*x = ListServersResponse{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1494,7 +1423,7 @@ func (x *ListServersResponse) String() string {
 func (*ListServersResponse) ProtoMessage() {}
 
 func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[15]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1507,7 +1436,7 @@ func (x *ListServersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListServersResponse.ProtoReflect.Descriptor instead.
 func (*ListServersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{15}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListServersResponse) GetServers() []*ServerInfo {
@@ -1527,7 +1456,7 @@ type ServerRegistration_Store struct {
 
 func (x *ServerRegistration_Store) Reset() {
 	*x = ServerRegistration_Store{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[16]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1468,7 @@ func (x *ServerRegistration_Store) String() string {
 func (*ServerRegistration_Store) ProtoMessage() {}
 
 func (x *ServerRegistration_Store) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[16]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1510,7 @@ type PartitionAssignment_Peer struct {
 
 func (x *PartitionAssignment_Peer) Reset() {
 	*x = PartitionAssignment_Peer{}
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[17]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1593,7 +1522,7 @@ func (x *PartitionAssignment_Peer) String() string {
 func (*PartitionAssignment_Peer) ProtoMessage() {}
 
 func (x *PartitionAssignment_Peer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_model_protocol_placement_proto_msgTypes[17]
+	mi := &file_internal_model_protocol_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1606,7 +1535,7 @@ func (x *PartitionAssignment_Peer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PartitionAssignment_Peer.ProtoReflect.Descriptor instead.
 func (*PartitionAssignment_Peer) Descriptor() ([]byte, []int) {
-	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_model_protocol_placement_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *PartitionAssignment_Peer) GetStore() uint64 {
@@ -1650,7 +1579,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\x06stores\x18\x05 \x03(\v2\".cowstore.ServerRegistration.StoreR\x06stores\x1a0\n" +
 	"\x05Store\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x17\n" +
-	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xb5\x03\n" +
+	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\"\xcc\x02\n" +
 	"\n" +
 	"StoreUsage\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\x06R\x05store\x12%\n" +
@@ -1666,13 +1595,7 @@ const file_internal_model_protocol_placement_proto_rawDesc = "" +
 	"\fopening_time\x18\b \x01(\x03R\vopeningTime\x12\x1c\n" +
 	"\tdirectory\x18\t \x01(\tR\tdirectory\x12&\n" +
 	"\x0fmin_put_latency\x18\n" +
-	" \x01(\x03R\rminPutLatency\x12.\n" +
-	"\alog_end\x18\v \x01(\v2\x15.cowstore.LogPositionR\x06logEnd\x127\n" +
-	"\fboot_log_end\x18\f \x01(\v2\x15.cowstore.LogPositionR\n" +
-	"bootLogEnd\"?\n" +
-	"\vLogPosition\x12\x18\n" +
-	"\asegment\x18\x01 \x01(\x04R\asegment\x12\x16\n" +
-	"\x06offset\x18\x02 \x01(\x03R\x06offset\"\xa0\x01\n" +
+	" \x01(\x03R\rminPutLatency\"\xa0\x01\n" +
 	"\x13ReleaseConfirmation\x12!\n" +
 	"\fformer_store\x18\x01 \x01(\x06R\vformerStore\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x12\x1f\n" +
@@ -1812,56 +1735,53 @@ func file_internal_model_protocol_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_model_protocol_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_model_protocol_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_model_protocol_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_model_protocol_placement_proto_goTypes = []any{
 	(ServerState)(0),                    // 0: cowstore.ServerState
 	(PartitionAssignment_Role)(0),       // 1: cowstore.PartitionAssignment.Role
 	(*ServerRegistration)(nil),          // 2: cowstore.ServerRegistration
 	(*StoreUsage)(nil),                  // 3: cowstore.StoreUsage
-	(*LogPosition)(nil),                 // 4: cowstore.LogPosition
-	(*ReleaseConfirmation)(nil),         // 5: cowstore.ReleaseConfirmation
-	(*SyncResult)(nil),                  // 6: cowstore.SyncResult
-	(*PartitionReport)(nil),             // 7: cowstore.PartitionReport
-	(*ServerHeartbeatRequest)(nil),      // 8: cowstore.ServerHeartbeatRequest
-	(*PartitionAssignment)(nil),         // 9: cowstore.PartitionAssignment
-	(*ServerHeartbeatResponse)(nil),     // 10: cowstore.ServerHeartbeatResponse
-	(*GetInitialSweepStateRequest)(nil), // 11: cowstore.GetInitialSweepStateRequest
-	(*InitialSweepState)(nil),           // 12: cowstore.InitialSweepState
-	(*ListRoutesRequest)(nil),           // 13: cowstore.ListRoutesRequest
-	(*ListRoutesResponse)(nil),          // 14: cowstore.ListRoutesResponse
-	(*SetServerStateRequest)(nil),       // 15: cowstore.SetServerStateRequest
-	(*ServerInfo)(nil),                  // 16: cowstore.ServerInfo
-	(*ListServersResponse)(nil),         // 17: cowstore.ListServersResponse
-	(*ServerRegistration_Store)(nil),    // 18: cowstore.ServerRegistration.Store
-	(*PartitionAssignment_Peer)(nil),    // 19: cowstore.PartitionAssignment.Peer
-	nil,                                 // 20: cowstore.ServerHeartbeatResponse.RefusedStoresEntry
-	(*Settings)(nil),                    // 21: cowstore.Settings
-	(*Route)(nil),                       // 22: cowstore.Route
+	(*ReleaseConfirmation)(nil),         // 4: cowstore.ReleaseConfirmation
+	(*SyncResult)(nil),                  // 5: cowstore.SyncResult
+	(*PartitionReport)(nil),             // 6: cowstore.PartitionReport
+	(*ServerHeartbeatRequest)(nil),      // 7: cowstore.ServerHeartbeatRequest
+	(*PartitionAssignment)(nil),         // 8: cowstore.PartitionAssignment
+	(*ServerHeartbeatResponse)(nil),     // 9: cowstore.ServerHeartbeatResponse
+	(*GetInitialSweepStateRequest)(nil), // 10: cowstore.GetInitialSweepStateRequest
+	(*InitialSweepState)(nil),           // 11: cowstore.InitialSweepState
+	(*ListRoutesRequest)(nil),           // 12: cowstore.ListRoutesRequest
+	(*ListRoutesResponse)(nil),          // 13: cowstore.ListRoutesResponse
+	(*SetServerStateRequest)(nil),       // 14: cowstore.SetServerStateRequest
+	(*ServerInfo)(nil),                  // 15: cowstore.ServerInfo
+	(*ListServersResponse)(nil),         // 16: cowstore.ListServersResponse
+	(*ServerRegistration_Store)(nil),    // 17: cowstore.ServerRegistration.Store
+	(*PartitionAssignment_Peer)(nil),    // 18: cowstore.PartitionAssignment.Peer
+	nil,                                 // 19: cowstore.ServerHeartbeatResponse.RefusedStoresEntry
+	(*Settings)(nil),                    // 20: cowstore.Settings
+	(*Route)(nil),                       // 21: cowstore.Route
 }
 var file_internal_model_protocol_placement_proto_depIdxs = []int32{
-	18, // 0: cowstore.ServerRegistration.stores:type_name -> cowstore.ServerRegistration.Store
-	4,  // 1: cowstore.StoreUsage.log_end:type_name -> cowstore.LogPosition
-	4,  // 2: cowstore.StoreUsage.boot_log_end:type_name -> cowstore.LogPosition
-	5,  // 3: cowstore.SyncResult.confirmations:type_name -> cowstore.ReleaseConfirmation
-	6,  // 4: cowstore.PartitionReport.sync:type_name -> cowstore.SyncResult
-	2,  // 5: cowstore.ServerHeartbeatRequest.registration:type_name -> cowstore.ServerRegistration
-	3,  // 6: cowstore.ServerHeartbeatRequest.usage:type_name -> cowstore.StoreUsage
-	7,  // 7: cowstore.ServerHeartbeatRequest.reports:type_name -> cowstore.PartitionReport
-	1,  // 8: cowstore.PartitionAssignment.role:type_name -> cowstore.PartitionAssignment.Role
-	19, // 9: cowstore.PartitionAssignment.peers:type_name -> cowstore.PartitionAssignment.Peer
-	9,  // 10: cowstore.ServerHeartbeatResponse.assignments:type_name -> cowstore.PartitionAssignment
-	21, // 11: cowstore.ServerHeartbeatResponse.settings:type_name -> cowstore.Settings
-	20, // 12: cowstore.ServerHeartbeatResponse.refused_stores:type_name -> cowstore.ServerHeartbeatResponse.RefusedStoresEntry
-	22, // 13: cowstore.ListRoutesResponse.routes:type_name -> cowstore.Route
-	0,  // 14: cowstore.SetServerStateRequest.state:type_name -> cowstore.ServerState
-	2,  // 15: cowstore.ServerInfo.registration:type_name -> cowstore.ServerRegistration
-	0,  // 16: cowstore.ServerInfo.state:type_name -> cowstore.ServerState
-	16, // 17: cowstore.ListServersResponse.servers:type_name -> cowstore.ServerInfo
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	17, // 0: cowstore.ServerRegistration.stores:type_name -> cowstore.ServerRegistration.Store
+	4,  // 1: cowstore.SyncResult.confirmations:type_name -> cowstore.ReleaseConfirmation
+	5,  // 2: cowstore.PartitionReport.sync:type_name -> cowstore.SyncResult
+	2,  // 3: cowstore.ServerHeartbeatRequest.registration:type_name -> cowstore.ServerRegistration
+	3,  // 4: cowstore.ServerHeartbeatRequest.usage:type_name -> cowstore.StoreUsage
+	6,  // 5: cowstore.ServerHeartbeatRequest.reports:type_name -> cowstore.PartitionReport
+	1,  // 6: cowstore.PartitionAssignment.role:type_name -> cowstore.PartitionAssignment.Role
+	18, // 7: cowstore.PartitionAssignment.peers:type_name -> cowstore.PartitionAssignment.Peer
+	8,  // 8: cowstore.ServerHeartbeatResponse.assignments:type_name -> cowstore.PartitionAssignment
+	20, // 9: cowstore.ServerHeartbeatResponse.settings:type_name -> cowstore.Settings
+	19, // 10: cowstore.ServerHeartbeatResponse.refused_stores:type_name -> cowstore.ServerHeartbeatResponse.RefusedStoresEntry
+	21, // 11: cowstore.ListRoutesResponse.routes:type_name -> cowstore.Route
+	0,  // 12: cowstore.SetServerStateRequest.state:type_name -> cowstore.ServerState
+	2,  // 13: cowstore.ServerInfo.registration:type_name -> cowstore.ServerRegistration
+	0,  // 14: cowstore.ServerInfo.state:type_name -> cowstore.ServerState
+	15, // 15: cowstore.ListServersResponse.servers:type_name -> cowstore.ServerInfo
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_internal_model_protocol_placement_proto_init() }
@@ -1876,7 +1796,7 @@ func file_internal_model_protocol_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_model_protocol_placement_proto_rawDesc), len(file_internal_model_protocol_placement_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
