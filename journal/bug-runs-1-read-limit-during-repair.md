@@ -22,7 +22,7 @@ Read p99 in ms, in traced copies of both workloads:
 | before | about 70 | 275, 446 | 298, 587 | 4 |
 | without the 120 ms deadline | 320 | 243, 466 | 258, 528 | 2 |
 | with it | 300 | 239, 443 | 255, 438 | 0 |
-| final, with the two corrections below | 137 | 239, 442 | 257, 437 | 0 |
+| final, with the two corrections below | 200 | 239, 442 | 258, 437 | 0 |
 
 The runs are not deterministic, and the margin is 12%, so a rarer failure is not excluded.
 
