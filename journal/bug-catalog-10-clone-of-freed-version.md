@@ -22,3 +22,6 @@ interrupted before it. Refusing then would stop all clones of old files during a
 checked; they replace no file.
 
 **Test.** `test/bugs/testdata/remaining/catalog-10_freed_version_is_cloned_during_outage.sh`
+
+After this fix, a new tester, a model, saw `IsAvailable` pass intact dense, sparse and cloned files within 50 ms, with each block server
+paused in turn and with two stopped.

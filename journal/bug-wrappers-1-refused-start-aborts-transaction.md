@@ -12,3 +12,5 @@ writes commit at once.
 wrapped instance, so the transaction now runs on a private copy of it.
 
 **Test.** `test_second_start_keeps_the_transaction_and_its_order` and `test_transaction_excludes_other_users_of_the_wrapped_file_system` were seen to fail without the fix. The script passes.
+
+After this fix, a new tester, a model, saw the first transaction commit after a refused start, with five releases of fsspec.

@@ -11,3 +11,6 @@ takes the old content.
 **Fix.** Each file is uploaded into the transaction when it is closed.
 
 **Test.** `test_second_start_keeps_the_transaction_and_its_order` was seen to fail without the fix, with fsspec 2026.9. The script passes.
+
+After this fix, a new tester, a model, saw moves and removals follow the writes, in a comparison of 42 programs with and without wrappers
+that found wrappers-9.

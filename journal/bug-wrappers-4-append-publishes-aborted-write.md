@@ -10,3 +10,5 @@ v0.2.0 has it too.
 **Fix.** A transaction of the cache that does not commit removes its files from the cache.
 
 **Test.** `test_aborted_transaction_leaves_nothing_in_the_cache` was seen to fail without the fix, with fsspec 2026.9. The script passes.
+
+After this fix, a new tester, a model, saw no aborted bytes through a cache alone, but did below a `DirFileSystem` (wrappers-10).

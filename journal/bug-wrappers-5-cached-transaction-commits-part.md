@@ -11,3 +11,5 @@ reason, another thread's write joins the transaction without an error, and is lo
 **Fix.** That of wrappers-2: the upload at `close()` sees the exception and the thread.
 
 **Test.** `test_transaction_of_a_cache_commits_only_complete_files` was seen to fail without the fix, with fsspec 2026.9. The script passes.
+
+After this fix, a new tester, a model, saw the file stay unchanged, and another thread's write raise `ValueError`.

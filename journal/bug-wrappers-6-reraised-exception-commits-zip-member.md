@@ -10,3 +10,6 @@ With fsspec 2022.11 it is a regression of the fix of signals-3. With 2026.9, v0.
 **Fix.** An exception that `__exit__` has received is always a failure. A plain `fsspec.open` had the same bug, and shares the fix.
 
 **Test.** `test_exception_that_is_raised_again_in_the_block_commits_nothing` was seen to fail without the fix. The script passes.
+
+After this fix, a new tester, a model, saw the repeated exception abort the archive, and a member that a `finally` clause wrote still
+commit.

@@ -10,3 +10,5 @@ v0.2.0 has it too. It shows with fsspec 2022.11, 2025.3 and 2026.9.
 **Fix.** `put` flushes those files first. fsspec still commits two versions, which are equal.
 
 **Test.** `test_open_files_of_a_cache_commits_no_truncated_version` was seen to fail without the fix. The script passes.
+
+After this fix, a new tester, a model, saw only complete versions with fsspec 2022.11 and 2026.9; each file is still committed twice.

@@ -12,3 +12,5 @@ as mode `x`.
 was not cached and the appended bytes begin with its whole content, they replace it, as in v0.2.0.
 
 **Test.** `test_append_to_a_cached_copy_commits` was seen to fail without the fix. The script passes.
+
+After this fix, a new tester, a model, saw appends to a cached copy commit; two appends to an uncached file in one transaction raised.
