@@ -9,11 +9,10 @@ It breaks L3, L4 and L5. The survivor got `EIO` from `write`, `fsync` and the un
 
 v0.2.0 passes the script, but commits the killed holder's writes too. The tester attempted no fix.
 
-**Partial fix.** A developer, a model, made each handle record the ranges that it writes. After the diversion, the mount repeats a live holder's writes on the committed version,
-if all are within its exclusive ranges and no other handle wrote those bytes. Both cases of `TestWritesBesideKilledHolder` failed without that, and pass with it, as does the first script.
-`testHolderBesideKilledHolder` had required the `EIO`, and now does so for an overwritten range.
+**Failed attempt.** A developer, a model, made each handle record the ranges that it writes. After the diversion, the mount repeated a live holder's writes on the committed version,
+if all were within its exclusive ranges and no other handle had written those bytes. The script passed.
 
-What remains: writes outside the holder's ranges, over 64 MiB or 4,096 ranges, and drafts with mappings, appends, truncations or changed attributes. Those may depend on the killed holder's writes.
-`promises-5_killed_holder_fails_writer_outside_range.sh` shows the first.
+A new tester, a model, found mappers-2 and mappers-3, and saw the release of a second lock of a killed process commit those writes early (mount-53).
+The attempt assumed that one process writes a whole transaction, but a lock can guard any process's writes, anywhere in the file. Half of a transaction without an error is worse than `EIO`, so it is undone.
 
-A new tester, a model, saw the survivor keep its writes beside remote commits, remote renames, extensions and a second kill, but found mappers-2 and mappers-3, and saw the release of a second lock of a killed process commit them early (mount-53).
+**Test.** `test/bugs/testdata/promises/killed_holder_fails_other_holder.sh`

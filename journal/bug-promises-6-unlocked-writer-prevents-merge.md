@@ -12,4 +12,4 @@ v0.2.0 passes the script. The tester attempted no fix.
 **Test.** `test/bugs/testdata/promises/unlocked_writer_prevents_merge.sh`
 
 A developer, a model, considered two fixes and built neither. Merging the whole draft mixes an unlocked save with another machine's, which is mount-11.
-Diverting it and repeating the holder's writes, as for promises-5, fails the unlocked writer's later writes, so its conflict copy would be incomplete.
+Diverting it and repeating the holder's writes, as was tried for promises-5, fails the unlocked writer's later writes, so its conflict copy would be incomplete.

@@ -50,7 +50,6 @@ type fileHandle struct {
 type contribution struct {
 	// isDirty means that the draft is incomplete until the handle is closed.
 	isDirty bool
-	attribution
 	// writers maps the threads that wrote data to the draft through the handle to their processes.
 	writers map[int]int
 	// usesWriteAheadLog means that no kill interrupts these writes (database.go).

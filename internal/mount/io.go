@@ -148,7 +148,6 @@ func (h *fileHandler) writeData(handle *fileHandle, in *fuse.WriteIn, data []byt
 	} else {
 		err = h.publisher.modifyFile(handle, in.Unique, int64(in.Offset)+int64(len(data)), func(d *draft) error {
 			handle.recordWriter(int(in.Pid))
-			handle.attributeWrite(cowstore.Range{Offset: int64(in.Offset), Length: int64(len(data))})
 			return write(d, int64(in.Offset))
 		})
 	}
@@ -340,7 +339,6 @@ func (p *publisher) modifyDraft(handle *fileHandle, modify func(*draft) error) e
 			p.divertInode(d.inode, conflictLabel, errOutdatedWriter)
 		}
 		handle.joinDiversion()
-		handle.unattributedCount++
 		err := modify(d)
 		if d.size == 0 {
 			handle.hasEmptied, d.changes.editors, d.changes.hasWriteback = true, nil, false

@@ -129,9 +129,7 @@ func (h *lockHandler) publishBeforeRelease(
 				return publish(n)
 			}
 		case !d.mayBeObserved && !h.mayBeObserved(n, holder, hasMapper && d.changes.hasWriteback):
-			if h.publisher.revertInterruptedDraft(n); holder.hasRestoredWrites(n) {
-				return publish(n)
-			}
+			h.publisher.revertInterruptedDraft(n)
 		case d.mayBeObserved && !holder.mayBeKilled():
 			n.clearInterruption()
 			return publish(n)
@@ -192,7 +190,6 @@ func (h *lockHolder) mayBeKilled() bool {
 // a part of a killed one's transaction. It requires pathLock and n's mutex.
 func (p *publisher) revertInterruptedDraft(n *kernelInode) {
 	n.draft.isInterrupted = true
-	survivors, baseVersion := p.readSurvivors(n), n.info.Version
 	for _, handle := range n.handles {
 		if len(handle.kills) > 0 && !handle.hasSurvivingWriter() {
 			// The processes that share the handle lose nothing.
@@ -201,9 +198,7 @@ func (p *publisher) revertInterruptedDraft(n *kernelInode) {
 	}
 	// The handles keep the errors, and the next lock tries again.
 	if _ = p.finishDraft(n); n.diversion != nil && n.draft == nil {
-		if p.resumeInode(p.ctx, n, n.diversion.filePath) == nil && len(survivors) > 0 && n.info.Version >= baseVersion {
-			p.restoreSurvivors(n, survivors)
-		}
+		_ = p.resumeInode(p.ctx, n, n.diversion.filePath)
 	}
 }
 

@@ -59,8 +59,7 @@ func testHolderBesideKilledHolder(t *testing.T, m *mount) {
 	m.putContent("file", "...")
 	survivor := m.openFile("file", os.O_RDWR)
 	require.NoError(t, setRangeLock(survivor, unix.F_SETLK, unix.F_WRLCK, 2, 1))
-	// The killed holder overwrites a part of this write.
-	writeAt(t, survivor, "01", 1)
+	writeAt(t, survivor, "1", 2)
 	m.killLockHolder()
 	require.ErrorIs(t, setRangeLock(survivor, unix.F_SETLK, unix.F_UNLCK, 0, 0), unix.EIO)
 	require.Equal(t, "kk1", m.getSingleMatch("*recovered*"))

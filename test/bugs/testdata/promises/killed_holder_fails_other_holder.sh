@@ -1,7 +1,7 @@
 #!/bin/bash
 # shellcheck disable=SC2154 # common.sh assigns script_directory and is_control.
-# Trigger: two processes on one mount hold ranges of a file. One is killed, and the other has written outside its range.
-# Expected (L3, L4, L5): the other commits its writes. In the control, the first exits normally.
+# Trigger: two processes on one mount write to their own locked ranges of a file, and one is killed.
+# Expected (L3, L4, L5): the other commits its range. In the control, the first exits normally.
 source "$(dirname "$(realpath "$0")")/../common.sh"
 source "$script_directory/../writes/writes.bash"
 
@@ -16,7 +16,7 @@ input()"""
 first_holder = subprocess.Popen(["python3", "-c", program], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 first_holder.stdout.readline()
 descriptor = os.open("a/records", os.O_RDWR)
-fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, 100)
+fcntl.lockf(descriptor, fcntl.LOCK_EX, 5, 5)
 os.pwrite(descriptor, b"al", 5)
 if not is_control:
     first_holder.kill()
