@@ -17,6 +17,10 @@ in a server's index. It refuses the commit if that block is gone. `IsAvailable` 
 Cost, not measured: after a restore or `trust-disk`, the leader executes such commits twice, and each old file needs a request to a block server.
 `IsAvailable` makes one more request for a long file.
 
+A new tester, a model, paused all three holders of a root: a mount's `cp` of a long file then took 35 s instead of 0.07 s. The client's
+lookup now has a timeout of 2 s, and `TestUnresponsiveServersDelayTheRootQueryOnlyUntilItsTimeout` was seen to fail without it. The leader's 5 s
+remain, so in that state, after a restore, `clone --timeout 2s` exits 6. A lower limit would pass more freed versions when servers are slow.
+
 **What remains.** A root passes if the servers cannot confirm its loss within 5 s, as while one is down (recorded-23), or if the sweep was
 interrupted before it. Refusing then would stop all clones of old files during an outage. `clone -r` and `restore -r` of a directory are not
 checked; they replace no file.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/timbrel-animation/cowstore/internal/base/errcode"
 	"github.com/timbrel-animation/cowstore/internal/base/sched"
@@ -13,6 +14,9 @@ import (
 
 // maxQueriedBlockCount is the length of the longest file of which IsAvailable asks about every block.
 const maxQueriedBlockCount = 256
+
+// rootQueryTimeout bounds isRootLost, because the clone of a long file needs no block server.
+const rootQueryTimeout = 2 * time.Second
 
 // IsIntact reports whether the servers have an intact copy of each data block and tree node.
 func (r *Reader) IsIntact(ctx context.Context) (bool, error) {
@@ -44,6 +48,8 @@ func (r *Reader) IsAvailable(ctx context.Context) (_ bool, err error) {
 
 // isRootLost detects a version that was freed after the backup of a restored catalog. That damages no partition.
 func (r *Reader) isRootLost(ctx context.Context) bool {
+	ctx, cancel := r.stream.client.scheduler.WithTimeout(ctx, rootQueryTimeout)
+	defer cancel()
 	root, blocks := r.tree.Pointer, r.stream.client.blocks
 	return !root.IsHole() &&
 		errors.Is(blocks.VerifyIndexedRange(ctx, r.tree.Family, root.GetWholeRange()), errcode.Corrupt)

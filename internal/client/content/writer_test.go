@@ -255,14 +255,29 @@ func TestDamagedFileCanBeOverwrittenButNotPatched(t *testing.T) {
 }
 
 func TestLongFileWhoseBlocksWereFreedIsNotAvailable(t *testing.T) {
-	h := newHarness(t, defaultMemoryLimits)
-	reader := h.openReader(h.createFile(h.generateBytes((maxQueriedBlockCount + 1) * testBlockSize)))
-	for _, expected := range []bool{true, false} {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		reader := h.openReader(h.createFile(h.generateBytes((maxQueriedBlockCount + 1) * testBlockSize)))
+		for _, expected := range []bool{true, false} {
+			isAvailable, err := reader.IsAvailable(ctx)
+			require.NoError(t, err)
+			require.Equal(t, expected, isAvailable)
+			h.cluster.DeleteBlocks(h.cluster.ListBlocks()...)
+		}
+	})
+}
+
+func TestUnresponsiveServersDelayTheRootQueryOnlyUntilItsTimeout(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := newHarness(t, defaultMemoryLimits)
+		reader := h.openReader(h.createFile(h.generateBytes((maxQueriedBlockCount + 1) * testBlockSize)))
+		h.setFaults(blocklayer.Fault{Delay: time.Hour})
+		startTime := time.Now()
 		isAvailable, err := reader.IsAvailable(ctx)
 		require.NoError(t, err)
-		require.Equal(t, expected, isAvailable)
-		h.cluster.DeleteBlocks(h.cluster.ListBlocks()...)
-	}
+		require.True(t, isAvailable)
+		require.Equal(t, rootQueryTimeout, time.Since(startTime))
+	})
 }
 
 func TestWritingEqualContentReplacesEachLostBlock(t *testing.T) {
