@@ -1,6 +1,6 @@
 # guides-3: `init` accepts an invalid `--metrics-address` or `--listen-address`
 
-Status: open
+Status: fixed
 
 Found by a tester, a model. Promise: LM10. Also on fd9302c.
 
@@ -8,4 +8,7 @@ Found by a tester, a model. Promise: LM10. Also on fd9302c.
 - Harm: `init block-server` succeeds. With the carriage return in `metrics_address`, the node exited at its start with `unknown port`.
 - Cause: `validateOptionalAddress` only splits the address, and `validateNewNode` checks only `address`.
 
-`test/bugs/testdata/guides/init_accepts_invalid_listen_addresses.sh` showed it in 3 of 3 runs, and its control passes.
+The tester's script showed it in 3 of 3 runs, and its control passes.
+
+**Fix.** `init` checks the host and port of both addresses. Existing configurations load as before. No cost.
+`TestListenAddressesAreValidated` was seen to fail without that, and the script passed.

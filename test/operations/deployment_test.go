@@ -19,6 +19,7 @@ var (
 	shellBlockPattern     = regexp.MustCompile("(?s)```sh\n(.*?)```")
 	machineAddressPattern = regexp.MustCompile(`10\.0\.\d+\.\d+`)
 	nodeStartPattern      = regexp.MustCompile(`.*while read.*\n  tar -C studio(?s:.*?)\ndone.*`)
+	putCommandPattern     = regexp.MustCompile(`(?m)^cowstore put .*\n`)
 	namespaceFlags        = []string{"--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"}
 )
 
@@ -73,6 +74,8 @@ func TestDeploymentGuide(t *testing.T) {
 		script += match[1]
 	}
 	script = strings.Replace(script, "\nEOF\n", "\nEOF\n"+hostListConversion, 1)
+	// The put is repeated, as for a later block server.
+	script += putCommandPattern.FindString(script)
 	// Step 4 is repeated with another directory for c1, as after a second restore.
 	script += deploymentChecks + "rm -r studio/c[123]/*; touch studio/c1/second\n" +
 		nodeStartPattern.FindString(script) + " || true\n" +

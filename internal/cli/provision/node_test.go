@@ -63,6 +63,26 @@ func TestMistypedBlockServerIsRefused(t *testing.T) {
 	require.NoError(t, addServer("b2", "127.0.1.1:7410", "rack1", 0), "a replacement at a deployed server's address")
 }
 
+func TestListenAddressesAreValidated(t *testing.T) {
+	directory := t.TempDir()
+	authority, err := createTestCluster(t, directory, "127.0.0.1:7400")
+	require.NoError(t, err)
+	addServer := func(options NodeOptions) error {
+		defer os.RemoveAll(filepath.Join(directory, "b1"))
+		options.Name, options.Address = "b1", "127.0.1.1:7410"
+		return authority.AddBlockServer(options,
+			config.BlockServer{Machine: "b1", Stores: []config.Store{{Directory: "data"}}})
+	}
+	for _, address := range []string{"127.0.0.1:9410\r", ":94100", ":-1", "host\r:9410", "127.0.0.256:9410", "9410"} {
+		require.ErrorContains(t, addServer(NodeOptions{ListenAddress: address}), "listen_address=", address)
+		require.ErrorContains(t, addServer(NodeOptions{MetricsAddress: address}), "metrics_address=", address)
+	}
+	for _, address := range []string{"", ":0", "0.0.0.0:9410", "[::]:9410", "[fe80::1%eth0]:9410", "b1.example:65535"} {
+		require.NoError(t, addServer(NodeOptions{ListenAddress: address}), address)
+		require.NoError(t, addServer(NodeOptions{MetricsAddress: address}), address)
+	}
+}
+
 func TestNameIsIssuedAgainOnlyForItsOwnAddress(t *testing.T) {
 	directory := t.TempDir()
 	authority, err := createTestCluster(t, directory, "127.0.0.1:7400")

@@ -43,6 +43,18 @@ func normalizeAddress(address string) (string, error) {
 	return net.JoinHostPort(strings.ToLower(strings.TrimSuffix(host, ".")), strings.TrimLeft(port, "0")), nil
 }
 
+// validateListenAddress checks the host and port of an optional address. The error names key.
+func validateListenAddress(key, address string) error {
+	host, port, _ := net.SplitHostPort(address) // Document.Validate reports this error.
+	if _, err := net.LookupPort("tcp", port); err != nil {
+		return fmt.Errorf("%s=%q has an invalid port: expected 0 to 65535", key, address)
+	}
+	if _, err := netip.ParseAddr(host); err != nil && host != "" && !hostNamePattern.MatchString(host) {
+		return fmt.Errorf("%s=%q has neither a valid IP address nor a valid host name", key, address)
+	}
+	return nil
+}
+
 // ValidateCapacity checks the capacity of a new store, for which 0 means no limit.
 func ValidateCapacity(capacity int64) error {
 	if capacity != 0 && capacity < minStoreCapacity {
@@ -79,7 +91,8 @@ func validateNewMembers(members []config.Member) (err error) {
 func (a *Authority) validateNewNode(node config.Node, document config.Document) (issuedNode, error) {
 	address, err := normalizeAddress(node.Address)
 	issued := issuedNode{Name: node.Name, Address: address}
-	err = cmp.Or(document.Validate(), err)
+	err = cmp.Or(document.Validate(), err, validateListenAddress("listen_address", node.ListenAddress),
+		validateListenAddress("metrics_address", node.MetricsAddress))
 	for _, member := range a.Members {
 		if other, _ := normalizeAddress(member.Address); other == address && member.Name != node.Name {
 			err = cmp.Or(err, fmt.Errorf("address=%s is already that of catalog replica %s", address, member.Name))
