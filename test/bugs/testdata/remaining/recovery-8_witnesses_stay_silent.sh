@@ -41,8 +41,9 @@ wait_until 40 grep -q '^/' clients.out
 kill -CONT $server_process_ids
 sleep 10
 grep '^/' clients.out >acknowledged
-lost_count=0
-for path in $(cat acknowledged); do cowstore --config studio/admin.toml stat "$path" >/dev/null 2>&1 || lost_count=$((lost_count + 1)); done
+cowstore --config studio/admin.toml ls / --json --timeout 60s | jq -r '.[].path' >restored
+grep -qx /file restored || report_setup_error "cannot list the restored catalog"
+lost_count=$(grep -cvxFf restored acknowledged)
 is_serving && report_bug "the earlier catalog serves"
 [ "$lost_count" = 0 ] || report_bug "$lost_count commits were acknowledged after the restore, and no serving catalog has their directories"
 report_pass "the earlier catalog acknowledged nothing"
