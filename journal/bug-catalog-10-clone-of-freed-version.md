@@ -29,3 +29,5 @@ checked; they replace no file.
 
 After this fix, a new tester, a model, saw `IsAvailable` pass intact dense, sparse and cloned files within 50 ms, with each block server
 paused in turn and with two stopped.
+
+On restored catalogs, that tester saw no refusal when cloning and restoring 8 kinds of intact entries, nor in 849 clones during 95 kills and pauses of nodes; with the timeout and without a restore, `cp` beside three paused holders took 2 s.

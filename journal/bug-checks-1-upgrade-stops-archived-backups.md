@@ -23,3 +23,5 @@ time in the backup's name, less a minute for clock skew. An idle mount point sti
 was seen to fail without that, and the tester's script passes.
 
 Cost: right after an earlier release's backup, a wrong directory that was modified at that time is accepted, as those releases accept any.
+
+A tester, a model, changed the leader 6 times among one replica with the fix and two of fd9302c: backups continued, and after the upgrade an empty replacement directory raised `backup_failed`, and the newest backup restored.

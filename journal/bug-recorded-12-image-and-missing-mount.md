@@ -30,3 +30,5 @@ ended earlier. No stored format changed, and the script passed. But a tester, a 
 The image also still won after a change of leader, which forgets the position. The new leader has the same inputs for an image as for a moved disk, so a complete fix needs new stored state.
 
 **Kept.** The refusal now says that the store may be the original, because calling it an older image invited its deletion. docs/placement.md says how to bring it back.
+
+A tester, a model, saw both refusals of an intact moved disk on real processes, and saw both disks accepted once the comparison was removed.

@@ -21,3 +21,5 @@ The tests of slow leaders are unchanged. Cost: a new or recovered replica can re
 
 What remains: load that slows only the leader's disk or CPU for a whole second can still move leadership every 10 s. A longer backoff would keep a leader with a
 real fault (O2). Six writers for 80 s, at a load average of 40 on an 8-core VM, caused no transfer even before the fix, so there is no script.
+
+A tester, a model, delayed the leader's fsync on an overloaded machine, in 12 trials each: the median time until its replacement was 1.8 s for a delay of 30 ms (fd9302c: 1.5 s), and 3.9 s for 10 ms, once over 8 s (fd9302c: 2.0 s, at most 4.6 s).

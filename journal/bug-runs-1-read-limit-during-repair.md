@@ -34,3 +34,5 @@ And under overload, publishes within the limit fell from about 11.2 to 10.5 a se
 **Cost.** A burst of reads can delay a put by about half a second more. The slowest publish during a repair took 1.7 s.
 
 **Tests.** Those of `read_latency_test.go`, and `TestPutsThatWaitBesideParallelReadsDoNotStarveRepairWrites`, each failed without its part of the fix.
+
+A tester, a model, saw repair writes regain their former rate in virtual time (the starvation had not shown in 4 runs on real processes), and measured 155 MiB/s of reads beside 22 MiB/s of puts on three modelled hard disks, against 151 and 23 with fd9302c.

@@ -17,3 +17,5 @@ only when its log has no later change of the membership. A mistyped name still f
 
 After this fix, a new tester, a model, removed a running and a paused leader (exit code 0), and saw a mistyped name, also beside a paused
 leader, and a repeated removal exit 3.
+
+A tester, a model, paused and killed the leader around 8 removals, starting with seven replicas: the 4 of members exited 0 and took effect, and the 4 of a mistyped name exited 3.

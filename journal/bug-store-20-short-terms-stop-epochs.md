@@ -12,3 +12,5 @@ While n replicas take turns, an epoch can last n intervals, and a restart loses 
 A cycle still begins only in a term that lasts two poll intervals, at most 20 s. Shorter terms are a failure that delays reclamation (B5), and now raise `gc_stalled`.
 
 **Test.** `TestTermsShorterThanAnEpochAdvanceItAndRaiseTheStallAlert` failed before the fix.
+
+A tester, a model, killed or paused leaders and block servers 95 times in 4 minutes, with epochs of 200 ms: 1,495 commits and 849 reads were correct, and GC freed 1.5 GB; terms shorter than an epoch were not tried.

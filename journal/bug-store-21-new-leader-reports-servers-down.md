@@ -12,3 +12,5 @@ Metrics do not wait, so a scrape in that time can still count too few servers.
 **Cost.** Those calls take up to 1.5 s longer at the start of a term.
 
 **Test.** `TestNewLeaderReportsOnlySilentServersAsDown` fails without the wait.
+
+A tester, a model, paused the leader and one block server 6 times: `status` took about 2 s and reported one server as down, where fd9302c reported 2 to 4; a timeout of 1 s gives images-1.

@@ -10,3 +10,5 @@ But an edit then called `DeriveRanges`, which answered "corrupt" for a suspect w
 **Fix.** `DeriveRanges` reads a suspect again, at the cost of one disk read. The only other shortcut, `OpenCached`, already falls back to a read.
 
 **Test.** `TestDeriveRangesReadsASuspectAgain` fails without the fix. The seed passed on ab063ef with it.
+
+A tester, a model, damaged one chunk of all three copies on real processes: as with fd9302c, `get` failed, and `put --force` of shifted content gave an intact file.
