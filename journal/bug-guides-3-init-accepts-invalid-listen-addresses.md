@@ -12,3 +12,5 @@ The tester's script showed it in 3 of 3 runs, and its control passes.
 
 **Fix.** `init` checks the host and port of both addresses. Existing configurations load as before. No cost.
 `TestListenAddressesAreValidated` was seen to fail without that, and the script passed.
+
+After this fix, a new tester, a model, saw `init catalog` refuse port 99999 in both flags, and still accept seven valid forms, such as IPv6 with a zone.
