@@ -1,6 +1,6 @@
 # rollouts-5: `lease ls` and `lock ls` are incomplete after an election
 
-Status: open
+Status: fixed
 
 Found by a tester, a model, who read the administrative calls for their behaviour at a change of leader.
 It breaks A13 and L12. Directly after the leader was killed, `lease ls` showed 1 MiB of a client's 4 MiB of uncommitted bytes, exited 0
@@ -11,6 +11,8 @@ heartbeat yet. `ListLocks` in `internal/catalog/locks/listing.go` answers while 
 
 v0.2.0 has it too: it showed no bytes, and none of four shared locks. The tester attempted no fix.
 
-**Test.** `test/bugs/testdata/rollouts/new_leader_omits_locks_and_uploads.sh`
+**Fix.** A new leader's `ListLocks` waits up to 3 s for unreported holders (`TestListingAwaitsReports`), and its `ListServers` for the first
+heartbeats. `lease ls` warns of each server that has partitions and still no heartbeat. `TestLeaseListWarnsOfAServerWithoutHeartbeats` was
+seen to fail on v0.2.0, which lacks that warning, and the tester's script passed. Cost: those waits.
 
 A new tester, a model, paused a mount and killed the leader, and `lock ls` listed the other mount's lock after a wait of 1.6 s.

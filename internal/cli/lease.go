@@ -95,7 +95,7 @@ func fetchLeases(ctx context.Context, catalog *catalogclient.Client) (leases []*
 	}
 }
 
-// sumUncommittedBytes returns the bytes of all replicas by lease. It warns of a running server that does not answer.
+// sumUncommittedBytes returns the bytes of all replicas by lease. It warns of each server that it cannot count.
 func (a *application) sumUncommittedBytes(
 	ctx context.Context, cluster *connection.Connection,
 ) (map[uint64]int64, error) {
@@ -105,9 +105,18 @@ func (a *application) sumUncommittedBytes(
 	}
 	var mutex sync.Mutex
 	sums := map[uint64]int64{}
+	printWarning := func(server *protocol.ServerInfo, cause string) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		fmt.Fprintf(a.stderr, "warning: the uploads on block server %q are not counted: %s\n",
+			server.Registration.Name, escapeText(cause))
+	}
 	group := sched.NewGroup(sched.System, serverQueryConcurrency)
 	for _, server := range list.Servers {
 		if !server.Up {
+			if server.MemberCount+server.FormerMemberCount > 0 {
+				printWarning(server, "the catalog leader has no recent heartbeat from it")
+			}
 			continue
 		}
 		group.Go(func() error {
@@ -115,12 +124,11 @@ func (a *application) sumUncommittedBytes(
 			defer cancel()
 			address := server.Registration.Address
 			response, err := protocol.GetUncommittedBytes.Call(callContext, cluster.Caller, address, &protocol.Empty{})
+			if err != nil {
+				printWarning(server, err.Error())
+			}
 			mutex.Lock()
 			defer mutex.Unlock()
-			if err != nil {
-				fmt.Fprintf(a.stderr, "warning: the uploads on block server %q are not counted: %s\n",
-					server.Registration.Name, escapeText(err.Error()))
-			}
 			for lease, byteCount := range response.GetBytesByLease() {
 				sums[lease] += byteCount
 			}

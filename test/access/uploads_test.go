@@ -80,6 +80,19 @@ func listLeases(t *testing.T, cluster *clustertest.Cluster) (leases []leaseRepor
 	return leases
 }
 
+func TestLeaseListWarnsOfAServerWithoutHeartbeats(t *testing.T) {
+	t.Parallel()
+	cluster := clustertest.Start(t, newOptions())
+	cluster.MustRun(t, "config", "set", "repair_delay=1h")
+	require.NoError(t, cluster.KillNode(t.Context(), "block-server-1"))
+	var servers []struct{ Up bool }
+	testwait.Until(t, clustertest.Timeout, pollInterval, func() bool {
+		cluster.RunJSON(t, &servers, "server", "ls")
+		return !servers[0].Up
+	}, func() any { return servers })
+	require.Contains(t, cluster.Run(t, "lease", "ls").Stderr, `block server "block-server-1" are not counted`)
+}
+
 func TestUncommittedBytesAreLimitedListedAndFreed(t *testing.T) {
 	t.Parallel()
 	options := newOptions()
